@@ -8,6 +8,7 @@ mod cluster_location;
 mod cluster_manifest;
 mod config;
 mod credentials;
+mod database_commands;
 mod dev;
 mod indexed_table;
 mod maintenance;
@@ -59,6 +60,8 @@ enum Command {
     Pins(maintenance::PinsArguments),
     Vouch(maintenance::VouchArguments),
     AcceptLoss(maintenance::AcceptLossArguments),
+    Adopt(database_commands::AdoptArguments),
+    Detach(database_commands::DetachArguments),
 }
 
 fn main() -> ExitCode {
@@ -127,6 +130,8 @@ fn run(command: Command) -> Result<ExitCode> {
             Command::Pins(arguments) => maintenance::pins(arguments).await.map(done),
             Command::Vouch(arguments) => maintenance::vouch(arguments).await.map(done),
             Command::AcceptLoss(arguments) => maintenance::accept_loss(arguments).await.map(done),
+            Command::Adopt(arguments) => database_commands::adopt(arguments).await.map(done),
+            Command::Detach(arguments) => database_commands::detach(arguments).await.map(done),
         }
     });
     // A server that has failed must report the error and exit, even if other threads are stuck.

@@ -57,7 +57,8 @@ pub struct PinsArguments {
 ///
 /// Members that restart together wait to hear from all the others, because any one of them might be
 /// the only one with the newest commits. This command tells every reachable store and node to stop
-/// waiting for the unreachable ones. A majority of each Raft group must still be up.
+/// waiting for the unreachable ones. A majority of each Raft group must still be up. The cluster's map
+/// also stops waiting for a database or a standby that is silent.
 ///
 /// You are declaring that no surviving member's folder has been emptied or restored from an older
 /// copy. If one has, ACKNOWLEDGED COMMITS CAN BE LOST FOR GOOD, with no warning. If the missing
@@ -152,7 +153,9 @@ pub async fn pins(PinsArguments { release, json, location }: PinsArguments) -> R
 pub async fn vouch(VouchArguments { location }: VouchArguments) -> Result<()> {
     let vouched: VouchReply = read(location.client()?.post("/_vouch", &Value::Null).await?)?;
     say(format_args!("Vouched for {}.", vouched.vouched_for.join(", ")));
-    say(format_args!("They will stop waiting for {}.", vouched.absent.join(", ")));
+    if !vouched.absent.is_empty() {
+        say(format_args!("They will stop waiting for {}.", vouched.absent.join(", ")));
+    }
     Ok(())
 }
 

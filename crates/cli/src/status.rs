@@ -7,7 +7,7 @@ use clap::Args;
 use comfy_table::{Table, presets};
 use indicatif::{BinaryBytes, HumanCount, HumanDuration};
 use snapdex_protocol::status::{
-    CleanupStatus, ClusterStatus, GroupReport, Health, IndexStatus, MemberStatus, MoveStatus,
+    CleanupStatus, ClusterStatus, DatabaseStatus, GroupReport, Health, IndexStatus, MemberStatus, MoveStatus,
     NodeState, OpenSnapshot, ProblemKind, ReplicaStatus, ShardStatus,
 };
 
@@ -49,6 +49,7 @@ fn describe(status: &ClusterStatus) -> String {
         vec![format!("Cluster {} is {}. {feed}", status.cluster, colour(status.health))];
     sections.extend(status.problems.iter().map(|problem| problem.message.clone()));
     sections.push(members(status));
+    sections.extend(database(&status.database));
     sections.extend(status.stores.iter().chain(&status.nodes).filter_map(damage));
     sections.extend(moves(status));
     sections.extend(status.indexes.iter().map(index));
@@ -58,6 +59,14 @@ fn describe(status: &ClusterStatus) -> String {
         sections.push(format!("Waiting for a lock: {}.", count(status.lock_waits, "transaction")));
     }
     sections.join("\n\n")
+}
+
+fn database(DatabaseStatus { epoch, holder, standbys }: &DatabaseStatus) -> Option<String> {
+    let mut text = format!("Epoch {epoch} was granted to the database at {}.", holder.join(", "));
+    if !standbys.is_empty() {
+        text += &format!(" Enrolled standbys: {}.", standbys.join(", "));
+    }
+    (!holder.is_empty()).then_some(text)
 }
 
 fn members(status: &ClusterStatus) -> String {

@@ -213,14 +213,12 @@ impl Consensus {
         let (publisher, status) = watch::channel(member.status());
         let (event_sender, event_receiver) = events::queue();
         groups.insert(group, GroupState::Joined);
-        inbox.send(DriverInput::Join(Box::new(RunningMember::new(
-            join_id,
-            member,
-            event_sender,
-            publisher,
-        ))));
+        let running = RunningMember::new(join_id, member, event_sender, publisher);
+        let log_changes = running.log_changes.clone();
+        inbox.send(DriverInput::Join(Box::new(running)));
         let group = Group {
             join_id,
+            log_changes,
             inbox: inbox.clone(),
             status,
             fetcher: fetcher.clone(),

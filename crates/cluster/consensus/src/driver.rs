@@ -14,7 +14,7 @@
 //! the same peer. A follower has little use for it until the database has logged the commit too.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed, Ordering::SeqCst};
 use std::sync::mpsc::{Receiver, Sender};
 use std::time::{Duration, Instant};
 
@@ -147,6 +147,8 @@ pub struct RunningMember {
     member: Member,
     event_sender: EventSender,
     status: watch::Sender<Status>,
+    /// See [`Group::log_changes`](crate::Group::log_changes).
+    pub log_changes: Arc<AtomicU64>,
     fetching: Option<AbortHandle>,
     /// While the caller installs a checkpoint, it is handed no entries.
     installing: bool,
@@ -165,6 +167,7 @@ impl RunningMember {
             member,
             event_sender,
             status,
+            log_changes: Arc::default(),
             fetching: None,
             installing: false,
             touched: false,
@@ -220,7 +223,10 @@ impl RunningMember {
                 self.member.imported(origin);
                 (self.fetching, self.installing) = (None, false);
             }
-            RaftGroupCommand::Synced => self.member.synced(),
+            RaftGroupCommand::Synced => {
+ self.log_changes.fetch_add(1, SeqCst);
+ self.member.synced();
+ }
         }
     }
 
@@ -253,7 +259,7 @@ impl RunningMember {
 impl Drop for RunningMember {
     fn drop(&mut self) {
         self.fetching.iter().for_each(AbortHandle::abort);
-        self.status.send_modify(|status| (status.leader, status.voting) = (None, false));
+        self.status.send_modify(|status| (status.leader, status.voting, status.has_rejoined) = (None, false, false));
     }
 }
 

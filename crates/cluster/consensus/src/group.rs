@@ -1,6 +1,7 @@
 //! The caller's two handles on a group: [`Group`] makes requests, and [`Events`] receives events.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use bytes::Bytes;
 use snapdex_protocol::status::{GroupReport, RejoinObstacle};
@@ -22,6 +23,7 @@ pub struct Group {
     pub(crate) join_id: GroupJoinId,
     pub(crate) inbox: DriverInbox,
     pub(crate) status: watch::Receiver<Status>,
+    pub(crate) log_changes: Arc<AtomicU64>,
     pub(crate) fetcher: Arc<CheckpointFetcher>,
     /// The threads run for as long as any handle is held.
     pub(crate) _threads: Arc<dyn Send + Sync>,
@@ -157,6 +159,26 @@ impl Group {
             (_, entries) = self.read_after(needed.index).await.filter(|(at, _)| *at == needed)?;
         }
         None
+    }
+
+    /// A counter that rises whenever a write to the log has been synced, before this member acknowledges
+    /// it. What was read from the log at one value is still its end while that value lasts.
+    pub fn log_changes(&self) -> u64 {
+        self.log_changes.load(SeqCst)
+    }
+
+    /// All the synced entries after `applied`, committed or not, unless the log does not continue the
+    /// caller's state from there.
+    pub async fn entries_after(&self, applied: u64) -> Option<Vec<Entry>> {
+        let (_, mut entries) = self.read_after(applied).await?;
+        while let Some(last) = entries.last().map(|it| LogId { term: it.term, index: it.index }) {
+            let (_, more) = self.read_after(last.index).await.filter(|(at, _)| *at == last)?;
+            if more.is_empty() {
+                break;
+            }
+            entries.extend(more);
+        }
+        Some(entries)
     }
 
     async fn read_after(&self, index: u64) -> Option<(LogId, Vec<Entry>)> {

@@ -102,6 +102,8 @@ pub struct Status {
     pub leader: Option<MemberId>,
     /// Whether it is a voter, and is known to hold all that it ever acknowledged.
     pub voting: bool,
+    /// The same, even if it abstains.
+    pub has_rejoined: bool,
     /// What keeps it from taking part, other than silent peers. After [`RejoinObstacle::Foreign`]
     /// the caller must give up its log and its state, and join again.
     pub obstacle: Option<RejoinObstacle>,

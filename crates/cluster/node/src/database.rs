@@ -1,5 +1,7 @@
 //! A node's client for the database, whose leading store provides snapshots.
 //!
+//! A fresh snapshot counts only if the map confirms its epoch, which is asked at the same time.
+//!
 //! A node that cannot reach that leader may still reach other nodes. So when a snapshot is late, it
 //! also asks one of them to *relay* the request. The other node's call begins after the search did,
 //! so its snapshot is just as fresh.
@@ -15,6 +17,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use rand::seq::IteratorRandom;
 use snapdex_mvcc::{FeedCursor, Position, ShardId};
+use snapdex_protocol::record::Epoch;
 use snapdex_protocol::status::PinStatus;
 use snapdex_protocol::to_database::{
     AdvanceHorizon, DatabaseError, ExchangeBookmark, FeedBookmark, FeedReply, GetFreshSnapshot,
@@ -31,6 +34,8 @@ use tokio::runtime::Handle;
 use tokio::sync::{Mutex, Semaphore, mpsc, oneshot, watch};
 use tokio::time::{sleep, timeout};
 
+use crate::map::{EpochCheck, PendingEpoch};
+
 /// How long a store may take before the others are asked as well, in case it has been paused.
 const HEDGE_AFTER: Duration = Duration::from_millis(100);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
@@ -45,7 +50,7 @@ const MAX_CLIENT_CALLS: usize = 128;
 /// How many of those calls may be used by one release of many pins.
 const MAX_RESOLVING: usize = 8;
 
-type SnapshotWaiter = oneshot::Sender<Result<SearchSnapshot>>;
+type SnapshotWaiter = oneshot::Sender<Result<(Epoch, SearchSnapshot)>>;
 
 /// A client of the database. Its calls retry until a leader answers, so callers need their own
 /// deadline.
@@ -53,12 +58,14 @@ type SnapshotWaiter = oneshot::Sender<Result<SearchSnapshot>>;
 pub struct DatabaseClient {
     stores: Arc<StoreClient>,
     waiting: mpsc::Sender<SnapshotWaiter>,
+    epochs: EpochCheck,
 }
 
 struct StoreClient {
     me: MemberId,
     network: Network,
-    members: Vec<MemberId>,
+    /// The holder's stores.
+    members: watch::Sender<Vec<MemberId>>,
     /// The store that is thought to lead.
     guess: watch::Sender<MemberId>,
     client_calls: Semaphore,
@@ -74,13 +81,13 @@ struct StoreClient {
 
 impl DatabaseClient {
     /// Clients' calls run on `requests`, so that a search need not cross to other threads and back.
-    pub fn new(me: MemberId, network: Network, requests: &Handle) -> Self {
-        let members: Vec<_> = network.cluster().stores.iter().map(Member::id).collect();
+    pub fn new(me: MemberId, network: Network, epochs: EpochCheck, requests: &Handle) -> Self {
+        let members: Vec<_> = network.stores().iter().map(Member::id).collect();
         let stores = Arc::new(StoreClient {
             me,
             network,
             guess: watch::Sender::new(members[0]),
-            members,
+            members: watch::Sender::new(members),
             client_calls: Semaphore::new(MAX_CLIENT_CALLS),
             bulk_call: Mutex::new(()),
             needs_relay: AtomicBool::new(false),
@@ -89,7 +96,8 @@ impl DatabaseClient {
         });
         let (waiting, waiters) = mpsc::channel(MAX_WAITING);
         requests.spawn(essential(fetch_snapshots_in_batches(stores.clone(), waiters)));
-        DatabaseClient { stores, waiting }
+        tokio::spawn(essential(follow_holder(stores.clone())));
+        DatabaseClient { stores, waiting, epochs }
     }
 
     /// Adds the answers to nodes that cannot reach the database themselves.
@@ -134,9 +142,34 @@ impl DatabaseClient {
 
     /// A snapshot that includes every commit that any client could have seen before this call.
     pub async fn fresh(&self) -> Result<SearchSnapshot> {
+        self.confirmed(|| self.unconfirmed_snapshot()).await
+    }
+
+    /// Begins to find out which epoch is the current one.
+    pub fn check_epoch(&self) -> PendingEpoch<'_> {
+        self.epochs.begin()
+    }
+
+    /// A snapshot, which is fresh if a [check](Self::check_epoch) confirms its epoch.
+    pub async fn unconfirmed_snapshot(&self) -> Result<(Epoch, SearchSnapshot)> {
         let (waiter, search_snapshot) = oneshot::channel();
         let _ = self.waiting.send(waiter).await;
         search_snapshot.await.map_err(|_| ErrorKind::Unavailable.because("the node is stopping"))?
+    }
+
+    /// Repeats `call` until the map confirms the epoch under which it was answered.
+    async fn confirmed<T, F>(&self, call: impl Fn() -> F) -> Result<T>
+    where
+        F: Future<Output = Result<(Epoch, T)>>,
+    {
+        loop {
+            let pending = self.check_epoch();
+            let (epoch, reply) = call().await?;
+            if pending.confirms(epoch).await {
+                return Ok(reply);
+            }
+            sleep(RETRY_PAUSE).await;
+        }
     }
 
     /// The snapshot behind a token, if it is open.
@@ -154,7 +187,7 @@ impl DatabaseClient {
 
     /// Pins a fresh snapshot, and returns its token.
     pub async fn pin(&self, request: PinSnapshot) -> Result<String> {
-        self.stores.call_for_client(&request).await
+        self.confirmed(|| self.stores.call_for_client(&request)).await
     }
 
     /// Releases pins, and returns whether each was open. That is checked first, because a release
@@ -258,10 +291,22 @@ async fn fetch_snapshots_in_batches(
     }
 }
 
+/// Keeps the list of stores in step with the map's record, since a new holder may have other names.
+async fn follow_holder(stores: Arc<StoreClient>) {
+    loop {
+        let members: Vec<_> = stores.network.stores().iter().map(Member::id).collect();
+        if *stores.members.borrow() != members {
+            stores.guess.send_replace(members[0]);
+            stores.members.send_replace(members);
+        }
+        sleep(HEDGE_AFTER).await;
+    }
+}
+
 impl StoreClient {
-    async fn snapshot<R>(&self, request: &R) -> Result<SearchSnapshot>
+    async fn snapshot<R, T>(&self, request: &R) -> Result<T>
     where
-        R: Request<Reply = Result<SearchSnapshot, DatabaseError>>,
+        R: Request<Reply = Result<T, DatabaseError>>,
     {
         let needs_relay = self.needs_relay.load(Relaxed);
         let (search_snapshot, through) = self.race(Channel::Search, request, needs_relay).await;
@@ -318,12 +363,7 @@ impl StoreClient {
     where
         R: Request<Reply = Result<T, DatabaseError>>,
     {
-        // The other node may still use a database that this one's seeds have left.
-        let identity = &self.network.cluster().identity;
-        identity.check_seeds(identity.id()).await.ok()?;
-        let reply = self.network.on(channel).call(relay, request).await.ok()?;
-        // Or it may reach only one of two databases that this node knows to be running.
-        classify(reply).ok().filter(|_| self.network.twin_stores().is_none())
+        classify(self.network.on(channel).call(relay, request).await.ok()?).ok()
     }
 
     /// Relays another node's call. It answers as a store that does not lead, if it gets no reply
@@ -390,13 +430,22 @@ impl StoreClient {
     where
         R: Request<Reply = Result<T, DatabaseError>>,
     {
-        let guess = *self.guess.borrow();
-        let lookup = LeaderLookup { members: &self.members, guess, hedge_after };
-        let (leader, reply) = lookup.call(&self.network.on(channel), request, classify).await;
-        if leader != guess {
-            self.guess.send_if_modified(|guess| std::mem::replace(guess, leader) != leader);
+        let network = self.network.on(channel);
+        let mut changes = self.members.subscribe();
+        loop {
+            let members = changes.borrow_and_update().clone();
+            let guess = *self.guess.borrow();
+            let lookup = LeaderLookup { members: &members, guess, hedge_after };
+            let (leader, reply) = tokio::select! {
+                biased;
+                answer = lookup.call(&network, request, classify) => answer,
+                _ = changes.changed() => continue,
+            };
+            if leader != guess {
+                self.guess.send_if_modified(|guess| std::mem::replace(guess, leader) != leader);
+            }
+            return reply;
         }
-        reply
     }
 }
 

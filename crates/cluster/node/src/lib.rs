@@ -13,6 +13,7 @@
 mod cleanup_rounds;
 mod coalesced_poll;
 mod database;
+mod database_status;
 mod executor;
 mod feed_bookmark;
 mod http;
@@ -39,6 +40,7 @@ use snapdex_protocol::discovery::NodeDiscovery;
 use snapdex_protocol::failure_detector::FailureDetector;
 use snapdex_protocol::maintenance::VouchForSurvivors;
 use snapdex_protocol::map::{NodeInfo, ReplicaGroup};
+use snapdex_protocol::record::ReportStranded;
 use snapdex_protocol::{Cluster, ClusterIdentity, DataFolder, Network, Router, bind};
 use snapdex_runtime::priority::Priority;
 use tokio::net::TcpListener;
@@ -46,10 +48,11 @@ use tokio::runtime::Runtime;
 
 use crate::coalesced_poll::CoalescedPoll;
 use crate::database::DatabaseClient;
+use crate::database_status::StrandedServers;
 use crate::executor::RequestExecutor;
 pub use crate::feed_bookmark::BookmarkKeeper;
 use crate::http::AccessControl;
-use crate::map::MapVoter;
+use crate::map::{EpochCheck, MapVoter};
 use crate::node::Node;
 use crate::search::{Coordinator, SearchResources};
 use crate::shards::LocalReplicas;
@@ -128,7 +131,7 @@ pub async fn run(config: Config) -> Result<()> {
         is_open_on_loopback,
     )?;
     let folder = DataFolder::claim(&dir, &cluster, &name)?;
-    cluster.identity = ClusterIdentity::open(folder.path(), &cluster, &info.member, &join);
+    cluster.identity = ClusterIdentity::open(folder.path(), &cluster, &info.member);
     // A roster may list two nodes at one address, if one of them is dead, so it is not checked.
     if join.is_empty() {
         cluster.check().map_err(|problem| anyhow!(problem))?;
@@ -164,13 +167,15 @@ async fn serve(
     let executor = RequestExecutor::start(resources.cores)?;
     let requests = &executor.runtime().clone();
     let network = Network::with_search_runtime(&cluster, requests.clone());
-    let database = DatabaseClient::new(me, network.clone(), requests);
     let discovery = NodeDiscovery::open(folder.path(), network.clone());
-    let witness = witness::Witness::start(database.clone(), network.clone());
     let options = Options { has_witness: true, ..Options::default() };
     let consensus = disk.open_log(&network, options).await?;
     let map_voter =
         MapVoter::new(folder.path(), me, disk.clone(), consensus.clone(), discovery.clone());
+    let map_voter = Arc::new(map_voter);
+    let epochs = EpochCheck::start(map_voter.clone(), requests);
+    let database = DatabaseClient::new(me, network.clone(), epochs, requests);
+    let witness = witness::Witness::start(database.clone());
 
     let shards_dir = folder.path().join("shards");
     let shards = Arc::new(LocalReplicas::new(
@@ -192,10 +197,11 @@ async fn serve(
         resources,
         &metrics,
     )?);
-    let polled = discovery.clone();
+    let stranded = StrandedServers::default();
+    let polled = (discovery.clone(), stranded.clone());
     let status = CoalescedPoll::start(move || {
-        let discovery = polled.clone();
-        async move { status::gather(&discovery, me).await }
+        let (discovery, stranded) = polled.clone();
+        async move { status::gather(&discovery, &stranded, me).await }
     });
     let polled = network.clone();
     let store_metrics = CoalescedPoll::start(move || metrics::fetch_from_stores(polled.clone()));
@@ -217,8 +223,13 @@ async fn serve(
     let mut parts = tokio::task::JoinSet::<Result<()>>::new();
     let router =
         node.routes(consensus.routes(discovery.routes(Router::of(me), Some(info.clone()))));
-    let router =
-        router.request_with(&consensus, async |consensus, VouchForSurvivors| consensus.vouch());
+    let vouched = (consensus.clone(), node.map_voter.witnesses.clone());
+    let router = router
+        .request_with(&vouched, async |(consensus, witnesses), VouchForSurvivors| {
+            consensus.vouch();
+            witnesses.vouch();
+        })
+        .request_with(&stranded, async |stranded, ReportStranded(address)| stranded.note(address));
     let router = disk.routes(router).with_search_runtime(requests.clone());
     let detector = FailureDetector::new(me, discovery.clone());
     let router = detector.routes(router, || false);
@@ -230,7 +241,6 @@ async fn serve(
     let refounding = node.clone();
     let bookmark_path = folder.path().join(feed_bookmark::FILE);
     parts.spawn(bookmark.keep(bookmark_path, database.clone(), shards.feed.cursor()).map(Ok));
-    let shards_witness = witness.clone();
     parts.spawn(router.serve(peer_listener, &cluster).map(Ok));
     let serving_http = async move {
         http::serve(node, TcpListener::from_std(http.socket)?, http.access, http.max_connections)
@@ -240,7 +250,7 @@ async fn serve(
     parts.spawn(executor.spawn(serving_http));
     parts.spawn(async move {
         opening.map_voter.check_map_if_alone(|group| group != ReplicaGroup::Map).await;
-        shards.follow(&following_map, &shards_witness, replicas.handle()).await
+        shards.follow(&following_map, &witness, replicas.handle()).await
     });
     parts.spawn(async move {
         let Node { shards, coordinator, metrics, .. } = &*following_feed;
@@ -252,19 +262,16 @@ async fn serve(
         Ok(())
     });
     parts
-        .spawn(disk.clone().run_component(async move { keeping.map_voter.follow(&witness).await }));
+        .spawn(disk.clone().run_component(async move { keeping.map_voter.follow().await }));
     parts.spawn(discovery.clone().run(info.member.clone()).map(Ok));
     parts.spawn(snapdex_protocol::latency::log_stalls().map(Ok));
     parts.spawn(detector.run(consensus).map(Ok));
-    let dir = folder.path().to_owned();
     parts.spawn(async move {
         tokio::join!(
-            map::bootstrap_if_new(&discovery, me),
+            map::bootstrap_if_new(&discovery, &refounding.map_voter.witnesses, me),
             refounding.map_voter.refound_when_stuck(),
             refounding.map_voter.give_way_when_split(),
             map::stay_registered(&discovery, &info),
-            map::follow_seeds(&dir, &discovery, &info.member),
-            map::forget_former_stores(&dir, &discovery.network)
         );
         Ok(())
     });

@@ -217,7 +217,7 @@ impl Metrics {
 /// Stores serve no HTTP, so any node fetches their metrics. A store that is silent is left out.
 pub async fn fetch_from_stores(network: Network) -> String {
     const TIMEOUT: Duration = Duration::from_secs(1);
-    let stores = &network.cluster().stores;
+    let stores = &network.stores();
     let mut replies = network.call_all(stores, &ReadLatencies, TIMEOUT).await;
     render_stores(
         stores.iter().filter_map(|store| Some((store.name.clone(), replies.remove(&store.id())?))),

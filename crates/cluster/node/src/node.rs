@@ -5,14 +5,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use snapdex_mvcc::{IncarnationNonce, Position};
+use snapdex_mvcc::Position;
 use snapdex_protocol::Router;
 use snapdex_protocol::discovery::NodeDiscovery;
 use snapdex_protocol::maintenance::{CLEANUP_ROUND, CleanUp, CleanupProgress};
 use snapdex_protocol::map::ClusterMap;
+use snapdex_protocol::record::{Adopt, AskTerms, ChangeEnrolment, ClaimEpoch, RaiseFloors};
 use snapdex_protocol::status::{ClusterStatus, NodeReport};
 use snapdex_protocol::to_node::{
-    AppendBatch, AppendReply, ChangeMap, CommitNotice, GetNodeReport, IdentifyDatabase, LONG_POLL,
+    AppendBatch, AppendReply, ChangeMap, CommitNotice, GetNodeReport, LONG_POLL,
     MapOffer, NotLeader, Ping, SearchAtSnapshot, WatchMap,
 };
 use snapdex_schema::{ErrorKind, Result};
@@ -21,7 +22,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use crate::cleanup_rounds::CleanupRound;
 use crate::coalesced_poll::CoalescedPoll;
 use crate::executor::{MAX_SMALL_BODY_BYTES, RequestExecutor, offload_if};
-use crate::map::{ChangeRoster, MapVoter};
+use crate::map::{ChangeRoster, EpochCheck, MapVoter};
 use crate::metrics::Metrics;
 use crate::search::{Coordinator, Deadline, out_of_memory};
 use crate::shards::LocalReplicas;
@@ -34,7 +35,7 @@ const GRACE_PERIOD: Duration = Duration::from_millis(200);
 pub struct Node {
     pub name: String,
     pub discovery: NodeDiscovery,
-    pub map_voter: MapVoter,
+    pub map_voter: Arc<MapVoter>,
     pub shards: Arc<LocalReplicas>,
     pub coordinator: Arc<Coordinator>,
     pub executor: RequestExecutor,
@@ -51,8 +52,14 @@ impl Node {
     /// Adds the answers to everything that links and other nodes ask.
     pub fn routes(self: &Arc<Self>, router: Router) -> Router {
         let shards = self.shards.clone();
+        let voter = &self.map_voter;
         self.coordinator
-            .routes(router)
+            .routes(EpochCheck::routes(voter, router))
+            .request_with(voter, async |it, ask: AskTerms| it.member()?.terms(&ask).await)
+            .request_with(voter, async |it, claim: ClaimEpoch| it.member()?.grant(claim).await)
+            .request_with(voter, async |it, raise: RaiseFloors| it.member()?.raise_floors(raise).await)
+            .request_with(voter, async |it, change: ChangeEnrolment| it.member()?.change_enrolment(change).await)
+            .request_with(voter, async |it, adopt: Adopt| it.member()?.adopt(adopt).await)
             .request_with(self, Node::append)
             .request_with(self, Node::change_map)
             .request_with(self, Node::change_roster)
@@ -63,7 +70,6 @@ impl Node {
                 shards.get(shard).inspect(|handle| handle.committed(logged));
             })
             .request(async |Ping| ())
-            .request_with(self, Node::identify_database)
             .request_with(self, Node::queue_search)
             .cancellable::<SearchAtSnapshot>()
             .with_reply_memory(self.coordinator.request_memory.clone())
@@ -100,11 +106,6 @@ impl Node {
         timeout(LONG_POLL, self.map_voter.offer(&watch)).await.ok()
     }
 
-    async fn identify_database(self: Arc<Self>, _: IdentifyDatabase) -> Option<IncarnationNonce> {
-        let fresh = timeout(LONG_POLL, self.coordinator.database.fresh()).await;
-        Some(fresh.ok()?.ok()?.snapshot.nonce)
-    }
-
     pub async fn report(self: Arc<Self>, GetNodeReport { expected }: GetNodeReport) -> NodeReport {
         let map_version = self.coordinator.map.borrow().version;
         let handle = self.shards.all();
@@ -121,6 +122,7 @@ impl Node {
             replicas: join_all(replicas).await,
             unusable_shards: self.shards.unusable(),
             map_group_nonce,
+            awaited_witnesses: self.map_voter.witnesses.awaited(),
         }
     }
 

@@ -12,7 +12,7 @@ use snapdex_protocol::fitness::LeaderFitness;
 use snapdex_protocol::status::{
     ClusterProblem, ClusterStatus, Health, MemberStatus, ProblemKind, RejoinObstacle,
 };
-use snapdex_protocol::{MOVED_DATABASE_ADVICE, MemberId, Network};
+use snapdex_protocol::{MemberId, Network};
 
 /// The problems that the members' `reports` show, in a cluster whose `status` is otherwise complete.
 pub fn diagnose(
@@ -31,21 +31,12 @@ pub fn diagnose(
     };
     let (running, down): (Vec<_>, Vec<_>) = members.into_iter().partition(is_running);
     let absence = |member: &MemberStatus| {
-        let is_store = status.stores.iter().any(|store| store.name == member.name);
         if network.is_foreign(MemberId::of(&member.name)) {
             is_replaced(member)
-        } else if is_store && network.may_have_missed_move() {
-            may_have_moved(member)
         } else {
             is_down(status, member)
         }
     };
-    if let Some(message) = network.twin_stores().or(network.cluster().identity.seed_objection()) {
-        // The stores would be listed as down or cut off, with advice that does not help.
-        let members = status.stores.iter().map(|store| store.name.clone()).collect();
-        let kind = ProblemKind::Down;
-        return vec![ClusterProblem { kind, members, health: Health::Red, message }];
-    }
     let mut problems: Vec<_> = down.into_iter().map(absence).collect();
     problems.extend(broken_links(&running, reports));
     problems.extend(slow_members(status, &status.stores, reports));
@@ -99,16 +90,7 @@ fn is_replaced(member: &MemberStatus) -> ClusterProblem {
     let MemberStatus { name, address, .. } = member;
     let message = format!(
         "The {name} at {address} belongs to another cluster of the same name. Check its address and \
-         its folder. If it is a new database, the nodes join it when it creates an index."
-    );
-    let members = vec![name.clone()];
-    ClusterProblem { kind: ProblemKind::Down, members, health: Health::Green, message }
-}
-
-fn may_have_moved(store: &MemberStatus) -> ClusterProblem {
-    let MemberStatus { name, address, .. } = store;
-    let message = format!(
-        "{name} does not answer at {address}. {MOVED_DATABASE_ADVICE} Otherwise start {name} again."
+         its folder."
     );
     let members = vec![name.clone()];
     ClusterProblem { kind: ProblemKind::Down, members, health: Health::Green, message }

@@ -21,15 +21,18 @@ use snapdex_protocol::to_database::{GetStoreReport, IndexCatalogueEntry, SearchS
 use snapdex_protocol::to_node::GetNodeReport;
 use snapdex_protocol::{Member, MemberId, Network};
 
+use crate::database_status::{self, StrandedServers};
 use crate::placement::{self, NodeReports};
 use crate::problem_diagnosis;
 
 const TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Asks every store and node for its status.
-pub async fn gather(discovery: &NodeDiscovery, me: MemberId) -> ClusterStatus {
+pub async fn gather(discovery: &NodeDiscovery, stranded: &StrandedServers, me: MemberId) -> ClusterStatus {
     let members: Vec<_> = discovery.cluster().members().cloned().collect();
-    let (mut status, mut disks, links) = tokio::join!(
+    let map = discovery.map.get();
+    let (epoch_problem, mut status, mut disks, links) = tokio::join!(
+        database_status::epoch_problem(&discovery.network, &map, stranded),
         gather_groups(discovery, me),
         discovery.network.call_all(&members, &CheckDisk, TIMEOUT),
         discovery.network.call_all(&members, &GetPeerHealth, TIMEOUT)
@@ -38,6 +41,7 @@ pub async fn gather(discovery: &NodeDiscovery, me: MemberId) -> ClusterStatus {
         member.disk = disks.remove(&MemberId::of(&member.name));
     }
     let of_members = problem_diagnosis::diagnose(&status, &links, &discovery.network);
+    status.problems.splice(..0, epoch_problem);
     status.problems.extend(of_members);
     status.health =
         status.problems.iter().map(|problem| problem.health).fold(status.health, Ord::min);
@@ -99,12 +103,18 @@ async fn gather_groups(discovery: &NodeDiscovery, me: MemberId) -> ClusterStatus
         |store: &&Member| stores.get(&store.id()).is_some_and(|report| report.awaits_catalogue);
     let locked_out = cluster.stores.iter().filter(awaits_catalogue).map(locked_catalogue);
     let broken = broken_indexes.iter().map(|name| broken_index(name, leader));
+    let warnings = cluster.stores.iter().flat_map(|store| {
+        let warnings = stores.get(&store.id()).into_iter().flat_map(|report| &report.warnings);
+        warnings.map(|it| database_status::problem(vec![store.name.clone()], Health::Green, it.clone()))
+    });
+    let awaited = database_status::witness_problem(nodes.values());
     ClusterStatus {
+        database: database_status::describe(&map),
         cluster: cluster.name.clone(),
         health: shards.chain(health).min().unwrap_or(Health::Red),
-        problems: locked_out.chain(broken).collect(),
+        problems: awaited.into_iter().chain(locked_out).chain(broken).chain(warnings).collect(),
         position,
-        stores: discovery.present_stores().iter().map(store).collect(),
+        stores: cluster.stores.iter().map(store).collect(),
         nodes: cluster.nodes.iter().map(node).collect(),
         indexes,
         moves: map
@@ -181,7 +191,7 @@ async fn lost_indexes(network: &Network, before: &SearchSnapshot, map: &ClusterM
     if missing.is_empty() {
         return Vec::new();
     }
-    let stores = network.call_all(&network.cluster().stores, &GetStoreReport, TIMEOUT).await;
+    let stores = network.call_all(&network.stores(), &GetStoreReport, TIMEOUT).await;
     let now = leader(&stores).and_then(|leader| leader.present.as_ref());
     let is_wanted =
         |index: &&IndexCatalogueEntry| now.is_none_or(|now| now.indexes.contains(index));

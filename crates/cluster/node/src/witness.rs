@@ -1,29 +1,24 @@
-//! The database as the witness of the shards' groups and of the map's.
+//! The database as the witness of the shards' groups. The map has [its own](crate::map::Witnesses).
 //!
 //! A majority of a group may go on without its silent members if one of them attests that it holds
 //! all that the database relies on (see `consensus/member/rejoin.rs`). For a shard, that is the
 //! backfill and the marks of every commit up to a fresh snapshot, which is also what a replica must
 //! have before it answers, and the marks of the commits that are on their way to the database's log.
 //! For a generation that is being built, it is whatever a commit or the builder was told is durable.
-//! The link sends the shard's other changes again, unless the shard acknowledges them anew. For the
-//! map, it is every change that the stores have heard of, and every generation that serves an index.
+//! The link sends the shard's other changes again, unless the shard acknowledges them anew.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use snapdex_consensus::{Challenge, Group};
-use snapdex_mvcc::{Generation, ShardId};
-use snapdex_protocol::Network;
-use snapdex_protocol::discovery::GetMapId;
-use snapdex_protocol::map::{ClusterMap, MapId};
+use snapdex_mvcc::ShardId;
 use snapdex_protocol::to_database::{ReliedOn, SearchSnapshot};
 use tokio::time::{sleep, timeout};
 
 use crate::coalesced_poll::CoalescedPoll;
 use crate::database::DatabaseClient;
 
-const STORE_TIMEOUT: Duration = Duration::from_millis(500);
 const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
@@ -35,9 +30,6 @@ pub struct Witness(Arc<CoalescedPoll<Option<Testimony>>>);
 #[derive(Clone)]
 pub struct Testimony {
     pub fresh: SearchSnapshot,
-    /// The maps of the stores that answered.
-    maps: Vec<MapId>,
-    stores: usize,
 }
 
 /// The last time that one replica had its shard's acknowledgements voided.
@@ -70,15 +62,12 @@ impl Voiding {
 }
 
 impl Witness {
-    pub fn start(database: DatabaseClient, network: Network) -> Witness {
+    pub fn start(database: DatabaseClient) -> Witness {
         Witness(Arc::new(CoalescedPoll::start(move || {
             let database = database.clone();
-            let network = network.clone();
             async move {
                 let fresh = timeout(SNAPSHOT_TIMEOUT, database.fresh()).await.ok()?.ok()?;
-                let stores = &network.cluster().stores;
-                let maps = network.call_all(stores, &GetMapId, STORE_TIMEOUT).await;
-                Some(Testimony { fresh, maps: maps.into_values().collect(), stores: stores.len() })
+                Some(Testimony { fresh })
             }
         })))
     }
@@ -96,18 +85,5 @@ impl Witness {
             }
             sleep(RETRY_PAUSE).await;
         }
-    }
-}
-
-impl Testimony {
-    /// The generations that serve indexes.
-    pub fn generations(&self) -> impl Iterator<Item = Generation> {
-        self.fresh.indexes.iter().filter(|index| !index.is_stale()).map(|index| index.generation)
-    }
-
-    /// Whether `map` has every change that most stores have heard of, and no store has a later one.
-    pub fn is_current(&self, map: &ClusterMap) -> bool {
-        let ancestors = self.maps.iter().filter(|&&id| map.descends_from(id)).count();
-        2 * ancestors > self.stores && !self.maps.iter().any(|&id| map.may_precede(id))
     }
 }

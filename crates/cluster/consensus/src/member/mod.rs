@@ -231,11 +231,12 @@ impl Member {
     }
 
     pub fn status(&self) -> Status {
-        let is_active = self.rejoin.is_recovered() && !self.is_abstaining && !self.is_foreign;
+        let has_rejoined = self.rejoin.is_recovered() && !self.is_foreign && self.is_voter(self.me());
         Status {
             term: self.raft.term,
             leader: self.leader(),
-            voting: is_active && self.is_voter(self.me()),
+            voting: has_rejoined && !self.is_abstaining,
+            has_rejoined,
             obstacle: self.obstacle(),
             went_back: self.provenance.went_back,
             needs_checkpoint: self.needs_checkpoint(),

@@ -55,7 +55,13 @@ impl Claimant {
     /// while another kept the grant.
     async fn has_floor(&self, server: &dyn Server, epoch: Epoch, folder: FolderId) -> bool {
         let ask = AskTerms { process: self.0.process.clone(), folder };
-        let Ok((terms, map)) = self.0.nodes.call_map(&ask).await else { return false };
+        let (terms, map) = loop {
+            match self.0.nodes.call_map(&ask).await {
+                Ok(answer) => break answer,
+                Err(Standing::Unreached) => sleep(FLOOR_INTERVAL).await,
+                Err(_) => return false,
+            }
+        };
         match terms.floor.filter(|_| map.record.epoch == epoch) {
             Some(floor) => until_known(|| server.contains(floor)).await,
             None => false,

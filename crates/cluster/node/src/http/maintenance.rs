@@ -8,12 +8,14 @@ use axum::extract::State;
 use serde::Deserialize;
 use serde_json::json;
 use snapdex_protocol::maintenance::{AcceptLoss, VouchForSurvivors};
+use snapdex_protocol::record::{Standing, Testify};
 use snapdex_protocol::status::{NodeReport, RejoinObstacle, StoreReport};
 use snapdex_protocol::to_database::GetStoreReport;
 use snapdex_protocol::to_node::GetNodeReport;
 use snapdex_protocol::{Cluster, Member, MemberId};
 use snapdex_schema::ErrorKind;
 
+use super::database::adopt_server;
 use super::request::{HandlerResult, HttpRequest};
 use crate::node::Node;
 use crate::search::Deadline;
@@ -125,7 +127,12 @@ pub async fn accept_loss(State(node): State<Arc<Node>>, call: HttpRequest) -> Ha
             )))?;
         }
     } else if reporter(RejoinObstacle::MajorityLost).is_none() {
-        Err(ErrorKind::Invalid.because("no store is waiting for a loss to be accepted"))?;
+        let testimonies = network.call_all(&stores, &Testify, TIMEOUT).await.into_values();
+        let behind = testimonies.filter(|it| it.standing == Standing::LacksFloor).last();
+        let nothing = || ErrorKind::Invalid.because("no store is waiting for a loss to be accepted");
+        let Member { name, address } = behind.ok_or_else(nothing)?.process.member;
+        adopt_server(&node, address, true).await?;
+        return call.reply(json!({"accepted_by": [name]}).to_string());
     }
     let told = network.call_all(&stores, &AcceptLoss, TIMEOUT).await;
     let told = stores.iter().filter(|store| told.contains_key(&store.id()));

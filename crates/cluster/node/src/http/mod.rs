@@ -3,6 +3,7 @@
 mod access;
 mod cluster;
 mod connections;
+mod database;
 mod maintenance;
 mod nodes;
 mod pins;
@@ -57,6 +58,8 @@ pub async fn serve(
         .route("/_placement", operation(get(nodes::settings).put(nodes::change_settings)))
         .route("/_vouch", operation(post(maintenance::vouch)))
         .route("/_accept_loss", operation(post(maintenance::accept_loss)))
+        .route("/_database/adopt", operation(post(database::adopt)))
+        .route("/_database/detach", operation(post(database::detach)))
         .route("/", get(cluster::welcome))
         .route("/{index}", head(cluster::exists))
         .route("/{index}/_mapping", get(cluster::mapping))

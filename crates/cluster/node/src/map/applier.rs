@@ -1,5 +1,6 @@
 //! A map voter's replica of the cluster map: the last map in the group's log, rewritten whole after
-//! each change.
+//! each change. Floors rise ten times a second, so they have entries of their own, which make no new
+//! version and are saved only now and then.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -11,10 +12,11 @@ use serde::{Deserialize, Serialize};
 use snapdex_consensus::{Entry, Event, Events, Group};
 use snapdex_disk::DiskMonitor;
 use snapdex_protocol::map::ClusterMap;
+use snapdex_protocol::record::RaiseFloors;
 use snapdex_protocol::{CachedMap, is_damage, state_file};
 use tokio::sync::watch;
 use tokio::task::block_in_place;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout_at};
 
 const FILE: &str = "map";
 const CHECK_INTERVAL: Duration = Duration::from_secs(5);
@@ -25,6 +27,23 @@ pub struct MapApplier {
     saved: SavedMap,
     copy: CachedMap,
     applied: watch::Sender<AppliedMap>,
+}
+
+/// An entry of the group's log, unless it is one of Raft's own.
+#[derive(Serialize, Deserialize)]
+pub enum MapEntry {
+    Map(Arc<ClusterMap>),
+    Floors(RaiseFloors),
+}
+
+impl MapEntry {
+    /// The map that `entry` holds, if it holds one.
+    pub fn map_in(entry: &Entry) -> Option<Arc<ClusterMap>> {
+        match postcard::from_bytes(&entry.data).ok()? {
+            MapEntry::Map(map) => Some(map),
+            MapEntry::Floors(_) => None,
+        }
+    }
 }
 
 /// The state of the replica.
@@ -96,7 +115,7 @@ impl MapApplier {
         }
     }
 
-    /// What has been applied and saved.
+    /// What has been applied. All of it but the latest floors has been saved.
     pub fn subscribe(&self) -> watch::Receiver<AppliedMap> {
         self.applied.subscribe()
     }
@@ -104,18 +123,29 @@ impl MapApplier {
     /// Applies the group's log. It ends only on an error.
     pub async fn run(mut self, group: &Group, mut events: Events) -> Result<()> {
         self.save(group)?;
+        let mut next_check = Instant::now() + CHECK_INTERVAL;
+        let mut has_unsaved_floors = false;
         loop {
-            let Ok(event) = timeout(CHECK_INTERVAL, events.next()).await else {
+            let Ok(event) = timeout_at(next_check, events.next()).await else {
                 self.repair(group)?;
+                if std::mem::take(&mut has_unsaved_floors) {
+                    self.save(group)?;
+                }
+                next_check = Instant::now() + CHECK_INTERVAL;
                 continue;
             };
             match event.context("the map's Raft group has stopped")? {
                 Event::Committed(entries) => {
-                    entries.iter().for_each(|entry| self.saved.apply(entry));
-                    self.save(group)?;
+                    has_unsaved_floors = true;
+                    entries.iter().for_each(|entry| has_unsaved_floors &= self.saved.apply(entry));
+                    match has_unsaved_floors {
+                        true => _ = self.applied.send_replace(self.saved.state()),
+                        false => self.save(group)?,
+                    }
                 }
                 Event::Export(export) => {
                     self.repair(group)?;
+                    self.save(group)?;
                     export.provide(self.saved.applied, std::slice::from_ref(&self.path));
                 }
                 Event::Import(import) => {
@@ -157,11 +187,17 @@ impl SavedMap {
         AppliedMap { index: self.applied, map: self.map.clone() }
     }
 
-    /// An entry that is not a map is one of Raft's own.
-    fn apply(&mut self, entry: &Entry) {
+    /// Returns whether the entry only raises floors.
+    fn apply(&mut self, entry: &Entry) -> bool {
         self.applied = entry.index;
-        if let Ok(map) = postcard::from_bytes(&entry.data) {
-            self.map = map;
+        match postcard::from_bytes(&entry.data) {
+            Ok(MapEntry::Floors(RaiseFloors { epoch, floors })) => {
+                Arc::make_mut(&mut self.map).record.raise_floors(epoch, &floors);
+                return true;
+            }
+            Ok(MapEntry::Map(map)) => self.map = map,
+            Err(_) => {}
         }
+        false
     }
 }

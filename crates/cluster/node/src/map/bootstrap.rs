@@ -3,9 +3,9 @@
 //! A node with no map is either in a new cluster, or has had its folder emptied in an old one. The
 //! old cluster's nodes may by now differ from those on its command line, and a second map would
 //! create a second cluster with the same name. So the node asks every member that it knows of, and
-//! every member that those know of. That includes the stores, which never change and remember the
+//! every member that those know of. That includes the stores, which remember the
 //! roster. The cluster is new only if all answer and no node has a map. The first node by name then
-//! makes the map, and the others copy it.
+//! makes the map, with the record that its witnesses have, and the others copy it.
 //!
 //! In a new cluster every node would ask every other, and each answer lists them all. To avoid that
 //! cost, a node that finds the first node up, and without a map, leaves the asking to it.
@@ -20,9 +20,11 @@ use std::time::Duration;
 
 use snapdex_protocol::discovery::{ClusterDescription, DescribeCluster, NodeDiscovery};
 use snapdex_protocol::map::{ClusterMap, NodeInfo, ReplicaGroup, RosterEntry};
+use snapdex_protocol::record::DatabaseRecord;
 use snapdex_protocol::{MemberId, Membership, Network};
 use tokio::time::{Instant, sleep};
 
+use super::Witnesses;
 use crate::placement;
 
 const TIMEOUT: Duration = Duration::from_secs(1);
@@ -38,7 +40,7 @@ struct BootstrapNodes {
 }
 
 /// Returns once this node has a map, whether it made the map or copied it.
-pub async fn bootstrap_if_new(discovery: &NodeDiscovery, me: MemberId) {
+pub async fn bootstrap_if_new(discovery: &NodeDiscovery, witnesses: &Witnesses, me: MemberId) {
     let mut next_warning = Instant::now() + WARNING_INTERVAL;
     while discovery.map.get().is_placeholder() {
         if another_node_bootstraps(&discovery.network, me).await {
@@ -47,8 +49,15 @@ pub async fn bootstrap_if_new(discovery: &NodeDiscovery, me: MemberId) {
         }
         match poll_members(&discovery.network).await {
             Ok(roll) if roll.nodes.first().is_some_and(|first| first.member.id() == me) => {
+                let hearing = witnesses.question(&DatabaseRecord::default(), &[]).await;
+                if !hearing.awaited().is_empty() {
+                    sleep(TIMEOUT / 4).await;
+                    continue;
+                }
                 tracing::info!("no node has a map, so the cluster is new");
-                discovery.map.offer_hint(Arc::new(first_map(roll)));
+                let record = hearing.latest_record().cloned().unwrap_or_default();
+                let record = DatabaseRecord { adoption: None, ..record };
+                discovery.map.offer_hint(Arc::new(ClusterMap { record, ..first_map(roll) }));
             }
             Err(awaited) if Instant::now() >= next_warning => {
                 tracing::warn!("this node has no map, and waits for {}", awaited.join(", "));
@@ -108,7 +117,7 @@ fn first_map(BootstrapNodes { nodes, removed }: BootstrapNodes) -> ClusterMap {
     let mut map = ClusterMap { version: 1, roster: entries.collect(), ..ClusterMap::default() };
     (map.bootstrap_id, map.moved) = (rand::random(), removed);
     map.group_nonce = rand::random();
-    map.begin_epoch(rand::random());
+    map.begin_term(rand::random());
     map.map_voters = placement::place_map_voters(&map);
     map.memberships.insert(ReplicaGroup::Map, Membership::initial(&map.map_voters));
     map

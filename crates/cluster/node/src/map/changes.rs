@@ -9,7 +9,7 @@ use snapdex_mvcc::{Generation, ShardId};
 use snapdex_protocol::map::{
     ClusterMap, DesiredNodeState, IndexRouting, NodeInfo, ReplicaGroup, RosterEntry,
 };
-use snapdex_protocol::to_node::{ChangeMap, GetNodeReport, NotLeader};
+use snapdex_protocol::to_node::{ChangeMap, GenerationChange, GetNodeReport, NotLeader};
 use snapdex_protocol::{MemberId, Membership, requests};
 use snapdex_schema::{Error, ErrorKind, Result};
 
@@ -39,11 +39,14 @@ requests! {
 }
 
 impl MapGroupMember {
-    /// Adds or drops generations, if this node leads the group.
-    pub async fn change(&self, change: ChangeMap) -> Result<Arc<ClusterMap>, NotLeader> {
+    /// Adds or drops generations, if this node leads the group and the caller holds the epoch.
+    pub async fn change(&self, ChangeMap { epoch, change }: ChangeMap) -> Result<Arc<ClusterMap>, NotLeader> {
+        let is_holder = |map: &ClusterMap| map.record.epoch == epoch;
         let edited = match change {
-            ChangeMap::Drop(dropped) => self.edit(|map| drop_generations(map, &dropped)).await,
-            ChangeMap::Add { generation, definition, start } => {
+            GenerationChange::Drop(dropped) => {
+                self.edit(|map| is_holder(map).then(|| drop_generations(map, &dropped))).await
+            }
+            GenerationChange::Add { generation, definition, start } => {
                 self.group.read_index().await.map_err(|_| self.not_leader())?;
                 let nodes = self.copy.get().nodes();
                 let poll_members = GetNodeReport::default();
@@ -52,7 +55,7 @@ impl MapGroupMember {
                 let routing =
                     IndexRouting { generation, definition, start, shards: vec![], initial_boots };
                 let node_reports = NodeReports::new(&up, &NodeReports::default());
-                self.edit(|map| add_generation(map, &node_reports, routing)).await
+                self.edit(|map| is_holder(map).then(|| add_generation(map, &node_reports, routing))).await
             }
         };
         Ok(edited?.1)

@@ -1,7 +1,8 @@
 //! The Raft group that replicates the cluster map.
 //!
 //! The map is small and changes rarely, so each log entry is a whole new map, and applying one
-//! needs no logic. The leader makes one change at a time, to the latest map.
+//! needs no logic. The leader makes one change at a time, to the latest map. It also decides which
+//! database the cluster follows (`grants.rs`, `adoption.rs`).
 //!
 //! The leader is also the authority on which map is live (see `protocol/cached_map.rs`). It takes
 //! that map from the group's log, and never from this process's cached copy.
@@ -10,16 +11,18 @@
 //! map, as it does for shards. The very first map is made outside the group (`bootstrap.rs`), and so
 //! is the first of a group that replaces one which is stuck (`refounding.rs`).
 
+mod adoption;
 mod allocator;
 mod applier;
 mod bootstrap;
 mod changes;
+mod epoch_check;
+mod grants;
 mod joining;
 mod pending_proposal;
 mod refounding;
-mod seed_members;
-mod seeds;
 mod stalled_copies;
+mod witnesses;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -28,10 +31,11 @@ use std::time::Duration;
 
 use anyhow::Result;
 use parking_lot::RwLock;
-use snapdex_consensus::{Challenge, Consensus, Entry, Group, GroupId};
+use snapdex_consensus::{Consensus, Entry, Group, GroupId};
 use snapdex_disk::DiskMonitor;
-use snapdex_protocol::discovery::NodeDiscovery;
+use snapdex_protocol::discovery::{GetMapCopy, NodeDiscovery};
 use snapdex_protocol::map::{ClusterMap, ReplicaGroup};
+use snapdex_protocol::record::RaiseFloors;
 use snapdex_protocol::status::GroupReport;
 use snapdex_protocol::to_node::{MapAuthority, MapOffer, NotLeader, WatchMap};
 use snapdex_protocol::{CachedMap, MemberId, Network};
@@ -39,19 +43,22 @@ use tokio::sync::{Mutex, watch};
 use tokio::task::block_in_place;
 use tokio::time::{sleep, timeout};
 
-use self::applier::{AppliedMap, MapApplier};
+use self::applier::{AppliedMap, MapApplier, MapEntry};
 pub use self::bootstrap::bootstrap_if_new;
 pub use self::changes::ChangeRoster;
-pub use self::joining::{ask_leader, discover_cluster, forget_former_stores, stay_registered};
+use self::epoch_check::EpochStamp;
+pub use self::epoch_check::{EpochCheck, PendingEpoch};
+pub use self::joining::{ask_leader, call_leader, discover_cluster, stay_registered};
 use self::pending_proposal::PendingProposal;
-pub use self::seeds::follow_seeds;
+pub use self::witnesses::Witnesses;
 use crate::raft_group_helpers;
-use crate::witness::{Testimony, Witness};
 
 /// A leader that no majority has confirmed in this time offers its copy as any other node would.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long an only voter waits before it discards its files, so that it cannot do so in a loop.
 const DISCARD_PAUSE: Duration = Duration::from_secs(1);
+const ATTESTATION_PAUSE: Duration = Duration::from_millis(500);
+const VOTER_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Each bootstrap and each refounding has its own Raft group. Otherwise an old disk could bring back
 /// a log with the same terms and indexes but different entries.
@@ -68,6 +75,7 @@ pub struct MapVoter {
     disk: DiskMonitor,
     consensus: Consensus,
     discovery: NodeDiscovery,
+    pub witnesses: Witnesses,
     member: RwLock<Option<Arc<MapGroupMember>>>,
 }
 
@@ -79,10 +87,13 @@ pub struct MapGroupMember {
     applied: watch::Receiver<AppliedMap>,
     /// The map by which this member joined. A group's first map is in no log, and is known only so.
     first: Arc<ClusterMap>,
-    /// The last term in which this member began an epoch of the map, or 0.
-    epoch_term: AtomicU64,
+    /// The last term in which this member began a term of the map, or 0.
+    begun_term: AtomicU64,
     /// Held from reading the map until the next has been applied.
     editing: Mutex<PendingProposal>,
+    adopting: Mutex<()>,
+    /// What the log ended with, and the value of [`Group::log_changes`] at which it was read.
+    logged_stamp: parking_lot::Mutex<Option<(u64, Option<EpochStamp>)>>,
 }
 
 impl MapVoter {
@@ -96,7 +107,8 @@ impl MapVoter {
         // Offer the replica's map, so that a node whose cached copy is damaged does not bootstrap a
         // new cluster.
         discovery.map.offer_hint(MapApplier::peek(dir).unwrap_or_default());
-        MapVoter { me, dir: dir.into(), disk, consensus, discovery, member: RwLock::default() }
+        let witnesses = Witnesses::new(discovery.network.clone());
+        MapVoter { me, dir: dir.into(), disk, consensus, discovery, witnesses, member: RwLock::default() }
     }
 
     /// This node's member of the group, if it has one now.
@@ -138,7 +150,7 @@ impl MapVoter {
     }
 
     /// Joins and leaves the group as the map says. It ends only on an error.
-    pub async fn follow(&self, witness: &Witness) -> Result<()> {
+    pub async fn follow(&self) -> Result<()> {
         let maps = &self.discovery.saved;
         let is_mine = |map: &ClusterMap| map.member_nodes(ReplicaGroup::Map).contains(&self.me);
         self.check_map_if_alone(|group| group == ReplicaGroup::Map).await;
@@ -150,7 +162,7 @@ impl MapVoter {
                 self.consensus.remove(group_id(old));
             }
             if is_mine(&map) {
-                self.keep(&map, witness).await?;
+                self.keep(&map).await?;
             }
             self.consensus.remove(group_id(map.group_nonce));
             MapApplier::delete(&self.dir)?;
@@ -160,7 +172,7 @@ impl MapVoter {
 
     /// Runs a member of the group, until the map removes this node, or its replica turns out to be
     /// of an abandoned history.
-    async fn keep(&self, map: &ClusterMap, witness: &Witness) -> Result<()> {
+    async fn keep(&self, map: &ClusterMap) -> Result<()> {
         let applier =
             MapApplier::open(&self.dir, map.group_nonce, &self.disk, self.discovery.map.clone())?;
         let applied = applier.subscribe();
@@ -189,8 +201,10 @@ impl MapVoter {
             copy: self.discovery.map.clone(),
             applied,
             first: Arc::new(map.clone()),
-            epoch_term: AtomicU64::new(0),
+            begun_term: AtomicU64::new(0),
             editing: Mutex::default(),
+            adopting: Mutex::default(),
+            logged_stamp: Default::default(),
         });
         *self.member.write() = Some(member.clone());
         let maps = &self.discovery.saved;
@@ -212,7 +226,7 @@ impl MapVoter {
                 Ok(())
             }
             outcome = applier.run(&group, events) => outcome,
-            () = witness.serve(&group, |challenge, testimony| member.attest(challenge, testimony)) => Ok(()),
+            () = member.keep_attesting(&self.witnesses) => Ok(()),
             () = allocator::run(&member, self.me) => Ok(()),
             () = raft_group_helpers::follow_target_members(&group, ReplicaGroup::Map, self.me, maps) => Ok(()),
         };
@@ -225,7 +239,7 @@ impl MapGroupMember {
     /// The live map, if this node leads.
     async fn confirm(&self) -> Result<Arc<ClusterMap>, NotLeader> {
         let (map, term) = self.read().await?;
-        if self.epoch_term.load(Relaxed) == term {
+        if self.begun_term.load(Relaxed) == term {
             return self.expect_live(&map).map(|()| map);
         }
         Ok(self.edit(|_| ()).await?.1)
@@ -244,20 +258,48 @@ impl MapGroupMember {
 
         let unchanged = ClusterMap { version: before.version + 1, ..ClusterMap::clone(&before) };
         let mut map = unchanged.clone();
-        if self.epoch_term.load(Relaxed) != term {
-            map.begin_epoch(rand::random());
+        if self.begun_term.load(Relaxed) != term {
+            map.begin_term(rand::random());
         }
         let outcome = block_in_place(|| change(&mut map));
+        let voters = |it: &ClusterMap| (it.member_nodes(ReplicaGroup::Map), it.stage(ReplicaGroup::Map));
+        if voters(&map) != voters(&before) {
+            map.voters_since = map.version;
+        }
         let mut after = before;
         if map != unchanged {
-            let entry = postcard::to_stdvec(&map).expect("plain data always encodes");
-            let proposed = pending.wait_for(self.group.propose(entry.into(), Some(term))).await;
-            after = self.map_at(proposed.map_err(|_| self.not_leader())?).await?;
-            self.epoch_term.store(term, Relaxed);
+            after = self.commit(&mut pending, &MapEntry::Map(map.into()), term).await?;
+            self.begun_term.store(term, Relaxed);
         }
         self.copy.offer_confirmed(&after, held, &self.network);
         self.expect_live(&after)?;
         Ok((outcome, after))
+    }
+
+    /// Commits an entry that raises floors, and returns the map as of that entry.
+    async fn log_floors(&self, raise: RaiseFloors) -> Result<Arc<ClusterMap>, NotLeader> {
+        // A group's first map is in no log until a leader has begun a term with it.
+        let term = self.group.status().borrow().term;
+        if self.begun_term.load(Relaxed) != term {
+            self.confirm().await?;
+        }
+        // A map that was read before this entry and logged after it would lower the floors again.
+        let mut pending = self.editing.lock().await;
+        pending.settle().await;
+        let term = self.begun_term.load(Relaxed);
+        let map = self.commit(&mut pending, &MapEntry::Floors(raise), term).await?;
+        self.expect_live(&map).map(|()| map)
+    }
+
+    async fn commit(
+        &self,
+        pending: &mut PendingProposal,
+        entry: &MapEntry,
+        term: u64,
+    ) -> Result<Arc<ClusterMap>, NotLeader> {
+        let entry = postcard::to_stdvec(entry).expect("plain data always encodes");
+        let proposed = pending.wait_for(self.group.propose(entry.into(), Some(term))).await;
+        self.map_at(proposed.map_err(|_| self.not_leader())?).await
     }
 
     /// The map with every change that was committed before the call, and this leader's term.
@@ -273,20 +315,46 @@ impl MapGroupMember {
         Ok(self.map_of(&*applied.map_err(|_| self.not_leader())?))
     }
 
-    /// Attests that this voter's replica or its log has a map that is as current as the database's.
-    async fn attest(&self, challenge: Challenge, testimony: Testimony) {
+    /// The replica's map, and then each map in the rest of the log, committed or not.
+    async fn logged_maps(&self) -> Option<Vec<Arc<ClusterMap>>> {
         let applied = self.applied.borrow().clone();
-        let judge_map = |map: &ClusterMap| {
-            let is_enough = !map.is_placeholder()
-                && testimony.is_current(map)
-                && testimony.generations().all(|it| map.routings.contains_key(&it));
-            is_enough.then(|| map.member_nodes(ReplicaGroup::Map))
-        };
-        let judge = |entry: Option<&Entry>| match entry {
-            None => judge_map(&applied.map),
-            Some(entry) => judge_map(&postcard::from_bytes(&entry.data).ok()?),
-        };
-        self.group.attest(challenge, applied.index, judge).await;
+        let entries = self.group.entries_after(applied.index).await?;
+        Some([self.map_of(&applied)].into_iter().chain(entries.iter().filter_map(MapEntry::map_in)).collect())
+    }
+
+    /// Whenever the group needs it, attests that this voter's replica or its log has a map that is as
+    /// current as its witnesses'. It never returns.
+    async fn keep_attesting(&self, witnesses: &Witnesses) {
+        loop {
+            let challenge = self.group.challenge().await;
+            let applied = self.applied.borrow().clone();
+            if let Some(maps) = self.maps_that_name_witnesses().await {
+                let records: Vec<_> = maps.iter().map(|map| map.record.clone()).collect();
+                let hearing = witnesses.question(&self.copy.get().record, &records).await;
+                let judge = |entry: Option<&Entry>| {
+                    let map = entry.map_or(Some(applied.map.clone()), MapEntry::map_in)?;
+                    // A map that was logged during the hearing may name a server that was not asked.
+                    let is_enough = !map.is_placeholder()
+                        && maps.iter().any(|asked| asked.id() == map.id())
+                        && hearing.vouches_for(&map);
+                    is_enough.then(|| map.member_nodes(ReplicaGroup::Map))
+                };
+                self.group.attest(challenge, applied.index, judge).await;
+            }
+            sleep(ATTESTATION_PAUSE).await;
+        }
+    }
+
+    /// This voter's own maps, and the copies of a majority of the voters. One of those has any adoption
+    /// that this voter has forgotten.
+    async fn maps_that_name_witnesses(&self) -> Option<Vec<Arc<ClusterMap>>> {
+        let copy = self.copy.get();
+        let members = copy.member_nodes(ReplicaGroup::Map);
+        let voters = Vec::from_iter(copy.nodes().into_iter().filter(|it| members.contains(&it.id())));
+        let copies = self.network.call_all(&voters, &GetMapCopy, VOTER_TIMEOUT).await;
+        let is_enough = 2 * copies.len() > copy.map_voters.len();
+        let related = copies.into_values().filter(|theirs| !theirs.conflicts_with(&copy));
+        Some(self.logged_maps().await.filter(|_| is_enough)?.into_iter().chain(related).collect())
     }
 
     fn map_of(&self, applied: &AppliedMap) -> Arc<ClusterMap> {

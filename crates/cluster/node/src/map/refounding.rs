@@ -3,7 +3,7 @@
 //! That happens if they have lost so much that no log and checkpoint together reach what the rejoin
 //! rule demands. A leader that lacks its replica, and can copy none, counts as no leader.
 //!
-//! The map itself is seldom lost with them, since every node and every store has a copy. So the
+//! The map itself is seldom lost with them, since every node and every server has a copy. So the
 //! first voter takes the latest copy, and makes the next version of it outside any log. That version
 //! differs only in naming a new group, whose logs are empty. It descends from the old map, so it
 //! spreads as any hint does, and no replica is deleted for it.
@@ -41,12 +41,6 @@ const POLL_TIMEOUT: Duration = Duration::from_secs(1);
 /// An election among voters that are all up takes a second or two. Polls are counted, and not time,
 /// so that a pause of this process is no evidence.
 const LEADERLESS_POLLS: u32 = 15;
-/// An only voter that hears the stores but cannot ask them for this many polls takes its links with
-/// them to be cut in one direction.
-const ONE_WAY_POLLS: u32 = 10;
-/// An only voter waits for this many polls while a store has a map of another history. That leaves it
-/// time to give way.
-const RIVAL_POLLS: u32 = 2 * LEADERLESS_POLLS;
 
 impl MapVoter {
     /// Refounds the map's group whenever it is stuck, if this node is its first voter. It never
@@ -81,12 +75,8 @@ impl MapVoter {
     /// until that map has been brought up to date and saved. The group may have gained voters since
     /// this disk was written, and an election now would begin a second history.
     ///
-    /// A store's map of another history cannot simply be taken. If that map has other voters, this
-    /// waits until the node or the store has given way. Otherwise the link would find the node leading
-    /// shards that lack its changes, and give up an index that other nodes have.
-    ///
-    /// It does not wait for ever for that, nor for stores that it hears but cannot reach, since they
-    /// can still commit through it. A second history costs an index at worst.
+    /// A witness's map of another history cannot simply be taken if it has other voters. This then waits
+    /// until the node or the witness has given way, or an operator vouches. No timer ends either wait.
     pub async fn check_map_if_alone(&self, is_starting: fn(ReplicaGroup) -> bool) {
         let NodeDiscovery { map: copy, saved, .. } = &self.discovery;
         let is_alone = |map: &ClusterMap| {
@@ -95,33 +85,9 @@ impl MapVoter {
         if !is_alone(&saved.get()) {
             return;
         }
-        let ask_stores = async || {
-            loop {
-                match self.take_latest_copy(&[]).await {
-                    Some(shown) => return shown,
-                    None => sleep(RETRY_PAUSE).await,
-                }
-            }
-        };
-        let only_hear_stores = async || {
-            let mut polls = 0;
-            while polls < ONE_WAY_POLLS {
-                sleep(POLL_INTERVAL).await;
-                polls += u32::from(self.discovery.has_heard_most_stores());
-            }
-        };
-        let is_rival =
-            |map: &Arc<ClusterMap>| map.conflicts_with(&copy.get()) && !self.is_only_voter(map);
         let waiting_for_agreement = async {
-            for _ in 0..RIVAL_POLLS {
-                let shown = tokio::select! {
-                    shown = ask_stores() => shown,
-                    () = only_hear_stores() => return,
-                };
-                if !shown.iter().any(is_rival) {
-                    return;
-                }
-                sleep(POLL_INTERVAL).await;
+            while !self.agrees_with_witnesses().await {
+                sleep(RETRY_PAUSE).await;
             }
         };
         tokio::select! {
@@ -129,6 +95,26 @@ impl MapVoter {
             _ = copy.wait_for(|map, is_confirmed| is_confirmed || !is_alone(map)) => {}
         }
         saved.wait_for(|map, _| map.id() == copy.get().id()).await;
+    }
+
+    async fn agrees_with_witnesses(&self) -> bool {
+        let copy = &self.discovery.map;
+        let Some(shown) = self.take_latest_copy(&[]).await else { return false };
+        let own = copy.get();
+        let mut rivals = Vec::new();
+        for (address, map) in shown {
+            let is_rival = map.conflicts_with(&own) || own.may_precede(map.id());
+            let (ours, theirs) = (own.record.epoch, map.record.epoch);
+            if is_rival && !self.is_only_voter(&map) {
+                rivals.push(address);
+            } else if is_rival && theirs != ours && theirs.number >= ours.number {
+                // This node made that map too, and its disk has forgotten the grant.
+                copy.give_way(own.id(), &map);
+                return false;
+            }
+        }
+        self.witnesses.note_awaited(rivals.clone());
+        rivals.is_empty() || self.witnesses.is_vouched()
     }
 
     /// Takes a store's map whenever this node's own has long been outvoted. It never returns.
@@ -209,7 +195,7 @@ impl MapVoter {
     /// The map of the first store that answers.
     async fn stores_map(&self) -> Option<Arc<ClusterMap>> {
         let network = &self.discovery.network;
-        let stores = network.call_all(&network.cluster().stores, &GetMapCopy, POLL_TIMEOUT).await;
+        let stores = network.call_all(&network.stores(), &GetMapCopy, POLL_TIMEOUT).await;
         stores.into_iter().min_by_key(|&(store, _)| store).map(|(_, map)| map)
     }
 
@@ -217,18 +203,20 @@ impl MapVoter {
         map.map_voters == [self.me]
     }
 
-    /// Returns the copies that were shown, if every voter and most of the stores have shown theirs.
-    async fn take_latest_copy(&self, voters: &[MemberId]) -> Option<Vec<Arc<ClusterMap>>> {
+    /// Brings this node's copy up to date with those of `voters` and of the witnesses. If all of them
+    /// have answered and none had a later one, it returns the witnesses' maps that are not its ancestors.
+    async fn take_latest_copy(&self, voters: &[MemberId]) -> Option<Vec<(String, Arc<ClusterMap>)>> {
         let NodeDiscovery { map: copy, network, .. } = &self.discovery;
-        let stores = &network.cluster().stores;
-        let members = [&self.members(voters)[..], stores].concat();
-        let copies = network.call_all(&members, &GetMapCopy, POLL_TIMEOUT).await;
-        let shown = members.iter().filter_map(|member| copies.get(&member.id()));
-        shown.for_each(|map| _ = copy.offer_hint(map.clone()));
-        let heard_stores = stores.iter().filter(|store| copies.contains_key(&store.id()));
-        let are_enough = 2 * heard_stores.count() > stores.len()
-            && voters.iter().all(|voter| copies.contains_key(voter));
-        are_enough.then(|| copies.into_values().collect())
+        let copies = network.call_all(&self.members(voters), &GetMapCopy, POLL_TIMEOUT).await;
+        copies.values().for_each(|map| _ = copy.offer_hint(map.clone()));
+        let own = copy.get();
+        let hearing = self.witnesses.question(&own.record, &[]).await;
+        let shown = self.witnesses.other_maps(&hearing, &own).await?;
+        shown.iter().for_each(|(_, map)| _ = copy.offer_hint(map.clone()));
+        let is_complete = hearing.awaited().is_empty()
+            && voters.iter().all(|voter| copies.contains_key(voter))
+            && copy.get().id() == own.id();
+        is_complete.then_some(shown)
     }
 
     fn members(&self, voters: &[MemberId]) -> Vec<Member> {

@@ -33,8 +33,10 @@ async fn only_voter(consensus: &Consensus, network: Network, me: MemberId) -> Ma
         copy: CachedMap::default(),
         applied,
         first: Arc::new(ClusterMap { version: 1, map_voters: vec![me], ..ClusterMap::default() }),
-        epoch_term: AtomicU64::new(0),
+        begun_term: AtomicU64::new(0),
         editing: Mutex::default(),
+        adopting: Mutex::default(),
+        logged_stamp: Default::default(),
     };
     while member.confirm().await.is_err() {
         sleep(Duration::from_millis(10)).await;
@@ -47,7 +49,7 @@ async fn apply(mut events: Events, applied: watch::Sender<AppliedMap>) {
         for entry in entries {
             applied.send_modify(|applied| {
                 applied.index = entry.index;
-                if let Ok(map) = postcard::from_bytes(&entry.data) {
+                if let Some(map) = MapEntry::map_in(&entry) {
                     applied.map = map;
                 }
             });

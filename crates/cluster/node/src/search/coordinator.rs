@@ -14,7 +14,7 @@ use snapdex_query::Body;
 use snapdex_runtime::memory::MemoryBudget;
 use snapdex_schema::{Error, ErrorKind, Result};
 use tokio::sync::watch;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::admission::AdmissionControl;
 use super::leaf::{Leaf, SearchResources};
@@ -37,6 +37,8 @@ const MAX_REBUILD_RETRIES: usize = 8;
 const MAP_TIMEOUT: Duration = Duration::from_millis(200);
 /// How often a search that waits for the database checks whether this node is partitioned.
 const CUT_OFF_INTERVAL: Duration = Duration::from_millis(200);
+/// A search whose snapshot was of another epoch gives this node time to hear of the new holder.
+const DEPOSED_PAUSE: Duration = Duration::from_millis(20);
 
 /// Coordinates the searches that arrive at this node.
 pub struct Coordinator {
@@ -157,8 +159,8 @@ impl Coordinator {
         Ok(response)
     }
 
-    /// Searches at a fresh snapshot. If the lease expires and cleanup passes that snapshot, the
-    /// search starts again at a later one, which is just as fresh.
+    /// Searches at a fresh snapshot. If the lease expires and cleanup passes that snapshot, or if the
+    /// database turns out to have been deposed, the search starts again at a later one.
     async fn search_fresh(
         &self,
         index: Option<&str>,
@@ -167,8 +169,24 @@ impl Coordinator {
     ) -> Result<Response> {
         loop {
             let _hold = self.lease.hold();
-            let search_snapshot = self.wait_for_snapshot(self.database.fresh(), deadline).await?;
-            match self.search_with_snapshot(index, body, search_snapshot, deadline).await {
+            let pending = self.database.check_epoch();
+            let asking = self.database.unconfirmed_snapshot();
+            let (epoch, search_snapshot) = self.wait_for_snapshot(asking, deadline).await?;
+            let outcome = self.search_with_snapshot(index, body, search_snapshot, deadline).await;
+            // A refusal says nothing about the data, but "no such index" does.
+            let is_refusal = |it: &Error| matches!(it.kind, ErrorKind::Unavailable | ErrorKind::Overloaded);
+            if !outcome.as_ref().is_err_and(is_refusal) {
+                let late = |_| deadline.missed("the map's voters could not confirm the database's epoch");
+                if !timeout_at(deadline.instant(), pending.confirms(epoch)).await.map_err(late)? {
+                    if deadline.has_passed() {
+                        return Err(deadline.missed("no database with the map's epoch answered"));
+                    }
+                    self.restarts.inc();
+                    sleep(DEPOSED_PAUSE).await;
+                    continue;
+                }
+            }
+            match outcome {
                 Err(error) if error.kind == ErrorKind::SnapshotClosed => _ = self.restarts.inc(),
                 outcome => return outcome,
             }
@@ -177,11 +195,11 @@ impl Coordinator {
 
     /// Waits for the database's snapshot. If this node is partitioned it fails early, so that the
     /// client can try another node.
-    async fn wait_for_snapshot(
+    async fn wait_for_snapshot<T>(
         &self,
-        call: impl Future<Output = Result<SearchSnapshot>>,
+        call: impl Future<Output = Result<T>>,
         deadline: Deadline,
-    ) -> Result<SearchSnapshot> {
+    ) -> Result<T> {
         let asked = Instant::now();
         let mut call = pin!(call);
         loop {

@@ -120,7 +120,7 @@ impl LeafClient {
     /// Whether this node reaches nobody, though there are too many others for that to be chance.
     pub fn is_cut_off(&self) -> bool {
         let others = self.others();
-        let stores = self.network.cluster().stores.iter().map(|store| store.id());
+        let stores = self.network.stores().into_iter().map(|store| store.id());
         others.len() > 1 && stores.chain(others).all(|member| self.network.is_down(member))
     }
 

@@ -1,0 +1,57 @@
+//! `snapdex adopt` and `detach`: how an operator says which database the cluster follows.
+
+use anyhow::Result;
+use clap::Args;
+use serde_json::json;
+
+use crate::cluster_location::ClusterLocation;
+use crate::terminal::say;
+
+/// Have the cluster follow the database at an address, which has moved or is new
+///
+/// The cluster follows one database at a time, and cannot tell one that has moved from a copy. This
+/// command enrols the database at ADDRESS and grants it the epoch. The database that had the epoch
+/// can then no longer change an index, and its standbys are dropped. No node has to be restarted, but
+/// every voter of the map must be up.
+///
+/// It is refused if that database lacks commits that the cluster has recorded.
+#[derive(Args)]
+pub struct AdoptArguments {
+    /// Where members reach it: its address in --stores or snapdex.store. Any one store will do
+    #[arg(value_name = "ADDRESS")]
+    address: String,
+    /// Adopt it even if it lacks commits, as a restored backup or a new database does. THOSE COMMITS
+    /// ARE GIVEN UP, and the indexes are rebuilt from its tables
+    #[arg(long)]
+    accept_loss: bool,
+    #[command(flatten)]
+    location: ClusterLocation,
+}
+
+/// Let a PostgreSQL server that cannot get the epoch take writes without its indexes
+///
+/// A server without the epoch refuses writes to indexed tables. This command marks its indexes as
+/// stale, so that it takes them. Searches over HTTP do not see those writes: they are refused, or are
+/// answered from the server that holds the epoch. `snapdex adopt` undoes it, and the indexes are then
+/// rebuilt.
+#[derive(Args)]
+pub struct DetachArguments {
+    /// Where members reach it: its address in snapdex.store
+    #[arg(value_name = "ADDRESS")]
+    address: String,
+    #[command(flatten)]
+    location: ClusterLocation,
+}
+
+pub async fn adopt(AdoptArguments { address, accept_loss, location }: AdoptArguments) -> Result<()> {
+    let body = json!({"address": address, "accept_loss": accept_loss});
+    let reply = location.client()?.post("/_database/adopt", &body).await?;
+    say(format_args!("The database at {address} holds epoch {}.", reply["epoch"]));
+    Ok(())
+}
+
+pub async fn detach(DetachArguments { address, location }: DetachArguments) -> Result<()> {
+    location.client()?.post("/_database/detach", &json!({"address": address})).await?;
+    say(format_args!("The database at {address} takes writes, and its indexes are stale."));
+    Ok(())
+}

@@ -1,0 +1,71 @@
+//! The endpoints by which an operator chooses which database the cluster follows.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::State;
+use serde::Deserialize;
+use serde_json::json;
+use snapdex_protocol::record::{Adopt, Detach, Epoch, testimony_at};
+use snapdex_protocol::{Cluster, Network};
+use snapdex_schema::{ErrorKind, Result};
+use tokio::time::timeout;
+
+use super::request::{HandlerResult, HttpRequest};
+use crate::map::call_leader;
+use crate::node::Node;
+
+const TIMEOUT: Duration = Duration::from_secs(40);
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ServerBody {
+    address: String,
+    #[serde(default)]
+    accept_loss: bool,
+}
+
+fn read_body(call: &HttpRequest) -> Result<ServerBody> {
+    call.expect_no_more()?;
+    serde_json::from_str(&call.body).map_err(|_| {
+        ErrorKind::Invalid.because(r#"the body must name the database: {"address": "HOST:PORT"}"#)
+    })
+}
+
+pub async fn adopt(State(node): State<Arc<Node>>, call: HttpRequest) -> HandlerResult {
+    let ServerBody { address, accept_loss } = read_body(&call)?;
+    let epoch = adopt_server(&node, address, accept_loss).await?;
+    call.reply(json!({"epoch": epoch.number}).to_string())
+}
+
+pub async fn adopt_server(node: &Node, address: String, accepts_loss: bool) -> Result<Epoch> {
+    let adopt = Adopt { address, accepts_loss, asked_by: None };
+    timeout(TIMEOUT, call_leader(&node.discovery, &adopt)).await.map_err(|_| {
+        ErrorKind::Unavailable
+            .because("the cluster's map has no leader; `snapdex status` says what it waits for")
+    })?
+}
+
+/// It does not need the map, since a server is detached when the map cannot grant it the epoch.
+pub async fn detach(State(node): State<Arc<Node>>, call: HttpRequest) -> HandlerResult {
+    let ServerBody { address, .. } = read_body(&call)?;
+    let cluster = node.discovery.network.cluster();
+    let silent = |error: String| {
+        ErrorKind::Invalid.because(format!("no database answers at {address}: {error}"))
+    };
+    let testimony = testimony_at(cluster, &address).await.map_err(|it| silent(it.to_string()))?;
+    // The nodes would go on answering from the snapshots of a holder that has stopped telling them.
+    if testimony.standing.epoch().is_some() {
+        Err(ErrorKind::Invalid.because(format!(
+            "the database at {address} holds the epoch, so it takes writes already; to do without an \
+             index, drop it"
+        )))?;
+    }
+    let mut member = testimony.process.member;
+    member.address.clone_from(&address);
+    let (identity, nodes, stores) = (Default::default(), Vec::new(), vec![member.clone()]);
+    let client = Network::new(&Cluster { identity, nodes, stores, ..cluster.clone() });
+    let reply = timeout(TIMEOUT, client.call(member.id(), &Detach(testimony.process.boot))).await;
+    reply.map_err(|it| silent(it.to_string()))?.map_err(|it| silent(it.to_string()))??;
+    call.reply(json!({"detached": address}).to_string())
+}

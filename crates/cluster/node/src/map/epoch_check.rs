@@ -1,0 +1,230 @@
+//! Confirming that the server which gave a snapshot still held the epoch when the search began.
+//!
+//! A deposed primary goes on giving out snapshots until it hears of its successor. So beside each
+//! request for one, a node asks the map's voters for the latest epoch in their logs, committed or not.
+//! A grant is in the logs of a majority before it is used, so it is enough to hear from so many voters
+//! that every majority has one of them. That needs no leader, no disk and no clock. The search runs
+//! meanwhile, and all the searches that are waiting share one round.
+//!
+//! A voter answers only once it has rejoined, since its disk may be old. The voters may also have changed
+//! without this node's knowledge. The map lists such a move before it begins, so each voter also says
+//! since when its latest map has had its voters. During a move, or if they disagree, the leader is asked.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use serde::{Deserialize, Serialize};
+use snapdex_protocol::map::{ClusterMap, ReplicaGroup};
+use snapdex_protocol::record::Epoch;
+use snapdex_protocol::to_node::NotLeader;
+use snapdex_protocol::{Channel, LeaderLookup, MemberId, Network, Router, essential, requests};
+use tokio::runtime::Handle;
+use tokio::sync::{Notify, watch};
+use tokio::time::sleep;
+
+use super::{MapGroupMember, MapVoter};
+
+/// How long the voters that answered last time are given, before the others are asked too.
+const HEDGE_AFTER: Duration = Duration::from_millis(5);
+/// How long all the voters are given, before the leader is asked too.
+const LEADER_AFTER: Duration = Duration::from_millis(50);
+const RETRY_PAUSE: Duration = Duration::from_millis(20);
+
+/// Asks a voter about the latest map in its log.
+#[derive(Serialize, Deserialize)]
+struct GetLoggedEpoch;
+
+/// Asks the map's leader for the epoch, which it confirms with a majority.
+#[derive(Serialize, Deserialize)]
+struct GetCommittedEpoch;
+
+requests! {
+    GetLoggedEpoch = 53 => Option<EpochStamp>;
+    GetCommittedEpoch = 54 => Result<Epoch, NotLeader>;
+}
+
+/// A map's epoch, and what identifies its voters.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EpochStamp {
+    epoch: Epoch,
+    group_nonce: u32,
+    voters_since: u64,
+}
+
+impl EpochStamp {
+    /// It is `None` while the voters are changing.
+    fn of(map: &ClusterMap) -> Option<EpochStamp> {
+        let ClusterMap { record, group_nonce, voters_since, .. } = map;
+        let is_settled = !map.is_placeholder() && map.stage(ReplicaGroup::Map).is_none();
+        is_settled.then_some(EpochStamp {
+            epoch: record.epoch,
+            group_nonce: *group_nonce,
+            voters_since: *voters_since,
+        })
+    }
+}
+
+impl MapGroupMember {
+    /// The stamp of the latest map in this voter's log, if it is known to have forgotten nothing. The log
+    /// is read only when it has changed.
+    async fn logged_stamp(&self) -> Option<EpochStamp> {
+        if !self.group.status().borrow().has_rejoined {
+            return None;
+        }
+        let changes = self.group.log_changes();
+        if let Some((read_at, stamp)) = *self.logged_stamp.lock()
+            && read_at == changes
+        {
+            return stamp;
+        }
+        let stamp = EpochStamp::of(&*self.logged_maps().await?.pop()?);
+        *self.logged_stamp.lock() = Some((changes, stamp));
+        stamp
+    }
+}
+
+/// Finds out which epoch is the current one. Clones share its rounds.
+#[derive(Clone)]
+pub struct EpochCheck(Arc<Rounds>);
+
+struct Rounds {
+    /// The number of the last round that has begun.
+    begun: AtomicU64,
+    is_wanted: Notify,
+    /// The last round that has ended, and what it found.
+    ended: watch::Sender<(u64, Epoch)>,
+}
+
+/// A round that began after this was made.
+pub struct PendingEpoch<'a> {
+    rounds: &'a Rounds,
+    round: u64,
+}
+
+impl EpochCheck {
+    /// Its rounds run on `requests`, as the searches that wait for them do.
+    pub fn start(voter: Arc<MapVoter>, requests: &Handle) -> EpochCheck {
+        let (begun, is_wanted, ended) = Default::default();
+        let rounds = Arc::new(Rounds { begun, is_wanted, ended });
+        let network = voter.discovery.network.on(Channel::Search);
+        let mut poll = VoterPoll { voter, network, quickest: Vec::new() };
+        let shared = rounds.clone();
+        requests.spawn(essential(async move {
+            loop {
+                shared.is_wanted.notified().await;
+                let round = shared.begun.fetch_add(1, SeqCst) + 1;
+                shared.ended.send_replace((round, poll.run().await));
+            }
+        }));
+        EpochCheck(rounds)
+    }
+
+    /// Has a round begin, at once or when the present one has ended.
+    pub fn begin(&self) -> PendingEpoch<'_> {
+        let round = self.0.begun.load(SeqCst) + 1;
+        self.0.is_wanted.notify_one();
+        PendingEpoch { rounds: &self.0, round }
+    }
+
+    /// Adds the answers to other nodes' rounds.
+    pub fn routes(voter: &Arc<MapVoter>, router: Router) -> Router {
+        router
+            .request_with(voter, async |voter, GetLoggedEpoch| voter.member().ok()?.logged_stamp().await)
+            .request_with(voter, async |voter, GetCommittedEpoch| {
+                Ok(voter.member()?.confirm().await?.record.epoch)
+            })
+    }
+}
+
+impl PendingEpoch<'_> {
+    /// Whether no grant after `epoch` had been used when this was made. It waits while the voters
+    /// cannot say.
+    pub async fn confirms(self, epoch: Epoch) -> bool {
+        let mut ended = self.rounds.ended.subscribe();
+        let found = ended.wait_for(|&(round, _)| round >= self.round).await;
+        found.is_ok_and(|found| found.1 == epoch)
+    }
+}
+
+struct VoterPoll {
+    voter: Arc<MapVoter>,
+    network: Network,
+    /// The voters that ended the last round.
+    quickest: Vec<MemberId>,
+}
+
+impl VoterPoll {
+    async fn run(&mut self) -> Epoch {
+        let mut maps = self.voter.discovery.map.subscribe();
+        loop {
+            let map = maps.borrow_and_update().clone();
+            let stamp = EpochStamp::of(&map);
+            let (epoch, quickest) = tokio::select! {
+                biased;
+                Some(found) = async { Some((stamp?.epoch, self.ask_voters(&map, stamp?).await)) } => found,
+                epoch = self.ask_leader(&map, stamp.is_some()) => (epoch, Vec::new()),
+                _ = async { maps.wait_for(|now| !has_same_answer(now, &map)).await.is_ok() } => continue,
+            };
+            self.quickest = quickest;
+            return epoch;
+        }
+    }
+
+    /// Waits until every majority of the voters has one whose log ends with `stamp`, and returns those.
+    async fn ask_voters(&self, map: &ClusterMap, stamp: EpochStamp) -> Vec<MemberId> {
+        let me = self.voter.me;
+        let needed = map.map_voters.len().div_ceil(2);
+        let mut voters = map.map_voters.clone();
+        // The last key spreads the nodes' questions over the voters.
+        voters.sort_by_key(|&id| {
+            (id != me, self.network.is_down(id), !self.quickest.contains(&id), id.0 ^ me.0)
+        });
+        let ask = async |voter| {
+            while self.logged_stamp(voter).await != Some(stamp) {
+                sleep(RETRY_PAUSE).await;
+            }
+            voter
+        };
+        let mut calls: FuturesUnordered<_> = voters.drain(..needed).map(ask).collect();
+        let mut hedge = std::pin::pin!(sleep(HEDGE_AFTER));
+        let mut agreeing = Vec::with_capacity(needed);
+        while agreeing.len() < needed {
+            tokio::select! {
+                biased;
+                Some(voter) = calls.next() => agreeing.push(voter),
+                () = &mut hedge, if !voters.is_empty() => calls.extend(voters.drain(..).map(ask)),
+            }
+        }
+        agreeing
+    }
+
+    async fn logged_stamp(&self, voter: MemberId) -> Option<EpochStamp> {
+        match voter == self.voter.me {
+            true => self.voter.member().ok()?.logged_stamp().await,
+            false => self.network.call(voter, &GetLoggedEpoch).await.ok()?,
+        }
+    }
+
+    async fn ask_leader(&self, map: &ClusterMap, are_voters_asked: bool) -> Epoch {
+        if are_voters_asked {
+            sleep(LEADER_AFTER).await;
+        }
+        let members = map.member_nodes(ReplicaGroup::Map);
+        let known = self.voter.member().ok().and_then(|member| member.leader());
+        let Some(guess) = known.or(members.first().copied()) else {
+            return std::future::pending().await;
+        };
+        let lookup = LeaderLookup { members: &members, guess, hedge_after: LEADER_AFTER };
+        lookup.call(&self.network, &GetCommittedEpoch, |reply| reply).await.1
+    }
+}
+
+/// Whether a round that began with the map `then` would begin in the same way with `now`.
+fn has_same_answer(now: &ClusterMap, then: &ClusterMap) -> bool {
+    std::ptr::eq(now, then)
+        || (EpochStamp::of(now) == EpochStamp::of(then)
+            && now.member_nodes(ReplicaGroup::Map) == then.member_nodes(ReplicaGroup::Map))
+}

@@ -1,0 +1,240 @@
+//! The map's leader as the judge of which database the cluster follows: it grants epochs, enrols
+//! standbys, raises floors and records the moves of stores.
+//!
+//! A process may take any address for its own. So the leader believes it only after it has dialled that
+//! address, and has reached that very process.
+
+use std::sync::Arc;
+
+use futures::future::join_all;
+use snapdex_protocol::map::ClusterMap;
+use snapdex_protocol::record::{
+    AskTerms, ChangeEnrolment, ClaimEpoch, DatabaseRecord, EnrolledServer, Epoch, Process,
+    RaiseFloors, Seat, Standing, Terms, Testimony, testimony_at,
+};
+use snapdex_protocol::to_node::NotLeader;
+use snapdex_protocol::{ClusterId, Member};
+use snapdex_schema::{ErrorKind, Result};
+
+use super::MapGroupMember;
+use super::witnesses::reach;
+
+/// Every standby is a witness, and is asked whenever the map needs one.
+const MAX_STANDBYS: usize = 64;
+
+impl MapGroupMember {
+    pub(super) fn cluster_id(&self) -> Option<ClusterId> {
+        self.network.cluster().identity.id()
+    }
+
+    /// The terms on which a process can have the next epoch, or else why it cannot.
+    pub async fn terms(
+        &self,
+        AskTerms { process, folder }: &AskTerms,
+    ) -> Result<Result<(Terms, Arc<ClusterMap>), Standing>, NotLeader> {
+        let map = self.confirm().await?;
+        let Some(terms) = map.record.terms(self.cluster_id(), &process.member, *folder) else {
+            return Ok(Err(Standing::NotEnrolled));
+        };
+        let refusal = match terms.seats.iter().find(|seat| seat.member == process.member) {
+            Some(seat) => (!self.reaches(seat, process).await).then_some(Standing::Unreached),
+            None => self.refusal_of_first_holder(process).await,
+        };
+        Ok(refusal.map_or(Ok((terms, map)), Err))
+    }
+
+    /// A vacant record goes to the database that this node was configured with. Stores that have moved
+    /// one at a time need not be at those addresses.
+    pub(super) async fn refusal_of_first_holder(&self, process: &Process) -> Option<Standing> {
+        let cluster = self.network.cluster();
+        let told = cluster.stores.iter().find(|store| store.name == process.member.name);
+        let Some(told) = told else { return Some(Standing::NotEnrolled) };
+        let is_at = async |address| {
+            testimony_at(cluster, address).await.is_ok_and(|it| it.process == *process)
+        };
+        if is_at(&told.address).await
+            || (cluster.stores.len() > 1 && is_at(&process.member.address).await)
+        {
+            return None;
+        }
+        Some(if *told == process.member { Standing::Unreached } else { Standing::NotEnrolled })
+    }
+
+    pub(super) async fn reaches(&self, seat: &Seat, process: &Process) -> bool {
+        reach(&self.network, seat).await.is_some_and(|(_, it)| it.process == *process)
+    }
+
+    /// Grants the next epoch, if the claim's terms still hold. Returns the map either way.
+    pub async fn grant(&self, claim: ClaimEpoch) -> Result<Arc<ClusterMap>, NotLeader> {
+        let ClaimEpoch { claimant, terms, members, floor, above, nonce } = claim;
+        if self.terms(&claimant).await?.is_err() {
+            return self.confirm().await;
+        }
+        let seats = match terms.seats.is_empty() {
+            true => join_all(members.into_iter().map(|member| self.first_seat(member))).await,
+            false => terms.seats.clone(),
+        };
+        let AskTerms { process: Process { member, .. }, folder } = claimant;
+        let holder = EnrolledServer { seats, folder, floor: Some(floor) };
+        let cluster = self.cluster_id();
+        let granting = self.edit(|ClusterMap { record, .. }| {
+            let is_granted =
+                holder.has(&member) && record.terms(cluster, &member, folder).as_ref() == Some(&terms);
+            if is_granted {
+                let epoch = Epoch { number: record.epoch.number.max(above) + 1, nonce };
+                record.grant(cluster, &terms, epoch, holder);
+            }
+            is_granted
+        });
+        let (is_granted, map) = granting.await?;
+        if is_granted {
+            tracing::info!("epoch {} goes to the database at {}", map.record.epoch, member.address);
+        }
+        Ok(map)
+    }
+
+    /// The seat of a first holder's process. It has moved if it answers, but not where it was told to be.
+    async fn first_seat(&self, member: Member) -> Seat {
+        let cluster = self.network.cluster();
+        let is_at = async |address| {
+            testimony_at(cluster, address).await.is_ok_and(|it| it.process.member == member)
+        };
+        let told = cluster.stores.iter().find(|it| it.name == member.name && **it != member);
+        let moved_from = match told {
+            Some(told) if !is_at(&told.address).await && is_at(&member.address).await => {
+                Some(told.address.clone())
+            }
+            _ => None,
+        };
+        Seat { member, moved_from }
+    }
+
+    /// Raises floors, and returns the epoch as of an entry that it has committed.
+    pub async fn raise_floors(&self, raise: RaiseFloors) -> Result<Epoch, NotLeader> {
+        // A standby learns from its copy of the map that it has its first floor.
+        let is_first = |standby: &EnrolledServer| {
+            standby.floor.is_none() && raise.floors.iter().any(|(member, ..)| standby.has(member))
+        };
+        if self.map_of(&self.applied.borrow()).record.standbys.iter().any(is_first) {
+            self.edit(|map| map.record.raise_floors(raise.epoch, &raise.floors)).await?;
+        }
+        Ok(self.log_floors(raise).await?.record.epoch)
+    }
+
+    /// Enrols or drops a standby, or records the move of a store.
+    pub async fn change_enrolment(
+        &self,
+        change: ChangeEnrolment,
+    ) -> Result<Result<Arc<ClusterMap>>, NotLeader> {
+        let before = self.confirm().await?;
+        let (outcome, map) = match change {
+            ChangeEnrolment::AddStandby(epoch, process, folder) => {
+                let seat = Seat::unconfigured(process.member.clone());
+                if !self.reaches(&seat, &process).await {
+                    return Ok(Err(refusal(
+                        "the nodes do not reach it at that address; give it one of its own".into(),
+                    )));
+                }
+                let standby = EnrolledServer { seats: vec![seat], folder, floor: None };
+                self.edit(|map| add_standby(&mut map.record, epoch, standby)).await?
+            }
+            ChangeEnrolment::DropStandby(epoch, member) => {
+                let drop = |ClusterMap { record, .. }: &mut ClusterMap| {
+                    let is_current = record.epoch == epoch;
+                    record.standbys.retain(|standby| !(is_current && standby.has(&member)));
+                    Ok(())
+                };
+                self.edit(drop).await?
+            }
+            ChangeEnrolment::Move(process, peers) => {
+                let Some(holder) = before.record.holder_in(self.cluster_id()) else {
+                    return Ok(Ok(before));
+                };
+                let seats = match self.seats_after_move(&holder.seats, &process, &peers).await {
+                    Ok(seats) => seats,
+                    Err(error) => return Ok(Err(error)),
+                };
+                let record_move = |map: &mut ClusterMap| {
+                    let unchanged = map.record.holder.as_mut().filter(|it| it.seats == holder.seats);
+                    unchanged.into_iter().for_each(|holder| holder.seats.clone_from(&seats));
+                    Ok(())
+                };
+                self.edit(record_move).await?
+            }
+        };
+        Ok(outcome.map(|()| map))
+    }
+
+    /// A store may take another address if nothing of this database answers at its old one, and if
+    /// another store has stayed. It must also have been configured with some store of this database,
+    /// or it may belong to a copy of all of them.
+    async fn seats_after_move(
+        &self,
+        seats: &[Seat],
+        process: &Process,
+        told_peers: &[Member],
+    ) -> Result<Vec<Seat>> {
+        let Member { name, address } = &process.member;
+        let is_old = |seat: &Seat| seat.member.name == *name;
+        if seats.iter().any(|seat| seat.member == process.member) {
+            return Ok(seats.into());
+        }
+        let is_occupied = async |seat: &Seat| {
+            let is_ours = |it: Testimony| it.cluster == self.cluster_id() && it.process.member == seat.member;
+            reach(&self.network, seat).await.is_some_and(|(_, it)| is_ours(it))
+        };
+        let answers = join_all(seats.iter().map(is_occupied)).await;
+        let mut running = seats.iter().zip(answers).filter(|(_, is_up)| *is_up).map(|(seat, _)| seat);
+        if let Some(original) = running.clone().find(|seat| is_old(seat)) {
+            return Err(refusal(format!(
+                "{name} is running at {}, so the one at {address} is taken for a copy, and the other \
+                 stores refuse it. Stop one of the two",
+                original.member.address
+            )));
+        }
+        let is_told = |seat: &Seat| {
+            let is_its = |it: &String| *it == seat.member.address || seat.moved_from.as_ref() == Some(it);
+            told_peers.iter().any(|peer| peer.name == seat.member.name && is_its(&peer.address))
+        };
+        if running.next().is_none() || !seats.iter().any(is_told) || !seats.iter().any(is_old) {
+            return Err(refusal(format!(
+                "{name} is at {address}, where the search cluster does not have it, and no store that \
+                 it knows is running at its recorded address. If the whole database has moved, run \
+                 `snapdex adopt {address}`"
+            )));
+        }
+        let mut seats = seats.to_vec();
+        for seat in seats.iter_mut().filter(|seat| is_old(seat)) {
+            let old = std::mem::replace(&mut seat.member, process.member.clone());
+            seat.moved_from.get_or_insert(old.address);
+            if !self.reaches(seat, process).await {
+                return Err(refusal(Standing::Unreached.advice(address).unwrap_or_default()));
+            }
+        }
+        Ok(seats)
+    }
+}
+
+fn add_standby(record: &mut DatabaseRecord, epoch: Epoch, standby: EnrolledServer) -> Result<()> {
+    let address = &standby.seats[0].member.address;
+    let is_there = |it: &EnrolledServer| it.seats.iter().any(|it| it.member.address == *address);
+    if record.epoch != epoch {
+        return Err(refusal("its primary does not hold the epoch".into()));
+    }
+    if record.holder.iter().any(is_there) {
+        return Err(refusal("it has its primary's address; give it one of its own".into()));
+    }
+    if record.standbys.iter().any(|it| it.seats == standby.seats && it.folder == standby.folder) {
+        return Ok(());
+    }
+    if record.standbys.iter().filter(|it| !is_there(it)).count() >= MAX_STANDBYS {
+        return Err(refusal(format!("{MAX_STANDBYS} standbys are enrolled already")));
+    }
+    record.standbys.retain(|other| !is_there(other));
+    record.standbys.push(standby);
+    Ok(())
+}
+
+pub(super) fn refusal(reason: String) -> snapdex_schema::Error {
+    ErrorKind::Invalid.because(reason)
+}

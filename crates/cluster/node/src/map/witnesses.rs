@@ -1,0 +1,193 @@
+//! The enrolled servers as the map's witnesses.
+//!
+//! A voter whose disk was rolled back may have forgotten a failover, of which the deposed primary knows
+//! nothing either. So a voter that cannot hear from all its peers asks every enrolled server, and every
+//! server that those name. So does an only voter, and a node that founds or refounds the map. A server
+//! that is silent might hold a later epoch, so it is waited for until an operator vouches.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use snapdex_protocol::discovery::GetMapCopy;
+use snapdex_protocol::map::ClusterMap;
+use snapdex_protocol::record::{DatabaseRecord, Seat, Testimony, testimony_at};
+use snapdex_protocol::{Member, Network};
+use tokio::time::Instant;
+
+/// The witnesses are asked again at least this often, for as long as they are needed.
+const AWAITED_FOR: Duration = Duration::from_secs(3);
+
+/// Questions the witnesses. Clones share an operator's declaration, and what is being waited for.
+#[derive(Clone)]
+pub struct Witnesses {
+    network: Network,
+    is_vouched: Arc<AtomicBool>,
+    awaited: Arc<Mutex<Option<(Instant, Vec<String>)>>>,
+}
+
+/// What the witnesses said in one round.
+pub struct Hearing {
+    servers: Vec<HeardServer>,
+    is_vouched: bool,
+}
+
+struct HeardServer {
+    seats: Vec<Seat>,
+    /// Whether a record names it. Otherwise it is only on this node's command line.
+    is_required: bool,
+    /// The seats at which nothing answered.
+    silent: Vec<String>,
+    /// What those of this cluster said, and where they answered. Another cluster's server, or a new
+    /// database, knows nothing, but does show that the enrolled one is no longer there.
+    testimonies: Vec<(String, Testimony)>,
+}
+
+/// What answers at a seat's address, and the address at which this node reached it.
+pub async fn reach(network: &Network, seat: &Seat) -> Option<(String, Testimony)> {
+    let cluster = network.cluster();
+    let recorded = &seat.member.address;
+    let told = cluster.stores.iter().find(|it| it.name == seat.member.name && it.address != *recorded);
+    let ask = async |address: &String| Some((address.clone(), testimony_at(cluster, address).await.ok()?));
+    let is_it = |(_, testimony): &(String, Testimony)| testimony.process.member.address == *recorded;
+    // The address that this node was told may be a tunnel, or may be out of date.
+    match told {
+        Some(told) if seat.moved_from.is_none() => match ask(&told.address).await? {
+            answer if is_it(&answer) => Some(answer),
+            _ => ask(recorded).await.filter(is_it),
+        },
+        Some(told) => match ask(recorded).await.filter(is_it) {
+            None => ask(&told.address).await.filter(is_it),
+            answer => answer,
+        },
+        None => ask(recorded).await.filter(|answer| is_it(answer) || seat.moved_from.is_none()),
+    }
+}
+
+impl Witnesses {
+    pub fn new(network: Network) -> Witnesses {
+        Witnesses { network, is_vouched: Arc::default(), awaited: Arc::default() }
+    }
+
+    /// Takes an operator's word that no silent server knows more than those that answer.
+    pub fn vouch(&self) {
+        self.is_vouched.store(true, Relaxed);
+    }
+
+    pub fn is_vouched(&self) -> bool {
+        self.is_vouched.load(Relaxed)
+    }
+
+    /// The addresses of the servers that keep this node's map from going on.
+    pub fn awaited(&self) -> Vec<String> {
+        let awaited = self.awaited.lock().clone().filter(|(at, _)| at.elapsed() < AWAITED_FOR);
+        awaited.map_or(Vec::new(), |(_, addresses)| addresses)
+    }
+
+    pub fn note_awaited(&self, addresses: Vec<String>) {
+        *self.awaited.lock() = Some((Instant::now(), addresses));
+    }
+
+    /// Asks the servers that `own` and `others` name, and those that they name in turn.
+    pub async fn question(&self, own: &DatabaseRecord, others: &[DatabaseRecord]) -> Hearing {
+        let cluster = self.network.cluster();
+        let id = cluster.identity.id();
+        // An earlier epoch's record may name servers that are long gone.
+        let named = |record: &DatabaseRecord| {
+            let servers = record.servers_in(id).filter(|_| record.epoch.number >= own.epoch.number);
+            servers.map(|seats| (seats.to_vec(), true)).collect::<Vec<_>>()
+        };
+        let told = cluster.stores.iter().map(|it| Seat { member: it.clone(), moved_from: None });
+        let mut unasked: Vec<_> = [own].into_iter().chain(others).flat_map(named).collect();
+        unasked.push((told.collect(), own.holder_in(id).is_none()));
+        let mut servers: Vec<HeardServer> = Vec::new();
+        while !unasked.is_empty() {
+            let mut round: Vec<(Vec<Seat>, bool)> = Vec::new();
+            for (seats, is_required) in unasked.drain(..) {
+                match servers.iter_mut().find(|heard| heard.seats == seats) {
+                    Some(heard) => heard.is_required |= is_required,
+                    None if round.iter().any(|(asked, _)| *asked == seats) => {}
+                    None => round.push((seats, is_required)),
+                }
+            }
+            let heard = join_all(round.into_iter().map(|(seats, it)| self.hear(seats, it))).await;
+            let testimonies = heard.iter().flat_map(|server| &server.testimonies);
+            unasked.extend(testimonies.flat_map(|(_, testimony)| named(&testimony.record)));
+            servers.extend(heard);
+        }
+        let hearing = Hearing { servers, is_vouched: self.is_vouched() };
+        self.note_awaited(hearing.awaited());
+        hearing
+    }
+
+    async fn hear(&self, seats: Vec<Seat>, is_required: bool) -> HeardServer {
+        let id = self.network.cluster().identity.id();
+        let answers = join_all(seats.iter().map(|seat| reach(&self.network, seat))).await;
+        let silent = seats.iter().zip(&answers).filter(|(_, answer)| answer.is_none());
+        let silent = silent.map(|(seat, _)| seat.member.address.clone()).collect();
+        let is_ours = |it: &Testimony| it.cluster.or(it.record.cluster) == id;
+        let testimonies = answers.into_iter().flatten().filter(|(_, it)| is_ours(it)).collect();
+        HeardServer { seats, is_required, silent, testimonies }
+    }
+
+    /// The maps of those witnesses that may have more than `own` does, each with its address. It is
+    /// `None` if one of them does not show its map.
+    pub async fn other_maps(
+        &self,
+        hearing: &Hearing,
+        own: &ClusterMap,
+    ) -> Option<Vec<(String, Arc<ClusterMap>)>> {
+        let fetch = async |(address, testimony): &(String, Testimony)| {
+            let callee = Some(Member::id(&testimony.process.member));
+            let map = Network::call_as_client(self.network.cluster(), address, callee, &GetMapCopy);
+            Some((address.clone(), map.await.ok()?))
+        };
+        let others = hearing.testimonies().filter(|(_, it)| !own.descends_from(it.map));
+        join_all(others.map(fetch)).await.into_iter().collect()
+    }
+}
+
+impl Hearing {
+    fn testimonies(&self) -> impl Iterator<Item = &(String, Testimony)> {
+        self.servers.iter().flat_map(|server| &server.testimonies)
+    }
+
+    fn required(&self) -> impl Iterator<Item = &HeardServer> {
+        let is_excused = |server: &HeardServer| self.is_vouched && server.is_silent();
+        self.servers.iter().filter(move |server| server.is_required && !is_excused(server))
+    }
+
+    /// The addresses at which a server that must be heard is silent.
+    pub fn awaited(&self) -> Vec<String> {
+        let silent = self.required().filter(|server| server.is_silent());
+        let mut addresses: Vec<_> = silent.flat_map(|server| server.silent.clone()).collect();
+        addresses.sort();
+        addresses.dedup();
+        addresses
+    }
+
+    /// The latest record that any witness has.
+    pub fn latest_record(&self) -> Option<&DatabaseRecord> {
+        let testimonies = self.testimonies().map(|(_, testimony)| testimony);
+        let ours = testimonies.filter(|it| it.record.cluster == it.cluster);
+        ours.max_by_key(|it| (it.record.epoch.number, it.map.version())).map(|it| &it.record)
+    }
+
+    /// Whether `map` has every change that most processes of each server have heard of, and no witness
+    /// has a later one.
+    pub fn vouches_for(&self, map: &ClusterMap) -> bool {
+        let agrees = |server: &HeardServer| {
+            let dissent = server.testimonies.iter().filter(|(_, it)| !map.descends_from(it.map));
+            2 * (server.silent.len() + dissent.count()) < server.seats.len()
+        };
+        self.required().all(agrees) && !self.testimonies().any(|(_, it)| map.may_precede(it.map))
+    }
+}
+
+impl HeardServer {
+    fn is_silent(&self) -> bool {
+        2 * self.silent.len() >= self.seats.len()
+    }
+}
