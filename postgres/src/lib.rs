@@ -30,4 +30,5 @@ mod settings;
 mod spool;
 mod wal_record;
 mod wire;
-mod xid;
+
+use snapdex_relay::xid;

@@ -12,7 +12,7 @@ use super::session::{BackendSession, TransactionState};
 use super::{expect_named, indexes, with_session};
 use crate::error::{OrRaise, no_index, raise, refuse, stale, too_early};
 use crate::pg::transaction::{self, Isolation};
-use crate::pg::{self, BackendTransaction, ImportError, LockMode, Snapshot, Table, TableId};
+use crate::pg::{self, ImportError, LockMode, Snapshot, Table, TableId};
 use crate::wire::{Call, NewMapping, Request, SearchTarget, StatementSnapshot};
 use crate::xid::PgSnapshot;
 
@@ -90,7 +90,7 @@ pub fn export() -> String {
         let unseen = view.command;
         session.transaction.has_holds = true;
         let role = transaction::session_role();
-        let backend = BackendTransaction::current();
+        let backend = pg::current_backend();
         let export = Call::Export { view, backend, role, own_indexes, own_drops };
         let token = session.connection()?.call(export)?;
         session.transaction.tokens.push((unseen, token));
@@ -112,7 +112,7 @@ pub fn import(token: &str) {
         session.transaction.has_holds = true;
         let connection = session.connection()?;
         holder = Some(connection.incarnation());
-        connection.call(Call::Import(token.into(), BackendTransaction::current()))
+        connection.call(Call::Import(token.into(), pg::current_backend()))
     };
     match pg::import_snapshot(|| with_session(&mut find).or_raise()) {
         // A relay clears its incarnation before its slot lets `VACUUM` go on. So if it is still
@@ -139,10 +139,8 @@ pub fn import(token: &str) {
 /// find.
 pub fn imported() {
     if has_relay() {
-        let register = Call::Register(
-            Snapshot::of_transaction().to_pg_snapshot(),
-            BackendTransaction::current(),
-        );
+        let register =
+            Call::Register(Snapshot::of_transaction().to_pg_snapshot(), pg::current_backend());
         let _ = with_session(|it| it.connection()?.call_within::<()>(register, short_timeout()));
     }
 }
@@ -232,7 +230,7 @@ fn view(
         && Snapshot::of_transaction().to_pg_snapshot() == pg_snapshot;
     StatementSnapshot {
         pg_snapshot,
-        only_snapshot_of: is_only.then(BackendTransaction::current),
+        only_snapshot_of: is_only.then(pg::current_backend),
         instead: None,
         command,
         hidden,

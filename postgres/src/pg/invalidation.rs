@@ -44,7 +44,7 @@ impl InvalidatedTables {
 
 /// Whether this transaction may have changed the definition of some table.
 pub fn has_altered_a_table() -> bool {
-    ALTERER.get() == Some(BackendTransaction::current())
+    ALTERER.get() == Some(super::current_backend())
 }
 
 pub fn listen_for_invalidations() {
@@ -58,7 +58,7 @@ extern "C-unwind" fn on_invalidation(_argument: Datum, relation: Oid) {
     triggers::forget((relation != Oid::INVALID).then_some(table));
     // SAFETY: it reads this process's own state.
     if unsafe { pg_sys::IsTransactionState() } && table.is_locked(LockMode::ShareUpdateExclusive) {
-        ALTERER.set(Some(BackendTransaction::current()));
+        ALTERER.set(Some(super::current_backend()));
     }
     // The variable is gone only while the process exits.
     let _ = PENDING.try_with(|pending| {

@@ -37,6 +37,7 @@ pub mod worker;
 use std::ffi::{CStr, CString, c_char};
 
 use pgrx::pg_sys;
+pub use snapdex_relay::backend::{BackendProcess, BackendTransaction};
 
 pub use self::client_output::NonBlockingOutput;
 pub use self::future_changes::RunningTransactions;
@@ -53,8 +54,8 @@ pub use self::progress::BuildProgress;
 pub use self::replication_slot::ReplicationSlot;
 pub use self::row_counts::ChangedRowCounts;
 pub use self::snapshot::{
-    BackendProcess, BackendTransaction, CommandId, ImportError, Snapshot, SnapshotGuard,
-    import_snapshot, processes,
+    CommandId, ImportError, Snapshot, SnapshotGuard, current_backend, import_snapshot, is_running,
+    processes,
 };
 pub use self::table::{Attribute, LockMode, Table, TableId};
 pub use self::table_identity::{

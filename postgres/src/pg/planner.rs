@@ -45,14 +45,14 @@ pub fn install_planner_hook() {
 
 /// Makes the rest of this transaction use only the SQL indexes that are older than its snapshot.
 pub(super) fn avoid_newer_indexes() {
-    IMPORTER.set(super::BackendTransaction::current().transaction);
+    IMPORTER.set(super::current_backend().transaction);
     // SAFETY: it only marks this process's cached plans, which may use any index, as invalid.
     unsafe { pg_sys::ResetPlanCache() }
 }
 
 /// A parallel worker cannot tell whether its leader's snapshot was imported.
 fn may_have_imported() -> bool {
-    IMPORTER.get() == super::BackendTransaction::current().transaction
+    IMPORTER.get() == super::current_backend().transaction
         || (transaction::is_parallel_worker()
             && transaction::isolation() != transaction::Isolation::ReadCommitted)
 }

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::fence;
 
 use pgrx::pg_sys::{self, TransactionId};
-use serde::{Deserialize, Serialize};
+use snapdex_relay::backend::{BackendProcess, BackendTransaction};
 
 use super::shared_memory::{self, own_slot};
 use super::transaction::next_xid;
@@ -36,57 +36,36 @@ pub enum ImportError {
     RowsAreNotKept,
 }
 
-/// A process in one of its transactions.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct BackendTransaction {
-    pub pid: i32,
-    /// The process's own number for it.
-    pub transaction: u32,
-}
-
-/// Another process that is connected to this database.
-pub struct BackendProcess {
-    pub backend: BackendTransaction,
-    /// The least `xmin` of its snapshots, if it has any that it may still search at.
-    pub xmin: Option<Xid>,
-    pub waits_for_lock: bool,
-}
-
 thread_local! {
     /// The snapshot of this transaction's newest [`SnapshotGuard`], or null.
     static GUARDED: Cell<pg_sys::Snapshot> = const { Cell::new(null_mut()) };
 }
 
-impl BackendTransaction {
-    pub fn current() -> BackendTransaction {
-        // SAFETY: only this process writes these.
-        unsafe {
-            BackendTransaction { pid: pg_sys::MyProcPid, transaction: (*pg_sys::MyProc).lxid }
-        }
-    }
+/// This process and its transaction.
+pub fn current_backend() -> BackendTransaction {
+    // SAFETY: only this process writes these.
+    unsafe { BackendTransaction { pid: pg_sys::MyProcPid, transaction: (*pg_sys::MyProc).lxid } }
+}
 
-    /// Whether the process is still in this transaction.
-    pub fn is_running(self) -> bool {
-        // SAFETY: the array's entries are never freed, and each field is read in one piece. The pid is
-        // read last, in case the entry has passed to another process.
-        unsafe {
-            let process = pg_sys::BackendPidGetProc(self.pid);
-            if process.is_null() {
-                return false;
-            }
-            let transaction = (&raw const (*process).lxid).read_volatile();
-            fence(SeqCst);
-            self == BackendTransaction {
-                pid: (&raw const (*process).pid).read_volatile(),
-                transaction,
-            }
+/// Whether the process is still in this transaction.
+pub fn is_running(backend: BackendTransaction) -> bool {
+    // SAFETY: the array's entries are never freed, and each field is read in one piece. The pid is
+    // read last, in case the entry has passed to another process.
+    unsafe {
+        let process = pg_sys::BackendPidGetProc(backend.pid);
+        if process.is_null() {
+            return false;
         }
+        let transaction = (&raw const (*process).lxid).read_volatile();
+        fence(SeqCst);
+        backend
+            == BackendTransaction { pid: (&raw const (*process).pid).read_volatile(), transaction }
     }
 }
 
 impl SnapshotGuard {
     pub fn release(self) {
-        assert!(self.owner == BackendTransaction::current(), "a guard outlived its transaction");
+        assert!(self.owner == current_backend(), "a guard outlived its transaction");
         if GUARDED.get() == self.snapshot {
             forget_guard();
         }
@@ -165,7 +144,7 @@ impl Snapshot {
         let snapshot =
             unsafe { pg_sys::RegisterSnapshotOnOwner(self.0, pg_sys::TopTransactionResourceOwner) };
         GUARDED.set(snapshot);
-        SnapshotGuard { snapshot, owner: BackendTransaction::current() }
+        SnapshotGuard { snapshot, owner: current_backend() }
     }
 }
 

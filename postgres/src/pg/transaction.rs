@@ -4,7 +4,7 @@ use std::ptr::null_mut;
 use std::time::Duration;
 
 use pgrx::pg_sys;
-use serde::{Deserialize, Serialize};
+pub use snapdex_relay::backend::RoleId;
 
 use super::{c_string, string};
 use crate::error::refuse;
@@ -19,10 +19,6 @@ unsafe extern "C" {
 /// A subtransaction's number. One that begins later has a higher.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Subtransaction(pub u32);
-
-/// A role's OID.
-#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct RoleId(pub(super) u32);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Isolation {

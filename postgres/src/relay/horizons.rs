@@ -8,8 +8,8 @@ use std::time::Instant;
 
 use snapdex_mvcc::{Horizon, Position};
 use snapdex_protocol::status::{CleanupStatus, OpenSnapshot};
+use snapdex_relay::held_snapshots::HeldSnapshot;
 
-use super::held_snapshots::HeldSnapshot;
 use super::main_thread::MainThread;
 use crate::pg;
 use crate::wal_record::WalRecord;

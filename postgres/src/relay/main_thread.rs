@@ -24,14 +24,14 @@ use snapdex_link::Link;
 use snapdex_mvcc::{Generation, Snapshot};
 use snapdex_protocol::status::OpenSnapshot;
 use snapdex_protocol::to_database::SearchSnapshot;
+use snapdex_relay::backend_snapshots::BackendSnapshots;
+use snapdex_relay::commit_order::CommitOrder;
+use snapdex_relay::held_snapshots::{HeldSnapshot, HeldSnapshots, SnapshotOwner};
 use snapdex_schema::{ErrorKind, Result};
 
 use super::Relay;
-use super::backend_snapshots::BackendSnapshots;
-use super::commit_order::CommitOrder;
 use super::feed_log::DurableFeedLog;
 use super::generations::GenerationRegistry;
-use super::held_snapshots::{HeldSnapshot, HeldSnapshots, SnapshotOwner};
 use super::incarnation_floor::restart_when_outranked;
 use super::memory::MemoryWatchdog;
 use super::wal_state::{ClusterOwnership, WalReplayState};
@@ -90,15 +90,14 @@ impl MainThread {
         );
         let generations =
             GenerationRegistry::inherit(&log.wal_state.capturing, &log.wal_state.lost);
-        let (holds, backends, held_by) = Default::default();
         let mut main_thread = MainThread {
             relay,
             log,
             commit_order,
             generations,
-            holds,
-            backends,
-            held_by,
+            holds: HeldSnapshots::new(pg::is_running),
+            backends: BackendSnapshots::default(),
+            held_by: None,
             latest,
             edits_read: None,
             wants_catalogue: false,

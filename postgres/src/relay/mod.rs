@@ -10,13 +10,10 @@
 //!
 //! Only the main thread calls PostgreSQL. The other threads belong to Tokio.
 
-mod backend_snapshots;
-mod commit_order;
 mod database;
 mod feed_log;
 mod frame_reader;
 mod generations;
-mod held_snapshots;
 mod horizons;
 mod incarnation_floor;
 mod main_thread;

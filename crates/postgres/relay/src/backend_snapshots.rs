@@ -18,9 +18,10 @@ use std::time::Instant;
 use snapdex_mvcc::{Position, Snapshot};
 use snapdex_protocol::status::OpenSnapshot;
 
-use crate::pg::{BackendProcess, BackendTransaction};
+use crate::backend::{BackendProcess, BackendTransaction};
 use crate::xid::{PgSnapshot, Xid};
 
+/// The snapshots of all backends, as of the last poll.
 #[derive(Default)]
 pub struct BackendSnapshots {
     /// Those that had snapshots at the last poll, and are not registered.

@@ -73,6 +73,7 @@ impl CommitOrder {
         }
     }
 
+    /// Adds the feed's next commit.
     pub fn push(&mut self, position: Position, xid: Xid) {
         let highest =
             self.commits.back().map_or(self.highest_forgotten, |last| last.highest).max(xid);

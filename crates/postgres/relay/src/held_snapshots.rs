@@ -15,8 +15,7 @@ use snapdex_protocol::status::{OpenSnapshot, PinStatus};
 use snapdex_protocol::to_database::{IndexCatalogueEntry, PinSnapshot};
 use snapdex_schema::{ErrorKind, Result};
 
-use crate::pg::BackendTransaction;
-use crate::pg::transaction::RoleId;
+use crate::backend::{BackendTransaction, RoleId};
 use crate::xid::{PgSnapshot, Xid};
 
 /// The memory for the tokens of all transactions together. One role can take half of it.
@@ -24,8 +23,10 @@ const MAX_TOKEN_BYTES: usize = 128 << 20;
 /// The memory of a held snapshot apart from its lists, including its hash table entries.
 const BYTES_PER_HOLD: usize = 1024;
 
-#[derive(Default)]
+/// Every held snapshot, by its token.
 pub struct HeldSnapshots {
+    /// Whether a process is still in a transaction.
+    is_running: fn(BackendTransaction) -> bool,
     holds: HashMap<Token, HeldSnapshot>,
     deadlines: PinDeadlines,
     last_pin: u64,
@@ -35,33 +36,59 @@ pub struct HeldSnapshots {
     token_bytes: HashMap<RoleId, usize>,
 }
 
+/// One held snapshot.
 pub struct HeldSnapshot {
+    /// The snapshot as PostgreSQL has it.
     pub pg_snapshot: PgSnapshot,
+    /// The same snapshot in the feed.
     pub feed_snapshot: Snapshot,
+    /// Who holds it.
     pub holder: SnapshotOwner,
-    pub since: Instant,
+    since: Instant,
 }
 
+/// Who holds a snapshot.
 pub enum SnapshotOwner {
+    /// A client of the HTTP API.
     Pin {
+        /// The number by which an operator knows it.
         id: u64,
+        /// The index that it was opened on.
         index: String,
     },
     /// A transaction that is importing a pin, and has yet to set its own `xmin`.
     Importer {
+        /// Its process.
         pid: i32,
     },
     /// A transaction's token, with the indexes that the transaction has built or dropped and not
     /// committed.
     Transaction {
+        /// The transaction.
         backend: BackendTransaction,
+        /// The role that its memory is charged to.
         role: RoleId,
+        /// The indexes that it has built.
         own_indexes: Vec<IndexCatalogueEntry>,
+        /// The generations that it has dropped.
         own_drops: Vec<Generation>,
     },
 }
 
 impl HeldSnapshots {
+    /// Holds nothing yet. `is_running` says whether a process is still in a transaction.
+    pub fn new(is_running: fn(BackendTransaction) -> bool) -> HeldSnapshots {
+        HeldSnapshots {
+            is_running,
+            holds: HashMap::new(),
+            deadlines: PinDeadlines::default(),
+            last_pin: 0,
+            xmin: None,
+            token_bytes: HashMap::new(),
+        }
+    }
+
+    /// Holds a snapshot under `token`.
     pub fn add(
         &mut self,
         token: Token,
@@ -88,6 +115,7 @@ impl HeldSnapshots {
             .because("too many snapshot tokens are open; end the transactions that hold them"))
     }
 
+    /// Opens a pin, unless its client has too many.
     pub fn pin(
         &mut self,
         pg_snapshot: PgSnapshot,
@@ -114,11 +142,12 @@ impl HeldSnapshots {
             SnapshotOwner::Pin { .. } => self.deadlines.extend(*token, keep_alive)?,
             SnapshotOwner::Importer { .. } => true,
             // A backend that is terminated may not close its tokens, and its connection may be stuck.
-            SnapshotOwner::Transaction { backend, .. } => backend.is_running(),
+            SnapshotOwner::Transaction { backend, .. } => (self.is_running)(backend),
         };
         if is_open { Ok(hold) } else { Err(Token::not_open_error()) }
     }
 
+    /// Releases a token, if it is open.
     pub fn close(&mut self, token: Token) {
         if let Some((role, bytes)) = self.holds.remove(&token).and_then(|hold| hold.token_bytes()) {
             self.token_bytes.entry(role).and_modify(|held| *held -= bytes);
@@ -141,10 +170,12 @@ impl HeldSnapshots {
         self.xmin = self.holds.values().filter_map(HeldSnapshot::slot_xmin).min();
     }
 
+    /// Where the slot must hold `VACUUM`.
     pub fn xmin(&self) -> Option<Xid> {
         self.xmin
     }
 
+    /// All of them, in no order.
     pub fn iter(&self) -> impl Iterator<Item = &HeldSnapshot> {
         self.holds.values()
     }

@@ -1,0 +1,12 @@
+//! The parts of PostgreSQL's relay that need none of PostgreSQL's internals.
+//!
+//! Whatever stands between PostgreSQL and the cluster must turn PostgreSQL's snapshots into
+//! snapshots of the feed ([`commit_order`]), and know which of them may still be searched, so that
+//! cleanup keeps their versions ([`backend_snapshots`], [`held_snapshots`]). That is plain data in
+//! and plain data out. The extension in `postgres/` supplies the data from inside the server.
+
+pub mod backend;
+pub mod backend_snapshots;
+pub mod commit_order;
+pub mod held_snapshots;
+pub mod xid;
