@@ -2,7 +2,6 @@
 //!
 //! These are plain data, shared by the database's side and the cluster's.
 
-pub mod analysis;
 mod definition;
 mod error;
 mod row;
@@ -12,3 +11,4 @@ pub use definition::{
 };
 pub use error::{Error, ErrorKind, Result};
 pub use row::{Key, Row, Value};
+pub use snapdex_analysis as analysis;
