@@ -13,8 +13,9 @@ pub struct FlooredDecimal {
     pub exact: bool,
 }
 
-/// Larger than any value of a field, which has at most 38 digits. Adding one to it cannot overflow.
-const BEYOND: i128 = 10_i128.pow(38);
+/// Larger than any value of a field, which has at most 38 digits, and than any key of a histogram.
+/// Adding one to it cannot overflow.
+const BEYOND: i128 = 12 * 10_i128.pow(37);
 
 impl FlooredDecimal {
     pub fn exactly(units: impl Into<i128>) -> FlooredDecimal {
@@ -55,6 +56,27 @@ impl FlooredDecimal {
     /// The least unit that is not below the number.
     pub fn ceiling(self) -> i128 {
         self.floor + i128::from(!self.exact)
+    }
+}
+
+/// The most decimals that a field or a histogram's key can have.
+const MAX_SCALE: u8 = 38;
+
+/// A number as whole units of `10^-scale`, with the least such scale, if it has at most 38 digits.
+pub fn read_exactly(text: &str) -> Option<(i128, u8)> {
+    (0..=MAX_SCALE).find_map(|scale| {
+        FlooredDecimal::read(text, scale).filter(|it| it.exact).map(|it| (it.floor, scale))
+    })
+}
+
+/// Units of `10^-scale` where OpenSearch has a double: `4.1`, or `50.0`. A whole number that a
+/// double would round has no point, so that clients can read it as an integer.
+pub fn print_like_double(units: i128, scale: u8) -> String {
+    let text = print_trimmed(units, scale.into());
+    if text.parse::<i64>().is_ok_and(|whole| whole.unsigned_abs() <= 1 << 53) {
+        text + ".0"
+    } else {
+        text
     }
 }
 

@@ -45,3 +45,11 @@ pub fn response_too_large() -> Error {
         MAX_RESPONSE_BYTES >> 20
     ))
 }
+
+/// The error for a key beyond [`ExactSteps::MAX_KEY`](crate::ExactSteps::MAX_KEY).
+pub fn histogram_key_too_long() -> Error {
+    ErrorKind::Invalid.because(
+        "a key of a [histogram] passes the limit of 38 digits; give [interval] and [offset] with \
+         fewer decimals",
+    )
+}

@@ -1,31 +1,63 @@
 //! Finds the step (the bucket interval) of a histogram that a value falls in.
 //!
 //! A step is identified by a number. For dates it is the start of the step. Otherwise it is the
-//! double `n` of `docs/search.md`, from which both the bucket's key and the next step follow.
+//! `n` of `docs/search.md`, from which both the bucket's key and the next step follow: an integer
+//! for integers and decimals, and a double for doubles.
 
 use std::ops::Range;
 
 use jiff::Timestamp;
-use snapdex_query::{DateBucketing, HistogramInterval, Scalar};
-use snapdex_schema::FieldType;
+use snapdex_query::limits::histogram_key_too_long;
+use snapdex_query::{AggregationKind, DateBucketing, ExactSteps, HistogramInterval, Scalar};
+use snapdex_schema::{FieldType, Result};
 use snapdex_segment::number_to_double;
 
-use crate::metric_state::units_in_one;
-use crate::ordered_key::{number_of, number_of_double};
+use crate::aggregation_shape::key_fields;
+use crate::json_writer::number_text;
+use crate::ordered_key::{DecodedValue, OrderedKey, number_of, number_of_double};
+
+/// This and its negative are both the step and the key of all values whose true keys are too long.
+/// [`check_keys`] refuses them.
+const TOO_LONG: i128 = i128::MAX;
 
 /// The step of a number of a field's column, if it is in one.
-pub(crate) fn step_of(steps: &HistogramInterval, field: FieldType, number: i128) -> Option<i128> {
+pub(crate) fn step_of(steps: &HistogramInterval, number: i128) -> Option<i128> {
     match *steps {
         HistogramInterval::Dates(ref dates) => Some(dates.floor(as_micros(number)).into()),
-        HistogramInterval::Numbers { interval, offset } => {
-            let value = match field == FieldType::Double {
-                true => number_to_double(number as i64),
-                false => number as f64 / units_in_one(field),
-            };
-            let step = ((value - offset) / interval).floor();
+        HistogramInterval::Exact(ref steps) => {
+            Some(exact_step(steps, number.saturating_mul(steps.units_per_field_unit)))
+        }
+        HistogramInterval::Doubles { interval, offset } => {
+            let step = ((number_to_double(number as i64) - offset) / interval).floor();
             (step * interval + offset).is_finite().then(|| number_of_double(step))
         }
     }
+}
+
+fn exact_step(steps: &ExactSteps, units: i128) -> i128 {
+    let step = units.saturating_sub(steps.offset).div_euclid(steps.interval);
+    let key = exact_key(steps, step);
+    if key.abs() == TOO_LONG { key } else { step }
+}
+
+fn exact_key(steps: &ExactSteps, step: i128) -> i128 {
+    let key = step.saturating_mul(steps.interval).saturating_add(steps.offset);
+    if key.unsigned_abs() > ExactSteps::MAX_KEY as u128 { key.signum() * TOO_LONG } else { key }
+}
+
+/// Refuses the buckets of an aggregation if one of their keys is too long to compute.
+pub(crate) fn check_keys<'a>(
+    kind: &AggregationKind,
+    keys: impl Iterator<Item = &'a OrderedKey> + Clone,
+) -> Result<()> {
+    for (place, field) in key_fields(kind).iter().enumerate() {
+        let is_too_long = |key: &OrderedKey| matches!(key.values().nth(place), Some(DecodedValue::Number(it)) if it.unsigned_abs() == TOO_LONG as u128);
+        if matches!(field.steps, Some(HistogramInterval::Exact(_))) && keys.clone().any(is_too_long)
+        {
+            return Err(histogram_key_too_long());
+        }
+    }
+    Ok(())
 }
 
 /// A range of time around `micros` that lies entirely in `step`. The range ends where the local
@@ -45,14 +77,18 @@ pub(crate) fn stretch_around(dates: &DateBucketing, micros: i64, step: i64) -> O
 
 /// The step of one of `extended_bounds`.
 pub(crate) fn step_of_bound(steps: &HistogramInterval, bound: &Scalar) -> Option<i128> {
-    step_of(steps, FieldType::Double, number_of(bound))
+    match steps {
+        HistogramInterval::Exact(steps) => Some(exact_step(steps, number_of(bound))),
+        _ => step_of(steps, number_of(bound)),
+    }
 }
 
-/// The key of a step, as a column's number: a date, or a double.
+/// The key of a step, as an integer that orders as the keys do.
 pub(crate) fn key_of(steps: &HistogramInterval, step: i128) -> i128 {
     match *steps {
         HistogramInterval::Dates(_) => step,
-        HistogramInterval::Numbers { interval, offset } => {
+        HistogramInterval::Exact(ref steps) => exact_key(steps, step),
+        HistogramInterval::Doubles { interval, offset } => {
             number_of_double(number_to_double(step as i64) * interval + offset)
         }
     }
@@ -65,7 +101,8 @@ pub(crate) fn next_step(steps: &HistogramInterval, step: i128) -> Option<i128> {
         HistogramInterval::Dates(dates) => {
             dates.next(as_micros(step).clamp(-1 << 62, 1 << 62)).into()
         }
-        HistogramInterval::Numbers { .. } => {
+        HistogramInterval::Exact(_) => step.saturating_add(1),
+        HistogramInterval::Doubles { .. } => {
             let step = number_to_double(step as i64);
             number_of_double((step + 1.0).max(step.next_up()))
         }
@@ -73,9 +110,13 @@ pub(crate) fn next_step(steps: &HistogramInterval, step: i128) -> Option<i128> {
     (next > step).then_some(next)
 }
 
-/// The type in which a histogram's keys are printed.
-pub(crate) fn key_type(steps: &HistogramInterval) -> FieldType {
-    if let HistogramInterval::Dates(_) = steps { FieldType::Date } else { FieldType::Double }
+/// A key as the response prints it.
+pub(crate) fn key_text(steps: &HistogramInterval, key: i128) -> String {
+    match steps {
+        HistogramInterval::Dates(_) => number_text(key, FieldType::Date),
+        HistogramInterval::Exact(steps) => steps.print_key(key),
+        HistogramInterval::Doubles { .. } => number_text(key, FieldType::Double),
+    }
 }
 
 fn as_micros(number: i128) -> i64 {

@@ -53,10 +53,13 @@ impl MetricState {
         match metric_value {
             MetricKind::Min => self.extremes.map(|(least, _)| value(least)),
             MetricKind::Max => self.extremes.map(|(_, most)| value(most)),
-            MetricKind::Sum if is_double => Some(double(self.sum_as_double(field))),
+            MetricKind::Sum if is_double => Some(double(self.sum_of_doubles())),
             MetricKind::Sum => Some(MetricValue::Exact(self.sum.clone())),
             MetricKind::Avg => {
-                (self.count > 0).then(|| double(self.sum_as_double(field) / self.count as f64))
+                let sum =
+                    if is_double { self.sum_of_doubles() } else { nearest_double(&self.sum, 0) };
+                // One division, so that the mean of 0.1, 0.1 and 0.1 is 0.1.
+                (self.count > 0).then(|| double(sum / (units_in_one(field) * self.count as f64)))
             }
             MetricKind::ValueCount | MetricKind::Cardinality | MetricKind::Stats => {
                 Some(MetricValue::Count(self.count))
@@ -64,10 +67,7 @@ impl MetricState {
         }
     }
 
-    fn sum_as_double(&self, field: FieldType) -> f64 {
-        if field != FieldType::Double {
-            return nearest_double(&self.sum, 0) / units_in_one(field);
-        }
+    fn sum_of_doubles(&self) -> f64 {
         // If there is an infinity or a NaN, it is an extreme, and the two decide the sum.
         let (least, most) = self.extremes.unwrap_or_default();
         let least = number_to_double(least as i64);

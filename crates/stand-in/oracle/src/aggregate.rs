@@ -8,7 +8,7 @@ use std::collections::btree_map::Entry;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use snapdex_query::{Aggregation, AggregationKind};
-use snapdex_schema::{ErrorKind, Mapping, Result};
+use snapdex_schema::{ErrorKind, Result};
 
 use crate::buckets::{self, BucketKey};
 use crate::matching::RowMatcher;
@@ -35,7 +35,6 @@ pub struct AggregationState {
 
 /// Adds rows to buckets, on any thread.
 pub struct BucketCounter<'a> {
-    mapping: &'a Mapping,
     rows: &'a dyn TableRows,
     held: AtomicUsize,
 }
@@ -61,8 +60,8 @@ impl Bucket {
 }
 
 impl<'a> BucketCounter<'a> {
-    pub fn new(mapping: &'a Mapping, rows: &'a dyn TableRows) -> Self {
-        BucketCounter { mapping, rows, held: AtomicUsize::new(0) }
+    pub fn new(rows: &'a dyn TableRows) -> Self {
+        BucketCounter { rows, held: AtomicUsize::new(0) }
     }
 
     /// Counts a row in a bucket that has these sub-aggregations.
@@ -74,7 +73,7 @@ impl<'a> BucketCounter<'a> {
                     state.metric_state.add(metric.kind, value);
                 }
             }
-            for bucket_key in buckets::of(row, &sub.kind, self.mapping) {
+            for bucket_key in buckets::of(row, &sub.kind) {
                 self.add_to(state, sub, bucket_key, row)?;
             }
         }

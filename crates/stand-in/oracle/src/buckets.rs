@@ -1,14 +1,15 @@
 //! Which buckets a row belongs in, and which empty ones lie between them.
 
-use snapdex_query::limits::{MAX_BUCKETS, MAX_RESULTS};
+use num_bigint::BigInt;
+use snapdex_query::limits::{MAX_BUCKETS, MAX_RESULTS, histogram_key_too_long};
 use snapdex_query::{
-    AggregationKind, Composite, CompositeSource, HistogramInterval, Nulls, Scalar, ValuesSource,
+    AggregationKind, Composite, CompositeSource, ExactSteps, HistogramInterval, Nulls, Scalar,
+    ValuesSource,
 };
-use snapdex_schema::{Error, ErrorKind, FieldType, Mapping, Result, Row};
+use snapdex_schema::{Error, ErrorKind, Result, Row};
 
 use crate::calendar::step_start;
 use crate::matching::RowMatcher;
-use crate::metric::as_double;
 use crate::values::{self, OrderedValue, distinct, is_within};
 
 /// Names a bucket among those of one aggregation.
@@ -30,7 +31,7 @@ pub fn too_many() -> Error {
 }
 
 /// The buckets of an aggregation that a row belongs in, each once.
-pub fn of(matcher: &RowMatcher, kind: &AggregationKind, mapping: &Mapping) -> Vec<BucketKey> {
+pub fn of(matcher: &RowMatcher, kind: &AggregationKind) -> Vec<BucketKey> {
     fn places(belongs: impl Iterator<Item = bool>) -> Vec<BucketKey> {
         belongs
             .enumerate()
@@ -54,21 +55,19 @@ pub fn of(matcher: &RowMatcher, kind: &AggregationKind, mapping: &Mapping) -> Ve
             values::of(row, &terms.values).into_iter().map(BucketKey::Value).collect()
         }
         AggregationKind::Histogram(histogram) => {
-            steps_of(row, &histogram.values, &histogram.steps, mapping)
-                .map(BucketKey::Value)
-                .collect()
+            steps_of(row, &histogram.values, &histogram.steps).map(BucketKey::Value).collect()
         }
-        AggregationKind::Composite(composite) => combinations(row, composite, mapping),
+        AggregationKind::Composite(composite) => combinations(row, composite),
     }
 }
 
 /// A row's first combinations of values after `after`. Its later ones cannot be on the page.
-fn combinations(row: &Row, composite: &Composite, mapping: &Mapping) -> Vec<BucketKey> {
+fn combinations(row: &Row, composite: &Composite) -> Vec<BucketKey> {
     let after = composite.sources.iter().zip(composite.after.clone().unwrap_or_default());
     let after: Vec<OrderedValue> = after.map(|(source, value)| ranked(source, value)).collect();
     let mut keys = vec![Vec::new()];
     for source in &composite.sources {
-        let mut parts = parts(row, source, mapping);
+        let mut parts = parts(row, source);
         parts.sort();
         let longer = keys.iter().flat_map(|key: &Vec<OrderedValue>| {
             parts.iter().map(|part| Vec::from_iter(key.iter().chain([part]).cloned()))
@@ -80,13 +79,13 @@ fn combinations(row: &Row, composite: &Composite, mapping: &Mapping) -> Vec<Buck
     keys.into_iter().filter(|key| *key > after).map(BucketKey::Parts).collect()
 }
 
-fn parts(row: &Row, source: &CompositeSource, mapping: &Mapping) -> Vec<OrderedValue> {
+fn parts(row: &Row, source: &CompositeSource) -> Vec<OrderedValue> {
     let values = values::of(row, &source.values);
     if values.is_empty() && source.missing_bucket.is_some() {
         return vec![ranked(source, None)];
     }
     let keys = source.steps.as_ref().map_or(values, |steps| {
-        distinct(steps_of(row, &source.values, steps, mapping).map(|step| key(steps, &step)))
+        distinct(steps_of(row, &source.values, steps).map(|step| key(steps, &step)))
     });
     keys.into_iter().map(|key| ranked(source, Some(key))).collect()
 }
@@ -99,36 +98,55 @@ fn steps_of(
     row: &Row,
     values: &ValuesSource,
     steps: &HistogramInterval,
-    mapping: &Mapping,
 ) -> impl Iterator<Item = Scalar> {
-    let kind = mapping.field(values.field).kind;
-    values::of(row, values).into_iter().filter_map(move |value| step(steps, &value, kind))
+    values::of(row, values).into_iter().filter_map(move |value| match (steps, value) {
+        (HistogramInterval::Exact(steps), Scalar::Int(units)) => {
+            Some(exact_start(steps, BigInt::from(units) * steps.units_per_field_unit))
+        }
+        (_, value) => step(steps, &value),
+    })
 }
 
-/// The step that holds a value: its start for dates, and its number `n` otherwise.
-pub fn step(steps: &HistogramInterval, value: &Scalar, kind: FieldType) -> Option<Scalar> {
-    let numbered = |value: f64, interval: f64, offset: f64| {
-        let n = ((value - offset) / interval).floor();
-        (n * interval + offset).is_finite().then(|| Scalar::double(n))
-    };
+/// The step that holds a value in the units of the keys: its number `n` for doubles, and its start
+/// otherwise.
+pub fn step(steps: &HistogramInterval, value: &Scalar) -> Option<Scalar> {
     match (steps, value) {
         (HistogramInterval::Dates(steps), &Scalar::Int(micros)) => {
             Some(Scalar::Int(step_start(steps, micros)))
         }
-        (&HistogramInterval::Numbers { interval, offset }, &Scalar::Int(units)) => {
-            numbered(as_double(units as f64, kind), interval, offset)
+        (HistogramInterval::Exact(steps), &Scalar::Int(units)) => {
+            Some(exact_start(steps, units.into()))
         }
-        (&HistogramInterval::Numbers { interval, offset }, &Scalar::Double(value)) => {
-            numbered(value, interval, offset)
+        (&HistogramInterval::Doubles { interval, offset }, &Scalar::Double(value)) => {
+            let n = ((value - offset) / interval).floor();
+            (n * interval + offset).is_finite().then(|| Scalar::double(n))
         }
         _ => None,
+    }
+}
+
+/// All starts beyond the limit on one side are the same, and [`check_key`] refuses them.
+fn exact_start(steps: &ExactSteps, units: BigInt) -> Scalar {
+    let past_start = ((&units - steps.offset) % steps.interval + steps.interval) % steps.interval;
+    let beyond = BigInt::from(ExactSteps::MAX_KEY + 1);
+    let start = (units - past_start).clamp(-&beyond, beyond);
+    Scalar::Int(start.try_into().expect("the limit fits 128 bits"))
+}
+
+/// Refuses a bucket whose key is too long.
+pub fn check_key(steps: &HistogramInterval, key: &Scalar) -> Result<()> {
+    match (steps, key) {
+        (HistogramInterval::Exact(_), Scalar::Int(key)) if key.abs() > ExactSteps::MAX_KEY => {
+            Err(histogram_key_too_long())
+        }
+        _ => Ok(()),
     }
 }
 
 /// The key of a step's bucket.
 pub fn key(steps: &HistogramInterval, step: &Scalar) -> Scalar {
     match (steps, step) {
-        (HistogramInterval::Numbers { interval, offset }, Scalar::Double(n)) => {
+        (HistogramInterval::Doubles { interval, offset }, Scalar::Double(n)) => {
             Scalar::double(n * interval + offset)
         }
         _ => step.clone(),
@@ -141,6 +159,9 @@ pub fn between(steps: &HistogramInterval, first: &Scalar, last: &Scalar) -> Resu
         _ if step <= first => None,
         (HistogramInterval::Dates(steps), Scalar::Int(start)) => {
             Some(Scalar::Int(step_start(steps, start - 1)))
+        }
+        (HistogramInterval::Exact(steps), Scalar::Int(start)) => {
+            Some(Scalar::Int(start - steps.interval))
         }
         // Beyond 2^53, the whole numbers that are doubles lie further apart than 1.
         (_, Scalar::Double(n)) => Some(Scalar::double((n - 1.0).min(n.next_down()))),

@@ -2,7 +2,7 @@
 
 use std::fmt::{self, Display};
 
-use snapdex_query::{Format, Scalar};
+use snapdex_query::{Format, HistogramInterval, Scalar};
 use snapdex_schema::FieldType;
 
 pub const NULL: &str = "null";
@@ -66,6 +66,14 @@ pub fn scalar(value: &Scalar, kind: FieldType) -> String {
         Scalar::Int(units) => exact(units, kind),
         Scalar::Double(value) => double(*value),
         Scalar::Text(text) => string(text),
+    }
+}
+
+/// The key of a bucket that may be a histogram's.
+pub fn key(key: &Scalar, kind: FieldType, steps: Option<&HistogramInterval>) -> String {
+    match (steps, key) {
+        (Some(HistogramInterval::Exact(steps)), &Scalar::Int(units)) => steps.print_key(units),
+        _ => scalar(key, kind),
     }
 }
 

@@ -82,7 +82,7 @@ pub fn scan(
         statistics = fold(rows, || statistics.clone(), add, TableStatistics::merge)?;
     }
 
-    let counter = BucketCounter::new(mapping, rows);
+    let counter = BucketCounter::new(rows);
     let start = || (HitCollector::new(request, mapping), Bucket::new(&request.aggregations));
     let add = |(hits, all): &mut (HitCollector, Bucket), row| {
         let matcher = RowMatcher::new(&row, mapping);

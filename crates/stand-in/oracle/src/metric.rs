@@ -79,12 +79,15 @@ impl MetricState {
             MetricKind::Sum if kind == FieldType::Double => Some(double(self.sum_as_double(kind))),
             MetricKind::Sum => Some(MetricValue::Units(self.sum.clone())),
             MetricKind::Avg => {
-                (self.count > 0).then(|| double(self.sum_as_double(kind) / self.count as f64))
+                let units_in_one = 10_u128.pow(kind.printed_scale().into()) as f64;
+                let divisor = units_in_one * self.count as f64;
+                (self.count > 0).then(|| double(self.sum_as_double(kind) / divisor))
             }
             MetricKind::Stats => None,
         }
     }
 
+    /// In the field's units.
     fn sum_as_double(&self, kind: FieldType) -> f64 {
         let nearest = |decimal: String| decimal.parse::<f64>().expect("digits are a number");
         match kind.storage() {
@@ -94,7 +97,7 @@ impl MetricState {
                 nearest(format!("{digits}e-{DOUBLE_SCALE_BITS}"))
             }
             FieldStorage::Text | FieldStorage::Keyword { .. } | FieldStorage::Integer => {
-                as_double(nearest(self.sum.to_string()), kind)
+                nearest(self.sum.to_string())
             }
         }
     }
@@ -108,11 +111,6 @@ impl MetricValue {
             MetricValue::Units(units) => json::exact(units, kind),
         }
     }
-}
-
-/// The number that this many of a field's units stand for.
-pub fn as_double(units: f64, kind: FieldType) -> f64 {
-    units / 10_u128.pow(kind.printed_scale().into()) as f64
 }
 
 fn double_units(value: f64) -> BigInt {

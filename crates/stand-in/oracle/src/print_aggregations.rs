@@ -161,16 +161,17 @@ impl<'a> AggregationPrinter<'a> {
         let bounds = extended_bounds
             .iter()
             .filter(|_| has_two_ends)
-            .filter_map(|bound| buckets::step(steps, bound, kind));
+            .filter_map(|bound| buckets::step(steps, bound));
         let mut found: BTreeSet<Scalar> = all.values().cloned().chain(bounds).collect();
         if let (0, Some(first), Some(last)) = (histogram.min_doc_count, found.first(), found.last())
         {
             found.extend(buckets::between(steps, first, last)?);
         }
         let ordered = self.ordered(all, &found, histogram.min_doc_count, &histogram.order)?;
+        ordered.iter().try_for_each(|step| buckets::check_key(steps, step))?;
 
         let heads = ordered.into_iter().map(|step| {
-            let key = json::scalar(&buckets::key(steps, step), kind);
+            let key = json::key(&buckets::key(steps, step), kind, Some(steps));
             let head =
                 JsonObject::default().with_some("key_as_string", json::as_string(&key, format));
             let name = histogram.bucket_name(&key);
@@ -196,6 +197,14 @@ impl<'a> AggregationPrinter<'a> {
                 })
         };
         let page = all.state.buckets.keys().take(composite.size);
+        for bucket_key in page.clone() {
+            let BucketKey::Parts(parts) = bucket_key else { continue };
+            for (source, part) in composite.sources.iter().zip(parts) {
+                if let (Some(steps), Some(key)) = (&source.steps, part.value()) {
+                    buckets::check_key(steps, key)?;
+                }
+            }
+        }
         let out = out.with_some("after_key", page.clone().next_back().map(|last| key(last, true)));
         let head = |bucket_key| JsonObject::default().with("key", key(bucket_key, false));
         self.buckets(
@@ -211,12 +220,12 @@ impl<'a> AggregationPrinter<'a> {
             (None, _) => NULL.to_owned(),
             (Some(value), FieldType::Boolean) => (*value != Scalar::Int(0)).to_string(),
             (Some(value), kind) if is_position => {
-                let printed = json::scalar(value, kind);
+                let printed = json::key(value, kind, source.steps.as_ref());
                 let string = source.format.as_ref().and_then(|it| it.print_position(&printed));
                 string.map_or(printed, |string| json::string(&string))
             }
             (Some(value), kind) => {
-                let printed = json::scalar(value, kind);
+                let printed = json::key(value, kind, source.steps.as_ref());
                 json::as_string(&printed, &source.format).unwrap_or(printed)
             }
         }

@@ -7,7 +7,7 @@ mod read;
 
 use jiff::tz::TimeZone;
 pub(crate) use layout::DateFormat;
-pub(crate) use number::{NumberFormat, java_double};
+pub(crate) use number::{NumberFormat, java_number};
 pub(crate) use read::{Rounding, time_zone};
 
 use crate::decimal::FlooredDecimal;

@@ -88,11 +88,19 @@ impl NumberFormat {
     }
 }
 
-/// A double as Java prints it, since clients look buckets up by keys such as `100.0-1.0E7`.
-pub fn java_double(number: f64) -> String {
-    if number == 0.0 || (1e-3..1e7).contains(&number.abs()) {
-        return format!("{number:?}");
+/// A number's digits, laid out as Java prints a double, since clients look buckets up by keys such
+/// as `100.0-1.0E7`.
+pub fn java_number(number: &str) -> String {
+    let (mantissa, exponent) = number.split_once('e').unwrap_or((number, "0"));
+    let (sign, mantissa) = mantissa.split_at(usize::from(mantissa.starts_with('-')));
+    let (whole, decimals) = mantissa.split_once('.').unwrap_or((mantissa, ""));
+    let digits = format!("{whole}{decimals}");
+    let significant = digits.trim_start_matches('0');
+    let zeros = digits.len() - significant.len();
+    let exponent = exponent.parse().unwrap_or(0) + whole.len() as i64 - zeros as i64 - 1;
+    if significant.is_empty() || (-3..7).contains(&exponent) {
+        return number.to_owned();
     }
-    let text = format!("{number:E}");
-    if text.contains('.') { text } else { text.replace('E', ".0E") }
+    let (first, rest) = significant.trim_end_matches('0').split_at(1);
+    format!("{sign}{first}.{rest:0<1}E{exponent}")
 }

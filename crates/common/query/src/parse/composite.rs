@@ -6,9 +6,9 @@ use snapdex_schema::Result;
 use super::field::{ParseContext, ResolvedField};
 use super::histogram;
 use crate::format::FormatKind;
-use crate::limits::{MAX_BUCKETS, MAX_KEYS};
+use crate::limits::{MAX_BUCKETS, MAX_KEYS, histogram_key_too_long};
 use crate::options::{
-    JsonOptions, array, choice, count, descending, finite, object, repeated, single,
+    JsonOptions, array, choice, count, descending, finite, object, repeated, single, text,
 };
 use crate::{Composite, CompositeSource, Format, HistogramInterval, Nulls, Scalar};
 
@@ -22,7 +22,10 @@ pub fn parse(context: &ParseContext, body: &Value) -> Result<Composite> {
     if !(1..=MAX_KEYS).contains(&items.len()) {
         refuse!("[composite] takes from 1 to {MAX_KEYS} [sources], not {}", items.len());
     }
-    let sources = items.iter().map(|item| source(context, item)).collect::<Result<Vec<_>>>()?;
+    let sources = items
+        .iter()
+        .map(|item| source(context, item, options.get("after")))
+        .collect::<Result<Vec<_>>>()?;
     for (place, (source, _)) in sources.iter().enumerate() {
         if sources[..place].iter().any(|(earlier, _)| earlier.name == source.name) {
             refuse!("[composite] has two sources named [{}]", source.name);
@@ -35,6 +38,7 @@ pub fn parse(context: &ParseContext, body: &Value) -> Result<Composite> {
 fn source<'a>(
     context: &ParseContext<'a>,
     item: &Value,
+    after: Option<&Value>,
 ) -> Result<(CompositeSource, ResolvedField<'a>)> {
     let (name, body) = single("sources", item)?;
     let (kind, body) = single(name, body)?;
@@ -50,10 +54,14 @@ fn source<'a>(
     let least = if descending { Nulls::Last } else { Nulls::First };
     let places = [("default", least), ("first", Nulls::First), ("last", Nulls::Last)];
     let nulls = options.read("missing_order", |name, value| choice(name, value, &places))?;
+    let after = after.and_then(|after| after.get(name)).map(|part| unformat(&field, part));
+    let after = after.as_ref().and_then(|part| text(name, part).ok());
     let source = CompositeSource {
         name: repeated("source name", name)?.to_owned(),
         values,
-        steps: (kind != "terms").then(|| histogram::steps(kind, &field, options)).transpose()?,
+        steps: (kind != "terms")
+            .then(|| histogram::steps(kind, &field, options, after))
+            .transpose()?,
         descending,
         missing_bucket: options.flag("missing_bucket")?.then_some(nulls.unwrap_or(least)),
         format: options.get("format").and(field.format.clone()),
@@ -68,21 +76,32 @@ fn after(
     let parts = object("after", after)?;
     let part = |(source, field): &(CompositeSource, ResolvedField)| {
         let name = &source.name;
-        let value = match (parts.get(name).filter(|_| parts.len() == sources.len()), &source.format)
-        {
-            (None, _) => refuse!("[after] must have one value for each source, such as [{name}]"),
-            (Some(Value::Null), _) if source.missing_bucket.is_some() => return Ok(None),
-            (Some(Value::String(printed)), Some(Format(FormatKind::Number(format)))) => {
-                format.undo(printed).into()
-            }
-            (Some(value), _) => value.clone(),
+        let value = match parts.get(name).filter(|_| parts.len() == sources.len()) {
+            None => refuse!("[after] must have one value for each source, such as [{name}]"),
+            Some(Value::Null) if source.missing_bucket.is_some() => return Ok(None),
+            Some(value) => unformat(field, value),
         };
-        match source.steps {
-            Some(HistogramInterval::Numbers { .. }) => {
-                finite(name, &value).map(Scalar::double).map(Some)
+        Ok(Some(match &source.steps {
+            Some(HistogramInterval::Exact(steps)) => {
+                let key = histogram::exact_key(steps, name, &value)?;
+                if !key.exact {
+                    return Err(histogram_key_too_long());
+                }
+                Scalar::Int(key.floor)
             }
-            _ => field.position(&value).map(Some),
-        }
+            Some(HistogramInterval::Doubles { .. }) => Scalar::double(finite(name, &value)?),
+            Some(HistogramInterval::Dates(_)) | None => field.position(&value)?,
+        }))
     };
     sources.iter().map(part).collect()
+}
+
+/// A part of `after`, without what a number's format added to it.
+fn unformat(field: &ResolvedField, part: &Value) -> Value {
+    match (part, &field.format) {
+        (Value::String(printed), Some(Format(FormatKind::Number(format)))) => {
+            format.undo(printed).into()
+        }
+        _ => part.clone(),
+    }
 }

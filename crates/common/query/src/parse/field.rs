@@ -179,6 +179,17 @@ impl ResolvedField<'_> {
         Ok(held)
     }
 
+    /// Like [`value`](Self::value), but a JSON number for a date is milliseconds in any format.
+    pub fn millis_or_formatted(&self, value: &Value) -> Result<Scalar> {
+        if value.is_number() { self.unformatted().value(value) } else { self.value(value) }
+    }
+
+    /// The same field in its default format.
+    pub fn unformatted(&self) -> Self {
+        let format = self.date_format().and_then(|_| DateFormat::new(None, TimeZone::UTC).ok());
+        ResolvedField { format: format.map(|format| Format(FormatKind::Date(format))), ..*self }
+    }
+
     /// Like [`value`](Self::value), for `search_after` and `after`, which take whatever
     /// [`Format::print_position`] printed.
     pub fn position(&self, value: &Value) -> Result<Scalar> {
@@ -191,7 +202,8 @@ impl ResolvedField<'_> {
     pub fn exactly(&self, value: &Value) -> Result<Option<Scalar>> {
         Ok(match self.point(value, Rounding::Down)? {
             ParsedValue::Units(FlooredDecimal { floor, exact }) => {
-                let wide = matches!(self.kind, FieldType::ScaledFloat { .. });
+                let wide = matches!(self.kind, FieldType::ScaledFloat { .. })
+                    && floor.abs() < 10_i128.pow(38);
                 (exact && (wide || i64::try_from(floor).is_ok())).then_some(Scalar::Int(floor))
             }
             ParsedValue::Double(number) => Some(Scalar::double(number)),

@@ -1,14 +1,16 @@
 //! The `histogram` and `date_histogram` aggregations, and their intervals.
 
 use serde_json::Value;
-use snapdex_schema::Result;
+use snapdex_schema::{FieldType, Result};
 
 use super::field::{ParseContext, ResolvedField};
 use super::order;
+use crate::decimal::{FlooredDecimal, read_exactly};
+use crate::limits::histogram_key_too_long;
 use crate::options::{JsonOptions, count, finite, text};
 use crate::{
-    Aggregation, CalendarUnit, DateBucketing, DateInterval, Histogram, HistogramInterval, Scalar,
-    parse_duration,
+    Aggregation, CalendarUnit, DateBucketing, DateInterval, ExactSteps, Histogram,
+    HistogramInterval, Scalar, parse_duration,
 };
 
 /// The options that [`steps`] reads for this kind of aggregation.
@@ -29,7 +31,7 @@ pub fn histogram(
         format!("field missing format min_doc_count extended_bounds order keyed {}", known(kind));
     let options = JsonOptions::new(kind, body, &known)?;
     let (field, values) = context.values(options)?;
-    let steps = steps(kind, &field, options)?;
+    let steps = steps(kind, &field, options, None)?;
     let min_doc_count = options.read("min_doc_count", count)?.unwrap_or(0) as u64;
     let bounds =
         options.read("extended_bounds", |_, value| extended_bounds(&field, &steps, value))?;
@@ -44,7 +46,13 @@ pub fn histogram(
     })
 }
 
-pub fn steps(kind: &str, field: &ResolvedField, options: JsonOptions) -> Result<HistogramInterval> {
+/// `after` is a key that will be compared with the keys of these steps.
+pub fn steps(
+    kind: &str,
+    field: &ResolvedField,
+    options: JsonOptions,
+    after: Option<&str>,
+) -> Result<HistogramInterval> {
     if let ("date_histogram", Some(format)) = (kind, field.date_format()) {
         return Ok(HistogramInterval::Dates(DateBucketing {
             interval: date_interval(options)?,
@@ -57,10 +65,46 @@ pub fn steps(kind: &str, field: &ResolvedField, options: JsonOptions) -> Result<
     if interval <= 0.0 {
         refuse!("[interval] must be above 0, not {interval}");
     }
-    Ok(HistogramInterval::Numbers {
-        interval,
-        offset: options.read("offset", finite)?.unwrap_or(0.0),
+    let offset = options.read("offset", finite)?.unwrap_or(0.0);
+    if field.kind == FieldType::Double {
+        return Ok(HistogramInterval::Doubles { interval, offset });
+    }
+    exact_steps(field, options, after).map(HistogramInterval::Exact)
+}
+
+fn exact_steps(
+    field: &ResolvedField,
+    options: JsonOptions,
+    after: Option<&str>,
+) -> Result<ExactSteps> {
+    let interval = text("interval", options.require("interval")?)?;
+    let offset = options.read("offset", text)?.unwrap_or("0");
+    let field_scale = field.kind.printed_scale();
+    let numbers = [interval, offset].into_iter().chain(after).filter_map(read_exactly);
+    let scale = numbers.map(|(_, scale)| scale).fold(field_scale, u8::max);
+    let units = |name, given| match FlooredDecimal::read(given, scale) {
+        Some(FlooredDecimal { floor, exact: true }) if floor.abs() <= ExactSteps::MAX_INTERVAL => {
+            Ok(floor)
+        }
+        _ => refuse!("[{name}] [{given}] passes the limit of 37 digits, with {scale} decimals"),
+    };
+    Ok(ExactSteps {
+        scale,
+        units_per_field_unit: 10_i128.pow((scale - field_scale).into()),
+        interval: units("interval", interval)?,
+        offset: units("offset", offset)?,
     })
+}
+
+/// A number in the units of the keys of exact steps, rounded down.
+pub fn exact_key(steps: &ExactSteps, name: &str, value: &Value) -> Result<FlooredDecimal> {
+    let Some(key) = FlooredDecimal::read(text(name, value)?, steps.scale) else {
+        refuse!("[{name}] must be a finite number, not [{value}]");
+    };
+    if key.floor.abs() > ExactSteps::MAX_KEY {
+        return Err(histogram_key_too_long());
+    }
+    Ok(key)
 }
 
 fn date_interval(options: JsonOptions) -> Result<DateInterval> {
@@ -115,9 +159,10 @@ fn extended_bounds(
 ) -> Result<Vec<Scalar>> {
     let options = JsonOptions::new("extended_bounds", value, "min max")?;
     let bound = |name: &str, value| match steps {
-        HistogramInterval::Numbers { .. } => finite(name, value).map(Scalar::double),
+        HistogramInterval::Exact(steps) => Ok(Scalar::Int(exact_key(steps, name, value)?.floor)),
+        HistogramInterval::Doubles { .. } => finite(name, value).map(Scalar::double),
         // OpenSearch moves these bounds along with the steps.
-        HistogramInterval::Dates(steps) => Ok(match field.value(value)? {
+        HistogramInterval::Dates(steps) => Ok(match field.millis_or_formatted(value)? {
             Scalar::Int(micros) => {
                 Scalar::Int((micros as i64).saturating_add(steps.offset_micros).into())
             }

@@ -1,14 +1,14 @@
 //! The `range` and `date_range` aggregations.
 //!
 //! Rows are compared with the exact bounds. What the response says about a bucket's bounds is
-//! settled here as well, in the doubles that OpenSearch would show.
+//! settled here as well.
 
 use serde_json::{Map, Value};
 use snapdex_schema::{FieldType, Result};
 
 use super::field::{ParseContext, ResolvedField};
-use crate::decimal::print_trimmed;
-use crate::format::java_double;
+use crate::decimal::{print_like_double, print_trimmed, read_exactly};
+use crate::format::java_number;
 use crate::limits::MAX_BUCKETS;
 use crate::options::{JsonOptions, array, repeated, text};
 use crate::{Range, RangeBucket, Ranges, Scalar};
@@ -21,37 +21,67 @@ pub fn parse(context: &ParseContext, kind: &str, body: &Value) -> Result<Ranges>
     if !(1..=MAX_BUCKETS).contains(&ranges.len()) {
         refuse!("[ranges] must have from 1 to {MAX_BUCKETS} buckets, not {}", ranges.len());
     }
-    let mut buckets =
-        ranges.iter().map(|range| bucket(&field, range)).collect::<Result<Vec<_>>>()?;
-    buckets.sort_by(|a, b| {
-        let a = &a.range;
-        let b = &b.range;
-        (&a.from, a.to.is_none(), &a.to).cmp(&(&b.from, b.to.is_none(), &b.to))
-    });
+    let buckets = ranges.iter().map(|range| bucket(kind, &field, range));
+    let mut buckets = buckets.collect::<Result<Vec<_>>>()?;
+    buckets.sort_by(|(a, _), (b, _)| a.cmp(b));
+    let buckets = buckets.into_iter().map(|(_, bucket)| bucket).collect();
     Ok(Ranges { values, buckets, keyed: options.flag("keyed")? })
 }
 
-fn bucket(field: &ResolvedField, range: &Value) -> Result<RangeBucket> {
-    let options = JsonOptions::new("ranges", range, "key from to")?;
-    let mut bounds = Map::new();
-    let mut bound = |side: &str| -> Result<(Option<Scalar>, String)> {
-        let Some(value) = options.get(side) else { return Ok((None, "*".to_owned())) };
-        let scalar = field.at_least(value)?;
-        let double: f64 = text(side, value)?.parse().unwrap_or(f64::NAN);
-        let number = match scalar {
-            Scalar::Int(micros) if field.kind == FieldType::Date => print_trimmed(micros, 3),
-            _ => format!("{double:?}"),
+/// One end of a range.
+struct Bound {
+    /// The least value of the field that is not below it.
+    least: Scalar,
+    /// As the response prints it.
+    number: String,
+}
+
+impl Bound {
+    fn read(kind: &str, field: &ResolvedField, value: &Value) -> Result<Bound> {
+        // As in OpenSearch, only a `date_range` reads a JSON number in its format.
+        let least = match kind == "range" && value.is_number() {
+            true => field.unformatted().at_least(value)?,
+            false => field.at_least(value)?,
         };
+        let given = text(kind, value)?;
+        let number = match (&least, read_exactly(given)) {
+            (&Scalar::Int(micros), _) if field.kind == FieldType::Date => print_trimmed(micros, 3),
+            (Scalar::Int(_), Some((units, scale))) => print_like_double(units, scale),
+            _ => format!("{:?}", given.parse().unwrap_or(f64::NAN)),
+        };
+        Ok(Bound { least, number })
+    }
+
+    /// Orders the bounds, also those that lie between the same two values of the field.
+    fn rank(&self) -> (Scalar, Scalar) {
+        (self.least.clone(), Scalar::double(self.number.parse().unwrap_or(f64::NAN)))
+    }
+}
+
+/// A bucket, after its place in the order of the response.
+fn bucket(
+    kind: &str,
+    field: &ResolvedField,
+    range: &Value,
+) -> Result<(impl Ord + use<>, RangeBucket)> {
+    let options = JsonOptions::new("ranges", range, "key from to")?;
+    let bound = |side| options.read(side, |_, value| Bound::read(kind, field, value));
+    let from = bound("from")?;
+    let to = bound("to")?;
+    let mut bounds = Map::new();
+    let mut label = |side: &str, bound: &Option<Bound>| {
+        let number = &bound.as_ref()?.number;
         // JSON has no infinities, and such a bound is as good as none.
-        let Ok(json) = number.parse() else { return Ok((Some(scalar), "*".to_owned())) };
-        bounds.insert(side.to_owned(), Value::Number(json));
-        let Some(format) = &field.format else { return Ok((Some(scalar), java_double(double))) };
-        let label = format.print(&number);
+        bounds.insert(side.to_owned(), Value::Number(number.parse().ok()?));
+        let Some(format) = &field.format else { return Some(java_number(number)) };
+        let label = format.print(number);
         bounds.insert(format!("{side}_as_string"), label.as_str().into());
-        Ok((Some(scalar), label))
+        Some(label)
     };
-    let ((from, from_label), (to, to_label)) = (bound("from")?, bound("to")?);
-    let key = options.read("key", |name, key| repeated(name, text(name, key)?))?.map(str::to_owned);
-    let key = key.unwrap_or_else(|| format!("{from_label}-{to_label}"));
-    Ok(RangeBucket { key, range: Range { from, to }, bounds })
+    let labels = [label("from", &from), label("to", &to)].map(|it| it.unwrap_or("*".to_owned()));
+    let key = options.read("key", |name, key| repeated(name, text(name, key)?))?;
+    let key = key.map_or_else(|| labels.join("-"), str::to_owned);
+    let rank = (from.as_ref().map(Bound::rank), to.is_none(), to.as_ref().map(Bound::rank));
+    let range = Range { from: from.map(|it| it.least), to: to.map(|it| it.least) };
+    Ok((rank, RangeBucket { key, range, bounds }))
 }

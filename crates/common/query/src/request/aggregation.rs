@@ -5,7 +5,8 @@
 //! several values is in each of their buckets once.
 
 use super::{Nulls, Query, Range, Scalar, ValuesSource};
-use crate::format::java_double;
+use crate::decimal::print_like_double;
+use crate::format::java_number;
 use crate::{DateBucketing, Format};
 
 /// One named aggregation.
@@ -154,7 +155,7 @@ pub struct Histogram {
     pub steps: HistogramInterval,
     /// Buckets with fewer rows are left out. At 0, the gaps between buckets are filled.
     pub min_doc_count: u64,
-    /// Values whose buckets exist even if empty: `Double`s for numbers, `Int`s for dates. There are
+    /// Values whose buckets exist even if empty, in the type and the units of the keys. There are
     /// none unless `min_doc_count` is 0. One alone makes no bucket where there are no values.
     pub extended_bounds: Vec<Scalar>,
     /// The order. Its last key, and no other, is [`OrderBy::Key`].
@@ -170,7 +171,7 @@ impl Histogram {
     pub fn bucket_name(&self, key: &str) -> String {
         match &self.format {
             Some(format) => format.print(key),
-            None => key.parse().map_or_else(|_| key.to_owned(), java_double),
+            None => java_number(key),
         }
     }
 }
@@ -178,9 +179,11 @@ impl Histogram {
 /// How values are rounded down to a bucket's key.
 #[derive(Clone, Debug)]
 pub enum HistogramInterval {
-    /// A value, as a double, is in step `n = floor((value - offset) / interval)`, whose key is the
+    /// For integers and decimals. The key is a [`Scalar::Int`].
+    Exact(ExactSteps),
+    /// A double is in step `n = floor((value - offset) / interval)`, whose key is the
     /// [`Scalar::Double`] `n * interval + offset`. If that is not finite, it is in no bucket.
-    Numbers {
+    Doubles {
         /// Positive and finite.
         interval: f64,
         /// Finite.
@@ -188,6 +191,33 @@ pub enum HistogramInterval {
     },
     /// The key is a [`Scalar::Int`] of microseconds.
     Dates(DateBucketing),
+}
+
+/// The steps of an integer or a decimal, which is in step `n = floor((value - offset) / interval)`,
+/// whose key is `n * interval + offset`. All of these count units of `10^-scale`, so nothing rounds.
+#[derive(Clone, Copy, Debug)]
+pub struct ExactSteps {
+    /// The most decimals that the field, the interval or the offset has.
+    pub scale: u8,
+    /// How many units one of the field's own units is.
+    pub units_per_field_unit: i128,
+    /// From 1 to [`Self::MAX_INTERVAL`].
+    pub interval: i128,
+    /// No further from 0 than [`Self::MAX_INTERVAL`].
+    pub offset: i128,
+}
+
+impl ExactSteps {
+    /// The limit on the interval and the offset.
+    pub const MAX_INTERVAL: i128 = 10_i128.pow(37);
+    /// A response with a key that is further from 0 is refused. No value reaches that unless the
+    /// interval or the offset has more decimals than the field.
+    pub const MAX_KEY: i128 = 11 * Self::MAX_INTERVAL;
+
+    /// A key as the response prints it.
+    pub fn print_key(&self, key: i128) -> String {
+        print_like_double(key, self.scale)
+    }
 }
 
 /// A page of the buckets of several keys together, in the order of those keys.

@@ -15,7 +15,7 @@ use std::hash::Hash;
 use std::hint::black_box;
 
 use foldhash::HashMap;
-use snapdex_query::{AggregationKind, HistogramInterval, Nulls, Scalar, ValuesSource};
+use snapdex_query::{AggregationKind, ExactSteps, HistogramInterval, Nulls, Scalar, ValuesSource};
 use snapdex_schema::{FieldType, Result};
 use snapdex_segment::{Doc, Ordinal, count_where, double_to_number, number_to_double};
 
@@ -29,7 +29,6 @@ use crate::cache::{CacheKey, GlobalOrdinalsHandle, NULL_ORDINAL, first_batch};
 use crate::deadline::Deadline;
 use crate::histogram_steps::{key_of, step_of};
 use crate::messages::malformed;
-use crate::metric_state::units_in_one;
 use crate::ordered_key::{DecodedValue, OrderedKey, number_of, number_of_double};
 
 /// The key of a value that is in no group.
@@ -64,7 +63,6 @@ pub(super) struct TermKeyEncoder {
 }
 
 pub(super) struct NumberKeyEncoder<'a> {
-    field: FieldType,
     steps: Option<&'a HistogramInterval>,
     /// Whether a step's ordered key holds the start of the step, as in a `composite`, instead of
     /// its number.
@@ -119,7 +117,7 @@ impl<'a> GroupKeySource<'a> {
             KeyEncoder::Terms(_) => without_value.max(scan.reader.lengths(field).get(doc) as usize),
             KeyEncoder::Numbers(keys) => {
                 scan.reader.numbers(field).get(doc).map_or(without_value, |it| {
-                    keys.steps.is_none_or(|steps| step_of(steps, keys.field, it).is_some()).into()
+                    keys.steps.is_none_or(|steps| step_of(steps, it).is_some()).into()
                 })
             }
         }
@@ -314,7 +312,6 @@ impl<'a> KeyEncoder<'a> {
         };
         let dictionary = NumberDictionary::default();
         KeyEncoder::Numbers(Box::new(NumberKeyEncoder {
-            field,
             steps,
             uses_step_start,
             dates,
@@ -377,9 +374,15 @@ impl NumberKeyEncoder<'_> {
         let mut are_usual = wide.is_empty();
         match (self.steps, &mut self.dates) {
             (_, Some(dates)) => dates.round(narrow, keys, |it| self.dictionary.key_of(it.into())),
-            (Some(&HistogramInterval::Numbers { interval, offset }), _) => {
+            (Some(steps), _) => {
                 // Steps that are too large or not finite are rare, and are left for the slow way.
-                self.round_numbers(narrow, keys, interval, offset);
+                match *steps {
+                    HistogramInterval::Exact(steps) => self.round_exact(narrow, keys, steps),
+                    HistogramInterval::Doubles { interval, offset } => {
+                        self.round_doubles(narrow, keys, interval, offset)
+                    }
+                    HistogramInterval::Dates(_) => unreachable!("steps of dates have a rounding"),
+                }
                 if count_where(keys, |key| key == NO_KEY) > 0 {
                     are_usual = false;
                     for (key, &number) in keys.iter_mut().zip(&*narrow).filter(|it| *it.0 == NO_KEY)
@@ -407,12 +410,31 @@ impl NumberKeyEncoder<'_> {
     /// The key of any of the column's numbers.
     fn round(&mut self, number: i128) -> i64 {
         let Some(steps) = self.steps else { return self.key_of(number) };
-        let Some(step) = step_of(steps, self.field, number) else { return NO_KEY };
+        let Some(step) = step_of(steps, number) else { return NO_KEY };
         self.key_of(if self.uses_step_start { key_of(steps, step) } else { step })
     }
 
-    /// Like [`round`](Self::round), for a block. It gives [`NO_KEY`] where the step is very large.
-    fn round_numbers(&self, numbers: &[i64], keys: &mut Vec<i64>, interval: f64, offset: f64) {
+    /// Like [`round`](Self::round), for a block of integers or decimals. It gives [`NO_KEY`] where
+    /// a number is very large.
+    ///
+    /// Only doubles can be divided in vector registers. That is exact here: every operand is a whole
+    /// number below 2^53, and the quotient of two such numbers never rounds up to a whole one.
+    fn round_exact(&self, numbers: &[i64], keys: &mut Vec<i64>, steps: ExactSteps) {
+        const MAX_OPERAND: f64 = (1u64 << 49) as f64;
+        let uses_step_start = self.uses_step_start;
+        let [factor, interval, offset] =
+            [steps.units_per_field_unit, steps.interval, steps.offset].map(|it| it as f64);
+        let are_small = interval.max(offset.abs()) < MAX_OPERAND;
+        map_into(numbers, keys, move |number| {
+            let units = number as f64 * factor;
+            let step = ((units - offset) / interval).floor();
+            let key = integer_of(if uses_step_start { step * interval + offset } else { step });
+            if are_small & (units.abs() < MAX_OPERAND) { key } else { NO_KEY }
+        });
+    }
+
+    /// Like [`round_exact`](Self::round_exact), for doubles.
+    fn round_doubles(&self, numbers: &[i64], keys: &mut Vec<i64>, interval: f64, offset: f64) {
         let uses_step_start = self.uses_step_start;
         let key_of = move |value: f64| {
             let step = ((value - offset) / interval).floor();
@@ -420,20 +442,12 @@ impl NumberKeyEncoder<'_> {
             let key = if uses_step_start { double_to_number(start) } else { integer_of(step) };
             if start.is_finite() & (step.abs() < ROUNDER / 3.0) { key } else { NO_KEY }
         };
-        match (self.field, units_in_one(self.field)) {
-            (FieldType::Double, _) => {
-                map_into(numbers, keys, move |it| key_of(number_to_double(it)))
-            }
-            (_, 1.0) => map_into(numbers, keys, move |it| key_of(it as f64)),
-            (_, units_in_one) => {
-                map_into(numbers, keys, move |it| key_of(it as f64 / units_in_one))
-            }
-        }
+        map_into(numbers, keys, move |it| key_of(number_to_double(it)));
     }
 
     /// Whether a plain key equals the number in the group's ordered key.
     pub fn keys_equal_values(&self) -> bool {
-        self.steps.is_none() || self.uses_step_start || self.dates.is_some()
+        self.uses_step_start || !matches!(self.steps, Some(HistogramInterval::Doubles { .. }))
     }
 
     /// The key of an ordered key's number.

@@ -147,7 +147,7 @@ impl MetricAccumulator {
             MetricKind::Avg => {
                 sum().zip(self.counts.as_ref().and_then(|it| it.get(at))).map(|(sum, &count)| {
                     let sum = i64::try_from(sum).map_or_else(|_| sum as f64, |sum| sum as f64);
-                    let mean = sum / units_in_one(self.field_type) / count as f64;
+                    let mean = sum / (units_in_one(self.field_type) * count as f64);
                     (count > 0).then(|| number_of_double(mean))
                 })
             }

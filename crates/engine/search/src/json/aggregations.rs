@@ -9,7 +9,7 @@ use snapdex_query::{
 use snapdex_schema::{FieldType, Mapping};
 
 use super::size_guard::SizeGuard;
-use crate::histogram_steps::{key_of, key_type};
+use crate::histogram_steps::{key_of, key_text};
 use crate::json_writer::{JsonWriter, metric_value_text, number_text};
 use crate::metric_state::MetricValue;
 use crate::ordered_key::DecodedValue;
@@ -45,19 +45,19 @@ fn write_level(
     }
 }
 
-/// Writes a value of a field. A number is written as the string that `as_string` gives for it, if
-/// that gives one.
+/// Writes a value of a field. A number is printed by `print`, and is then written as the string
+/// that `as_string` gives for it, if that gives one.
 fn write_value(
     json: &mut JsonWriter,
     value: &DecodedValue,
-    field: FieldType,
+    print: impl Fn(i128) -> String,
     as_string: impl Fn(&str) -> Option<String>,
 ) {
     match value {
         DecodedValue::Null => json.text("null"),
         DecodedValue::Text(text) => json.string(text),
         &DecodedValue::Number(number) => {
-            let number = number_text(number, field);
+            let number = print(number);
             match as_string(&number) {
                 Some(string) => json.string(&string),
                 None => json.number(&number),
@@ -139,14 +139,15 @@ impl AggregationWriter<'_> {
         json.name("doc_count_error_upper_bound").text("0");
         json.name("sum_other_doc_count").integer(others);
         let mut buffer = Vec::new();
+        let print = |number| number_text(number, field);
         self.buckets(json, UNNAMED, |json, _, bucket| {
             let key = || bucket.ordered_key.values().next().unwrap_or(DecodedValue::Null);
             match bucket.ordered_key.first_text(&mut buffer) {
                 Some(text) => json.name("key").string(text),
-                None => write_value(json.name("key"), &key(), field, |_| None),
+                None => write_value(json.name("key"), &key(), print, |_| None),
             }
             if let Some(format) = &terms.format {
-                write_value(json.name("key_as_string"), &key(), field, |it| Some(format.print(it)));
+                write_value(json.name("key_as_string"), &key(), print, |it| Some(format.print(it)));
             }
             if terms.shows_errors {
                 json.name("doc_count_error_upper_bound").text("0");
@@ -166,7 +167,7 @@ impl AggregationWriter<'_> {
 
     fn histogram(self, json: &mut JsonWriter, histogram: &Histogram) {
         let step = |bucket: &Bucket| bucket.ordered_key.first_number().unwrap_or_default();
-        let key = |step| number_text(key_of(&histogram.steps, step), key_type(&histogram.steps));
+        let key = |step| key_text(&histogram.steps, key_of(&histogram.steps, step));
         let both = |key: String| (key.clone(), histogram.format.as_ref().map(|it| it.print(&key)));
         let name = |_: usize, bucket: &Bucket| histogram.bucket_name(&key(step(bucket)));
         self.buckets(json, histogram.keyed.then_some(name), |json, _, bucket| {
@@ -200,14 +201,17 @@ impl AggregationWriter<'_> {
     ) {
         for (source, value) in composite.sources.iter().zip(bucket.ordered_key.values()) {
             let field = self.mapping.field(source.values.field).kind;
-            let field = source.steps.as_ref().map_or(field, key_type);
+            let text = |number| match &source.steps {
+                Some(steps) => key_text(steps, number),
+                None => number_text(number, field),
+            };
             match (value, field, &source.format) {
                 (DecodedValue::Number(flag), FieldType::Boolean, None) => {
                     json.name(&source.name).raw(flag != 0);
                 }
                 (value, ..) => {
                     let as_string = |number: &str| print(source.format.as_ref()?, number);
-                    write_value(json.name(&source.name), &value, field, as_string);
+                    write_value(json.name(&source.name), &value, text, as_string);
                 }
             }
         }

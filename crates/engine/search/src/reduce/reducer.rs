@@ -21,6 +21,7 @@ use super::top_by_count::{TopGroupsProof, prove_top_groups};
 use super::top_by_metric::beats_omitted_groups;
 use crate::aggregation_shape::BucketingKind;
 use crate::deadline::Deadline;
+use crate::histogram_steps::check_keys;
 use crate::messages::{
     AggregationReply, AggregationRequest, AggregationRequests, GroupColumns, MERGE_BYTES_PER_GROUP,
     TopGroups, add_up_groups, are_plain_numbers, inline_metrics, malformed,
@@ -479,6 +480,7 @@ impl RoundRequestPlanner<'_> {
             self.empty_buckets.fill(&mut buckets, histogram, &mut self.budget)?;
             self.budget.add_results((buckets.len() - before) * of.subs.len())?;
         }
+        check_keys(&of.kind, buckets.iter().map(|bucket| &bucket.ordered_key))?;
         if !of.subs.is_empty() {
             // With the keys in order, the next request is the same whatever the counts are, so the
             // leaves can answer from their caches.

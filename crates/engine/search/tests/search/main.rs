@@ -4,6 +4,7 @@ mod aggregation;
 mod cache;
 mod cached_hits;
 mod edge_cases;
+mod exact_numbers;
 mod hit_pruning;
 mod layout_equivalence;
 mod limits;
