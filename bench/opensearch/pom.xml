@@ -1,4 +1,4 @@
-<!-- What `install` fetches: OpenSearch's server, and the two modules that the benchmark needs. -->
+<!-- What `install` fetches: OpenSearch's server, and the modules that the tests and the benchmark need. -->
 <project xmlns="http://maven.apache.org/POM/4.0.0">
   <modelVersion>4.0.0</modelVersion>
   <groupId>snapdex</groupId>
@@ -19,6 +19,11 @@
     <dependency>
       <groupId>org.opensearch.plugin</groupId>
       <artifactId>mapper-extras-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.opensearch.plugin</groupId>
+      <artifactId>analysis-common</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

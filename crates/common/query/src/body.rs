@@ -13,7 +13,7 @@ use snapdex_schema::Result;
 
 use crate::cached_aggregations::CachedAggregations;
 use crate::json::read_object;
-use crate::options::{JsonOptions, member, text};
+use crate::options::{JsonOptions, list, member, text};
 
 /// JSON within the limits on size and depth, not yet bound to a mapping.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -72,28 +72,46 @@ impl Body {
         self.get("timeout").map(|timeout| parse_duration(text("timeout", timeout)?)).transpose()
     }
 
-    /// Applies a URL parameter, which wins over what the body says.
-    pub fn set_parameter(&mut self, name: &str, value: &str) -> Result<()> {
-        let items = || value.split(',').map(str::trim);
-        let (member, value) = match name {
-            "size" | "from" | "timeout" => (name, value.into()),
-            "typed_keys" | "track_scores" | "request_cache" if value.is_empty() => {
-                (name, true.into())
+    /// Applies a URL's parameters as OpenSearch does. Each replaces what the body says, except that
+    /// sort keys follow the body's. Of a repeated parameter, the last counts.
+    pub fn set_parameters(&mut self, parameters: &[(String, String)]) -> Result<()> {
+        let mut sort = None;
+        let mut source = None;
+        let mut includes = None;
+        let mut excludes = None;
+        for (name, value) in parameters {
+            let value = value.as_str();
+            match name.as_str() {
+                "typed_keys" | "track_scores" | "request_cache" if value.is_empty() => {
+                    self.members.insert(name.clone(), true.into());
+                }
+                "size" | "from" | "timeout" | "typed_keys" | "track_scores" | "request_cache" => {
+                    self.members.insert(name.clone(), value.into());
+                }
+                "sort" => sort = Some(value),
+                "_source" => source = Some(value),
+                "_source_includes" => includes = Some(value),
+                "_source_excludes" => excludes = Some(value),
+                "ignore_unavailable" | "rest_total_hits_as_int" if value == "false" => {}
+                name if IGNORED_PARAMETERS.contains(&name) => {}
+                _ => refuse!("the parameter [{name}] is not supported"),
             }
-            "typed_keys" | "track_scores" | "request_cache" => (name, value.into()),
-            "sort" => (name, items().map(sort_key).collect()),
-            "_source" if matches!(value, "" | "true" | "false") => {
-                (name, (value != "false").into())
-            }
-            "_source" | "_source_includes" => {
-                ("_source", self.source_with("includes", items().collect()))
-            }
-            "_source_excludes" => ("_source", self.source_with("excludes", items().collect())),
-            "ignore_unavailable" | "rest_total_hits_as_int" if value == "false" => return Ok(()),
-            _ if IGNORED_PARAMETERS.contains(&name) => return Ok(()),
-            _ => refuse!("the parameter [{name}] is not supported"),
-        };
-        self.members.insert(member.to_owned(), value);
+        }
+        if let Some(sort) = sort {
+            let of_body = self.get("sort").map_or(&[][..], list).iter().cloned();
+            let keys = of_body.chain(items(sort).map(sort_key)).collect();
+            self.members.insert("sort".to_owned(), keys);
+        }
+        // The three parameters together replace all of the body's `_source`.
+        if source == Some("false") {
+            self.members.insert("_source".to_owned(), false.into());
+        } else if source.or(includes).or(excludes).is_some() {
+            let includes = includes.or(source.filter(|&names| names != "true"));
+            let [includes, excludes] =
+                [includes, excludes].map(|names| Value::from_iter(items(names.unwrap_or(""))));
+            let source = json!({"includes": includes, "excludes": excludes});
+            self.members.insert("_source".to_owned(), source);
+        }
         Ok(())
     }
 
@@ -124,18 +142,11 @@ impl Body {
     fn get(&self, name: &str) -> Option<&Value> {
         member(&self.members, name)
     }
+}
 
-    /// Takes `_source` out of the body, and sets one of its lists. It must not be copied, because a
-    /// URL may repeat the parameter thousands of times.
-    fn source_with(&mut self, side: &str, patterns: Value) -> Value {
-        let mut source = match self.members.get_mut("_source").map(Value::take) {
-            Some(source @ Value::Object(_)) => source,
-            Some(includes @ (Value::Array(_) | Value::String(_))) => json!({"includes": includes}),
-            _ => json!({}),
-        };
-        source[side] = patterns;
-        source
-    }
+/// The items of a list in a URL.
+fn items(list: &str) -> impl Iterator<Item = &str> {
+    list.split(',').map(str::trim).filter(|item| !item.is_empty())
 }
 
 fn sort_key(text: &str) -> Value {
@@ -163,21 +174,5 @@ pub fn parse_duration(text: &str) -> Result<Duration> {
     match count.checked_mul(unit_nanos).map(Duration::from_nanos) {
         Some(duration) if duration <= MAX_DURATION => Ok(duration),
         _ => refuse!("[{text}] is longer than the limit of a hundred years"),
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// A URL can repeat the parameter thousands of times, and the body's member can have megabytes.
-    #[test]
-    fn a_source_parameter_does_not_copy_the_bodys_source() {
-        let mut body = Body::parse(r#"{"_source": {"excludes": ["a", "b"]}}"#).unwrap();
-        let excludes =
-            |body: &Body| body.members["_source"]["excludes"].as_array().unwrap().as_ptr();
-        let before = excludes(&body);
-        body.set_parameter("_source", "c").unwrap();
-        assert_eq!(excludes(&body), before);
     }
 }

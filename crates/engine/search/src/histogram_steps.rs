@@ -79,7 +79,9 @@ pub(crate) fn stretch_around(dates: &DateBucketing, micros: i64, step: i64) -> O
 pub(crate) fn step_of_bound(steps: &HistogramInterval, bound: &Scalar) -> Option<i128> {
     match steps {
         HistogramInterval::Exact(steps) => Some(exact_step(steps, number_of(bound))),
-        _ => step_of(steps, number_of(bound)),
+        HistogramInterval::Doubles { .. } | HistogramInterval::Dates(_) => {
+            step_of(steps, number_of(bound))
+        }
     }
 }
 

@@ -139,7 +139,7 @@ impl<'a> LeafSearch<'a> {
         let mut candidates = Vec::new();
         // A page that is ranked by several terms or clauses needs all the matches, as aggregations
         // do.
-        let is_plain = terms.is_empty() || matches!(request.query, Query::Word { .. });
+        let is_plain = !terms.has_words() || matches!(request.query, Query::Word { .. });
         let may_count =
             is_plain && request.aggregations.is_empty() && request.post_filter.is_none();
         let matcher = CachingMatcher::new(&request.query, self.mapping, self.views, self.cache)
@@ -176,7 +176,8 @@ impl<'a> LeafSearch<'a> {
     ) -> Result<TopHits> {
         let weights = terms.weights(statistics)?;
         let k = page.end.min(wanted(self.request));
-        let mut collector = TopHitsCollector::new(self.request, &weights, self.cache, k);
+        let request = weights.with_given_scores(self.request);
+        let mut collector = TopHitsCollector::new(&request, &weights, self.cache, k);
         if k > 0 {
             self.each_part(terms, |matches| collector.collect(matches))?;
         }

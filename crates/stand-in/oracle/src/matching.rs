@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::slice;
 
-use snapdex_query::{Query, Scalar};
+use snapdex_query::{ConstantScore, Query, Scalar};
 use snapdex_schema::{FieldId, FieldStorage, Mapping, Row};
 
 use crate::table_statistics::TableStatistics;
@@ -62,7 +62,10 @@ impl<'a> RowMatcher<'a> {
         Some(match query {
             Query::Word { field, word, boost } => bm25(*field, slice::from_ref(word), *boost),
             Query::Phrase { field, words, boost } => bm25(*field, words, *boost),
-            Query::Constant { score, .. } => *score,
+            Query::Constant { score: ConstantScore::Given(score), .. } => *score,
+            &Query::Constant { score: ConstantScore::Boolean { field, value, boost }, .. } => {
+                statistics.bm25(field, &[value.to_string()], boost, 1, 1)
+            }
             Query::Bool(clauses) => {
                 sum(clauses.must.iter().chain(&clauses.should).filter_map(score)) as f32
             }
@@ -106,10 +109,15 @@ impl<'a> RowMatcher<'a> {
 }
 
 /// The terms whose statistics the scores of a query depend on.
-pub fn scored_terms(query: &Query) -> Vec<(FieldId, &String)> {
+pub fn scored_terms(query: &Query) -> Vec<(FieldId, String)> {
     match query {
-        Query::Word { field, word, .. } => vec![(*field, word)],
-        Query::Phrase { field, words, .. } => words.iter().map(|word| (*field, word)).collect(),
+        Query::Word { field, word, .. } => vec![(*field, word.clone())],
+        Query::Constant { score: ConstantScore::Boolean { field, value, .. }, .. } => {
+            vec![(*field, value.to_string())]
+        }
+        Query::Phrase { field, words, .. } => {
+            words.iter().map(|word| (*field, word.clone())).collect()
+        }
         Query::Bool(it) => it.must.iter().chain(&it.should).flat_map(scored_terms).collect(),
         Query::DisMax { queries, .. } => queries.iter().flat_map(scored_terms).collect(),
         Query::All

@@ -18,7 +18,7 @@ pub struct TableStatistics {
     values: BTreeMap<FieldId, BTreeSet<Option<Scalar>>>,
 }
 
-/// The statistics of one `text` field.
+/// The statistics of one `text` or `boolean` field.
 #[derive(Clone, Default)]
 struct TextFieldStatistics {
     rows_with_words: u64,
@@ -29,10 +29,10 @@ struct TextFieldStatistics {
 
 impl TableStatistics {
     /// Empty statistics, prepared for the terms and fields that the request needs.
-    pub fn needed_by(request: &Request, scored_terms: Vec<(FieldId, &String)>) -> TableStatistics {
+    pub fn needed_by(request: &Request, scored_terms: Vec<(FieldId, String)>) -> TableStatistics {
         let mut statistics = TableStatistics::default();
         for (field, term) in scored_terms {
-            statistics.texts.entry(field).or_default().rows_with.insert(term.clone(), 0);
+            statistics.texts.entry(field).or_default().rows_with.insert(term, 0);
         }
         statistics.add_aggregations(&request.aggregations);
         statistics

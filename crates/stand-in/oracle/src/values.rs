@@ -28,10 +28,12 @@ pub fn of(row: &Row, values: &ValuesSource) -> Vec<Scalar> {
     found
 }
 
-/// The words of a `text` field, in order.
+/// The words of a `text` field, in order. A boolean is scored as one word.
 pub fn words_of(row: &Row, field: FieldId) -> Vec<String> {
     let mut found = Vec::new();
-    if let Value::Text(text) = &row.values[field.index()] {
+    if let Value::Bool(value) = row.values[field.index()] {
+        found.push(value.to_string());
+    } else if let Value::Text(text) = &row.values[field.index()] {
         words(text, |word| found.push(word.to_owned()));
     }
     found

@@ -79,6 +79,15 @@ fn a_whole_response() {
     );
 }
 
+/// Three rows have a value. The score is `ln(1 + (3 - n + 0.5) / (n + 0.5)) / 2.2`.
+#[test]
+fn a_rare_boolean_scores_more_than_a_common_one() {
+    let values = [Value::Bool(false), Value::Bool(true), Value::Null, Value::Bool(true)];
+    let table = OneFieldTable::new(FieldType::Boolean, values);
+    assert_eq!(table.scores(json!({"term": {"f": true}})), "2=0.21363801 4=0.21363801");
+    assert_eq!(table.scores(json!({"match": {"f": "false"}})), "1=0.44583148");
+}
+
 /// Lucene's results as Elasticsearch shows them, with the factor 2.2 that it still applies.
 #[test]
 fn scores_are_lucenes() {

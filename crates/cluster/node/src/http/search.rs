@@ -29,7 +29,7 @@ pub async fn search(State(node): State<Arc<Node>>, mut call: HttpRequest) -> Han
 pub async fn count(State(node): State<Arc<Node>>, mut call: HttpRequest) -> HandlerResult {
     let timeout = call.take_duration("timeout")?;
     let mut body = Body::parse(&call.body)?.into_count()?;
-    set_parameters(&mut body, &call.parameters)?;
+    body.set_parameters(&call.parameters)?;
     let deadline = deadline_of(&body, timeout)?;
     let search = node.coordinator.search(call.index.as_deref(), &body, deadline);
     let answered = node.metrics.count_search(search).await?;
@@ -52,7 +52,7 @@ pub async fn multi_search(State(node): State<Arc<Node>>, mut call: HttpRequest) 
         async move {
             let searching = async {
                 let mut body = parse(node, &body, &call.parameters)?;
-                set_parameters(&mut body, &header.parameters)?;
+                body.set_parameters(&header.parameters)?;
                 let deadline = deadline_of(&body, timeout)?.having_spent(began.elapsed());
                 respond(node, header.index.or(call.index.clone()).as_deref(), &body, deadline).await
             };
@@ -92,12 +92,8 @@ async fn respond(
 
 fn parse(node: &Node, text: &str, parameters: &[(String, String)]) -> Result<Body> {
     let mut body = node.coordinator.parse(text)?;
-    set_parameters(&mut body, parameters)?;
+    body.set_parameters(parameters)?;
     Ok(body)
-}
-
-fn set_parameters(body: &mut Body, parameters: &[(String, String)]) -> Result<()> {
-    parameters.iter().try_for_each(|(name, value)| body.set_parameter(name, value))
 }
 
 /// The line before each search of an `_msearch`.

@@ -9,8 +9,8 @@ use snapdex_schema::{FieldId, FieldType, Result};
 
 use super::field::{ParseContext, ResolvedField};
 use crate::limits::{MAX_BOOST, MAX_CLAUSES};
-use crate::options::{JsonOptions, choice, finite, single, text};
-use crate::{Bool, Query, Range, Scalar};
+use crate::options::{JsonOptions, choice, finite, flag, single, text};
+use crate::{Bool, ConstantScore, Query, Range, Scalar};
 
 const MATCH: &str = "query operator minimum_should_match zero_terms_query lenient analyzer boost";
 const MATCH_PHRASE: &str = "query slop zero_terms_query analyzer boost";
@@ -185,7 +185,13 @@ pub fn term(field: &ResolvedField, value: &Value, boost: f32) -> Result<Query> {
             boost,
         });
     }
-    Ok(constant(equal(field, value)?, boost))
+    let filter = equal(field, value)?;
+    if field.kind == FieldType::Boolean {
+        let score =
+            ConstantScore::Boolean { field: field.id, value: flag(field.name, value)?, boost };
+        return Ok(Query::Constant { filter: Box::new(filter), score });
+    }
+    Ok(constant(filter, boost))
 }
 
 /// The rows that have this value. A date may stand for a period of time.
@@ -206,7 +212,7 @@ pub fn equal(field: &ResolvedField, value: &Value) -> Result<Query> {
 pub fn constant(filter: Query, score: f32) -> Query {
     match filter {
         Query::None => Query::None,
-        filter => Query::Constant { filter: Box::new(filter), score },
+        filter => Query::Constant { filter: Box::new(filter), score: ConstantScore::Given(score) },
     }
 }
 

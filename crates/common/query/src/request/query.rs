@@ -1,7 +1,7 @@
 //! The query tree.
 //!
 //! Only words and phrases in `text` fields have scores of their own. The other leaves are filters
-//! and score 0; where OpenSearch gives one a constant score, the parser wraps it in
+//! and score 0; where OpenSearch gives all matches of one a score, the parser wraps it in
 //! [`Query::Constant`]. Boosts are already multiplied down into the leaves, as in Lucene.
 
 use snapdex_schema::{FieldId, Key};
@@ -57,7 +57,7 @@ pub enum Query {
         /// Its own scores are ignored.
         filter: Box<Query>,
         /// The score.
-        score: f32,
+        score: ConstantScore,
     },
     /// A boolean combination.
     Bool(Bool),
@@ -68,6 +68,22 @@ pub enum Query {
         queries: Vec<Query>,
         /// That fraction, from 0 to 1.
         tie_breaker: f32,
+    },
+}
+
+/// The one score of all the matches of a [`Query::Constant`].
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum ConstantScore {
+    /// This score.
+    Given(f32),
+    /// BM25 of a boolean, as if it were the only word of a text.
+    Boolean {
+        /// The field.
+        field: FieldId,
+        /// The value.
+        value: bool,
+        /// The product of the boosts above it.
+        boost: f32,
     },
 }
 

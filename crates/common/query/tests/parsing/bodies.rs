@@ -88,20 +88,54 @@ fn the_text_of_a_multi_match_counts_once_for_each_field() {
     assert_refused(search(&["brand", "*s*", "price"], 1), "[multi_match]");
 }
 
+fn parameters(url: &str) -> Vec<(String, String)> {
+    let pairs = url.split('&').map(|pair| pair.split_once('=').unwrap());
+    pairs.map(|(name, value)| (name.into(), value.into())).collect()
+}
+
+#[test]
+fn parameters_combine_with_the_body_as_in_opensearch() {
+    for (url, body, same_as) in [
+        (
+            "sort=price:desc",
+            json!({"sort": "stock"}),
+            json!({"sort": ["stock", {"price": "desc"}]}),
+        ),
+        ("sort=weight&sort=price", json!({"sort": ["stock"]}), json!({"sort": ["stock", "price"]})),
+        ("sort=", json!({"sort": ["stock"]}), json!({"sort": ["stock"]})),
+        ("size=2&from=1", json!({"size": 5, "from": 3}), json!({"size": 2, "from": 1})),
+        (
+            "track_scores=false",
+            json!({"track_scores": true, "sort": "stock"}),
+            json!({"sort": "stock"}),
+        ),
+        ("_source=t*", json!({"_source": {"excludes": "tags"}}), json!({"_source": "t*"})),
+        (
+            "_source_excludes=tags",
+            json!({"_source": "t*"}),
+            json!({"_source": {"excludes": "tags"}}),
+        ),
+        ("_source_includes=tags", json!({"_source": false}), json!({"_source": "tags"})),
+        ("_source_includes=tags&_source=title", json!({}), json!({"_source": "tags"})),
+        ("_source_includes=tags&_source=true", json!({}), json!({"_source": "tags"})),
+        ("_source=false&_source_includes=tags", json!({}), json!({"_source": false})),
+        ("_source=", json!({"_source": false}), json!({})),
+    ] {
+        let mut body = Body::parse(&body.to_string()).unwrap();
+        body.set_parameters(&parameters(url)).unwrap();
+        let [found, expected] = [body.to_text(), same_as.to_string()]
+            .map(|text| format!("{:?}", request(&text).unwrap()));
+        assert_eq!(found, expected, "{url}");
+    }
+}
+
 #[test]
 fn parameters_travel_in_the_body() {
     let mut body = Body::parse(r#"{"size": 5, "pit": {"id": "x", "keep_alive": "2m"}}"#).unwrap();
-    for (name, value) in [
-        ("size", "7"),
-        ("sort", "price:desc,_id"),
-        ("_source", "*t*"),
-        ("_source_excludes", "t*,weight"),
-        ("timeout", "250ms"),
-        ("track_total_hits", "false"),
-    ] {
-        body.set_parameter(name, value).unwrap();
-    }
-    assert_refused(body.set_parameter("q", "coat"), "[q]");
+    let url = "size=7&sort=price:desc,_id&_source=*t*&_source_excludes=t*,weight&timeout=250ms\
+        &track_total_hits=false";
+    body.set_parameters(&parameters(url)).unwrap();
+    assert_refused(body.set_parameters(&parameters("q=coat")), "[q]");
     assert_eq!(Body::parse(&body.to_text()).unwrap(), body);
     assert_eq!(body.timeout().unwrap(), Some(Duration::from_millis(250)));
     let keep_alive = Some(Duration::from_secs(120));

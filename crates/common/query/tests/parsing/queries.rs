@@ -1,5 +1,5 @@
 use serde_json::{Value, json};
-use snapdex_query::{Query, Range, Scalar};
+use snapdex_query::{ConstantScore, Query, Range, Scalar};
 use snapdex_schema::{FieldId, Key};
 
 use crate::{assert_refused, request};
@@ -54,7 +54,7 @@ fn boosts_reach_the_leaves() {
                 field: FieldId(1),
                 values: vec![Scalar::Text("Red".into())],
             }),
-            score: 2.0,
+            score: ConstantScore::Given(2.0),
         },
     ];
     assert_eq!(

@@ -88,12 +88,14 @@ struct ScoredDoc<'a> {
 }
 
 /// Whether a request's hits can be found in this way: they must be the first by descending score.
+/// The score of a boolean is not among a doc's inputs, so it must wait for the true statistics.
 pub(crate) fn is_possible(request: &Request, terms: &ScoredTerms) -> bool {
     let is_score = |key: &SortKey| matches!(key.by, SortBy::Score);
     let Some((first, others)) = request.sort.split_first() else { return false };
     (is_score(first) && first.descending && !others.iter().any(is_score))
         && request.search_after.is_none()
         && terms.len() <= MAX_TERMS
+        && !terms.has_booleans()
 }
 
 impl<'a> LocalScoreCollector<'a> {

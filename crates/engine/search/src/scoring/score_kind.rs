@@ -5,7 +5,7 @@
 
 use std::slice::from_ref;
 
-use snapdex_query::{Bool, Query};
+use snapdex_query::{Bool, ConstantScore, Query};
 use snapdex_schema::FieldId;
 
 /// Where the score of a query comes from.
@@ -33,7 +33,11 @@ impl<'a> ScoreKind<'a> {
             | Query::Range { .. }
             | Query::Exists(_)
             | Query::Ids(_) => ScoreKind::Zero,
-            Query::Constant { score, .. } => ScoreKind::Constant(score),
+            Query::Constant { score: ConstantScore::Given(score), .. } => {
+                ScoreKind::Constant(score)
+            }
+            // Where scores matter, `QueryWeights::with_given_scores` has replaced this one.
+            Query::Constant { score: ConstantScore::Boolean { .. }, .. } => ScoreKind::Zero,
             Query::Word { field, word: ref term, boost } => {
                 ScoreKind::Bm25 { field, terms: from_ref(term), boost }
             }

@@ -3,14 +3,16 @@
 //! A view keeps each field's totals. How many visible docs have a term cannot be kept for every
 //! term and snapshot, so it is [counted](visible_docs).
 
-use snapdex_query::{Query, Request, SortBy};
+use std::borrow::Cow;
+
+use snapdex_query::{ConstantScore, Query, Request, Scalar, SortBy};
 use snapdex_schema::{FieldId, Result};
 use snapdex_segment::View;
 
 use super::bm25::Bm25;
 use super::champion_list::SingleTermWeight;
 use super::score_kind::ScoreKind;
-use crate::cache::{IndexCacheHandle, visible_docs};
+use crate::cache::{CachingMatcher, IndexCacheHandle, visible_docs};
 use crate::matching::{QueryCompiler, TermOrdinals, TermStates};
 use crate::messages::{TermStatistics, malformed};
 
@@ -21,7 +23,11 @@ pub(crate) fn needs_scores(request: &Request) -> bool {
 }
 
 /// The terms whose statistics a request needs, in an order that every node agrees on.
-pub(crate) struct ScoredTerms<'a>(Vec<(FieldId, &'a str)>);
+pub(crate) struct ScoredTerms<'a> {
+    words: Vec<(FieldId, &'a str)>,
+    /// Their statistics follow those of the words.
+    booleans: Vec<(FieldId, bool)>,
+}
 
 /// The scored terms with their statistics, from which the BM25 weights follow.
 pub(crate) struct QueryWeights<'a> {
@@ -31,29 +37,42 @@ pub(crate) struct QueryWeights<'a> {
 
 impl<'a> ScoredTerms<'a> {
     pub fn of(request: &'a Request) -> Self {
-        let mut terms = ScoredTerms(Vec::new());
+        let mut terms = ScoredTerms { words: Vec::new(), booleans: Vec::new() };
         if needs_scores(request) {
             terms.collect(&request.query);
         }
-        terms.0.sort_unstable();
-        terms.0.dedup();
+        terms.words.sort_unstable();
+        terms.words.dedup();
+        terms.booleans.sort_unstable();
+        terms.booleans.dedup();
         terms
     }
 
     fn collect(&mut self, query: &'a Query) {
         let kind = ScoreKind::of(query);
         if let ScoreKind::Bm25 { field, terms, .. } = kind {
-            self.0.extend(terms.iter().map(|term| (field, term.as_str())));
+            self.words.extend(terms.iter().map(|term| (field, term.as_str())));
+        }
+        if let Query::Constant { score: ConstantScore::Boolean { field, value, .. }, .. } = *query {
+            self.booleans.push((field, value));
         }
         kind.clauses().for_each(|(clause, _)| self.collect(clause));
     }
 
     pub fn len(&self) -> usize {
-        self.0.len()
+        self.words.len() + self.booleans.len()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.len() == 0
+    }
+
+    pub fn has_words(&self) -> bool {
+        !self.words.is_empty()
+    }
+
+    pub fn has_booleans(&self) -> bool {
+        !self.booleans.is_empty()
     }
 
     /// Looks the terms up in the part of each view.
@@ -61,17 +80,17 @@ impl<'a> ScoredTerms<'a> {
         &self,
         views: impl Iterator<Item = &'v View>,
     ) -> Vec<TermStates<'_>> {
-        TermStates::of_each(&self.0, views.map(View::part))
+        TermStates::of_each(&self.words, views.map(View::part))
     }
 
     /// Rebuilds one part's term states from its saved ordinals.
     pub fn term_states(&self, ordinals: &TermOrdinals) -> TermStates<'_> {
-        TermStates::from_ordinals(&self.0, ordinals)
+        TermStates::from_ordinals(&self.words, ordinals)
     }
 
     /// Statistics of no docs.
     pub fn empty_statistics(&self) -> Vec<TermStatistics> {
-        vec![TermStatistics::default(); self.0.len()]
+        vec![TermStatistics::default(); self.len()]
     }
 
     /// Adds one part to the statistics. If the term's visible docs are `known`, they are not
@@ -84,7 +103,19 @@ impl<'a> ScoredTerms<'a> {
         cache: IndexCacheHandle,
         statistics: &mut [TermStatistics],
     ) -> Result<()> {
-        for (&(field, term), sum) in self.0.iter().zip(statistics) {
+        let (of_words, of_booleans) = statistics.split_at_mut(self.words.len());
+        for (&(field, value), sum) in self.booleans.iter().zip(of_booleans) {
+            let count = |query: Query| {
+                let matcher = CachingMatcher::new(&query, part.mapping, &[], cache).counting(true);
+                matcher.find(part, view).map(|docs| docs.len())
+            };
+            let docs = count(Query::Exists(field))?;
+            sum.field_docs += docs;
+            sum.field_length += docs;
+            sum.term_docs +=
+                count(Query::Terms { field, values: vec![Scalar::Int(value.into())] })?;
+        }
+        for (&(field, term), sum) in self.words.iter().zip(of_words) {
             part.deadline.spend(64)?;
             let totals = view.totals(field);
             sum.field_docs += totals.docs;
@@ -115,7 +146,7 @@ impl<'a> ScoredTerms<'a> {
     }
 
     pub fn weights(&self, statistics: Vec<TermStatistics>) -> Result<QueryWeights<'_>> {
-        if statistics.len() != self.0.len() {
+        if statistics.len() != self.len() {
             return Err(malformed());
         }
         Ok(QueryWeights { terms: self, statistics })
@@ -125,6 +156,31 @@ impl<'a> ScoredTerms<'a> {
 impl QueryWeights<'_> {
     pub(super) fn statistics(&self) -> &[TermStatistics] {
         &self.statistics
+    }
+
+    /// The request, with the score of each boolean filled in. That score is the same in every doc,
+    /// so all that is done for constant scores then applies to it.
+    pub fn with_given_scores<'r>(&self, request: &'r Request) -> Cow<'r, Request> {
+        let mut request = Cow::Borrowed(request);
+        if self.terms.has_booleans() {
+            self.give_scores(&mut request.to_mut().query);
+        }
+        request
+    }
+
+    fn give_scores(&self, query: &mut Query) {
+        if let Query::Constant { score, .. } = query
+            && let ConstantScore::Boolean { field, value, boost } = *score
+        {
+            let place = self.terms.booleans.binary_search(&(field, value));
+            let place = self.terms.words.len() + place.expect("every scored boolean was counted");
+            let bm25 = Bm25::new(boost, [self.statistics[place]].into_iter());
+            *score = ConstantScore::Given(bm25.score(1, 1));
+        } else if let Query::Bool(bool) = query {
+            bool.must.iter_mut().chain(&mut bool.should).for_each(|it| self.give_scores(it));
+        } else if let Query::DisMax { queries, .. } = query {
+            queries.iter_mut().for_each(|it| self.give_scores(it));
+        }
     }
 
     /// The weight of the query's term, if the query is a single term.
@@ -139,7 +195,7 @@ impl QueryWeights<'_> {
 
     /// The formula for a term or a phrase of the request's query.
     pub(super) fn bm25(&self, field: FieldId, terms: &[String], boost: f32) -> Bm25 {
-        let places = terms.iter().flat_map(|term| self.terms.0.binary_search(&(field, term)));
+        let places = terms.iter().flat_map(|term| self.terms.words.binary_search(&(field, term)));
         Bm25::new(boost, places.map(|place| self.statistics[place]))
     }
 }
