@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 use snapdex_link::MAX_ROW_BYTES;
-use snapdex_query::{self as query, ColumnType};
-use snapdex_schema::{ErrorKind, IndexDefinition, Key, Result, Row, Value};
+use snapdex_query as query;
+use snapdex_schema::{Column, ColumnType, ErrorKind, IndexDefinition, Key, Result, Row, Value};
 
 use crate::pg::{self, Attribute, ColumnKind, MappedColumn, Table, Tuple};
 
@@ -24,12 +24,13 @@ impl Projection {
             .iter()
             .find(|attribute| Some(attribute.column_index) == table.key_column_index());
         let key = key.ok_or_else(|| ErrorKind::Invalid.because("the table has no key"))?;
-        let describe = |attribute: &Attribute| query::Column {
+        let describe = |attribute: &Attribute| Column {
             name: attribute.name.clone(),
-            kind: column_type(attribute, attribute.column_index == key.column_index),
+            kind: attribute.kind.map_or(ColumnType::Unsupported, column_type),
+            is_array: attribute.kind == Some(ColumnKind::TextArray),
         };
         let columns: Vec<_> = attributes.iter().map(describe).collect();
-        let definition = query::parse_definition(&name, &key.name, &columns, body)?;
+        let definition = query::parse_definition(&name, &[&key.name], &columns, body)?;
 
         let find = |name: &str| {
             let attribute = attributes.iter().find(|attribute| attribute.name == name);
@@ -37,11 +38,11 @@ impl Projection {
                 ErrorKind::Invalid.because(format!("the type of column [{name}] is not supported"))
             })
         };
-        let fields = definition.mapping.fields.iter().map(|field| find(&field.name));
+        let fields = definition.mapping.columns.iter().map(|column| find(&column.name));
         let fields = fields.collect::<Result<_>>()?;
         let projection = Projection {
             key: find(&key.name)?,
-            routing: find(&definition.routing_column)?,
+            routing: find(definition.routed_by().unwrap_or(&key.name))?,
             fields,
         };
         Ok((definition, projection))
@@ -117,17 +118,15 @@ impl Projection {
     }
 }
 
-fn column_type(attribute: &Attribute, is_key: bool) -> ColumnType {
-    match attribute.kind {
-        Some(ColumnKind::BigInt) => ColumnType::BigInt,
-        Some(ColumnKind::Integer | ColumnKind::SmallInt) if is_key => ColumnType::BigInt,
-        Some(ColumnKind::Integer | ColumnKind::SmallInt) => ColumnType::Integer,
-        Some(ColumnKind::Double) => ColumnType::Double,
-        Some(ColumnKind::Numeric { scale }) => ColumnType::Numeric { precision: 38, scale },
-        Some(ColumnKind::Text) => ColumnType::Text,
-        Some(ColumnKind::Boolean) => ColumnType::Boolean,
-        Some(ColumnKind::Timestamptz) => ColumnType::Timestamptz,
-        Some(ColumnKind::TextArray) => ColumnType::TextArray,
-        None => ColumnType::Other(attribute.type_name.clone()),
+fn column_type(kind: ColumnKind) -> ColumnType {
+    match kind {
+        ColumnKind::BigInt => ColumnType::BigInt,
+        ColumnKind::Integer => ColumnType::Integer,
+        ColumnKind::SmallInt => ColumnType::SmallInt,
+        ColumnKind::Double => ColumnType::Double,
+        ColumnKind::Numeric { scale } => ColumnType::Numeric { scale },
+        ColumnKind::Text | ColumnKind::TextArray => ColumnType::Text,
+        ColumnKind::Boolean => ColumnType::Boolean,
+        ColumnKind::Timestamptz => ColumnType::Timestamptz,
     }
 }

@@ -10,8 +10,8 @@ use std::time::SystemTime;
 use anyhow::{Context, Result, bail};
 use serde::Deserialize;
 use serde_json::{Map, Value as Json};
-use snapdex_query::{Body, Column, ColumnType, Request, parse_definition};
-use snapdex_schema::{FieldType, Key, KeyType, Mapping, Row, Value};
+use snapdex_query::{Body, Request, parse_definition};
+use snapdex_schema::{Column, ColumnType, Mapping, Row, Value};
 
 pub(crate) const FUNCTION: &str = include_str!("oracle.sql");
 
@@ -33,12 +33,8 @@ pub fn finish_scan(cell: &str) -> Result<String> {
     }
     let OracleScanInput { to_scan, body, definition, key, columns, rows } =
         serde_json::from_str(cell)?;
-    let column = |(name, kind): (String, Json)| match column_type(text(&kind)) {
-        ColumnType::Integer if name == key => Column { name, kind: ColumnType::BigInt },
-        kind => Column { name, kind },
-    };
-    let columns: Vec<_> = columns.into_iter().map(column).collect();
-    let mapping = parse_definition(&to_scan, &key, &columns, &definition)?.mapping;
+    let columns: Vec<_> = columns.iter().map(|(name, kind)| column(name, text(kind))).collect();
+    let mapping = parse_definition(&to_scan, &[&key], &columns, &definition)?.mapping;
     let rows: Vec<_> = rows.iter().map(|json| row(&mapping, json)).collect::<Result<_>>()?;
     scan_rows(&to_scan, &mapping, &body, &rows)
 }
@@ -55,46 +51,45 @@ pub fn scan_rows(
     Ok(snapdex_oracle::scan(&request, mapping, index, rows)?)
 }
 
-/// A type, by the name that PostgreSQL gives it.
-pub(crate) fn column_type(name: &str) -> ColumnType {
+/// A column, by the name that PostgreSQL gives its type.
+pub(crate) fn column(name: &str, type_name: &str) -> Column {
+    let element = type_name.trim_end_matches("[]");
     let numeric = || {
         let (precision, scale) =
-            name.strip_prefix("numeric(")?.strip_suffix(')')?.split_once(',')?;
-        Some(ColumnType::Numeric { precision: precision.parse().ok()?, scale: scale.parse().ok()? })
+            element.strip_prefix("numeric(")?.strip_suffix(')')?.split_once(',')?;
+        Some(ColumnType::numeric(precision.parse().ok()?, scale.parse().ok()?))
     };
-    match name {
+    let kind = match element {
         "text" => ColumnType::Text,
-        "text[]" => ColumnType::TextArray,
         "bigint" => ColumnType::BigInt,
-        "integer" | "smallint" => ColumnType::Integer,
+        "integer" => ColumnType::Integer,
+        "smallint" => ColumnType::SmallInt,
         "double precision" => ColumnType::Double,
         "boolean" => ColumnType::Boolean,
         "timestamptz" | "timestamp with time zone" => ColumnType::Timestamptz,
-        _ if name.starts_with("character varying") && name.ends_with("[]") => ColumnType::TextArray,
-        _ if name.starts_with("character varying") => ColumnType::Text,
-        _ => numeric().unwrap_or(ColumnType::Other(name.into())),
-    }
+        _ if element.starts_with("character varying") => ColumnType::Text,
+        _ => numeric().unwrap_or(ColumnType::Unsupported),
+    };
+    Column { is_array: element != type_name, ..Column::new(name, kind) }
 }
 
 fn row(mapping: &Mapping, json: &Json) -> Result<Row> {
-    let key = text(&json[&mapping.key_column]);
-    let key = match mapping.key_type {
-        KeyType::Int => Key::Int(key.parse()?),
-        KeyType::Text => Key::Text(key.into()),
-    };
-    let values = mapping.fields.iter().map(|field| value(field.kind, &json[&field.name]));
+    let id = text(&json[&mapping.key.columns[0].0]);
+    let key = mapping.key.parse(id).with_context(|| format!("{id} is no key"))?;
+    let values = mapping.columns.iter().map(|column| value(column.kind, &json[&column.name]));
     Ok(Row { key, values: values.collect::<Result<_>>().with_context(|| format!("in {json}"))? })
 }
 
-fn value(kind: FieldType, json: &Json) -> Result<Value> {
+fn value(kind: ColumnType, json: &Json) -> Result<Value> {
+    use ColumnType::*;
     Ok(match (kind, json) {
         (_, Json::Null) => Value::Null,
-        (FieldType::Boolean, Json::Bool(value)) => Value::Bool(*value),
-        (FieldType::Long | FieldType::Integer, _) => Value::Int(text(json).parse()?),
-        (FieldType::Double, _) => Value::Double(text(json).parse()?),
+        (Boolean, Json::Bool(value)) => Value::Bool(*value),
+        (BigInt | Integer | SmallInt, _) => Value::Int(text(json).parse()?),
+        (Double, _) => Value::Double(text(json).parse()?),
         // PostgreSQL prints every digit of the column's scale.
-        (FieldType::ScaledFloat { .. }, _) => Value::Decimal(text(json).replace('.', "").parse()?),
-        (FieldType::Date, _) => {
+        (Numeric { .. }, _) => Value::Decimal(text(json).replace('.', "").parse()?),
+        (Timestamptz, _) => {
             let time: jiff::civil::DateTime = text(json).trim_end_matches("+00:00").parse()?;
             let since_1970 = time.duration_since(jiff::civil::date(1970, 1, 1).into());
             Value::Date(since_1970.as_micros().try_into()?)

@@ -102,7 +102,7 @@ fn row(mapping: &Mapping, line: &str) -> Result<Row> {
             _ if cell == r"\N" => Value::Null,
             FieldType::Long | FieldType::Integer => Value::Int(cell.parse()?),
             FieldType::Date => Value::Date(cell.parse::<jiff::Timestamp>()?.as_microsecond()),
-            FieldType::Keyword { array: true } => {
+            FieldType::Keyword if field.is_multi_valued => {
                 let tags = cell.split(['{', ',', '}']).filter(|tag| !tag.is_empty());
                 Value::Texts(tags.map(|tag| Some(tag.trim_matches('"').into())).collect())
             }

@@ -42,7 +42,6 @@ pub struct Attribute {
     /// The column's index from 0, counting dropped columns.
     pub column_index: u16,
     pub name: String,
-    pub type_name: String,
     /// If an index can read it.
     pub kind: Option<ColumnKind>,
 }
@@ -303,11 +302,9 @@ impl Table {
 
     pub fn attributes(&self) -> Vec<Attribute> {
         let describe = |(column_index, it): (u16, &pg_sys::FormData_pg_attribute)| {
-            // SAFETY: both are strings.
-            let (name, type_name) = unsafe {
-                (string(it.attname.data.as_ptr())?, string(pg_sys::format_type_be(it.atttypid))?)
-            };
-            Some(Attribute { column_index, name, type_name, kind: ColumnKind::of(it) })
+            // SAFETY: a name ends with a NUL.
+            let name = unsafe { string(it.attname.data.as_ptr()) }?;
+            Some(Attribute { column_index, name, kind: ColumnKind::of(it) })
         };
         // Looking a type up can rebuild the table's descriptor, so we work on a copy.
         let forms = self.forms().to_vec();

@@ -10,7 +10,7 @@ use std::ptr::null_mut;
 
 use pgrx::pg_sys::{self, Datum, varlena};
 use serde::{Deserialize, Serialize};
-use snapdex_schema::{Error, ErrorKind, Result, Value};
+use snapdex_schema::{Error, ErrorKind, Result, Value, decimal_units};
 
 use super::Table;
 use super::transaction::next_xid;
@@ -365,30 +365,10 @@ unsafe fn decimal(datum: Datum, scale: u8) -> Option<i128> {
     unsafe {
         unpacked(datum, pg_sys::pg_detoast_datum, |number| {
             let digits = pg_sys::numeric_normalize(number.cast());
-            let units = CStr::from_ptr(digits).to_str().ok().and_then(|it| in_units(it, scale));
+            let units =
+                CStr::from_ptr(digits).to_str().ok().and_then(|it| decimal_units(it, scale));
             pg_sys::pfree(digits.cast());
             units
         })
-    }
-}
-
-/// A decimal in units of its `scale`th digit after the point.
-fn in_units(digits: &str, scale: u8) -> Option<i128> {
-    let (whole, fraction) = digits.split_once('.').unwrap_or((digits, ""));
-    let missing = u32::from(scale).checked_sub(fraction.len() as u32)?;
-    [whole, fraction].concat().parse::<i128>().ok()?.checked_mul(10_i128.checked_pow(missing)?)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::in_units;
-
-    #[test]
-    fn decimals_are_scaled_exactly_or_not_at_all() {
-        assert_eq!(in_units("12.5", 2), Some(1250));
-        assert_eq!(in_units("-0.07", 2), Some(-7));
-        assert_eq!(in_units("300", 0), Some(300));
-        assert_eq!(in_units("0.125", 2), None);
-        assert_eq!(in_units("NaN", 2), None);
     }
 }

@@ -1,11 +1,11 @@
 //! The table and its index, and rows as SQL.
 
 use serde_json::json;
-use snapdex_query::{Column, iso_8601, parse_definition};
-use snapdex_schema::{Key, KeyType, Mapping, Row, Value};
+use snapdex_query::{iso_8601, parse_definition};
+use snapdex_schema::{Column, Key, KeyType, Mapping, Row, Value};
 
 use super::Random;
-use crate::oracle::column_type;
+use crate::oracle::column;
 
 /// The columns after the key `id`, in the order of a row's values: name, SQL type and field type.
 pub const COLUMNS: [(&str, &str, &str); 11] = [
@@ -52,10 +52,9 @@ impl Random {
     /// The mapping of such a body, for tests without a database.
     pub fn mapping(&mut self) -> Mapping {
         let columns = COLUMNS.iter().copied().chain([("id", self.key_sql_type(), "")]);
-        let columns: Vec<Column> = columns
-            .map(|(name, sql_type, _)| Column { name: name.into(), kind: column_type(sql_type) })
-            .collect();
-        parse_definition("t", "id", &columns, &self.index_body(1)).expect("a valid body").mapping
+        let columns: Vec<Column> =
+            columns.map(|(name, sql_type, _)| column(name, sql_type)).collect();
+        parse_definition("t", &["id"], &columns, &self.index_body(1)).expect("a valid body").mapping
     }
 
     /// The `n`-th key. Keys differ if their numbers do, but are in another order.
@@ -63,7 +62,9 @@ impl Random {
         match (self.key_type, n) {
             (KeyType::Int, 0) => Key::Int(i64::MAX),
             (KeyType::Int, _) => Key::Int(if n.is_multiple_of(3) { -(n as i64) } else { n as i64 }),
-            (KeyType::Text, _) => Key::Text(format!("{}{n}", ["", "k", "é\"'"][n % 3])),
+            (KeyType::Text | KeyType::Uuid, _) => {
+                Key::Text(format!("{}{n}", ["", "k", "é\"'"][n % 3]))
+            }
         }
     }
 
@@ -112,6 +113,7 @@ fn text(value: &Value) -> Option<String> {
         Value::Decimal(cents) => decimal_text(*cents),
         Value::Date(micros) => iso_8601(*micros),
         Value::Text(text) => text.clone(),
+        Value::Json(json) => quoted(json),
         Value::Texts(texts) => {
             let element = |text: &Option<String>| {
                 text.as_ref().map_or("NULL".to_owned(), |text| {

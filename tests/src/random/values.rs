@@ -50,7 +50,9 @@ impl Random {
                 1 => iso_8601(micros)[..10].into(),
                 _ => iso_8601(micros).into(),
             },
-            Value::Null | Value::Texts(_) => unreachable!("these are not single values"),
+            Value::Null | Value::Texts(_) | Value::Json(_) => {
+                unreachable!("these are not single values")
+            }
         }
     }
 

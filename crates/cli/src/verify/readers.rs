@@ -173,7 +173,7 @@ impl<'a> TableAndIndex<'a> {
             KeyType::Int => {
                 Key::Int(id.parse().with_context(|| format!("a hit has the _id {id}"))?)
             }
-            KeyType::Text => Key::Text(id.into()),
+            KeyType::Text | KeyType::Uuid => Key::Text(id.into()),
         };
         Ok(Hit { key, source: hit["_source"].take() })
     }

@@ -6,7 +6,7 @@ use snapdex_mvcc::{FeedCursor, Generation, Position, ShardId};
 use snapdex_protocol::MemberId;
 use snapdex_protocol::map::{BootId, ClusterMap, IndexRouting};
 use snapdex_protocol::status::{GroupReport, NodeReport, ReplicaReport};
-use snapdex_schema::{IndexDefinition, KeyType, Mapping};
+use snapdex_schema::{IndexDefinition, KeyType, Mapping, PrimaryKey};
 
 pub const GENERATION: Generation = Generation(1);
 pub const SHARD: ShardId = ShardId { generation: GENERATION, number: 0 };
@@ -15,19 +15,14 @@ pub const START: Position = Position(10);
 /// One shard, on nodes 1, 2 and 3.
 pub fn map() -> ClusterMap {
     let name = "t".into();
-    let key_column = "id".into();
-    let routing_column = "id".into();
-    let key_type = KeyType::Int;
-    let fields = vec![];
-    let sort = vec![];
-    let mapping = Mapping { key_column, key_type, fields, source: true, sort };
+    let mapping = Mapping::plain(PrimaryKey::single("id", KeyType::Int), []);
     let layout = IndexRouting {
         generation: GENERATION,
         definition: IndexDefinition {
             name,
             shards: 1,
             replicas: 2,
-            routing_column,
+            routing_column: None,
             caches_counts: true,
             mapping,
         },

@@ -101,5 +101,6 @@ pub fn admit(definition: &IndexDefinition, row: &Row) -> Result<()> {
     } else {
         return Ok(());
     };
-    Err(ErrorKind::Invalid.because(format!("row {} of [{}] {problem}", row.key, definition.name)))
+    let id = definition.mapping.key.print(&row.key);
+    Err(ErrorKind::Invalid.because(format!("row {id} of [{}] {problem}", definition.name)))
 }

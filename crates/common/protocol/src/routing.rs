@@ -12,7 +12,7 @@ pub fn shard_of(routing: &Value, shards: u16) -> u16 {
         Value::Int(value) | Value::Date(value) => stable_hash(&value.to_le_bytes()),
         Value::Double(value) => stable_hash(&value.to_le_bytes()),
         Value::Decimal(value) => stable_hash(&value.to_le_bytes()),
-        Value::Text(text) => stable_hash(text.as_bytes()),
+        Value::Text(text) | Value::Json(text) => stable_hash(text.as_bytes()),
         Value::Texts(texts) => {
             texts.iter().flatten().next().map_or(0, |first| stable_hash(first.as_bytes()))
         }

@@ -30,7 +30,7 @@ mod request;
 
 pub use body::{Body, PointInTime, parse_duration};
 pub use calendar::{CalendarUnit, DateBucketing, DateInterval};
-pub use definition::{Column, ColumnType, check_definition, mapping_json, parse_definition};
+pub use definition::{check_definition, mapping_json, parse_definition};
 pub use format::{Format, iso_8601};
 pub use parse_cache::AggregationParseCache;
 pub use request::*;

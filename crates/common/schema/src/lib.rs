@@ -1,14 +1,36 @@
 //! Index definitions, rows, text analysis and user-facing errors.
 //!
-//! These are plain data, shared by the database's side and the cluster's.
+//! These are plain data, shared by the database's side and the cluster's. Three things are kept
+//! apart:
+//!
+//! ```text
+//!   Column, ColumnType   ──►   Field, FieldType   ──►   FieldStorage
+//!   what a row carries,        what a request           how a segment
+//!   and `_source` shows        names, and its type      holds the values
+//! ```
+//!
+//! Several fields may read one column, and one field several. A [`Document`] makes a field's values
+//! from a [`Row`].
 
+mod column;
 mod definition;
+mod document;
 mod error;
+mod field;
+pub mod format7;
+mod json;
+mod key;
+mod mapping;
 mod row;
+mod scalar_text;
 
-pub use definition::{
-    Field, FieldId, FieldStorage, FieldType, IndexDefinition, IndexSort, KeyType, Mapping,
-};
+pub use column::{Column, ColumnId, ColumnType};
+pub use definition::IndexDefinition;
+pub use document::{Document, FieldValues, Number};
 pub use error::{Error, ErrorKind, Result};
-pub use row::{Key, Row, Value};
+pub use field::{Field, FieldId, FieldOptions, FieldStorage, FieldType, Origin};
+pub use key::{Key, KeyType, PrimaryKey};
+pub use mapping::{IndexSort, Mapping};
+pub use row::{Row, Value};
+pub use scalar_text::decimal_units;
 pub use snapdex_analysis as analysis;

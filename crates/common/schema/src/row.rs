@@ -1,46 +1,30 @@
 //! A table's row, reduced to the columns that an index maps.
 
-use std::fmt;
-
 use serde::{Deserialize, Serialize};
 
-/// A primary key. Keys order in their own type: numbers by value, text bytewise.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum Key {
-    /// A `bigint` key.
-    Int(i64),
-    /// A `text` key.
-    Text(String),
-}
-
-impl fmt::Display for Key {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Key::Int(key) => key.fmt(f),
-            Key::Text(key) => key.fmt(f),
-        }
-    }
-}
+use crate::Key;
 
 /// One column's value, with all the precision that the database has.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Value {
-    /// SQL's NULL, in a field of any type.
+    /// SQL's NULL, in a column of any type.
     Null,
     /// A `boolean`.
     Bool(bool),
-    /// A `long` or an `integer`.
+    /// An integer of any width.
     Int(i64),
-    /// A `double`, which may be infinite or NaN.
+    /// A float of any width, which may be infinite or NaN.
     Double(f64),
-    /// A `scaled_float`, in units of its column's last digit: 12.50 in `numeric(8,2)` is 1250.
+    /// A `numeric`, in units of its column's last digit: 12.50 in `numeric(8,2)` is 1250.
     Decimal(i128),
-    /// A `date`, in microseconds since 1970 UTC.
+    /// An instant, in microseconds since 1970 UTC.
     Date(i64),
-    /// A `text`, or a `keyword` from a `text` column.
+    /// A text.
     Text(String),
-    /// A `keyword` from a `text[]` column, with its order, repeats and NULLs.
+    /// An array of texts, with its order, repeats and NULLs.
     Texts(Vec<Option<String>>),
+    /// Any other value, as the JSON text that `_source` shows.
+    Json(String),
 }
 
 /// The contents of one version.
@@ -48,7 +32,7 @@ pub enum Value {
 pub struct Row {
     /// The primary key.
     pub key: Key,
-    /// One value for each field of the mapping, in its order.
+    /// One value for each column of the mapping, in its order.
     pub values: Vec<Value>,
 }
 
@@ -57,20 +41,13 @@ impl Value {
     pub fn size_bytes(&self) -> usize {
         size_of::<Value>()
             + match self {
-                Value::Text(text) => text.len(),
+                Value::Text(text) | Value::Json(text) => text.len(),
                 Value::Texts(texts) => texts
                     .iter()
                     .map(|text| size_of::<String>() + text.as_ref().map_or(0, String::len))
                     .sum(),
                 _ => 0,
             }
-    }
-}
-
-impl Key {
-    /// About how much memory the key takes, for bounding queues.
-    pub fn size_bytes(&self) -> usize {
-        size_of::<Key>() + if let Key::Text(text) = self { text.len() } else { 0 }
     }
 }
 

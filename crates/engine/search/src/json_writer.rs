@@ -5,7 +5,7 @@
 
 use std::fmt::{Debug, Display, Write};
 
-use snapdex_schema::{FieldStorage, FieldType};
+use snapdex_schema::FieldType;
 use snapdex_segment::number_to_double;
 
 use crate::metric_state::MetricValue;
@@ -131,11 +131,9 @@ pub(crate) fn is_plain(text: &str) -> bool {
 
 /// A column's number, as a key or a sort value.
 pub(crate) fn number_text(number: i128, field: FieldType) -> String {
-    match field.storage() {
-        FieldStorage::Double => double_text(number_to_double(number as i64)),
-        FieldStorage::Text | FieldStorage::Keyword { .. } | FieldStorage::Integer => {
-            exact_text(itoa::Buffer::new().format(number), field)
-        }
+    match field.is_double() {
+        true => double_text(number_to_double(number as i64)),
+        false => exact_text(itoa::Buffer::new().format(number), field),
     }
 }
 

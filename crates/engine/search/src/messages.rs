@@ -269,8 +269,7 @@ pub(crate) fn groups_that_fit(groups: &[GroupResult], group_limit: usize) -> usi
 /// Whether a `cardinality` of these values can be sent as [`DistinctNumbersPage`]s.
 pub(crate) fn are_plain_numbers(values: &ValuesSource, mapping: &Mapping) -> bool {
     let kind = mapping.field(values.field).kind;
-    values.missing.is_none()
-        && !matches!(kind, FieldType::Keyword { .. } | FieldType::ScaledFloat { .. })
+    values.missing.is_none() && !matches!(kind, FieldType::Keyword | FieldType::ScaledFloat { .. })
 }
 
 impl RoundRequest {

@@ -4,7 +4,7 @@
 //! value to keep for the length of a loop. Opening a structure that the field's type does not have
 //! gives a column of NULLs, or an empty dictionary.
 
-use snapdex_schema::{FieldId, FieldStorage, FieldType, Key, Mapping, Row, Value};
+use snapdex_schema::{ColumnId, FieldId, FieldStorage, FieldType, Key, Mapping, Row, Value};
 
 use crate::column::{KeyColumn, KeywordColumn, LengthColumn, NumericColumn, StoredText, ZoneMap};
 use crate::field_values::{FieldValueReader, ValueStorage};
@@ -73,7 +73,7 @@ impl<'a> PartReader<'a> {
     /// The values of a keyword field.
     pub fn keywords(&self, field: FieldId) -> KeywordColumn<'_> {
         match &self.source {
-            _ if !matches!(self.kind(field), FieldType::Keyword { .. }) => KeywordColumn::none(),
+            _ if !matches!(self.kind(field), FieldType::Keyword) => KeywordColumn::none(),
             PartRef::Tail(tail) => tail.field(field).keywords(),
             PartRef::Segment(segment) => segment.keywords(field),
         }
@@ -121,21 +121,24 @@ impl<'a> PartReader<'a> {
         }
     }
 
-    /// The row that was pushed. If the mapping has no `source`, its text fields are NULL.
+    /// The row that was pushed. A column that no field stores is NULL, and one that is stored only
+    /// for `_source` is its JSON text.
     pub fn row(&self, doc: Doc) -> Row {
-        let values = self.mapping.iter().map(|(field, _)| self.value(field, doc)).collect();
+        let value = |column| self.mapping.source_field(column).map(|field| self.value(field, doc));
+        let columns = (0..self.mapping.columns.len() as u16).map(ColumnId);
+        let values = columns.map(|column| value(column).unwrap_or(Value::Null)).collect();
         Row { key: self.keys().get(doc).to_key(), values }
     }
 
-    /// One value of [`row`](Self::row).
+    /// One doc's value in a field.
     pub fn value(&self, field: FieldId, doc: Doc) -> Value {
         self.cells(field).value(doc)
     }
 
     /// A field's values as they were written.
     pub fn cells(&self, field: FieldId) -> FieldValueReader<'_> {
-        FieldValueReader(match self.kind(field).storage() {
-            FieldStorage::Text if self.mapping.source => {
+        FieldValueReader(match self.mapping.field(field).storage() {
+            FieldStorage::Text if self.mapping.stores_text(field) => {
                 ValueStorage::Text(self.lengths(field), self.stored(field))
             }
             FieldStorage::Text => {

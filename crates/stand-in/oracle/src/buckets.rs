@@ -6,7 +6,7 @@ use snapdex_query::{
     AggregationKind, Composite, CompositeSource, ExactSteps, HistogramInterval, Nulls, Scalar,
     ValuesSource,
 };
-use snapdex_schema::{Error, ErrorKind, Result, Row};
+use snapdex_schema::{Document, Error, ErrorKind, Result};
 
 use crate::calendar::step_start;
 use crate::matching::RowMatcher;
@@ -62,7 +62,7 @@ pub fn of(matcher: &RowMatcher, kind: &AggregationKind) -> Vec<BucketKey> {
 }
 
 /// A row's first combinations of values after `after`. Its later ones cannot be on the page.
-fn combinations(row: &Row, composite: &Composite) -> Vec<BucketKey> {
+fn combinations(row: &Document, composite: &Composite) -> Vec<BucketKey> {
     let after = composite.sources.iter().zip(composite.after.clone().unwrap_or_default());
     let after: Vec<OrderedValue> = after.map(|(source, value)| ranked(source, value)).collect();
     let mut keys = vec![Vec::new()];
@@ -79,7 +79,7 @@ fn combinations(row: &Row, composite: &Composite) -> Vec<BucketKey> {
     keys.into_iter().filter(|key| *key > after).map(BucketKey::Parts).collect()
 }
 
-fn parts(row: &Row, source: &CompositeSource) -> Vec<OrderedValue> {
+fn parts(row: &Document, source: &CompositeSource) -> Vec<OrderedValue> {
     let values = values::of(row, &source.values);
     if values.is_empty() && source.missing_bucket.is_some() {
         return vec![ranked(source, None)];
@@ -95,7 +95,7 @@ fn ranked(source: &CompositeSource, value: Option<Scalar>) -> OrderedValue {
 }
 
 fn steps_of(
-    row: &Row,
+    row: &Document,
     values: &ValuesSource,
     steps: &HistogramInterval,
 ) -> impl Iterator<Item = Scalar> {

@@ -1,7 +1,7 @@
 //! The total, and the page of hits.
 
 use snapdex_query::{Request, Scalar, SortBy, SortKey, iso_8601};
-use snapdex_schema::{FieldType, Key, Mapping, Row, Value};
+use snapdex_schema::{ColumnType, Document, FieldType, Key, Mapping, Row, Value};
 
 use crate::json::{self, JsonObject, NULL};
 use crate::values::{self, OrderedValue};
@@ -30,13 +30,14 @@ impl<'a> HitCollector<'a> {
         HitCollector { request, mapping, after, total: 0, max_score: None, best: Vec::new() }
     }
 
-    pub fn add(&mut self, row: Row, score: f32) {
+    pub fn add(&mut self, document: &Document, score: f32) {
         self.total += 1;
         self.max_score = self.max_score.into_iter().chain([score]).reduce(f32::max);
-        let rank = self.request.sort.iter().map(|key| ranked(key, sort_value(key, &row, score)));
+        let rank =
+            self.request.sort.iter().map(|key| ranked(key, sort_value(key, document, score)));
         let rank: Vec<OrderedValue> = rank.collect();
         if self.after.as_ref().is_none_or(|after| rank > *after) {
-            self.best.push(Hit { rank, score, row });
+            self.best.push(Hit { rank, score, row: document.row.clone() });
         }
         if self.best.len() > 2 * (self.request.from + self.request.size) {
             self.trim();
@@ -81,16 +82,16 @@ impl<'a> HitCollector<'a> {
 
 impl Hit {
     fn source(&self, request: &Request, mapping: &Mapping) -> Option<JsonObject> {
-        request.source.as_ref().map(|fields| {
-            fields.iter().fold(JsonObject::default(), |source, &id| {
-                let field = mapping.field(id);
-                source.with(&field.name, print_stored(&self.row.values[id.index()], field.kind))
+        request.source.as_ref().map(|columns| {
+            columns.iter().fold(JsonObject::default(), |source, &id| {
+                let column = mapping.column(id);
+                source.with(&column.name, print_stored(&self.row.values[id.index()], column.kind))
             })
         })
     }
 
     fn print(&self, request: &Request, mapping: &Mapping, index_name: &str) -> JsonObject {
-        let id = json::string(&self.row.key.to_string());
+        let id = json::string(&mapping.key.print(&self.row.key));
         let sort_value = |(key, rank): (&SortKey, &OrderedValue)| match &key.by {
             SortBy::Score => print_score(Some(self.score)),
             SortBy::Id => id.clone(),
@@ -110,8 +111,8 @@ impl Hit {
     }
 }
 
-fn sort_value(key: &SortKey, row: &Row, score: f32) -> Option<Scalar> {
-    match (&key.by, &row.key) {
+fn sort_value(key: &SortKey, row: &Document, score: f32) -> Option<Scalar> {
+    match (&key.by, &row.row.key) {
         (SortBy::Score, _) => Some(Scalar::double(score.into())),
         (SortBy::Id, Key::Int(id)) => Some(Scalar::Int((*id).into())),
         (SortBy::Id, Key::Text(id)) => Some(Scalar::Text(id.clone())),
@@ -129,13 +130,17 @@ fn print_score(score: Option<f32>) -> String {
 }
 
 /// A value as `_source` shows it.
-fn print_stored(value: &Value, kind: FieldType) -> String {
+fn print_stored(value: &Value, kind: ColumnType) -> String {
     match value {
         Value::Null => NULL.to_owned(),
         Value::Bool(value) => value.to_string(),
         Value::Int(value) => value.to_string(),
         Value::Double(value) => json::double(*value),
-        Value::Decimal(units) => json::exact(units, kind),
+        Value::Decimal(units) => {
+            let scale = if let ColumnType::Numeric { scale } = kind { scale } else { 0 };
+            json::exact(units, FieldType::ScaledFloat { scale, scaling_factor: 1.0 })
+        }
+        Value::Json(json) => json.clone(),
         Value::Date(micros) => json::string(&iso_8601(*micros)),
         Value::Text(text) => json::string(text),
         Value::Texts(texts) => {

@@ -27,7 +27,7 @@ mod values;
 use rayon::prelude::*;
 use snapdex_query::Request;
 use snapdex_query::limits::{MAX_RESPONSE_BYTES, response_too_large};
-use snapdex_schema::{Mapping, Result, Row};
+use snapdex_schema::{Document, Mapping, Result, Row};
 
 use crate::aggregate::{Bucket, BucketCounter};
 use crate::hits::HitCollector;
@@ -41,7 +41,7 @@ pub trait TableRows: Sync {
     /// How many chunks there are.
     fn chunks(&self) -> usize;
 
-    /// Passes each row of a chunk to `each`, with the mapping's fields. It may be called more than
+    /// Passes each row of a chunk to `each`, with the mapping's columns. It may be called more than
     /// once for a chunk, and must give the same rows each time.
     fn visit(&self, chunk: usize, each: &mut dyn FnMut(Row));
 
@@ -76,7 +76,7 @@ pub fn scan(
     let mut statistics = TableStatistics::needed_by(request, scored_terms(&request.query));
     if !statistics.needs_no_rows() {
         let add = |statistics: &mut TableStatistics, row| {
-            statistics.add(&row);
+            statistics.add(&Document::new(mapping, &row));
             Ok(())
         };
         statistics = fold(rows, || statistics.clone(), add, TableStatistics::merge)?;
@@ -85,11 +85,12 @@ pub fn scan(
     let counter = BucketCounter::new(rows);
     let start = || (HitCollector::new(request, mapping), Bucket::new(&request.aggregations));
     let add = |(hits, all): &mut (HitCollector, Bucket), row| {
-        let matcher = RowMatcher::new(&row, mapping);
+        let document = Document::new(mapping, &row);
+        let matcher = RowMatcher::new(&document);
         let Some(score) = matcher.score(&request.query, &statistics) else { return Ok(()) };
         counter.add(all, &request.aggregations, &matcher)?;
         if request.post_filter.as_ref().is_none_or(|filter| matcher.matches(filter)) {
-            hits.add(row, score);
+            hits.add(&document, score);
         }
         Ok(())
     };
@@ -147,7 +148,7 @@ mod tests {
     use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
     use snapdex_query::Body;
-    use snapdex_schema::{ErrorKind, Field, FieldType, Key, KeyType, Value};
+    use snapdex_schema::{ErrorKind, Field, FieldType, Key, KeyType, PrimaryKey, Value};
 
     use super::*;
 
@@ -203,11 +204,11 @@ mod tests {
     #[test]
     fn a_scan_can_be_stopped_while_it_orders_empty_buckets() {
         let mapping = Mapping {
-            key_column: "id".into(),
-            key_type: KeyType::Int,
-            fields: vec![Field { name: "n".into(), kind: FieldType::Long }],
             source: false,
-            sort: Vec::new(),
+            ..Mapping::plain(
+                PrimaryKey::single("id", KeyType::Int),
+                [Field::new("n", FieldType::Long)],
+            )
         };
         let body = r#"{"aggs": {"a": {"terms": {"field": "n", "size": 300},
             "aggs": {"b": {"terms": {"field": "n", "size": 1, "min_doc_count": 0}}}}}}"#;

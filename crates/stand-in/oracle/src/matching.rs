@@ -5,22 +5,21 @@ use std::collections::BTreeMap;
 use std::slice;
 
 use snapdex_query::{ConstantScore, Query, Scalar};
-use snapdex_schema::{FieldId, FieldStorage, Mapping, Row};
+use snapdex_schema::{Document, FieldId, FieldStorage};
 
 use crate::table_statistics::TableStatistics;
 use crate::values::{self, is_within};
 
 /// Tests one row against queries.
 pub struct RowMatcher<'a> {
-    pub row: &'a Row,
-    mapping: &'a Mapping,
+    pub row: &'a Document<'a>,
     /// The `text` fields that have been cut into words so far.
-    words: RefCell<BTreeMap<FieldId, Vec<String>>>,
+    words: RefCell<BTreeMap<FieldId, Vec<Vec<String>>>>,
 }
 
 impl<'a> RowMatcher<'a> {
-    pub fn new(row: &'a Row, mapping: &'a Mapping) -> Self {
-        RowMatcher { row, mapping, words: RefCell::default() }
+    pub fn new(row: &'a Document<'a>) -> Self {
+        RowMatcher { row, words: RefCell::default() }
     }
 
     pub fn matches(&self, query: &Query) -> bool {
@@ -35,7 +34,7 @@ impl<'a> RowMatcher<'a> {
                 self.terms(*field).iter().any(|term| is_within(term, range))
             }
             Query::Exists(field) => !values::of_field(self.row, *field).is_empty(),
-            Query::Ids(keys) => keys.binary_search(&self.row.key).is_ok(),
+            Query::Ids(keys) => keys.binary_search(&self.row.row.key).is_ok(),
             Query::Word { field, word, .. } => self.frequency(*field, slice::from_ref(word)) > 0,
             Query::Phrase { field, words, .. } => self.frequency(*field, words) > 0,
             Query::Constant { filter, .. } => matches(filter),
@@ -56,7 +55,7 @@ impl<'a> RowMatcher<'a> {
         }
         let score = |query| self.score(query, statistics).map(f64::from);
         let bm25 = |field, phrase, boost| {
-            let length = self.with_words(field, <[String]>::len);
+            let length = self.with_words(field, |texts| texts.iter().map(Vec::len).sum());
             statistics.bm25(field, phrase, boost, self.frequency(field, phrase), length)
         };
         Some(match query {
@@ -86,10 +85,9 @@ impl<'a> RowMatcher<'a> {
 
     /// The words of a `text` field, or the values of any other.
     fn terms(&self, field: FieldId) -> Vec<Scalar> {
-        match self.mapping.field(field).kind.storage() {
-            FieldStorage::Text => {
-                self.with_words(field, |words| words.iter().cloned().map(Scalar::Text).collect())
-            }
+        match self.row.mapping.field(field).storage() {
+            FieldStorage::Text => self
+                .with_words(field, |texts| texts.concat().into_iter().map(Scalar::Text).collect()),
             FieldStorage::Keyword { .. } | FieldStorage::Integer | FieldStorage::Double => {
                 values::of_field(self.row, field)
             }
@@ -97,12 +95,13 @@ impl<'a> RowMatcher<'a> {
     }
 
     fn frequency(&self, field: FieldId, phrase: &[String]) -> usize {
-        self.with_words(field, |words| {
-            words.windows(phrase.len()).filter(|&at| at == phrase).count()
+        self.with_words(field, |texts| {
+            let places = texts.iter().flat_map(|words| words.windows(phrase.len()));
+            places.filter(|&at| at == phrase).count()
         })
     }
 
-    fn with_words<T>(&self, field: FieldId, read: impl FnOnce(&[String]) -> T) -> T {
+    fn with_words<T>(&self, field: FieldId, read: impl FnOnce(&[Vec<String>]) -> T) -> T {
         let mut words = self.words.borrow_mut();
         read(words.entry(field).or_insert_with(|| values::words_of(self.row, field)))
     }

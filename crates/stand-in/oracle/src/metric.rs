@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use num_bigint::BigInt;
 use snapdex_query::{MetricKind, Scalar};
-use snapdex_schema::{FieldStorage, FieldType};
+use snapdex_schema::FieldType;
 
 use crate::json;
 
@@ -90,15 +90,13 @@ impl MetricState {
     /// In the field's units.
     fn sum_as_double(&self, kind: FieldType) -> f64 {
         let nearest = |decimal: String| decimal.parse::<f64>().expect("digits are a number");
-        match kind.storage() {
-            FieldStorage::Double if !self.not_finite.is_finite() => self.not_finite,
-            FieldStorage::Double => {
+        match kind.is_double() {
+            true if !self.not_finite.is_finite() => self.not_finite,
+            true => {
                 let digits = &self.sum * BigInt::from(5).pow(DOUBLE_SCALE_BITS);
                 nearest(format!("{digits}e-{DOUBLE_SCALE_BITS}"))
             }
-            FieldStorage::Text | FieldStorage::Keyword { .. } | FieldStorage::Integer => {
-                nearest(self.sum.to_string())
-            }
+            false => nearest(self.sum.to_string()),
         }
     }
 }

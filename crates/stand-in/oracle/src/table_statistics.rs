@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use snapdex_query::{Aggregation, AggregationKind, Request, Scalar, ValuesSource};
-use snapdex_schema::{FieldId, Row};
+use snapdex_schema::{Document, FieldId};
 
 use crate::values;
 
@@ -53,9 +53,9 @@ impl TableStatistics {
         }
     }
 
-    pub fn add(&mut self, row: &Row) {
+    pub fn add(&mut self, row: &Document) {
         for (&field, text) in &mut self.texts {
-            let words = values::words_of(row, field);
+            let words = values::words_of(row, field).concat();
             text.rows_with_words += u64::from(!words.is_empty());
             text.words += words.len() as u64;
             for (word, rows) in &mut text.rows_with {

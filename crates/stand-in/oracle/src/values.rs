@@ -4,23 +4,20 @@ use std::cmp::Reverse;
 
 use snapdex_query::{Nulls, Range, Scalar, ValuesSource};
 use snapdex_schema::analysis::words;
-use snapdex_schema::{FieldId, Row, Value};
+use snapdex_schema::{Document, FieldId, Number};
 
 /// The distinct values of a field that is not `text`, ascending.
-pub fn of_field(row: &Row, field: FieldId) -> Vec<Scalar> {
-    match &row.values[field.index()] {
-        Value::Null => vec![],
-        Value::Bool(value) => vec![Scalar::Int((*value).into())],
-        Value::Int(value) | Value::Date(value) => vec![Scalar::Int((*value).into())],
-        Value::Decimal(value) => vec![Scalar::Int(*value)],
-        Value::Double(value) => vec![Scalar::double(*value)],
-        Value::Text(value) => vec![Scalar::Text(value.clone())],
-        Value::Texts(values) => distinct(values.iter().flatten().cloned().map(Scalar::Text)),
-    }
+pub fn of_field(row: &Document, field: FieldId) -> Vec<Scalar> {
+    let values = row.values(field);
+    let numbers = values.numbers().iter().map(|number| match *number {
+        Number::Exact(value) => Scalar::Int(value),
+        Number::Double(value) => Scalar::double(value),
+    });
+    distinct(numbers.chain(values.texts().map(|text| Scalar::Text(text.to_owned()))))
 }
 
 /// As [`of_field`], with `missing` in place of none.
-pub fn of(row: &Row, values: &ValuesSource) -> Vec<Scalar> {
+pub fn of(row: &Document, values: &ValuesSource) -> Vec<Scalar> {
     let mut found = of_field(row, values.field);
     if found.is_empty() {
         found.extend(values.missing.clone());
@@ -28,15 +25,16 @@ pub fn of(row: &Row, values: &ValuesSource) -> Vec<Scalar> {
     found
 }
 
-/// The words of a `text` field, in order. A boolean is scored as one word.
-pub fn words_of(row: &Row, field: FieldId) -> Vec<String> {
-    let mut found = Vec::new();
-    if let Value::Bool(value) = row.values[field.index()] {
-        found.push(value.to_string());
-    } else if let Value::Text(text) = &row.values[field.index()] {
+/// The words of each value of a `text` field, in order. A boolean is scored as one word.
+pub fn words_of(row: &Document, field: FieldId) -> Vec<Vec<String>> {
+    let words_in = |text| {
+        let mut found = Vec::new();
         words(text, |word| found.push(word.to_owned()));
-    }
-    found
+        found
+    };
+    let values = row.values(field);
+    let flags = values.numbers().iter().map(|&it| vec![(it == Number::Exact(1)).to_string()]);
+    values.texts().map(words_in).chain(flags).collect()
 }
 
 pub fn distinct(values: impl Iterator<Item = Scalar>) -> Vec<Scalar> {

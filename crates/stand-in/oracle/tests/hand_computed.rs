@@ -3,9 +3,8 @@
 use serde_json::{Value as Json, json};
 use snapdex_oracle::scan;
 use snapdex_query::{Body, Request};
-use snapdex_schema::{Field, FieldType, Key, KeyType, Mapping, Result, Row, Value};
+use snapdex_schema::{Field, FieldType, Key, KeyType, Mapping, PrimaryKey, Result, Row, Value};
 
-const TAGS: FieldType = FieldType::Keyword { array: true };
 const MONEY: FieldType = FieldType::ScaledFloat { scale: 2, scaling_factor: 100.0 };
 
 /// A table with one field, `f`, and the keys 1, 2, 3 and so on.
@@ -13,13 +12,10 @@ struct OneFieldTable(Mapping, Vec<Row>);
 
 impl OneFieldTable {
     fn new(kind: FieldType, values: impl IntoIterator<Item = Value>) -> OneFieldTable {
-        let mapping = Mapping {
-            key_column: "id".into(),
-            key_type: KeyType::Int,
-            fields: vec![Field { name: "f".into(), kind }],
-            source: true,
-            sort: Vec::new(),
-        };
+        let mapping = Mapping::plain(
+            PrimaryKey::single("id", KeyType::Int),
+            [Field { is_multi_valued: kind == FieldType::Keyword, ..Field::new("f", kind) }],
+        );
         let rows =
             (1..).zip(values).map(|(id, value)| Row { key: Key::Int(id), values: vec![value] });
         OneFieldTable(mapping, rows.collect())
@@ -32,7 +28,7 @@ impl OneFieldTable {
     fn tags(rows: &[&str]) -> OneFieldTable {
         let tag = |tag: &str| (tag != "NULL").then(|| tag.to_owned());
         OneFieldTable::new(
-            TAGS,
+            FieldType::Keyword,
             rows.iter().map(|row| Value::Texts(row.split_whitespace().map(tag).collect())),
         )
     }

@@ -46,7 +46,7 @@ fn schema() -> Schema {
         let kind = match field.kind {
             FieldType::Long | FieldType::Integer => ColumnType::BigInt,
             FieldType::Date => ColumnType::Timestamptz,
-            FieldType::Keyword { array: true } => ColumnType::TextArray,
+            FieldType::Keyword if field.is_multi_valued => ColumnType::TextArray,
             _ => ColumnType::Text,
         };
         Column::new(field.name, kind)

@@ -9,10 +9,10 @@ use snapdex_mvcc::{Generation, Position};
 use snapdex_protocol::to_database::{IndexCatalogueEntry, NO_GENERATION};
 use snapdex_query as query;
 use snapdex_rows::{
-    self as rows, ColumnType, CommitRecord, Database, Datum, Result, RowChange, RowChangeKind,
-    Schema, SqlState, Table, Transaction,
+    self as rows, CommitRecord, Database, Datum, Result, RowChange, RowChangeKind, Schema,
+    SqlState, Table, Transaction,
 };
-use snapdex_schema::{IndexDefinition, Key, Row, Value};
+use snapdex_schema::{Column, ColumnType, IndexDefinition, Key, Row, Value};
 
 /// A row of at most this packed size cannot exceed the link's limit, because each packed byte
 /// unpacks to at most one [`Value`].
@@ -32,11 +32,11 @@ pub struct IndexDescriptor {
     pub rebuilt_at: Option<Position>,
 }
 
-/// Where an index's key, routing value and fields are in its table's rows.
+/// Where an index's key, routing value and columns are in its table's rows.
 pub struct Projection {
     key: usize,
     routing: usize,
-    fields: Vec<usize>,
+    columns: Vec<usize>,
 }
 
 impl IndexDescriptor {
@@ -115,29 +115,26 @@ pub fn expect_rebuildable(transaction: &Transaction) -> Result<()> {
 
 /// Reads the body of `create_index`.
 pub fn parse_definition(schema: &Schema, body: &str) -> Result<IndexDefinition> {
-    let describe = |column: &rows::Column| query::Column {
+    let describe = |column: &rows::Column| Column {
         name: column.name.clone(),
         kind: column_type(column.kind),
+        is_array: column.kind == rows::ColumnType::TextArray,
     };
     let columns: Vec<_> = schema.columns.iter().map(describe).collect();
-    Ok(query::parse_definition(&schema.name, &columns[schema.key].name, &columns, body)?)
+    Ok(query::parse_definition(&schema.name, &[&columns[schema.key].name], &columns, body)?)
 }
 
-fn column_type(kind: ColumnType) -> query::ColumnType {
+fn column_type(kind: rows::ColumnType) -> ColumnType {
+    use rows::ColumnType::*;
     match kind {
-        ColumnType::BigInt => query::ColumnType::BigInt,
-        ColumnType::Integer => query::ColumnType::Integer,
-        ColumnType::Double => query::ColumnType::Double,
-        ColumnType::Numeric(Some(digits)) if digits.precision.max(digits.scale) <= 255 => {
-            let precision = digits.precision as u8;
-            let scale = digits.scale as u8;
-            query::ColumnType::Numeric { precision, scale }
-        }
-        ColumnType::Numeric(_) => query::ColumnType::Other(kind.to_string()),
-        ColumnType::Text => query::ColumnType::Text,
-        ColumnType::Boolean => query::ColumnType::Boolean,
-        ColumnType::Timestamptz => query::ColumnType::Timestamptz,
-        ColumnType::TextArray => query::ColumnType::TextArray,
+        BigInt => ColumnType::BigInt,
+        Integer => ColumnType::Integer,
+        Double => ColumnType::Double,
+        Numeric(Some(digits)) => ColumnType::numeric(digits.precision.into(), digits.scale.into()),
+        Numeric(None) => ColumnType::Unsupported,
+        Text | TextArray => ColumnType::Text,
+        Boolean => ColumnType::Boolean,
+        Timestamptz => ColumnType::Timestamptz,
     }
 }
 
@@ -147,9 +144,10 @@ impl Projection {
             let missing = || format!("index [{}] names no column \"{name}\"", definition.name);
             schema.find(name).ok_or_else(|| SqlState::INTERNAL_ERROR.because(missing()))
         };
-        let fields = definition.mapping.fields.iter().map(|field| find(&field.name));
-        let fields = fields.collect::<Result<_>>()?;
-        Ok(Projection { key: schema.key, routing: find(&definition.routing_column)?, fields })
+        let columns = definition.mapping.columns.iter().map(|column| find(&column.name));
+        let columns = columns.collect::<Result<_>>()?;
+        let routing = definition.routing_column.as_deref().map_or(Ok(schema.key), find)?;
+        Ok(Projection { key: schema.key, routing, columns })
     }
 
     pub fn key(&self, row: &rows::Row) -> Key {
@@ -167,7 +165,7 @@ impl Projection {
             return Ok(sender.add(&self.routing(row), self.row(row))?);
         }
         sender.add_encoded(&self.routing(row), |out| {
-            row.encode_projection(self.key, &self.fields, out)
+            row.encode_projection(self.key, &self.columns, out)
         });
         Ok(())
     }
@@ -177,7 +175,7 @@ impl Projection {
         let mut take = |column: usize| {
             data.get_mut(column).map_or(Datum::Null, |datum| std::mem::replace(datum, Datum::Null))
         };
-        let values = self.fields.iter().map(|&column| take(column).into()).collect();
+        let values = self.columns.iter().map(|&column| take(column).into()).collect();
         Row { key: self.key(row), values }
     }
 }

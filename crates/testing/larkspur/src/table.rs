@@ -4,7 +4,9 @@ use std::fmt::{self, Display, Write};
 use std::ops::Range;
 
 use jiff::Timestamp;
-use snapdex_schema::{Field, FieldId, FieldType, IndexSort, Key, KeyType, Mapping, Row, Value};
+use snapdex_schema::{
+    Field, FieldId, FieldType, IndexSort, Key, KeyType, Mapping, PrimaryKey, Row, Value,
+};
 
 use crate::{Catalogue, Listing, names};
 
@@ -16,18 +18,17 @@ pub const CREATE: &str = "CREATE TABLE listings (id bigint PRIMARY KEY, seller_i
     title text, category text, brand text, condition text, origin text, tags text[], \
     price bigint, stock integer, listed_at timestamptz)";
 
-const KEYWORD: FieldType = FieldType::Keyword { array: false };
 const CATEGORY: FieldId = FieldId(2);
 
 /// Every column but the key: its name, its type in a create-index body, and what that means.
 const FIELDS: [(&str, &str, FieldType); 10] = [
     ("seller_id", "long", FieldType::Long),
     ("title", "text", FieldType::Text),
-    ("category", "keyword", KEYWORD),
-    ("brand", "keyword", KEYWORD),
-    ("condition", "keyword", KEYWORD),
-    ("origin", "keyword", KEYWORD),
-    ("tags", "keyword", FieldType::Keyword { array: true }),
+    ("category", "keyword", FieldType::Keyword),
+    ("brand", "keyword", FieldType::Keyword),
+    ("condition", "keyword", FieldType::Keyword),
+    ("origin", "keyword", FieldType::Keyword),
+    ("tags", "keyword", FieldType::Keyword),
     ("price", "long", FieldType::Long),
     ("stock", "integer", FieldType::Integer),
     ("listed_at", "date", FieldType::Date),
@@ -53,11 +54,14 @@ pub fn create_index(shards: u16, replicas: u16) -> String {
 /// The mapping that [`index_body`] describes, and that [`Listing::to_row`] fits.
 pub fn mapping() -> Mapping {
     Mapping {
-        key_column: "id".into(),
-        key_type: KeyType::Int,
-        fields: FIELDS.map(|(name, _, kind)| Field { name: name.into(), kind }).into(),
-        source: true,
         sort: vec![IndexSort { field: CATEGORY, descending: false }],
+        ..Mapping::plain(
+            PrimaryKey::single("id", KeyType::Int),
+            FIELDS.map(|(name, _, kind)| Field {
+                is_multi_valued: name == "tags",
+                ..Field::new(name, kind)
+            }),
+        )
     }
 }
 

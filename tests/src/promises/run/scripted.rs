@@ -9,8 +9,8 @@ use std::ops::RangeInclusive;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use serde_json::Value as Json;
-use snapdex_query::{Column, ColumnType, parse_definition};
-use snapdex_schema::{Key, Mapping, Value};
+use snapdex_query::parse_definition;
+use snapdex_schema::{Column, ColumnType, Key, Mapping, Value};
 
 use super::{
     BULK_LANE, FaultSchedule, LARGE_CACHE_HITS, REPORTS_DUE, RunPlan, VARIED_EXTRA_SEARCHES,
@@ -336,9 +336,11 @@ fn mapping(maps_note: bool) -> Mapping {
     let numbers = ["id", "lane", "stamp", "amount"].map(|name| (name, ColumnType::BigInt));
     let texts = ["zone", "title", "note"].map(|name| (name, ColumnType::Text));
     let columns = numbers.into_iter().chain(texts);
-    let columns = Vec::from_iter(columns.map(|(name, kind)| Column { name: name.into(), kind }));
+    let columns = Vec::from_iter(columns.map(|(name, kind)| Column::new(name, kind)));
     let body = plan.index_body(1, maps_note).to_string();
-    parse_definition("items", "id", &columns, &body).expect("real runs use this definition").mapping
+    parse_definition("items", &["id"], &columns, &body)
+        .expect("real runs use this definition")
+        .mapping
 }
 
 /// A row as the oracle takes it.

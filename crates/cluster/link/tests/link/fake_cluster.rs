@@ -21,7 +21,7 @@ use snapdex_protocol::to_node::{
 };
 use snapdex_protocol::{Cluster, Member, MemberId, Network, Router, bind};
 use snapdex_schema::{
-    Field, FieldType, IndexDefinition, Key, KeyType, Mapping, Result, Row, Value,
+    Field, FieldType, IndexDefinition, Key, KeyType, Mapping, PrimaryKey, Result, Row, Value,
 };
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -151,18 +151,15 @@ fn node(
 }
 
 pub fn definition(shards: u16) -> IndexDefinition {
-    let mapping = Mapping {
-        key_column: "id".into(),
-        key_type: KeyType::Int,
-        fields: vec![Field { name: "title".into(), kind: FieldType::Text }],
-        source: true,
-        sort: vec![],
-    };
+    let mapping = Mapping::plain(
+        PrimaryKey::single("id", KeyType::Int),
+        [Field::new("title", FieldType::Text)],
+    );
     IndexDefinition {
         name: "t".into(),
         shards,
         replicas: 2,
-        routing_column: "id".into(),
+        routing_column: None,
         caches_counts: true,
         mapping,
     }

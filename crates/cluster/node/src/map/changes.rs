@@ -202,14 +202,14 @@ fn refusal(reason: String) -> Error {
 #[cfg(test)]
 mod tests {
     use snapdex_protocol::Member;
-    use snapdex_query::{Column, ColumnType, parse_definition};
-    use snapdex_schema::{FieldId, IndexDefinition, IndexSort};
+    use snapdex_query::parse_definition;
+    use snapdex_schema::{Column, ColumnType, FieldId, IndexDefinition, IndexSort};
 
     use super::*;
 
     fn add(map: &mut ClusterMap, generation: Generation, spoil: fn(&mut IndexDefinition)) -> bool {
-        let columns = [Column { name: "id".into(), kind: ColumnType::BigInt }];
-        let mut definition = parse_definition("t", "id", &columns, "{}").unwrap();
+        let columns = [Column::new("id", ColumnType::BigInt)];
+        let mut definition = parse_definition("t", &["id"], &columns, "{}").unwrap();
         spoil(&mut definition);
         let (start, shards, initial_boots) = Default::default();
         let routing = IndexRouting { generation, definition, start, shards, initial_boots };
@@ -249,8 +249,8 @@ mod tests {
                 let member = Member { name: name.into(), address: name.into() };
                 register(&mut map, NodeInfo { member, zone: None }).unwrap();
             }
-            let columns = [Column { name: "id".into(), kind: ColumnType::BigInt }];
-            let definition = parse_definition("t", "id", &columns, "{}").unwrap();
+            let columns = [Column::new("id", ColumnType::BigInt)];
+            let definition = parse_definition("t", &["id"], &columns, "{}").unwrap();
             let routing = IndexRouting {
                 generation: Generation(1),
                 definition: IndexDefinition { replicas, ..definition },

@@ -7,7 +7,7 @@ use snapdex_mvcc::{Generation, Position};
 use snapdex_protocol::map::{IndexRouting, NodeInfo, RosterEntry};
 use snapdex_protocol::status::DiskState;
 use snapdex_protocol::{Member, Membership};
-use snapdex_schema::{IndexDefinition, KeyType, Mapping};
+use snapdex_schema::{IndexDefinition, KeyType, Mapping, PrimaryKey};
 
 use super::node_reports::ReplicaReportsSummary;
 use super::*;
@@ -44,18 +44,13 @@ impl SimulatedCluster {
 
     fn add_index(&mut self, shards: u16, replicas: u16) {
         let name = "t".into();
-        let key_column = "id".into();
-        let routing_column = "id".into();
-        let key_type = KeyType::Int;
-        let fields = vec![];
-        let sort = vec![];
-        let mapping = Mapping { key_column, key_type, fields, source: true, sort };
+        let mapping = Mapping::plain(PrimaryKey::single("id", KeyType::Int), []);
         let replicas = replicas as _;
         let definition = IndexDefinition {
             name,
             shards,
             replicas,
-            routing_column,
+            routing_column: None,
             caches_counts: true,
             mapping,
         };

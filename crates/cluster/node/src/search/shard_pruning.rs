@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use snapdex_protocol::shard_of;
 use snapdex_query::{Query, Request, Scalar};
-use snapdex_schema::{FieldType, IndexDefinition, Key, Value};
+use snapdex_schema::{FieldType, IndexDefinition, Value};
 
 /// The shards that a search must visit, in ascending order. There is always at least one, so that
 /// the snapshot is checked and the response has its usual shape.
@@ -31,16 +31,13 @@ fn shards_with_matches(query: &Query, index: &IndexDefinition) -> Option<BTreeSe
     match query {
         Query::None => Some(BTreeSet::new()),
         Query::Terms { field, values } => {
-            let field =
-                Some(index.mapping.field(*field)).filter(|it| it.name == index.routing_column)?;
-            values.iter().map(|value| routing_value(field.kind, value).map(shard)).collect()
+            let column = index.mapping.column_equal_to(*field);
+            column.filter(|it| !it.is_array && Some(it.name.as_str()) == index.routed_by())?;
+            let kind = index.mapping.field(*field).kind;
+            values.iter().map(|value| routing_value(kind, value).map(shard)).collect()
         }
-        Query::Ids(keys) if index.routing_column == index.mapping.key_column => {
-            let value = |key: &Key| match key {
-                Key::Int(key) => Value::Int(*key),
-                Key::Text(key) => Value::Text(key.clone()),
-            };
-            Some(keys.iter().map(value).map(shard).collect())
+        Query::Ids(keys) if index.routing_column.is_none() => {
+            Some(keys.iter().map(|key| shard(index.mapping.key.routing_value(key))).collect())
         }
         Query::Constant { filter, .. } => shards_with_matches(filter, index),
         Query::DisMax { queries, .. } => union(queries),
@@ -54,8 +51,8 @@ fn shards_with_matches(query: &Query, index: &IndexDefinition) -> Option<BTreeSe
     }
 }
 
-/// The one column value that equals `scalar`. There is none for a `text` or an array, which match by
-/// any of their parts, nor for a `double`, since 0 and -0 are equal but are routed apart.
+/// The one column value that equals `scalar`. There is none for a `text`, which matches by
+/// any of its words, nor for a `double`, since 0 and -0 are equal but are routed apart.
 fn routing_value(field: FieldType, scalar: &Scalar) -> Option<Value> {
     match (field, scalar) {
         (FieldType::Long | FieldType::Integer, &Scalar::Int(value)) => {
@@ -63,9 +60,7 @@ fn routing_value(field: FieldType, scalar: &Scalar) -> Option<Value> {
         }
         (FieldType::Date, &Scalar::Int(micros)) => micros.try_into().ok().map(Value::Date),
         (FieldType::Boolean, &Scalar::Int(value)) => Some(Value::Bool(value != 0)),
-        (FieldType::Keyword { array: false }, Scalar::Text(text)) => {
-            Some(Value::Text(text.clone()))
-        }
+        (FieldType::Keyword, Scalar::Text(text)) => Some(Value::Text(text.clone())),
         _ => None,
     }
 }
@@ -73,24 +68,24 @@ fn routing_value(field: FieldType, scalar: &Scalar) -> Option<Value> {
 #[cfg(test)]
 mod tests {
     use serde_json::{Value as Json, json};
-    use snapdex_query::{Body, Column, ColumnType, parse_definition};
+    use snapdex_query::{Body, parse_definition};
+    use snapdex_schema::{Column, ColumnType};
 
     use super::*;
 
     fn visited(routing_column: &str, body: Json) -> Vec<u16> {
-        let column = |name: &str, kind| Column { name: name.into(), kind };
         let columns = [
-            column("id", ColumnType::BigInt),
-            column("seller", ColumnType::BigInt),
-            column("title", ColumnType::Text),
-            column("tags", ColumnType::TextArray),
+            Column::new("id", ColumnType::BigInt),
+            Column::new("seller", ColumnType::BigInt),
+            Column::new("title", ColumnType::Text),
+            Column::array("tags", ColumnType::Text),
         ];
         let index = json!({
             "settings": {"number_of_shards": 60, "routing_column": routing_column},
             "mappings": {"properties":
                 {"seller": {"type": "long"}, "title": {"type": "text"}, "tags": {"type": "keyword"}}},
         });
-        let index = parse_definition("things", "id", &columns, &index.to_string()).unwrap();
+        let index = parse_definition("things", &["id"], &columns, &index.to_string()).unwrap();
         let body = Body::parse(&body.to_string()).unwrap();
         shards_to_visit(&Request::parse(&body, &index.mapping, 0).unwrap(), &index)
     }

@@ -335,7 +335,7 @@ mod tests {
 
     use snapdex_index::Replica;
     use snapdex_mvcc::{Change, ChangeBatch, FeedCursor, Generation, Incarnation, Serial, Writer};
-    use snapdex_schema::{KeyType, Mapping};
+    use snapdex_schema::{KeyType, Mapping, PrimaryKey};
     use tokio::runtime::Builder;
     use tokio::time::timeout;
 
@@ -347,11 +347,8 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let shard = ShardId { generation: Generation(1), number: 0 };
         let mapping = Arc::new(Mapping {
-            key_column: "id".into(),
-            key_type: KeyType::Int,
-            fields: Vec::new(),
             source: false,
-            sort: Vec::new(),
+            ..Mapping::plain(PrimaryKey::single("id", KeyType::Int), [])
         });
         let replica = Replica::open(dir.path(), shard, mapping, FeedCursor::default()).unwrap();
         let state =

@@ -86,7 +86,7 @@ fn aggregation(context: &ParseContext, name: &str, value: &Value) -> Result<Aggr
     let name = match &kind {
         _ if !context.typed_keys => name.to_owned(),
         AggregationKind::Terms(terms) => match context.mapping.field(terms.values.field).kind {
-            FieldType::Keyword { .. } => format!("sterms#{name}"),
+            FieldType::Keyword => format!("sterms#{name}"),
             FieldType::Double | FieldType::ScaledFloat { .. } => format!("dterms#{name}"),
             _ => format!("lterms#{name}"),
         },

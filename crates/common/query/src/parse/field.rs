@@ -101,7 +101,7 @@ impl<'a> ParseContext<'a> {
             return Ok(vec![self.field(pattern)?.id]);
         }
         check_pattern(pattern)?;
-        let fitting = self.mapping.iter().filter(|(_, field)| fits(pattern, &field.name));
+        let fitting = self.mapping.searchable().filter(|(_, field)| fits(pattern, &field.name));
         Ok(fitting.map(|(id, _)| id).collect())
     }
 
@@ -111,12 +111,12 @@ impl<'a> ParseContext<'a> {
                 "the field [{name}] is not mapped; GET /{{index}}/_mapping lists those that are"
             );
         };
-        let snapdex_schema::Field { name, kind } = self.mapping.field(id);
+        let snapdex_schema::Field { name, kind, .. } = self.mapping.field(id);
         let style = match (kind, format) {
             (FieldType::Date, _) => Some(FormatKind::Date(DateFormat::new(format, zone)?)),
             (FieldType::Boolean, None) => Some(FormatKind::Boolean),
             (_, None) => None,
-            (FieldType::Text | FieldType::Keyword { .. } | FieldType::Boolean, Some(_)) => {
+            (FieldType::Text | FieldType::Keyword | FieldType::Boolean, Some(_)) => {
                 refuse!("the {} field [{name}] takes no [format]", kind.name())
             }
             (_, Some(format)) => Some(FormatKind::Number(NumberFormat::new(format)?)),
@@ -234,7 +234,7 @@ impl ResolvedField<'_> {
     fn point(&self, value: &Value, rounding: Rounding) -> Result<ParsedValue> {
         let given = text(self.name, value)?;
         let point = match self.kind {
-            FieldType::Text | FieldType::Keyword { .. } => {
+            FieldType::Text | FieldType::Keyword | FieldType::Source => {
                 Some(ParsedValue::Text(given.to_owned()))
             }
             FieldType::Long | FieldType::Integer => {

@@ -1,7 +1,7 @@
 //! The order of hits, and what each one shows.
 
 use serde_json::{Value, json};
-use snapdex_schema::{FieldId, FieldType, KeyType, Result};
+use snapdex_schema::{ColumnId, FieldType, Result};
 
 use super::field::{ParseContext, ResolvedField};
 use super::full_text_queries::field_options;
@@ -92,13 +92,16 @@ fn search_after(
             return (!value.is_null()).then(|| field.position(value)).transpose();
         }
         let given = text("search_after", value)?;
-        let scalar = match (&key.by, context.mapping.key_type) {
-            (SortBy::Score, _) => {
+        let primary = &context.mapping.key;
+        let scalar = match &key.by {
+            SortBy::Score => {
                 let score = given.parse::<f32>().ok().filter(|score| score.is_finite());
                 score.map(|score| Scalar::double(score.into()))
             }
-            (_, KeyType::Int) => given.parse::<i64>().ok().map(|key| Scalar::Int(key.into())),
-            (_, KeyType::Text) => Some(Scalar::Text(given.to_owned())),
+            _ if primary.is_integer() => {
+                given.parse::<i64>().ok().map(|key| Scalar::Int(key.into()))
+            }
+            _ => primary.parse(given).map(|key| Scalar::Text(key.to_string())),
         };
         if scalar.is_none() {
             refuse!("[search_after] needs a number for _score or this index's _id, not [{given}]");
@@ -108,8 +111,8 @@ fn search_after(
     keys.iter().zip(values).map(read).collect()
 }
 
-/// The fields that `_source` asks for, or `None` if hits are to have no `_source`.
-pub fn source(context: &ParseContext, source: Option<&Value>) -> Result<Option<Vec<FieldId>>> {
+/// The columns that `_source` asks for, or `None` if hits are to have no `_source`.
+pub fn source(context: &ParseContext, source: Option<&Value>) -> Result<Option<Vec<ColumnId>>> {
     let (includes, excludes): (&[Value], &[Value]) = match source {
         Some(Value::Bool(false)) => return Ok(None),
         Some(Value::Bool(true)) | None => (&[], &[]),
@@ -133,9 +136,9 @@ pub fn source(context: &ParseContext, source: Option<&Value>) -> Result<Option<V
         context.fitting(pattern)?;
     }
     let any_fits = |patterns: &[&str], name| patterns.iter().any(|pattern| fits(pattern, name));
-    let chosen = context.mapping.iter().filter(|(_, field)| {
-        (includes.is_empty() || any_fits(&includes, &field.name))
-            && !any_fits(&excludes, &field.name)
+    let chosen = (0..).map(ColumnId).zip(&context.mapping.columns).filter(|(_, column)| {
+        (includes.is_empty() || any_fits(&includes, &column.name))
+            && !any_fits(&excludes, &column.name)
     });
     Ok(Some(chosen.map(|(id, _)| id).collect()))
 }

@@ -1,7 +1,7 @@
 //! Queries: the compound ones, and those that take values as they are.
 
 use serde_json::Value;
-use snapdex_schema::{FieldType, Key, KeyType, Result};
+use snapdex_schema::{FieldType, Result};
 
 use super::field::{ParseContext, ResolvedField};
 use super::full_text_queries::{self, boosted, field_options, term};
@@ -158,12 +158,7 @@ fn ids(context: &ParseContext, values: &[Value]) -> Result<Query> {
     check_count("ids", values)?;
     let mut keys = Vec::new();
     for value in values {
-        let id = text("_id", value)?;
-        keys.extend(match context.mapping.key_type {
-            // An `_id` is text, so `07` is not the key 7.
-            KeyType::Int => id.parse().ok().map(Key::Int).filter(|key| key.to_string() == id),
-            KeyType::Text => Some(Key::Text(id.to_owned())),
-        });
+        keys.extend(context.mapping.key.parse(text("_id", value)?));
     }
     Ok(if keys.is_empty() { Query::None } else { Query::Ids(sorted(keys)) })
 }

@@ -9,7 +9,7 @@ pub use query::{Bool, ConstantScore, Query};
 pub use scalar::{Range, Scalar};
 use std::sync::Arc;
 
-use snapdex_schema::{FieldId, FieldType};
+use snapdex_schema::{ColumnId, FieldId, FieldType};
 
 use crate::Format;
 
@@ -35,8 +35,8 @@ pub struct Request {
     /// One value for each sort key, `None` for a missing one. Only rows that sort strictly later
     /// on those keys are hits. It changes neither the total nor `max_score`.
     pub search_after: Option<Vec<Option<Scalar>>>,
-    /// The fields of each hit's `_source`, in the mapping's order. `None` leaves `_source` out.
-    pub source: Option<Vec<FieldId>>,
+    /// The columns of each hit's `_source`, in the mapping's order. `None` leaves `_source` out.
+    pub source: Option<Vec<ColumnId>>,
     /// The top-level aggregations, in the order asked.
     pub aggregations: Arc<[Aggregation]>,
     /// Whether counts may be taken from a cache, and kept there. It changes no answer.
@@ -77,7 +77,7 @@ impl SortKey {
 pub enum SortBy {
     /// The score: in `search_after`, a [`Scalar::Double`] that holds the `f32`.
     Score,
-    /// The primary key: in `search_after`, a [`Scalar::Int`] or [`Scalar::Text`], as its type is.
+    /// The primary key: in `search_after`, a [`Scalar::Int`] or [`Scalar::Text`], as it is stored.
     Id,
     /// A field that is not `text`.
     Field {

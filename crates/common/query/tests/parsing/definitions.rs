@@ -1,6 +1,6 @@
 use serde_json::json;
 use snapdex_query::mapping_json;
-use snapdex_schema::{FieldId, IndexSort};
+use snapdex_schema::{ColumnId, FieldId, IndexSort};
 
 use crate::{assert_refused, define};
 
@@ -18,11 +18,23 @@ fn settings_may_be_nested_or_dotted() {
 
     let definition = nested.unwrap();
     assert_eq!((definition.shards, definition.replicas), (6, 2));
-    assert_eq!(definition.routing_column, "brand");
+    assert_eq!(definition.routed_by(), Some("brand"));
     assert_eq!(definition.mapping.sort, [IndexSort { field: FieldId(1), descending: true }]);
     let mut shown = mappings;
     shown["_meta"] = json!({"key_column": "id"});
     assert_eq!(mapping_json(&definition), shown);
+}
+
+#[test]
+fn multi_fields_read_one_column() {
+    let title = json!({"type": "text", "fields": {"raw": {"type": "keyword"}}});
+    let definition = define(&json!({"mappings": {"properties": {"title": title}}}).to_string());
+    let definition = definition.unwrap();
+    assert_eq!(mapping_json(&definition)["properties"], json!({"title": title}));
+    let mapping = definition.mapping;
+    assert_eq!(mapping.columns.len(), 1);
+    assert_eq!(mapping.source_field(ColumnId(0)), mapping.find("title.raw"));
+    assert!(!mapping.stores_text(FieldId(0)));
 }
 
 #[test]
@@ -37,10 +49,10 @@ fn refusals_name_their_cause() {
         (json!({"settings": {"sort.field": "stock"}}), "[stock]"),
         (json!({"mappings": {"properties": {"colour": {"type": "text"}}}}), "[colour]"),
         (json!({"mappings": {"properties": {"id": {"type": "integer"}}}}), "long"),
-        (json!({"mappings": {"properties": {"tags": {"type": "text"}}}}), "keyword"),
+        (json!({"mappings": {"properties": {"tags": {"type": "long"}}}}), "keyword"),
         (
-            json!({"mappings": {"properties": {"title": {"type": "text", "fields": {}}}}}),
-            "[fields]",
+            json!({"mappings": {"properties": {"title": {"type": "text", "fields": {"n": {"type": "long"}}}}}}),
+            "[title.n]",
         ),
     ] {
         assert_refused(define(&body.to_string()), named);

@@ -6,8 +6,8 @@ mod definitions;
 mod parse_cache;
 mod queries;
 
-use snapdex_query::{AggregationParseCache, Body, Column, ColumnType, Request, parse_definition};
-use snapdex_schema::{ErrorKind, IndexDefinition, Result};
+use snapdex_query::{AggregationParseCache, Body, Request, parse_definition};
+use snapdex_schema::{Column, ColumnType, ErrorKind, IndexDefinition, Result};
 
 /// 2027-01-04T10:30:00Z, a Monday.
 const NOW_MICROS: i64 = 1_799_058_600_000_000;
@@ -18,16 +18,16 @@ fn define(body: &str) -> Result<IndexDefinition> {
         ("title", ColumnType::Text),
         ("brand", ColumnType::Text),
         ("stock", ColumnType::Integer),
-        ("price", ColumnType::Numeric { precision: 8, scale: 2 }),
+        ("price", ColumnType::Numeric { scale: 2 }),
         ("weight", ColumnType::Double),
         ("listed", ColumnType::Timestamptz),
         ("sold", ColumnType::Boolean),
-        ("tags", ColumnType::TextArray),
+        ("tags", ColumnType::Text),
     ];
     parse_definition(
         "t",
-        "id",
-        &columns.map(|(name, kind)| Column { name: name.into(), kind }),
+        &["id"],
+        &columns.map(|(name, kind)| Column { is_array: name == "tags", ..Column::new(name, kind) }),
         body,
     )
 }

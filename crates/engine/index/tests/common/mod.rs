@@ -8,18 +8,15 @@ use snapdex_mvcc::{
     FeedBatch, FeedCursor, FeedRecord, Generation, HighWaterMarks, Position, Serial, ShardId,
     Snapshot,
 };
-use snapdex_schema::{Field, FieldId, FieldType, Key, KeyType, Mapping, Row, Value};
+use snapdex_schema::{Field, FieldId, FieldType, Key, KeyType, Mapping, PrimaryKey, Row, Value};
 
 pub const SHARD: ShardId = ShardId { generation: Generation(1), number: 0 };
 
 pub fn mapping() -> Arc<Mapping> {
-    Arc::new(Mapping {
-        key_column: "id".into(),
-        key_type: KeyType::Int,
-        fields: vec![Field { name: "label".into(), kind: FieldType::Keyword { array: false } }],
-        source: true,
-        sort: Vec::new(),
-    })
+    Arc::new(Mapping::plain(
+        PrimaryKey::single("id", KeyType::Int),
+        [Field::new("label", FieldType::Keyword)],
+    ))
 }
 
 pub fn row(key: i64, label: &str) -> Row {

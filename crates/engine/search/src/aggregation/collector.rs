@@ -9,7 +9,7 @@ use std::mem::{Discriminant, discriminant};
 
 use foldhash::HashMap;
 use snapdex_query::{Aggregation, Query};
-use snapdex_schema::{FieldId, FieldType, Mapping, Result};
+use snapdex_schema::{FieldId, Mapping, Result};
 use snapdex_segment::{Doc, look_up};
 
 use super::part_scan::{AggregationContext, FilterId, PartScanInfo};
@@ -63,8 +63,7 @@ pub(super) type CollectorFactory<'a> = fn(
 
 /// The arrays among the fields by which an aggregation groups rows.
 fn grouped_arrays(of: &Aggregation, mapping: &Mapping) -> Vec<FieldId> {
-    let is_array =
-        |&field: &FieldId| mapping.field(field).kind == FieldType::Keyword { array: true };
+    let is_array = |&field: &FieldId| mapping.field(field).is_multi_valued;
     key_fields(&of.kind).iter().map(|key| key.values.field).filter(is_array).collect()
 }
 

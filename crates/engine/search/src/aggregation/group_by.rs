@@ -10,7 +10,7 @@
 use foldhash::HashMap;
 use smallvec::SmallVec;
 use snapdex_query::Aggregation;
-use snapdex_schema::{FieldType, Result};
+use snapdex_schema::Result;
 use snapdex_segment::{Doc, Ordinal, look_up};
 
 use super::column_readers::KeywordColumnReader;
@@ -72,9 +72,8 @@ pub(super) struct KeyedRows<'a> {
 impl<'a> GroupBy<'a> {
     pub fn new(of: &'a Aggregation, context: AggregationContext) -> Result<Self> {
         let sources = GroupKeySource::all(&of.kind, context)?;
-        let is_array = |source: &&GroupKeySource| {
-            context.mapping.field(source.values.field).kind == FieldType::Keyword { array: true }
-        };
+        let is_array =
+            |source: &&GroupKeySource| context.mapping.field(source.values.field).is_multi_valued;
         let has_several_arrays = sources.iter().filter(is_array).count() > 1;
         let level = |source| GroupByLevel {
             source,

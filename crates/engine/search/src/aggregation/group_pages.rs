@@ -304,7 +304,7 @@ impl<'a> EmptyBucketKeys<'a> {
         let key = (after.cloned(), limit);
         if !self.lists.contains_key(&key) {
             let field = context.mapping.field(self.terms.values.field).kind;
-            let ordered_keys = if let FieldType::Keyword { .. } = field {
+            let ordered_keys = if let FieldType::Keyword = field {
                 first_keywords(self.terms, after, limit, context)?
             } else {
                 self.first_numbers(after, limit, context)?

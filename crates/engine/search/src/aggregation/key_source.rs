@@ -299,7 +299,7 @@ impl<'a> KeyEncoder<'a> {
         context: AggregationContext,
     ) -> Self {
         let field = context.mapping.field(values.field).kind;
-        if let FieldType::Keyword { .. } = field {
+        if let FieldType::Keyword = field {
             let largest = context.views.iter().map(|view| view.part()).max_by_key(|it| it.len());
             let terms = largest.map_or(0, |part| part.reader().terms(values.field).len());
             let ordinals = context.cache.global_ordinals(values.field, terms as usize);

@@ -69,7 +69,7 @@ impl MetricAccumulator {
     /// Adds a block's rows, which are in the first `len` buckets.
     pub fn collect(&mut self, block: RowBlock, len: usize, scan: &PartScanInfo) -> Result<()> {
         scan.context.deadline.spend(block.docs.len())?;
-        if let FieldType::Keyword { .. } = self.field_type {
+        if let FieldType::Keyword = self.field_type {
             self.count_keywords(block, len, scan);
             return Ok(());
         }

@@ -2,7 +2,7 @@
 //! groups.
 
 use snapdex_query::{Aggregation, AggregationKind, Terms, ValuesSource};
-use snapdex_schema::{FieldType, Result};
+use snapdex_schema::{FieldStorage, Result};
 
 use super::collector::{AggregationCollector, CollectorPlanner, PredefinedBuckets, ReplyBuilder};
 use super::group_by::GroupBy;
@@ -55,7 +55,7 @@ impl<'a> SelectedGroupsCollector<'a> {
             return Ok(None);
         };
         let ordered_keys = self.ordered_keys.iter().copied().flatten();
-        let FieldType::Keyword { array } = scan.context.mapping.field(field).kind else {
+        let FieldStorage::Keyword { array } = scan.context.mapping.field(field).storage() else {
             return Ok(None);
         };
         if scan.part_rows

@@ -55,7 +55,7 @@ pub(super) fn has_postings_already(query: &Query, mapping: &Mapping) -> bool {
         Query::All | Query::None | Query::Word { .. } | Query::Ids(_) => true,
         Query::Terms { field, values } => {
             let kind = mapping.field(*field).kind;
-            values.len() == 1 && matches!(kind, FieldType::Text | FieldType::Keyword { .. })
+            values.len() == 1 && matches!(kind, FieldType::Text | FieldType::Keyword)
         }
         Query::Range { .. } | Query::Exists(_) | Query::Phrase { .. } => false,
         Query::Constant { filter, .. } => has_postings_already(filter, mapping),

@@ -137,7 +137,7 @@ impl<'a> SortColumn<'a> {
             SortBy::Field { values, largest } => {
                 missing = SortValue::of_scalar(values.missing.as_ref());
                 let kind = part.mapping.field(values.field).kind;
-                if let FieldType::Keyword { .. } = kind {
+                if let FieldType::Keyword = kind {
                     let source = SortValueSource::Keywords {
                         keywords: reader.keywords(values.field),
                         terms: reader.terms(values.field),

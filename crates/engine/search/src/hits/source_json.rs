@@ -1,7 +1,7 @@
 //! The `_source` of hits, put together from the columns.
 
 use snapdex_query::iso_8601;
-use snapdex_schema::{FieldId, FieldType, Mapping, Result, Value};
+use snapdex_schema::{ColumnId, FieldType, Mapping, Result, Value};
 use snapdex_segment::{BorrowedValue, Doc, FieldValueReader, PartReader};
 
 use crate::deadline::Deadline;
@@ -11,33 +11,37 @@ use crate::messages::Hit;
 /// How many rows' values are brought into the cache together.
 const ROWS_PER_PREFETCH: usize = 64;
 
-/// Writes the requested `_source` fields into each of some hits, which are all in one part.
+/// Writes the requested `_source` columns into each of some hits, which are all in one part.
 pub(super) fn write_sources(
-    fields: &[FieldId],
+    columns: &[ColumnId],
     mapping: &Mapping,
     reader: &PartReader,
     docs: &[Doc],
     hits: &mut [Hit],
     deadline: &Deadline,
 ) -> Result<()> {
-    let columns: Vec<_> = fields.iter().map(|&id| (mapping.field(id), reader.cells(id))).collect();
-    let are_names_plain = columns.iter().all(|(field, _)| is_plain(&field.name));
+    let open = |&id: &ColumnId| {
+        let field = mapping.source_field(id)?;
+        Some((&mapping.column(id).name, mapping.field(field).kind, reader.cells(field)))
+    };
+    let columns: Vec<_> = columns.iter().filter_map(open).collect();
+    let are_names_plain = columns.iter().all(|(name, ..)| is_plain(name));
     let mut buffer = Vec::new();
-    let mut size_bytes = 32 * fields.len();
+    let mut size_bytes = 32 * columns.len();
     for (docs, hits) in docs.chunks(ROWS_PER_PREFETCH).zip(hits.chunks_mut(ROWS_PER_PREFETCH)) {
         deadline.spend(64 * docs.len())?;
         for link in 0..FieldValueReader::LINKS {
-            columns.iter().for_each(|(_, cells)| cells.prefetch(docs, link));
+            columns.iter().for_each(|(.., cells)| cells.prefetch(docs, link));
         }
         for (&doc, hit) in docs.iter().zip(hits) {
             let mut json = JsonWriter::with_capacity(size_bytes);
             json.object(|json| {
-                for (field, cells) in &columns {
+                for (name, kind, cells) in &columns {
                     let json = match are_names_plain {
-                        true => json.plain_name(&field.name),
-                        false => json.name(&field.name),
+                        true => json.plain_name(name),
+                        false => json.name(name),
                     };
-                    write_cell(json, cells.get(doc, &mut buffer), field.kind);
+                    write_cell(json, cells.get(doc, &mut buffer), *kind);
                 }
             });
             hit.source = json.finish();
@@ -54,6 +58,7 @@ fn write_cell(
     field: FieldType,
 ) {
     match cell {
+        BorrowedValue::Text(text) if field == FieldType::Source => json.text(&text),
         BorrowedValue::Text(text) => json.string(&text),
         BorrowedValue::Array(texts) => json.array(|json| {
             texts.for_each(|text| match text {

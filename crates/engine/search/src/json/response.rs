@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use snapdex_query::limits::MAX_RESPONSE_BYTES;
 use snapdex_query::{Request, SortBy, SortKey};
-use snapdex_schema::{Mapping, Result};
+use snapdex_schema::{Key, Mapping, Result};
 use snapdex_segment::number_to_double;
 
 use super::aggregations::write_all;
@@ -97,7 +97,8 @@ impl SearchResult {
 
 fn write_hit(json: &mut JsonWriter, hit: &Hit, request: &Request, mapping: &Mapping, index: &str) {
     json.name("_index").string(index);
-    write_key(json.name("_id"), hit.ordered_key.values().last().unwrap_or(DecodedValue::Null));
+    let key = hit.ordered_key.values().last().unwrap_or(DecodedValue::Null);
+    write_key(json.name("_id"), key, mapping);
     write_score(json.name("_score"), request.scores.then_some(hit.score));
     if request.source.is_some() {
         json.name("_source").text(&hit.source);
@@ -123,13 +124,17 @@ fn write_sort_value(json: &mut JsonWriter, value: DecodedValue, key: &SortKey, m
         (SortBy::Score, DecodedValue::Number(score)) => {
             write_score(json, Some(number_to_double(score as i64) as f32));
         }
-        (_, value) => write_key(json, value),
+        (SortBy::Field { .. }, DecodedValue::Text(text)) => json.string(&text),
+        (_, value) => write_key(json, value, mapping),
     }
 }
 
-fn write_key(json: &mut JsonWriter, key: DecodedValue) {
+fn write_key(json: &mut JsonWriter, key: DecodedValue, mapping: &Mapping) {
     match key {
         DecodedValue::Number(key) => json.string(itoa::Buffer::new().format(key)),
+        DecodedValue::Text(key) if mapping.key.is_packed() => {
+            json.string(&mapping.key.print(&Key::Text(key)))
+        }
         DecodedValue::Text(key) => json.string(&key),
         DecodedValue::Null => json.text("null"),
     }

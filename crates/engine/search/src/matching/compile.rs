@@ -137,7 +137,7 @@ impl<'a> QueryCompiler<'a> {
     }
 
     fn exists(self, field: FieldId) -> Filter<'a> {
-        match self.mapping.field(field).kind.storage() {
+        match self.mapping.field(field).storage() {
             FieldStorage::Text => Filter::HasText(self.reader.lengths(field)),
             FieldStorage::Keyword { .. } => Filter::HasKeyword(self.reader.lengths(field)),
             FieldStorage::Integer | FieldStorage::Double => {
@@ -209,7 +209,7 @@ impl<'a> QueryCompiler<'a> {
     }
 
     fn has_terms(self, field: FieldId) -> bool {
-        matches!(self.mapping.field(field).kind, FieldType::Text | FieldType::Keyword { .. })
+        matches!(self.mapping.field(field).kind, FieldType::Text | FieldType::Keyword)
     }
 }
 

@@ -1,7 +1,9 @@
 //! A table with a field of every type, and values chosen to tie, to be missing and to be extreme.
 
 use snapdex_larkspur::Random;
-use snapdex_schema::{Field, FieldId, FieldType, IndexSort, Key, KeyType, Mapping, Row, Value};
+use snapdex_schema::{
+    Field, FieldId, FieldType, IndexSort, Key, KeyType, Mapping, PrimaryKey, Row, Value,
+};
 
 pub const WORDS: [&str; 8] = ["red", "coat", "wool", "re", "blue", "hat", "old", "élan"];
 pub const NAMES: [&str; 7] =
@@ -9,13 +11,12 @@ pub const NAMES: [&str; 7] =
 /// 27 March 2027, the day before Europe's clocks go forward.
 pub const SPRING_MILLIS: i64 = 1_806_105_600_000;
 
-const KEYWORD: FieldType = FieldType::Keyword { array: false };
 const FIELDS: [(&str, FieldType); 11] = [
     ("title", FieldType::Text),
     ("body", FieldType::Text),
-    ("name", KEYWORD),
-    ("code", KEYWORD),
-    ("tags", FieldType::Keyword { array: true }),
+    ("name", FieldType::Keyword),
+    ("code", FieldType::Keyword),
+    ("tags", FieldType::Keyword),
     ("count", FieldType::Long),
     ("small", FieldType::Integer),
     ("ratio", FieldType::Double),
@@ -35,11 +36,14 @@ pub fn skewed(random: &mut Random, bound: u64) -> u64 {
 
 pub fn mapping(key_type: KeyType, sort: Option<u16>) -> Mapping {
     Mapping {
-        key_column: "id".into(),
-        key_type,
-        fields: FIELDS.map(|(name, kind)| Field { name: name.into(), kind }).into(),
-        source: true,
         sort: Vec::from_iter(sort.map(|at| IndexSort { field: FieldId(at), descending: false })),
+        ..Mapping::plain(
+            PrimaryKey::single("id", key_type),
+            FIELDS.map(|(name, kind)| Field {
+                is_multi_valued: name == "tags",
+                ..Field::new(name, kind)
+            }),
+        )
     }
 }
 
@@ -60,7 +64,7 @@ impl RowGenerator {
     pub fn row(&self, id: i64, random: &mut Random) -> Row {
         let key = match self.key_type {
             KeyType::Int => Key::Int(id - 20),
-            KeyType::Text => Key::Text(id.to_string()),
+            KeyType::Text | KeyType::Uuid => Key::Text(id.to_string()),
         };
         Row { key, values: FIELDS.map(|(name, _)| self.value(name, random)).into() }
     }

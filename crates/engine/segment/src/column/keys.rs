@@ -94,7 +94,7 @@ impl<'a> KeyColumn<'a> {
 pub enum KeyRef<'a> {
     /// A `bigint` key.
     Int(i64),
-    /// A `text` key's UTF-8.
+    /// Any other key's bytes.
     Text(&'a [u8]),
 }
 

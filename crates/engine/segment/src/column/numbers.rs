@@ -14,7 +14,7 @@
 use std::ops::RangeInclusive;
 
 use bytemuck::cast_slice;
-use snapdex_schema::{FieldType, Value};
+use snapdex_schema::{FieldType, Number, Value};
 
 use super::packed_ints::PackedInts;
 use super::zone_map::ZoneMap;
@@ -219,13 +219,10 @@ fn mirror(bits: i64) -> i64 {
     if bits < 0 { bits ^ i64::MAX } else { bits }
 }
 
-pub(crate) fn number_of(value: &Value) -> Option<i128> {
-    match *value {
-        Value::Bool(flag) => Some(flag.into()),
-        Value::Int(number) | Value::Date(number) => Some(number.into()),
-        Value::Double(double) => Some(double_to_number(double).into()),
-        Value::Decimal(number) => Some(number),
-        Value::Null | Value::Text(_) | Value::Texts(_) => None,
+pub(crate) fn number_of(number: Number) -> i128 {
+    match number {
+        Number::Exact(number) => number,
+        Number::Double(double) => double_to_number(double).into(),
     }
 }
 
@@ -236,6 +233,6 @@ pub(crate) fn value_of(number: i128, kind: FieldType) -> Value {
         FieldType::Date => Value::Date(number as i64),
         FieldType::Double => Value::Double(number_to_double(number as i64)),
         FieldType::ScaledFloat { .. } => Value::Decimal(number),
-        FieldType::Text | FieldType::Keyword { .. } => Value::Null,
+        FieldType::Text | FieldType::Keyword | FieldType::Source => Value::Null,
     }
 }

@@ -119,19 +119,13 @@ mod tests {
     use std::sync::Arc;
 
     use proptest::prelude::*;
-    use snapdex_schema::{Key, KeyType, Mapping, Row};
+    use snapdex_schema::{Key, KeyType, Mapping, PrimaryKey, Row};
 
     use super::*;
     use crate::{Part, Segment, Tail};
 
     fn seal(keys: impl Iterator<Item = i64>) -> Segment {
-        let mapping = Arc::new(Mapping {
-            key_column: "id".into(),
-            key_type: KeyType::Int,
-            fields: Vec::new(),
-            source: true,
-            sort: Vec::new(),
-        });
+        let mapping = Arc::new(Mapping::plain(PrimaryKey::single("id", KeyType::Int), []));
         let mut tail = Tail::new(mapping.clone());
         keys.for_each(|key| _ = tail.push(&Row { key: Key::Int(key), values: Vec::new() }));
         let dir = tempfile::tempdir().unwrap();

@@ -4,7 +4,7 @@
 //! could change, such as the column's width or its bounds, is in a [`TailFieldSummary`], of which each
 //! has its own.
 
-use snapdex_schema::{FieldStorage, FieldType, Value, analysis};
+use snapdex_schema::{Field, FieldStorage, FieldType, FieldValues, Value, analysis};
 
 use super::append_vec::{Appender, ReclamationEpoch};
 use super::columns::{GrowingInts, GrowingStringArray};
@@ -22,6 +22,7 @@ const MAX_PROBED_BYTES: usize = 64 << 10;
 /// One field's arrays. Those that its type has no use for stay empty.
 pub(super) struct GrowingField {
     kind: FieldType,
+    storage: FieldStorage,
     present: GrowingInts<1>,
     low: GrowingInts<8>,
     high: GrowingInts<8>,
@@ -54,9 +55,11 @@ pub(crate) struct TailField<'a> {
 }
 
 impl GrowingField {
-    pub fn new(kind: FieldType, source: bool) -> Self {
+    pub fn new(field: &Field, stores_text: bool) -> Self {
+        let storage = field.storage();
         GrowingField {
-            kind,
+            kind: field.kind,
+            storage,
             present: GrowingInts::default(),
             low: GrowingInts::default(),
             high: GrowingInts::default(),
@@ -65,7 +68,8 @@ impl GrowingField {
             lengths: GrowingInts::default(),
             codes: GrowingInts::default(),
             code_ends: GrowingInts::default(),
-            stored: (source && kind == FieldType::Text).then(GrowingStringArray::default),
+            stored: (stores_text && storage == FieldStorage::Text)
+                .then(GrowingStringArray::default),
         }
     }
 
@@ -80,24 +84,26 @@ impl GrowingField {
         TailField { arrays: self, state, docs: docs as usize, epoch }
     }
 
-    /// A value of the wrong type counts as NULL.
     pub fn push(
         &self,
         state: &mut TailFieldSummary,
         doc: Doc,
-        value: &Value,
+        values: &FieldValues,
         appender: &mut Appender,
     ) {
-        let text = if let Value::Text(text) = value { Some(text.as_str()) } else { None };
-        let texts = if let Value::Texts(texts) = value { Some(texts.as_slice()) } else { None };
+        let text = if let FieldValues::Text(text) = values { Some(&**text) } else { None };
+        let texts = if let FieldValues::Texts(texts) = values { Some(&**texts) } else { None };
         let terms = &mut state.terms;
-        let present = match self.kind.storage() {
-            FieldStorage::Text => self.push_text(terms, doc, text, appender),
+        let present = match self.storage {
+            FieldStorage::Text => self.push_text(terms, doc, values, appender),
             FieldStorage::Keyword { array: false } => self.push_keyword(terms, doc, text, appender),
             FieldStorage::Keyword { array: true } => self.push_array(terms, doc, texts, appender),
-            FieldStorage::Integer | FieldStorage::Double => {
-                self.push_number(state, doc, number_of(value), appender)
-            }
+            FieldStorage::Integer | FieldStorage::Double => self.push_number(
+                state,
+                doc,
+                values.numbers().first().copied().map(number_of),
+                appender,
+            ),
         };
         self.present.push(present.into(), appender);
         state.has_nulls |= !present;
@@ -107,19 +113,26 @@ impl GrowingField {
         &self,
         terms: &mut TailTermsState,
         doc: Doc,
-        text: Option<&str>,
+        values: &FieldValues,
         appender: &mut Appender,
     ) -> bool {
         let mut length = 0;
-        analysis::words(text.unwrap_or_default(), |word| {
-            self.terms.add_word(terms, word, Occurrence { doc, position: length }, appender);
-            length += 1;
-        });
-        self.lengths.push(length.into(), appender);
-        if let Some(stored) = &self.stored {
-            stored.push(text.unwrap_or_default().as_bytes(), appender);
+        let mut position = 0;
+        for text in values.texts().filter(|_| self.kind != FieldType::Source) {
+            analysis::words(text, |word| {
+                self.terms.add_word(terms, word, Occurrence { doc, position }, appender);
+                length += 1;
+                position += 1;
+            });
+            position += Field::POSITION_GAP;
         }
-        text.is_some()
+        self.lengths.push(length, appender);
+        // A field that stores its text has only one.
+        let first = values.texts().next();
+        if let Some(stored) = &self.stored {
+            stored.push(first.unwrap_or_default().as_bytes(), appender);
+        }
+        first.is_some()
     }
 
     fn push_keyword(
@@ -218,7 +231,7 @@ impl<'a> TailField<'a> {
     }
 
     pub fn keywords(&self) -> KeywordColumn<'a> {
-        let is_array = self.arrays.kind == FieldType::Keyword { array: true };
+        let is_array = self.arrays.storage == FieldStorage::Keyword { array: true };
         let spans = is_array.then(|| OffsetTable::ending_at(self.per_doc(&self.arrays.code_ends)));
         let codes = match (spans, self.docs.checked_sub(1)) {
             (Some(spans), Some(last)) => spans.end(last),
@@ -228,7 +241,7 @@ impl<'a> TailField<'a> {
     }
 
     pub fn lengths(&self) -> LengthColumn<'a> {
-        let is_single = self.arrays.kind == FieldType::Keyword { array: false };
+        let is_single = self.arrays.storage == FieldStorage::Keyword { array: false };
         let present = self.present();
         LengthColumn {
             present,
@@ -246,12 +259,14 @@ impl<'a> TailField<'a> {
         let mut add =
             |term: &str| probes.extend([TermPrefetch::new(self.terms(), term.as_bytes())]);
         match value {
+            _ if self.arrays.kind == FieldType::Source => {}
             // A very long text would push its own first words out of the cache again.
             Value::Text(text) if text.len() > MAX_PROBED_BYTES => {}
             Value::Text(text) if self.arrays.kind == FieldType::Text => analysis::words(text, add),
             Value::Text(keyword) => add(keyword),
             Value::Texts(keywords) => keywords.iter().flatten().for_each(|keyword| add(keyword)),
             Value::Null
+            | Value::Json(_)
             | Value::Bool(_)
             | Value::Int(_)
             | Value::Double(_)

@@ -3,7 +3,7 @@
 use std::hash::BuildHasher;
 
 use foldhash::fast::RandomState;
-use snapdex_schema::{Key, KeyType};
+use snapdex_schema::{Key, PrimaryKey};
 
 use super::append_vec::{AppendVec, Appender, ReclamationEpoch};
 use super::columns::{GrowingInts, GrowingStringArray};
@@ -24,10 +24,10 @@ enum GrowingKeyColumn {
 }
 
 impl GrowingKeys {
-    pub fn new(kind: KeyType) -> Self {
-        let column = match kind {
-            KeyType::Int => GrowingKeyColumn::Int(GrowingInts::default()),
-            KeyType::Text => GrowingKeyColumn::Text(GrowingStringArray::default()),
+    pub fn new(key: &PrimaryKey) -> Self {
+        let column = match key.is_integer() {
+            true => GrowingKeyColumn::Int(GrowingInts::default()),
+            false => GrowingKeyColumn::Text(GrowingStringArray::default()),
         };
         GrowingKeys { column, hasher: RandomState::default(), older: AppendVec::default() }
     }

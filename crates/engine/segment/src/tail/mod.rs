@@ -31,7 +31,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use smallvec::SmallVec;
-use snapdex_schema::{FieldId, Mapping, Row, Value};
+use snapdex_schema::{Document, FieldId, Mapping, Row};
 
 use self::append_vec::{Appender, ReclamationEpoch};
 use self::fields::{GrowingField, TailField, TailFieldSummary};
@@ -80,9 +80,9 @@ impl Tail {
         let contents =
             TailContents { docs: 0, keys: AtomicHashTable::default(), fields, array_bytes: 0 };
         let epoch = Arc::<ReclamationEpoch>::default();
-        let fields = mapping.fields.iter().map(|it| GrowingField::new(it.kind, mapping.source));
+        let fields = mapping.iter().map(|(id, it)| GrowingField::new(it, mapping.stores_text(id)));
         let shared = SharedTailArrays {
-            keys: GrowingKeys::new(mapping.key_type),
+            keys: GrowingKeys::new(&mapping.key),
             fields: fields.collect(),
             newest: Mutex::new((contents.clone(), epoch.clone())),
             mapping,
@@ -183,9 +183,12 @@ impl SharedTailArrays {
     fn prefetch(&self, contents: &TailContents, rows: &[&Row], epoch: &ReclamationEpoch) {
         let mut probes = SmallVec::<[_; 64]>::new();
         for row in rows {
-            for ((field, state), value) in self.fields.iter().zip(&contents.fields).zip(&row.values)
-            {
-                field.at(state, contents.docs, epoch).probe(value, &mut probes);
+            let fields = self.fields.iter().zip(&contents.fields).zip(&self.mapping.fields);
+            for ((field, state), mapped) in fields {
+                if let Some(value) = mapped.whole_column().and_then(|it| row.values.get(it.index()))
+                {
+                    field.at(state, contents.docs, epoch).probe(value, &mut probes);
+                }
             }
         }
         TermPrefetch::prefetch(&probes);
@@ -194,8 +197,9 @@ impl SharedTailArrays {
     fn push(&self, contents: &mut TailContents, row: &Row, appender: &mut Appender) {
         let doc = Doc(contents.docs);
         self.keys.push(&mut contents.keys, doc, &row.key, appender);
-        for (place, (field, state)) in self.fields.iter().zip(&mut contents.fields).enumerate() {
-            field.push(state, doc, row.values.get(place).unwrap_or(&Value::Null), appender);
+        let document = Document::new(&self.mapping, row);
+        for (id, (field, state)) in (0..).zip(self.fields.iter().zip(&mut contents.fields)) {
+            field.push(state, doc, &document.values(FieldId(id)), appender);
         }
         contents.docs += 1;
     }

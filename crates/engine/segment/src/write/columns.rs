@@ -3,7 +3,7 @@
 use std::io;
 use std::ops::Range;
 
-use snapdex_schema::{FieldId, KeyType};
+use snapdex_schema::FieldId;
 
 use super::SegmentMergeInputs;
 use super::delta_varint_list::DeltaVarintList;
@@ -25,7 +25,7 @@ use crate::segment::layout::{
 impl<'a> SegmentMergeInputs<'a> {
     pub(super) fn keys(self, out: &mut SegmentFileWriter<'a>) -> io::Result<KeysLayout> {
         let keys = self.each(PartReader::keys);
-        if self.mapping.key_type == KeyType::Int {
+        if self.mapping.key.is_integer() {
             let int =
                 |keys: &KeyColumn, doc| if let KeyRef::Int(key) = keys.get(doc) { key } else { 0 };
             let ints = move |window: &DocWindow| window.read(0, &keys, int);

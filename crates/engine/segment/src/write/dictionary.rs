@@ -6,7 +6,7 @@
 
 use std::io;
 
-use snapdex_schema::{FieldId, FieldStorage, FieldType};
+use snapdex_schema::{FieldId, FieldStorage};
 
 use super::SegmentMergeInputs;
 use super::file_writer::{SegmentFileWriter, StringArrayWriter};
@@ -45,7 +45,7 @@ impl<'a> SegmentMergeInputs<'a> {
     ) -> io::Result<(TermsLayout, OrdinalMap)> {
         let (dictionary, ordinals) = self.dictionary(out, field)?;
         let present = out.copy(self.each(|part| part.lengths(field).present));
-        let lengths = match self.mapping.field(field).kind.storage() {
+        let lengths = match self.mapping.field(field).storage() {
             FieldStorage::Keyword { array: false } => present,
             // Scoring and `exists` read the lengths of many docs, and no other column with them.
             FieldStorage::Text | FieldStorage::Keyword { array: true } => {
@@ -64,7 +64,7 @@ impl<'a> SegmentMergeInputs<'a> {
         out: &mut SegmentFileWriter<'a>,
         field: FieldId,
     ) -> io::Result<(DictionaryLayout, OrdinalMap)> {
-        let is_text = self.mapping.field(field).kind == FieldType::Text;
+        let is_text = self.mapping.field(field).storage() == FieldStorage::Text;
         let terms = |(input, part): (usize, &'a PartReader)| match self.order.map.takes_from(input)
         {
             true => part.terms(field),

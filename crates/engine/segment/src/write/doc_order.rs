@@ -191,7 +191,7 @@ enum SortColumn<'a> {
 impl<'a> SortField<'a> {
     fn new(mapping: &Mapping, inputs: &'a [PartReader<'a>], sort: IndexSort) -> Self {
         let IndexSort { field, descending } = sort;
-        let columns = if let FieldType::Keyword { .. } = mapping.field(field).kind {
+        let columns = if let FieldType::Keyword = mapping.field(field).kind {
             let ranks =
                 TermMerger::new(inputs.iter().map(|part| part.terms(field)).collect()).ranks();
             let column = |(part, ranks): (&'a PartReader, _)| {

@@ -122,10 +122,14 @@ impl<'a> SegmentMergeInputs<'a> {
     }
 
     fn field(self, out: &mut SegmentFileWriter<'a>, field: FieldId) -> io::Result<FieldLayout> {
-        Ok(match self.mapping.field(field).kind.storage() {
+        Ok(match self.mapping.field(field).storage() {
             FieldStorage::Text => FieldLayout::Text {
                 terms: self.terms(out, field)?.0,
-                stored: self.mapping.source.then(|| self.stored(out, field)).transpose()?,
+                stored: self
+                    .mapping
+                    .stores_text(field)
+                    .then(|| self.stored(out, field))
+                    .transpose()?,
             },
             FieldStorage::Keyword { array: false } => {
                 let (terms, ordinals) = self.terms(out, field)?;

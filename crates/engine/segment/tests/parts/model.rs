@@ -23,7 +23,7 @@ pub fn check(part: &Part, rows: &[Row]) {
         let values: Vec<_> = rows.iter().map(|row| &row.values[field.index()]).collect();
         match mapping.field(field).kind {
             kind @ FieldType::Text => check_terms(&reader, field, kind, &values),
-            kind @ FieldType::Keyword { .. } => {
+            kind @ FieldType::Keyword => {
                 check_terms(&reader, field, kind, &values);
                 check_keywords(&reader, field, kind, &values);
             }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use proptest::collection::vec;
 use proptest::prelude::*;
-use snapdex_schema::{Field, FieldId, FieldType, Key, KeyType, Mapping, Row, Value};
+use snapdex_schema::{Field, FieldId, FieldType, Key, KeyType, Mapping, PrimaryKey, Row, Value};
 use snapdex_segment::{Doc, Part, RangeFilter, Tail, push_bits, set_bits, write};
 
 const FIELD: FieldId = FieldId(0);
@@ -38,13 +38,7 @@ proptest! {
         ranges in vec((any::<[u32; 2]>(), [-1..=1i128, -1..=1i128], 1..300usize, 1..40u64), 30),
     ) {
         let kind = FieldType::ScaledFloat { scale: 0, scaling_factor: 1.0 };
-        let mapping = Arc::new(Mapping {
-            key_column: "id".into(),
-            key_type: KeyType::Int,
-            fields: vec![Field { name: "number".into(), kind }],
-            source: true,
-            sort: Vec::new(),
-        });
+        let mapping = Arc::new(Mapping::plain(PrimaryKey::single("id", KeyType::Int), [Field::new("number", kind)]));
         let bits = |row: u32| hash(hash(seed ^ u64::from(row)));
         let number = |row: u32| SHAPES[shape](row.into(), bits(row));
         let is_null = |row| hash(bits(row)) % 100 < null_percent;

@@ -5,13 +5,16 @@ use std::sync::Arc;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::select;
-use snapdex_schema::{Field, FieldId, FieldType, IndexSort, Key, KeyType, Mapping, Row, Value};
+use snapdex_schema::{
+    Field, FieldId, FieldType, IndexSort, Key, KeyType, Mapping, PrimaryKey, Row, Value,
+};
 use snapdex_segment::{Part, Tail};
 
+/// The first keyword is an array.
 const KINDS: [FieldType; 9] = [
     FieldType::Text,
-    FieldType::Keyword { array: true },
-    FieldType::Keyword { array: false },
+    FieldType::Keyword,
+    FieldType::Keyword,
     FieldType::Long,
     FieldType::Integer,
     FieldType::Double,
@@ -21,17 +24,20 @@ const KINDS: [FieldType; 9] = [
 ];
 
 pub fn plain_mapping() -> Mapping {
-    let fields = KINDS.iter().zip('a'..).map(|(&kind, name)| Field { name: name.into(), kind });
-    let key_column = "id".into();
-    let key_type = KeyType::Int;
-    Mapping { key_column, key_type, fields: fields.collect(), source: true, sort: Vec::new() }
+    let field = |(kind, name)| Field { is_multi_valued: name == 'b', ..Field::new(name, kind) };
+    Mapping::plain(PrimaryKey::single("id", KeyType::Int), KINDS.into_iter().zip('a'..).map(field))
 }
 
 pub fn mapping() -> impl Strategy<Value = Arc<Mapping>> {
     let sort = (2..KINDS.len() as u16, any::<bool>())
         .prop_map(|(field, descending)| IndexSort { field: FieldId(field), descending });
     (select(&[KeyType::Int, KeyType::Text][..]), prop::bool::weighted(0.8), vec(sort, 0..3))
-        .prop_map(|(key_type, source, sort)| Mapping { key_type, source, sort, ..plain_mapping() })
+        .prop_map(|(key_type, source, sort)| Mapping {
+            key: PrimaryKey::single("id", key_type),
+            source,
+            sort,
+            ..plain_mapping()
+        })
         .prop_map(Arc::new)
 }
 
@@ -42,24 +48,26 @@ struct RandomRowVariety {
     extremes: bool,
 }
 
-pub fn rows(key_type: KeyType, most: usize) -> impl Strategy<Value = Vec<Row>> {
+pub fn rows(key: &PrimaryKey, most: usize) -> impl Strategy<Value = Vec<Row>> + use<> {
+    let is_integer = key.is_integer();
     any::<(bool, bool)>().prop_flat_map(move |(nulls, extremes)| {
         let variety = RandomRowVariety { nulls, extremes };
-        let key = match key_type {
-            KeyType::Int => integer(variety).prop_map(Key::Int).boxed(),
-            KeyType::Text => keyword().prop_map(Key::Text).boxed(),
+        let key = match is_integer {
+            true => integer(variety).prop_map(Key::Int).boxed(),
+            false => keyword().prop_map(Key::Text).boxed(),
         };
-        let values = KINDS.map(|kind| value(kind, variety)).to_vec();
+        let values =
+            Vec::from_iter(plain_mapping().fields.iter().map(|field| value(field, variety)));
         let row = (key, values).prop_map(|(key, values)| Row { key, values }).boxed();
         prop_oneof![vec(row.clone(), 0..4), vec(row, 0..most)]
     })
 }
 
-fn value(kind: FieldType, variety: RandomRowVariety) -> BoxedStrategy<Value> {
-    let value = match kind {
-        FieldType::Text => text().prop_map(Value::Text).boxed(),
-        FieldType::Keyword { array: false } => keyword().prop_map(Value::Text).boxed(),
-        FieldType::Keyword { array: true } => {
+fn value(field: &Field, variety: RandomRowVariety) -> BoxedStrategy<Value> {
+    let value = match field.kind {
+        FieldType::Text | FieldType::Source => text().prop_map(Value::Text).boxed(),
+        FieldType::Keyword if !field.is_multi_valued => keyword().prop_map(Value::Text).boxed(),
+        FieldType::Keyword => {
             vec(prop::option::weighted(0.8, keyword()), 0..5).prop_map(Value::Texts).boxed()
         }
         FieldType::Long => integer(variety).prop_map(Value::Int).boxed(),

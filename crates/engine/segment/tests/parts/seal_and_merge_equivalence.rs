@@ -48,7 +48,7 @@ fn merge(inputs: &[PartWithRows], keep: impl Fn(usize, Doc) -> bool) -> PartWith
 }
 
 fn batches() -> impl Strategy<Value = (Arc<Mapping>, Vec<Vec<Row>>)> {
-    mapping().prop_flat_map(|mapping| (Just(mapping.clone()), vec(rows(mapping.key_type, 400), 3)))
+    mapping().prop_flat_map(|mapping| (Just(mapping.clone()), vec(rows(&mapping.key, 400), 3)))
 }
 
 proptest! {
@@ -91,7 +91,11 @@ fn large_parts_agree_with_their_rows() {
 #[test]
 fn lists_too_long_to_merge_at_once_agree_with_their_rows() {
     let mapping = plain_mapping();
-    let mapping = Arc::new(Mapping { fields: mapping.fields[..5].to_vec(), ..mapping });
+    let mapping = Arc::new(Mapping {
+        columns: mapping.columns[..5].to_vec(),
+        fields: mapping.fields[..5].to_vec(),
+        ..mapping
+    });
     let tail = |ids| {
         let mut rows = many_rows(ids);
         rows.iter_mut().for_each(|row| row.values.truncate(5));
@@ -104,7 +108,11 @@ fn lists_too_long_to_merge_at_once_agree_with_their_rows() {
 #[test]
 fn a_writer_keeps_its_table_of_symbols_until_the_text_changes() {
     let mapping = plain_mapping();
-    let mapping = Arc::new(Mapping { fields: mapping.fields[..1].to_vec(), ..mapping });
+    let mapping = Arc::new(Mapping {
+        columns: mapping.columns[..1].to_vec(),
+        fields: mapping.fields[..1].to_vec(),
+        ..mapping
+    });
     let writer = SegmentWriter::new(mapping.clone());
     let dir = tempfile::tempdir().unwrap();
     let row = |id, text: &str| Row { key: Key::Int(id), values: vec![Value::Text(text.repeat(9))] };
@@ -138,7 +146,7 @@ fn lists_that_end_with_a_block_agree_with_their_rows() {
 
 #[test]
 fn a_mapping_needs_no_fields() {
-    let mapping = Arc::new(Mapping { fields: Vec::new(), ..plain_mapping() });
+    let mapping = Arc::new(Mapping { columns: Vec::new(), fields: Vec::new(), ..plain_mapping() });
     let rows = many_rows(0..9).into_iter().map(|row| Row { values: Vec::new(), ..row });
     merge(&[tail(&mapping, rows.collect())], |_, _| true);
 }

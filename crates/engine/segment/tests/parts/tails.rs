@@ -31,7 +31,7 @@ fn check_state(state: &Part, rows: &[Row]) {
 /// All that a search may base a choice of code on.
 fn summary(part: &Part, field: FieldId) -> String {
     let reader = part.reader();
-    if let FieldType::Text | FieldType::Keyword { .. } = part.mapping().field(field).kind {
+    if let FieldType::Text | FieldType::Keyword = part.mapping().field(field).kind {
         return format!("{} terms", reader.terms(field).len());
     }
     let numbers = reader.numbers(field);
@@ -48,7 +48,7 @@ proptest! {
 
     #[test]
     fn later_rows_change_no_state(
-        (mapping, rows) in mapping().prop_flat_map(|m| (Just(m.clone()), rows(m.key_type, 400))),
+        (mapping, rows) in mapping().prop_flat_map(|m| (Just(m.clone()), rows(&m.key, 400))),
         batches in vec(prop_oneof![0..4usize, 0..200usize], 1..6),
     ) {
         let mut tail = Tail::new(mapping);

@@ -19,7 +19,7 @@ fn check(view: &View, rows: &[Row], visible: &BTreeSet<Doc>) {
     assert!(docs.iter().eq(visible));
     for (id, field) in view.part().mapping().iter() {
         let mut totals = FieldTotals::default();
-        if matches!(field.kind, FieldType::Text | FieldType::Keyword { .. }) {
+        if matches!(field.kind, FieldType::Text | FieldType::Keyword) {
             for doc in visible {
                 let length = terms_of(field.kind, &rows[doc.index()].values[id.index()]).len();
                 totals.docs += u64::from(length > 0);
@@ -61,7 +61,7 @@ proptest! {
 
     #[test]
     fn views_of_tails_and_segments_agree_with_sets(
-        (mapping, rows) in mapping().prop_flat_map(|m| (Just(m.clone()), rows(m.key_type, 100))),
+        (mapping, rows) in mapping().prop_flat_map(|m| (Just(m.clone()), rows(&m.key, 100))),
         changes in vec((prop::bool::weighted(0.7), 0..100u32), 0..100),
     ) {
         let tail = tail_of(&mapping, &rows);

@@ -5,7 +5,7 @@ use snapdex_mvcc::{
     Serial, Snapshot, Stamp, Writer,
 };
 use snapdex_protocol::{Cluster, DataFolder, Member, Network};
-use snapdex_schema::{Key, KeyType, Row};
+use snapdex_schema::{Key, KeyType, PrimaryKey, Row};
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 use tokio::time::timeout;
@@ -72,11 +72,8 @@ impl LoneReplica {
             searched: Arc::default(),
         };
         let mapping = Arc::new(Mapping {
-            key_column: "id".into(),
-            key_type: KeyType::Text,
-            fields: Vec::new(),
             source: false,
-            sort: Vec::new(),
+            ..Mapping::plain(PrimaryKey::single("id", KeyType::Text), [])
         });
         let config = ReplicaConfig { shard: SHARD, dir: dir.join("shard"), mapping };
         let replica =

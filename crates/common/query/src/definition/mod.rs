@@ -1,0 +1,142 @@
+//! The body of `create_index`, checked against the table that it is for.
+
+mod fields;
+mod mapping_json;
+
+use serde_json::{Map, Value, json};
+use snapdex_schema::{
+    Column, Field, FieldType, IndexDefinition, IndexSort, Mapping, PrimaryKey, Result,
+};
+
+pub use self::mapping_json::mapping_json;
+use crate::json::read_object;
+use crate::limits::{MAX_FIELDS, MAX_KEYS, MAX_SHARDS};
+use crate::options::{JsonOptions, count, descending, fits, flag, object, text};
+
+const SETTINGS: &str = "number_of_shards number_of_replicas routing_column sort.field sort.order \
+    requests.cache.enable";
+
+/// Settings that tune OpenSearch and change no answer.
+const IGNORED_SETTINGS: &[&str] =
+    &["codec", "merge.*", "queries.cache.enabled", "refresh_interval", "translog.*"];
+
+/// Reads OpenSearch's create-index body for a table with these columns.
+pub fn parse_definition(
+    table: &str,
+    key_columns: &[&str],
+    columns: &[Column],
+    body: &str,
+) -> Result<IndexDefinition> {
+    let body = read_object(body)?;
+    let body = JsonOptions::of("create_index", &body, "settings mappings")?;
+    let mut flat = Map::new();
+    if let Some(settings) = body.read("settings", object)? {
+        flatten("", settings, &mut flat)?;
+    }
+    let settings = JsonOptions::of("settings", &flat, SETTINGS)?;
+
+    let key = primary_key(key_columns, columns)?;
+    let mut mapping = fields::mapping(key, columns, body.get("mappings").unwrap_or(&json!({})))?;
+    mapping.sort = index_sort(settings, &mapping)?;
+    let routing_column = settings.read("routing_column", text)?;
+    routing_column.map(|name| column(columns, name)).transpose()?;
+    let routing_column = routing_column.filter(|&name| Some(name) != mapping.key.only_column());
+    let within = |name, least: u16, most: u16, default| {
+        let given = settings.read(name, count)?.unwrap_or(default);
+        match u16::try_from(given) {
+            Ok(given) if (least..=most).contains(&given) => Ok(given),
+            _ => refuse!("[{name}] must be from {least} to {most}, not {given}"),
+        }
+    };
+    Ok(IndexDefinition {
+        name: table.to_owned(),
+        shards: within("number_of_shards", 1, MAX_SHARDS, 1)?,
+        replicas: within("number_of_replicas", 0, IndexDefinition::MAX_REPLICAS, 2)?,
+        routing_column: routing_column.map(String::from),
+        caches_counts: settings.read("requests.cache.enable", flag)?.unwrap_or(true),
+        mapping,
+    })
+}
+
+/// Refuses a definition that [`parse_definition`] cannot have made. The engine relies on these
+/// limits, so one that comes from another process is checked again.
+pub fn check_definition(definition: &IndexDefinition) -> Result<()> {
+    let IndexDefinition { shards, replicas, mapping, .. } = definition;
+    if !(1..=MAX_SHARDS).contains(shards) || *replicas > IndexDefinition::MAX_REPLICAS {
+        refuse!("an index cannot have {shards} shards with {replicas} replicas each");
+    }
+    let is_possible =
+        |field: &Field| !matches!(field.kind, FieldType::ScaledFloat { scale: 39.., .. });
+    if mapping.searchable().count().max(mapping.columns.len()) > MAX_FIELDS
+        || mapping.fields.len() > 2 * MAX_FIELDS
+        || !mapping.fields.iter().all(is_possible)
+    {
+        refuse!("the mapping has too many fields, or a decimal with too many digits");
+    }
+    let mut origins = mapping.fields.iter().flat_map(|field| &field.origins);
+    if origins.any(|origin| origin.column.index() >= mapping.columns.len()) {
+        refuse!("a field reads a column that the mapping does not have");
+    }
+    let can_sort = |key: &IndexSort| mapping.fields.get(key.field.index()).is_some_and(is_sortable);
+    if mapping.sort.len() > MAX_KEYS || !mapping.sort.iter().all(can_sort) {
+        refuse!("the index cannot be sorted by those fields");
+    }
+    Ok(())
+}
+
+fn is_sortable(field: &Field) -> bool {
+    !field.is_multi_valued && !matches!(field.kind, FieldType::Text | FieldType::Source)
+}
+
+fn primary_key(names: &[&str], columns: &[Column]) -> Result<PrimaryKey> {
+    let with_type = |&name: &&str| match column(columns, name)?.key_type() {
+        Some(kind) => Ok((name.to_owned(), kind)),
+        None => refuse!("the primary key [{name}] must be a bigint or a text"),
+    };
+    Ok(PrimaryKey { columns: names.iter().map(with_type).collect::<Result<_>>()? })
+}
+
+/// Gives every setting its dotted name, without `index.`, and drops the ignored ones.
+fn flatten(prefix: &str, nested: &Map<String, Value>, flat: &mut Map<String, Value>) -> Result<()> {
+    for (name, value) in nested {
+        let path = format!("{prefix}{name}");
+        let name = path.strip_prefix("index.").unwrap_or(&path);
+        if path.len() > 255 {
+            refuse!("[settings] does not support [{name}]");
+        } else if let Value::Object(inner) = value {
+            flatten(&format!("{path}."), inner, flat)?;
+        } else if !IGNORED_SETTINGS.iter().any(|ignored| fits(ignored, name))
+            && flat.insert(name.to_owned(), value.clone()).is_some()
+        {
+            refuse!("the setting [{name}] is given twice");
+        }
+    }
+    Ok(())
+}
+
+fn index_sort(settings: JsonOptions, mapping: &Mapping) -> Result<Vec<IndexSort>> {
+    let names = settings.list("sort.field");
+    let orders = settings.list("sort.order");
+    if names.len() > MAX_KEYS || (!orders.is_empty() && orders.len() != names.len()) {
+        refuse!("[sort.field] takes up to {MAX_KEYS} fields, and [sort.order] an order for each");
+    }
+    let key = |(place, name)| {
+        let name = text("sort.field", name)?;
+        let Some(field) = mapping.find(name) else {
+            refuse!("[sort.field] [{name}] is not mapped")
+        };
+        if !is_sortable(mapping.field(field)) {
+            refuse!("[sort.field] [{name}] must not be a text field or an array");
+        }
+        let order = orders.get(place).map(|order| descending("sort.order", order));
+        Ok(IndexSort { field, descending: order.transpose()?.unwrap_or(false) })
+    };
+    names.iter().enumerate().map(key).collect()
+}
+
+fn column<'a>(columns: &'a [Column], name: &str) -> Result<&'a Column> {
+    match columns.iter().find(|column| column.name == name) {
+        Some(column) => Ok(column),
+        None => refuse!("the table has no column [{name}]"),
+    }
+}

@@ -1,0 +1,207 @@
+//! A row as its fields see it. This is the only code that knows where a field's values come from.
+
+use std::borrow::Cow;
+use std::cell::OnceCell;
+
+use crate::json::{self, Members};
+use crate::scalar_text::{print_decimal, read_number};
+use crate::{ColumnType, Field, FieldId, FieldType, Mapping, Origin, Row, Value};
+
+/// A row, with its mapping.
+pub struct Document<'a> {
+    /// The mapping.
+    pub mapping: &'a Mapping,
+    /// The row.
+    pub row: &'a Row,
+    /// The outermost objects of each JSON column, which all its fields share.
+    objects: OnceCell<Vec<OnceCell<Vec<Members<'a>>>>>,
+}
+
+/// The values that one row has in one field. Only a multi-valued field has several.
+#[derive(Clone, Debug, PartialEq)]
+pub enum FieldValues<'a> {
+    /// There are none.
+    None,
+    /// One string.
+    Text(Cow<'a, str>),
+    /// Strings in their order, with their repeats, and with the NULLs of an SQL array.
+    Texts(Cow<'a, [Option<String>]>),
+    /// One number.
+    Number(Number),
+    /// Numbers in their order, with their repeats.
+    Numbers(Vec<Number>),
+}
+
+/// A value of a field that is not a string.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Number {
+    /// An integer; a decimal in units of its last digit; a date in microseconds; 0 or 1.
+    Exact(i128),
+    /// A double.
+    Double(f64),
+}
+
+impl<'a> Document<'a> {
+    /// It costs nothing until a field is read.
+    pub fn new(mapping: &'a Mapping, row: &'a Row) -> Self {
+        Document { mapping, row, objects: OnceCell::new() }
+    }
+
+    /// The row's values in a field. What the field's type cannot hold is left out, as with
+    /// OpenSearch's `ignore_malformed`: a JSON column promises nothing about its contents.
+    #[inline]
+    pub fn values(&self, id: FieldId) -> FieldValues<'a> {
+        let field = self.mapping.field(id);
+        let value = field.whole_column().and_then(|column| self.row.values.get(column.index()));
+        value.and_then(|value| as_it_is(field, value)).unwrap_or_else(|| self.converted(field))
+    }
+
+    fn converted(&self, field: &Field) -> FieldValues<'a> {
+        if field.kind == FieldType::Source {
+            let json = field.origins.first().and_then(|origin| self.source_json(origin));
+            return json.map_or(FieldValues::None, FieldValues::Text);
+        }
+        let mut texts = Vec::new();
+        field.origins.iter().for_each(|origin| self.add_texts(origin, &mut texts));
+        let mut numbers = texts.iter().filter_map(|text| read_number(text, field.kind));
+        match (field.kind.is_string(), field.is_multi_valued) {
+            _ if texts.is_empty() => FieldValues::None,
+            (true, true) => {
+                FieldValues::Texts(texts.into_iter().map(|it| Some(it.into())).collect())
+            }
+            (true, false) => FieldValues::Text(texts.swap_remove(0)),
+            (false, true) => FieldValues::Numbers(numbers.collect()),
+            (false, false) => numbers.next().map_or(FieldValues::None, FieldValues::Number),
+        }
+    }
+
+    /// Adds the text of each value at a place.
+    fn add_texts(&self, origin: &Origin, texts: &mut Vec<Cow<'a, str>>) {
+        match self.value(origin) {
+            Value::Json(json) if origin.path.is_empty() => {
+                texts.extend(json::elements(json).filter_map(json::scalar_text))
+            }
+            Value::Json(json) => {
+                let cells = || self.row.values.iter().map(|_| OnceCell::new()).collect();
+                let cell = &self.objects.get_or_init(cells)[origin.column.index()];
+                let mut add = |element| texts.extend(json::scalar_text(element));
+                json::visit(cell.get_or_init(|| json::objects(json)), &origin.path, &mut add);
+            }
+            Value::Texts(all) => texts.extend(all.iter().flatten().map(Cow::from)),
+            Value::Text(text) => texts.push(text.into()),
+            Value::Null => {}
+            Value::Bool(flag) => texts.push(flag.to_string().into()),
+            Value::Int(number) => texts.push(number.to_string().into()),
+            Value::Double(number) => texts.push(format!("{number:?}").into()),
+            Value::Decimal(units) => texts.push(self.decimal(origin, *units).into()),
+            Value::Date(micros) => {
+                let instant = jiff::Timestamp::from_microsecond(*micros).ok();
+                texts.extend(instant.map(|it| it.to_string().into()));
+            }
+        }
+    }
+
+    /// A column's value as `_source` shows it, unless it is NULL.
+    fn source_json(&self, origin: &Origin) -> Option<Cow<'a, str>> {
+        Some(match self.value(origin) {
+            Value::Null => return None,
+            Value::Json(json) => json.into(),
+            Value::Text(text) => serde_json::json!(text).to_string().into(),
+            Value::Texts(texts) => serde_json::json!(texts).to_string().into(),
+            Value::Decimal(units) => self.decimal(origin, *units).into(),
+            // Any field of such a column holds it unchanged.
+            Value::Bool(_) | Value::Int(_) | Value::Double(_) | Value::Date(_) => return None,
+        })
+    }
+
+    fn decimal(&self, origin: &Origin, units: i128) -> String {
+        let kind = self.mapping.column(origin.column).kind;
+        print_decimal(units, if let ColumnType::Numeric { scale } = kind { scale } else { 0 })
+    }
+
+    fn value(&self, origin: &Origin) -> &'a Value {
+        self.row.values.get(origin.column.index()).unwrap_or(&Value::Null)
+    }
+}
+
+/// The usual case, in which a column's value needs no conversion.
+#[inline]
+fn as_it_is<'a>(field: &Field, value: &'a Value) -> Option<FieldValues<'a>> {
+    use FieldType::*;
+    let exact = |number: i128| FieldValues::Number(Number::Exact(number));
+    Some(match (value, field.kind, field.is_multi_valued) {
+        (Value::Null, _, _) => FieldValues::None,
+        (Value::Text(text), Text | Keyword, false) => FieldValues::Text(text.into()),
+        (Value::Texts(texts), Text | Keyword, true) => FieldValues::Texts(texts.into()),
+        (&Value::Bool(flag), Boolean, false) => exact(flag.into()),
+        (&Value::Int(number), Long | Integer, false) => exact(number.into()),
+        (&Value::Date(micros), Date, false) => exact(micros.into()),
+        (&Value::Decimal(units), ScaledFloat { .. }, false) => exact(units),
+        (&Value::Double(number), Double, false) => FieldValues::Number(Number::Double(number)),
+        _ => return None,
+    })
+}
+
+impl FieldValues<'_> {
+    /// The strings, without NULLs.
+    #[inline]
+    pub fn texts(&self) -> impl Iterator<Item = &str> {
+        let (one, several): (_, &[_]) = match self {
+            FieldValues::Text(text) => (Some(text.as_ref()), &[]),
+            FieldValues::Texts(texts) => (None, texts),
+            FieldValues::None | FieldValues::Number(_) | FieldValues::Numbers(_) => (None, &[]),
+        };
+        one.into_iter().chain(several.iter().flatten().map(String::as_str))
+    }
+
+    /// The numbers.
+    #[inline]
+    pub fn numbers(&self) -> &[Number] {
+        match self {
+            FieldValues::Number(number) => std::slice::from_ref(number),
+            FieldValues::Numbers(numbers) => numbers,
+            FieldValues::None | FieldValues::Text(_) | FieldValues::Texts(_) => &[],
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Column, ColumnId, Key, KeyType, PrimaryKey};
+
+    /// The values of a field at a path in one JSON value, and what `_source` would show.
+    fn at(path: &str, kind: FieldType, json: &str) -> (Vec<String>, Vec<Number>) {
+        let origins = vec![Origin { column: ColumnId(0), path: path.into() }];
+        let fields = vec![Field { origins, ..Field::new("f", kind).multi_valued() }];
+        let columns = vec![Column::array("c", ColumnType::BigInt)];
+        let mapping = Mapping::new(PrimaryKey::single("id", KeyType::Int), columns, fields, true);
+        let row = Row { key: Key::Int(1), values: vec![Value::Json(json.into())] };
+        let document = Document::new(&mapping, &row);
+        let source = document.values(mapping.source_field(ColumnId(0)).unwrap());
+        assert_eq!(source, FieldValues::Text(json.into()));
+        let values = document.values(FieldId(0));
+        (values.texts().map(String::from).collect(), values.numbers().to_vec())
+    }
+
+    #[test]
+    fn a_path_finds_the_values_of_objects_and_arrays() {
+        let json =
+            r#"{"a": [{"b": "x"}, {"b": [["y", 1.50], null, {}]}, 3], "a.b": true, "b": "z"}"#;
+        assert_eq!(at("a.b", FieldType::Keyword, json).0, ["true", "x", "y", "1.50"]);
+        assert!(at("a.c", FieldType::Keyword, json).0.is_empty());
+        assert_eq!(at("a", FieldType::Keyword, r#"{"a": "old", "a": "\"new"}"#).0, ["\"new"]);
+    }
+
+    #[test]
+    fn what_a_field_cannot_hold_is_left_out() {
+        let json = r#"[7, "8", 9.0, 1.5, "many", true, 3000000000, null, 7]"#;
+        assert_eq!(at("", FieldType::Integer, json).1, [7, 8, 9, 7].map(Number::Exact));
+    }
+
+    #[test]
+    fn deep_nesting_is_read() {
+        let (open, close) = ("[".repeat(100_000), "]".repeat(100_000));
+        assert_eq!(at("a", FieldType::Keyword, &format!(r#"{{"a":{open}1{close}}}"#)).0, ["1"]);
+    }
+}

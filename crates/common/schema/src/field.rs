@@ -1,0 +1,200 @@
+//! A field: where its values come from, their type, and how they are stored.
+
+use serde::{Deserialize, Serialize};
+
+use crate::ColumnId;
+
+/// Something that a request can search, sort or aggregate.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Field {
+    /// Its whole name, such as `title.keyword` or `attrs.colour`.
+    pub name: String,
+    /// The type of its values.
+    pub kind: FieldType,
+    /// Where its values come from, in order.
+    pub origins: Vec<Origin>,
+    /// Whether a row can have several values.
+    pub is_multi_valued: bool,
+    /// Whether `_source` reads the field's column back from it. [`Mapping::new`](crate::Mapping::new)
+    /// decides.
+    pub is_source: bool,
+    /// What else the mapping says about it.
+    pub options: FieldOptions,
+}
+
+/// A place in a row.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Origin {
+    /// The column.
+    pub column: ColumnId,
+    /// The names that lead into a JSON value, joined by dots. It is empty for the whole value.
+    pub path: String,
+}
+
+/// A field's index in its mapping.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct FieldId(pub u16);
+
+/// The type of a field's values.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum FieldType {
+    /// Split into words, and scored.
+    Text,
+    /// Matched, sorted and counted whole.
+    Keyword,
+    /// A 64-bit integer.
+    Long,
+    /// A 32-bit integer.
+    Integer,
+    /// A 64-bit float.
+    Double,
+    /// An exact decimal of up to 38 digits.
+    ScaledFloat {
+        /// The digits after the point.
+        scale: u8,
+        /// As the mapping gave it. It rounds nothing: the column's own digits are indexed.
+        scaling_factor: f64,
+    },
+    /// True or false.
+    Boolean,
+    /// An instant, to the microsecond.
+    Date,
+    /// The JSON text of a column that no other field holds unchanged. It is stored as a text without
+    /// words, and no request can name it.
+    Source,
+}
+
+/// The options of a field, besides its type.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct FieldOptions {}
+
+/// How a field's values are stored. Code that depends only on this needs no change for a new field
+/// type.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FieldStorage {
+    /// Postings of the analysed terms, with frequencies and positions.
+    Text,
+    /// Postings of whole values, and a column of their ordinals.
+    Keyword {
+        /// Whether a row can have several values.
+        array: bool,
+    },
+    /// A numeric column of exact integers, in the type's own unit.
+    Integer,
+    /// A numeric column of doubles.
+    Double,
+}
+
+impl FieldId {
+    /// The id as an array index.
+    pub fn index(self) -> usize {
+        usize::from(self.0)
+    }
+}
+
+impl Origin {
+    /// The whole of a column.
+    pub fn of(column: ColumnId) -> Origin {
+        Origin { column, path: String::new() }
+    }
+}
+
+impl Field {
+    /// How many positions lie between two values of a text field, so that no phrase spans them.
+    pub const POSITION_GAP: u32 = 100;
+
+    /// A field with one value in each row, default options, and no origin yet.
+    pub fn new(name: impl Into<String>, kind: FieldType) -> Field {
+        Field {
+            name: name.into(),
+            kind,
+            origins: Vec::new(),
+            is_multi_valued: false,
+            is_source: false,
+            options: FieldOptions::default(),
+        }
+    }
+
+    /// The same, with several values in a row.
+    pub fn multi_valued(self) -> Field {
+        Field { is_multi_valued: true, ..self }
+    }
+
+    /// How its values are stored.
+    #[inline]
+    pub fn storage(&self) -> FieldStorage {
+        match self.kind {
+            FieldType::Text | FieldType::Source => FieldStorage::Text,
+            FieldType::Keyword => FieldStorage::Keyword { array: self.is_multi_valued },
+            FieldType::Double => FieldStorage::Double,
+            FieldType::Long
+            | FieldType::Integer
+            | FieldType::ScaledFloat { .. }
+            | FieldType::Boolean
+            | FieldType::Date => FieldStorage::Integer,
+        }
+    }
+
+    /// The column that it reads, if it reads the whole of one and nothing else.
+    #[inline]
+    pub fn whole_column(&self) -> Option<ColumnId> {
+        match self.origins.as_slice() {
+            [Origin { column, path }] if path.is_empty() => Some(*column),
+            _ => None,
+        }
+    }
+}
+
+impl FieldOptions {
+    /// Whether the field may hold other values than its column does, or fewer. An analyser does not
+    /// count, since a text is stored beside its words.
+    pub fn changes_values(&self) -> bool {
+        false
+    }
+}
+
+impl FieldType {
+    /// The type's name in a mapping.
+    pub fn name(self) -> &'static str {
+        match self {
+            FieldType::Text => "text",
+            FieldType::Keyword => "keyword",
+            FieldType::Long => "long",
+            FieldType::Integer => "integer",
+            FieldType::Double => "double",
+            FieldType::ScaledFloat { .. } => "scaled_float",
+            FieldType::Boolean => "boolean",
+            FieldType::Date => "date",
+            FieldType::Source => "_source",
+        }
+    }
+
+    /// Whether the type's values are strings, and not numbers.
+    #[inline]
+    pub fn is_string(self) -> bool {
+        matches!(self, FieldType::Text | FieldType::Keyword | FieldType::Source)
+    }
+
+    /// Whether the type's values are doubles. All other numbers are exact.
+    #[inline]
+    pub fn is_double(self) -> bool {
+        self == FieldType::Double
+    }
+
+    /// How many digits of the stored integer a response prints after the decimal point. A date is
+    /// stored in microseconds and printed in milliseconds.
+    #[inline]
+    pub fn printed_scale(self) -> u8 {
+        match self {
+            FieldType::ScaledFloat { scale, .. } => scale,
+            FieldType::Date => 3,
+            FieldType::Text
+            | FieldType::Keyword
+            | FieldType::Long
+            | FieldType::Integer
+            | FieldType::Double
+            | FieldType::Boolean
+            | FieldType::Source => 0,
+        }
+    }
+}

@@ -1,0 +1,270 @@
+//! Primary keys: how they are stored, and how they are written as `_id`.
+//!
+//! One integer column is stored as an integer, and one text column as its text. Any other key is
+//! packed into bytes that order as its columns do, one after another:
+//!
+//! | column | bytes |
+//! |---|---|
+//! | integer, time | its sign and length, and then as few digits as it needs, the highest first |
+//! | uuid | 19 digits |
+//! | text | itself, and a zero |
+//!
+//! A digit has seven bits. That keeps the bytes valid UTF-8, so segments and searches treat a packed
+//! key as they do a text.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Value;
+
+const DIGIT_BITS: u32 = 7;
+const UUID_DIGITS: u32 = u128::BITS.div_ceil(DIGIT_BITS);
+/// The first byte of 0. Longer numbers count up from it, and negative ones down from just below.
+const ZERO: u32 = 0x20;
+
+/// One row's primary key. Keys order in their own type: numbers by value, text bytewise.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Key {
+    /// A key of one integer column.
+    Int(i64),
+    /// Any other key, as order-preserving bytes. [`PrimaryKey::print`] makes its `_id`.
+    Text(String),
+}
+
+/// The columns of a table's primary key.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PrimaryKey {
+    /// Their names and types, in the key's order.
+    pub columns: Vec<(String, KeyType)>,
+}
+
+/// The type of one column of a primary key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum KeyType {
+    /// An integer of any width.
+    Int,
+    /// A text.
+    Text,
+    /// A `uuid`.
+    Uuid,
+}
+
+impl Key {
+    /// About how much memory the key takes, for bounding queues.
+    pub fn size_bytes(&self) -> usize {
+        size_of::<Key>() + if let Key::Text(text) = self { text.len() } else { 0 }
+    }
+}
+
+/// The key as it is stored, which is its `_id` only if it is one integer or one text.
+impl fmt::Display for Key {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Key::Int(key) => key.fmt(f),
+            Key::Text(key) => key.fmt(f),
+        }
+    }
+}
+
+impl PrimaryKey {
+    /// A key of one column.
+    pub fn single(column: impl Into<String>, kind: KeyType) -> PrimaryKey {
+        PrimaryKey { columns: vec![(column.into(), kind)] }
+    }
+
+    /// The name of its column, if it has only one.
+    pub fn only_column(&self) -> Option<&str> {
+        if let [(name, _)] = self.columns.as_slice() { Some(name) } else { None }
+    }
+
+    /// Whether its keys are [`Key::Int`].
+    pub fn is_integer(&self) -> bool {
+        matches!(self.columns.as_slice(), [(_, KeyType::Int)])
+    }
+
+    /// Whether a key's `_id` differs from what is stored.
+    #[inline]
+    pub fn is_packed(&self) -> bool {
+        !matches!(self.columns.as_slice(), [(_, KeyType::Int | KeyType::Text)])
+    }
+
+    /// The key of a row with these values in its columns, unless one is NULL or of the wrong type.
+    pub fn encode(&self, values: impl IntoIterator<Item = Value>) -> Option<Key> {
+        let mut values = values.into_iter();
+        if !self.is_packed() {
+            return match (values.next()?, self.is_integer()) {
+                (Value::Int(key), true) => Some(Key::Int(key)),
+                (Value::Text(key), false) => Some(Key::Text(key)),
+                _ => None,
+            };
+        }
+        let mut packed = String::new();
+        for (_, kind) in &self.columns {
+            kind.pack(&values.next()?, &mut packed)?;
+        }
+        Some(Key::Text(packed))
+    }
+
+    /// The key's `_id`: its column's text, or a JSON array of its columns' texts.
+    pub fn print(&self, key: &Key) -> String {
+        let (Key::Text(packed), true) = (key, self.is_packed()) else { return key.to_string() };
+        let mut rest = packed.as_str();
+        let texts = self.columns.iter().map_while(|(_, kind)| kind.unpack(&mut rest));
+        match self.only_column() {
+            Some(_) => texts.collect(),
+            None => texts.collect::<serde_json::Value>().to_string(),
+        }
+    }
+
+    /// The key with this `_id`. An `_id` is text, so `07` is not the key 7. But a uuid may be in
+    /// capitals, and an array may have spaces or bare numbers, as JSON encoders write it.
+    pub fn parse(&self, id: &str) -> Option<Key> {
+        if let [(_, kind)] = self.columns.as_slice() {
+            return self.encode([kind.read(id)?]);
+        }
+        let parts: Vec<serde_json::Value> = serde_json::from_str(id).ok()?;
+        if parts.len() != self.columns.len() {
+            return None;
+        }
+        self.encode(self.columns.iter().zip(&parts).map_while(|((_, kind), part)| {
+            kind.read(part.as_str().or(part.as_number().map(|number| number.as_str()))?)
+        }))
+    }
+
+    /// What picks a row's shard if no other column does. For a key of one column it is that column's
+    /// value, so that a filter on the column prunes shards too.
+    pub fn routing_value(&self, key: &Key) -> Value {
+        match (self.columns.as_slice(), key) {
+            (_, Key::Int(key)) => Value::Int(*key),
+            ([(_, kind)], _) => kind.read(&self.print(key)).unwrap_or(Value::Null),
+            (_, Key::Text(packed)) => Value::Text(packed.clone()),
+        }
+    }
+}
+
+impl KeyType {
+    fn pack(self, value: &Value, packed: &mut String) -> Option<()> {
+        match (self, value) {
+            (KeyType::Int, Value::Int(number)) => pack_integer(*number, packed),
+            (KeyType::Uuid, Value::Text(text)) => {
+                push_digits(read_uuid(text)?, UUID_DIGITS, packed)
+            }
+            (KeyType::Text, Value::Text(text)) if !text.contains('\0') => {
+                packed.extend([text, "\0"])
+            }
+            _ => return None,
+        }
+        Some(())
+    }
+
+    /// The text of the column that `rest` begins with.
+    fn unpack(self, rest: &mut &str) -> Option<String> {
+        Some(match self {
+            KeyType::Int => unpack_integer(rest)?.to_string(),
+            KeyType::Uuid => crate::scalar_text::print_uuid(take_digits(rest, 0, UUID_DIGITS)?),
+            KeyType::Text => {
+                let text;
+                (text, *rest) = rest.split_once('\0')?;
+                text.to_owned()
+            }
+        })
+    }
+
+    /// The column's value that has this text.
+    fn read(self, text: &str) -> Option<Value> {
+        match self {
+            KeyType::Int => {
+                text.parse().ok().filter(|it: &i64| it.to_string() == text).map(Value::Int)
+            }
+            KeyType::Text => Some(Value::Text(text.to_owned())),
+            KeyType::Uuid => Some(Value::Text(text.to_ascii_lowercase())),
+        }
+    }
+}
+
+fn read_uuid(text: &str) -> Option<u128> {
+    let has_groups = text.split('-').map(str::len).eq([8, 4, 4, 4, 12]);
+    let mut digits = text.chars().filter(|&it| it != '-').map(|it| it.to_digit(16));
+    digits.try_fold(0_u128, |all, digit| Some(all << 4 | u128::from(digit?))).filter(|_| has_groups)
+}
+
+fn pack_integer(number: i64, packed: &mut String) {
+    let magnitude = if number < 0 { !number } else { number };
+    let digits = (i64::BITS - magnitude.leading_zeros()).div_ceil(DIGIT_BITS);
+    push_digits((if number < 0 { ZERO - 1 - digits } else { ZERO + digits }).into(), 1, packed);
+    push_digits(number as u128, digits, packed);
+}
+
+fn unpack_integer(rest: &mut &str) -> Option<i64> {
+    let tag = take_digits(rest, 0, 1)? as u32;
+    let (sign, digits) = if tag < ZERO { (u128::MAX, ZERO - 1 - tag) } else { (0, tag - ZERO) };
+    Some(take_digits(rest, sign, digits)? as i64)
+}
+
+fn push_digits(number: u128, digits: u32, packed: &mut String) {
+    let digit = |place: u32| char::from((number >> (place * DIGIT_BITS)) as u8 & 0x7f);
+    packed.extend((0..digits).rev().map(digit));
+}
+
+/// Shifts the next digits into `start`.
+fn take_digits(rest: &mut &str, start: u128, digits: u32) -> Option<u128> {
+    let taken;
+    (taken, *rest) = rest.split_at_checked(digits as usize)?;
+    Some(taken.bytes().fold(start, |number, digit| number << DIGIT_BITS | u128::from(digit)))
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::scalar_text::print_uuid;
+
+    fn key_of(kinds: &[KeyType]) -> PrimaryKey {
+        PrimaryKey { columns: kinds.iter().map(|&kind| (String::new(), kind)).collect() }
+    }
+
+    fn columns() -> impl Strategy<Value = (String, i64, u128)> {
+        let integer = (any::<i64>(), 0..64_u32).prop_map(|(number, shift)| number >> shift);
+        ("[\u{1}\"é]{0,2}", integer, any::<u128>())
+    }
+
+    proptest! {
+        #[test]
+        fn packed_keys_order_as_their_columns_and_read_back(rows in [columns(), columns()]) {
+            let primary = key_of(&[KeyType::Text, KeyType::Int, KeyType::Uuid]);
+            let [a, b] = rows.clone().map(|(text, number, uuid)| {
+                let uuid = print_uuid(uuid);
+                let id = serde_json::json!([text, number.to_string(), uuid]).to_string();
+                let values = [Value::Text(text), Value::Int(number), Value::Text(uuid)];
+                let key = primary.encode(values).unwrap();
+                assert_eq!(primary.print(&key), id);
+                assert_eq!(primary.parse(&id).as_ref(), Some(&key));
+                key
+            });
+            prop_assert_eq!(a.cmp(&b), rows[0].cmp(&rows[1]));
+        }
+
+        #[test]
+        fn any_stored_key_can_be_printed(stored: String) {
+            let id = key_of(&[KeyType::Int, KeyType::Uuid]).print(&Key::Text(stored));
+            prop_assert!(id.starts_with('['));
+        }
+    }
+
+    #[test]
+    fn an_id_is_read_as_clients_write_it() {
+        let pair = key_of(&[KeyType::Int, KeyType::Text]);
+        assert_eq!(pair.print(&pair.parse(r#"[7, "eu"]"#).unwrap()), r#"["7","eu"]"#);
+        for id in [r#"["07","eu"]"#, r#"["7"]"#, r#"["7","eu",""]"#, r#"["7",null]"#, "7"] {
+            assert_eq!(pair.parse(id), None, "{id}");
+        }
+        let uuid = key_of(&[KeyType::Uuid]);
+        let id = "00000000-0000-4000-8000-00000000000a";
+        let key = uuid.parse(&id.to_uppercase()).unwrap();
+        assert_eq!(uuid.print(&key), id);
+        assert_eq!(uuid.routing_value(&key), Value::Text(id.into()));
+        assert_eq!(uuid.parse(&id[1..]), None);
+    }
+}

@@ -1,0 +1,131 @@
+//! The columns that an index reads, and the fields that it makes of them.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Column, ColumnId, ColumnType, Field, FieldId, FieldType, Key, Origin, PrimaryKey, Row,
+};
+
+/// What an index holds, and how.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Mapping {
+    /// The primary key. Its columns may be mapped too.
+    pub key: PrimaryKey,
+    /// The columns that any field reads. A [`Row`] has a value for each, and `_source` shows them.
+    pub columns: Vec<Column>,
+    /// The fields. Those of the type [`FieldType::Source`] come last.
+    pub fields: Vec<Field>,
+    /// Whether hits can carry `_source`.
+    pub source: bool,
+    /// The order of versions within a segment. It changes speed, never an answer.
+    pub sort: Vec<IndexSort>,
+}
+
+/// One key of the order within a segment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IndexSort {
+    /// A field with at most one value a row, and not `text`.
+    pub field: FieldId,
+    /// Whether the largest value comes first.
+    pub descending: bool,
+}
+
+impl Mapping {
+    /// A mapping with no sort. It decides where `_source` finds each column: in a field that holds it
+    /// unchanged, or else in one that is added for the purpose.
+    pub fn new(
+        key: PrimaryKey,
+        columns: Vec<Column>,
+        mut fields: Vec<Field>,
+        source: bool,
+    ) -> Self {
+        for (id, column) in (0..).map(ColumnId).zip(&columns) {
+            let holders = fields.iter_mut().filter(|field| holds_unchanged(field, id, column));
+            // A keyword's terms are stored anyway, whereas a text would be stored only for this.
+            match holders.min_by_key(|field| field.kind == FieldType::Text) {
+                Some(field) => field.is_source = true,
+                None if source => fields.push(Field {
+                    origins: vec![Origin::of(id)],
+                    is_source: true,
+                    ..Field::new(&column.name, FieldType::Source)
+                }),
+                None => {}
+            }
+        }
+        Mapping { key, columns, fields, source, sort: Vec::new() }
+    }
+
+    /// A mapping with `_source`, in which each field reads a column of its own name and type.
+    pub fn plain(key: PrimaryKey, fields: impl IntoIterator<Item = Field>) -> Self {
+        let with_column = |(id, field): (u16, Field)| {
+            let column = Column::new(&field.name, ColumnType::of_field(field.kind));
+            let column = Column { is_array: field.is_multi_valued, ..column };
+            (column, Field { origins: vec![Origin::of(ColumnId(id))], is_source: false, ..field })
+        };
+        let (columns, fields) = (0..).zip(fields).map(with_column).unzip();
+        Mapping::new(key, columns, fields, true)
+    }
+
+    /// The field with this id.
+    #[inline]
+    pub fn field(&self, id: FieldId) -> &Field {
+        &self.fields[id.index()]
+    }
+
+    /// The column with this id.
+    #[inline]
+    pub fn column(&self, id: ColumnId) -> &Column {
+        &self.columns[id.index()]
+    }
+
+    /// Every field that a segment stores, with its id.
+    pub fn iter(&self) -> impl Iterator<Item = (FieldId, &Field)> {
+        (0..).map(FieldId).zip(&self.fields)
+    }
+
+    /// The fields that a request can name.
+    pub fn searchable(&self) -> impl Iterator<Item = (FieldId, &Field)> {
+        self.iter().filter(|(_, field)| field.kind != FieldType::Source)
+    }
+
+    /// The id of the field with this name.
+    pub fn find(&self, name: &str) -> Option<FieldId> {
+        self.searchable().find(|(_, field)| field.name == name).map(|(id, _)| id)
+    }
+
+    /// The field that a column is read back from. There is one if the mapping has `_source`.
+    pub fn source_field(&self, column: ColumnId) -> Option<FieldId> {
+        let is_it = |field: &Field| field.is_source && field.whole_column() == Some(column);
+        // Most often each column has one field, so that their ids are the same.
+        if self.fields.get(column.index()).is_some_and(is_it) {
+            return Some(FieldId(column.0));
+        }
+        self.iter().find(|(_, field)| is_it(field)).map(|(id, _)| id)
+    }
+
+    /// Whether a text field keeps its text besides its words.
+    pub fn stores_text(&self, field: FieldId) -> bool {
+        self.source && self.field(field).is_source
+    }
+
+    /// The column that has exactly the values of a field, so that a value of one is a value of the other.
+    pub fn column_equal_to(&self, field: FieldId) -> Option<&Column> {
+        let field = self.field(field);
+        let id = field.whole_column()?;
+        Some(self.column(id)).filter(|column| holds_unchanged(field, id, column))
+    }
+
+    /// Whether `row` has this mapping's type of key and a value of the right type for each column.
+    pub fn fits(&self, row: &Row) -> bool {
+        self.key.is_integer() == matches!(row.key, Key::Int(_))
+            && row.values.len() == self.columns.len()
+            && self.columns.iter().zip(&row.values).all(|(column, value)| column.holds(value))
+    }
+}
+
+fn holds_unchanged(field: &Field, id: ColumnId, column: &Column) -> bool {
+    field.whole_column() == Some(id)
+        && field.is_multi_valued == column.is_array
+        && column.is_recoverable_from(field.kind)
+        && !field.options.changes_values()
+}
