@@ -18,8 +18,8 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [Intact logs and checkpoints were set aside as damaged after an error such as EACCES](intact-files-set-aside.md)
 - [Folders from between two restores discarded every commit since the second, and health was green](earlier-restore-explained-a-later-loss.md) **(partly fixed)**
 - [Two stores from before a reload replaced the live database of a cluster without indexes, and health was green](stores-from-before-a-reload-took-the-nodes.md)
-- [Stores that knew they had lost commits outvoted the only log that had them](latest-folder-outvoted-after-a-rollback.md) **(partly fixed)**
-- [After an upgrade, an abandoned folder of the previous release passed for a prefix of the live log](log-without-nonces-passed-for-a-prefix.md) **(partly fixed)**
+- [Stores that knew they had lost commits outvoted the only log that had them](latest-folder-outvoted-after-a-rollback.md)
+- [After an upgrade, an abandoned folder of the previous release passed for a prefix of the live log](log-without-nonces-passed-for-a-prefix.md)
 - [One store with a disk from before a restore took over, and every commit since the restore was lost](log-from-another-history.md)
 - [Two emptied stores elected a third that was behind, and nothing said that commits were gone](majority-of-stores-emptied.md)
 - [A store that had once been started on a copy made the loss of the other two look like a restore](moved-store-made-a-loss-a-restore.md)
@@ -134,7 +134,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [A node lost a SIGTERM if it restarted itself while saving its bookmark](sigterm-lost-in-a-restart.md)
 - [Stalls that simulations met once each](stalls-seen-once-in-simulations.md) **(partly fixed)**
 - [A store with a damaged checkpoint did not help to outvote an abandoned folder](damaged-checkpoint-outvoted-nobody.md) **(partly fixed)**
-- [Two stores waited for an operator when one came back with a backup from before the upgrade](two-stores-wait-for-a-folder-without-nonces.md) **(partly fixed)**
+- [Two stores waited for an operator when one came back with a backup from before the upgrade](two-stores-wait-for-a-folder-without-nonces.md)
 - [Two intact stores of three wait for the third, or for an operator](stores-wait-for-a-third.md) **(open)**
 - [A store that moves back waits for another, which cannot catch up without it](store-that-moves-back-waits-for-one-that-needs-it.md) **(open)**
 - [Backups from before the stores moved back do not start at the present addresses](backups-from-before-a-move-back-do-not-start.md) **(open)**

@@ -1,7 +1,7 @@
 # Stores that knew they had lost commits outvoted the only log that had them
 
 Harm: lost commit
-State: partly fixed
+State: fixed
 Found by: an independent tester of the operator's tools
 
 **How it showed.** Two stores were rolled back by snapshots, and the nodes reported the loss. The operator moved the latest folder of one back, as the status said. That store set the folder's files aside in `abandoned/`,
@@ -17,7 +17,10 @@ A latest folder that comes back before any node has shown the loss cannot be tol
 
 **Test.** In `tests/suite/store_histories.rs`: `the_latest_folder_of_one_store_undoes_a_rollback_of_two`, `an_operator_chooses_between_a_latest_folder_and_commits_since_the_rollback` and
 `a_latest_folder_that_was_set_aside_before_the_loss_was_found_can_be_moved_back`. Three more in the consensus crate's `simulation/restores.rs`. The model has the rule with two safeguards (`a_rollback`), and needs both.
-What remains is shown by `tests/known-issues/histories/a_latest_folder_is_set_aside_before_the_loss_is_shown.py`, which is expected to fail.
+
+**Later.** `snapdex accept-loss` still went on without the commits in `abandoned/`. It now asks each store for such folders, and is refused with the steps while there is one.
+A note in the folder exempts it if its store gave way to a log with all its commits, or if the database has since logged an acceptance that the folder lacks. A folder without a note counts.
+Moving the files back automatically was rejected: an unrelated folder would restart a store into a third history, on a command that is meant to end the wait.
 
 **Cost.** The peer protocol's version is 12, and a store's checkpoint has one more number, which an older one may lack. A store of another history gives way only once its peers have replayed their logs, which [a damaged checkpoint can prevent](damaged-checkpoint-outvoted-nobody.md).
 From the moment the latest folder is back until the command, the stores take no sessions, where they used to allow reads.

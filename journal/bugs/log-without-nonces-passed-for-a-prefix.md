@@ -1,7 +1,7 @@
 # After an upgrade, an abandoned folder of the previous release passed for a prefix of the live log
 
 Harm: lost commit
-State: partly fixed
+State: fixed
 Found by: an independent tester of the operator's tools
 
 **How it showed.** The stores were restored under the previous release, and then upgraded. One was given its folder from before the restore. Health was green, and when that store led, 21 of 50 commits were gone and 20 discarded rows were back.
@@ -18,3 +18,5 @@ What remains is shown there by `an_abandoned_disk_that_is_there_at_the_upgrade_i
 
 **Cost.** A store that comes back with any backup from before the upgrade sets it aside and copies a peer, where it used to catch up. So does one that restarts during the upgrade, before it has the first new entry.
 If two come back so, the stores report rival histories and wait for an operator. The only two stores [may wait](two-stores-wait-for-a-folder-without-nonces.md) if one does.
+
+**Later.** That rule and its tests are gone, and so is what remained: such a log is now [migrated](../migrating-format-6.md) when it is opened.

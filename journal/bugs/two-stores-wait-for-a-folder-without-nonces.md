@@ -1,7 +1,7 @@
 # Two stores waited for an operator when one came back with a backup from before the upgrade
 
 Harm: hang
-State: partly fixed
+State: fixed
 Found by: an independent tester of the fixes to the stores' histories
 
 **How it showed.** Health was green with two stores. One came back with its backup from before the upgrade, and the database stayed down, with rival histories.
@@ -17,3 +17,5 @@ Giving way to any peer that has nonces would lose commits. Let an upgrade be und
 `two_stores_go_on_when_both_restart_and_one_has_a_disk_without_nonces` in `consensus` is expected to fail.
 
 **Cost.** None.
+
+**Later.** That rule and its tests are gone. Such a log is now [migrated](../migrating-format-6.md) when it is opened, and is then compared like any other.

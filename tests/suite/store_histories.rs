@@ -276,6 +276,12 @@ fn a_latest_folder_that_was_set_aside_before_the_loss_was_found_can_be_moved_bac
     cluster.restart("node-1")?;
     expect_commits_to_be_refused(&cluster)?;
     ensure!(cluster.http(0).get("/_cluster/health")?.json()?.to_string().contains("abandoned/"));
+    wait_for("the command to name the folder", || {
+        let output = cluster.command(&["accept-loss"])?;
+        assert!(!output.status.success(), "the commit in the folder was given up");
+        ensure!(String::from_utf8(output.stderr)?.contains("store-1/abandoned/1 into their place"));
+        Ok(())
+    })?;
 
     restart(&cluster, &["store-1"], |_| {
         fs::remove_dir_all(dir.join("log"))?;

@@ -308,15 +308,6 @@ impl Group {
             true => histories[sound].covers_commits_of(&histories[peer]),
             false => self.members[sound].log.starts_with(&self.members[peer].log),
         };
-        let decides_alone = |peer: usize| {
-            self.members[peer].rejoin.is_recovered() || !scope.has(ProtocolSafeguard::RecoveredPeer)
-        };
-        if scope.is_restored
-            && scope.voters == 2
-            && (0..2).filter(is_sound_rival).any(decides_alone)
-        {
-            actions.push(Action::GiveWay(at));
-        }
         let outvotes = |deciding: MemberSet| {
             let counts = |&peer: &usize| {
                 is_sound(peer)

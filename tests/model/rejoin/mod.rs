@@ -147,11 +147,6 @@ pub enum ProtocolSafeguard {
     /// A member that knows of no loss gives way on the word of a superseded peer only if that peer has
     /// committed as much. It is not enough that their logs agree.
     SupersededPeerAhead,
-    /// One of two voters gives way to the other only if that has recovered. This is only an analogy
-    /// of the product's rule. Here the two logs conflict. There the log that gives way has no nonces,
-    /// and need not conflict. Logs without nonces are not modelled at all, so neither that rule nor
-    /// the outvoting of such a log by a majority (`History::predates_nonces_of`) is checked here.
-    RecoveredPeer,
 }
 
 impl ModelBounds {

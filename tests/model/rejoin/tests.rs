@@ -618,7 +618,6 @@ fn every_guard_is_needed() {
         (a_rollback(), NeededEntries, KEPT),
         (a_rollback_that_some_know_of(), CoveredCommits, LATEST_KEPT),
         (a_rollback_that_each_learns_of(1), SupersededPeerAhead, KEPT),
-        (a_restore_of_two(), RecoveredPeer, KEPT),
     ] {
         breaks(scope.without(guard), promise);
     }

@@ -1,4 +1,6 @@
-//! Folders that the previous release wrote, in format 6.
+//! Folders that earlier releases wrote.
+
+mod stores_of_format_6;
 
 use std::fs;
 use std::process::Command;

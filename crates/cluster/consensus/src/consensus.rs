@@ -27,6 +27,7 @@ use crate::driver::{
 };
 use crate::events;
 use crate::folder_id::{self, Birthmark};
+use crate::format6::LogWithoutNonces;
 use crate::group::{Events, Group};
 use crate::log_store::{LogFailure, LogStore};
 use crate::member::{Lineage, Member, MemberConfig, StoredLog, TICK_MS};
@@ -227,6 +228,14 @@ impl Consensus {
             _threads: self.0.clone(),
         };
         Ok((group.clone(), Events { group, event_receiver }))
+    }
+
+    /// The log of `group`, if it must be migrated before the group is joined.
+    pub fn log_without_nonces(&self, group: GroupId) -> Result<Option<LogWithoutNonces>, Error> {
+        let SharedRaftResources { dir, disk, groups, .. } = &*self.0;
+        let Some(GroupState::Stored) = groups.lock().get(&group).copied() else { return Ok(None) };
+        let damaged = |reason| Error::Damaged { dir: dir.clone(), reason };
+        Ok(LogWithoutNonces::find(disk, group, disk.load(group).map_err(damaged)?))
     }
 
     /// Stops this process's member of `group`, if it runs, and deletes its log.

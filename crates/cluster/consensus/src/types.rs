@@ -105,6 +105,8 @@ pub struct Status {
     /// What keeps it from taking part, other than silent peers. After [`RejoinObstacle::Foreign`]
     /// the caller must give up its log and its state, and join again.
     pub obstacle: Option<RejoinObstacle>,
+    /// Whether it is foreign because another log has all its commits, and those that it lacks.
+    pub is_superseded: bool,
     /// Whether it has rejoined a group that an operator restored, or told to accept a loss.
     pub went_back: bool,
     /// Whether its log ends before the caller's checkpoint, or begins after it, or ends before the

@@ -2,6 +2,10 @@
 //!
 //! A process uses a folder only if it is empty, or if its identity file names this member, this
 //! cluster and a format that it can read. The folder is then locked for as long as the process lives.
+//!
+//! A folder of an earlier format is marked with the present one at once, so that the release that
+//! wrote it refuses it from then on. The mark also names the earlier format, until the caller has
+//! migrated the files. So a migration that is cut short is run again at the next start.
 
 use std::fs::{self, File, Permissions, TryLockError};
 use std::io;
@@ -13,9 +17,9 @@ use serde::{Deserialize, Serialize};
 use crate::{Cluster, read_checksummed, write_atomically, write_checksummed};
 
 /// The version of the folder's layout.
-const FORMAT: u32 = 7;
-/// A store's files in this format can still be read. A node's cannot, but they can be recomputed.
-const PREVIOUS_FORMAT: u32 = 6;
+const FORMAT: u32 = 8;
+/// The earliest format that can be migrated.
+const OLDEST_FORMAT: u32 = 6;
 const IDENTITY: &str = "identity.json";
 /// A copy with a checksum. No peer can restore a folder's identity, so each file repairs the other.
 const SPARE_IDENTITY: &str = "identity.spare";
@@ -24,6 +28,7 @@ const SPARE_IDENTITY: &str = "identity.spare";
 #[derive(Debug)]
 pub struct DataFolder {
     path: PathBuf,
+    identity: FolderIdentity,
     _lock: File,
 }
 
@@ -35,9 +40,11 @@ pub struct FolderError {
     reason: String,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 struct FolderIdentity {
     format: u32,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    migrating_from: Option<u32>,
     cluster: String,
     member: String,
     /// For a store, the names of all the stores. Majorities are counted among these, so they must
@@ -48,7 +55,7 @@ struct FolderIdentity {
 impl DataFolder {
     /// Takes `path` for the member called `name`, making it if need be, and writes `pid` in it.
     pub fn claim(path: &Path, cluster: &Cluster, name: &str) -> Result<DataFolder, FolderError> {
-        claim(path, &FolderIdentity::new(cluster, name))
+        claim(path, FolderIdentity::new(cluster, name))
             .map_err(|error| FolderError { path: path.into(), reason: error.to_string() })
     }
 
@@ -56,9 +63,25 @@ impl DataFolder {
     pub fn path(&self) -> &Path {
         &self.path
     }
+
+    /// The earlier format that its files were in when it was claimed. They may be partly migrated.
+    pub fn migrating_from(&self) -> Option<u32> {
+        self.identity.migrating_from
+    }
+
+    /// Records that the files are in the present format. The migration must be durable by now.
+    pub fn finish_migration(&self) -> io::Result<()> {
+        if self.migrating_from().is_none() {
+            return Ok(());
+        }
+        write_identity(
+            &self.path,
+            &FolderIdentity { migrating_from: None, ..self.identity.clone() },
+        )
+    }
 }
 
-fn claim(path: &Path, identity: &FolderIdentity) -> io::Result<DataFolder> {
+fn claim(path: &Path, mut identity: FolderIdentity) -> io::Result<DataFolder> {
     fs::create_dir_all(path)?;
     let lock = File::open(path)?;
     lock.try_lock().map_err(|error| match error {
@@ -68,16 +91,19 @@ fn claim(path: &Path, identity: &FolderIdentity) -> io::Result<DataFolder> {
         TryLockError::Error(error) => error,
     })?;
     match read_checksummed(&path.join(SPARE_IDENTITY)).or_else(|_| fs::read(path.join(IDENTITY))) {
-        Ok(found) => {
-            match identity.check(&found).map_err(io::Error::other)? {
-                FORMAT => repair_identity(path, &found),
-                // The previous release must refuse the folder before this one writes to it.
-                _ => write_identity(path, identity)?,
+        Ok(text) => {
+            let found = identity.check(&text).map_err(io::Error::other)?;
+            if found.format == FORMAT {
+                identity.migrating_from = found.migrating_from;
+                repair_identity(path, &text);
+            } else {
+                identity.migrating_from = Some(found.format);
+                write_identity(path, &identity)?;
             }
         }
         Err(error) if error.kind() == io::ErrorKind::NotFound => {
             expect_empty(path)?;
-            write_identity(path, identity)?;
+            write_identity(path, &identity)?;
             File::open(path.join(".."))?.sync_all()?;
         }
         Err(error) => return Err(error),
@@ -90,7 +116,7 @@ fn claim(path: &Path, identity: &FolderIdentity) -> io::Result<DataFolder> {
     // On a full disk, overwriting the old file may be the only way to get a block. If that fails
     // too, the process should still start and report the problem.
     let _ = write_atomically(&file, pid.as_bytes()).or_else(|_| fs::write(&file, &pid));
-    Ok(DataFolder { path: path.into(), _lock: lock })
+    Ok(DataFolder { path: path.into(), identity, _lock: lock })
 }
 
 /// Keeps the machine's other users from everything in a folder. Only its owner can do that, and a
@@ -143,14 +169,15 @@ impl FolderIdentity {
         stores.sort();
         FolderIdentity {
             format: FORMAT,
+            migrating_from: None,
             cluster: cluster.name.clone(),
             member: member.into(),
             stores: if stores.iter().any(|store| store == member) { stores } else { Vec::new() },
         }
     }
 
-    /// Returns the format of a folder that this member may use.
-    fn check(&self, found: &[u8]) -> Result<u32, String> {
+    /// Returns the identity of a folder that this member may use.
+    fn check(&self, found: &[u8]) -> Result<FolderIdentity, String> {
         #[derive(Deserialize)]
         struct FormatHeader {
             format: u32,
@@ -159,7 +186,7 @@ impl FolderIdentity {
             format!("{IDENTITY} is damaged ({error}); empty the folder to refill it from its peers")
         };
         let FormatHeader { format } = serde_json::from_slice(found).map_err(damaged)?;
-        if ![FORMAT, PREVIOUS_FORMAT].contains(&format) {
+        if !(OLDEST_FORMAT..=FORMAT).contains(&format) {
             return Err(format!(
                 "it has format version {format}, and this release reads {FORMAT}; \
                  run the release that wrote it"
@@ -179,13 +206,13 @@ impl FolderIdentity {
                 found.stores.join(", ")
             ));
         }
-        if format == PREVIOUS_FORMAT && found.stores.is_empty() {
+        if format == OLDEST_FORMAT && found.stores.is_empty() {
             return Err(format!(
                 "it is a node's folder of format version {format}, and this release reads {FORMAT}; \
                  empty it, keep the stores' folders, and have the indexes rebuilt from their tables"
             ));
         }
-        Ok(format)
+        Ok(found)
     }
 }
 
@@ -234,6 +261,22 @@ mod tests {
         fs::remove_dir(path.join("identity.spare.new")).unwrap();
         fs::write(path.join(SPARE_IDENTITY), "damaged").unwrap();
         DataFolder::claim(path, &ours, "a").unwrap();
+    }
+
+    #[test]
+    fn a_migration_is_due_at_every_start_until_it_is_finished() {
+        let dir = tempfile::tempdir().unwrap();
+        let ours = cluster("shop", &["a"]);
+        let old = FolderIdentity { format: 7, ..FolderIdentity::new(&ours, "a") };
+        write_identity(dir.path(), &old).unwrap();
+        let claim = || DataFolder::claim(dir.path(), &ours, "a").unwrap();
+        for _ in 0..2 {
+            assert_eq!(claim().migrating_from(), Some(7));
+            let marked = fs::read(dir.path().join(IDENTITY)).unwrap();
+            assert_eq!(old.check(&marked).unwrap().format, FORMAT);
+        }
+        claim().finish_migration().unwrap();
+        assert_eq!(claim().migrating_from(), None);
     }
 
     #[test]

@@ -1,5 +1,6 @@
 //! Operators' maintenance requests, which every node and store handles.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -16,6 +17,7 @@ requests! {
     VouchForSurvivors = 61 => ();
     CheckDisk = 62 => DiskReport;
     AcceptLoss = 69 => ();
+    ListAbandoned = 68 => Result<Vec<PathBuf>, String>;
 }
 
 /// Removes all that can be removed, whether or not cleanup is on and however little it gains.
@@ -42,6 +44,10 @@ pub struct VouchForSurvivors;
 /// An operator's decision that the stores go on although commits may have been lost.
 #[derive(Serialize, Deserialize)]
 pub struct AcceptLoss;
+
+/// Asks a store for the folders that it has set aside, and that may have commits which were lost.
+#[derive(Serialize, Deserialize)]
+pub struct ListAbandoned;
 
 /// Asks how a process's disk is. It is answered even by one that could not start because of it.
 #[derive(Serialize, Deserialize)]

@@ -31,7 +31,7 @@ use snapdex_consensus::Options;
 use snapdex_disk::DiskMonitor;
 use snapdex_protocol::discovery::NodeDiscovery;
 use snapdex_protocol::failure_detector::FailureDetector;
-use snapdex_protocol::maintenance::{AcceptLoss, VouchForSurvivors};
+use snapdex_protocol::maintenance::{AcceptLoss, ListAbandoned, VouchForSurvivors};
 use snapdex_protocol::{Cluster, ClusterIdentity, DataFolder, Member, Network, Router, bind};
 use tokio::net::TcpListener;
 
@@ -122,12 +122,13 @@ async fn serve(
     let consensus = disk.open_log(&network, options).await?;
     let (replica, applying) =
         StoreReplica::join(folder.path(), disk, &network, &consensus, cluster).await?;
+    folder.finish_migration()?;
     let low_disk_task =
         low_disk::handle_low_disk(member.id(), disk.clone(), replica.clone(), network.clone());
     let catching_up = superseded::report_catching_up(cluster.clone(), replica.clone());
-    let group = replica.group.clone();
     let roll_call = RollCall::new(directory.clone());
-    let store = Arc::new(Store::new(member.id(), replica, network, memory.clone(), roll_call));
+    let store =
+        Arc::new(Store::new(member.id(), replica.clone(), network, memory.clone(), roll_call));
     let router = snapdex_link::routes(
         consensus.routes(directory.routes(Router::of(member.id()), None)),
         store.clone(),
@@ -135,6 +136,11 @@ async fn serve(
     let router =
         router.request_with(&consensus, async |consensus, VouchForSurvivors| consensus.vouch());
     let router = router.request_with(&store, async |store, AcceptLoss| store.accept_loss().await);
+    let files = (folder.path().to_owned(), replica.state.clone());
+    let router = router.request_with(&files, async |(dir, state), ListAbandoned| {
+        let found = abandoned::with_commits(&dir, &state.accepted_losses());
+        found.map_err(|error| format!("cannot read {}: {error}", dir.display()))
+    });
     let monitor = FailureDetector::new(member.id(), directory.clone());
     let monitored = store.clone();
     let leads_database = move || snapdex_link::Database::is_leading(&*monitored);
@@ -155,13 +161,13 @@ async fn serve(
     tokio::select! {
         error = applying => Err(error),
         error = superseded::wait(folder.path(), cluster, member) => Err(error),
-        () = group.found_foreign() => {
+        () = replica.group.found_foreign() => {
             tracing::error!(
                 "this store's files are of another history than the one that goes on: they are \
                  from before a restore, say, or lack commits that another store has; it starts \
                  again without them, and copies a peer"
             );
-            abandoned::set_aside_at_next_start(folder.path())?;
+            abandoned::set_aside_at_next_start(folder.path(), &replica.note_for_abandoning().await)?;
             Ok(())
         }
         ended = parts.join_next() => {

@@ -137,6 +137,11 @@ impl LogStore {
         }
     }
 
+    /// Makes one write durable, or marks the log as failed.
+    pub fn write_now(&self, group: GroupId, write: LogWrite) {
+        self.attempt("write", || self.write(vec![(group, LogChange::Write(write), ())], drop));
+    }
+
     fn write<T>(
         &self,
         changes: Vec<(GroupId, LogChange, T)>,
@@ -173,7 +178,7 @@ impl LogStore {
         key: &[u8],
     ) -> Result<T, String> {
         let Some(mut bytes) = self.engine.get(group.0, key) else { return Ok(T::default()) };
-        // Older folders lack up to three values at the end of a record, and a zero is their default.
+        // Folders of format 6 lack up to three values at the end of a record, and a zero is their default.
         bytes.extend([0, 0, 0]);
         postcard::from_bytes(&bytes).map_err(|_| damaged(group))
     }

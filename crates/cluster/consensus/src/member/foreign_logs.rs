@@ -5,11 +5,6 @@
 //! log grows, because a log that is behind the fork agrees with both branches. So a foreign log sets
 //! nobody's bounds, gets no vote and is given no entries.
 //!
-//! A log that a release without nonces wrote cannot be compared. It is trusted by the boots that are
-//! upgraded with it. If it turns up later, it counts as another history, but outvotes nobody. Of two
-//! voters, it gives way to the other if that has recovered, and so has all that the two have decided.
-//! One that has just started proves nothing: it may be the one with an abandoned disk.
-//!
 //! A group that has a witness can fork while both sides go on running (see `rejoin.rs`). There a
 //! leader is followed only once it has shown a history that reaches its term. And a partner that
 //! holds a promise may be the one that was left behind, so it says so only once it has attested.
@@ -103,8 +98,7 @@ impl Member {
         if greeting.history.is_well_formed() {
             let own = self.history();
             let is_foreign = conflict(&own, &greeting.history);
-            self.sessions.greeted(peer, greeting, &own, is_foreign);
-            let is_foreign = self.sessions.get(peer).is_some_and(|it| it.contradicts(&own));
+            self.sessions.greeted(peer, greeting, is_foreign);
             if is_foreign && self.options.has_witness && self.pairing.held_from(peer).is_some() {
                 self.note_attestation_request(peer);
             }
@@ -114,7 +108,8 @@ impl Member {
             let is_by_partner = greeting.standing == HistoryStanding::Sound
                 && promised
                     .is_some_and(|it| is_foreign || it.is_well_formed() && conflict(&own, it));
-            if is_by_partner || is_foreign && self.is_outvoted(&own) || self.is_ready_to_yield() {
+            self.is_superseded |= self.is_ready_to_yield();
+            if is_by_partner || is_foreign && self.is_outvoted(&own) || self.is_superseded {
                 self.is_foreign = true;
                 self.step_down();
             }
@@ -228,7 +223,7 @@ impl Member {
         let heard = sessions.filter(|session| session.was_heard_within(SILENCE_TICKS));
         let rivals = Vec::from_iter(heard.filter_map(|session| {
             let theirs = session.history()?;
-            (own.conflicts_with(theirs) || session.contradicts(own)).then_some((session, theirs))
+            own.conflicts_with(theirs).then_some((session, theirs))
         }));
         let is_sound = |session: &PeerSession| session.standing() == HistoryStanding::Sound;
         let sound = Vec::from_iter(rivals.iter().filter(|(session, _)| is_sound(session)));
@@ -239,8 +234,6 @@ impl Member {
         });
         let counted = Vec::from_iter(counted.map(|&(_, theirs)| theirs));
         history::is_agreeing_majority(&counted, members.len())
-            || members.len() == 2
-                && sound.iter().any(|(peer, theirs)| peer.voting && own.predates_nonces_of(theirs))
     }
 }
 

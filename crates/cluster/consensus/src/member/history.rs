@@ -46,8 +46,8 @@ pub struct TermStart {
     pub nonce: u64,
 }
 
-/// The terms of a log or a checkpoint, oldest first. Terms that a release without nonces led are
-/// not listed.
+/// The terms of a log or a checkpoint, oldest first. A log that went from folder format 6 to 7
+/// does not list its terms from before that.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Lineage {
     starts: Vec<TermStart>,
@@ -170,15 +170,6 @@ impl History {
             (None, Some(term)) => self.last.term >= term,
             (None, None) => false,
         }
-    }
-
-    /// Whether a release without nonces wrote all of this log, while `other` has committed a term
-    /// with one. Nothing then shows whether this log is behind the other, or of another history.
-    pub(super) fn predates_nonces_of(&self, other: &History) -> bool {
-        let first = other.lineage.starts().first();
-        self.last.index > 0
-            && self.lineage.starts().is_empty()
-            && first.is_some_and(|start| other.committed_in(start.index).is_some())
     }
 
     /// Whether both logs are known to have the same entries up to `index`.

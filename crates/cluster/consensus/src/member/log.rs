@@ -122,6 +122,14 @@ impl RaftLogMetadata {
 }
 
 impl StoredLog {
+    /// Whether it is of folder format 6. A log that is being refilled may have no nonce yet either,
+    /// if its source began in that format.
+    pub fn predates_nonces(&self) -> bool {
+        self.last > 0
+            && self.meta.lineage.starts().is_empty()
+            && self.hard.provenance != LogProvenance::Refilling
+    }
+
     /// Whether the hard state, the metadata and the last index agree.
     pub fn is_consistent(&self) -> bool {
         let RaftLogMetadata { base, runs, memberships, lineage, .. } = &self.meta;
@@ -366,12 +374,5 @@ impl raft::Storage for GroupLog {
             0 => Err(StorageError::SnapshotTemporarilyUnavailable.into()),
             _ => Ok(wire::snapshot(self.base(), MemberId(to))),
         }
-    }
-}
-
-#[cfg(test)]
-impl RaftLogMetadata {
-    pub fn forget_lineage(&mut self) {
-        self.lineage = Lineage::default();
     }
 }

@@ -120,6 +120,8 @@ pub struct Member {
     completeness: Option<Completeness>,
     /// Whether its log or its checkpoint has turned out to be of another history.
     is_foreign: bool,
+    /// Whether it is foreign because it has given way to a log with the commits that it lacks.
+    is_superseded: bool,
     compared: ComparedLog,
     /// The commit index at the last flush, and the term by which that entry was committed.
     known_commit: (u64, u64),
@@ -210,6 +212,7 @@ impl Member {
             completeness: (!provenance.is_guarded()).then_some(Completeness::Complete),
             provenance,
             is_foreign,
+            is_superseded: false,
             compared: ComparedLog::default(),
             known_commit,
             is_abstaining: false,
@@ -237,6 +240,7 @@ impl Member {
             leader: self.leader(),
             voting: is_active && self.is_voter(self.me()),
             obstacle: self.obstacle(),
+            is_superseded: self.is_superseded,
             went_back: self.provenance.went_back,
             needs_checkpoint: self.needs_checkpoint(),
             needs_attestation: self.needs_attestation(),

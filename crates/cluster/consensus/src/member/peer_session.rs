@@ -48,8 +48,6 @@ pub struct PeerSession {
     greeting_age_ticks: u32,
     /// Whether that history conflicts with this member's.
     is_foreign: bool,
-    /// Whether one of the two logs has predated the other's nonces ever since these boots met.
-    is_incomparable: bool,
     /// The last challenge before this boot of the peer first asked for an attestation.
     pub asked_after: Option<Challenge>,
     /// Whether this boot of the peer was running when every folder was found to be a copy.
@@ -96,19 +94,9 @@ impl PeerSessions {
         Some(session.admit(envelope, &mut self.issued))
     }
 
-    /// Records the history that `peer` has shown. Two boots that could once compare their logs stay
-    /// comparable, so that neither an upgrade nor a refill is cut short before its first nonce.
-    pub fn greeted(
-        &mut self,
-        peer: MemberId,
-        greeting: &Greeting,
-        own: &History,
-        is_foreign: bool,
-    ) {
+    /// Records the history that `peer` has shown.
+    pub fn greeted(&mut self, peer: MemberId, greeting: &Greeting, is_foreign: bool) {
         if let Some(session) = self.all.iter_mut().find(|session| session.peer == peer) {
-            let theirs = &greeting.history;
-            session.is_incomparable = (session.is_incomparable || session.history.is_none())
-                && (own.predates_nonces_of(theirs) || theirs.predates_nonces_of(own));
             session.history = Some(greeting.history.clone());
             session.standing = greeting.standing;
             session.greeting_age_ticks = 0;
@@ -162,7 +150,6 @@ impl PeerSession {
             standing: HistoryStanding::Unknown,
             greeting_age_ticks: 0,
             is_foreign: false,
-            is_incomparable: false,
             asked_after: None,
             shares_restore: false,
         }
@@ -182,14 +169,7 @@ impl PeerSession {
     }
 
     pub fn is_foreign(&self) -> bool {
-        self.is_foreign || self.is_incomparable
-    }
-
-    /// Whether its history counts against `own`. One without nonces counts against no later one.
-    pub fn contradicts(&self, own: &History) -> bool {
-        self.history.as_ref().is_some_and(|theirs| {
-            self.is_foreign || self.is_incomparable && own.predates_nonces_of(theirs)
-        })
+        self.is_foreign
     }
 
     pub fn was_heard_within(&self, ticks: u32) -> bool {

@@ -7,12 +7,12 @@ use std::time::Duration;
 use axum::extract::State;
 use serde::Deserialize;
 use serde_json::json;
-use snapdex_protocol::maintenance::{AcceptLoss, VouchForSurvivors};
+use snapdex_protocol::maintenance::{AcceptLoss, ListAbandoned, VouchForSurvivors};
 use snapdex_protocol::status::{NodeReport, RejoinObstacle, StoreReport};
 use snapdex_protocol::to_database::GetStoreReport;
 use snapdex_protocol::to_node::GetNodeReport;
-use snapdex_protocol::{Cluster, Member, MemberId};
-use snapdex_schema::ErrorKind;
+use snapdex_protocol::{Cluster, Member, MemberId, Network};
+use snapdex_schema::{Error, ErrorKind};
 
 use super::request::{HandlerResult, HttpRequest};
 use crate::node::Node;
@@ -127,10 +127,31 @@ pub async fn accept_loss(State(node): State<Arc<Node>>, call: HttpRequest) -> Ha
     } else if reporter(RejoinObstacle::MajorityLost).is_none() {
         Err(ErrorKind::Invalid.because("no store is waiting for a loss to be accepted"))?;
     }
+    for store in stores.iter().filter(|store| reports.contains_key(&store.id())) {
+        expect_no_abandoned_commits(network, store).await?;
+    }
     let told = network.call_all(&stores, &AcceptLoss, TIMEOUT).await;
     let told = stores.iter().filter(|store| told.contains_key(&store.id()));
     let names: Vec<_> = told.map(|store| &store.name).collect();
     call.reply(json!({"accepted_by": names}).to_string())
+}
+
+async fn expect_no_abandoned_commits(network: &Network, store: &Member) -> Result<(), Error> {
+    let name = &store.name;
+    let listed = network.call_all(std::slice::from_ref(store), &ListAbandoned, TIMEOUT).await;
+    let listed = listed.into_values().next().unwrap_or(Err("it does not answer".into()));
+    let refusal = match listed.as_deref() {
+        Ok([]) => return Ok(()),
+        Ok([.., folder]) => format!(
+            "{name} has set aside {folder}, which may have the missing commits. To get them back, \
+             stop {name}, move log and checkpoint out of its folder, move those in {folder} into \
+             their place, and start it. To give them up, move {folder} out of abandoned/. Then run \
+             this command again",
+            folder = folder.display()
+        ),
+        Err(error) => format!("{name} may have set aside the missing commits, but {error}"),
+    };
+    Err(ErrorKind::Invalid.because(refusal))
 }
 
 fn members(cluster: &Cluster) -> Vec<Member> {

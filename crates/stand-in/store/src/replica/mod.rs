@@ -8,6 +8,7 @@ pub mod abandoned;
 mod ancestry;
 mod checkpoints;
 mod cleaner;
+mod format6;
 mod large_commits;
 mod state;
 mod throttled_file;
@@ -26,7 +27,7 @@ use snapdex_protocol::{Cluster, Member, Network};
 use snapdex_runtime::priority::Priority;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
-use tokio::task::{JoinSet, yield_now};
+use tokio::task::{JoinSet, block_in_place, yield_now};
 use tokio::time::sleep;
 
 use self::checkpoints::{CheckpointManager, CheckpointOutcome, UninstalledCheckpointFile};
@@ -82,6 +83,18 @@ impl StoreReplica {
         status.voting && !status.needs_checkpoint
     }
 
+    /// What is known of its files, which have turned out to be of another history.
+    pub async fn note_for_abandoning(&self) -> abandoned::Note {
+        if self.group.status().borrow().is_superseded {
+            return abandoned::Note::Superseded;
+        }
+        // A foreign member applies nothing more.
+        match self.state.log_index() >= self.group.progress().await.commit {
+            true => abandoned::Note::Outvoted { accepted_losses: self.state.accepted_losses() },
+            false => abandoned::Note::Unknown,
+        }
+    }
+
     /// Loads the checkpoint and joins the Raft group. The log is applied until the returned future
     /// is dropped. That future resolves only if applying fails.
     pub async fn join(
@@ -95,6 +108,9 @@ impl StoreReplica {
         let (mut checkpoints, loaded) =
             CheckpointManager::open(dir, disk, network, state.checkpoint_input()).await?;
         state.restore(loaded);
+        if let Some(log) = consensus.log_without_nonces(GROUP)? {
+            block_in_place(|| format6::migrate(log, &state, &mut checkpoints))?;
+        }
         checkpoints.count_items(state.items());
         let members: Vec<_> = cluster.stores.iter().map(Member::id).collect();
         let (group, events) =

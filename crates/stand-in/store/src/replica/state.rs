@@ -230,6 +230,14 @@ struct CheckpointMetadata {
 }
 
 impl LogOperation {
+    /// The operations in an entry of the log. Raft's own entries are empty.
+    pub fn decode(entry: &[u8]) -> Result<Vec<LogOperation>> {
+        match entry {
+            [] => Ok(Vec::new()),
+            _ => postcard::from_bytes(entry).context("it is not a list of operations"),
+        }
+    }
+
     /// Whether a log that has it must not be given up for one that lacks it.
     fn is_irreplaceable(&self) -> bool {
         use LogOperation::{AcceptLoss, Commit, CommitLarge, CommitLater};
@@ -283,6 +291,10 @@ impl ReplicatedState {
         *self.loss.lock()
     }
 
+    pub fn accepted_losses(&self) -> Vec<u64> {
+        self.ancestry.lock().accepted_losses.clone()
+    }
+
     pub fn completeness(&self) -> Completeness {
         if !self.loss().are_commits_missing {
             return Completeness::Complete;
@@ -293,6 +305,10 @@ impl ReplicatedState {
 
     pub fn lineage(&self) -> Lineage {
         self.lineage.lock().clone()
+    }
+
+    pub fn set_lineage(&self, lineage: Lineage) {
+        *self.lineage.lock() = lineage;
     }
 
     /// Records the term of the entry that is about to be applied.
@@ -312,13 +328,10 @@ impl ReplicatedState {
         while self.database().position().0 < position.0 && applied.changed().await.is_ok() {}
     }
 
-    /// Applies the next entry of the committed log. Raft's own entries are empty.
+    /// Applies the next entry of the committed log.
     pub fn apply(&self, log_index: u64, entry: &[u8]) -> Result<()> {
         debug_assert!(log_index > self.log_index(), "entry {log_index} is applied twice");
-        let operations: Vec<LogOperation> = match entry {
-            [] => Vec::new(),
-            _ => postcard::from_bytes(entry).context("it is not a list of operations")?,
-        };
+        let operations = LogOperation::decode(entry)?;
         if operations.iter().any(LogOperation::is_irreplaceable) {
             *self.last_irreplaceable_entry.lock() = log_index;
         }

@@ -78,13 +78,6 @@ impl Disk {
         Disk { stored: StoredLog::default(), entries: BTreeMap::new(), ..self.copied() }
     }
 
-    /// The disk as a release without nonces would have left it.
-    pub fn without_nonces(&self) -> Disk {
-        let mut disk = Disk { lineage: Lineage::default(), ..self.clone() };
-        disk.stored.meta.forget_lineage();
-        disk
-    }
-
     fn write(&mut self, write: LogWrite) {
         if write.reset {
             self.entries.clear();
