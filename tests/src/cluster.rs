@@ -91,6 +91,11 @@ impl Options {
         self.stores(1).flag("--postgres").env("SNAPDEX_EXTENSION", extension())
     }
 
+    /// With this many standbys of that PostgreSQL, `store-2` and so on.
+    pub fn standbys(self, standbys: usize) -> Self {
+        self.flag(&format!("--standbys={standbys}"))
+    }
+
     /// With a Larkspur catalogue of this many rows, indexed.
     pub fn demo(self, rows: u64) -> Self {
         Options { demo_rows: Some(rows), ..self }
@@ -203,6 +208,12 @@ impl Cluster {
     /// A session on the leading store, once there is one.
     pub fn sql(&self) -> Result<Sql> {
         Ok(self.find_leader()?.1)
+    }
+
+    /// A session on one store, which may be a standby, once that takes one.
+    pub fn sql_on(&self, name: &str) -> Result<Sql> {
+        let any = connection_string(&[self.process(name)?]) + " target_session_attrs=any";
+        wait_for("the store to take a session", || Sql::connect(&any))
     }
 
     /// The name of the leading store, once there is one.
@@ -411,5 +422,7 @@ fn connection_string(stores: &[&Process]) -> String {
     let (hosts, ports): (Vec<_>, Vec<_>) =
         stores.iter().filter_map(|store| store.address.rsplit_once(':')).unzip();
     let login = format!("user=postgres password={} dbname=postgres", sql_password());
-    format!("host={} port={} {login}", hosts.join(","), ports.join(","))
+    let has_standbys = stores.iter().any(|store| store.flag("--standby-of").is_ok());
+    let primary = if has_standbys { " target_session_attrs=read-write" } else { "" };
+    format!("host={} port={} {login}{primary}", hosts.join(","), ports.join(","))
 }

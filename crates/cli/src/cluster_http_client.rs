@@ -15,6 +15,7 @@ use reqwest::{Method, RequestBuilder};
 use serde_json::Value;
 use tokio::time::{sleep, timeout};
 use tokio_postgres::NoTls;
+use tokio_postgres::config::TargetSessionAttrs;
 
 use crate::cluster_manifest::{Manifest, Role};
 use crate::credentials::ClientCredentials;
@@ -113,9 +114,20 @@ impl ClusterHttpClient {
     /// Opens a SQL session on the leading store.
     pub async fn session(&self) -> Result<tokio_postgres::Client> {
         ensure!(!self.stores.is_empty(), "no store's address is known; give --sql");
-        let session =
-            first_success(&self.stores, 0, |store| connect(self.login.clone(), store)).await;
+        let mut login = self.login.clone();
+        if self.stores.len() > 1 {
+            // A standby of PostgreSQL takes sessions too.
+            login.target_session_attrs(TargetSessionAttrs::ReadWrite);
+        }
+        let session = first_success(&self.stores, 0, |store| connect(login.clone(), store)).await;
         Ok(session.context("no store takes a session")?.1)
+    }
+
+    /// Opens a SQL session on one store, which may be a standby.
+    pub async fn session_on(&self, store: &str) -> Result<tokio_postgres::Client> {
+        connect(self.login.clone(), store)
+            .await
+            .with_context(|| format!("{store} takes no session"))
     }
 
     async fn ask_any(&self, method: Method, path: &str, body: &str) -> Result<Value> {

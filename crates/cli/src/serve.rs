@@ -98,10 +98,15 @@ pub struct StoreArguments {
     /// Run a PostgreSQL with the extension instead, as `snapdex dev --postgres` does. It is only for
     /// trying things out
     // This sets up a PostgreSQL with no work by hand, and is not meant to gain speed. It is off
-    // because that is one server with no standby. Leave it to `dev --postgres` to turn on. See
+    // because nobody has tuned or backs up that server. Leave it to `dev --postgres` to turn on. See
     // journal/testing-beside-postgres.md.
     #[arg(long, conflicts_with_all = ["max_tables", "max_changes", "open_on_loopback"])]
     postgres: bool,
+    /// Make that PostgreSQL a streaming standby of whichever of these servers is the primary. An
+    /// empty folder is filled with a base backup
+    #[arg(long, value_name = "HOST:PORT,…", value_delimiter = ',', value_parser = parse_address)]
+    #[arg(requires = "postgres")]
+    standby_of: Vec<String>,
     #[command(flatten)]
     member: MemberArguments,
 }
@@ -253,7 +258,8 @@ pub async fn store(arguments: StoreArguments) -> Result<()> {
     let MemberSettings { cluster, name, dir, clients: sql, is_open_on_loopback, listen, .. } =
         arguments.member.resolve(MemberRole::Store, arguments.sql)?;
     if arguments.postgres {
-        match postgres::run(postgres::Config { cluster, dir, sql, listen }).await? {}
+        let standby_of = arguments.standby_of;
+        match postgres::run(postgres::Config { cluster, dir, sql, listen, standby_of }).await? {}
     }
     let [max_tables_bytes, max_changes_bytes, session_memory_bytes] =
         [arguments.max_tables, arguments.max_changes, arguments.session_memory]

@@ -10,7 +10,7 @@ use nix::sys::signal::kill;
 use nix::unistd::Pid;
 use snapdex_tests::{Cluster, Signal, binary, wait_for};
 
-use super::{create_index, with_items};
+use super::{create_index, wait_until, with_items};
 use crate::command_line::{assert_refused, printed, try_everything};
 
 #[test]
@@ -48,6 +48,28 @@ fn dev_stops_postgres_under_its_clients_and_resumes_with_its_data() -> Result<()
     cluster.signal_dev(Signal::SIGKILL)?;
     cluster.restart_all()?;
     cluster.verify("items")
+}
+
+#[test]
+fn dev_starts_standbys_that_follow_whichever_server_is_the_primary() -> Result<()> {
+    let cluster = Cluster::options().postgres().nodes(1).standbys(2).start()?;
+    assert_eq!(cluster.stores().len(), 3);
+    cluster.sql()?.run("CREATE TABLE notes (id bigint); INSERT INTO notes VALUES (1)")?;
+    assert!(cluster.signal_dev(Signal::SIGTERM)?.success());
+    assert!(cluster.processes().iter().all(|process| !process.is_alive()));
+    cluster.restart_all()?;
+
+    let mut second = cluster.sql_on("store-2")?;
+    let has_rows = |rows| format!("SELECT count(*) = {rows} FROM notes");
+    wait_until(&mut second, &has_rows(1))?;
+    cluster.kill("store-3")?;
+    cluster.sql()?.run("INSERT INTO notes VALUES (2)")?;
+    wait_until(&mut second, &has_rows(2))?;
+    cluster.kill("store-1")?;
+    assert_eq!(second.value("SELECT pg_promote(wait_seconds => 120)")?, "t");
+    second.run("INSERT INTO notes VALUES (3)")?;
+    cluster.restart("store-3")?;
+    wait_until(&mut cluster.sql_on("store-3")?, &has_rows(3))
 }
 
 #[test]
@@ -89,6 +111,7 @@ fn dev_says_what_is_missing() -> Result<()> {
     let cluster = Cluster::options().nodes(1).stores(1).start()?;
     cluster.signal_dev(Signal::SIGTERM)?;
     assert_refused(cluster.command(&["dev", "--postgres"])?, "made without --postgres");
+    assert_refused(cluster.command(&["dev", "--standbys=1"])?, "--standbys needs --postgres");
     Ok(())
 }
 

@@ -41,6 +41,9 @@ pub struct DevTopology {
     pub demo: Option<DemoLoadProgress>,
     #[serde(default)]
     pub database: DatabaseKind,
+    /// The stores that began as standbys of PostgreSQL. They follow the others in numbering.
+    #[serde(default)]
+    pub standbys: u16,
 }
 
 /// The kind of database that the stores run.
@@ -49,7 +52,7 @@ pub struct DevTopology {
 pub enum DatabaseKind {
     #[default]
     StandIn,
-    /// A single PostgreSQL server, whatever `--stores` says.
+    /// One PostgreSQL server and its standbys, whatever `--stores` says.
     Postgres,
 }
 
@@ -77,7 +80,7 @@ impl DevFolder {
         }
         let topology = match fs::read(path.join(TOPOLOGY_FILE)) {
             Ok(saved) => DevTopology::resume(&saved, arguments),
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(DevTopology::new(arguments)),
+            Err(error) if error.kind() == ErrorKind::NotFound => DevTopology::new(arguments),
             Err(error) => Err(error.into()),
         };
         Ok(DevFolder { path, topology: topology.with_context(context)?, _lock: lock })
@@ -136,12 +139,12 @@ impl DevFolder {
 }
 
 impl DevTopology {
-    fn new(arguments: &Arguments) -> DevTopology {
+    fn new(arguments: &Arguments) -> Result<DevTopology> {
         let (database, stores) = match arguments.postgres {
             true => (DatabaseKind::Postgres, 1),
             false => (DatabaseKind::StandIn, arguments.stores.unwrap_or(3)),
         };
-        DevTopology {
+        Ok(DevTopology {
             cluster: format!("dev-{:08x}", rand::random::<u32>()),
             nodes: arguments.nodes.unwrap_or(3),
             stores,
@@ -149,7 +152,8 @@ impl DevTopology {
             port: arguments.port.unwrap_or(9200),
             demo: None,
             database,
-        }
+            standbys: standbys(database, 0, arguments)?,
+        })
     }
 
     /// Reads the saved topology and applies `arguments`, which may change ports and zones or add
@@ -178,7 +182,22 @@ impl DevTopology {
             nodes: arguments.nodes.unwrap_or(nodes),
             zones: arguments.zones.or(topology.zones),
             port: arguments.port.unwrap_or(topology.port),
+            standbys: standbys(database, topology.standbys, arguments)?,
             ..topology
         })
     }
+}
+
+/// How many standbys a cluster is to have that had `before`.
+fn standbys(database: DatabaseKind, before: u16, arguments: &Arguments) -> Result<u16> {
+    let standbys = arguments.standbys.unwrap_or(before);
+    ensure!(
+        standbys == 0 || database == DatabaseKind::Postgres,
+        "--standbys needs --postgres; the stand-in database is replicated by --stores"
+    );
+    ensure!(
+        standbys >= before,
+        "its cluster has --standbys {before}, which can only grow; leave it out to resume it"
+    );
+    Ok(standbys)
 }

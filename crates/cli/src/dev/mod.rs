@@ -78,6 +78,10 @@ pub struct Arguments {
     // costs.
     #[arg(long)]
     postgres: bool,
+    /// Number of streaming standbys of that PostgreSQL. A larger number than before adds standbys
+    /// [default: none, or as before]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(process_plan::STANDBYS))]
+    standbys: Option<u16>,
 }
 
 pub async fn run(arguments: Arguments) -> Result<()> {
@@ -133,13 +137,14 @@ async fn serve(
     }
 
     let client = ClusterHttpClient::of(&manifest)?;
+    let standbys = &client.stores[home.topology().stores.into()..];
     let prepare = async {
-        wait_until_ready(&client).await;
+        wait_until_ready(&client, standbys).await;
         if arguments.no_cleanup {
             set_cleanup(&client, false).await?;
         }
         if demo::load(home, &client, arguments.demo).await? {
-            wait_until_ready(&client).await;
+            wait_until_ready(&client, standbys).await;
         }
         anyhow::Ok(())
     };
@@ -161,12 +166,12 @@ async fn serve(
     }
 }
 
-/// Waits until health is green and the database accepts sessions. It regularly prints why it is
+/// Waits until health is green and the database and its standbys accept sessions. It regularly prints why it is
 /// waiting.
-async fn wait_until_ready(client: &ClusterHttpClient) {
+async fn wait_until_ready(client: &ClusterHttpClient, standbys: &[String]) {
     let spinner = spinner("Waiting for the cluster");
     let mut next_warning = Instant::now() + WARNING_INTERVAL;
-    while let Err(error) = check_ready(client).await {
+    while let Err(error) = check_ready(client, standbys).await {
         if Instant::now() >= next_warning {
             spinner.suspend(|| warn(format_args!("Still waiting: {error:#}")));
             next_warning += WARNING_INTERVAL;
@@ -175,7 +180,7 @@ async fn wait_until_ready(client: &ClusterHttpClient) {
     }
 }
 
-async fn check_ready(client: &ClusterHttpClient) -> Result<()> {
+async fn check_ready(client: &ClusterHttpClient, standbys: &[String]) -> Result<()> {
     let health = client.get("/_cluster/health").await?;
     if health["status"] != "green" {
         let details = format!("snapdex status --http {}", client.nodes[0]);
@@ -184,5 +189,8 @@ async fn check_ready(client: &ClusterHttpClient) -> Result<()> {
     let enrolled = health["number_of_nodes"].as_u64().unwrap_or(0);
     ensure!(enrolled >= client.nodes.len() as u64, "only {enrolled} nodes have joined");
     client.session().await?;
+    for standby in standbys {
+        client.session_on(standby).await?;
+    }
     Ok(())
 }

@@ -17,6 +17,7 @@ use crate::retry::retry;
 
 pub const NODES: RangeInclusive<i64> = 1..=200;
 pub const STORES: RangeInclusive<i64> = 1..=50;
+pub const STANDBYS: RangeInclusive<i64> = 0..=9;
 pub const FIRST_PORTS: RangeInclusive<i64> = 1..=65_535 - 499;
 
 /// A process that has just been killed holds its ports until the kernel has cleaned it up.
@@ -36,6 +37,7 @@ pub fn plan(home: &DevFolder) -> Result<Manifest> {
     ensure!(
         NODES.contains(&topology.nodes.into())
             && STORES.contains(&topology.stores.into())
+            && STANDBYS.contains(&topology.standbys.into())
             && FIRST_PORTS.contains(&topology.port.into()),
         "dev.json in {} is damaged",
         home.path().display()
@@ -47,8 +49,8 @@ pub fn plan(home: &DevFolder) -> Result<Manifest> {
     let nodes = nodes(topology);
     let stores = stores(topology);
     let all_nodes = members(&nodes);
-    let all_stores = members(&stores);
-    let cluster = ["--cluster", &topology.cluster, "--nodes", &all_nodes, "--stores", &all_stores];
+    let (founders, standbys) = stores.split_at(topology.stores.into());
+    let cluster = ["--cluster", &topology.cluster, "--nodes", &all_nodes];
 
     let process = |place: &MemberAddresses, role: Role| {
         let (verb, clients) = match role {
@@ -64,7 +66,16 @@ pub fn plan(home: &DevFolder) -> Result<Manifest> {
             DatabaseKind::Postgres => (verb == "store").then_some("--postgres"),
         };
         let command = own.into_iter().chain(zone).chain(kind).chain(secret).chain(cluster);
-        let command = command.map(String::from).collect();
+        let mut command: Vec<_> = command.map(String::from).collect();
+        if standbys.iter().any(|standby| standby.name == place.name) {
+            // The first server comes last, because it still calls itself a primary after a failover.
+            let others = stores.iter().rev().filter(|other| other.name != place.name);
+            let others: Vec<_> = others.map(|other| other.clients.as_str()).collect();
+            command.extend(["--stores".into(), members(std::slice::from_ref(place))]);
+            command.extend(["--standby-of".into(), others.join(",")]);
+        } else {
+            command.extend(["--stores".into(), members(founders)]);
+        }
         Ok(Process { name: place.name.clone(), role, pid: 0, dir, command })
     };
     let stores = stores.iter().map(|at| process(at, Role::Store { sql: at.clients.clone() }));
@@ -101,7 +112,8 @@ fn nodes(topology: &DevTopology) -> Vec<MemberAddresses> {
 }
 
 fn stores(topology: &DevTopology) -> Vec<MemberAddresses> {
-    places("store", topology.stores, topology.port + 400, topology.port + 450)
+    let count = topology.stores + topology.standbys;
+    places("store", count, topology.port + 400, topology.port + 450)
 }
 
 fn places(kind: &str, count: u16, client_port: u16, peer_port: u16) -> Vec<MemberAddresses> {

@@ -135,7 +135,8 @@ impl ChildProcesses {
     }
 
     fn is_postmaster(&self, command: &[OsString]) -> bool {
-        matches!(command, [_, label] if *label == postgres::label(&self.cluster, &self.home.join("store-1")))
+        let start = postgres::label(&self.cluster, &self.home.join("store-"));
+        matches!(command, [_, label] if label.as_encoded_bytes().starts_with(start.as_encoded_bytes()))
     }
 
     fn reap(&mut self) -> Option<ProcessExit> {
@@ -195,6 +196,7 @@ mod tests {
         assert!(!owns("snapdex node --dir /copy/node-1 --cluster dev-1"));
         assert!(!owns("snapdex node --dir /data/node-1 --cluster dev-2"));
         assert!(owns("postgres --dev.store=dev-1:/data/store-1"));
+        assert!(owns("postgres --dev.store=dev-1:/data/store-2"));
         assert!(!owns("postgres --dev.store=dev-1:/copy/store-1"));
         assert!(!owns("grep -- --dir /data/node-1 --cluster dev-1"));
     }

@@ -19,11 +19,12 @@ pub fn text(home: &DevFolder, client: &ClusterHttpClient, has_demo: bool) -> Str
     let nodes = count(topology.nodes, "search node");
     let psql = psql(&client.stores);
     let file = |name| quote(&home.path().join(name));
+    let primary = if topology.standbys > 0 { "PGTARGETSESSIONATTRS=primary " } else { "" };
     let (stores, psql, curl) = match topology.database {
         DatabaseKind::StandIn => (count(topology.stores, "store"), psql, "curl -s".into()),
         DatabaseKind::Postgres => (
             "PostgreSQL".into(),
-            format!("PGPASSFILE={} {psql} -U postgres", file(PGPASS_FILE)),
+            format!("PGPASSFILE={} {primary}{psql} -U postgres", file(PGPASS_FILE)),
             format!("curl -s -H @{}", file(SEARCH_HEADER_FILE)),
         ),
     };

@@ -1,10 +1,11 @@
-//! `snapdex store --postgres`: a PostgreSQL to try the extension on, as a cluster's one store.
+//! `snapdex store --postgres`: a PostgreSQL to try the extension on, as a cluster's store.
 //!
 //! ```text
 //!   DIR/pid          the postmaster's
 //!   DIR/data/        PostgreSQL's own folder, made by initdb if there is none
 //!   DIR/store.conf   settings, written at each start; ALTER SYSTEM overrules them
 //!   DIR/secret       a copy of the cluster's secret, which the server's user can read
+//!   DIR/pgpass       the password with which a standby reaches its primary
 //!   DIR/extension/   a copy of a checkout's build, if that is what it loads
 //! ```
 //!
@@ -15,12 +16,14 @@
 //! where that user may not pass through the folders above it.
 
 mod installation;
+mod standby;
 
 use std::convert::Infallible;
 use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io::{self, Seek, Write};
 use std::os::fd::AsRawFd;
+use std::os::unix::fs::DirBuilderExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -68,6 +71,8 @@ pub struct Config {
     pub sql: String,
     /// What it binds for the nodes, if not the address that they are given.
     pub listen: Option<String>,
+    /// Where the servers that it may follow take sessions, if it begins as a standby.
+    pub standby_of: Vec<String>,
 }
 
 struct PostgresServer {
@@ -88,7 +93,9 @@ pub async fn run(config: Config) -> Result<Infallible> {
     server.write_settings(&config)?;
     server.copy_extension().context("cannot copy the extension")?;
     server.copy_secret(&config.cluster.secret).context("cannot copy the secret")?;
-    if !server.dir.join("data/PG_VERSION").exists() {
+    if !config.standby_of.is_empty() {
+        server.prepare_standby(&config).await?;
+    } else if !server.dir.join("data/PG_VERSION").exists() {
         server.initialise()?;
     }
     server.chown_to_server("data")?;
@@ -147,7 +154,7 @@ impl PostgresServer {
     }
 
     fn write_settings(&self, config: &Config) -> Result<()> {
-        let Config { cluster, sql, listen, .. } = config;
+        let Config { cluster, sql, listen, standby_of, .. } = config;
         let (host, port) = split_address(sql)?;
         let member = |member: &Member| format!("{}={}", member.name, member.address);
         let nodes: Vec<_> = cluster.nodes.iter().map(member).collect();
@@ -160,6 +167,10 @@ impl PostgresServer {
             ("snapdex.store", member(&cluster.stores[0])),
         ];
         settings.extend(listen.clone().map(|listen| ("snapdex.listen", listen)));
+        if !standby_of.is_empty() {
+            settings.push(("primary_conninfo", self.primary_conninfo(standby_of)?));
+            settings.push(("wal_receiver_create_temp_slot", "on".into()));
+        }
         settings.extend(SETTINGS.map(|(name, value)| (name, value.into())));
         if self.installation.build.is_some() {
             let root = self.path("extension");
@@ -176,10 +187,7 @@ impl PostgresServer {
     /// Initialises the database under a temporary name, so that a partly initialised one is never
     /// started.
     fn initialise(&self) -> Result<()> {
-        let draft = self.dir.join("data.new");
-        _ = fs::remove_dir_all(&draft);
-        fs::create_dir(&draft)?;
-        self.chown_to_server("data.new")?;
+        let draft = self.make_draft()?;
         let options = ["--username=postgres", "--auth=reject", "--encoding=UTF8", "--locale=C"];
         finish(self.command("initdb", "data.new").args(options).arg("--no-sync"))?;
         let mut settings = File::options().append(true).open(draft.join("postgresql.conf"))?;
@@ -190,7 +198,21 @@ impl PostgresServer {
         let mut renumber = self.command("pg_resetwal", "data.new");
         finish(renumber.args(["--next-oid=16384", &self.path("data.new")]))?;
         self.run_alone("data.new", &["-F", "postgres"], "CREATE EXTENSION snapdex")?;
-        sync_everything(&draft)?;
+        self.keep_draft(&draft)
+    }
+
+    /// Makes the empty folder `data.new`.
+    fn make_draft(&self) -> Result<PathBuf> {
+        let draft = self.dir.join("data.new");
+        _ = fs::remove_dir_all(&draft);
+        fs::DirBuilder::new().mode(0o700).create(&draft)?;
+        self.chown_to_server("data.new")?;
+        Ok(draft)
+    }
+
+    /// Makes it the data folder.
+    fn keep_draft(&self, draft: &Path) -> Result<()> {
+        sync_everything(draft)?;
         fs::rename(draft, self.dir.join("data"))?;
         Ok(self.handle.sync_all()?)
     }
@@ -202,6 +224,10 @@ impl PostgresServer {
         // The record is inside `data`, so that it stays true of a copy.
         let record = "data/snapdex-password";
         if fs::read(self.dir.join(record)).is_ok_and(|recorded| recorded == password.as_bytes()) {
+            return Ok(());
+        }
+        if self.dir.join("data/standby.signal").exists() {
+            // It cannot be written, and gets the password from its primary.
             return Ok(());
         }
         // A statement may be logged, so it has only the password's hash.
