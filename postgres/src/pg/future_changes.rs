@@ -20,21 +20,12 @@ use std::ptr::null_mut;
 
 use pgrx::pg_sys;
 
-use super::wal::{self, Lsn};
-use super::{ChangedRowCounts, Snapshot, Table, transaction};
+use super::heap_page::PageChanges;
+use super::{ChangedRowCounts, Snapshot, Table, transaction, wal};
 use crate::xid::Xid;
 
 /// The other transactions that a table's rows name, and that had not ended when it was read.
 pub struct RunningTransactions(BTreeSet<Xid>);
-
-/// What one page says of the changes that were made to it.
-struct PageChanges {
-    lsn: Lsn,
-    /// The transactions that made or ended its versions.
-    xids: Vec<u32>,
-    /// The multixacts of which a member ended one.
-    multixacts: Vec<u32>,
-}
 
 impl RunningTransactions {
     /// Reads the whole table, which the caller's lock keeps `VACUUM` from shortening. An error says
@@ -51,8 +42,7 @@ impl RunningTransactions {
         for page in 0..table.pages() {
             pgrx::check_for_interrupts!();
             // Each counter is read after the page, so it is beyond whatever a real writer put there.
-            let PageChanges { lsn, mut xids, multixacts } =
-                PageChanges::read(table, page, strategy);
+            let PageChanges { lsn, mut xids, multixacts } = read_page(table, page, strategy);
             for multixact in multixacts {
                 let Some(updaters) = updaters(multixact) else {
                     return Err(format!(
@@ -61,7 +51,6 @@ impl RunningTransactions {
                 };
                 xids.extend(updaters);
             }
-            xids.retain(|&xid| xid >= pg_sys::FirstNormalTransactionId.into());
             xids.dedup();
             let next = transaction::next_xid();
             for low_bits in xids {
@@ -99,56 +88,22 @@ impl RunningTransactions {
     }
 }
 
-impl PageChanges {
-    fn read(table: &Table, page: u32, strategy: pg_sys::BufferAccessStrategy) -> PageChanges {
-        let fork = pg_sys::ForkNumber::MAIN_FORKNUM;
-        let mode = pg_sys::ReadBufferMode::RBM_NORMAL;
-        // SAFETY: the page exists, and is locked while it is read. Each normal line pointer of a
-        // heap's page leads to a header.
-        unsafe {
-            let buffer = pg_sys::ReadBufferExtended(table.0, fork, page, mode, strategy);
-            pg_sys::LockBuffer(buffer, pg_sys::BUFFER_LOCK_SHARE as _);
-            let page = pg_sys::BufferGetPage(buffer);
-            let halves = (*page.cast::<pg_sys::PageHeaderData>()).pd_lsn;
-            let lsn = Lsn(u64::from(halves.xlogid) << 32 | u64::from(halves.xrecoff));
-            let mut changes = PageChanges { lsn, xids: Vec::new(), multixacts: Vec::new() };
-            for offset in 1..=pg_sys::PageGetMaxOffsetNumber(page) {
-                let pointer = pg_sys::PageGetItemId(page, offset);
-                if (*pointer).lp_flags() == pg_sys::LP_NORMAL {
-                    changes.add(pg_sys::PageGetItem(page, pointer).cast());
-                }
-            }
-            pg_sys::UnlockReleaseBuffer(buffer);
-            changes
-        }
-    }
-
-    /// Adds the ids on which a version's visibility depends. The others may be of any age.
-    ///
-    /// # Safety
-    /// `header` is in a page that is locked.
-    unsafe fn add(&mut self, header: pg_sys::HeapTupleHeader) {
-        // SAFETY: the caller guarantees this, and a stored version has the heap's fields.
-        let (flags, ids) = unsafe { (u32::from((*header).t_infomask), (*header).t_choice.t_heap) };
-        // Both a frozen version and an aborted one have this flag.
-        if flags & pg_sys::HEAP_XMIN_INVALID == 0 {
-            self.xids.push(ids.t_xmin.into());
-        }
-        // A lock from before PostgreSQL 9.3, which `pg_upgrade` keeps, lacks `HEAP_XMAX_LOCK_ONLY`.
-        let is_old_lock = flags & (pg_sys::HEAP_XMAX_IS_MULTI | pg_sys::HEAP_LOCK_MASK)
-            == pg_sys::HEAP_XMAX_EXCL_LOCK;
-        if is_old_lock || flags & (pg_sys::HEAP_XMAX_INVALID | pg_sys::HEAP_XMAX_LOCK_ONLY) != 0 {
-            return;
-        }
-        match flags & pg_sys::HEAP_XMAX_IS_MULTI {
-            0 => self.xids.push(ids.t_xmax.into()),
-            _ => self.multixacts.push(ids.t_xmax.into()),
-        }
+/// Reads a page through the shared buffers.
+fn read_page(table: &Table, page: u32, strategy: pg_sys::BufferAccessStrategy) -> PageChanges {
+    let fork = pg_sys::ForkNumber::MAIN_FORKNUM;
+    let mode = pg_sys::ReadBufferMode::RBM_NORMAL;
+    // SAFETY: the page exists, and is locked while it is read.
+    unsafe {
+        let buffer = pg_sys::ReadBufferExtended(table.0, fork, page, mode, strategy);
+        pg_sys::LockBuffer(buffer, pg_sys::BUFFER_LOCK_SHARE as _);
+        let changes = PageChanges::of(&*pg_sys::BufferGetPage(buffer).cast());
+        pg_sys::UnlockReleaseBuffer(buffer);
+        changes
     }
 }
 
 /// The members of a multixact that changed a row, or `None` if it has not been created.
-fn updaters(multixact: u32) -> Option<Vec<u32>> {
+pub fn updaters(multixact: u32) -> Option<Vec<u32>> {
     // SAFETY: the members are allocated for us if there are any, and are copied before they are freed.
     unsafe {
         if !pg_sys::MultiXactIdPrecedes(multixact.into(), pg_sys::ReadNextMultiXactId()) {

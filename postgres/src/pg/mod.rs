@@ -13,10 +13,12 @@
 
 mod client_output;
 mod future_changes;
+pub mod heap_page;
 mod hooks;
 mod indexes_table;
 mod invalidation;
 mod lock_reserve;
+mod logged_changes;
 mod planner;
 mod primary_key_check;
 mod progress;
@@ -25,6 +27,7 @@ mod row_counts;
 pub mod shared_memory;
 mod snapshot;
 mod table;
+mod table_file;
 mod table_identity;
 mod toast_index;
 pub mod transaction;
@@ -40,7 +43,7 @@ use pgrx::pg_sys;
 pub use snapdex_relay::backend::{BackendProcess, BackendTransaction};
 
 pub use self::client_output::NonBlockingOutput;
-pub use self::future_changes::RunningTransactions;
+pub use self::future_changes::{RunningTransactions, updaters};
 pub use self::hooks::{
     FunctionCall, Hooks, TransactionEvent, command_depth, install_hooks, is_altering_or_truncating,
     is_moving_rows, is_nested_in_alteration, is_preloading, reserve_settings, rewritten_table,
@@ -48,6 +51,7 @@ pub use self::hooks::{
 pub use self::indexes_table::IndexesTable;
 pub use self::invalidation::{InvalidatedTables, has_altered_a_table, listen_for_invalidations};
 pub use self::lock_reserve::try_reserve_locks;
+pub use self::logged_changes::LoggedChange;
 pub use self::planner::install_planner_hook;
 pub use self::primary_key_check::{PrimaryKeyCheck, is_only_row_with_key};
 pub use self::progress::BuildProgress;
@@ -58,6 +62,7 @@ pub use self::snapshot::{
     processes,
 };
 pub use self::table::{Attribute, LockMode, Table, TableId};
+pub use self::table_file::TableFile;
 pub use self::table_identity::{
     DatabaseId, TableIdentity, TableStorage, has_own_catalogue_rows, try_lock_system_catalogues,
 };

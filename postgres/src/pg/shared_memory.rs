@@ -25,6 +25,8 @@ pub struct RelaySharedCounters {
     captures: AtomicU64,
     /// The highest `xmin` of any pin so far, open or not.
     newest_pin: AtomicU64,
+    /// Whether a relay has durably noted the recovery with which this memory began.
+    pub has_noted_recovery: AtomicBool,
 }
 
 /// Keeps the next incarnation from beginning, while a writer of this one commits.

@@ -72,8 +72,8 @@ pub struct TableIdentity {
 /// The file that has a table's rows.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TableStorage {
-    tablespace: u32,
-    relfilenode: u32,
+    pub(super) tablespace: u32,
+    pub(super) relfilenode: u32,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]

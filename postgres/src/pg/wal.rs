@@ -33,7 +33,7 @@ const XLOG_DBASE_DROP: u32 = 0x20;
 const PAGE_BYTES: u64 = pg_sys::XLOG_BLCKSZ as u64;
 /// Records up to this long are always read, so that PostgreSQL checks them.
 const MAX_SHORT_RECORD_BYTES: u32 = 64 << 10;
-/// The resource managers whose records [`WalReader::decode`] looks at.
+/// The resource managers whose records [`decode`] looks at.
 const MANAGERS: [u32; 3] = [RmgrIds::RM_XLOG_ID, RmgrIds::RM_XACT_ID, RmgrIds::RM_DBASE_ID];
 
 /// A log sequence number: a byte position in the WAL.
@@ -125,6 +125,12 @@ pub fn end() -> Lsn {
     Lsn(unsafe { pg_sys::GetXLogInsertRecPtr() })
 }
 
+/// Where the WAL ended when the server last recovered, unless it started without a recovery.
+pub fn recovery_end() -> Option<Lsn> {
+    // SAFETY: it takes its own lock.
+    Some(Lsn(unsafe { pg_sys::GetXLogReplayRecPtr(null_mut()) })).filter(|end| end.0 != 0)
+}
+
 pub fn timeline() -> Timeline {
     let mut number = 0;
     // SAFETY: recovery is over.
@@ -160,9 +166,18 @@ impl WalReader {
         &mut self,
         mut take: impl FnMut(DecodedRecord) -> Result<(), String>,
     ) -> Result<(), String> {
+        let near = next_xid();
+        self.read_raw(|record| decode(record, near)?.map_or(Ok(()), &mut take))
+    }
+
+    /// The same, with each record as PostgreSQL has it. The long ones that are skipped never change
+    /// a table's page.
+    pub(super) fn read_raw(
+        &mut self,
+        mut take: impl FnMut(&pg_sys::DecodedXLogRecord) -> Result<(), String>,
+    ) -> Result<(), String> {
         // SAFETY: recovery is over.
         let flushed = Lsn(unsafe { pg_sys::GetFlushRecPtr(null_mut()) });
-        let near = next_xid();
         let read_all = AssertUnwindSafe(|| {
             while self.next < flushed {
                 match self.headers.skip(self.next, flushed) {
@@ -171,7 +186,8 @@ impl WalReader {
                         // SAFETY: a record begins or ends there.
                         unsafe { pg_sys::XLogBeginRead(self.state, next.0) };
                     }
-                    Ok(None) if self.advance()? => self.decode(near)?.map_or(Ok(()), &mut take)?,
+                    // SAFETY: a record has just been read.
+                    Ok(None) if self.advance()? => take(unsafe { &*(*self.state).record })?,
                     Ok(None) | Err(IncompleteWalRecord::NotFlushed) => break,
                 }
                 pgrx::check_for_interrupts!();
@@ -206,52 +222,51 @@ impl WalReader {
         }
         Ok(false)
     }
+}
 
-    fn decode(&self, near: Xid) -> Result<Option<DecodedRecord>, String> {
-        // SAFETY: a record has just been read, and its kind says what its data is.
-        unsafe {
-            let record = &*(*self.state).record;
-            let info = record.header.xl_info;
-            let data = record.main_data;
-            let widen = |xid: pg_sys::TransactionId| near.nearest(xid.into());
-            let manager = u32::from(record.header.xl_rmid);
-            let own = widen(record.header.xl_xid);
-            if manager == RmgrIds::RM_XLOG_ID
-                && u32::from(info) & pg_sys::XLR_RMGR_INFO_MASK == pg_sys::XLOG_NOOP
-                && !data.is_null()
-            {
-                let bytes =
-                    std::slice::from_raw_parts(data.cast::<u8>(), record.main_data_len as usize);
-                let wal_record = bytes.strip_prefix(MAGIC).map(postcard::from_bytes).transpose();
-                return wal_record
-                    .map(|it| it.map(DecodedRecord::Snapdex))
-                    .map_err(|error| format!("a Snapdex record cannot be read: {error}"));
-            } else if manager == RmgrIds::RM_DBASE_ID
-                && u32::from(info) & pg_sys::XLR_RMGR_INFO_MASK == XLOG_DBASE_DROP
-            {
-                // The record begins with the database's OID.
-                let database = DatabaseId(data.cast::<u32>().read_unaligned());
-                return Ok(Some(DecodedRecord::DatabaseDropped(database)));
-            } else if manager != RmgrIds::RM_XACT_ID {
-                return Ok(None);
-            }
-            Ok(Some(match u32::from(info) & pg_sys::XLOG_XACT_OPMASK {
-                pg_sys::XLOG_XACT_PREPARE => DecodedRecord::Prepared(own),
-                pg_sys::XLOG_XACT_COMMIT => DecodedRecord::Committed(own),
-                pg_sys::XLOG_XACT_ABORT => DecodedRecord::Aborted(own),
-                pg_sys::XLOG_XACT_COMMIT_PREPARED => {
-                    let mut parsed = Default::default();
-                    pg_sys::ParseCommitRecord(info, data.cast(), &mut parsed);
-                    DecodedRecord::Committed(widen(parsed.twophase_xid))
-                }
-                pg_sys::XLOG_XACT_ABORT_PREPARED => {
-                    let mut parsed = Default::default();
-                    pg_sys::ParseAbortRecord(info, data.cast(), &mut parsed);
-                    DecodedRecord::Aborted(widen(parsed.twophase_xid))
-                }
-                _ => return Ok(None),
-            }))
+fn decode(record: &pg_sys::DecodedXLogRecord, near: Xid) -> Result<Option<DecodedRecord>, String> {
+    // SAFETY: the kind of a record says what its data is.
+    unsafe {
+        let info = record.header.xl_info;
+        let data = record.main_data;
+        let widen = |xid: pg_sys::TransactionId| near.nearest(xid.into());
+        let manager = u32::from(record.header.xl_rmid);
+        let own = widen(record.header.xl_xid);
+        if manager == RmgrIds::RM_XLOG_ID
+            && u32::from(info) & pg_sys::XLR_RMGR_INFO_MASK == pg_sys::XLOG_NOOP
+            && !data.is_null()
+        {
+            let bytes =
+                std::slice::from_raw_parts(data.cast::<u8>(), record.main_data_len as usize);
+            let wal_record = bytes.strip_prefix(MAGIC).map(postcard::from_bytes).transpose();
+            return wal_record
+                .map(|it| it.map(DecodedRecord::Snapdex))
+                .map_err(|error| format!("a Snapdex record cannot be read: {error}"));
+        } else if manager == RmgrIds::RM_DBASE_ID
+            && u32::from(info) & pg_sys::XLR_RMGR_INFO_MASK == XLOG_DBASE_DROP
+        {
+            // The record begins with the database's OID.
+            let database = DatabaseId(data.cast::<u32>().read_unaligned());
+            return Ok(Some(DecodedRecord::DatabaseDropped(database)));
+        } else if manager != RmgrIds::RM_XACT_ID {
+            return Ok(None);
         }
+        Ok(Some(match u32::from(info) & pg_sys::XLOG_XACT_OPMASK {
+            pg_sys::XLOG_XACT_PREPARE => DecodedRecord::Prepared(own),
+            pg_sys::XLOG_XACT_COMMIT => DecodedRecord::Committed(own),
+            pg_sys::XLOG_XACT_ABORT => DecodedRecord::Aborted(own),
+            pg_sys::XLOG_XACT_COMMIT_PREPARED => {
+                let mut parsed = Default::default();
+                pg_sys::ParseCommitRecord(info, data.cast(), &mut parsed);
+                DecodedRecord::Committed(widen(parsed.twophase_xid))
+            }
+            pg_sys::XLOG_XACT_ABORT_PREPARED => {
+                let mut parsed = Default::default();
+                pg_sys::ParseAbortRecord(info, data.cast(), &mut parsed);
+                DecodedRecord::Aborted(widen(parsed.twophase_xid))
+            }
+            _ => return Ok(None),
+        }))
     }
 }
 

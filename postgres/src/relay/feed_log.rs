@@ -146,10 +146,11 @@ impl DurableFeedLog {
     }
 
     /// Writes a checkpoint and a new run marker periodically, on another thread, and then releases the
-    /// WAL before that checkpoint.
-    pub fn checkpoint_if_due(&mut self, runtime: &Handle) {
+    /// WAL before that checkpoint, unless the caller `keeps_wal`.
+    pub fn checkpoint_if_due(&mut self, runtime: &Handle, keeps_wal: bool) {
         match self.writing.as_ref().map(Receiver::try_recv) {
             Some(Err(TryRecvError::Empty)) => return,
+            Some(Ok(Ok(_))) if keeps_wal => {}
             Some(Ok(Ok(lsn))) => self.slot.advance(lsn),
             Some(Ok(Err(error))) => pgrx::warning!("{error}"),
             Some(Err(TryRecvError::Disconnected)) | None => {}

@@ -191,6 +191,10 @@ impl GenerationRegistry {
         Ok(())
     }
 
+    pub fn served(&self) -> impl Iterator<Item = &IndexDescriptor> {
+        self.served.iter()
+    }
+
     pub fn serves(&self, table: TableId) -> bool {
         self.served.iter().any(|it| it.table == table)
     }

@@ -34,6 +34,7 @@ use super::feed_log::DurableFeedLog;
 use super::generations::GenerationRegistry;
 use super::incarnation_floor::restart_when_outranked;
 use super::memory::MemoryWatchdog;
+use super::recovery_check::RecoveryCheck;
 use super::wal_state::{ClusterOwnership, WalReplayState};
 use crate::catalogue::IndexDescriptor;
 use crate::pg::{
@@ -73,6 +74,8 @@ pub struct MainThread {
     pub is_current: bool,
     /// Whether it holds the entries of the lock table that the next relay will need.
     has_lock_reserve: bool,
+    /// No search is allowed while there is one.
+    recovery_check: Option<RecoveryCheck>,
     /// The worker of the last automatic rebuild.
     pub rebuilder: Option<worker::Rebuilder>,
 }
@@ -91,6 +94,7 @@ impl MainThread {
         let generations =
             GenerationRegistry::inherit(&log.wal_state.capturing, &log.wal_state.lost);
         let mut main_thread = MainThread {
+            recovery_check: RecoveryCheck::due(relay.shared)?,
             relay,
             log,
             commit_order,
@@ -138,7 +142,9 @@ impl MainThread {
                 worker::handle_signals();
                 memory.check();
                 self.log.touch_marker_if_due();
-                self.log.checkpoint_if_due(&self.relay.runtime);
+                let is_checking =
+                    self.recovery_check.as_ref().is_some_and(RecoveryCheck::has_begun);
+                self.log.checkpoint_if_due(&self.relay.runtime, is_checking);
                 next_signals = now + BUSY_POLL_INTERVAL;
             }
             if now >= next_maintenance {
@@ -172,6 +178,24 @@ impl MainThread {
         only_snapshot_of
             .inspect(|&backend| self.backends.register(backend, pg_snapshot, &feed_snapshot));
         Ok(feed_snapshot)
+    }
+
+    /// Why no snapshot may be searched just now, if so.
+    pub fn search_obstacle(&self) -> Option<&'static str> {
+        if !self.is_current {
+            Some(
+                "an indexed table may have changed, and a lock on snapdex.indexes or a system \
+                 catalogue, or a full lock table, keeps the Snapdex relay from checking it; see \
+                 pg_locks",
+            )
+        } else if self.recovery_check.is_some() {
+            Some(
+                "PostgreSQL has recovered from a crash, and the Snapdex relay is still checking \
+                 that no indexed table is newer than the WAL; try again",
+            )
+        } else {
+            None
+        }
     }
 
     /// The latest snapshot, with the indexes that it sees.
@@ -291,6 +315,7 @@ impl MainThread {
             self.latest = snapshot.to_pg_snapshot();
             self.read_wal();
             self.is_current = self.refresh_generations(&snapshot, edits_ended);
+            self.advance_recovery_check();
             jobs.into_iter().for_each(|job| job(self));
         });
     }
@@ -326,6 +351,16 @@ impl MainThread {
         self.must_verify = false;
         self.drop_unwanted_generations();
         true
+    }
+
+    fn advance_recovery_check(&mut self) {
+        let Some(check) = self.recovery_check.as_mut().filter(|_| self.is_current) else { return };
+        if !check.has_begun() {
+            check.begin(self.generations.served(), &self.relay.runtime);
+        } else if let Some(failures) = check.failures(&self.log.slot) {
+            failures.into_iter().for_each(|generation| self.mark_stale(generation));
+            self.recovery_check.take().into_iter().for_each(RecoveryCheck::finish);
+        }
     }
 
     /// Generations that were dropped or have become stale stop capturing, for good.

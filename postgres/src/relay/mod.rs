@@ -18,6 +18,7 @@ mod horizons;
 mod incarnation_floor;
 mod main_thread;
 mod memory;
+mod recovery_check;
 mod session;
 mod wal_state;
 mod writer;
@@ -58,7 +59,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(10);
 const STARTS_PER_WAL_RELEASE: u32 = 5;
 const WAL_RELEASE_INTERVAL: Duration = Duration::from_secs(5);
 const FENCE_LOCK_TIMEOUT: Duration = Duration::from_secs(2);
-const CATALOGUE_LOCK_TIMEOUT: Duration = Duration::from_secs(10);
+const SEARCH_OBSTACLE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// What the relay's threads share.
 pub struct Relay {
@@ -110,21 +111,19 @@ impl Relay {
         T: Send + 'static,
         F: FnOnce(&mut MainThread) -> snapdex_schema::Result<T> + Send + 'static,
     {
-        let deadline = Instant::now() + CATALOGUE_LOCK_TIMEOUT;
-        while Instant::now() < deadline {
-            let attempt = move |main_thread: &mut MainThread| {
-                if main_thread.is_current { Ok(job(main_thread)) } else { Err(job) }
+        let deadline = Instant::now() + SEARCH_OBSTACLE_TIMEOUT;
+        loop {
+            let attempt = move |main_thread: &mut MainThread| match main_thread.search_obstacle() {
+                None => Ok(job(main_thread)),
+                Some(obstacle) => Err((job, obstacle)),
             };
             match self.ask(attempt).await {
                 Ok(outcome) => return outcome,
-                Err(not_run) => job = not_run,
+                Err((not_run, _)) if Instant::now() < deadline => job = not_run,
+                Err((_, obstacle)) => return Err(ErrorKind::Unavailable.because(obstacle)),
             }
             tokio::time::sleep(RETRY_DELAY).await;
         }
-        Err(ErrorKind::Unavailable.because(
-            "an indexed table may have changed, and a lock on snapdex.indexes or a system \
-             catalogue, or a full lock table, keeps the Snapdex relay from checking it; see pg_locks",
-        ))
     }
 }
 

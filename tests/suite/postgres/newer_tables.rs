@@ -22,6 +22,9 @@ const WAL_GAP: &str = "SELECT pg_logical_emit_message(true, '', repeat('a', 1 <<
 
 const MARKER: &str = "snapdex/running";
 const COPY_WARNING: &str = "this is a copy of a server that had not been shut down";
+const CHECK_WARNING: &str = "because its table may be newer than the WAL";
+/// After a restart, the relay cannot learn which tables to check until this has ended.
+const HOLD_CHECK_BACK: &str = "BEGIN; LOCK pg_inherits; PREPARE TRANSACTION 'check'";
 
 #[test]
 fn the_automatic_rebuild_refuses_it_until_its_ids_have_been_used() -> Result<()> {
@@ -58,6 +61,46 @@ fn a_copy_is_noticed_if_cp_puts_it_over_the_folder() -> Result<()> {
         cluster.kill("store-1")?;
         cp("-a", &copy.join("."), data)
     })
+}
+
+#[test]
+fn a_copy_that_keeps_its_marker_is_found_out_by_its_pages() -> Result<()> {
+    expect_index_refused("page 0 has an LSN at which the WAL has no change to it", |_| Ok(()))
+}
+
+/// The page then has an LSN that the WAL accounts for, and only the copy's rows give it away.
+#[test]
+fn a_write_after_the_recovery_does_not_hide_what_a_copy_has_on_the_same_page() -> Result<()> {
+    expect_index_refused("that the WAL lacks", |sql| {
+        sql.run(WAL_GAP)?;
+        sql.run("INSERT INTO items VALUES (11)")?;
+        sql.run("CHECKPOINT").map(drop)
+    })
+}
+
+#[test]
+fn writes_between_a_real_crash_and_its_check_cost_no_index() -> Result<()> {
+    let (cluster, mut sql) = with_quiet_items()?;
+    let cluster = cluster.forbidding_rebuilds();
+    create_index(&mut sql)?;
+    sql.run(HOLD_CHECK_BACK)?;
+    cluster.kill("store-1")?;
+    cluster.restart("store-1")?;
+
+    let mut sql = cluster.sql()?;
+    sql.run("SET snapdex.timeout = '100s'")?;
+    sql.run("COPY items (id) FROM PROGRAM 'seq 11 1000'")?;
+    sql.run(
+        "BEGIN; SELECT FROM items FOR KEY SHARE; SAVEPOINT s; UPDATE items SET price = 0; COMMIT",
+    )?;
+    sql.run("BEGIN; DELETE FROM items WHERE id % 2 = 0; ROLLBACK")?;
+    sql.run("DELETE FROM items WHERE id % 10 = 0")?;
+    sql.run("INSERT INTO items VALUES (1), (10) ON CONFLICT (id) DO UPDATE SET price = 1")?;
+    sql.run("CHECKPOINT")?;
+    sql.run("ROLLBACK PREPARED 'check'")?;
+    assert_eq!(sql.checked_search("items", "{}")?["hits"]["total"]["value"], 901);
+    assert!(!cluster.log("store-1")?.contains(CHECK_WARNING));
+    Ok(())
 }
 
 /// `rsync` leaves a file alone if it has the same size and modification time, in seconds.
@@ -364,6 +407,38 @@ fn expect_copy_noticed(restore: impl FnOnce(&Cluster, &Path, &Path) -> Result<()
     expect_equal_counts(&cluster, &mut sql)?;
     assert!(cluster.log("store-1")?.contains(COPY_WARNING));
     Ok(())
+}
+
+/// As above, but the copy keeps the marker, as a snapshot of the disk does. `meanwhile` runs between
+/// the recovery and its check.
+fn expect_index_refused(reason: &str, meanwhile: fn(&mut Sql) -> Result<()>) -> Result<()> {
+    let (cluster, mut sql) = with_quiet_items()?;
+    create_index(&mut sql)?;
+    assert!(cluster.command(&["cleanup"])?.status.success());
+    sql.run(HOLD_CHECK_BACK)?;
+    let change = |sql: &mut Sql| {
+        sql.run("BEGIN; DELETE FROM items WHERE id <= 3")?;
+        let xid: u64 = sql.value("SELECT txid_current()")?.parse()?;
+        sql.run("ROLLBACK")?;
+        Ok(xid)
+    };
+    let xid = start_copy_with(&cluster, change, |cluster, copy, data| {
+        cluster.kill("store-1")?;
+        fs::rename(data.join(MARKER), copy.join(MARKER))?;
+        fs::remove_dir_all(data)?;
+        Ok(fs::rename(copy, data)?)
+    })?;
+
+    let mut sql = cluster.sql()?;
+    sql.run("SET snapdex.timeout = '100s'")?;
+    meanwhile(&mut sql)?;
+    sql.run("ROLLBACK PREPARED 'check'")?;
+    assert_fails(sql.search("items", "{}"), "57014", "stale");
+    let log = cluster.log("store-1")?;
+    assert!(log.contains(CHECK_WARNING) && log.contains(reason) && !log.contains(COPY_WARNING));
+    sql.run(WAL_GAP)?;
+    use_ids_before(&mut sql, xid + 1)?;
+    expect_equal_counts(&cluster, &mut sql)
 }
 
 fn expect_refusal(reason: &str, change: fn(&mut Sql) -> Result<()>) -> Result<()> {

@@ -1,0 +1,240 @@
+//! Checking, after a crash recovery, that no indexed table is newer than the WAL.
+//!
+//! To PostgreSQL, a plain copy of a running server looks like a crash. But a table's file can then
+//! have changes that were made after the end of the copy's WAL, and no index has those. Each such
+//! change has left its page with an LSN beyond the end of the recovery.
+//!
+//! Writes go on during the check, and leave such pages too. So a thread reads the tables' files and
+//! collects the *late* pages, and the main thread then holds them against the WAL that has been
+//! written since. A record for that page must end at its LSN, and each transaction that began after
+//! the recovery must have logged as many changes to it as the page names it for. A table that fails
+//! has its index rebuilt, and the build refuses it for as long as its rows could still change.
+//!
+//! The check reads files and not shared buffers, so it takes no lock and evicts nothing.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, BufReader, Read};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::mpsc::{self, Receiver};
+
+use serde::{Deserialize, Serialize};
+use snapdex_mvcc::Generation;
+use snapdex_protocol::state_file;
+use tokio::runtime::Handle;
+
+use crate::catalogue::IndexDescriptor;
+use crate::pg::heap_page::{HeapPage, PAGE_BYTES, PAGES_PER_FILE, PageChanges};
+use crate::pg::shared_memory::RelaySharedCounters;
+use crate::pg::wal::{self, Lsn};
+use crate::pg::{self, LoggedChange, ReplicationSlot, TableFile, transaction};
+use crate::xid::Xid;
+
+/// It exists from the first relay after a recovery until the check is over.
+const FILE: &str = "snapdex/unchecked";
+const READ_BYTES: usize = 1 << 20;
+
+/// A check that is due or under way.
+pub struct RecoveryCheck {
+    recovery: Recovery,
+    reading: Option<Receiver<Vec<CheckedTable>>>,
+}
+
+/// The earliest recovery that has not been checked. Its check covers any later ones.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Recovery {
+    end: Lsn,
+    /// No earlier than the first id that was handed out afterwards.
+    next_xid: Xid,
+}
+
+struct CheckedTable {
+    name: String,
+    generation: Generation,
+    file: TableFile,
+    /// By their numbers; or why the table has failed.
+    late_pages: Result<BTreeMap<u32, LatePage>, String>,
+}
+
+/// A page whose LSN is beyond the end of the recovery.
+struct LatePage {
+    changes: PageChanges,
+    has_logged_lsn: bool,
+    /// How many versions each transaction has made or ended on it, up to that LSN.
+    logged: BTreeMap<Xid, u32>,
+}
+
+impl RecoveryCheck {
+    /// The check that this relay must make, if any.
+    pub fn due(shared: &RelaySharedCounters) -> io::Result<Option<RecoveryCheck>> {
+        let mut recovery = match state_file::read(Path::new(FILE)) {
+            // The WAL cannot account for any page then, so every index is rebuilt.
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                Some(Recovery { end: Lsn(0), next_xid: Xid(0) })
+            }
+            read => read?,
+        };
+        if recovery.is_none()
+            && let Some(end) = wal::recovery_end()
+            && !shared.has_noted_recovery.load(SeqCst)
+        {
+            let noted = recovery.insert(Recovery { end, next_xid: transaction::next_xid() });
+            state_file::write(Path::new(FILE), noted)?;
+        }
+        shared.has_noted_recovery.store(true, SeqCst);
+        Ok(recovery.map(|recovery| RecoveryCheck { recovery, reading: None }))
+    }
+
+    /// Whether it has begun. The slot must then stay where it is.
+    pub fn has_begun(&self) -> bool {
+        self.reading.is_some()
+    }
+
+    /// Begins to read the tables of these indexes.
+    pub fn begin<'a>(
+        &mut self,
+        indexes: impl Iterator<Item = &'a IndexDescriptor>,
+        runtime: &Handle,
+    ) {
+        let Recovery { end, next_xid } = self.recovery;
+        // A later build has checked its table itself.
+        let earlier = indexes.filter(|index| index.builder < next_xid || end == Lsn(0));
+        let describe = |index: &IndexDescriptor| {
+            let file = TableFile::of(index.identity.storage);
+            (index.definition.name.clone(), index.generation, file, file.path())
+        };
+        let tables: Vec<_> = earlier.map(describe).collect();
+        let (done, reading) = mpsc::channel();
+        self.reading = Some(reading);
+        let read = move |(name, generation, file, path): (_, _, _, PathBuf)| {
+            let late_pages =
+                late_pages(&path, end).map_err(|it| format!("it cannot be read: {it}"));
+            CheckedTable { name, generation, file, late_pages }
+        };
+        let read_all = move || done.send(tables.into_iter().map(read).collect());
+        // A thread that this one started would take PostgreSQL's signals.
+        runtime.spawn(async { tokio::task::spawn_blocking(read_all).await.map(drop) });
+    }
+
+    /// The generations whose tables have failed, once all have been read. Call it in a transaction,
+    /// and then [`RecoveryCheck::finish`].
+    pub fn failures(&self, slot: &ReplicationSlot) -> Option<Vec<Generation>> {
+        let mut tables = self.reading.as_ref()?.try_recv().ok()?;
+        let has_late_pages = |it: &CheckedTable| it.late_pages.iter().any(|it| !it.is_empty());
+        let mut first_xid = self.recovery.next_xid;
+        // Without that WAL no late page is accounted for. A page is written only after its records.
+        if tables.iter().any(has_late_pages) && slot.keeps(self.recovery.end) {
+            let read = LoggedChange::read_all(self.recovery.end, |change| {
+                first_xid = change.xid.map_or(first_xid, |xid| xid.min(first_xid));
+                tables.iter_mut().for_each(|table| table.credit(&change));
+            });
+            read.unwrap_or_else(|problem| pgrx::warning!("{problem}"));
+        }
+        let failure = |table: CheckedTable| {
+            let problem = table.check(first_xid).err()?;
+            pgrx::warning!(
+                "the Snapdex index [{}] will be rebuilt, because its table may be newer than the \
+                 WAL, as in a plain copy of a running server: {problem}",
+                table.name
+            );
+            Some(table.generation)
+        };
+        Some(tables.into_iter().filter_map(failure).collect())
+    }
+
+    /// Call it once the failures are in the WAL. If this is lost, the check is only made again.
+    pub fn finish(self) {
+        _ = fs::remove_file(FILE).and_then(|()| File::open("snapdex")?.sync_all());
+    }
+}
+
+impl CheckedTable {
+    fn credit(&mut self, change: &LoggedChange) {
+        let Ok(late_pages) = &mut self.late_pages else { return };
+        for (_, number) in change.pages.iter().filter(|(file, _)| *file == self.file) {
+            let Some(page) = late_pages.get_mut(number) else { continue };
+            page.has_logged_lsn |= change.end == page.changes.lsn;
+            if let Some(xid) = change.xid.filter(|_| change.end <= page.changes.lsn) {
+                *page.logged.entry(xid).or_default() += change.versions;
+            }
+        }
+    }
+
+    /// Fails unless the WAL accounts for every late page. Ids from `first_xid` on were handed out
+    /// after the recovery.
+    fn check(&self, first_xid: Xid) -> Result<(), String> {
+        let near = transaction::next_xid();
+        for (number, page) in self.late_pages.as_ref()? {
+            if !page.has_logged_lsn {
+                return Err(format!(
+                    "page {number} has an LSN at which the WAL has no change to it"
+                ));
+            }
+            let mut xids = page.changes.xids.clone();
+            for &multixact in &page.changes.multixacts {
+                let unknown = || format!("page {number} names the unknown multixact {multixact}");
+                xids.extend(pg::updaters(multixact).ok_or_else(unknown)?);
+            }
+            xids.sort_unstable();
+            for uses in xids.chunk_by(u32::eq) {
+                let xid = near.nearest(uses[0]);
+                let logged = page.logged.get(&xid).copied().unwrap_or(0);
+                if xid >= first_xid && uses.len() > logged as usize {
+                    return Err(format!(
+                        "page {number} has a change by transaction {} that the WAL lacks",
+                        uses[0]
+                    ));
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Reads the files of the table whose first file is `first`.
+fn late_pages(first: &Path, recovery_end: Lsn) -> io::Result<BTreeMap<u32, LatePage>> {
+    let mut late_pages = BTreeMap::new();
+    let mut page = [0; PAGE_BYTES];
+    for segment in 0.. {
+        let path =
+            if segment == 0 { first.into() } else { first.with_extension(segment.to_string()) };
+        let file = match File::open(path) {
+            Err(error) if segment > 0 && error.kind() == io::ErrorKind::NotFound => break,
+            file => file?,
+        };
+        let mut pages = BufReader::with_capacity(READ_BYTES, &file);
+        let mut number = 0;
+        while unless_ended(pages.read_exact(&mut page))? {
+            if PageChanges::lsn_of(&page) > recovery_end && read_whole(&file, number, &mut page)? {
+                let changes = PageChanges::of(&page);
+                let late = LatePage { changes, has_logged_lsn: false, logged: BTreeMap::new() };
+                late_pages.insert(segment * PAGES_PER_FILE + number, late);
+            }
+            number += 1;
+        }
+    }
+    late_pages.retain(|_, late| late.changes.lsn > recovery_end);
+    Ok(late_pages)
+}
+
+/// Reads a page again until two readings agree, since PostgreSQL may be writing it. Returns false
+/// if `VACUUM` has cut it off.
+fn read_whole(file: &File, number: u32, page: &mut HeapPage) -> io::Result<bool> {
+    loop {
+        let before = *page;
+        let exists = unless_ended(file.read_exact_at(page, u64::from(number) * PAGE_BYTES as u64))?;
+        if !exists || *page == before {
+            return Ok(exists);
+        }
+    }
+}
+
+/// Whether a read succeeded. The end of the file is no error.
+fn unless_ended(read: io::Result<()>) -> io::Result<bool> {
+    match read {
+        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(false),
+        read => read.map(|()| true),
+    }
+}
