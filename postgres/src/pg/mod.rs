@@ -13,10 +13,12 @@
 
 mod client_output;
 mod future_changes;
+pub mod heap_page;
 mod hooks;
 mod indexes_table;
 mod invalidation;
 mod lock_reserve;
+mod logged_changes;
 mod planner;
 mod primary_key_check;
 mod progress;
@@ -25,6 +27,7 @@ mod row_counts;
 pub mod shared_memory;
 mod snapshot;
 mod table;
+mod table_file;
 mod table_identity;
 mod toast_index;
 pub mod transaction;
@@ -37,9 +40,10 @@ pub mod worker;
 use std::ffi::{CStr, CString, c_char};
 
 use pgrx::pg_sys;
+pub use snapdex_relay::backend::{BackendProcess, BackendTransaction};
 
 pub use self::client_output::NonBlockingOutput;
-pub use self::future_changes::RunningTransactions;
+pub use self::future_changes::{RunningTransactions, updaters};
 pub use self::hooks::{
     FunctionCall, Hooks, TransactionEvent, command_depth, install_hooks, is_altering_or_truncating,
     is_moving_rows, is_nested_in_alteration, is_preloading, reserve_settings, rewritten_table,
@@ -47,16 +51,18 @@ pub use self::hooks::{
 pub use self::indexes_table::IndexesTable;
 pub use self::invalidation::{InvalidatedTables, has_altered_a_table, listen_for_invalidations};
 pub use self::lock_reserve::try_reserve_locks;
+pub use self::logged_changes::LoggedChange;
 pub use self::planner::install_planner_hook;
 pub use self::primary_key_check::{PrimaryKeyCheck, is_only_row_with_key};
 pub use self::progress::BuildProgress;
 pub use self::replication_slot::ReplicationSlot;
 pub use self::row_counts::ChangedRowCounts;
 pub use self::snapshot::{
-    BackendProcess, BackendTransaction, CommandId, ImportError, Snapshot, SnapshotGuard,
-    import_snapshot, processes,
+    CommandId, ImportError, Snapshot, SnapshotGuard, current_backend, import_snapshot, is_running,
+    processes,
 };
 pub use self::table::{Attribute, LockMode, Table, TableId};
+pub use self::table_file::TableFile;
 pub use self::table_identity::{
     DatabaseId, TableIdentity, TableStorage, has_own_catalogue_rows, try_lock_system_catalogues,
 };

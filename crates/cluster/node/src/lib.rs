@@ -175,7 +175,7 @@ async fn serve(
     let map_voter = Arc::new(map_voter);
     let epochs = EpochCheck::start(map_voter.clone(), requests);
     let database = DatabaseClient::new(me, network.clone(), epochs, requests);
-    let witness = witness::Witness::start(database.clone());
+    let witness = witness::Witness::start(database.clone(), network.clone());
 
     let shards_dir = folder.path().join("shards");
     let shards = Arc::new(LocalReplicas::new(

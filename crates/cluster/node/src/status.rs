@@ -41,7 +41,9 @@ pub async fn gather(discovery: &NodeDiscovery, stranded: &StrandedServers, me: M
         member.disk = disks.remove(&MemberId::of(&member.name));
     }
     let of_members = problem_diagnosis::diagnose(&status, &links, &discovery.network);
-    status.problems.splice(..0, epoch_problem);
+    // Stores that have found a loss name the command themselves.
+    let is_explained = of_members.iter().any(|problem| problem.kind == ProblemKind::History && problem.health == Health::Red);
+    status.problems.splice(..0, epoch_problem.filter(|_| !is_explained));
     status.problems.extend(of_members);
     status.health =
         status.problems.iter().map(|problem| problem.health).fold(status.health, Ord::min);

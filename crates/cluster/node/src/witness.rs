@@ -12,13 +12,17 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use snapdex_consensus::{Challenge, Group};
-use snapdex_mvcc::ShardId;
+use snapdex_mvcc::{Generation, ShardId};
+use snapdex_protocol::Network;
+use snapdex_protocol::map::{ClusterMap, MapId};
+use snapdex_protocol::record::Testify;
 use snapdex_protocol::to_database::{ReliedOn, SearchSnapshot};
 use tokio::time::{sleep, timeout};
 
 use crate::coalesced_poll::CoalescedPoll;
 use crate::database::DatabaseClient;
 
+const STORE_TIMEOUT: Duration = Duration::from_millis(500);
 const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
@@ -30,6 +34,9 @@ pub struct Witness(Arc<CoalescedPoll<Option<Testimony>>>);
 #[derive(Clone)]
 pub struct Testimony {
     pub fresh: SearchSnapshot,
+    /// The maps of the stores that answered.
+    maps: Vec<MapId>,
+    stores: usize,
 }
 
 /// The last time that one replica had its shard's acknowledgements voided.
@@ -62,12 +69,16 @@ impl Voiding {
 }
 
 impl Witness {
-    pub fn start(database: DatabaseClient) -> Witness {
+    pub fn start(database: DatabaseClient, network: Network) -> Witness {
         Witness(Arc::new(CoalescedPoll::start(move || {
             let database = database.clone();
+            let network = network.clone();
             async move {
                 let fresh = timeout(SNAPSHOT_TIMEOUT, database.fresh()).await.ok()?.ok()?;
-                Some(Testimony { fresh })
+                let stores = network.stores();
+                let answers = network.call_all(&stores, &Testify, STORE_TIMEOUT).await;
+                let maps = answers.into_values().map(|answer| answer.map).collect();
+                Some(Testimony { fresh, maps, stores: stores.len() })
             }
         })))
     }
@@ -85,5 +96,18 @@ impl Witness {
             }
             sleep(RETRY_PAUSE).await;
         }
+    }
+}
+
+impl Testimony {
+    /// The generations that serve indexes.
+    pub fn generations(&self) -> impl Iterator<Item = Generation> {
+        self.fresh.indexes.iter().filter(|index| !index.is_stale()).map(|index| index.generation)
+    }
+
+    /// Whether `map` has every change that most stores have heard of, and no store has a later one.
+    pub fn is_current(&self, map: &ClusterMap) -> bool {
+        let ancestors = self.maps.iter().filter(|&&id| map.descends_from(id)).count();
+        2 * ancestors > self.stores && !self.maps.iter().any(|&id| map.may_precede(id))
     }
 }

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use num_bigint::BigInt;
 use snapdex_query::{MetricKind, Scalar};
-use snapdex_schema::{FieldStorage, FieldType};
+use snapdex_schema::FieldType;
 
 use crate::json;
 
@@ -79,23 +79,24 @@ impl MetricState {
             MetricKind::Sum if kind == FieldType::Double => Some(double(self.sum_as_double(kind))),
             MetricKind::Sum => Some(MetricValue::Units(self.sum.clone())),
             MetricKind::Avg => {
-                (self.count > 0).then(|| double(self.sum_as_double(kind) / self.count as f64))
+                let units_in_one = 10_u128.pow(kind.printed_scale().into()) as f64;
+                let divisor = units_in_one * self.count as f64;
+                (self.count > 0).then(|| double(self.sum_as_double(kind) / divisor))
             }
             MetricKind::Stats => None,
         }
     }
 
+    /// In the field's units.
     fn sum_as_double(&self, kind: FieldType) -> f64 {
         let nearest = |decimal: String| decimal.parse::<f64>().expect("digits are a number");
-        match kind.storage() {
-            FieldStorage::Double if !self.not_finite.is_finite() => self.not_finite,
-            FieldStorage::Double => {
+        match kind.is_double() {
+            true if !self.not_finite.is_finite() => self.not_finite,
+            true => {
                 let digits = &self.sum * BigInt::from(5).pow(DOUBLE_SCALE_BITS);
                 nearest(format!("{digits}e-{DOUBLE_SCALE_BITS}"))
             }
-            FieldStorage::Text | FieldStorage::Keyword { .. } | FieldStorage::Integer => {
-                as_double(nearest(self.sum.to_string()), kind)
-            }
+            false => nearest(self.sum.to_string()),
         }
     }
 }
@@ -108,11 +109,6 @@ impl MetricValue {
             MetricValue::Units(units) => json::exact(units, kind),
         }
     }
-}
-
-/// The number that this many of a field's units stand for.
-pub fn as_double(units: f64, kind: FieldType) -> f64 {
-    units / 10_u128.pow(kind.printed_scale().into()) as f64
 }
 
 fn double_units(value: f64) -> BigInt {

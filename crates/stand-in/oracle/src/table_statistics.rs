@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use snapdex_query::{Aggregation, AggregationKind, Request, Scalar, ValuesSource};
-use snapdex_schema::{FieldId, Row};
+use snapdex_schema::{Document, FieldId};
 
 use crate::values;
 
@@ -18,7 +18,7 @@ pub struct TableStatistics {
     values: BTreeMap<FieldId, BTreeSet<Option<Scalar>>>,
 }
 
-/// The statistics of one `text` field.
+/// The statistics of one `text` or `boolean` field.
 #[derive(Clone, Default)]
 struct TextFieldStatistics {
     rows_with_words: u64,
@@ -29,10 +29,10 @@ struct TextFieldStatistics {
 
 impl TableStatistics {
     /// Empty statistics, prepared for the terms and fields that the request needs.
-    pub fn needed_by(request: &Request, scored_terms: Vec<(FieldId, &String)>) -> TableStatistics {
+    pub fn needed_by(request: &Request, scored_terms: Vec<(FieldId, String)>) -> TableStatistics {
         let mut statistics = TableStatistics::default();
         for (field, term) in scored_terms {
-            statistics.texts.entry(field).or_default().rows_with.insert(term.clone(), 0);
+            statistics.texts.entry(field).or_default().rows_with.insert(term, 0);
         }
         statistics.add_aggregations(&request.aggregations);
         statistics
@@ -53,9 +53,9 @@ impl TableStatistics {
         }
     }
 
-    pub fn add(&mut self, row: &Row) {
+    pub fn add(&mut self, row: &Document) {
         for (&field, text) in &mut self.texts {
-            let words = values::words_of(row, field);
+            let words = values::words_of(row, field).concat();
             text.rows_with_words += u64::from(!words.is_empty());
             text.words += words.len() as u64;
             for (word, rows) in &mut text.rows_with {

@@ -11,7 +11,7 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use snapdex_consensus::{Entry, Event, Events, Group};
 use snapdex_disk::DiskMonitor;
-use snapdex_protocol::map::ClusterMap;
+use snapdex_protocol::map::{ClusterMap, format7};
 use snapdex_protocol::record::RaiseFloors;
 use snapdex_protocol::{CachedMap, is_damage, state_file};
 use tokio::sync::watch;
@@ -37,9 +37,14 @@ pub enum MapEntry {
 }
 
 impl MapEntry {
+    fn decode(entry: &Entry) -> Option<MapEntry> {
+        // An entry of format 7 is a bare map. It begins with its version, which is no variant's number.
+        postcard::from_bytes(&entry.data).ok().or_else(|| format7::decode(&entry.data).map(MapEntry::Map))
+    }
+
     /// The map that `entry` holds, if it holds one.
     pub fn map_in(entry: &Entry) -> Option<Arc<ClusterMap>> {
-        match postcard::from_bytes(&entry.data).ok()? {
+        match MapEntry::decode(entry)? {
             MapEntry::Map(map) => Some(map),
             MapEntry::Floors(_) => None,
         }
@@ -75,7 +80,7 @@ impl MapApplier {
         copy: CachedMap,
     ) -> Result<MapApplier> {
         let path = dir.join(FILE);
-        let saved: SavedMap = match state_file::read(&path) {
+        let saved: SavedMap = match format7::read(&path) {
             Ok(saved) => saved.unwrap_or_default(),
             Err(error) if !is_damage(&error) => return Err(error.into()),
             Err(error) => {
@@ -100,12 +105,12 @@ impl MapApplier {
 
     /// The map in the replica in `dir`, if there is an intact one.
     pub fn peek(dir: &Path) -> Option<Arc<ClusterMap>> {
-        Some(state_file::read::<SavedMap>(&dir.join(FILE)).ok()??.map)
+        Some(format7::read::<SavedMap>(&dir.join(FILE)).ok()??.map)
     }
 
     /// The group nonce of the replica in `dir`, if there is an intact replica.
     pub fn group_nonce(dir: &Path) -> Option<u32> {
-        Some(state_file::read::<SavedMap>(&dir.join(FILE)).ok()??.group_nonce)
+        Some(format7::read::<SavedMap>(&dir.join(FILE)).ok()??.group_nonce)
     }
 
     pub fn delete(dir: &Path) -> io::Result<()> {
@@ -190,13 +195,13 @@ impl SavedMap {
     /// Returns whether the entry only raises floors.
     fn apply(&mut self, entry: &Entry) -> bool {
         self.applied = entry.index;
-        match postcard::from_bytes(&entry.data) {
-            Ok(MapEntry::Floors(RaiseFloors { epoch, floors })) => {
+        match MapEntry::decode(entry) {
+            Some(MapEntry::Floors(RaiseFloors { epoch, floors })) => {
                 Arc::make_mut(&mut self.map).record.raise_floors(epoch, &floors);
                 return true;
             }
-            Ok(MapEntry::Map(map)) => self.map = map,
-            Err(_) => {}
+            Some(MapEntry::Map(map)) => self.map = map,
+            None => {}
         }
         false
     }

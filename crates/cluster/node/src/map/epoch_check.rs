@@ -87,9 +87,10 @@ impl MapGroupMember {
 }
 
 /// Finds out which epoch is the current one. Clones share its rounds.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct EpochCheck(Arc<Rounds>);
 
+#[derive(Default)]
 struct Rounds {
     /// The number of the last round that has begun.
     begun: AtomicU64,
@@ -107,8 +108,7 @@ pub struct PendingEpoch<'a> {
 impl EpochCheck {
     /// Its rounds run on `requests`, as the searches that wait for them do.
     pub fn start(voter: Arc<MapVoter>, requests: &Handle) -> EpochCheck {
-        let (begun, is_wanted, ended) = Default::default();
-        let rounds = Arc::new(Rounds { begun, is_wanted, ended });
+        let rounds = Arc::<Rounds>::default();
         let network = voter.discovery.network.on(Channel::Search);
         let mut poll = VoterPoll { voter, network, quickest: Vec::new() };
         let shared = rounds.clone();

@@ -5,6 +5,7 @@
 //! stale. A stale copy can delay a search but never make it wrong, because the database says which
 //! generation to search, and each replica proves that it is caught up.
 
+pub mod format7;
 mod history;
 mod moves;
 pub(crate) mod record;

@@ -101,7 +101,7 @@ impl<'a> ParseContext<'a> {
             return Ok(vec![self.field(pattern)?.id]);
         }
         check_pattern(pattern)?;
-        let fitting = self.mapping.iter().filter(|(_, field)| fits(pattern, &field.name));
+        let fitting = self.mapping.searchable().filter(|(_, field)| fits(pattern, &field.name));
         Ok(fitting.map(|(id, _)| id).collect())
     }
 
@@ -111,12 +111,12 @@ impl<'a> ParseContext<'a> {
                 "the field [{name}] is not mapped; GET /{{index}}/_mapping lists those that are"
             );
         };
-        let snapdex_schema::Field { name, kind } = self.mapping.field(id);
+        let snapdex_schema::Field { name, kind, .. } = self.mapping.field(id);
         let style = match (kind, format) {
             (FieldType::Date, _) => Some(FormatKind::Date(DateFormat::new(format, zone)?)),
             (FieldType::Boolean, None) => Some(FormatKind::Boolean),
             (_, None) => None,
-            (FieldType::Text | FieldType::Keyword { .. } | FieldType::Boolean, Some(_)) => {
+            (FieldType::Text | FieldType::Keyword | FieldType::Boolean, Some(_)) => {
                 refuse!("the {} field [{name}] takes no [format]", kind.name())
             }
             (_, Some(format)) => Some(FormatKind::Number(NumberFormat::new(format)?)),
@@ -179,6 +179,17 @@ impl ResolvedField<'_> {
         Ok(held)
     }
 
+    /// Like [`value`](Self::value), but a JSON number for a date is milliseconds in any format.
+    pub fn millis_or_formatted(&self, value: &Value) -> Result<Scalar> {
+        if value.is_number() { self.unformatted().value(value) } else { self.value(value) }
+    }
+
+    /// The same field in its default format.
+    pub fn unformatted(&self) -> Self {
+        let format = self.date_format().and_then(|_| DateFormat::new(None, TimeZone::UTC).ok());
+        ResolvedField { format: format.map(|format| Format(FormatKind::Date(format))), ..*self }
+    }
+
     /// Like [`value`](Self::value), for `search_after` and `after`, which take whatever
     /// [`Format::print_position`] printed.
     pub fn position(&self, value: &Value) -> Result<Scalar> {
@@ -191,7 +202,8 @@ impl ResolvedField<'_> {
     pub fn exactly(&self, value: &Value) -> Result<Option<Scalar>> {
         Ok(match self.point(value, Rounding::Down)? {
             ParsedValue::Units(FlooredDecimal { floor, exact }) => {
-                let wide = matches!(self.kind, FieldType::ScaledFloat { .. });
+                let wide = matches!(self.kind, FieldType::ScaledFloat { .. })
+                    && floor.abs() < 10_i128.pow(38);
                 (exact && (wide || i64::try_from(floor).is_ok())).then_some(Scalar::Int(floor))
             }
             ParsedValue::Double(number) => Some(Scalar::double(number)),
@@ -222,7 +234,7 @@ impl ResolvedField<'_> {
     fn point(&self, value: &Value, rounding: Rounding) -> Result<ParsedValue> {
         let given = text(self.name, value)?;
         let point = match self.kind {
-            FieldType::Text | FieldType::Keyword { .. } => {
+            FieldType::Text | FieldType::Keyword | FieldType::Source => {
                 Some(ParsedValue::Text(given.to_owned()))
             }
             FieldType::Long | FieldType::Integer => {
