@@ -43,7 +43,9 @@ pub struct DetachArguments {
     location: ClusterLocation,
 }
 
-pub async fn adopt(AdoptArguments { address, accept_loss, location }: AdoptArguments) -> Result<()> {
+pub async fn adopt(
+    AdoptArguments { address, accept_loss, location }: AdoptArguments,
+) -> Result<()> {
     let body = json!({"address": address, "accept_loss": accept_loss});
     let reply = location.client()?.post("/_database/adopt", &body).await?;
     say(format_args!("The database at {address} holds epoch {}.", reply["epoch"]));

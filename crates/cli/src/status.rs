@@ -7,8 +7,8 @@ use clap::Args;
 use comfy_table::{Table, presets};
 use indicatif::{BinaryBytes, HumanCount, HumanDuration};
 use snapdex_protocol::status::{
-    CleanupStatus, ClusterStatus, DatabaseStatus, GroupReport, Health, IndexStatus, MemberStatus, MoveStatus,
-    NodeState, OpenSnapshot, ProblemKind, ReplicaStatus, ShardStatus,
+    CleanupStatus, ClusterStatus, DatabaseStatus, GroupReport, Health, IndexStatus, MemberStatus,
+    MoveStatus, NodeState, OpenSnapshot, ProblemKind, ReplicaStatus, ShardStatus,
 };
 
 use crate::cluster_location::ClusterLocation;

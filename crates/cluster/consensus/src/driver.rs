@@ -224,9 +224,9 @@ impl RunningMember {
                 (self.fetching, self.installing) = (None, false);
             }
             RaftGroupCommand::Synced => {
- self.log_changes.fetch_add(1, SeqCst);
- self.member.synced();
- }
+                self.log_changes.fetch_add(1, SeqCst);
+                self.member.synced();
+            }
         }
     }
 
@@ -259,7 +259,9 @@ impl RunningMember {
 impl Drop for RunningMember {
     fn drop(&mut self) {
         self.fetching.iter().for_each(AbortHandle::abort);
-        self.status.send_modify(|status| (status.leader, status.voting, status.has_rejoined) = (None, false, false));
+        self.status.send_modify(|status| {
+            (status.leader, status.voting, status.has_rejoined) = (None, false, false)
+        });
     }
 }
 

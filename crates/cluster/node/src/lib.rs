@@ -261,8 +261,7 @@ async fn serve(
         );
         Ok(())
     });
-    parts
-        .spawn(disk.clone().run_component(async move { keeping.map_voter.follow().await }));
+    parts.spawn(disk.clone().run_component(async move { keeping.map_voter.follow().await }));
     parts.spawn(discovery.clone().run(info.member.clone()).map(Ok));
     parts.spawn(snapdex_protocol::latency::log_stalls().map(Ok));
     parts.spawn(detector.run(consensus).map(Ok));

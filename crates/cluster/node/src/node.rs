@@ -13,8 +13,8 @@ use snapdex_protocol::map::ClusterMap;
 use snapdex_protocol::record::{Adopt, AskTerms, ChangeEnrolment, ClaimEpoch, RaiseFloors};
 use snapdex_protocol::status::{ClusterStatus, NodeReport};
 use snapdex_protocol::to_node::{
-    AppendBatch, AppendReply, ChangeMap, CommitNotice, GetNodeReport, LONG_POLL,
-    MapOffer, NotLeader, Ping, SearchAtSnapshot, WatchMap,
+    AppendBatch, AppendReply, ChangeMap, CommitNotice, GetNodeReport, LONG_POLL, MapOffer,
+    NotLeader, Ping, SearchAtSnapshot, WatchMap,
 };
 use snapdex_schema::{ErrorKind, Result};
 use tokio::time::{Instant, timeout, timeout_at};
@@ -57,8 +57,12 @@ impl Node {
             .routes(EpochCheck::routes(voter, router))
             .request_with(voter, async |it, ask: AskTerms| it.member()?.terms(&ask).await)
             .request_with(voter, async |it, claim: ClaimEpoch| it.member()?.grant(claim).await)
-            .request_with(voter, async |it, raise: RaiseFloors| it.member()?.raise_floors(raise).await)
-            .request_with(voter, async |it, change: ChangeEnrolment| it.member()?.change_enrolment(change).await)
+            .request_with(voter, async |it, raise: RaiseFloors| {
+                it.member()?.raise_floors(raise).await
+            })
+            .request_with(voter, async |it, change: ChangeEnrolment| {
+                it.member()?.change_enrolment(change).await
+            })
             .request_with(voter, async |it, adopt: Adopt| it.member()?.adopt(adopt).await)
             .request_with(self, Node::append)
             .request_with(self, Node::change_map)

@@ -28,7 +28,11 @@ use crate::problem_diagnosis;
 const TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Asks every store and node for its status.
-pub async fn gather(discovery: &NodeDiscovery, stranded: &StrandedServers, me: MemberId) -> ClusterStatus {
+pub async fn gather(
+    discovery: &NodeDiscovery,
+    stranded: &StrandedServers,
+    me: MemberId,
+) -> ClusterStatus {
     let members: Vec<_> = discovery.cluster().members().cloned().collect();
     let map = discovery.map.get();
     let (epoch_problem, mut status, mut disks, links) = tokio::join!(
@@ -42,7 +46,9 @@ pub async fn gather(discovery: &NodeDiscovery, stranded: &StrandedServers, me: M
     }
     let of_members = problem_diagnosis::diagnose(&status, &links, &discovery.network);
     // Stores that have found a loss name the command themselves.
-    let is_explained = of_members.iter().any(|problem| problem.kind == ProblemKind::History && problem.health == Health::Red);
+    let is_explained = of_members
+        .iter()
+        .any(|problem| problem.kind == ProblemKind::History && problem.health == Health::Red);
     status.problems.splice(..0, epoch_problem.filter(|_| !is_explained));
     status.problems.extend(of_members);
     status.health =
@@ -107,7 +113,8 @@ async fn gather_groups(discovery: &NodeDiscovery, me: MemberId) -> ClusterStatus
     let broken = broken_indexes.iter().map(|name| broken_index(name, leader));
     let warnings = cluster.stores.iter().flat_map(|store| {
         let warnings = stores.get(&store.id()).into_iter().flat_map(|report| &report.warnings);
-        warnings.map(|it| database_status::problem(vec![store.name.clone()], Health::Green, it.clone()))
+        warnings
+            .map(|it| database_status::problem(vec![store.name.clone()], Health::Green, it.clone()))
     });
     let awaited = database_status::witness_problem(nodes.values());
     ClusterStatus {

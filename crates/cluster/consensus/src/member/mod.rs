@@ -234,7 +234,8 @@ impl Member {
     }
 
     pub fn status(&self) -> Status {
-        let has_rejoined = self.rejoin.is_recovered() && !self.is_foreign && self.is_voter(self.me());
+        let has_rejoined =
+            self.rejoin.is_recovered() && !self.is_foreign && self.is_voter(self.me());
         Status {
             term: self.raft.term,
             leader: self.leader(),

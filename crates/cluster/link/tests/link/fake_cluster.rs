@@ -10,9 +10,9 @@ use snapdex_mvcc::{
     ChangeBatch, Command, FeedCursor, Generation, Incarnation, Position, Serial, Snapshot,
 };
 use snapdex_protocol::discovery::NodeDiscovery;
-use snapdex_protocol::record::{DatabaseRecord, EnrolledServer, Epoch, Floor, FolderId, Seat};
 use snapdex_protocol::maintenance::CleanupProgress;
 use snapdex_protocol::map::{ClusterMap, IndexRouting};
+use snapdex_protocol::record::{DatabaseRecord, EnrolledServer, Epoch, Floor, FolderId, Seat};
 use snapdex_protocol::status::{PinStatus, StoreReport};
 use snapdex_protocol::to_database::{
     DatabaseError, HorizonLease, LeaseReply, PinSnapshot, SearchSnapshot,
@@ -93,7 +93,8 @@ impl FakeCluster {
         }
         let database = Arc::new(IdleDatabase::default());
         let indexes = [(generation, definition.into())];
-        let link = Link::start(INCARNATION, database, &holder(Network::new(&cluster)).await, indexes);
+        let link =
+            Link::start(INCARNATION, database, &holder(Network::new(&cluster)).await, indexes);
         FakeCluster { index: link.index(generation).unwrap(), link, tellings, heard, deliveries }
     }
 

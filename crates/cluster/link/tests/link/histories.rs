@@ -9,13 +9,13 @@ use snapdex_protocol::map::{BootId, ClusterMap, NodeInfo, RosterEntry};
 use snapdex_protocol::record::Epoch;
 use snapdex_protocol::status::{DiskState, NodeReport};
 use snapdex_protocol::to_database::{DatabaseError, GetFreshSnapshot, ReadFeed};
-use snapdex_protocol::to_node::{
-    ChangeMap, GetNodeReport, MapAuthority, MapOffer, WatchMap,
-};
+use snapdex_protocol::to_node::{ChangeMap, GetNodeReport, MapAuthority, MapOffer, WatchMap};
 use snapdex_protocol::{Member, MemberId, Network, Router, bind};
 use tokio::sync::watch;
 
-use crate::fake_cluster::{EPOCH, INCARNATION, IdleDatabase, cluster_of, definition, follower, holder, record};
+use crate::fake_cluster::{
+    EPOCH, INCARNATION, IdleDatabase, cluster_of, definition, follower, holder, record,
+};
 
 /// Serves `router` as the only node of a new cluster.
 async fn serve(router: Router) -> Network {
@@ -56,7 +56,7 @@ async fn gives_up_index(database: IdleDatabase, answer: ClusterMap) -> bool {
             replicas: Vec::new(),
             unusable_shards: Vec::new(),
             map_group_nonce: None,
- awaited_witnesses: Vec::new(),
+            awaited_witnesses: Vec::new(),
         })
         .request_with(&Arc::new((Arc::new(answer), asked.clone())), async |state, _: ChangeMap| {
             state.1.send_modify(|asked| *asked += 1);

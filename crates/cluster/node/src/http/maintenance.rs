@@ -129,7 +129,8 @@ pub async fn accept_loss(State(node): State<Arc<Node>>, call: HttpRequest) -> Ha
     } else if reporter(RejoinObstacle::MajorityLost).is_none() {
         let testimonies = network.call_all(&stores, &Testify, TIMEOUT).await.into_values();
         let behind = testimonies.filter(|it| it.standing == Standing::LacksFloor).last();
-        let nothing = || ErrorKind::Invalid.because("no store is waiting for a loss to be accepted");
+        let nothing =
+            || ErrorKind::Invalid.because("no store is waiting for a loss to be accepted");
         let Member { name, address } = behind.ok_or_else(nothing)?.process.member;
         adopt_server(&node, address, true).await?;
         return call.reply(json!({"accepted_by": [name]}).to_string());

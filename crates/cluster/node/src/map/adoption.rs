@@ -43,12 +43,14 @@ impl MapGroupMember {
         if candidates.iter().any(|(_, it)| it.standing == Standing::Holds(map.record.epoch)) {
             return Ok(Ok(map.record.epoch));
         }
-        let is_witness = map.record.holder_in(self.cluster_id()).is_some_and(|it| it.seats == seats);
+        let is_witness =
+            map.record.holder_in(self.cluster_id()).is_some_and(|it| it.seats == seats);
         let adoption = Adoption { seats, accepts_loss: adopt.accepts_loss, is_in_force: false };
         let ((), enrolled) = self.edit(|map| map.record.adoption = Some(adoption.clone())).await?;
 
         let voters = enrolled.member_nodes(ReplicaGroup::Map);
-        let mut voters = Vec::from_iter(enrolled.nodes().into_iter().filter(|it| voters.contains(&it.id())));
+        let mut voters =
+            Vec::from_iter(enrolled.nodes().into_iter().filter(|it| voters.contains(&it.id())));
         voters.retain(|_| !is_witness);
         let saved = self.network.call_all(&voters, &SaveMap(enrolled.clone()), SAVE_TIMEOUT).await;
         let outcome = match voters.iter().find(|voter| saved.get(&voter.id()) != Some(&true)) {
@@ -83,7 +85,8 @@ impl MapGroupMember {
         if let Some(process) = asked_by {
             self.check_is_at_holders_address(process, map).await?;
         }
-        let seat = holder.into_iter().flat_map(|it| &it.seats).find(|it| it.member.address == *address);
+        let seat =
+            holder.into_iter().flat_map(|it| &it.seats).find(|it| it.member.address == *address);
         let first = match seat {
             Some(seat) => reach(&self.network, seat).await,
             None => testimony_at(cluster, address).await.ok().map(|it| (address.clone(), it)),
@@ -99,7 +102,8 @@ impl MapGroupMember {
             return Err(advice(standing, address));
         }
         // Its own nodes would lose it as soon as it took this cluster's id.
-        let is_stranger = its_id.zip(self.cluster_id()).is_some_and(|(its, ours)| !its.continues(ours));
+        let is_stranger =
+            its_id.zip(self.cluster_id()).is_some_and(|(its, ours)| !its.continues(ours));
         if is_stranger && !accepts_loss && map.record.holder.is_some() {
             return Err(advice(Standing::LacksFloor, address));
         }
@@ -146,14 +150,17 @@ impl MapGroupMember {
         let ((), before) = self.edit(|map| map.record.adoption = in_force).await?;
         for (address, Testimony { process, .. }) in candidates {
             let join = JoinCluster(process.boot, id);
-            let _ = Network::call_as_client(cluster, address, Some(process.member.id()), &join).await;
+            let _ =
+                Network::call_as_client(cluster, address, Some(process.member.id()), &join).await;
         }
         let start = Instant::now();
         loop {
             sleep(POLL_INTERVAL).await;
-            let answers = join_all(candidates.iter().map(|(at, _)| testimony_at(cluster, at))).await;
+            let answers =
+                join_all(candidates.iter().map(|(at, _)| testimony_at(cluster, at))).await;
             let standings = answers.into_iter().flatten().map(|it| it.standing);
-            let standing = standings.filter(|&it| it != Standing::Idle).last().unwrap_or(Standing::Idle);
+            let standing =
+                standings.filter(|&it| it != Standing::Idle).last().unwrap_or(Standing::Idle);
             let epoch = self.confirm().await?.record.epoch;
             if epoch != before.record.epoch && standing == Standing::Holds(epoch) {
                 return Ok(Ok(epoch));

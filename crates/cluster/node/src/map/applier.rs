@@ -39,7 +39,9 @@ pub enum MapEntry {
 impl MapEntry {
     fn decode(entry: &Entry) -> Option<MapEntry> {
         // An entry of format 7 is a bare map. It begins with its version, which is no variant's number.
-        postcard::from_bytes(&entry.data).ok().or_else(|| format7::decode(&entry.data).map(MapEntry::Map))
+        postcard::from_bytes(&entry.data)
+            .ok()
+            .or_else(|| format7::decode(&entry.data).map(MapEntry::Map))
     }
 
     /// The map that `entry` holds, if it holds one.

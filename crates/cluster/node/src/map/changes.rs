@@ -40,7 +40,10 @@ requests! {
 
 impl MapGroupMember {
     /// Adds or drops generations, if this node leads the group and the caller holds the epoch.
-    pub async fn change(&self, ChangeMap { epoch, change }: ChangeMap) -> Result<Arc<ClusterMap>, NotLeader> {
+    pub async fn change(
+        &self,
+        ChangeMap { epoch, change }: ChangeMap,
+    ) -> Result<Arc<ClusterMap>, NotLeader> {
         let is_holder = |map: &ClusterMap| map.record.epoch == epoch;
         let edited = match change {
             GenerationChange::Drop(dropped) => {
@@ -55,7 +58,8 @@ impl MapGroupMember {
                 let routing =
                     IndexRouting { generation, definition, start, shards: vec![], initial_boots };
                 let node_reports = NodeReports::new(&up, &NodeReports::default());
-                self.edit(|map| is_holder(map).then(|| add_generation(map, &node_reports, routing))).await
+                self.edit(|map| is_holder(map).then(|| add_generation(map, &node_reports, routing)))
+                    .await
             }
         };
         Ok(edited?.1)

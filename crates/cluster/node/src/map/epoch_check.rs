@@ -132,7 +132,9 @@ impl EpochCheck {
     /// Adds the answers to other nodes' rounds.
     pub fn routes(voter: &Arc<MapVoter>, router: Router) -> Router {
         router
-            .request_with(voter, async |voter, GetLoggedEpoch| voter.member().ok()?.logged_stamp().await)
+            .request_with(voter, async |voter, GetLoggedEpoch| {
+                voter.member().ok()?.logged_stamp().await
+            })
             .request_with(voter, async |voter, GetCommittedEpoch| {
                 Ok(voter.member()?.confirm().await?.record.epoch)
             })

@@ -78,8 +78,8 @@ impl MapGroupMember {
         let holder = EnrolledServer { seats, folder, floor: Some(floor) };
         let cluster = self.cluster_id();
         let granting = self.edit(|ClusterMap { record, .. }| {
-            let is_granted =
-                holder.has(&member) && record.terms(cluster, &member, folder).as_ref() == Some(&terms);
+            let is_granted = holder.has(&member)
+                && record.terms(cluster, &member, folder).as_ref() == Some(&terms);
             if is_granted {
                 let epoch = Epoch { number: record.epoch.number.max(above) + 1, nonce };
                 record.grant(cluster, &terms, epoch, holder);
@@ -155,7 +155,8 @@ impl MapGroupMember {
                     Err(error) => return Ok(Err(error)),
                 };
                 let record_move = |map: &mut ClusterMap| {
-                    let unchanged = map.record.holder.as_mut().filter(|it| it.seats == holder.seats);
+                    let unchanged =
+                        map.record.holder.as_mut().filter(|it| it.seats == holder.seats);
                     unchanged.into_iter().for_each(|holder| holder.seats.clone_from(&seats));
                     Ok(())
                 };
@@ -180,11 +181,13 @@ impl MapGroupMember {
             return Ok(seats.into());
         }
         let is_occupied = async |seat: &Seat| {
-            let is_ours = |it: Testimony| it.cluster == self.cluster_id() && it.process.member == seat.member;
+            let is_ours =
+                |it: Testimony| it.cluster == self.cluster_id() && it.process.member == seat.member;
             reach(&self.network, seat).await.is_some_and(|(_, it)| is_ours(it))
         };
         let answers = join_all(seats.iter().map(is_occupied)).await;
-        let mut running = seats.iter().zip(answers).filter(|(_, is_up)| *is_up).map(|(seat, _)| seat);
+        let mut running =
+            seats.iter().zip(answers).filter(|(_, is_up)| *is_up).map(|(seat, _)| seat);
         if let Some(original) = running.clone().find(|seat| is_old(seat)) {
             return Err(refusal(format!(
                 "{name} is running at {}, so the one at {address} is taken for a copy, and the other \
@@ -193,7 +196,8 @@ impl MapGroupMember {
             )));
         }
         let is_told = |seat: &Seat| {
-            let is_its = |it: &String| *it == seat.member.address || seat.moved_from.as_ref() == Some(it);
+            let is_its =
+                |it: &String| *it == seat.member.address || seat.moved_from.as_ref() == Some(it);
             told_peers.iter().any(|peer| peer.name == seat.member.name && is_its(&peer.address))
         };
         if running.next().is_none() || !seats.iter().any(is_told) || !seats.iter().any(is_old) {

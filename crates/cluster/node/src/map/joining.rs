@@ -115,7 +115,8 @@ pub async fn ask_leader(
     loop {
         let held = discovery.map.get().id();
         if let Ok(outcome) = timeout(ATTEMPT, call_leader(discovery, change)).await {
-            return outcome.inspect(|map| discovery.map.offer_confirmed(map, held, &discovery.network));
+            return outcome
+                .inspect(|map| discovery.map.offer_confirmed(map, held, &discovery.network));
         }
     }
 }

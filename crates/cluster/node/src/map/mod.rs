@@ -108,7 +108,15 @@ impl MapVoter {
         // new cluster.
         discovery.map.offer_hint(MapApplier::peek(dir).unwrap_or_default());
         let witnesses = Witnesses::new(discovery.network.clone());
-        MapVoter { me, dir: dir.into(), disk, consensus, discovery, witnesses, member: RwLock::default() }
+        MapVoter {
+            me,
+            dir: dir.into(),
+            disk,
+            consensus,
+            discovery,
+            witnesses,
+            member: RwLock::default(),
+        }
     }
 
     /// This node's member of the group, if it has one now.
@@ -262,7 +270,8 @@ impl MapGroupMember {
             map.begin_term(rand::random());
         }
         let outcome = block_in_place(|| change(&mut map));
-        let voters = |it: &ClusterMap| (it.member_nodes(ReplicaGroup::Map), it.stage(ReplicaGroup::Map));
+        let voters =
+            |it: &ClusterMap| (it.member_nodes(ReplicaGroup::Map), it.stage(ReplicaGroup::Map));
         if voters(&map) != voters(&before) {
             map.voters_since = map.version;
         }
@@ -319,7 +328,12 @@ impl MapGroupMember {
     async fn logged_maps(&self) -> Option<Vec<Arc<ClusterMap>>> {
         let applied = self.applied.borrow().clone();
         let entries = self.group.entries_after(applied.index).await?;
-        Some([self.map_of(&applied)].into_iter().chain(entries.iter().filter_map(MapEntry::map_in)).collect())
+        Some(
+            [self.map_of(&applied)]
+                .into_iter()
+                .chain(entries.iter().filter_map(MapEntry::map_in))
+                .collect(),
+        )
     }
 
     /// Whenever the group needs it, attests that this voter's replica or its log has a map that is as
@@ -350,7 +364,8 @@ impl MapGroupMember {
     async fn maps_that_name_witnesses(&self) -> Option<Vec<Arc<ClusterMap>>> {
         let copy = self.copy.get();
         let members = copy.member_nodes(ReplicaGroup::Map);
-        let voters = Vec::from_iter(copy.nodes().into_iter().filter(|it| members.contains(&it.id())));
+        let voters =
+            Vec::from_iter(copy.nodes().into_iter().filter(|it| members.contains(&it.id())));
         let copies = self.network.call_all(&voters, &GetMapCopy, VOTER_TIMEOUT).await;
         let is_enough = 2 * copies.len() > copy.map_voters.len();
         let related = copies.into_values().filter(|theirs| !theirs.conflicts_with(&copy));

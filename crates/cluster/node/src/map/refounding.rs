@@ -205,7 +205,10 @@ impl MapVoter {
 
     /// Brings this node's copy up to date with those of `voters` and of the witnesses. If all of them
     /// have answered and none had a later one, it returns the witnesses' maps that are not its ancestors.
-    async fn take_latest_copy(&self, voters: &[MemberId]) -> Option<Vec<(String, Arc<ClusterMap>)>> {
+    async fn take_latest_copy(
+        &self,
+        voters: &[MemberId],
+    ) -> Option<Vec<(String, Arc<ClusterMap>)>> {
         let NodeDiscovery { map: copy, network, .. } = &self.discovery;
         let copies = network.call_all(&self.members(voters), &GetMapCopy, POLL_TIMEOUT).await;
         copies.values().for_each(|map| _ = copy.offer_hint(map.clone()));

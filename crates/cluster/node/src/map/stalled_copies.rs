@@ -107,7 +107,7 @@ mod tests {
             copied_bytes,
             unusable_shards: Vec::new(),
             map_group_nonce: None,
- awaited_witnesses: Vec::new(),
+            awaited_witnesses: Vec::new(),
             replicas: Vec::new(),
         };
         let is_resting = |&at: &u64| {

@@ -49,9 +49,13 @@ struct HeardServer {
 pub async fn reach(network: &Network, seat: &Seat) -> Option<(String, Testimony)> {
     let cluster = network.cluster();
     let recorded = &seat.member.address;
-    let told = cluster.stores.iter().find(|it| it.name == seat.member.name && it.address != *recorded);
-    let ask = async |address: &String| Some((address.clone(), testimony_at(cluster, address).await.ok()?));
-    let is_it = |(_, testimony): &(String, Testimony)| testimony.process.member.address == *recorded;
+    let told =
+        cluster.stores.iter().find(|it| it.name == seat.member.name && it.address != *recorded);
+    let ask = async |address: &String| {
+        Some((address.clone(), testimony_at(cluster, address).await.ok()?))
+    };
+    let is_it =
+        |(_, testimony): &(String, Testimony)| testimony.process.member.address == *recorded;
     // The address that this node was told may be a tunnel, or may be out of date.
     match told {
         Some(told) if seat.moved_from.is_none() => match ask(&told.address).await? {

@@ -174,9 +174,11 @@ impl Coordinator {
             let (epoch, search_snapshot) = self.wait_for_snapshot(asking, deadline).await?;
             let outcome = self.search_with_snapshot(index, body, search_snapshot, deadline).await;
             // A refusal says nothing about the data, but "no such index" does.
-            let is_refusal = |it: &Error| matches!(it.kind, ErrorKind::Unavailable | ErrorKind::Overloaded);
+            let is_refusal =
+                |it: &Error| matches!(it.kind, ErrorKind::Unavailable | ErrorKind::Overloaded);
             if !outcome.as_ref().is_err_and(is_refusal) {
-                let late = |_| deadline.missed("the map's voters could not confirm the database's epoch");
+                let late =
+                    |_| deadline.missed("the map's voters could not confirm the database's epoch");
                 if !timeout_at(deadline.instant(), pending.confirms(epoch)).await.map_err(late)? {
                     if deadline.has_passed() {
                         return Err(deadline.missed("no database with the map's epoch answered"));
