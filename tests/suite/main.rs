@@ -13,6 +13,7 @@ mod command_line;
 mod commit_quorums;
 mod damage;
 mod differential;
+mod epochs;
 mod full_disks;
 mod hedging;
 mod hostile;

@@ -49,7 +49,7 @@ fn skip_most_generations(cluster: &Cluster) -> Result<()> {
     let folder = tempfile::tempdir()?;
     let id = cluster.process("store-1")?.dir.join("data/snapdex/cluster-id");
     fs::copy(id, folder.path().join("cluster-id"))?;
-    store.identity = ClusterIdentity::open(folder.path(), &store, &store.stores[0], &[]);
+    store.identity = ClusterIdentity::open(folder.path(), &store, &store.stores[0]);
     let network = Network::new(&store);
     let change = |change: ChangeMap| {
         wait_for("the map to change", || {

@@ -50,10 +50,14 @@ impl Evidence {
     }
 
     /// The id to take in place of `own`, if the folder is from before the cluster was loaded again: no
-    /// peer has its id, and most of the stores and of the nodes agree on another. An only node or an
-    /// only store never changes by itself.
+    /// peer has its id, and most of the stores agree on another. So must some other node, or for a store
+    /// most of the nodes. An only node or an only store therefore never changes by itself.
     pub fn later_id(&self, own: ClusterId) -> Option<ClusterId> {
-        let is_agreed = |&id: &ClusterId| self.most_stores_have(id) && self.most_nodes_have(id);
+        let has_nodes = |id| match self.store_rank {
+            Some(_) => self.most_nodes_have(id),
+            None => count(&self.nodes, id) > 0,
+        };
+        let is_agreed = |&id: &ClusterId| self.most_stores_have(id) && has_nodes(id);
         self.ids().find(is_agreed).filter(|_| self.ids().all(|id| id != own))
     }
 
@@ -138,7 +142,8 @@ mod tests {
         assert_eq!(store(0, "YY", "YY?").later_id(X), Some(Y));
         for evidence in [
             node("Y", ""),
-            node("Y", "Y?"),
+            node("Y", "??"),
+            node("Y", "YX"),
             node("?", "YY"),
             node("YYX", "YY"),
             store(0, "", "YYY"),

@@ -1,0 +1,319 @@
+//! Only the server that holds the map's epoch is followed. One that has moved, or is a copy, waits for
+//! an operator, and no command line and no old disk overrides the map.
+
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+use serde_json::Value;
+use snapdex_protocol::discovery::NodeDiscovery;
+use snapdex_tests::{Cluster, Process, wait_for};
+
+use crate::addresses::move_store;
+use crate::map_histories::{back_up, copy, expect_service, restart, restore};
+use crate::nodes::operate;
+use crate::sample_table::{self, expect_prices, expect_state};
+
+const NODES: [&str; 3] = ["node-1", "node-2", "node-3"];
+
+#[test]
+fn an_only_store_that_has_moved_is_adopted_and_keeps_its_index() -> Result<()> {
+    move_the_database_as_advised(Cluster::options().stores(1).start()?, &["store-1"])
+}
+
+#[test]
+fn stores_that_all_move_at_once_are_adopted_and_keep_their_index() -> Result<()> {
+    move_the_database_as_advised(Cluster::start()?, &["store-1", "store-2", "store-3"])
+}
+
+fn move_the_database_as_advised(cluster: Cluster, stores: &[&str]) -> Result<()> {
+    let mut cluster = cluster.forbidding_rebuilds();
+    sample_table::create(&cluster, 2)?;
+    join_through(&mut cluster, "node-1")?;
+    expect_service(&cluster, 1)?;
+    for store in stores {
+        move_store(&mut cluster, store, |name| name.starts_with("store"))?;
+    }
+    restart(&cluster, stores, |_| Ok(()))?;
+
+    let advice = wait_for_problem(&cluster, 0, "snapdex adopt ")?;
+    let address = advice.split("snapdex adopt ").nth(1).and_then(|rest| rest.split('`').next());
+    assert_eq!(cluster.status()?["health"], "red");
+    expect_refusal(&cluster, 0)?;
+    operate(&cluster, &["adopt", address.context("the advice names an address")?])?;
+    expect_service(&cluster, 2)?;
+
+    // No node has been given the new addresses, and one of them has nothing but its command line.
+    restart(&cluster, &NODES, |name| if name == "node-3" { cluster.wipe(name) } else { Ok(()) })?;
+    expect_service(&cluster, 3)
+}
+
+#[test]
+fn a_copy_is_not_followed_while_its_original_is_down_although_the_nodes_are_given_its_address()
+-> Result<()> {
+    let mut cluster = Cluster::options().stores(1).start()?.forbidding_rebuilds();
+    sample_table::create(&cluster, 2)?;
+    let stale = back_up(&cluster, "store-1")?;
+    expect_service(&cluster, 1)?;
+    wait_for_floor(&cluster)?;
+    let original = cluster.process("store-1")?.clone();
+    let latest = cluster.dir().join("latest");
+
+    move_store(&mut cluster, "store-1", |_| true)?;
+    restart(&cluster, &["store-1"], |name| {
+        copy(&original.dir, &latest)?;
+        restore(&cluster, name, &stale)
+    })?;
+    NODES.iter().try_for_each(|node| {
+        restart(&cluster, &[node], |_| Ok(()))?;
+        wait_for("the map to have a leader", || expect_voters(&cluster, 3))
+    })?;
+    wait_for_problem(&cluster, 0, "snapdex adopt ")?;
+    (0..3).try_for_each(|node| expect_refusal(&cluster, node))?;
+    expect_state(cluster.sql()?.run("UPDATE shop SET price = 0"), "57014")?;
+
+    // It lacks a commit, so adopting it takes a second decision.
+    let refusal = operate(&cluster, &["adopt", &peer_address(&cluster, "store-1")?]).unwrap_err();
+    ensure!(refusal.to_string().contains("--accept-loss"), "{refusal}");
+    expect_refusal(&cluster, 0)?;
+
+    restart(&cluster, &["store-1"], |name| restore(&cluster, name, &latest))?;
+    adopt(&cluster, "store-1")?;
+    expect_service(&cluster, 2)
+}
+
+#[test]
+fn a_deposed_database_that_lives_on_changes_no_index_and_supplies_no_snapshot() -> Result<()> {
+    let mut cluster = Cluster::options().stores(1).start()?;
+    sample_table::create(&cluster, 2)?;
+    let joined = join_through(&mut cluster, "store-1")?;
+    expect_service(&cluster, 1)?;
+    let deposed = move_and_adopt(&mut cluster)?;
+    start_beside(&cluster, &deposed)?;
+    expect_service(&cluster, 2)?;
+
+    // Its only seed is the deposed database.
+    restart(&cluster, &[&joined], |_| cluster.kill("node-1"))?;
+    cluster.restart("node-1")?;
+    expect_service(&cluster, 3)?;
+    cluster.kill("store-1")?;
+    (0..4).try_for_each(|node| expect_refusal(&cluster, node))
+}
+
+/// The voter with the old disk has never heard of the adoption, and the deposed database neither.
+#[test]
+fn a_voter_that_has_forgotten_an_adoption_does_not_revive_the_deposed_database() -> Result<()> {
+    let mut cluster = Cluster::options().stores(1).start()?;
+    sample_table::create(&cluster, 2)?;
+    expect_service(&cluster, 1)?;
+    let old = back_up(&cluster, "node-1")?;
+    let deposed = move_and_adopt(&mut cluster)?;
+    expect_service(&cluster, 2)?;
+
+    ["store-1", "node-3"].iter().try_for_each(|name| cluster.kill(name))?;
+    start_beside(&cluster, &deposed)?;
+    restart(&cluster, &NODES[..2], |name| match name {
+        "node-1" => restore(&cluster, name, &old),
+        _ => Ok(()),
+    })?;
+    let awaited = format!("waits for the database at {}", peer_address(&cluster, "store-1")?);
+    wait_for_problem(&cluster, 0, &awaited)?;
+    (0..2).try_for_each(|node| expect_refusal(&cluster, node))?;
+
+    cluster.restart("store-1")?;
+    sample_table::reprice(&cluster, 3)?;
+    wait_for("an answer", || expect_prices(&cluster.http(0), 3))
+}
+
+#[test]
+fn an_only_voter_waits_for_its_database_until_an_operator_vouches() -> Result<()> {
+    let mut cluster = Cluster::options().nodes(1).stores(1).start()?.forbidding_rebuilds();
+    sample_table::create(&cluster, 0)?;
+    expect_service(&cluster, 1)?;
+    move_store(&mut cluster, "store-1", |_| true)?;
+    restart(&cluster, &["store-1", "node-1"], |_| Ok(()))?;
+
+    wait_for_problem(&cluster, 0, "run `snapdex vouch`")?;
+    expect_refusal(&cluster, 0)?;
+    operate(&cluster, &["vouch"])?;
+    adopt(&cluster, "store-1")?;
+    expect_service(&cluster, 2)
+}
+
+#[test]
+fn an_adoption_waits_for_every_voter() -> Result<()> {
+    let mut cluster = Cluster::options().stores(1).start()?;
+    sample_table::create(&cluster, 2)?;
+    expect_service(&cluster, 1)?;
+    move_store(&mut cluster, "store-1", |name| name == "store-1")?;
+    restart(&cluster, &["store-1"], |_| cluster.kill("node-3"))?;
+    wait_for_problem(&cluster, 0, "snapdex adopt ")?;
+
+    let refusal = operate(&cluster, &["adopt", &peer_address(&cluster, "store-1")?]).unwrap_err();
+    ensure!(refusal.to_string().contains("snapdex remove node-3"), "{refusal}");
+    expect_refusal(&cluster, 0)?;
+    cluster.restart("node-3")?;
+    adopt(&cluster, "store-1")?;
+    expect_service(&cluster, 2)
+}
+
+/// Its replicas could prove the snapshot, but the others may have granted the epoch to another server.
+#[test]
+fn a_node_that_reaches_no_other_voter_refuses_fresh_searches_but_serves_pins() -> Result<()> {
+    let cluster = Cluster::options().stores(1).start()?;
+    sample_table::create(&cluster, 2)?;
+    expect_service(&cluster, 1)?;
+    let pin = cluster.http(0).post("/shop/_search/point_in_time?keep_alive=10m", "")?.ok()?;
+
+    NODES[1..].iter().try_for_each(|node| cluster.pause(node))?;
+    expect_refusal(&cluster, 0)?;
+    let body = format!(r#"{{"pit": {{"id": {}}}}}"#, pin["pit_id"]);
+    wait_for("an answer at the pin", || cluster.http(0).search("shop", &body))?;
+    cluster.resume("node-2")?;
+    wait_for("an answer", || expect_prices(&cluster.http(0), 1))
+}
+
+#[test]
+fn a_joined_node_does_not_follow_a_copy_that_has_its_only_seeds_name_and_address() -> Result<()> {
+    let mut cluster = Cluster::options().nodes(1).stores(1).start()?;
+    let joined = join_through(&mut cluster, "node-1")?;
+    sample_table::create(&cluster, 1)?;
+    expect_service(&cluster, 1)?;
+    let backup = back_up(&cluster, "store-1")?;
+    expect_service(&cluster, 2)?;
+
+    cluster.kill("node-1")?;
+    copy(&backup, &cluster.dir().join("twin-store-1"))?;
+    let nodes = format!("node-1={}", peer_address(&cluster, "node-1")?);
+    let port = cluster.process("store-1")?.peer_port()? + snapdex_tests::TWIN_PORTS;
+    let stores = format!("store-1=127.0.0.1:{port}");
+    cluster.start_twin("store-1", &nodes, &stores)?;
+    let staging = cluster.start_twin("node-1", &nodes, &stores)?;
+    wait_for("the copy to answer", || expect_prices(&cluster.http(0).at(&staging), 1))?;
+    for _ in 0..2 {
+        wait_for_problem(&cluster, 1, "belongs to another cluster")?;
+        let answer = expect_prices(&cluster.http(1), 1);
+        ensure!(answer.is_err(), "the node has answered from the copy");
+        restart(&cluster, &[&joined], |_| Ok(()))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_joined_node_starts_although_two_others_are_listed_at_one_address() -> Result<()> {
+    let mut cluster = Cluster::options().stores(1).start()?;
+    let survivor = join_through(&mut cluster, "store-1")?;
+    let dead = join_through(&mut cluster, "store-1")?;
+    cluster.wait_for_green()?;
+    cluster.kill(&dead)?;
+    let address = cluster.process(&dead)?.flag("--address")?.to_string();
+    let successor = cluster.spare_node(None)?;
+    process_mut(&mut cluster, &successor)?.set_flag("--address", &address)?;
+    cluster.restart(&successor)?;
+    wait_until_listed(&cluster, &successor)?;
+
+    restart(&cluster, &[&survivor], |_| Ok(()))?;
+    wait_until_listed(&cluster, &survivor)
+}
+
+/// Has the only store go on at another address, and returns how to start a copy at the old one.
+fn move_and_adopt(cluster: &mut Cluster) -> Result<Process> {
+    let mut old = cluster.process("store-1")?.clone();
+    let aside = cluster.dir().join("deposed");
+    move_store(cluster, "store-1", |name| name == "store-1")?;
+    restart(cluster, &["store-1"], |_| copy(&old.dir, &aside))?;
+    adopt(cluster, "store-1")?;
+    old.set_flag("--dir", &aside.to_string_lossy())?;
+    old.set_flag("--sql", "127.0.0.1:0")?;
+    Ok(old)
+}
+
+fn start_beside(cluster: &Cluster, store: &Process) -> Result<()> {
+    cluster.spawn("deposed", Command::new(&store.command[0]).args(&store.command[1..]))?;
+    wait_for("the deposed database to run", || {
+        ensure!(cluster.log("deposed")?.contains("serves SQL"));
+        Ok(())
+    })
+}
+
+/// Has the cluster follow the database that this store is in, once it can.
+pub fn adopt(cluster: &Cluster, store: &str) -> Result<()> {
+    let address = peer_address(cluster, store)?;
+    wait_for("an adoption", || operate(cluster, &["adopt", &address]).map(drop))
+}
+
+/// Waits until the database has the epoch again after a restore, and accepts the loss if that is due.
+pub fn accept_loss(cluster: &Cluster) -> Result<()> {
+    wait_for("the database to hold the epoch", || {
+        let status = cluster.status()?;
+        let problems = status["problems"].to_string();
+        if problems.contains("accept-loss") {
+            operate(cluster, &["accept-loss"])?;
+        }
+        let is_led = !status["position"].is_null() && !problems.contains(r#""kind":"epoch""#);
+        ensure!(is_led && !problems.contains("accept-loss"), "{status}");
+        Ok(())
+    })
+}
+
+/// Waits until the status of the node with this number has a problem with `text`, and returns that.
+pub fn wait_for_problem(cluster: &Cluster, node: usize, text: &str) -> Result<String> {
+    wait_for("the status to name the problem", || {
+        let status = cluster.http(node).get("/_status")?.ok()?;
+        let problems = status["problems"].as_array().into_iter().flatten();
+        let mut messages = problems.filter_map(|problem| problem["message"].as_str());
+        Ok(messages.find(|it| it.contains(text)).with_context(|| status.to_string())?.into())
+    })
+}
+
+/// Waits until the map has a floor that comes after every commit so far. A restart logs one.
+fn wait_for_floor(cluster: &Cluster) -> Result<()> {
+    let epoch = || NodeDiscovery::known_map(&cluster.nodes()[0].dir).record.epoch;
+    let before = epoch();
+    restart(cluster, &["store-1"], |_| Ok(()))?;
+    wait_for("a new epoch", || {
+        ensure!(epoch() != before);
+        Ok(())
+    })?;
+    cluster.wait_for_green()
+}
+
+fn expect_refusal(cluster: &Cluster, node: usize) -> Result<()> {
+    let reply = wait_for("the node to be up", || cluster.http(node).get("/shop/_count?timeout=1s"))?;
+    ensure!(reply.status == 503, "the node has answered {}", reply.status);
+    Ok(())
+}
+
+fn expect_voters(cluster: &Cluster, wanted: usize) -> Result<()> {
+    let status = cluster.status()?;
+    let nodes = status["nodes"].as_array().into_iter().flatten();
+    let is_voting = |node: &&Value| node["group"]["voting"] == true;
+    ensure!(nodes.filter(is_voting).count() == wanted, "{status}");
+    Ok(())
+}
+
+fn peer_address(cluster: &Cluster, name: &str) -> Result<String> {
+    Ok(format!("127.0.0.1:{}", cluster.process(name)?.peer_port()?))
+}
+
+fn process_mut<'a>(cluster: &'a mut Cluster, name: &str) -> Result<&'a mut Process> {
+    let process = cluster.processes_mut().iter_mut().find(|process| process.name == name);
+    process.context("there is no such process")
+}
+
+fn join_through(cluster: &mut Cluster, seed: &str) -> Result<String> {
+    let name = cluster.spare_node(None)?;
+    let address = peer_address(cluster, seed)?;
+    process_mut(cluster, &name)?.set_flag("--join", &address)?;
+    cluster.restart(&name)?;
+    wait_until_listed(cluster, &name)?;
+    Ok(name)
+}
+
+fn wait_until_listed(cluster: &Cluster, name: &str) -> Result<()> {
+    wait_for("a node to be up", || {
+        let status = cluster.http(0).get("/_status")?.ok()?;
+        let mut nodes = status["nodes"].as_array().into_iter().flatten();
+        ensure!(nodes.any(|node| node["name"] == name && node["up"] == true), "{status}");
+        Ok(())
+    })
+}
