@@ -352,8 +352,8 @@ impl RejoinObstacle {
                  now, run `snapdex accept-loss`."
             }
             Self::CommitsMissing => {
-                "A node has seen commits that the stores no longer have, so their folders have gone \
-                 back in time, and the database takes no commits. Put back the latest folder of \
+                "The nodes know of commits that the stores no longer have, so their folders have been \
+                 restored or rolled back, and the database takes no commits. Put back the latest folder of \
                  any store if you have it. A store that was given it before the loss was found has \
                  set its log and checkpoint aside in abandoned/: stop it, and move those back. \
                  Otherwise run `snapdex accept-loss`."

@@ -16,9 +16,9 @@ mod leader;
 mod low_disk;
 mod replica;
 mod roll_call;
+mod server;
 mod session_threads;
 mod store;
-mod superseded;
 mod table_budget;
 mod transaction;
 mod write_budget;
@@ -29,6 +29,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, anyhow};
 use snapdex_consensus::Options;
 use snapdex_disk::DiskMonitor;
+use snapdex_link::Claimant;
 use snapdex_protocol::discovery::NodeDiscovery;
 use snapdex_protocol::failure_detector::FailureDetector;
 use snapdex_protocol::maintenance::{AcceptLoss, ListAbandoned, VouchForSurvivors};
@@ -36,7 +37,6 @@ use snapdex_protocol::{Cluster, ClusterIdentity, DataFolder, Member, Network, Ro
 use tokio::net::TcpListener;
 
 use crate::replica::{StoreReplica, abandoned};
-use crate::roll_call::RollCall;
 use crate::session_threads::SqlListener;
 pub use crate::session_threads::workers;
 use crate::store::{MemoryBudgets, Store};
@@ -88,8 +88,7 @@ pub async fn run(config: Config) -> Result<()> {
     let peer_listener = bind(listen.as_ref().unwrap_or(&member.address)).await?;
     let sql_listener = SqlListener::bind(&sql, &cluster.secret, is_open_on_loopback).await?;
     let folder = DataFolder::claim(&dir, &cluster, &name)?;
-    superseded::refuse_if_marked(folder.path(), member)?;
-    let identity = ClusterIdentity::open(folder.path(), &cluster, member, &[]);
+    let identity = ClusterIdentity::open(folder.path(), &cluster, member);
     let cluster = Cluster { identity, ..cluster.clone() };
     let disk = DiskMonitor::new(&folder, &cluster, member.id(), &peer_listener)?;
     let memory = Arc::new(MemoryBudgets {
@@ -115,7 +114,6 @@ async fn serve(
     // not on Raft's.
     let network = Network::with_search_runtime(cluster, sessions.handle().clone());
     let directory = NodeDiscovery::open(folder.path(), network.clone());
-    superseded::refuse_if_running_elsewhere(folder.path(), &directory, member).await?;
     // A change of leader ends every session, so leadership never moves back to a preferred member.
     let options = Options { return_to_preferred: false, ..Options::default() };
     abandoned::set_aside_if_asked(folder.path())?;
@@ -125,13 +123,19 @@ async fn serve(
     folder.finish_migration()?;
     let low_disk_task =
         low_disk::handle_low_disk(member.id(), disk.clone(), replica.clone(), network.clone());
-    let catching_up = superseded::report_catching_up(cluster.clone(), replica.clone());
-    let roll_call = RollCall::new(directory.clone());
-    let store =
-        Arc::new(Store::new(member.id(), replica.clone(), network, memory.clone(), roll_call));
+    let claimant = Claimant::new(directory.clone(), member.clone(), None);
+    let store = Store::new(
+        member.id(),
+        replica.clone(),
+        directory.clone(),
+        claimant.clone(),
+        memory.clone(),
+    );
+    let store = Arc::new(store);
     let router = snapdex_link::routes(
-        consensus.routes(directory.routes(Router::of(member.id()), None)),
+        claimant.routes(consensus.routes(directory.routes(Router::of(member.id()), None))),
         store.clone(),
+        &claimant,
     );
     let router =
         router.request_with(&consensus, async |consensus, VouchForSurvivors| consensus.vouch());
@@ -153,14 +157,13 @@ async fn serve(
     parts.spawn(monitor.run(consensus));
     parts.spawn(sessions.serve(sql_listener, store.clone(), memory.sessions.clone()));
     parts.spawn(low_disk_task);
-    parts.spawn(catching_up);
+    parts.spawn(claimant.run(Arc::new(replica.clone())));
     parts.spawn(snapdex_protocol::latency::log_stalls());
     parts.spawn(store.clone().run_cleanup());
     parts.spawn(store.clone().log_history());
     parts.spawn(store.lead_when_elected());
     tokio::select! {
         error = applying => Err(error),
-        error = superseded::wait(folder.path(), cluster, member) => Err(error),
         () = replica.group.found_foreign() => {
             tracing::error!(
                 "this store's files are of another history than the one that goes on: they are \

@@ -88,7 +88,7 @@ impl Lineage {
     }
 
     /// The start of the term that has the entry at `index`.
-    pub(super) fn start_of(&self, index: u64) -> Option<TermStart> {
+    pub fn start_of(&self, index: u64) -> Option<TermStart> {
         self.starts[..self.terms_through(index)].last().copied()
     }
 

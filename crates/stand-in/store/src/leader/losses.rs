@@ -1,20 +1,40 @@
-//! Finds out from the nodes that the stores have lost commits, as when their file systems have been
-//! rolled back. Commits are then refused until an operator accepts the loss.
+//! Finds out that the stores have lost commits, as when their file systems have been rolled back.
+//! The map's floor shows that, and the nodes' bookmarks and replicas show what is above the floor.
+//! Commits are then refused until an operator accepts the loss.
 
-use snapdex_link::ForeignHistory;
+use snapdex_link::Divergence;
 use snapdex_mvcc::{Incarnation, Position};
 use snapdex_protocol::ClusterId;
+use snapdex_protocol::record::Standing;
 use snapdex_protocol::status::RejoinObstacle;
 use snapdex_protocol::to_database::FeedBookmark;
 use snapdex_protocol::to_node::LONG_POLL;
+use snapdex_rows::{self as rows, SqlState};
 use tokio::time::{sleep, timeout};
 
 use super::{Leader, LeadershipLost};
 use crate::replica::LogOperation;
 
 impl Leader {
+    /// Looks for replicas that have read a feed which the database lacks. It never returns.
+    pub(super) async fn watch_for_losses(&self) {
+        if let Some(found) = self.link.survey().await {
+            self.check_divergence(found).await;
+        }
+        self.surveyed.cancel();
+        loop {
+            self.check_divergence(self.link.divergence().await).await;
+        }
+    }
+
+    /// Stops commits, since the log lacks the map's floor.
+    pub async fn note_missing_floor(&self) -> Result<(), LeadershipLost> {
+        self.note_loss(self.replica.state.loss().accepted_in_incarnation).await
+    }
+
     /// Stops commits if `history` proves a loss that no operator has accepted.
-    pub(super) async fn check_history(&self, history: ForeignHistory) {
+    async fn check_divergence(&self, history: Divergence) {
+        tracing::warn!("the nodes know a history that this database lacks: {history:?}");
         let state = &self.replica.state;
         let accepted_in = state.loss().accepted_in_incarnation;
         // One node's abandoned disk can show almost any history. But it cannot show that an
@@ -85,8 +105,8 @@ impl Leader {
     }
 
     /// Lets commits go on without those that have been lost.
-    pub async fn accept_loss(&self) {
-        let _ = self.queue.push(LogOperation::AcceptLoss { term: self.term }).await;
+    pub async fn accept_loss(&self) -> Result<(), LeadershipLost> {
+        self.queue.push(LogOperation::AcceptLoss { term: self.term }).await
     }
 
     /// Says that the nodes have had their chance to show a loss.
@@ -94,13 +114,18 @@ impl Leader {
         let _ = self.roll_call_ended.set(());
     }
 
-    /// Whether commits are refused until an operator accepts the loss of earlier ones. It first waits
-    /// for [`Leader::end_roll_call`].
-    pub async fn are_commits_missing(&self) -> Result<bool, LeadershipLost> {
+    /// Fails if commits are refused until an operator accepts the loss of earlier ones. It first
+    /// waits for [`Leader::end_roll_call`].
+    pub async fn expect_no_loss(&self) -> rows::Result<()> {
         if !self.roll_call_ended.initialized() {
             let ended = self.ended.run_until_cancelled(self.roll_call_ended.wait());
             ended.await.ok_or(LeadershipLost)?;
         }
-        Ok(self.replica.state.loss().are_commits_missing)
+        let lacks_floor = self.claimant.standing() == Standing::LacksFloor;
+        if lacks_floor || self.replica.state.loss().are_commits_missing {
+            let advice = RejoinObstacle::CommitsMissing.advice_for_stores();
+            return Err(SqlState("25006").because(advice));
+        }
+        Ok(())
     }
 }

@@ -22,13 +22,14 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use snapdex_link::{Link, PinDeadlines, Token};
+use snapdex_link::{Claimant, Link, PinDeadlines, Token};
 use snapdex_mvcc::{
     self as mvcc, Generation, Incarnation, IncarnationNonce, IncarnationStart, OwnChanges, Position,
 };
 use snapdex_planted_bugs::Bug;
 use snapdex_protocol::Network;
 use snapdex_protocol::latency::CommitStage;
+use snapdex_protocol::record::{Epoch, FolderId, Standing};
 use snapdex_protocol::to_database::{
     DatabaseError, IndexCatalogueEntry, NO_GENERATION, SearchSnapshot,
 };
@@ -56,12 +57,13 @@ pub struct Leader {
     /// The tokens of open transactions.
     pub exports: Mutex<HashMap<Token, ExportedSnapshot>>,
     replica: StoreReplica,
+    claimant: Claimant,
     term: u64,
     nonce: IncarnationNonce,
     deadlines: PinDeadlines,
     holders: HorizonHolders,
     last_writer: AtomicU64,
-    /// Cancelled once the nodes have been looked at, and nothing there ends this incarnation.
+    /// Cancelled once the nodes have been looked at for signs of a loss.
     surveyed: CancellationToken,
     roll_call_ended: SetOnce<()>,
     ended: CancellationToken,
@@ -79,25 +81,34 @@ pub struct ExportedSnapshot {
 }
 
 impl Leader {
-    /// Begins an incarnation in `term`, with a higher number than `above`. Nothing more is logged
+    /// Applies all that earlier terms have committed, and founds the database if that is nothing.
+    pub async fn begin_term(replica: &StoreReplica, term: u64) -> Result<(), LeadershipLost> {
+        replica.state.reaches(confirm(replica, term).await?).await;
+        if replica.state.is_new() {
+            let birth = FolderId(rand::random_range(1..u64::MAX));
+            proposal_queue::log(replica, term, &[LogOperation::Found(birth)]).await?;
+        }
+        Ok(())
+    }
+
+    /// Begins an incarnation in `term`, and in `epoch` if there is one. Nothing more is logged
     /// until [`Leader::run`], except an operator's acceptance of a loss that has been due since
     /// the term `accepted_since`.
     pub async fn begin_incarnation(
         replica: StoreReplica,
         term: u64,
-        above: Incarnation,
+        epoch: Option<Epoch>,
         accepted_since: Option<u64>,
         network: Network,
+        claimant: Claimant,
         for_nodes: Arc<dyn snapdex_link::Database>,
     ) -> Result<Leader, LeadershipLost> {
+        let above = Incarnation::before_epoch(epoch.map_or(0, |epoch| epoch.number));
         let mut operations = vec![LogOperation::IncarnationAbove { random: rand::random(), above }];
-        if let Some(since) = accepted_since {
-            // Once another leader has served, the acceptance could cover a loss that came after it.
-            replica.state.reaches(confirm(&replica, term).await?).await;
-            if since > replica.state.loss().settled_in_term {
-                // They share an entry, since the incarnation spends the other stores' acceptances.
-                operations.push(LogOperation::AcceptLoss { term });
-            }
+        // Once another leader has served, the acceptance could cover a loss that came after it.
+        if accepted_since.is_some_and(|since| since > replica.state.loss().settled_in_term) {
+            // They share an entry, since the incarnation spends the other stores' acceptances.
+            operations.push(LogOperation::AcceptLoss { term });
         }
         proposal_queue::log(&replica, term, &operations).await?;
         let IncarnationStart { incarnation, nonce, .. } = replica.state.incarnation_start();
@@ -113,13 +124,14 @@ impl Leader {
         let leader = Leader {
             database,
             holders: HorizonHolders::inherit(&network, &replica.state),
-            link: Link::start(incarnation, for_nodes, network, indexes),
+            link: Link::start(incarnation, for_nodes, &claimant, indexes),
             queue: ProposalQueue::new(),
             captures: ChangeCaptureRegistry::default(),
             overtaken_writers: OvertakenWriters::default(),
             exports: Mutex::default(),
             deadlines: pins::restart_clocks(&replica.state),
             replica,
+            claimant,
             term,
             nonce,
             last_writer: AtomicU64::new(0),
@@ -138,7 +150,7 @@ impl Leader {
         Ok(leader)
     }
 
-    /// Logs what is queued, expires pins and moves the horizon, until the incarnation ends.
+    /// Logs what is queued, expires pins, moves the horizon and watches for losses, until the incarnation ends.
     pub async fn run(&self) {
         let pins = self.pins();
         let horizons = self.horizons();
@@ -146,28 +158,22 @@ impl Leader {
             LeadershipLost = self.queue.drain(&self.replica, self.term) => {}
             LeadershipLost = pins.expire() => {}
             LeadershipLost = horizons.run() => {}
+            () = self.watch_for_losses() => {}
             () = self.ended() => {}
         }
     }
 
-    /// Waits until the nodes turn out to know a later incarnation, from a history that the database
-    /// lacks because it was restored. The next incarnation must be above the result.
-    pub async fn outranked(&self) -> Incarnation {
-        let mut found = self.link.survey().await;
-        loop {
-            if let Some(history) = found {
-                tracing::warn!("the nodes know a history that this database lacks: {history:?}");
-                self.check_history(history).await;
-                if let Some(later) = history.later {
-                    return later;
-                }
-            }
-            self.surveyed.cancel();
-            found = Some(self.link.foreign_history().await);
+    /// Has the cluster follow this database, if that is another one at the address of the one that
+    /// it followed. The new epoch ends this incarnation.
+    pub async fn take_over_for_build(&self) -> rows::Result<()> {
+        if self.claimant.standing() != Standing::NotEnrolled {
+            return Ok(());
         }
+        self.claimant.take_over().await?;
+        Err(self.end().into())
     }
 
-    /// Waits until a first look at the nodes has found nothing that ends this incarnation.
+    /// Waits until the nodes have been looked at for signs of a loss.
     pub async fn surveyed(&self) -> Result<(), LeadershipLost> {
         self.ended.run_until_cancelled(self.surveyed.cancelled()).await.ok_or(LeadershipLost)
     }

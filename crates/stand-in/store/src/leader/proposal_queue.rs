@@ -97,8 +97,8 @@ pub fn log<'a>(
     term: u64,
     operations: &[LogOperation],
 ) -> impl Future<Output = Result<(), LeadershipLost>> + use<'a> {
-    let entry = postcard::to_stdvec(operations).expect("plain data always encodes");
-    let committed = CommitStage::LogReplicate.time(replica.group.propose(entry.into(), Some(term)));
+    let entry = LogOperation::encode(operations);
+    let committed = CommitStage::LogReplicate.time(replica.group.propose(entry, Some(term)));
     async move {
         let log_index = committed.await.map_err(|_| LeadershipLost)?;
         CommitStage::LogApply.time(replica.state.reaches(log_index)).await;

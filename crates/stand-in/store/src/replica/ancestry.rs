@@ -31,7 +31,8 @@ const MAX_ABANDONED_ACCEPTANCES: usize = 256;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Ancestry {
-    /// For each acceptance, the nonce of the incarnation that logged it.
+    /// For each acceptance, the nonce of the incarnation that logged it. The first may be the
+    /// database's birth instead.
     pub accepted_losses: Vec<u64>,
     /// The incarnations from the last of those on, oldest first.
     incarnations: Vec<IncarnationNonce>,

@@ -21,6 +21,7 @@ use snapdex_mvcc::{
     Commit, FeedEvent, FeedRecord, Generation, Horizon, Incarnation, IncarnationNonce,
     IncarnationStart, Position,
 };
+use snapdex_protocol::record::{Floor, FolderId};
 use snapdex_rows::{
     self as rows, Checkpoint, CommitRecord, Database, PendingCommit, Snapshot, VersionCounts,
 };
@@ -107,6 +108,8 @@ pub enum LogOperation {
     },
     /// No more large commits may go ahead of those that reserved this position or an earlier one.
     WithdrawSpare(Position),
+    /// The first operation of a new database, with a random number that tells it from any other.
+    Found(FolderId),
 }
 
 /// The work on the tables that remains for an operation after it has been added to the feed.
@@ -190,6 +193,7 @@ pub struct ReplicatedState {
     pub ancestry: Mutex<Ancestry>,
     /// The last entry with a commit or with the acceptance of a loss.
     last_irreplaceable_entry: Mutex<u64>,
+    birth: Mutex<FolderId>,
 }
 
 /// The state after one log entry. It can be written to a file while later entries are applied.
@@ -227,9 +231,14 @@ struct CheckpointMetadata {
     spare_ends: Vec<Option<Position>>,
     /// An earlier release did not record it.
     last_irreplaceable_entry: Option<u64>,
+    birth: FolderId,
 }
 
 impl LogOperation {
+    pub fn encode(operations: &[LogOperation]) -> Bytes {
+        postcard::to_stdvec(operations).expect("plain data always encodes").into()
+    }
+
     /// The operations in an entry of the log. Raft's own entries are empty.
     pub fn decode(entry: &[u8]) -> Result<Vec<LogOperation>> {
         match entry {
@@ -305,6 +314,29 @@ impl ReplicatedState {
 
     pub fn lineage(&self) -> Lineage {
         self.lineage.lock().clone()
+    }
+
+    /// The number that the database drew when it was founded. One from folder format 7 has 0.
+    pub fn birth(&self) -> FolderId {
+        *self.birth.lock()
+    }
+
+    /// Whether the database has yet to be founded.
+    pub fn is_new(&self) -> bool {
+        self.birth() == FolderId::default() && self.incarnation_start() == Default::default()
+    }
+
+    /// The floor that covers every commit so far. It is in the last term, since a lineage forgets
+    /// its oldest.
+    pub fn floor(&self) -> Option<Floor> {
+        let last_commit = *self.last_irreplaceable_entry.lock();
+        let last_term = self.lineage.lock().start_of(u64::MAX)?;
+        self.floor_at(last_commit.max(last_term.index))
+    }
+
+    /// The floor at an entry that has been applied.
+    pub fn floor_at(&self, index: u64) -> Option<Floor> {
+        Some(Floor { position: index, nonce: self.lineage.lock().start_of(index)?.nonce })
     }
 
     pub fn set_lineage(&self, lineage: Lineage) {
@@ -613,6 +645,12 @@ impl ReplicatedState {
                     accepted_in_incarnation: incarnation.number(),
                 };
             }
+            LogOperation::Found(birth) if self.is_new() => {
+                *self.birth.lock() = birth;
+                // It explains why a node's bookmark from another database is not in this feed.
+                self.ancestry.lock().accepted_losses.push(birth.0);
+            }
+            LogOperation::Found(_) => {}
             LogOperation::SetCleanup { automatic } => self.cleanup.lock().is_off = !automatic,
             LogOperation::MarkStale(generation) => {
                 database.apply(&stale_marking(database, generation))?;
@@ -648,6 +686,7 @@ impl ReplicatedState {
             ancestry: self.ancestry.lock().clone(),
             spare_ends,
             last_irreplaceable_entry: Some(*self.last_irreplaceable_entry.lock()),
+            birth: self.birth(),
         };
         let database = self.database();
         let owner = Arc::<str>::from("checkpoint");
@@ -689,6 +728,7 @@ impl ReplicatedState {
         *self.ancestry.lock() = metadata.ancestry;
         *self.last_irreplaceable_entry.lock() =
             metadata.last_irreplaceable_entry.unwrap_or(metadata.log_index);
+        *self.birth.lock() = metadata.birth;
         *self.incarnation_start.lock() = metadata.incarnation_start;
         self.feed.restore(metadata.feed, metadata.incarnation_start.nonce);
         let replaced = std::mem::replace(&mut *self.database.write(), database);
@@ -738,7 +778,7 @@ impl LoadedCheckpoint {
         let (database, blobs) = Checkpoint::read(input)?;
         let (metadata, pieces) = blobs.split_first().context("the checkpoint has no metadata")?;
         // Older metadata ends as early as before the lineage, and zeros give the default values.
-        let metadata = [metadata, &[0; 9][..]].concat();
+        let metadata = [metadata, &[0; 10][..]].concat();
         Ok(LoadedCheckpoint {
             database,
             metadata: postcard::from_bytes(&metadata)?,

@@ -22,7 +22,6 @@ use parking_lot::Mutex;
 use snapdex_link::BatchInFlightGuard;
 use snapdex_mvcc::Commit;
 use snapdex_protocol::latency::CommitStage;
-use snapdex_protocol::status::RejoinObstacle;
 use snapdex_rows::{Result, SqlState, Transaction};
 use tokio::sync::oneshot;
 use tokio::task::block_in_place;
@@ -74,9 +73,7 @@ pub async fn commit(
     forwarder: ChangeForwarder,
     transaction: Transaction,
 ) -> Result<()> {
-    if leader.are_commits_missing().await? {
-        return Err(SqlState("25006").because(RejoinObstacle::CommitsMissing.advice_for_stores()));
-    }
+    leader.expect_no_loss().await?;
     if leader.is_low_on_disk() && transaction.makes_rows() {
         return Err(SqlState("53100").because(
             "the stores' disks are nearly full; free some space, or delete rows or tables",

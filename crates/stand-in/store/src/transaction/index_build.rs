@@ -78,6 +78,7 @@ impl IndexBuild {
         notices: &NoticeSender,
     ) -> Result<IndexBuild> {
         let projection = Projection::new(table.schema(), &definition)?;
+        leader.take_over_for_build().await?;
         leader.overtaken_writers.wait_for(table.id()).await;
         let index = leader.link.create_generation(definition, None).await?;
         let capture = Arc::new(ChangeCapture { table: table.id(), index, projection });

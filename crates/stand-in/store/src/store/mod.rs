@@ -2,15 +2,17 @@
 //!
 //! Requests from both go to the [`Leader`], if this store has one.
 
+mod leadership;
+
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use parking_lot::{Mutex, RwLock};
 use snapdex_consensus::Status;
-use snapdex_link::{CommitFeed, FeedTrim};
-use snapdex_mvcc::{Generation, Incarnation, Position};
+use snapdex_link::{Claimant, CommitFeed, FeedTrim};
+use snapdex_mvcc::{Generation, Position};
+use snapdex_protocol::discovery::NodeDiscovery;
 use snapdex_protocol::maintenance::CleanupProgress;
 use snapdex_protocol::status::{
     GroupReport, OpenSnapshot, PinStatus, RejoinObstacle, StoreReport, TableVersionCounts,
@@ -23,16 +25,13 @@ use snapdex_protocol::{MemberId, Network};
 use snapdex_rows::{self as rows, SqlState, VersionCounts};
 use snapdex_runtime::memory::MemoryBudget;
 
+use self::leadership::Leadership;
 use crate::leader::{Leader, LeadershipLost, describe};
 use crate::replica::{LogOperation, RowVersionCleaner, StoreReplica};
 use crate::roll_call::RollCall;
 use crate::table_budget::TableMemoryBudget;
 use crate::transaction::StoreTransaction;
 use crate::write_budget::WriteMemoryBudget;
-
-/// The pause between two incarnations. It stops a Raft leader whose proposals all fail from
-/// spinning.
-const PAUSE_AFTER_LEADING: Duration = Duration::from_millis(20);
 
 /// A report lists no more snapshots than this, oldest first.
 const MAX_REPORTED_SNAPSHOTS: usize = 1000;
@@ -43,24 +42,8 @@ pub struct Store {
     cleaner: RowVersionCleaner,
     network: Network,
     budgets: Arc<MemoryBudgets>,
-    leader: RwLock<Option<Arc<Leader>>>,
-    /// Whether any store is known to have served since this process started. If none has, the
-    /// database may just have been restored.
-    has_been_served: AtomicBool,
-    acceptance: Mutex<LossAcceptance>,
-    roll_call: RollCall,
-}
-
-/// An operator's decision to go on without lost commits, which was made while there was no leader
-/// to log it. A restore is such a decision. Every store remembers it, since any may lead next. It
-/// is spent once any leader has begun an incarnation.
-#[derive(Clone, Copy, Default)]
-enum LossAcceptance {
-    #[default]
-    None,
-    Given,
-    /// This was the first term with a leader afterwards.
-    DueSince(u64),
+    discovery: NodeDiscovery,
+    leadership: Leadership,
 }
 
 /// How a store's memory is divided.
@@ -73,70 +56,23 @@ pub struct MemoryBudgets {
 /// What SQL sessions use while this store leads.
 struct StoreLeadership(Arc<Leader>, Arc<MemoryBudgets>);
 
-/// Ends the store's incarnation when it is dropped, including on cancellation or a panic.
-struct LeadershipGuard<'a>(&'a Store);
-
 impl Store {
     pub fn new(
         me: MemberId,
         replica: StoreReplica,
-        network: Network,
+        discovery: NodeDiscovery,
+        claimant: Claimant,
         budgets: Arc<MemoryBudgets>,
-        roll_call: RollCall,
     ) -> Store {
         let cleaner = RowVersionCleaner::new(replica.state.clone());
-        let (leader, has_been_served, acceptance) = Default::default();
-        Store {
-            me,
-            replica,
-            cleaner,
-            network,
-            budgets,
-            leader,
-            has_been_served,
-            acceptance,
-            roll_call,
-        }
+        let network = discovery.network.clone();
+        let leadership = Leadership::new(claimant, RollCall::new(discovery.clone()));
+        Store { me, replica, cleaner, network, budgets, discovery, leadership }
     }
 
     /// Cleans this store's rows, for ever.
     pub async fn run_cleanup(self: Arc<Self>) {
         self.cleaner.run().await;
-    }
-
-    /// Runs an incarnation whenever this store leads the Raft group.
-    pub async fn lead_when_elected(self: Arc<Self>) {
-        let mut status = self.replica.group.status();
-        let term_led = |status: &Status| (status.leader == Some(self.me)).then_some(status.term);
-        let is_elected = |status: &Status| {
-            let follows = status.leader.is_some_and(|leader| leader != self.me);
-            self.has_been_served.fetch_or(follows, Relaxed);
-            self.acceptance.lock().follow(status);
-            if status.leader.is_some() {
-                self.roll_call.begin();
-            }
-            term_led(status).is_some()
-        };
-        let mut above = Incarnation::default();
-        while let Ok(term) = status.wait_for(is_elected).await.map(|now| now.term) {
-            tokio::select! {
-                outranked = self.lead(term, above) => above = outranked.unwrap_or(above),
-                _ = async { status.wait_for(|now| term_led(now) != Some(term)).await.is_ok() } => {}
-            }
-            tracing::info!("no longer leading");
-            tokio::time::sleep(PAUSE_AFTER_LEADING).await;
-        }
-    }
-
-    /// Records an operator's decision to go on without the commits that have been lost.
-    pub async fn accept_loss(&self) {
-        if self.replica.group.status().borrow().leader.is_none() {
-            *self.acceptance.lock() = LossAcceptance::Given;
-        }
-        self.replica.group.accept_loss();
-        if let Ok(leader) = self.leader() {
-            leader.accept_loss().await;
-        }
     }
 
     /// Logs why this store waits for an operator, and when the database has gone back in time.
@@ -161,37 +97,8 @@ impl Store {
         }
     }
 
-    /// Runs one incarnation. If it must give way to one with a higher number, the result says above
-    /// which.
-    async fn lead(
-        self: &Arc<Self>,
-        term: u64,
-        above: Incarnation,
-    ) -> Result<Incarnation, LeadershipLost> {
-        let replica = self.replica.clone();
-        let network = self.network.clone();
-        let accepted = self.acceptance.lock().due_since();
-        let leader =
-            Leader::begin_incarnation(replica, term, above, accepted, network, self.clone());
-        let leader = Arc::new(leader.await?);
-        let _guard = LeadershipGuard(self);
-        self.budgets.tables.forget_size();
-        leader.link.limit_changes(self.budgets.changes.limit_bytes());
-        *self.leader.write() = Some(leader.clone());
-        let calling_roll = async {
-            self.roll_call.wait().await;
-            leader.end_roll_call();
-            std::future::pending().await
-        };
-        tokio::select! {
-            () = leader.run() => Err(LeadershipLost),
-            later = leader.outranked() => Ok(later),
-            never = calling_roll => never,
-        }
-    }
-
     fn leader(&self) -> Result<Arc<Leader>, LeadershipLost> {
-        self.leader.read().clone().filter(|leader| !leader.has_ended()).ok_or(LeadershipLost)
+        self.leadership.leader()
     }
 
     /// The error for a client that connects while this store does not lead.
@@ -216,37 +123,14 @@ impl Store {
     }
 }
 
-impl LossAcceptance {
-    fn follow(&mut self, status: &Status) {
-        let is_given = matches!((*self, status.went_back), (Self::Given, _) | (Self::None, true));
-        if is_given && status.leader.is_some() {
-            *self = Self::DueSince(status.term);
-        }
-    }
-
-    fn due_since(&self) -> Option<u64> {
-        match *self {
-            Self::DueSince(term) => Some(term),
-            Self::None | Self::Given => None,
-        }
-    }
-}
-
-impl Drop for LeadershipGuard<'_> {
-    fn drop(&mut self) {
-        let leader = self.0.leader.write().take();
-        leader.inspect(|leader| _ = leader.end());
-    }
-}
-
 #[async_trait]
 impl snapdex_sql::Host for Store {
     async fn admit(&self) -> rows::Result<Arc<dyn snapdex_sql::Leadership>> {
-        // A restored database may have to begin another incarnation, which would end the session.
-        if !self.has_been_served.load(Relaxed) {
+        // The nodes' replicas may show that commits are missing.
+        if !self.leadership.has_been_served.load(Relaxed) {
             let leader = self.leader().map_err(|_| self.not_leader_error())?;
             leader.surveyed().await.map_err(|_| self.not_leader_error())?;
-            self.has_been_served.store(true, Relaxed);
+            self.leadership.has_been_served.store(true, Relaxed);
         }
         // A leader that is cut off from the majority must not accept sessions. The client should
         // try the new leader instead.
@@ -330,6 +214,11 @@ impl snapdex_link::Database for Store {
         ExchangeBookmark { node, bookmark }: ExchangeBookmark,
     ) -> Result<Option<FeedBookmark>, DatabaseError> {
         let leader = self.leader()?;
+        // A new database at these addresses must not replace the evidence about the old one.
+        let followed = self.discovery.map.get().record.holder.as_ref().map(|holder| holder.folder);
+        if followed.unwrap_or_default() != self.replica.state.birth() {
+            return Err(DatabaseError::NotLeading);
+        }
         let cluster = self.network.cluster().identity.id();
         // A disk from a copy of the cluster, or from before it was loaded again, has another id. One
         // from before the database moved still counts, since the stores may have moved in stale folders.
@@ -339,7 +228,7 @@ impl snapdex_link::Database for Store {
         if let Some(bookmark) = &bookmark {
             leader.check_bookmark(bookmark).await?;
         }
-        self.roll_call.note_checked(node);
+        self.leadership.roll_call.note_checked(node);
         Ok(leader.next_bookmark(cluster, bookmark.as_ref()).await?)
     }
 
@@ -406,6 +295,7 @@ impl snapdex_link::Database for Store {
             versions: TableVersionCounts { live, pinned, removable },
             lock_waits: self.leader().map_or(0, |leader| leader.database.lock_waits() as u64),
             awaits_catalogue: false,
+            warnings: Vec::from_iter(self.leadership.takeover_error()),
         }
     }
 }
