@@ -1,7 +1,7 @@
 //! The stores and nodes: a machine and a folder each, and the product's own `run`.
 
 use std::net::SocketAddrV4;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use snapdex_protocol::{Cluster, Member, Secret};
@@ -30,6 +30,7 @@ pub struct Server {
     pub process: Option<ProcessId>,
     /// What its disk has held at earlier times.
     pub backups: Vec<DiskImage>,
+    folder: PathBuf,
     program: ServerConfig,
 }
 
@@ -147,7 +148,9 @@ impl Server {
             }
         };
         let backups = vec![DiskImage::empty()];
-        let server = Server { name: me.name, role, machine, process: None, backups, program };
+        let folder = me.name.clone().into();
+        let server =
+            Server { name: me.name, role, machine, process: None, backups, folder, program };
         server.replace_disk(&DiskImage::empty());
         server
     }
@@ -157,6 +160,49 @@ impl Server {
         self.machine.address(CLIENT_PORT)
     }
 
+    /// Its name, and the address of its machine.
+    pub fn member(&self) -> Member {
+        Member { name: self.name.clone(), address: self.machine.address(PEER_PORT).to_string() }
+    }
+
+    /// Whether it is a node that joins through the stores.
+    pub fn joins(&self) -> bool {
+        matches!(&self.program, ServerConfig::Node(config) if !config.join.is_empty())
+    }
+
+    /// Gives it these addresses for the stores, from its next start.
+    pub fn configure_stores(&mut self, stores: &[Member]) {
+        let sql = self.address().to_string();
+        match &mut self.program {
+            ServerConfig::Store(config) => {
+                config.cluster.stores = stores.into();
+                config.sql = sql;
+                config.dir.clone_from(&self.folder);
+            }
+            ServerConfig::Node(config) if config.join.is_empty() => {
+                config.cluster.stores = stores.into();
+            }
+            ServerConfig::Node(config) => {
+                config.join = stores.iter().map(|store| store.address.clone()).collect();
+            }
+        }
+    }
+
+    /// A copy of a store on another machine. It must be [configured](Server::configure_stores).
+    pub fn copy_to(&self, machine: MachineId) -> Server {
+        let copy = Server {
+            name: self.name.clone(),
+            role: self.role,
+            machine,
+            process: None,
+            backups: vec![DiskImage::empty()],
+            folder: format!("{}-on-{}", self.name, machine.0).into(),
+            program: self.program.clone(),
+        };
+        copy.replace_disk(&self.image());
+        copy
+    }
+
     /// Starts it, or wakes it if it is paused.
     pub fn start(&mut self) {
         if let Some(process) = self.process {
@@ -164,7 +210,8 @@ impl Server {
         }
         tell!("{} starts", self.name);
         let program = self.program.clone();
-        self.process = Some(host::launch(self.machine, &self.name, || program.run()));
+        let name = self.folder.to_string_lossy();
+        self.process = Some(host::launch(self.machine, &name, || program.run()));
     }
 
     pub fn pause(&self) {
@@ -192,6 +239,6 @@ impl Server {
     }
 
     fn folder(&self) -> &Path {
-        Path::new(&self.name)
+        &self.folder
     }
 }

@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 use std::fmt::{self, Display};
 use std::io::{self, Write};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use tracing_subscriber::fmt::format::Writer;
@@ -19,6 +20,9 @@ static COUNTS: Mutex<BTreeMap<&str, u64>> = Mutex::new(BTreeMap::new());
 
 /// What a store logged when it first gave an index up.
 static FIRST_LOSS: Mutex<Option<String>> = Mutex::new(None);
+
+/// Whether a node that may have had the only replica of a shard has lost data.
+static MAY_LOSE_INDEXES: AtomicBool = AtomicBool::new(false);
 
 /// Passes the processes' log lines on to the event log, and watches them for a lost index.
 struct ProcessLog;
@@ -69,7 +73,7 @@ pub fn count(what: &'static str) {
 /// rebuild must not hide it.
 pub fn expect_no_lost_index() {
     let loss = FIRST_LOSS.lock().take();
-    if let Some(loss) = loss {
+    if let Some(loss) = loss.filter(|_| !MAY_LOSE_INDEXES.load(Relaxed)) {
         fail(format!("recovery: {loss}"));
     }
 }
@@ -77,6 +81,11 @@ pub fn expect_no_lost_index() {
 /// Forgets the indexes that a restore has cost.
 pub fn excuse_lost_indexes() {
     FIRST_LOSS.lock().take();
+}
+
+/// Lets indexes be lost for the rest of the run.
+pub fn allow_lost_indexes() {
+    MAY_LOSE_INDEXES.store(true, Relaxed);
 }
 
 /// Ends the run well, unless an index was lost.

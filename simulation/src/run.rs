@@ -10,6 +10,12 @@
 //!   backup ─► clients and faults ─► restore ─► clients and faults, with disks of both histories ─► check recovery
 //! ```
 //!
+//! Others go on like this:
+//!
+//! ```text
+//!   a copy of the stores is adopted ─► clients and faults, beside the deposed stores ─► check recovery
+//! ```
+//!
 //! Each seed enables only some kinds of fault (swarm testing), so that one kind cannot always hide
 //! another's effect.
 
@@ -34,6 +40,8 @@ const JOINERS: u8 = 2;
 const STORM: Duration = Duration::from_secs(14);
 /// The part of the seeds that end with a restore, unless their faults are named.
 const RESTORE_SHARE: f64 = 0.3;
+/// The same for an adoption, of the other seeds.
+const ADOPTION_SHARE: f64 = 0.3;
 /// How long a cluster may take to work, once nothing is wrong with it.
 const RECOVERY: Duration = Duration::from_secs(60);
 
@@ -50,19 +58,24 @@ struct SeededRunPlan {
     rest: Duration,
 }
 
-/// Runs a seed in the present folder, with `only` some faults if any are named, and ends the process.
-pub fn run(seed: u64, only: Vec<Fault>) -> ! {
+/// Runs a seed in the present folder, with `only` some faults if any are named and with so many
+/// founding `nodes` if that is given, and ends the process.
+pub fn run(seed: u64, only: Vec<Fault>, nodes: Option<u8>) -> ! {
     // Every file that was ever synced is held open.
     let _ = rlimit::increase_nofile_limit(u64::MAX);
     event_log::begin();
     host::start(seed, move || {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-        let plan = SeededRunPlan::draw(&only);
+        let plan = SeededRunPlan::draw(&only, nodes);
         tell!("seed {seed}: {plan:?}");
         let carry_out = async {
             let (shop, storm) = plan.carry_out().await;
-            if only.contains(&Fault::Restore) || (only.is_empty() && random_bool(RESTORE_SHARE)) {
+            let ends_with =
+                |fault, share| only.contains(&fault) || (only.is_empty() && random_bool(share));
+            if ends_with(Fault::Restore, RESTORE_SHARE) {
                 plan.restore(&shop, &storm).await;
+            } else if ends_with(Fault::Adoption, ADOPTION_SHARE) {
+                plan.adopt(&shop, &storm).await;
             }
         };
         LocalSet::new().block_on(&runtime.expect("it needs nothing real"), carry_out);
@@ -71,13 +84,14 @@ pub fn run(seed: u64, only: Vec<Fault>) -> ! {
 }
 
 impl SeededRunPlan {
-    fn draw(only: &[Fault]) -> SeededRunPlan {
+    fn draw(only: &[Fault], nodes: Option<u8>) -> SeededRunPlan {
         let mut usual = Fault::value_variants().to_vec();
-        usual.retain(|&fault| ![Fault::Restore, Fault::DropIndex].contains(&fault));
+        usual
+            .retain(|&fault| ![Fault::Restore, Fault::Adoption, Fault::DropIndex].contains(&fault));
         let allowed = if only.is_empty() { &usual } else { only };
         let kinds = random_range(1..=MAX_FAULT_KINDS);
         SeededRunPlan {
-            nodes: random_range(3..=4),
+            nodes: nodes.unwrap_or_else(|| random_range(3..=4)),
             replace_after_seconds: if random_bool(0.3) { 1 } else { 300 },
             shards: random_range(1..=4),
             faults: allowed.sample(&mut rand::rng(), kinds).copied().collect(),
@@ -97,7 +111,8 @@ impl SeededRunPlan {
         in_time("the table could not be made", shop.make_table()).await;
         if random_bool(0.7) {
             in_time("the index could not be built", shop.ensure_index()).await;
-            if let Some(&fault) = self.faults.iter().find(|fault| fault.can_last()) {
+            // Fewer nodes cannot work around a fault.
+            if let Some(&fault) = self.faults.iter().find(|it| it.can_last() && self.nodes >= 3) {
                 in_time("the cluster did not turn green", shop.turn_green()).await;
                 // Stalled threads would make it impossible to compare latencies.
                 host::with(|host| host.stalls_threads = false);
@@ -127,7 +142,9 @@ impl SeededRunPlan {
         sleep(Duration::from_micros(random_range(0..20_000))).await;
         let backup = storm.back_up();
         // Kills raise the terms and the incarnations of the history that will be abandoned.
-        let faults = [&self.faults[..], &[Fault::Kill]].concat();
+        let mut faults = [&self.faults[..], &[Fault::Kill]].concat();
+        // The backup is restored at the addresses where it was made.
+        faults.retain(|&fault| fault != Fault::MoveStore);
         let length = STORM.mul_f64(random_range(0.0..0.5));
         let _ = timeout(length, storm.clone().rage(&faults, self.fault_gap)).await;
         clients.shutdown().await;
@@ -135,6 +152,8 @@ impl SeededRunPlan {
         event_log::expect_no_lost_index();
         storm.restore(&backup);
         storm.calm();
+        let accepting = shop.clone();
+        tokio::task::spawn_local(async move { accepting.accept_restore().await });
         let recovers_first = random_bool(0.7);
         if recovers_first {
             expect_recovery(shop, storm).await;
@@ -147,6 +166,23 @@ impl SeededRunPlan {
         expect_recovery(shop, storm).await;
         if !recovers_first {
             event_log::excuse_lost_indexes();
+        }
+    }
+
+    /// Has the cluster follow a copy of its stores, and goes on while the old ones try to write.
+    async fn adopt(&self, shop: &Rc<SharedClientState>, storm: &Rc<FaultInjector>) {
+        let mut deposed = in_time("the copy was not adopted", storm.adopt_a_copy()).await;
+        let going_on = async {
+            let mut clients = JoinSet::new();
+            Rc::clone(shop).open(&mut clients);
+            let faults = [&self.faults[..], &[Fault::LostDisk, Fault::Isolation]].concat();
+            let _ = timeout(STORM, storm.clone().rage(&faults, self.fault_gap)).await;
+            clients.shutdown().await;
+            expect_recovery(shop, storm).await;
+        };
+        tokio::select! {
+            () = storm.run_deposed(&mut deposed) => {}
+            () = going_on => {}
         }
     }
 }
@@ -166,8 +202,8 @@ async fn expect_recovery(shop: &SharedClientState, storm: &FaultInjector) {
     }
 }
 
-async fn in_time(otherwise: &str, work: impl Future<Output = ()>) {
-    if timeout(RECOVERY, work).await.is_err() {
-        fail(format!("recovery: with no fault for {RECOVERY:?}, {otherwise}"));
-    }
+async fn in_time<T>(otherwise: &str, work: impl Future<Output = T>) -> T {
+    let outcome = timeout(RECOVERY, work).await;
+    outcome
+        .unwrap_or_else(|_| fail(format!("recovery: with no fault for {RECOVERY:?}, {otherwise}")))
 }

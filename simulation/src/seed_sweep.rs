@@ -35,6 +35,9 @@ struct Arguments {
     /// Use only these kinds of fault
     #[arg(long, value_delimiter = ',')]
     faults: Vec<Fault>,
+    /// Found the cluster with so many nodes, in place of 3 or 4
+    #[arg(long, value_parser = clap::value_parser!(u8).range(1..=9))]
+    nodes: Option<u8>,
     /// Go on after a seed has failed
     // This finds every failing seed in one sweep; its cost has not been measured. It is off because
     // the first failure is usually enough. Turn it on for long sweeps. See journal/simulation.md.
@@ -63,7 +66,7 @@ pub fn main() -> ExitCode {
     let arguments = Arguments::parse();
     if let Some(seed) = arguments.here {
         arguments.plant.inspect(|bug| bug.plant());
-        crate::run::run(seed, arguments.faults);
+        crate::run::run(seed, arguments.faults, arguments.nodes);
     }
     let began = Instant::now();
     let findings = sweep(&arguments);

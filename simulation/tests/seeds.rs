@@ -76,6 +76,20 @@ fn a_restore_loses_only_what_its_backup_lacks() {
     }
 }
 
+/// The map has as many voters as there are nodes, up to five, and the roster changes meanwhile.
+#[test]
+fn only_the_holder_of_the_epoch_is_followed_with_one_three_or_five_voters() {
+    let faults = "adoption,move-store,join,drain,removal,lost-disk,blackout";
+    for nodes in ["1", "3", "5"] {
+        let SimulationOutput { has_passed, event_log, summary } =
+            sweep(&["0..6", "--faults", faults, "--nodes", nodes]);
+        assert!(has_passed, "{event_log}{summary}");
+        for done in ["adoptions", "sessions of strays", "stores moved", "changes to the roster"] {
+            assert!(summary.contains(done), "there were no {done}:\n{summary}");
+        }
+    }
+}
+
 /// An event log ends with a hash of every scheduling decision and every byte that was sent.
 #[test]
 fn a_seed_replays_exactly() {

@@ -11,6 +11,7 @@ use snapdex_tests::{Cluster, Sql, wait_for};
 use crate::addresses::move_store;
 use crate::cluster_identity::expect_foreign;
 use crate::map_histories::{copy, restart};
+use crate::nodes::operate;
 use crate::sample_table::{self, expect_prices, expect_state, reprice, wait_for_disk};
 
 const STORES: [&str; 3] = ["store-1", "store-2", "store-3"];
@@ -682,6 +683,17 @@ fn accept_loss(cluster: &Cluster) -> Result<()> {
     ensure!(refusal.contains("snapdex accept-loss"), "{refusal}");
     ensure!(cluster.command(&["accept-loss"])?.status.success());
     Ok(())
+}
+
+/// Checks that the loss is reported and that no table can be written, and then accepts it.
+pub fn accept_reported_loss(cluster: &Cluster) -> Result<()> {
+    wait_for("the stores to report the loss", || {
+        let status = cluster.status()?;
+        let is_reported = status["problems"].to_string().contains("snapdex accept-loss");
+        ensure!(status["health"] == "red" && is_reported, "{status}");
+        expect_state(cluster.sql()?.run("CREATE TABLE refused (id bigint PRIMARY KEY)"), "25006")
+    })?;
+    wait_for("the loss to be accepted", || operate(cluster, &["accept-loss"])).map(drop)
 }
 
 fn expect_commits_to_be_refused(cluster: &Cluster) -> Result<()> {

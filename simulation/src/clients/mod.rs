@@ -36,7 +36,9 @@ pub struct SharedClientState {
     pub leading_store: Cell<usize>,
     /// Rings when a `COMMIT` is sent.
     pub committing: Notify,
-    stores: Vec<SocketAddrV4>,
+    /// Whether the database has been restored, and no operator has accepted that yet.
+    pub may_lack_commits: Cell<bool>,
+    stores: RefCell<Vec<SocketAddrV4>>,
     nodes: RefCell<Vec<SocketAddrV4>>,
     shards: u16,
     rest: Duration,
@@ -55,7 +57,8 @@ impl SharedClientState {
         Rc::new(SharedClientState {
             leading_store: Cell::new(0),
             committing: Notify::new(),
-            stores: of(Role::Store),
+            may_lack_commits: Cell::new(false),
+            stores: RefCell::new(of(Role::Store)),
             nodes: RefCell::new(of(Role::Node)),
             shards,
             rest,
@@ -102,6 +105,11 @@ impl SharedClientState {
     pub fn go_back_to(&self, at_backup: &ReferenceModel) {
         self.model.borrow_mut().go_back_to(at_backup);
         self.pins.borrow_mut().clear();
+        self.may_lack_commits.set(true);
+    }
+
+    pub fn use_stores(&self, stores: Vec<SocketAddrV4>) {
+        self.stores.replace(stores);
     }
 
     pub fn add_node(&self, node: SocketAddrV4) {

@@ -9,11 +9,12 @@ use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 
 use super::SharedClientState;
-use super::requests::{AllowedError, ClientResult, Session};
-use crate::event_log::{count, tell};
+use super::requests::{AllowedError, ClientResult, Session, connect};
+use crate::event_log::{count, fail, tell};
 use crate::model::RowValue;
 
 const HEALTH_TIMEOUT: Duration = Duration::from_secs(3);
+const MISUSE_INTERVAL: Duration = Duration::from_millis(300);
 const LATE_DROP_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 impl SharedClientState {
@@ -98,6 +99,54 @@ impl SharedClientState {
             }
             Err(refusal) => tell!("the operator is refused {request}: {refusal}"),
         }
+    }
+
+    /// Accepts the loss that a restore has caused whenever that is asked for, until health is green.
+    pub async fn accept_restore(&self) {
+        self.insist(async |_| {
+            let status = self.http(Method::GET, self.any_node(), "/_status", Value::Null).await?;
+            if status["problems"].to_string().contains("snapdex accept-loss") {
+                tell!("the operator accepts the loss");
+                self.http(Method::POST, self.any_node(), "/_accept_loss", Value::Null).await?;
+                count("losses accepted");
+            }
+            match status["health"] == "green" {
+                true => Ok(()),
+                false => Err(AllowedError::Later("health is not green after the restore".into())),
+            }
+        })
+        .await;
+        self.may_lack_commits.set(false);
+    }
+
+    pub async fn wait_for_session(&self) {
+        self.insist(async |session| self.sql(session, "SELECT 1").await.map(drop)).await;
+    }
+
+    /// Has the cluster follow the database with a store at `address`.
+    pub async fn adopt(&self, address: &str, accept_loss: bool) {
+        let body = json!({"address": address, "accept_loss": accept_loss});
+        self.insist(async |_| {
+            tell!("the operator adopts {body}");
+            self.http(Method::POST, self.any_node(), "/_database/adopt", body.clone()).await?;
+            Ok(())
+        })
+        .await;
+    }
+
+    /// Keeps trying to change the rows and the index through stores that the cluster does not follow.
+    pub async fn misuse(&self, strays: &[SocketAddrV4]) {
+        let attempt = async || {
+            let (_, (client, _connection)) = connect(strays).await.ok()?;
+            count("sessions of strays");
+            // This may work, if their copy of the table has no index.
+            let _ = client.simple_query("UPDATE items SET turn = 1000000000").await;
+            client.simple_query("SELECT snapdex.rebuild_index('items')").await.ok()
+        };
+        while !matches!(timeout(HEALTH_TIMEOUT, attempt()).await, Ok(Some(_))) {
+            sleep(MISUSE_INTERVAL).await;
+        }
+        fail("promise 1: a database without the epoch has built an index");
     }
 
     pub async fn is_green(&self) -> bool {

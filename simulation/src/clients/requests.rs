@@ -11,6 +11,7 @@ use reqwest::Method;
 use serde_json::{Value, json};
 use snapdex_protocol::Credential;
 use tokio::time::timeout;
+use tokio_postgres::error::SqlState;
 use tokio_postgres::{Client, Config, NoTls, SimpleQueryMessage};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -20,6 +21,8 @@ use crate::event_log::{count, fail};
 use crate::model::{RowValue, Rows, TransactionId};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// An operator may be refused at these, if the cluster is not in the right state.
+const OPERATORS_PATHS: [&str; 3] = ["/_nodes", "/_database", "/_accept_loss"];
 
 pub type ClientResult<T> = Result<T, AllowedError>;
 
@@ -48,7 +51,12 @@ impl SharedClientState {
     ) -> ClientResult<Vec<Vec<String>>> {
         let (client, _) = match &mut session.0 {
             Some(connected) => connected,
-            empty => empty.insert(self.connect().await?),
+            empty => {
+                let stores = self.stores.borrow().clone();
+                let (at, connected) = connect(&stores).await?;
+                self.leading_store.set(at);
+                empty.insert(connected)
+            }
         };
         let row = |message| match message {
             SimpleQueryMessage::Row(row) => {
@@ -56,7 +64,15 @@ impl SharedClientState {
             }
             _ => None,
         };
-        Ok(client.simple_query(text).await?.into_iter().filter_map(row).collect())
+        match client.simple_query(text).await {
+            Err(error)
+                if self.may_lack_commits.get()
+                    && error.code() == Some(&SqlState::READ_ONLY_SQL_TRANSACTION) =>
+            {
+                Err(AllowedError::Later("the loss has yet to be accepted".into()))
+            }
+            messages => Ok(messages?.into_iter().filter_map(row).collect()),
+        }
     }
 
     /// Runs a statement that gives one value.
@@ -107,29 +123,33 @@ impl SharedClientState {
             200 => Ok(body),
             404 if kind == "index_not_found_exception" => Err(AllowedError::NoIndex),
             404 => Err(AllowedError::Closed(reason)),
-            400 if path.starts_with("/_nodes") => Err(AllowedError::Later(reason)),
+            400 if OPERATORS_PATHS.iter().any(|it| path.starts_with(it)) => {
+                Err(AllowedError::Later(reason))
+            }
             429 | 503 => Err(AllowedError::Later(reason)),
             _ => fail(format!("{node} answered {path} with {status}: {body}")),
         }
     }
+}
 
-    /// Asks all the stores at once, so that a new leader is in use while the old one lingers.
-    async fn connect(&self) -> ClientResult<(Client, AbortOnDropHandle<()>)> {
-        let attempts = self.stores.iter().enumerate().map(|(at, store)| {
-            Box::pin(async move {
-                let mut config = Config::new();
-                config.hostaddr((*store.ip()).into()).port(store.port()).user("shop");
-                config.password(secret().derive(Credential::SqlPassword));
-                config.connect(NoTls).await.map(|connected| (at, connected))
-            })
-        });
-        let first = timeout(CONNECT_TIMEOUT, select_ok(attempts)).await;
-        let Ok(Ok(((at, (client, connection)), _))) = first else {
-            return Err(AllowedError::Later("no store takes sessions".into()));
-        };
-        self.leading_store.set(at);
-        Ok((client, AbortOnDropHandle::new(tokio::spawn(async { drop(connection.await) }))))
-    }
+/// Asks all the stores at once, so that a new leader is in use while the old one lingers. It also says
+/// which has answered.
+pub(super) async fn connect(
+    stores: &[SocketAddrV4],
+) -> ClientResult<(usize, (Client, AbortOnDropHandle<()>))> {
+    let attempts = stores.iter().enumerate().map(|(at, store)| {
+        Box::pin(async move {
+            let mut config = Config::new();
+            config.hostaddr((*store.ip()).into()).port(store.port()).user("shop");
+            config.password(secret().derive(Credential::SqlPassword));
+            config.connect(NoTls).await.map(|connected| (at, connected))
+        })
+    });
+    let first = timeout(CONNECT_TIMEOUT, select_ok(attempts)).await;
+    let Ok(Ok(((at, (client, connection)), _))) = first else {
+        return Err(AllowedError::Later("no store takes sessions".into()));
+    };
+    Ok((at, (client, AbortOnDropHandle::new(tokio::spawn(async { drop(connection.await) })))))
 }
 
 /// A search for every row. Scoring, or a top term, makes it take several rounds.

@@ -12,8 +12,8 @@ use rand::{random_bool, random_range};
 use tokio::time::sleep;
 
 use super::{FaultInjector, a_while};
-use crate::cluster::Server;
-use crate::event_log::{count, tell};
+use crate::cluster::{Role, Server};
+use crate::event_log::{self, count, tell};
 use crate::host::{self, DiskHealth, DiskImage, Machine};
 
 const HEALTH_INTERVAL: Duration = Duration::from_millis(500);
@@ -47,7 +47,7 @@ impl FaultInjector {
         self.with(victim, Server::kill);
         for _ in 0..random_range(1..4) {
             sleep(Duration::from_millis(random_range(800..2500))).await;
-            let other = *others.choose(&mut rand::rng()).expect("there are others");
+            let Some(&other) = others.choose(&mut rand::rng()) else { break };
             if !(random_bool(0.5) && self.damage(other)) {
                 self.with(other, Server::cut_power);
             }
@@ -57,8 +57,8 @@ impl FaultInjector {
         self.with(victim, Server::start);
     }
 
-    /// Stops a server and harms its disk, if the assumption allows.
-    pub(super) fn damage(&self, victim: usize) -> bool {
+    /// Whether the assumption allows this server to lose data. If so, it counts as having lost some.
+    pub(super) fn may_lose_data(&self, victim: usize) -> bool {
         let mut others = self.of_role(self.with(victim, |server| server.role));
         others.retain(|&other| other != victim);
         match &mut *self.damaged.borrow_mut() {
@@ -68,6 +68,17 @@ impl FaultInjector {
             _ => return false,
         };
         self.losses.update(|losses| losses + 1);
+        true
+    }
+
+    /// Stops a server and harms its disk, if the assumption allows.
+    pub(super) fn damage(&self, victim: usize) -> bool {
+        if !self.may_lose_data(victim) {
+            return false;
+        }
+        if self.founders < 3 && self.with(victim, |server| server.role) == Role::Node {
+            event_log::allow_lost_indexes();
+        }
         self.with(victim, |server| {
             server.kill();
             let image = if random_bool(0.25) { spoilt(server) } else { backup(server) };

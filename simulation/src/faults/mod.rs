@@ -1,5 +1,6 @@
 //! Injects random faults. Each begins, lasts a while and ends, and any of them may overlap.
 
+mod addresses;
 mod disks;
 mod network_faults;
 mod persistent;
@@ -58,6 +59,13 @@ pub enum Fault {
     Removal,
     /// The database goes back to a backup, between two more storms. A storm has a lost disk in its place.
     Restore,
+    /// One store is taken to another address.
+    MoveStore,
+    /// A copy of the stores runs at other addresses, and tries to write.
+    StrayCopy,
+    /// A copy of the stores is adopted, before one more storm in which the old ones run on. A storm has
+    /// a stray copy in its place.
+    Adoption,
     /// The index is dropped much more often than the operator usually does that.
     DropIndex,
 }
@@ -72,6 +80,12 @@ pub struct FaultInjector {
     damaged: RefCell<Option<BTreeSet<usize>>>,
     /// How many disks have been lost.
     losses: Cell<u64>,
+    /// How many nodes founded the cluster.
+    founders: usize,
+    /// The highest number that a machine has been given.
+    last_machine: Cell<u8>,
+    /// It is held while a stray copy runs.
+    stray_copy: tokio::sync::Mutex<()>,
 }
 
 impl FaultInjector {
@@ -80,8 +94,11 @@ impl FaultInjector {
         servers: Vec<Server>,
         joiners: Vec<Server>,
     ) -> Rc<FaultInjector> {
-        let (damaged, losses) = Default::default();
+        let (damaged, losses, stray_copy) = Default::default();
         Rc::new(FaultInjector {
+            founders: servers.iter().filter(|server| server.role == Role::Node).count(),
+            last_machine: Cell::new((servers.len() + joiners.len()) as u8),
+            stray_copy,
             shop,
             servers: servers.into(),
             joiners: joiners.into(),
@@ -136,6 +153,8 @@ impl FaultInjector {
             Fault::ClockJump => self.jump_clock(victim),
             Fault::Join => self.begin_one(),
             Fault::Drain => self.drain(self.any_node()).await,
+            Fault::MoveStore => self.move_store().await,
+            Fault::StrayCopy | Fault::Adoption => self.run_stray_copy().await,
             Fault::DropIndex => self.shop.drop_index_aside().await,
             Fault::Removal => self.remove(self.any_node()).await,
         }
