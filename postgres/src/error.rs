@@ -56,8 +56,8 @@ pub fn no_index(name: &str) -> Error {
 pub fn stale(name: &str) -> Error {
     ErrorKind::Unavailable.because(format!(
         "index [{name}] is stale: the database was restored, promoted or replaced, it lost its \
-         replication slot, or the table changed in a way that the index could not follow; call \
-         snapdex.rebuild_index"
+         replication slot, or the table changed in a way that the index could not follow; unless \
+         `snapdex status` shows that it is being rebuilt, call snapdex.rebuild_index"
     ))
 }
 

@@ -8,8 +8,9 @@ use pgrx::prelude::*;
 
 use crate::backend::{self, indexes, searches};
 use crate::error::refuse;
+use crate::folder::Folder;
 use crate::pg::{self, FunctionCall, Hooks, TableId};
-use crate::{relay, settings};
+use crate::{relay, settings, standby};
 
 pgrx::pg_module_magic!();
 
@@ -19,7 +20,10 @@ pub extern "C-unwind" fn _PG_init() {
         settings::define();
         pg::shared_memory::reserve();
         pg::worker::register_relay();
-        pg::worker::register_slot_remover();
+        pg::worker::register_standby();
+        if let Err(error) = Folder::note_start() {
+            pgrx::error!("Snapdex cannot note that this server is a standby or a backup: {error}");
+        }
         pg::worker::track_shutdowns();
     }
     pg::install_trigger_fast_path(
@@ -64,8 +68,8 @@ pub extern "C-unwind" fn snapdex_rebuilder(_argument: pg_sys::Datum) {
 
 #[pg_guard]
 #[unsafe(no_mangle)]
-pub extern "C-unwind" fn snapdex_slot_remover(_argument: pg_sys::Datum) {
-    pg::worker::slot_remover_main();
+pub extern "C-unwind" fn snapdex_standby(_argument: pg_sys::Datum) {
+    standby::run();
 }
 
 #[pg_extern]

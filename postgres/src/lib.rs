@@ -18,9 +18,13 @@
 mod backend;
 mod catalogue;
 mod disk_space;
+mod epoch_obstacle;
 mod error;
+mod file_times;
+mod folder;
 #[allow(unsafe_code)]
 mod functions;
+mod membership;
 #[allow(unsafe_code)]
 mod pg;
 mod projection;
@@ -28,6 +32,7 @@ mod relay;
 mod run_marker;
 mod settings;
 mod spool;
+mod standby;
 mod wal_record;
 mod wire;
 

@@ -16,6 +16,7 @@ static NODES: StringSetting = StringSetting::new(None);
 static STORE: StringSetting = StringSetting::new(None);
 static LISTEN: StringSetting = StringSetting::new(None);
 static TIMEOUT_MS: GucSetting<i32> = GucSetting::<i32>::new(15_000);
+static TAKEOVER_WAIT_MS: GucSetting<i32> = GucSetting::<i32>::new(-1);
 static RELAY_MEMORY_MIB: GucSetting<i32> = GucSetting::<i32>::new(0);
 
 /// Why this server cannot take part in a cluster.
@@ -62,6 +63,20 @@ pub fn define() {
         GucContext::Sighup,
         GucFlags::UNIT_MB,
     );
+    // Setting this lets a promoted standby take writes although the cluster's map cannot be reached.
+    // It is off because the old primary, if it lives, then goes on answering searches without those
+    // writes. Set it where the failover manager fences the old primary, and writes matter more than
+    // searches. See journal/postgres-epochs.md.
+    GucRegistry::define_int_guc(
+        c"snapdex.takeover_wait",
+        c"How long a promoted standby waits for the cluster before it takes writes without it.",
+        c"-1 means for ever.",
+        &TAKEOVER_WAIT_MS,
+        -1,
+        i32::MAX,
+        GucContext::Sighup,
+        GucFlags::UNIT_MS,
+    );
     crate::pg::reserve_settings(c"snapdex");
 }
 
@@ -71,6 +86,16 @@ pub fn database() -> String {
 
 pub fn listen() -> Option<String> {
     text(&LISTEN)
+}
+
+/// The address in `snapdex.store`, which is empty if that is not valid.
+pub fn address() -> String {
+    let store = members("snapdex.store", &STORE).ok().and_then(|mut stores| stores.pop());
+    store.map_or(String::new(), |store| store.address)
+}
+
+pub fn takeover_wait() -> Option<Duration> {
+    u64::try_from(TAKEOVER_WAIT_MS.get()).ok().map(Duration::from_millis)
 }
 
 pub fn timeout() -> Duration {

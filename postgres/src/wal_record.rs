@@ -2,6 +2,7 @@
 //! feed.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use snapdex_mvcc::{Commit, Generation, Horizon, Incarnation};
@@ -27,7 +28,7 @@ pub enum WalRecord {
     SetCleanup {
         automatic: bool,
     },
-    /// This server owns the cluster from now on.
+    /// This feed has had an index, so from now on it is served only with the epoch.
     Adopted,
     /// A superuser has given this feed up.
     StartOver,
@@ -41,6 +42,13 @@ pub enum WalRecord {
     },
     /// The cluster has lost this generation, so its index is to be rebuilt.
     Lost(Generation),
+    /// It is logged every second while the WAL grows or a standby streams.
+    Heartbeat {
+        /// The nonce of this run of the WAL, if it has one. A new nonce begins a run.
+        nonce: Option<u64>,
+        /// Since 1970.
+        time: Duration,
+    },
 }
 
 /// All that a relay must know to send a generation its changes, without reading any catalogue.

@@ -7,6 +7,7 @@
 use std::io::{self, Read, Write};
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use nix::poll::{PollFd, PollFlags, poll};
@@ -15,6 +16,7 @@ use snapdex_mvcc::Incarnation;
 use snapdex_schema::{Error, ErrorKind, Result};
 use socket2::{Domain, SockAddr, Socket, Type};
 
+use crate::epoch_obstacle::EpochObstacle;
 use crate::error::refuse;
 use crate::pg::shared_memory::{self, RelaySharedCounters};
 use crate::pg::transaction::{self, waiting};
@@ -82,26 +84,14 @@ pub fn lost() -> Error {
 impl Connection {
     /// Connects, waiting for a relay that is starting.
     pub fn open() -> Result<Connection> {
-        let shared = shared();
-        let deadline = Instant::now() + settings::timeout();
-        let mut woken = Instant::now();
-        expect_relay();
-        loop {
-            if let Some(incarnation) = shared.incarnation()
-                && let Some(connection) = Connection::to(incarnation)
-            {
-                return Ok(connection);
-            }
-            if Instant::now() >= deadline {
-                return Err(ErrorKind::Unavailable
-                    .because("the Snapdex relay is not running; PostgreSQL's log says why"));
-            }
-            if woken.elapsed() >= WAKE_INTERVAL {
-                worker::wake_postmaster();
-                woken = Instant::now();
-            }
-            transaction::pause(RETRY_DELAY);
-        }
+        let began = Instant::now();
+        await_relay(|shared| {
+            let connection = shared.incarnation().and_then(Connection::to);
+            let refusal = shared.obstacle().filter(|it| it.needs_operator());
+            // An operator may just have removed the obstacle.
+            let refusal = refusal.filter(|_| began.elapsed() >= WAKE_INTERVAL);
+            connection.map(Ok).or(refusal.map(|it| Err(it.error())))
+        })
     }
 
     /// Connects to one incarnation, if that can be done at once.
@@ -254,8 +244,56 @@ impl Connection {
     }
 }
 
+/// Waits until the relay can build an index, which needs the cluster's epoch. A superuser's build may
+/// take the cluster over, if this server has the address of the one that holds it.
+pub fn await_epoch() -> Result<()> {
+    let mut request = None;
+    await_relay(|shared| {
+        if shared.serves_with_epoch() {
+            return Some(Ok(()));
+        }
+        let obstacle = shared.obstacle().filter(|it| it.needs_operator())?;
+        if !transaction::is_superuser() {
+            return Some(Err(obstacle.error()));
+        }
+        let request =
+            request.get_or_insert_with(|| shared.takeovers_asked.fetch_add(1, SeqCst) + 1);
+        (shared.takeovers_refused.load(SeqCst) >= *request).then(|| Err(obstacle.error()))
+    })
+}
+
+/// Waits for a relay that has not been serving so far.
+pub fn await_next_relay(last: Incarnation) -> Result<()> {
+    await_relay(|shared| shared.incarnation().filter(|&it| it > last).map(|_| Ok(())))
+}
+
+/// Repeats `attempt` until it has an outcome, or `snapdex.timeout` has passed.
+fn await_relay<T>(mut attempt: impl FnMut(&RelaySharedCounters) -> Option<Result<T>>) -> Result<T> {
+    let shared = shared();
+    let deadline = Instant::now() + settings::timeout();
+    let mut woken = Instant::now();
+    expect_relay();
+    loop {
+        if let Some(outcome) = attempt(shared) {
+            return outcome;
+        }
+        if Instant::now() >= deadline {
+            let not_running = || {
+                ErrorKind::Unavailable
+                    .because("the Snapdex relay is not running; PostgreSQL's log says why")
+            };
+            return Err(shared.obstacle().map_or_else(not_running, EpochObstacle::error));
+        }
+        if woken.elapsed() >= WAKE_INTERVAL {
+            worker::wake_postmaster();
+            woken = Instant::now();
+        }
+        transaction::pause(RETRY_DELAY);
+    }
+}
+
 /// Fails at once where no relay will ever answer.
-fn expect_relay() {
+pub fn expect_relay() {
     if transaction::is_parallel_worker() {
         refuse!(
             NOT_SUPPORTED,

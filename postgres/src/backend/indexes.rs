@@ -12,19 +12,21 @@ use snapdex_mvcc::Generation;
 use snapdex_schema::IndexDefinition;
 
 use super::build::IndexBuild;
+use super::connection;
 use super::index_changes::IndexChanges;
-use super::session::BackendSession;
 use super::{expect_named, record_catalogue_change, record_write, trigger_installer, with_session};
 use crate::catalogue::{self, CatalogueRow, IndexDescriptor};
 use crate::error::{OrRaise, no_index, raise, refuse};
 use crate::pg::triggers::{self, TriggerState};
 use crate::pg::{
-    self, ChangedRowCounts, LockMode, Snapshot, Table, TableId, TableIdentity, transaction,
+    self, ChangedRowCounts, LockMode, Snapshot, Table, TableId, TableIdentity, transaction, wal,
 };
 use crate::projection::Projection;
+use crate::wal_record::WalRecord;
 
 pub fn create(name: &str, body: &str) {
     let id = find_own(name, "snapdex.create_index");
+    connection::await_epoch().or_raise();
     let table = lock_for_build(id, name, |table| {
         expect_unique_name(table);
         describe(table, body);
@@ -36,6 +38,7 @@ pub fn create(name: &str, body: &str) {
 /// stale.
 pub fn rebuild(name: &str, body: Option<&str>) {
     let id = find_own(name, "snapdex.rebuild_index");
+    connection::await_epoch().or_raise();
     let is_untouched = !id.is_locked(LockMode::Write) && !ChangedRowCounts::has_any(id);
     let entry = || catalogue::find(id).unwrap_or_else(|| raise(no_index(name)));
     let body = || body.map_or_else(|| catalogue::body(id), str::to_owned);
@@ -70,7 +73,11 @@ pub fn start_over() {
     if !transaction::is_superuser() {
         refuse!(NO_PRIVILEGE, "only a superuser may call snapdex.start_over");
     }
-    with_session(BackendSession::start_over).or_raise();
+    connection::expect_relay();
+    let last = connection::shared().last_incarnation();
+    // The relay exits when it reads this, even if it is waiting for the epoch.
+    wal::flush(wal::write(&WalRecord::StartOver));
+    connection::await_next_relay(last).or_raise();
 }
 
 /// Replaces the index of a table that has just been emptied, or copied from an SQL index.

@@ -197,15 +197,6 @@ impl BackendSession {
         shared().fence(connection.incarnation(), xid).ok_or_else(lost)
     }
 
-    /// Ends the relay's feed, and waits for the next relay.
-    pub fn start_over(&mut self) -> Result<()> {
-        let connection = self.connection()?;
-        wal::flush(wal::write(&WalRecord::StartOver));
-        // The relay reads the WAL before it runs any job, so the only answer is a closed socket.
-        let _ = connection.call::<()>(Call::Close { tokens: vec![], builds: vec![] });
-        self.connection().map(|_| ())
-    }
-
     pub fn roll_back(&mut self, subtransaction: Subtransaction) {
         let TransactionState {
             commands,

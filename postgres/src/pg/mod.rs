@@ -22,6 +22,7 @@ mod logged_changes;
 mod planner;
 mod primary_key_check;
 mod progress;
+pub mod replication;
 mod replication_slot;
 mod row_counts;
 pub mod shared_memory;

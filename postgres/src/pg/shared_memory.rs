@@ -5,12 +5,15 @@
 use std::ptr::null_mut;
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::{Acquire, Release, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU8, AtomicU32, AtomicU64};
 
 use pgrx::{pg_guard, pg_sys};
 use snapdex_mvcc::Incarnation;
+use snapdex_protocol::record::Epoch;
 
 use super::client_output::NonBlockingOutput;
+use crate::epoch_obstacle::EpochObstacle;
+use crate::file_times::FileTimes;
 use crate::xid::Xid;
 
 pub struct RelaySharedCounters {
@@ -27,6 +30,18 @@ pub struct RelaySharedCounters {
     newest_pin: AtomicU64,
     /// Whether a relay has durably noted the recovery with which this memory began.
     pub has_noted_recovery: AtomicBool,
+    pub has_standby_worker: AtomicBool,
+    /// The number of the last incarnation that was served.
+    last_incarnation: AtomicU64,
+    /// The number and the nonce of the epoch that this server has been granted, or zeros. It is
+    /// nowhere on disk, so that no copy of the server has it.
+    epoch: [AtomicU64; 2],
+    /// An [`EpochObstacle`], or 0.
+    obstacle: AtomicU8,
+    /// How many superusers' builds have asked the relay to take the cluster over, and how many of
+    /// those requests the map has refused.
+    pub takeovers_asked: AtomicU64,
+    pub takeovers_refused: AtomicU64,
 }
 
 /// Keeps the next incarnation from beginning, while a writer of this one commits.
@@ -70,7 +85,39 @@ impl RelaySharedCounters {
     }
 
     pub fn set_incarnation(&self, incarnation: Option<Incarnation>) {
-        self.incarnation.store(incarnation.unwrap_or_default().number(), SeqCst);
+        let number = incarnation.unwrap_or_default().number();
+        self.last_incarnation.fetch_max(number, SeqCst);
+        self.incarnation.store(number, SeqCst);
+    }
+
+    pub fn last_incarnation(&self) -> Incarnation {
+        Incarnation::new(self.last_incarnation.load(SeqCst), 0)
+    }
+
+    /// Only the relay may use the nonce, since another process could read it as it changes.
+    pub fn epoch(&self) -> Option<Epoch> {
+        let [number, nonce] = self.epoch.each_ref().map(|it| it.load(SeqCst));
+        (number != 0).then_some(Epoch { number, nonce })
+    }
+
+    pub fn set_epoch(&self, epoch: Option<Epoch>) {
+        let Epoch { number, nonce } = epoch.unwrap_or(Epoch { number: 0, nonce: 0 });
+        self.epoch[1].store(nonce, SeqCst);
+        self.epoch[0].store(number, SeqCst);
+    }
+
+    /// Whether an incarnation is being served under the epoch that this server has been granted.
+    pub fn serves_with_epoch(&self) -> bool {
+        self.incarnation().zip(self.epoch()).is_some_and(|(it, epoch)| it.epoch() == epoch.number)
+    }
+
+    pub fn obstacle(&self) -> Option<EpochObstacle> {
+        let code = self.obstacle.load(SeqCst);
+        EpochObstacle::ALL.into_iter().find(|&obstacle| obstacle as u8 == code)
+    }
+
+    pub fn set_obstacle(&self, obstacle: Option<EpochObstacle>) {
+        self.obstacle.store(obstacle.map_or(0, |it| it as u8), SeqCst);
     }
 
     /// Counts a relay's start, and returns how many there have been since one last served.
@@ -213,5 +260,9 @@ unsafe extern "C-unwind" fn start() {
             shared.cast::<u8>().write_bytes(0, size_bytes());
         }
         SHARED.store(shared.cast(), Release);
+    }
+    // This is also the one hook that runs before the recovery from a backend's crash.
+    if !super::worker::is_shut_down() {
+        FileTimes::note();
     }
 }

@@ -19,7 +19,7 @@ use pgrx::pg_sys::{self, RmgrIds};
 use pgrx::{PgSqlErrorCode, PgTryBuilder};
 use serde::{Deserialize, Serialize};
 
-use super::transaction::next_xid;
+use super::transaction::{is_standby, next_xid};
 use super::{DatabaseId, string};
 use crate::wal_record::WalRecord;
 use crate::xid::Xid;
@@ -55,6 +55,8 @@ pub enum DecodedRecord {
     Aborted(Xid),
     /// A database's files were removed: it was dropped, or moved to another tablespace.
     DatabaseDropped(DatabaseId),
+    /// The server shut down or ended a recovery here. What follows may differ in its copies.
+    Started(Lsn),
 }
 
 /// Follows the WAL as far as it is on disk.
@@ -105,7 +107,7 @@ pub fn write(wal_record: &WalRecord) -> Lsn {
         pg_sys::XLogBeginInsert();
         // An idle server would otherwise answer each of the relay's checkpoints with a record of its
         // own, which makes another checkpoint due.
-        if matches!(wal_record, WalRecord::Checkpoint { .. }) {
+        if matches!(wal_record, WalRecord::Checkpoint { .. } | WalRecord::Heartbeat { .. }) {
             pg_sys::XLogSetRecordFlags(pg_sys::XLOG_MARK_UNIMPORTANT as u8);
         }
         pg_sys::XLogRegisterData(bytes.as_mut_ptr().cast(), bytes.len() as _);
@@ -119,13 +121,20 @@ pub fn flush(end: Lsn) {
     unsafe { pg_sys::XLogFlush(end.0) }
 }
 
+/// Has the WAL writer do that, within its `wal_writer_delay`.
+pub fn flush_soon(end: Lsn) {
+    // SAFETY: any process may.
+    unsafe { pg_sys::XLogSetAsyncXactLSN(end.0) }
+}
+
 /// Where the next record will begin.
 pub fn end() -> Lsn {
     // SAFETY: it takes its own lock.
     Lsn(unsafe { pg_sys::GetXLogInsertRecPtr() })
 }
 
-/// Where the WAL ended when the server last recovered, unless it started without a recovery.
+/// How far the server has replayed the WAL, unless it started without a recovery. After the recovery
+/// it stays where that ended.
 pub fn recovery_end() -> Option<Lsn> {
     // SAFETY: it takes its own lock.
     Some(Lsn(unsafe { pg_sys::GetXLogReplayRecPtr(null_mut()) })).filter(|end| end.0 != 0)
@@ -151,7 +160,7 @@ impl WalReader {
             state: allocate_reader().0,
             page: Vec::new(),
             page_start: 0,
-            crash_limit: end().0,
+            crash_limit: if is_standby() { u64::MAX } else { end().0 },
         };
         WalReader { state, progress, headers, next }
     }
@@ -161,13 +170,16 @@ impl WalReader {
         self.next
     }
 
-    /// Reads every record that is wholly on disk by now. The error is PostgreSQL's, or `take`'s.
+    /// Reads every record that is wholly on disk by now, or on a standby has been replayed. `take` also
+    /// gets its end. The error is PostgreSQL's, or `take`'s.
     pub fn read(
         &mut self,
-        mut take: impl FnMut(DecodedRecord) -> Result<(), String>,
+        mut take: impl FnMut(DecodedRecord, Lsn) -> Result<(), String>,
     ) -> Result<(), String> {
         let near = next_xid();
-        self.read_raw(|record| decode(record, near)?.map_or(Ok(()), &mut take))
+        self.read_raw(|record| {
+            decode(record, near)?.map_or(Ok(()), |it| take(it, Lsn(record.next_lsn)))
+        })
     }
 
     /// The same, with each record as PostgreSQL has it. The long ones that are skipped never change
@@ -176,8 +188,11 @@ impl WalReader {
         &mut self,
         mut take: impl FnMut(&pg_sys::DecodedXLogRecord) -> Result<(), String>,
     ) -> Result<(), String> {
-        // SAFETY: recovery is over.
-        let flushed = Lsn(unsafe { pg_sys::GetFlushRecPtr(null_mut()) });
+        let flushed = match is_standby() {
+            true => recovery_end().unwrap_or_default(),
+            // SAFETY: recovery is over.
+            false => Lsn(unsafe { pg_sys::GetFlushRecPtr(null_mut()) }),
+        };
         let read_all = AssertUnwindSafe(|| {
             while self.next < flushed {
                 match self.headers.skip(self.next, flushed) {
@@ -242,6 +257,11 @@ fn decode(record: &pg_sys::DecodedXLogRecord, near: Xid) -> Result<Option<Decode
             return wal_record
                 .map(|it| it.map(DecodedRecord::Snapdex))
                 .map_err(|error| format!("a Snapdex record cannot be read: {error}"));
+        } else if manager == RmgrIds::RM_XLOG_ID
+            && [pg_sys::XLOG_CHECKPOINT_SHUTDOWN, pg_sys::XLOG_END_OF_RECOVERY]
+                .contains(&(u32::from(info) & pg_sys::XLR_RMGR_INFO_MASK))
+        {
+            return Ok(Some(DecodedRecord::Started(Lsn(record.lsn))));
         } else if manager == RmgrIds::RM_DBASE_ID
             && u32::from(info) & pg_sys::XLR_RMGR_INFO_MASK == XLOG_DBASE_DROP
         {

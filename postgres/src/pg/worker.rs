@@ -1,11 +1,13 @@
 //! Background workers: the relay, the trigger installer that adds a table's triggers, the
-//! rebuilder of a lost index, and the one that drops the relay's slot on a standby.
+//! rebuilder of a lost index, and the one that enrols a standby.
 
+use std::cell::Cell;
 use std::ffi::{CStr, c_int};
 use std::mem::offset_of;
 use std::panic::AssertUnwindSafe;
 use std::path::Path;
-use std::ptr::{null, null_mut};
+use std::ptr::null;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use pgrx::bgworkers::{
@@ -15,7 +17,7 @@ use pgrx::bgworkers::{
 use pgrx::pg_sys::{self, Oid};
 use pgrx::{PgMemoryContexts, PgSqlErrorCode, PgTryBuilder};
 
-use super::{ReplicationSlot, TableId, c_string, shared_memory, transaction};
+use super::{TableId, c_string, shared_memory};
 use crate::run_marker;
 
 const RESTART_DELAY: Duration = Duration::from_secs(1);
@@ -64,21 +66,20 @@ pub fn track_shutdowns() {
 }
 
 /// Whether the control file says that the server was shut down cleanly, and needs no recovery.
-fn is_shut_down() -> bool {
+pub(super) fn is_shut_down() -> bool {
     let state = offset_of!(pg_sys::ControlFileData, state);
     let shut_down = pg_sys::DBState::DB_SHUTDOWNED.to_ne_bytes();
     let control = std::fs::read("global/pg_control").unwrap_or_default();
     control.get(state..).is_some_and(|rest| rest.starts_with(&shut_down))
 }
 
-/// Registers a worker that drops the relay's slot, if this server starts as a standby. No relay
-/// runs there, so the slot of a former primary would keep all WAL. A promotion begins a new feed
-/// anyway.
-pub fn register_slot_remover() {
+/// Registers the standby's worker, if this server starts as a standby. It needs no database, so it
+/// also runs without `hot_standby`.
+pub fn register_standby() {
     if Path::new("standby.signal").exists() {
-        BackgroundWorkerBuilder::new("snapdex slot remover")
+        BackgroundWorkerBuilder::new("snapdex standby")
             .set_library("snapdex")
-            .set_function("snapdex_slot_remover")
+            .set_function("snapdex_standby")
             .enable_shmem_access(None)
             .set_start_time(BgWorkerStartTime::PostmasterStart)
             .set_restart_time(Some(RESTART_DELAY))
@@ -86,20 +87,26 @@ pub fn register_slot_remover() {
     }
 }
 
-/// The main function of that worker.
-pub fn slot_remover_main() {
-    install_signal_handlers();
-    // PostgreSQL loads its slots before it replays any WAL.
-    // SAFETY: it takes its own lock.
-    while unsafe { pg_sys::GetXLogReplayRecPtr(null_mut()) } == 0 && transaction::is_standby() {
-        transaction::pause(Duration::from_millis(100));
+/// Keeps the relay from starting until this process has ended. The caller must check afterwards
+/// that the server is still a standby.
+pub fn begin_standby() {
+    unsafe extern "C-unwind" fn on_exit(_: c_int, _: pg_sys::Datum) {
+        shared_memory::get().inspect(|shared| shared.has_standby_worker.store(false, SeqCst));
     }
-    if transaction::is_standby() && ReplicationSlot::exists() {
-        ReplicationSlot::acquire().into_iter().for_each(ReplicationSlot::remove);
-        pgrx::log!(
-            "the replication slot \"snapdex\" was dropped, because this server is a standby"
-        );
+    // SAFETY: it only records the callback.
+    unsafe { pg_sys::before_shmem_exit(Some(on_exit), pg_sys::Datum::null()) };
+    shared_memory::get().inspect(|shared| shared.has_standby_worker.store(true, SeqCst));
+}
+
+/// Has `work` run when this process ends, as at a shutdown. It must not call PostgreSQL.
+pub fn before_exit(work: impl FnOnce() + 'static) {
+    thread_local!(static WORK: Cell<Option<Box<dyn FnOnce()>>> = const { Cell::new(None) });
+    unsafe extern "C-unwind" fn on_exit(_: c_int, _: pg_sys::Datum) {
+        WORK.take().into_iter().for_each(|work| work());
     }
+    WORK.set(Some(Box::new(work)));
+    // SAFETY: it only records the callback.
+    unsafe { pg_sys::before_shmem_exit(Some(on_exit), pg_sys::Datum::null()) };
 }
 
 /// Runs the trigger installer for `table` with this lock timeout, and waits for it to exit. Returns

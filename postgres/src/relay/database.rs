@@ -1,4 +1,4 @@
-//! PostgreSQL, as the search nodes see it: a database of one store, which always leads.
+//! PostgreSQL, as the search nodes see it: a database of one store, which leads if it has the epoch.
 
 use std::collections::HashSet;
 use std::time::{Duration, Instant};
@@ -13,8 +13,8 @@ use snapdex_protocol::to_database::{
     DatabaseError, HorizonLease, LeaseReply, PinSnapshot, SearchSnapshot,
 };
 
-use super::Relay;
 use super::main_thread::MainThread;
+use super::{Relay, unenrolled};
 use crate::pg::worker::Rebuilder;
 use crate::wal_record::WalRecord;
 
@@ -26,7 +26,7 @@ const REBUILDER_POLL_INTERVAL: Duration = Duration::from_millis(100);
 #[async_trait]
 impl Database for Relay {
     fn is_leading(&self) -> bool {
-        true
+        self.incarnation.get().is_some() && self.link.get().is_some()
     }
 
     fn feed(&self) -> &CommitFeed {
@@ -41,9 +41,10 @@ impl Database for Relay {
         Ok(self.grant(|main_thread| main_thread.fresh()).await?)
     }
 
-    /// A relay has no rival. It must not wait for a snapshot, which a lock on the catalogue can hold up.
+    /// Nodes confirm the epoch themselves. This must not wait for a snapshot, which a lock on the
+    /// catalogue can hold up.
     async fn confirm_leadership(&self) -> Result<(), DatabaseError> {
-        Ok(())
+        if self.is_leading() { Ok(()) } else { Err(DatabaseError::NotLeading) }
     }
 
     async fn resolve(
@@ -71,6 +72,7 @@ impl Database for Relay {
     }
 
     async fn unpin(&self, tokens: &[String]) -> Result<(), DatabaseError> {
+        self.confirm_leadership().await?;
         let tokens: HashSet<_> = tokens.iter().filter_map(|text| Token::parse(text)).collect();
         self.ask(move |main_thread| main_thread.holds.unpin(|token, _| tokens.contains(&token)))
             .await;
@@ -78,10 +80,12 @@ impl Database for Relay {
     }
 
     async fn list_pins(&self) -> Result<Vec<PinStatus>, DatabaseError> {
+        self.confirm_leadership().await?;
         Ok(self.ask(|main_thread| main_thread.holds.pins()).await)
     }
 
     async fn release_pin(&self, id: u64) -> Result<(), DatabaseError> {
+        self.confirm_leadership().await?;
         self.ask(move |main_thread| main_thread.holds.unpin(|_, pin| pin == id)).await;
         Ok(())
     }
@@ -97,6 +101,7 @@ impl Database for Relay {
     }
 
     async fn settle_horizon(&self) -> Result<Position, DatabaseError> {
+        self.confirm_leadership().await?;
         self.leases
             .reach(self.ask(|main_thread| main_thread.log.wal_state.last_change).await)
             .await;
@@ -105,6 +110,7 @@ impl Database for Relay {
     }
 
     async fn set_cleanup(&self, automatic: bool) -> Result<(), DatabaseError> {
+        self.confirm_leadership().await?;
         self.ask(move |main_thread| main_thread.write_record(&WalRecord::SetCleanup { automatic }))
             .await;
         Ok(())
@@ -133,7 +139,6 @@ impl Database for Relay {
         self.ask(move |main_thread| main_thread.mark_stale(generation)).await;
     }
 
-    /// A server that may be a copy has no link, so it is never asked.
     async fn indexes_to_rebuild(&self) -> Vec<String> {
         self.ask(|main_thread| main_thread.generations.lost().map(|it| it.1.clone()).collect())
             .await
@@ -158,8 +163,8 @@ impl Database for Relay {
 
     async fn describe(&self) -> StoreReport {
         let group = GroupReport {
-            term: self.incarnation_start.incarnation.number(),
-            leading: true,
+            term: self.incarnation.get().map_or(0, |it| it.number()),
+            leading: self.is_leading(),
             voting: true,
             all_in_sync: true,
             settled: true,
@@ -168,22 +173,36 @@ impl Database for Relay {
             obstacle: None,
             membership: Membership::initial(&[self.network.cluster().stores[0].id()]),
         };
-        let rebuilds = self.link.get().map_or(Vec::new(), |link| link.rebuilds());
-        self.ask(|main_thread| {
+        let waiting = StoreReport {
+            group,
+            present: None,
+            snapshots: Vec::new(),
+            cleanup: None,
+            rebuilds: self.link.get().map_or(Vec::new(), |link| link.rebuilds()),
+            versions: TableVersionCounts { live: 0, pinned: 0, removable: 0 },
+            lock_waits: 0,
+            awaits_catalogue: false,
+            warnings: Vec::new(),
+        };
+        if !self.is_leading() {
+            return waiting;
+        }
+        let enrolled = self.claimant.standbys();
+        self.ask(move |main_thread| {
             let processes = main_thread.poll_backends();
             let mut snapshots: Vec<_> = main_thread.open_snapshots().collect();
             snapshots.sort_by_key(|snapshot| snapshot.position);
             snapshots.truncate(MAX_REPORTED_SNAPSHOTS);
+            let checking = main_thread.search_obstacle().filter(|_| main_thread.is_current);
+            let unenrolled = unenrolled::warning(&enrolled);
             StoreReport {
-                group,
                 present: main_thread.fresh().ok(),
                 snapshots,
                 cleanup: Some(main_thread.cleanup_status()),
-                rebuilds,
-                versions: TableVersionCounts { live: 0, pinned: 0, removable: 0 },
-                lock_waits: processes.iter().filter(|process| process.waits_for_lock).count()
-                    as u64,
+                lock_waits: processes.iter().filter(|it| it.waits_for_lock).count() as u64,
                 awaits_catalogue: !main_thread.is_current,
+                warnings: checking.map(String::from).into_iter().chain(unenrolled).collect(),
+                ..waiting
             }
         })
         .await

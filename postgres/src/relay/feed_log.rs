@@ -8,30 +8,29 @@
 //! nonce, which is flushed to the WAL before the file is written, and recovery must find it there.
 
 use std::io;
-use std::path::Path;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, TryRecvError};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
+use parking_lot::Mutex;
 use snapdex_link::CommitFeed;
 use snapdex_mvcc::{FeedEvent, FeedRecord, Incarnation};
-use snapdex_protocol::state_file;
+use snapdex_protocol::record::{Epoch, Floor};
+use snapdex_relay::wal_history::WalHistory;
 use tokio::runtime::Handle;
 
-use super::incarnation_floor;
-use super::wal_state::{Checkpoint, ClusterOwnership, WalReplayState};
+use super::checkpoint_file;
+use super::wal_state::{Checkpoint, ClusterOwnership, STARTED_OVER, WalReplayState};
 use crate::catalogue::FeedId;
-use crate::pg::ReplicationSlot;
+use crate::folder::{Folder, random};
 use crate::pg::wal::{self, DecodedRecord, Lsn, WalReader};
+use crate::pg::{ReplicationSlot, replication};
 use crate::run_marker;
 use crate::wal_record::WalRecord;
 use crate::xid::Xid;
 
-/// It has the number of its format.
-const FILE: &str = "snapdex/feed-3";
-/// A checkpoint in the format before has no nonce, so nothing ties it to this WAL.
-const OLD_FILE: &str = "snapdex/feed-2";
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(10);
+const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 const TOUCH_INTERVAL: Duration = Duration::from_millis(50);
 const MIN_BURST_BYTES: u64 = 1 << 20;
 
@@ -39,68 +38,138 @@ pub struct DurableFeedLog {
     pub wal_state: WalReplayState,
     pub feed: Arc<CommitFeed>,
     pub slot: ReplicationSlot,
+    pub history: WalHistory,
+    /// The history's floor, for other threads.
+    pub floor: Arc<Mutex<Option<Floor>>>,
+    /// Where the last heartbeat that was read ends, and its time.
+    pub last_heartbeat: Option<(Lsn, Duration)>,
     reader: WalReader,
     /// Where the last checkpoint's own record ends, and when it was begun.
     checkpointed: (Lsn, Instant),
     /// Receives that checkpoint's position once it has been written.
     writing: Option<Receiver<io::Result<Lsn>>>,
+    /// Where the last heartbeat or checkpoint that it wrote ends, and when another was last considered.
+    beaten: (Lsn, Instant),
     /// How far the WAL had been read when the run marker was last touched, and when that was.
     touched: (Lsn, Instant),
 }
 
+struct LostFeed {
+    reason: String,
+    slot: Option<ReplicationSlot>,
+    /// The floors that the WAL is still known to contain. There are some only if the feed was given up.
+    history: WalHistory,
+}
+
+impl LostFeed {
+    fn new(reason: &str, slot: Option<ReplicationSlot>) -> LostFeed {
+        LostFeed { reason: reason.into(), slot, history: WalHistory::default() }
+    }
+}
+
 impl DurableFeedLog {
-    /// Recovers the state of earlier incarnations, and begins the next one. `may_be_used` is
-    /// false if the catalogue shows no sign of an earlier one.
-    pub fn open(may_be_used: bool) -> io::Result<DurableFeedLog> {
-        let feed = Arc::new(CommitFeed::default());
+    /// Recovers the state of earlier incarnations, or begins a new feed. `may_be_used` is false if
+    /// the catalogue shows no sign of an earlier one. No incarnation is to repeat `used`.
+    pub fn open(
+        folder: &mut Folder,
+        may_be_used: bool,
+        used: Incarnation,
+    ) -> io::Result<DurableFeedLog> {
         let slot = ReplicationSlot::acquire();
-        let is_new = slot.is_none() && !Path::new(FILE).exists() && !may_be_used;
-        let recovered = recover(slot.as_ref(), &feed)?;
-        let (wal_state, reader, slot) = match (recovered, slot) {
-            (Ok((wal_state, reader)), Some(slot)) => (wal_state, reader, slot),
-            (recovered, slot) => {
-                let used = if is_new { Incarnation(0) } else { last_incarnation() };
-                // The old checkpoint must not be found beside the new slot.
-                state_file::write(Path::new(FILE), &())?;
-                let loss = recovered.err().filter(|_| !is_new);
-                if let Some(reason) = &loss {
-                    pgrx::warning!("every Snapdex index must be rebuilt, because {reason}");
-                }
-                let ownership =
-                    if is_new { ClusterOwnership::New } else { ClusterOwnership::PossibleCopy };
-                let wal_state = WalReplayState::begin(FeedId(random()?), ownership, used, &feed);
-                let slot = ReplicationSlot::create(slot);
-                (wal_state, WalReader::new(wal::end()), slot)
+        let is_new = slot.is_none() && !checkpoint_file::exists() && !may_be_used;
+        let LostFeed { reason, slot, history } = match DurableFeedLog::recover(slot)? {
+            Ok(log) if folder.was_standby => {
+                LostFeed::new("this server was a standby", Some(log.slot))
             }
+            Ok(log) => return Ok(log),
+            Err(lost) => lost,
         };
-        let mut log = DurableFeedLog::new(wal_state, feed, slot, reader);
-        let nonce = random()?;
-        let above = incarnation_floor::read();
-        wal::flush(wal::write(&WalRecord::Incarnation { random: nonce, above }));
-        log.read(|_, _| {});
-        assert_eq!(log.wal_state.incarnation_start.nonce.random, nonce, "the WAL was not read");
-        state_file::write(Path::new(FILE), &log.begin_checkpoint()?)?;
-        _ = std::fs::remove_file(OLD_FILE);
+        if !is_new {
+            pgrx::warning!("every Snapdex index must be rebuilt, because {reason}");
+        }
+        let saved = checkpoint_file::read().ok().flatten();
+        let used =
+            saved.map_or(used, |(it, _)| it.wal_state.incarnation_start.incarnation.max(used));
+        // The old checkpoint must not be found beside the new slot.
+        checkpoint_file::invalidate()?;
+        let is_successor = folder.was_standby && !folder.is_detached;
+        let ownership = match is_new {
+            true => ClusterOwnership::New,
+            false if is_successor => ClusterOwnership::Adopted,
+            false => ClusterOwnership::PossibleCopy,
+        };
+        let feed = Arc::new(CommitFeed::default());
+        let wal_state = WalReplayState::begin(FeedId(random()?), ownership, used, &feed);
+        let slot = ReplicationSlot::create(slot);
+        let mut log = DurableFeedLog::new(wal_state, feed, slot, wal::end());
+        log.history = history;
+        if is_successor {
+            log.history = folder.history.clone();
+            log.history.truncate(wal::recovery_end().unwrap_or_else(wal::end).0);
+        }
+        checkpoint_file::write(&log.begin_checkpoint()?)?;
+        folder.update(|it| it.was_standby = false)?;
         Ok(log)
+    }
+
+    /// Begins the next incarnation, under `epoch` if this server holds one.
+    pub fn begin_incarnation(&mut self, epoch: Option<Epoch>) -> io::Result<()> {
+        // A new feed can have the last one's epoch, but not its floor.
+        if epoch.is_some() && self.history.floor().is_none() {
+            self.mark()?;
+        }
+        let nonce = random()?;
+        let above = epoch.map_or(Incarnation::default(), |it| Incarnation::before_epoch(it.number));
+        wal::flush(wal::write(&WalRecord::Incarnation { random: nonce, above }));
+        self.read(|_, _| {});
+        assert_eq!(self.wal_state.incarnation_start.nonce.random, nonce, "the WAL was not read");
+        // A checkpoint that is being written must not replace this one.
+        self.writing.take().map(|writing| writing.recv());
+        checkpoint_file::write(&self.begin_checkpoint()?)
+    }
+
+    /// Durably logs a new nonce. The next [`DurableFeedLog::read`] makes it the floor.
+    pub fn mark(&mut self) -> io::Result<Floor> {
+        let nonce = random()?;
+        let end = self.write_heartbeat(Some(nonce));
+        wal::flush(end);
+        Ok(Floor { position: end.0, nonce })
+    }
+
+    /// Has every index rebuilt, as if the cluster had lost it. Each build checks its table.
+    pub fn lose_every_index(&mut self) {
+        let generations: Vec<_> = self.wal_state.capturing.keys().copied().collect();
+        if let Some(end) = generations.into_iter().map(|it| wal::write(&WalRecord::Lost(it))).max()
+        {
+            pgrx::warning!(
+                "every Snapdex index will be rebuilt, because this is a copy of a server that had \
+                 not been shut down"
+            );
+            wal::flush(end);
+            self.read(|_, _| {});
+        }
+    }
+
+    /// Whether the WAL contains `floor`. A standby's may be beyond what has been read.
+    pub fn contains(&self, floor: Floor) -> bool {
+        self.history.contains(floor, wal::end().0)
     }
 
     /// Brings the checkpoint and the slot up to the end of the WAL, without beginning an
     /// incarnation. It needs no database. If the feed is lost, the slot is dropped.
     pub fn release_wal() -> io::Result<()> {
-        let Some(slot) = ReplicationSlot::acquire() else { return Ok(()) };
-        let feed = Arc::new(CommitFeed::default());
-        match recover(Some(&slot), &feed)? {
-            Ok((wal_state, reader)) => {
-                let mut log = DurableFeedLog::new(wal_state, feed, slot, reader);
+        match DurableFeedLog::recover(ReplicationSlot::acquire())? {
+            Ok(mut log) => {
                 let checkpoint = log.begin_checkpoint()?;
-                state_file::write(Path::new(FILE), &checkpoint)?;
-                log.slot.advance(checkpoint.lsn);
+                checkpoint_file::write(&checkpoint)?;
+                log.slot.advance(checkpoint.0.lsn);
                 log.slot.release();
             }
-            Err(reason) => {
+            Err(LostFeed { reason, slot: Some(slot), .. }) => {
                 pgrx::warning!("the replication slot \"snapdex\" is dropped, because {reason}");
                 slot.remove();
             }
+            Err(_) => {}
         }
         Ok(())
     }
@@ -109,18 +178,55 @@ impl DurableFeedLog {
         wal_state: WalReplayState,
         feed: Arc<CommitFeed>,
         slot: ReplicationSlot,
-        reader: WalReader,
+        start: Lsn,
     ) -> DurableFeedLog {
         let never = (Lsn::default(), Instant::now());
         DurableFeedLog {
             wal_state,
             feed,
             slot,
-            reader,
+            history: WalHistory::default(),
+            floor: Arc::default(),
+            last_heartbeat: None,
+            reader: WalReader::new(start),
             checkpointed: never,
             writing: None,
+            beaten: never,
             touched: never,
         }
+    }
+
+    /// The log at the end of the WAL, unless it is lost for good. The outer error may be temporary.
+    fn recover(slot: Option<ReplicationSlot>) -> io::Result<Result<DurableFeedLog, LostFeed>> {
+        let (checkpoint, history, slot) = match (checkpoint_file::read()?, slot) {
+            (None, slot) => {
+                return Ok(Err(LostFeed::new("its checkpoint is missing or damaged", slot)));
+            }
+            (Some((it, _)), slot) if it.timeline != wal::timeline() => {
+                return Ok(Err(LostFeed::new("this server was promoted or restored", slot)));
+            }
+            (Some((it, history)), Some(slot)) if slot.keeps(it.lsn) => (it, history, slot),
+            (Some(_), slot) => {
+                let reason = "the replication slot \"snapdex\" was lost, or this server is a copy";
+                return Ok(Err(LostFeed::new(reason, slot)));
+            }
+        };
+        let Checkpoint { lsn, nonce, wal_state, feed: image, .. } = checkpoint;
+        let feed = Arc::new(CommitFeed::default());
+        feed.restore(image, wal_state.incarnation_start.nonce);
+        let mut log = DurableFeedLog { history, ..DurableFeedLog::new(wal_state, feed, slot, lsn) };
+        let mut is_same_wal = false;
+        let reason = match log.try_read(|_, _| {}, |found| is_same_wal |= found == nonce) {
+            Ok(()) if is_same_wal => return Ok(Ok(log)),
+            Ok(()) => "the WAL was reset or cut short, or this server is a copy".into(),
+            Err(problem) => problem,
+        };
+        let mut history = WalHistory::default();
+        if is_same_wal && reason == STARTED_OVER {
+            history = log.history;
+            history.truncate(log.reader.position().0);
+        }
+        Ok(Err(LostFeed { reason, slot: Some(log.slot), history }))
     }
 
     /// Extends the feed with all flushed WAL, and calls `committed` for each commit. Returns
@@ -128,16 +234,57 @@ impl DurableFeedLog {
     /// begins a new feed.
     pub fn read(&mut self, committed: impl FnMut(&FeedRecord, Xid)) -> bool {
         let before = self.reader.position();
-        if let Err(problem) =
-            read(&mut self.reader, &mut self.wal_state, &self.feed, committed, |_| {})
-        {
+        if let Err(problem) = self.try_read(committed, |_| {}) {
             pgrx::error!("the Snapdex relay cannot go on: {problem}");
         }
         self.reader.position() > before
     }
 
+    /// Calls `committed` for each commit, and `checkpointed` with the nonce of each checkpoint.
+    fn try_read(
+        &mut self,
+        mut committed: impl FnMut(&FeedRecord, Xid),
+        mut checkpointed: impl FnMut(u64),
+    ) -> Result<(), String> {
+        let mut records = Vec::new();
+        self.reader.read(|record, end| {
+            match record {
+                DecodedRecord::Snapdex(WalRecord::Checkpoint { nonce }) => checkpointed(nonce),
+                DecodedRecord::Snapdex(WalRecord::Heartbeat { nonce, time }) => {
+                    nonce.inspect(|&nonce| self.history.record_nonce(nonce, end.0));
+                    self.last_heartbeat = Some((end, time));
+                }
+                DecodedRecord::Started(at) => self.history.record_start(at.0),
+                _ => {}
+            }
+            let record = self.wal_state.apply(record)?;
+            if let Some(FeedRecord { event: FeedEvent::Commit(_), .. }) = record {
+                self.history.record_change(end.0);
+            }
+            records.extend(record);
+            Ok(())
+        })?;
+        for record in &records {
+            if let FeedEvent::Commit(commit) = &record.event {
+                committed(record, Xid(commit.writer.id));
+            }
+        }
+        if !records.is_empty() {
+            self.feed.append(records, self.wal_state.head());
+        }
+        *self.floor.lock() = self.history.floor();
+        Ok(())
+    }
+
+    /// Does whatever is due. If the caller `keeps_wal`, the slot stays where it is.
+    pub fn maintain(&mut self, runtime: &Handle, keeps_wal: bool) {
+        self.touch_marker_if_due();
+        self.beat_if_due();
+        self.checkpoint_if_due(runtime, keeps_wal);
+    }
+
     /// Touches the run marker if the WAL has grown, since a table may now be newer than a copy of it.
-    pub fn touch_marker_if_due(&mut self) {
+    fn touch_marker_if_due(&mut self) {
         let (position, at) = self.touched;
         if self.reader.position() > position && at.elapsed() >= TOUCH_INTERVAL {
             run_marker::touch();
@@ -145,15 +292,31 @@ impl DurableFeedLog {
         }
     }
 
+    /// A standby needs the nonce to enrol, and the check after a crash needs the time.
+    fn beat_if_due(&mut self) {
+        let (end, at) = self.beaten;
+        if at.elapsed() >= HEARTBEAT_INTERVAL {
+            self.beaten.1 = Instant::now();
+            if self.reader.position() > end || !replication::standby_senders().is_empty() {
+                wal::flush_soon(self.write_heartbeat(self.history.floor().map(|it| it.nonce)));
+            }
+        }
+    }
+
+    fn write_heartbeat(&mut self, nonce: Option<u64>) -> Lsn {
+        let time = UNIX_EPOCH.elapsed().unwrap_or_default();
+        self.beaten.0 = wal::write(&WalRecord::Heartbeat { nonce, time });
+        self.beaten.0
+    }
+
     /// Writes a checkpoint and a new run marker periodically, on another thread, and then releases the
-    /// WAL before that checkpoint, unless the caller `keeps_wal`.
-    pub fn checkpoint_if_due(&mut self, runtime: &Handle, keeps_wal: bool) {
+    /// WAL before that checkpoint.
+    fn checkpoint_if_due(&mut self, runtime: &Handle, keeps_wal: bool) {
         match self.writing.as_ref().map(Receiver::try_recv) {
             Some(Err(TryRecvError::Empty)) => return,
-            Some(Ok(Ok(_))) if keeps_wal => {}
-            Some(Ok(Ok(lsn))) => self.slot.advance(lsn),
+            Some(Ok(Ok(lsn))) if !keeps_wal => self.slot.advance(lsn),
             Some(Ok(Err(error))) => pgrx::warning!("{error}"),
-            Some(Err(TryRecvError::Disconnected)) | None => {}
+            Some(Ok(Ok(_)) | Err(TryRecvError::Disconnected)) | None => {}
         }
         self.writing = None;
         let (end, began) = self.checkpointed;
@@ -162,9 +325,9 @@ impl DurableFeedLog {
             let checkpoint = self.begin_checkpoint();
             let (done, writing) = mpsc::channel();
             self.writing = Some(writing);
-            let write = |it: Checkpoint| state_file::write(Path::new(FILE), &it).map(|()| it.lsn);
             let write = move || {
-                let written = checkpoint.and_then(write);
+                let written =
+                    checkpoint.and_then(|it| checkpoint_file::write(&it).map(|()| it.0.lsn));
                 // If this fails, the old marker is still an original.
                 _ = run_marker::write();
                 done.send(written)
@@ -175,18 +338,21 @@ impl DurableFeedLog {
     }
 
     /// Returns a checkpoint to write, whose nonce is on disk in the WAL.
-    fn begin_checkpoint(&mut self) -> io::Result<Checkpoint> {
+    fn begin_checkpoint(&mut self) -> io::Result<(Checkpoint, WalHistory)> {
         let nonce = random()?;
+        self.write_heartbeat(None);
         let end = wal::write(&WalRecord::Checkpoint { nonce });
         wal::flush(end);
         self.checkpointed = (end, Instant::now());
-        Ok(Checkpoint {
+        self.beaten.0 = end;
+        let checkpoint = Checkpoint {
             timeline: wal::timeline(),
             lsn: self.reader.position(),
             nonce,
             wal_state: self.wal_state.clone(),
             feed: self.feed.image(),
-        })
+        };
+        Ok((checkpoint, self.history.clone()))
     }
 }
 
@@ -196,81 +362,6 @@ fn is_checkpoint_due(elapsed: Duration, new_bytes: u64, max_kept_bytes: Option<u
     let is_burst =
         max_kept_bytes.is_some_and(|limit| new_bytes >= (limit / 4).max(MIN_BURST_BYTES));
     is_burst || (elapsed >= CHECKPOINT_INTERVAL && new_bytes > 0)
-}
-
-/// The last incarnation of a feed that is lost: each writes a checkpoint before it serves. With no
-/// checkpoint there is only the clock, which must first leave the second in which that feed began.
-fn last_incarnation() -> Incarnation {
-    if let Ok(Some(checkpoint)) = state_file::read::<Checkpoint>(Path::new(FILE)) {
-        return checkpoint.wal_state.incarnation_start.incarnation;
-    }
-    std::thread::sleep(Duration::from_secs(1));
-    Incarnation(0)
-}
-
-/// The state at the end of the WAL, or the reason why it is lost for good. The outer error may be
-/// temporary.
-fn recover(
-    slot: Option<&ReplicationSlot>,
-    feed: &CommitFeed,
-) -> io::Result<Result<(WalReplayState, WalReader), String>> {
-    let checkpoint = match state_file::read::<Checkpoint>(Path::new(FILE)) {
-        Err(error) if error.kind() == io::ErrorKind::InvalidData => None,
-        read => read?,
-    };
-    Ok(match checkpoint {
-        None if Path::new(OLD_FILE).exists() => {
-            Err("it was built by an earlier version of Snapdex".into())
-        }
-        None => Err(format!("the file {FILE} is missing or damaged")),
-        Some(it) if it.timeline != wal::timeline() => {
-            Err("this server was promoted or restored".into())
-        }
-        Some(it) if !slot.is_some_and(|slot| slot.keeps(it.lsn)) => {
-            Err("the replication slot \"snapdex\" was lost, or this server is a copy".into())
-        }
-        Some(Checkpoint { lsn, nonce, mut wal_state, feed: image, .. }) => {
-            feed.restore(image, wal_state.incarnation_start.nonce);
-            let mut reader = WalReader::new(lsn);
-            let mut is_same_wal = false;
-            let check = |found| is_same_wal |= found == nonce;
-            match read(&mut reader, &mut wal_state, feed, |_, _| {}, check) {
-                Ok(()) if is_same_wal => Ok((wal_state, reader)),
-                Ok(()) => Err("the WAL was reset or cut short, or this server is a copy".into()),
-                Err(problem) => Err(problem),
-            }
-        }
-    })
-}
-
-/// Calls `committed` for each commit, and `checkpointed` with the nonce of each checkpoint.
-fn read(
-    reader: &mut WalReader,
-    wal_state: &mut WalReplayState,
-    feed: &CommitFeed,
-    mut committed: impl FnMut(&FeedRecord, Xid),
-    mut checkpointed: impl FnMut(u64),
-) -> Result<(), String> {
-    let mut records = Vec::new();
-    reader.read(|record| {
-        if let DecodedRecord::Snapdex(WalRecord::Checkpoint { nonce }) = record {
-            checkpointed(nonce);
-        }
-        wal_state.apply(record).map(|record| records.extend(record))
-    })?;
-    for record in &records {
-        if let FeedEvent::Commit(commit) = &record.event {
-            committed(record, Xid(commit.writer.id));
-        }
-    }
-    if !records.is_empty() {
-        feed.append(records, wal_state.head());
-    }
-    Ok(())
-}
-
-fn random() -> io::Result<u64> {
-    getrandom::u64().map_err(|error| io::Error::other(error.to_string()))
 }
 
 #[cfg(test)]

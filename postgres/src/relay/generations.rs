@@ -8,7 +8,7 @@
 //! standby. So it takes over every capture that the WAL lists, as a build that is committing. Sending
 //! a generation too much is harmless, since it serves only once the catalogue has been checked.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use snapdex_link::failed_build_error;
@@ -16,7 +16,7 @@ use snapdex_mvcc::{Generation, Position};
 use snapdex_protocol::to_database::{IndexCatalogueEntry, NO_GENERATION};
 use snapdex_schema::{ErrorKind, Result};
 
-use crate::catalogue::{CatalogueRow, IndexDescriptor};
+use crate::catalogue::{CatalogueRow, FeedId, IndexDescriptor};
 use crate::error::{no_index, stale, too_early};
 use crate::pg::transaction::RoleId;
 use crate::pg::{DatabaseId, Snapshot, TableId};
@@ -30,8 +30,10 @@ pub struct GenerationRegistry {
     served: Vec<IndexDescriptor>,
     /// The tables whose rows are stale, with their names.
     stale: Vec<(TableId, String)>,
-    /// Those of them whose generations the cluster has lost. Only these are rebuilt automatically.
+    /// Those of them whose generations the cluster has lost.
     lost: BTreeMap<TableId, Projection>,
+    /// Those of them that were built for an earlier feed, as before a promotion.
+    of_earlier_feeds: BTreeSet<TableId>,
     builds: Vec<PendingBuild>,
 }
 
@@ -116,10 +118,13 @@ impl GenerationRegistry {
         &mut self,
         entries: Vec<CatalogueRow>,
         latest: &PgSnapshot,
+        feed_id: FeedId,
         has_every_change: impl Fn(&IndexDescriptor) -> bool,
         lost: &mut BTreeMap<Generation, Capture>,
     ) {
         let descriptors = entries.iter().filter_map(|entry| entry.descriptor.as_ref());
+        let earlier = descriptors.clone().filter(|it| it.feed_id != feed_id);
+        self.of_earlier_feeds = earlier.map(|it| it.table).collect();
         (self.lost, *lost) = descriptors
             .filter_map(|it| lost.remove_entry(&it.generation))
             .map(|(generation, it)| ((it.table, it.projection.clone()), (generation, it)))
@@ -163,9 +168,12 @@ impl GenerationRegistry {
         true
     }
 
-    /// The tables whose indexes the cluster has lost, with their names.
+    /// The tables whose indexes the cluster has lost or that are of an earlier feed, with their
+    /// names. Only these are rebuilt automatically.
     pub fn lost(&self) -> impl Iterator<Item = &(TableId, String)> {
-        self.stale.iter().filter(|(table, _)| self.lost.contains_key(table))
+        self.stale.iter().filter(|(table, _)| {
+            self.lost.contains_key(table) || self.of_earlier_feeds.contains(table)
+        })
     }
 
     /// Fails the build of `generation`, and returns whether there was one that could still fail.

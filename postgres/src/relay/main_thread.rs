@@ -15,34 +15,35 @@
 //! be out of date do searches wait, and commits go on even then. A new relay has read nothing, so it
 //! goes on with the captures that the WAL lists.
 
-use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
 use snapdex_link::Link;
-use snapdex_mvcc::{Generation, Snapshot};
+use snapdex_mvcc::{Generation, Incarnation, Snapshot};
+use snapdex_protocol::record::Epoch;
 use snapdex_protocol::status::OpenSnapshot;
 use snapdex_protocol::to_database::SearchSnapshot;
 use snapdex_relay::backend_snapshots::BackendSnapshots;
 use snapdex_relay::commit_order::CommitOrder;
 use snapdex_relay::held_snapshots::{HeldSnapshot, HeldSnapshots, SnapshotOwner};
-use snapdex_schema::{ErrorKind, Result};
+use snapdex_schema::Result;
 
 use super::Relay;
+use super::epoch::EpochKeeper;
 use super::feed_log::DurableFeedLog;
 use super::generations::GenerationRegistry;
-use super::incarnation_floor::restart_when_outranked;
 use super::memory::MemoryWatchdog;
 use super::recovery_check::RecoveryCheck;
 use super::wal_state::{ClusterOwnership, WalReplayState};
 use crate::catalogue::IndexDescriptor;
+use crate::epoch_obstacle::EpochObstacle;
 use crate::pg::{
     self, BackendTransaction, IndexesTable, InvalidatedTables, transaction, wal, worker,
 };
 use crate::wal_record::WalRecord;
 use crate::xid::{PgSnapshot, Xid};
-use crate::{catalogue, run_marker, spool};
+use crate::{catalogue, spool};
 
 /// When no job is queued, the WAL is polled at the first interval while it grows, and otherwise at
 /// the second.
@@ -74,6 +75,8 @@ pub struct MainThread {
     pub is_current: bool,
     /// Whether it holds the entries of the lock table that the next relay will need.
     has_lock_reserve: bool,
+    /// The epoch under which this incarnation began.
+    epoch: Option<Epoch>,
     /// No search is allowed while there is one.
     recovery_check: Option<RecoveryCheck>,
     /// The worker of the last automatic rebuild.
@@ -81,8 +84,13 @@ pub struct MainThread {
 }
 
 impl MainThread {
-    /// Reads the catalogue if it can, and starts the link if this server may have one.
-    pub fn new(relay: Arc<Relay>, mut log: DurableFeedLog) -> io::Result<MainThread> {
+    /// Reads the catalogue if it can, and starts the link if this server holds an `epoch`.
+    pub fn new(
+        relay: Arc<Relay>,
+        mut log: DurableFeedLog,
+        recovery_check: Option<RecoveryCheck>,
+        epoch: Option<Epoch>,
+    ) -> MainThread {
         let latest = worker::in_transaction(|| pg::Snapshot::executing().to_pg_snapshot());
         log.wal_state.record_visible(&latest);
         let commit_order = CommitOrder::new(
@@ -94,7 +102,8 @@ impl MainThread {
         let generations =
             GenerationRegistry::inherit(&log.wal_state.capturing, &log.wal_state.lost);
         let mut main_thread = MainThread {
-            recovery_check: RecoveryCheck::due(relay.shared)?,
+            recovery_check,
+            epoch,
             relay,
             log,
             commit_order,
@@ -111,19 +120,17 @@ impl MainThread {
             rebuilder: None,
         };
         main_thread.drop_unwanted_generations();
-        if run_marker::is_copied()? {
-            main_thread.mark_all_stale();
-        }
-        run_marker::write()?;
         main_thread.round([]);
         main_thread.commit_order.forget(Xid(0), &main_thread.latest);
-        if main_thread.log.wal_state.ownership == ClusterOwnership::Adopted {
-            main_thread.start_link();
+        let incarnation = main_thread.log.wal_state.incarnation_start.incarnation;
+        if epoch.is_some() {
+            main_thread.start_link(incarnation);
         }
-        Ok(main_thread)
+        main_thread.relay.incarnation.get_or_init(|| incarnation);
+        main_thread
     }
 
-    pub fn run(mut self, jobs: &Receiver<MainThreadJob>) -> ! {
+    pub fn run(mut self, jobs: &Receiver<MainThreadJob>, mut keeper: EpochKeeper) -> ! {
         let memory = MemoryWatchdog::start();
         let mut pause = IDLE_POLL_INTERVAL;
         let mut next_signals = Instant::now();
@@ -141,10 +148,10 @@ impl MainThread {
             if now >= next_signals {
                 worker::handle_signals();
                 memory.check();
-                self.log.touch_marker_if_due();
+                keeper.maintain(&mut self.log, self.epoch);
                 let is_checking =
                     self.recovery_check.as_ref().is_some_and(RecoveryCheck::has_begun);
-                self.log.checkpoint_if_due(&self.relay.runtime, is_checking);
+                self.log.maintain(&self.relay.runtime, is_checking);
                 next_signals = now + BUSY_POLL_INTERVAL;
             }
             if now >= next_maintenance {
@@ -236,24 +243,15 @@ impl MainThread {
         self.log.slot.hold(self.holds.xmin());
     }
 
-    /// Returns the link for a build. The first build takes ownership of the cluster.
-    pub fn adopt(&mut self, is_superuser: bool) -> Result<Link> {
-        if let Some(problem) = &*self.relay.port_problem.lock() {
-            return Err(ErrorKind::Unavailable.because(problem.clone()));
+    /// Returns the link for a build. From the first on, the feed is served only with the epoch.
+    pub fn link_for_build(&mut self) -> Result<Link> {
+        let Some(link) = self.relay.link.get().cloned() else {
+            return Err(self.relay.shared.obstacle().unwrap_or(EpochObstacle::Claiming).error());
+        };
+        if self.log.wal_state.ownership != ClusterOwnership::Adopted {
+            self.write_record(&WalRecord::Adopted);
         }
-        match self.log.wal_state.ownership {
-            ClusterOwnership::PossibleCopy if !is_superuser => {
-                return Err(ErrorKind::Unavailable.because(
-                    "this database was restored or promoted, or lost its replication slot; a \
-                     superuser must build the first index, which takes the search cluster over",
-                ));
-            }
-            ClusterOwnership::New | ClusterOwnership::PossibleCopy => {
-                self.write_record(&WalRecord::Adopted)
-            }
-            ClusterOwnership::Adopted => {}
-        }
-        Ok(self.start_link())
+        Ok(link)
     }
 
     /// Stops capturing for generations, and removes them from the cluster.
@@ -277,31 +275,13 @@ impl MainThread {
         }
     }
 
-    /// Has every index rebuilt, as if the cluster had lost it. Each build checks its table.
-    fn mark_all_stale(&mut self) {
-        let generations: Vec<_> = self.log.wal_state.capturing.keys().copied().collect();
-        if !generations.is_empty() {
-            pgrx::warning!(
-                "every Snapdex index will be rebuilt, because this is a copy of a server that had \
-                 not been shut down"
-            );
-        }
-        generations.into_iter().for_each(|generation| self.mark_stale(generation));
-    }
-
-    fn start_link(&self) -> Link {
-        let start = || {
-            let relay = self.relay.clone();
-            let _within = self.relay.runtime.enter();
-            // A link removes from the cluster whatever it is not told of.
-            let capturing = self.log.wal_state.capturing.iter();
-            let indexes = capturing.map(|(&generation, it)| (generation, it.definition.clone()));
-            let incarnation = relay.incarnation_start.incarnation;
-            let link = Link::start(incarnation, relay.clone(), relay.network.clone(), indexes);
-            tokio::spawn(restart_when_outranked(relay, link.clone()));
-            link
-        };
-        self.relay.link.get_or_init(start).clone()
+    fn start_link(&self, incarnation: Incarnation) {
+        let _within = self.relay.runtime.enter();
+        // A link removes from the cluster whatever it is not told of.
+        let capturing = self.log.wal_state.capturing.iter();
+        let indexes = capturing.map(|(&generation, it)| (generation, it.definition.clone()));
+        let link = Link::start(incarnation, self.relay.clone(), &self.relay.claimant, indexes);
+        self.relay.link.get_or_init(|| link);
     }
 
     fn round(&mut self, jobs: impl IntoIterator<Item = MainThreadJob>) {
@@ -339,6 +319,7 @@ impl MainThread {
             self.generations.follow(
                 catalogue::read(snapshot),
                 &self.latest,
+                *feed_id,
                 has_every_change,
                 lost,
             );

@@ -10,48 +10,53 @@
 //!
 //! Only the main thread calls PostgreSQL. The other threads belong to Tokio.
 
+mod checkpoint_file;
 mod database;
+mod epoch;
 mod feed_log;
 mod frame_reader;
 mod generations;
 mod horizons;
-mod incarnation_floor;
 mod main_thread;
 mod memory;
 mod recovery_check;
 mod session;
+mod unenrolled;
 mod wal_state;
 mod writer;
 
 use std::collections::BTreeMap;
 use std::error::Error;
 use std::io;
-use std::path::Path;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock, mpsc};
 use std::time::{Duration, Instant};
 
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use parking_lot::Mutex;
-use snapdex_link::{CommitFeed, HorizonLeases, Link, Transaction};
-use snapdex_mvcc::IncarnationStart;
-use snapdex_protocol::discovery::NodeDiscovery;
+use snapdex_link::{Claimant, CommitFeed, HorizonLeases, Link, Transaction};
+use snapdex_mvcc::Incarnation;
 use snapdex_protocol::failure_detector::FailureDetector;
 use snapdex_protocol::maintenance::{CheckDisk, VouchForSurvivors};
-use snapdex_protocol::{Cluster, ClusterIdentity, Network, Router, bind, essential};
+use snapdex_protocol::record::Standing;
+use snapdex_protocol::{Cluster, Network, Router, essential};
 use snapdex_runtime::memory::MemoryBudget;
 use snapdex_runtime::priority::Priority;
 use snapdex_schema::ErrorKind;
-use tokio::net::{TcpListener, UnixListener};
-use tokio::runtime::{Builder, Handle};
+use tokio::net::UnixListener;
+use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
+use self::epoch::EpochKeeper;
 use self::feed_log::DurableFeedLog;
 use self::main_thread::{MainThread, MainThreadJob};
-use self::wal_state::ClusterOwnership;
+use self::recovery_check::RecoveryCheck;
+use crate::folder::Folder;
+use crate::membership::{Membership, start_runtime};
 use crate::pg::shared_memory::{self, RelaySharedCounters};
 use crate::pg::{self, IndexesTable, Snapshot, transaction, worker};
 use crate::xid::Xid;
-use crate::{catalogue, disk_space, settings, spool, wire};
+use crate::{catalogue, disk_space, run_marker, settings, spool, wire};
 
 const MAX_THREADS: usize = 2;
 const RETRY_DELAY: Duration = Duration::from_millis(10);
@@ -63,7 +68,9 @@ const SEARCH_OBSTACLE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// What the relay's threads share.
 pub struct Relay {
-    incarnation_start: IncarnationStart,
+    /// There is none while the relay waits for the epoch. No job is done until then.
+    incarnation: OnceLock<Incarnation>,
+    claimant: Claimant,
     shared: &'static RelaySharedCounters,
     runtime: Handle,
     /// Backends decide how large the answers to their searches are, so those have threads of their
@@ -73,8 +80,7 @@ pub struct Relay {
     feed: Arc<CommitFeed>,
     leases: HorizonLeases,
     unsent_replies: MemoryBudget,
-    /// Why the nodes cannot reach it yet, if they cannot.
-    port_problem: Mutex<Option<String>>,
+    /// There is one only if the incarnation has the epoch.
     link: OnceLock<Link>,
     /// The writers whose changes are durable, and whose outcomes the WAL has yet to tell.
     committing: Mutex<BTreeMap<Xid, Transaction>>,
@@ -86,6 +92,11 @@ pub struct Relay {
 }
 
 impl Relay {
+    /// Backends are served only once it has begun.
+    fn incarnation(&self) -> Incarnation {
+        *self.incarnation.get().expect("the incarnation has begun")
+    }
+
     /// Queues a job for the main thread's next round. It runs even if the returned future is
     /// dropped.
     fn ask<T, F>(&self, job: F) -> impl Future<Output = T> + use<T, F>
@@ -144,22 +155,12 @@ fn serve(cluster: &Cluster) -> Result<std::convert::Infallible, Box<dyn Error>> 
     Priority::Urgent.adopt();
     let threads = std::thread::available_parallelism()
         .map_or(1, |cores| (cores.get() / 2).clamp(1, MAX_THREADS));
-    // They are never shut down, as that could wait for the main thread.
-    let start_runtime = |name| {
-        let runtime = Builder::new_multi_thread()
-            .worker_threads(threads)
-            .thread_name(name)
-            .enable_all()
-            .build();
-        runtime.map(|runtime| Box::leak(Box::new(runtime)))
-    };
-    let runtime = start_runtime("relay")?;
-    let search_runtime = start_runtime("relay-search")?;
+    let runtime = start_runtime("relay", threads)?;
+    let search_runtime = start_runtime("relay-search", threads)?;
     let _within = runtime.enter();
     // It has a socket for each backend, and PostgreSQL has allowed for none of them.
     let (_, most_files) = getrlimit(Resource::RLIMIT_NOFILE)?;
     let _ = setrlimit(Resource::RLIMIT_NOFILE, most_files, most_files);
-    let _ = tracing_subscriber::fmt().with_writer(io::stderr).with_target(false).try_init();
     worker::install_signal_handlers();
 
     let shared = shared_memory::get().expect("the library was preloaded");
@@ -169,16 +170,16 @@ fn serve(cluster: &Cluster) -> Result<std::convert::Infallible, Box<dyn Error>> 
     }
     worker::begin_relay(&settings::database());
     shared.set_incarnation(None);
+    shared.set_obstacle(None);
+    while shared.has_standby_worker.load(SeqCst) {
+        std::thread::sleep(RETRY_DELAY);
+        worker::handle_signals();
+    }
     await_fences()?;
     let may_be_used = worker::in_transaction(|| {
         let can_read = pg::try_lock_system_catalogues() && IndexesTable::try_lock();
         !can_read || !catalogue::read(&Snapshot::executing()).is_empty()
     });
-    let me = cluster.stores[0].clone();
-    let address = settings::listen().unwrap_or(me.address.clone());
-    // Looking a name up starts a thread, which this one must not do.
-    let first_address = address.clone();
-    let peers = runtime.block_on(runtime.spawn(async move { bind(&first_address).await }))?;
     let _ = std::fs::remove_file(wire::SOCKET);
     let backends = UnixListener::bind(wire::SOCKET)?;
     spool::make_folder()?;
@@ -186,63 +187,47 @@ fn serve(cluster: &Cluster) -> Result<std::convert::Infallible, Box<dyn Error>> 
     // id of one of them may not have been handed out again yet.
     let latest = worker::in_transaction(|| Snapshot::executing().to_pg_snapshot());
     spool::sweep(|xid| latest.includes(xid) || xid >= transaction::next_xid());
-    let log = DurableFeedLog::open(may_be_used)?;
-    // A promoted standby has its primary's address. Its indexes are stale, so it needs no port for
-    // their tables to be written. A server that owns the cluster does, and if the port is taken, it
-    // may be a copy that must not disturb its original.
-    let (peers, port_problem) = match peers {
-        Ok(peers) => (Some(peers), None),
-        Err(error) if log.wal_state.ownership == ClusterOwnership::Adopted => Err(error)?,
-        Err(error) => {
-            let problem = format!(
-                "the Snapdex relay {error}, so no index can be built; give this server that \
-                 address, or change snapdex.store or snapdex.listen and restart"
-            );
-            pgrx::warning!("{problem}");
-            (None, Some(problem))
-        }
-    };
+    let mut folder = Folder::open(&cluster.stores[0].address)?;
+    let mut log = DurableFeedLog::open(&mut folder, may_be_used, shared.last_incarnation())?;
+    let recovery_check = RecoveryCheck::due(shared, log.last_heartbeat)?;
+    if run_marker::is_copied()? {
+        log.lose_every_index();
+    }
+    run_marker::write()?;
 
-    let identity = ClusterIdentity::open(Path::new("snapdex"), cluster, &me, &[]);
-    let cluster = &Cluster { identity, ..cluster.clone() };
-    let network = Network::with_search_runtime(cluster, search_runtime.handle().clone());
+    let member = Membership::open(cluster, search_runtime.clone(), shared.epoch());
+    let mut keeper =
+        EpochKeeper::new(folder, &log, member.claimant.clone(), shared, runtime.clone());
     let (jobs, queue) = mpsc::channel();
-    let directory = NodeDiscovery::open(Path::new("snapdex"), network.clone());
     let relay = Arc::new(Relay {
-        incarnation_start: log.wal_state.incarnation_start,
+        incarnation: OnceLock::new(),
+        claimant: member.claimant.clone(),
         shared,
-        runtime: runtime.handle().clone(),
-        search_runtime: search_runtime.handle().clone(),
+        runtime: runtime.clone(),
+        search_runtime,
         feed: log.feed.clone(),
         leases: HorizonLeases::inherit(
-            &network.nodes(),
+            &member.network.nodes(),
             log.wal_state.horizon.position(),
             Instant::now(),
         ),
         unsent_replies: MemoryBudget::new(memory::MAX_UNSENT_BYTES),
-        network,
-        port_problem: Mutex::new(port_problem),
+        network: member.network.clone(),
         link: OnceLock::new(),
         committing: Mutex::default(),
         resuming: Default::default(),
         creating: Default::default(),
         jobs,
     });
-    let main_thread = MainThread::new(relay.clone(), log)?;
-    let router = snapdex_link::routes(directory.routes(Router::of(me.id()), None), relay.clone());
-    let monitor = FailureDetector::new(me.id(), directory.clone());
-    let router =
-        monitor.routes(router, || true).request(async |CheckDisk| disk_space::report().await);
-    runtime.spawn(essential(monitor.run(())));
-    let router = router.request(async |VouchForSurvivors| ());
-    let serving = serve_nodes(relay.clone(), router, peers, address, cluster.clone());
-    runtime.spawn(essential(serving));
-    runtime.spawn(essential(directory.run(me)));
-    runtime.spawn(essential(accept(relay.clone(), backends)));
-    shared.set_incarnation(Some(relay.incarnation_start.incarnation));
+    runtime.spawn(essential(serve_nodes(relay.clone(), member, &keeper)));
     shared.reset_starts();
-    pgrx::log!("the Snapdex relay serves as incarnation {}", relay.incarnation_start.incarnation);
-    main_thread.run(&queue)
+
+    let epoch = keeper.begin_incarnation(&mut log)?;
+    let main_thread = MainThread::new(relay.clone(), log, recovery_check, epoch);
+    runtime.spawn(essential(accept(relay.clone(), backends)));
+    shared.set_incarnation(Some(relay.incarnation()));
+    pgrx::log!("the Snapdex relay serves as incarnation {}", relay.incarnation());
+    main_thread.run(&queue, keeper)
 }
 
 /// Waits until no writer of an earlier incarnation can log a commit or a `PREPARE` any more. One that
@@ -277,23 +262,41 @@ fn await_fences() -> io::Result<()> {
     }
 }
 
-/// If there is no listener yet, this waits until the address can be bound.
-async fn serve_nodes(
+/// Joins the cluster once the server's address can be bound. While that is taken, this may be a copy
+/// that must not disturb its original.
+fn serve_nodes(
     relay: Arc<Relay>,
-    router: Router,
-    mut peers: Option<TcpListener>,
-    address: String,
-    cluster: Cluster,
-) {
-    let peers = loop {
-        match peers {
-            Some(peers) => break peers,
-            None => tokio::time::sleep(100 * RETRY_DELAY).await,
-        }
-        peers = bind(&address).await.ok();
-    };
-    relay.port_problem.lock().take();
-    router.serve(peers, &cluster).await
+    member: Membership,
+    keeper: &EpochKeeper,
+) -> impl Future<Output = ()> + use<> {
+    let (server, role) = (keeper.server.clone(), keeper.role());
+    let unbound = server.clone();
+    let listening = member.listen(move || unbound.lacks_port.store(true, SeqCst));
+    async move {
+        let listener = listening.await;
+        server.lacks_port.store(false, SeqCst);
+        let Membership { me, network, discovery, claimant } = member;
+        let router = claimant.routes(discovery.routes(Router::of(me.id()), None));
+        let router = snapdex_link::routes(router, relay, &claimant);
+        let monitor = FailureDetector::new(me.id(), discovery.clone());
+        let router = monitor
+            .routes(router, || true)
+            .request(async |CheckDisk| disk_space::report().await)
+            .request(async |VouchForSurvivors| ());
+        claimant.set_role(role);
+        // A detached server calls nobody, and only the holder's heartbeats are the database's.
+        let [mut attached, mut holding] = [claimant.subscribe(), claimant.subscribe()];
+        tokio::spawn(essential(claimant.run(server)));
+        tokio::spawn(essential(async move {
+            _ = attached.wait_for(|&it| it != Standing::Detached).await.is_ok();
+            discovery.run(me).await
+        }));
+        tokio::spawn(essential(async move {
+            _ = holding.wait_for(|it| it.epoch().is_some()).await.is_ok();
+            monitor.run(()).await
+        }));
+        router.serve(listener, network.cluster()).await
+    }
 }
 
 async fn accept(relay: Arc<Relay>, backends: UnixListener) {

@@ -10,7 +10,8 @@
 //! the recovery must have logged as many changes to it as the page names it for. A table that fails
 //! has its index rebuilt, and the build refuses it for as long as its rows could still change.
 //!
-//! The check reads files and not shared buffers, so it takes no lock and evicts nothing.
+//! The check reads files and not shared buffers, so it takes no lock and evicts nothing. It skips
+//! the large files that [`FileTimes`] vouches for.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -19,6 +20,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::{self, Receiver};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use snapdex_mvcc::Generation;
@@ -26,6 +28,7 @@ use snapdex_protocol::state_file;
 use tokio::runtime::Handle;
 
 use crate::catalogue::IndexDescriptor;
+use crate::file_times::FileTimes;
 use crate::pg::heap_page::{HeapPage, PAGE_BYTES, PAGES_PER_FILE, PageChanges};
 use crate::pg::shared_memory::RelaySharedCounters;
 use crate::pg::wal::{self, Lsn};
@@ -48,6 +51,8 @@ struct Recovery {
     end: Lsn,
     /// No earlier than the first id that was handed out afterwards.
     next_xid: Xid,
+    /// The last time that was logged before that end, since 1970.
+    time: Option<Duration>,
 }
 
 struct CheckedTable {
@@ -67,12 +72,15 @@ struct LatePage {
 }
 
 impl RecoveryCheck {
-    /// The check that this relay must make, if any.
-    pub fn due(shared: &RelaySharedCounters) -> io::Result<Option<RecoveryCheck>> {
+    /// The check that this relay must make, if any. It has read the WAL, and written nothing yet.
+    pub fn due(
+        shared: &RelaySharedCounters,
+        last_heartbeat: Option<(Lsn, Duration)>,
+    ) -> io::Result<Option<RecoveryCheck>> {
         let mut recovery = match state_file::read(Path::new(FILE)) {
             // The WAL cannot account for any page then, so every index is rebuilt.
             Err(error) if error.kind() == io::ErrorKind::InvalidData => {
-                Some(Recovery { end: Lsn(0), next_xid: Xid(0) })
+                Some(Recovery { end: Lsn(0), next_xid: Xid(0), time: None })
             }
             read => read?,
         };
@@ -80,7 +88,8 @@ impl RecoveryCheck {
             && let Some(end) = wal::recovery_end()
             && !shared.has_noted_recovery.load(SeqCst)
         {
-            let noted = recovery.insert(Recovery { end, next_xid: transaction::next_xid() });
+            let time = last_heartbeat.filter(|(at, _)| *at <= end).map(|(_, time)| time);
+            let noted = recovery.insert(Recovery { end, next_xid: transaction::next_xid(), time });
             state_file::write(Path::new(FILE), noted)?;
         }
         shared.has_noted_recovery.store(true, SeqCst);
@@ -98,7 +107,8 @@ impl RecoveryCheck {
         indexes: impl Iterator<Item = &'a IndexDescriptor>,
         runtime: &Handle,
     ) {
-        let Recovery { end, next_xid } = self.recovery;
+        let Recovery { end, next_xid, time } = self.recovery;
+        let times = FileTimes::before_recovery();
         // A later build has checked its table itself.
         let earlier = indexes.filter(|index| index.builder < next_xid || end == Lsn(0));
         let describe = |index: &IndexDescriptor| {
@@ -109,8 +119,9 @@ impl RecoveryCheck {
         let (done, reading) = mpsc::channel();
         self.reading = Some(reading);
         let read = move |(name, generation, file, path): (_, _, _, PathBuf)| {
+            let is_spared = |path: &Path| time.is_some_and(|time| times.is_spared(path, time));
             let late_pages =
-                late_pages(&path, end).map_err(|it| format!("it cannot be read: {it}"));
+                late_pages(&path, end, is_spared).map_err(|it| format!("it cannot be read: {it}"));
             CheckedTable { name, generation, file, late_pages }
         };
         let read_all = move || done.send(tables.into_iter().map(read).collect());
@@ -194,12 +205,19 @@ impl CheckedTable {
 }
 
 /// Reads the files of the table whose first file is `first`.
-fn late_pages(first: &Path, recovery_end: Lsn) -> io::Result<BTreeMap<u32, LatePage>> {
+fn late_pages(
+    first: &Path,
+    recovery_end: Lsn,
+    is_spared: impl Fn(&Path) -> bool,
+) -> io::Result<BTreeMap<u32, LatePage>> {
     let mut late_pages = BTreeMap::new();
     let mut page = [0; PAGE_BYTES];
     for segment in 0.. {
         let path =
             if segment == 0 { first.into() } else { first.with_extension(segment.to_string()) };
+        if is_spared(&path) {
+            continue;
+        }
         let file = match File::open(path) {
             Err(error) if segment > 0 && error.kind() == io::ErrorKind::NotFound => break,
             file => file?,

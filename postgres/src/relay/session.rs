@@ -56,7 +56,7 @@ pub async fn serve(relay: Arc<Relay>, socket: UnixStream) {
     let mut requests = FrameReader::new(requests);
     match requests.next().await {
         Ok(Some(Request::Hello { incarnation }))
-            if incarnation.number() == relay.incarnation_start.incarnation.number() => {}
+            if incarnation.number() == relay.incarnation().number() => {}
         _ => return,
     }
     let mut session = RelaySession {
@@ -351,7 +351,7 @@ impl RelaySession {
         let relay = self.relay.clone();
         let _alone = relay.creating.lock().await;
         let look = move |main_thread: &mut MainThread| {
-            (main_thread.adopt(is_superuser), main_thread.generations.names_of(owner, &owned))
+            (main_thread.link_for_build(), main_thread.generations.names_of(owner, &owned))
         };
         let (link, owned) = relay.ask(look).await;
         let index = link?.create_generation(definition, (!is_superuser).then_some(&owned)).await?;

@@ -22,6 +22,8 @@ use crate::pg::wal::{DecodedRecord, Lsn, Timeline};
 use crate::wal_record::{Capture, WalRecord};
 use crate::xid::{PgSnapshot, Xid};
 
+pub const STARTED_OVER: &str = "this server was detached, or snapdex.start_over was called";
+
 /// The state that the WAL has produced so far, apart from the feed's records.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct WalReplayState {
@@ -47,15 +49,16 @@ pub struct WalReplayState {
     pending_commits: BTreeMap<Xid, PendingCommit>,
 }
 
-/// Whether this server owns the cluster. Until it does it has no link, because a link removes from
-/// the cluster every index that its database does not have.
+/// Whether a feed can be served without the cluster's epoch. One that has never had an index can,
+/// since no commit concerns the cluster.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ClusterOwnership {
-    /// It takes ownership with its first build.
+    /// It is the server's first.
     #[default]
     New,
-    /// It has lost an earlier feed, and may be a copy. Its first build must be a superuser's.
+    /// It follows one that was lost, and all the indexes are stale.
     PossibleCopy,
+    /// It has had an index, or began with the promotion of an enrolled standby.
     Adopted,
 }
 
@@ -80,10 +83,7 @@ pub struct Checkpoint {
 impl WalReplayState {
     /// The beginning of a feed, in which no earlier index can be used.
     ///
-    /// The cluster accepts only incarnations beyond those that it has had, and the clock usually
-    /// supplies such a number. If it is wrong, the relay [starts again](super::incarnation_floor)
-    /// with a higher one; no answer depends on it.
-    /// Incarnations can run ahead of the clock's seconds, so `used` is the last that is known.
+    /// `used` is the last incarnation that is known, since the epoch may be the same as before.
     pub fn begin(
         feed_id: FeedId,
         ownership: ClusterOwnership,
@@ -91,12 +91,12 @@ impl WalReplayState {
         feed: &CommitFeed,
     ) -> WalReplayState {
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        let incarnation = Incarnation::new(now.as_secs(), 0).max(used);
         let head = Position(now.as_micros() as u64);
         feed.restore(CommitFeedImage::default(), IncarnationNonce::default());
         feed.append([], head);
         feed.trim(FeedTrim { through: head, ..FeedTrim::default() });
-        let incarnation_start = IncarnationStart { incarnation, ..IncarnationStart::default() };
+        let incarnation_start =
+            IncarnationStart { incarnation: used, ..IncarnationStart::default() };
         WalReplayState {
             feed_id,
             ownership,
@@ -105,6 +105,11 @@ impl WalReplayState {
             last_change: head,
             ..WalReplayState::default()
         }
+    }
+
+    /// Whether any incarnation of this feed has begun.
+    pub fn has_begun(&self) -> bool {
+        self.incarnation_start.nonce != IncarnationNonce::default()
     }
 
     /// The last position.
@@ -138,6 +143,7 @@ impl WalReplayState {
                 self.capturing.retain(|_, capture| capture.database != dropped);
                 None
             }
+            DecodedRecord::Started(_) => None,
         };
         Ok(event.map(|event| {
             self.head = self.next();
@@ -182,11 +188,11 @@ impl WalReplayState {
                     self.uncommitted_builds.remove(generation);
                 }
             }
-            WalRecord::Checkpoint { .. } => {}
+            WalRecord::Checkpoint { .. } | WalRecord::Heartbeat { .. } => {}
             WalRecord::Lost(generation) => {
                 self.lost.extend(self.capturing.remove_entry(&generation))
             }
-            WalRecord::StartOver => return Err("snapdex.start_over was called".into()),
+            WalRecord::StartOver => return Err(STARTED_OVER.into()),
         }
         Ok(None)
     }

@@ -82,8 +82,7 @@ pub async fn resume(relay: &Arc<Relay>, xid: Xid) -> Result<()> {
 async fn send_again(relay: Arc<Relay>, xid: Xid) -> Result<()> {
     let pending_commit =
         || relay.ask(move |main_thread| main_thread.log.wal_state.pending_commits(xid).cloned());
-    let is_forgotten =
-        |commit: &Commit| commit.writer.incarnation < relay.incarnation_start.incarnation;
+    let is_forgotten = |commit: &Commit| commit.writer.incarnation < relay.incarnation();
     if !pending_commit().await.as_ref().is_some_and(is_forgotten) {
         return Ok(());
     }

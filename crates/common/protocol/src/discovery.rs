@@ -126,6 +126,14 @@ impl NodeDiscovery {
         read.ok().flatten().unwrap_or_default()
     }
 
+    /// Deletes that copy. A backup must not testify to what its original knew.
+    pub fn forget_map(dir: &Path) -> io::Result<()> {
+        match std::fs::remove_file(dir.join(FILE)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            removed => removed,
+        }
+    }
+
     /// Adds the handlers for peers. A node passes its own details, which it reports until it has a
     /// map.
     pub fn routes(&self, router: Router, node: Option<NodeInfo>) -> Router {

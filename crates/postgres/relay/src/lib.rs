@@ -9,4 +9,5 @@ pub mod backend;
 pub mod backend_snapshots;
 pub mod commit_order;
 pub mod held_snapshots;
+pub mod wal_history;
 pub mod xid;

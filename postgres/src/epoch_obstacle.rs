@@ -1,0 +1,68 @@
+//! Why this server does not hold the cluster's epoch, in a form that fits in shared memory.
+
+use snapdex_protocol::record::Standing;
+use snapdex_schema::{Error, ErrorKind};
+
+use crate::settings;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+#[repr(u8)]
+pub enum EpochObstacle {
+    /// It cannot listen at its address.
+    NoPort = 1,
+    Claiming,
+    Unreached,
+    NotEnrolled,
+    LacksFloor,
+    Detached,
+}
+
+use EpochObstacle::*;
+
+impl EpochObstacle {
+    pub const ALL: [EpochObstacle; 6] =
+        [NoPort, Claiming, Unreached, NotEnrolled, LacksFloor, Detached];
+
+    pub fn of(standing: Standing) -> Option<EpochObstacle> {
+        match standing {
+            Standing::Holds(_) => None,
+            Standing::Idle | Standing::Claiming | Standing::Standby { .. } => Some(Claiming),
+            Standing::Unreached => Some(Unreached),
+            Standing::NotEnrolled => Some(NotEnrolled),
+            Standing::LacksFloor => Some(LacksFloor),
+            Standing::Detached => Some(Detached),
+        }
+    }
+
+    /// Whether waiting will not help.
+    pub fn needs_operator(self) -> bool {
+        matches!(self, NotEnrolled | LacksFloor | Detached)
+    }
+
+    /// It says what to do.
+    pub fn error(self) -> Error {
+        let standing = match self {
+            NoPort => {
+                return ErrorKind::Unavailable.because(
+                    "the Snapdex relay cannot listen at its address, so it cannot join the search \
+                     cluster; give this server that address, or change snapdex.store or \
+                     snapdex.listen and restart",
+                );
+            }
+            Claiming => Standing::Claiming,
+            Unreached => Standing::Unreached,
+            NotEnrolled => Standing::NotEnrolled,
+            LacksFloor => Standing::LacksFloor,
+            Detached => Standing::Detached,
+        };
+        let advice = standing.advice(&settings::address()).expect("each of these has a remedy");
+        ErrorKind::Unavailable.because(match self {
+            Detached => advice,
+            _ => format!(
+                "{advice}. To write this server's tables without the cluster, with their indexes \
+                 stale, run `snapdex detach {}`",
+                settings::address()
+            ),
+        })
+    }
+}

@@ -1,0 +1,50 @@
+//! The file of the relay's checkpoint. Its name has the number of its format.
+
+use std::path::Path;
+use std::{fs, io};
+
+use serde::de::DeserializeOwned;
+use snapdex_protocol::state_file;
+use snapdex_relay::wal_history::WalHistory;
+
+use super::wal_state::Checkpoint;
+
+const FILE: &str = "snapdex/feed-4";
+
+pub fn exists() -> bool {
+    [FILE, format7::FILE].iter().any(|file| Path::new(file).exists())
+}
+
+/// There is none if it is missing or damaged.
+pub fn read() -> io::Result<Option<(Checkpoint, WalHistory)>> {
+    if Path::new(FILE).exists() { read_sound(FILE) } else { format7::read() }
+}
+
+pub fn write(checkpoint: &(Checkpoint, WalHistory)) -> io::Result<()> {
+    state_file::write(Path::new(FILE), checkpoint)?;
+    _ = fs::remove_file(format7::FILE);
+    Ok(())
+}
+
+/// Leaves a file that is no checkpoint, but shows that there has been one.
+pub fn invalidate() -> io::Result<()> {
+    state_file::write(Path::new(FILE), &())
+}
+
+fn read_sound<T: DeserializeOwned>(file: &str) -> io::Result<Option<T>> {
+    match state_file::read(Path::new(file)) {
+        Err(error) if error.kind() == io::ErrorKind::InvalidData => Ok(None),
+        read => read,
+    }
+}
+
+/// The checkpoint from before there were floors.
+mod format7 {
+    use super::*;
+
+    pub const FILE: &str = "snapdex/feed-3";
+
+    pub fn read() -> io::Result<Option<(Checkpoint, WalHistory)>> {
+        Ok(read_sound(FILE)?.map(|checkpoint| (checkpoint, WalHistory::default())))
+    }
+}

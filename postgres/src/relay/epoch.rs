@@ -1,0 +1,262 @@
+//! Getting the cluster's epoch, and noticing its loss.
+//!
+//! A feed that has had an index is served only with the epoch. Until the map grants that, the relay
+//! begins no incarnation, so no indexed table can be written, and backends learn why from shared
+//! memory. An incarnation has one epoch or none, so the relay starts again whenever that changes.
+//!
+//! All of this concerns the server, and not the database that the relay is connected to.
+
+use std::io;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use async_trait::async_trait;
+use parking_lot::Mutex;
+use snapdex_link::{Claimant, Role, Server};
+use snapdex_mvcc::Incarnation;
+use snapdex_protocol::record::{Epoch, Floor, FolderId, Standing};
+use snapdex_schema::ErrorKind;
+use tokio::runtime::Handle;
+use tokio::sync::oneshot;
+
+use super::feed_log::DurableFeedLog;
+use super::wal_state::ClusterOwnership;
+use crate::epoch_obstacle::EpochObstacle;
+use crate::folder::Folder;
+use crate::pg::shared_memory::RelaySharedCounters;
+use crate::pg::{wal, worker};
+use crate::settings;
+use crate::wal_record::WalRecord;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(5);
+/// A feed that needs no epoch waits this long for one, to spare the relay a restart.
+const OPTIONAL_GRANT_TIMEOUT: Duration = Duration::from_secs(2);
+const LAST_FLOOR_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// What the claimant asks of the main thread.
+enum LogRequest {
+    Mark(oneshot::Sender<Floor>),
+    Contains(Floor, oneshot::Sender<bool>),
+    Detach(oneshot::Sender<io::Result<()>>),
+}
+
+/// This server, as the claimant's threads see it.
+pub struct PrimaryServer {
+    folder: FolderId,
+    floor: Arc<Mutex<Option<Floor>>>,
+    last_incarnation: AtomicU64,
+    requests: mpsc::Sender<LogRequest>,
+    /// Whether an attempt to listen at its address has failed, and none has succeeded.
+    pub lacks_port: AtomicBool,
+}
+
+/// The main thread's end.
+pub struct EpochKeeper {
+    pub server: Arc<PrimaryServer>,
+    claimant: Claimant,
+    shared: &'static RelaySharedCounters,
+    runtime: Handle,
+    folder: Folder,
+    requests: mpsc::Receiver<LogRequest>,
+    /// How many requests for a takeover it has acted on.
+    takeovers_begun: u64,
+}
+
+impl EpochKeeper {
+    pub fn new(
+        folder: Folder,
+        log: &DurableFeedLog,
+        claimant: Claimant,
+        shared: &'static RelaySharedCounters,
+        runtime: Handle,
+    ) -> EpochKeeper {
+        let (sender, requests) = mpsc::channel();
+        let server = Arc::new(PrimaryServer {
+            folder: folder.id,
+            floor: log.floor.clone(),
+            last_incarnation: log.wal_state.incarnation_start.incarnation.number().into(),
+            requests: sender,
+            lacks_port: AtomicBool::new(false),
+        });
+        let takeovers_begun = shared.takeovers_asked.load(SeqCst);
+        EpochKeeper { server, claimant, shared, runtime, folder, requests, takeovers_begun }
+    }
+
+    /// The claimant's role, once the server listens at its address.
+    pub fn role(&self) -> Role {
+        if self.folder.is_detached { Role::Detached } else { Role::Primary }
+    }
+
+    /// Waits for the epoch, unless the feed can do without, and then begins an incarnation.
+    pub fn begin_incarnation(&mut self, log: &mut DurableFeedLog) -> io::Result<Option<Epoch>> {
+        let began = Instant::now();
+        let epoch = loop {
+            worker::handle_signals();
+            log.read(|_, _| {});
+            log.maintain(&self.runtime, false);
+            let obstacle = match self.step(log)? {
+                Ok(epoch) => break Some(epoch),
+                Err(obstacle) => obstacle,
+            };
+            if log.wal_state.ownership != ClusterOwnership::Adopted {
+                if obstacle != EpochObstacle::Claiming || began.elapsed() >= OPTIONAL_GRANT_TIMEOUT
+                {
+                    break None;
+                }
+            } else if !log.wal_state.has_begun()
+                && !obstacle.needs_operator()
+                && settings::takeover_wait().is_some_and(|wait| began.elapsed() >= wait)
+            {
+                pgrx::warning!(
+                    "snapdex.takeover_wait has passed, so writes go on without the cluster"
+                );
+                start_over();
+            }
+            std::thread::sleep(POLL_INTERVAL);
+        };
+        log.begin_incarnation(epoch)?;
+        let incarnation = log.wal_state.incarnation_start.incarnation;
+        self.server.last_incarnation.store(incarnation.number(), SeqCst);
+        if epoch.is_some() {
+            let (claimant, runtime) = (self.claimant.clone(), self.runtime.clone());
+            worker::before_exit(move || {
+                let (done, raised) = mpsc::channel();
+                runtime.spawn(async move { done.send(claimant.raise_floor().await.is_ok()) });
+                _ = raised.recv_timeout(LAST_FLOOR_TIMEOUT);
+            });
+        }
+        Ok(epoch)
+    }
+
+    /// Serves the claimant, and ends the relay if `served` is no longer the server's epoch.
+    pub fn maintain(&mut self, log: &mut DurableFeedLog, served: Option<Epoch>) {
+        match self.step(log) {
+            Ok(held) if held.ok() == served => {}
+            Ok(Ok(_)) => pgrx::error!("the Snapdex relay starts again, under a new epoch"),
+            Ok(Err(_)) => pgrx::error!("the Snapdex relay starts again, having lost its epoch"),
+            Err(error) => pgrx::error!("the Snapdex relay cannot go on: {error}"),
+        }
+    }
+
+    /// Does what the claimant and the backends have asked, and publishes the server's standing.
+    fn step(&mut self, log: &mut DurableFeedLog) -> io::Result<Result<Epoch, EpochObstacle>> {
+        while let Ok(request) = self.requests.try_recv() {
+            self.serve(request, log)?;
+        }
+        let standing = self.claimant.standing();
+        let outcome = match standing {
+            Standing::Holds(epoch) => Ok(epoch),
+            _ if self.server.lacks_port.load(SeqCst) => Err(EpochObstacle::NoPort),
+            _ => Err(EpochObstacle::of(standing).expect("it does not hold the epoch")),
+        };
+        if outcome.is_ok() && self.folder.is_detached {
+            self.folder.update(|it| it.is_detached = false)?;
+        }
+        self.shared.set_epoch(outcome.ok());
+        if self.shared.obstacle() != outcome.err() {
+            self.shared.set_obstacle(outcome.err());
+            // The claimant and the listener log the others.
+            if outcome == Err(EpochObstacle::Detached) {
+                pgrx::warning!("{}", EpochObstacle::Detached.error().reason);
+            }
+        }
+        let asked = self.shared.takeovers_asked.load(SeqCst);
+        if std::mem::replace(&mut self.takeovers_begun, asked) < asked && outcome.is_err() {
+            self.take_over(asked);
+        }
+        Ok(outcome)
+    }
+
+    fn serve(&mut self, request: LogRequest, log: &mut DurableFeedLog) -> io::Result<()> {
+        match request {
+            LogRequest::Mark(reply) => {
+                let floor = log.mark()?;
+                // The server may be promoted next, after a start as a standby.
+                let mut history = log.history.clone();
+                history.record_nonce(floor.nonce, floor.position);
+                self.folder.update(|it| it.history = history)?;
+                *log.floor.lock() = Some(floor);
+                _ = reply.send(floor);
+            }
+            LogRequest::Contains(floor, reply) => _ = reply.send(log.contains(floor)),
+            LogRequest::Detach(reply) => {
+                let detached = self.folder.update(|it| it.is_detached = true);
+                if detached.is_ok() {
+                    self.claimant.set_role(Role::Detached);
+                    self.shared.set_epoch(None);
+                    // Backends now wait for the next relay, and this one has time to reply.
+                    self.shared.set_incarnation(None);
+                    self.shared.set_obstacle(None);
+                    start_over();
+                    _ = reply.send(detached);
+                    std::thread::sleep(LAST_FLOOR_TIMEOUT);
+                    pgrx::error!("the Snapdex relay starts again, detached from the cluster");
+                }
+                _ = reply.send(detached);
+            }
+        }
+        Ok(())
+    }
+
+    /// The map agrees only if it reaches this very process at the holder's address.
+    fn take_over(&self, request: u64) {
+        let (claimant, shared) = (self.claimant.clone(), self.shared);
+        let is_detached = self.folder.is_detached;
+        self.runtime.spawn(async move {
+            if claimant.standing() == Standing::Detached {
+                claimant.set_role(Role::Primary);
+            }
+            if let Err(error) = claimant.take_over().await {
+                tracing::warn!("a build cannot take the search cluster over: {}", error.reason);
+                if is_detached && claimant.standing().epoch().is_none() {
+                    claimant.set_role(Role::Detached);
+                }
+                shared.takeovers_refused.fetch_max(request, SeqCst);
+            }
+        });
+    }
+}
+
+/// Ends the feed. The relay exits when it reads this, and in the next one every index is stale.
+fn start_over() {
+    wal::flush(wal::write(&WalRecord::StartOver));
+}
+
+impl PrimaryServer {
+    async fn ask<T>(&self, request: impl FnOnce(oneshot::Sender<T>) -> LogRequest) -> Option<T> {
+        let (reply, answer) = oneshot::channel();
+        self.requests.send(request(reply)).ok()?;
+        answer.await.ok()
+    }
+}
+
+#[async_trait]
+impl Server for PrimaryServer {
+    async fn folder(&self) -> Option<FolderId> {
+        Some(self.folder)
+    }
+
+    async fn mark(&self) -> Option<Floor> {
+        self.ask(LogRequest::Mark).await
+    }
+
+    async fn floor(&self) -> Option<Floor> {
+        *self.floor.lock()
+    }
+
+    async fn contains(&self, floor: Floor) -> Option<bool> {
+        self.ask(|reply| LogRequest::Contains(floor, reply)).await
+    }
+
+    fn last_incarnation(&self) -> Incarnation {
+        Incarnation::new(self.last_incarnation.load(SeqCst), 0)
+    }
+
+    async fn detach(&self) -> snapdex_schema::Result<()> {
+        let detached = self.ask(LogRequest::Detach).await;
+        let detached = detached.unwrap_or_else(|| Err(io::Error::other("the relay has stopped")));
+        detached.map_err(|error| ErrorKind::Unavailable.because(error.to_string()))
+    }
+}
