@@ -5,6 +5,7 @@ mod client_output;
 mod concurrent_index_build;
 mod concurrent_reindex;
 mod dev;
+mod failover;
 mod health;
 mod newer_tables;
 mod relay_limits;

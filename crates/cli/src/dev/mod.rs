@@ -36,6 +36,7 @@ use crate::postgres::Installation;
 use crate::retry::POLL_INTERVAL;
 use crate::terminal::{say, spinner, warn};
 
+const ENROLMENT_TIMEOUT: Duration = Duration::from_secs(20);
 const WARNING_INTERVAL: Duration = Duration::from_secs(30);
 
 /// Run a local cluster, until Ctrl-C
@@ -140,6 +141,7 @@ async fn serve(
     let standbys = &client.stores[home.topology().stores.into()..];
     let prepare = async {
         wait_until_ready(&client, standbys).await;
+        wait_until_enrolled(&client, standbys.len()).await;
         if arguments.no_cleanup {
             set_cleanup(&client, false).await?;
         }
@@ -175,6 +177,18 @@ async fn wait_until_ready(client: &ClusterHttpClient, standbys: &[String]) {
         if Instant::now() >= next_warning {
             spinner.suspend(|| warn(format_args!("Still waiting: {error:#}")));
             next_warning += WARNING_INTERVAL;
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Waits until a promotion of any standby would be a failover. After one, fewer may be standbys.
+async fn wait_until_enrolled(client: &ClusterHttpClient, standbys: usize) {
+    let deadline = Instant::now() + ENROLMENT_TIMEOUT;
+    let enrolled = async || client.get("/_status").await.ok()?["database"]["standbys"].as_array().map(Vec::len);
+    while standbys > 0 && enrolled().await.unwrap_or(0) < standbys {
+        if Instant::now() >= deadline {
+            return warn(format_args!("Not every standby is enrolled; `snapdex status` lists them."));
         }
         sleep(POLL_INTERVAL).await;
     }

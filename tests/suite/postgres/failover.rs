@@ -1,0 +1,221 @@
+//! Which server the cluster follows: after a promotion, beside a deposed primary, and beside a copy.
+
+use std::fs;
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use serde_json::json;
+use snapdex_tests::{Cluster, Sql, TWIN_PORTS, sql_password, wait_for};
+
+use super::{assert_fails, create_index, wait_until};
+use crate::command_line::printed;
+
+const PROMOTE: &str = "SELECT pg_promote(wait_seconds => 120)";
+
+/// `items` has an index and 100 rows, which every standby has replayed.
+fn with_standbys(standbys: usize) -> Result<(Cluster, Sql)> {
+    let cluster = Cluster::options().postgres().standbys(standbys).start()?;
+    let mut sql = cluster.sql_on("store-1")?;
+    sql.run(
+        "CREATE TABLE items (id bigint PRIMARY KEY, name text, price bigint);
+         CREATE TABLE other (id bigint);
+         INSERT INTO items SELECT generate_series(1, 100)",
+    )?;
+    create_index(&mut sql)?;
+    let end = sql.value("SELECT pg_current_wal_lsn()")?;
+    let replayed = format!("FROM pg_stat_replication WHERE replay_lsn >= '{end}'");
+    wait_until(&mut sql, &format!("SELECT count(*) = {standbys} {replayed}"))?;
+    Ok((cluster, sql))
+}
+
+fn promote(cluster: &Cluster, name: &str) -> Result<Sql> {
+    let mut sql = cluster.sql_on(name)?;
+    assert_eq!(sql.value(PROMOTE)?, "t");
+    sql.run("SET snapdex.timeout = '100s'")?;
+    Ok(sql)
+}
+
+fn address(cluster: &Cluster, name: &str) -> Result<String> {
+    Ok(format!("127.0.0.1:{}", cluster.process(name)?.peer_port()?))
+}
+
+/// Every node must come to count this many rows, and none may give another count meanwhile.
+fn expect_only_count(cluster: &Cluster, rows: u64) -> Result<()> {
+    (0..cluster.nodes().len()).try_for_each(|node| {
+        let count = || cluster.http(node).get("/items/_count?timeout=1s")?.ok();
+        assert_eq!(wait_for("an answer", count)?["count"], rows);
+        Ok(())
+    })
+}
+
+fn wait_for_record(cluster: &Cluster, holder: &str, standbys: &[&str]) -> Result<()> {
+    wait_for("the record", || {
+        let record = &cluster.status()?["database"];
+        ensure!(record["holder"] == json!([holder]) && record["standbys"] == json!(standbys), "{record}");
+        Ok(())
+    })
+}
+
+/// Starts a base backup of `store-1` beside it, with `settings`. Its `snapdex.store` is `address`.
+fn start_backup(cluster: &mut Cluster, address: &str, flags: &[&str], settings: &str) -> Result<Sql> {
+    let primary = cluster.process("store-1")?.clone();
+    let dir = cluster.dir().join("twin-store-1");
+    let mut copy = Command::new("pg_basebackup");
+    copy.args(["--checkpoint=fast", "--no-sync", "--dbname", &cluster.connection_string()]);
+    printed(copy.args(flags).arg("--pgdata").arg(dir.join("data")).output()?)?;
+    fs::copy(primary.dir.join("store.conf"), dir.join("store.conf"))?;
+    // It would first sync its files one by one, which can take minutes on a busy disk.
+    let file = dir.join("data/postgresql.auto.conf");
+    fs::write(&file, format!("{}fsync = off\n{settings}\n", fs::read_to_string(&file)?))?;
+    let store = format!("store-1={address}");
+    let sql = cluster.start_twin("store-1", primary.flag("--nodes")?, &store)?;
+    let (host, port) = sql.rsplit_once(':').context("an address has a port")?;
+    let login = format!("host={host} port={port} user=postgres password={}", sql_password());
+    wait_for("the backup to start", || Sql::connect(&login))
+}
+
+fn twin_address(cluster: &Cluster) -> Result<String> {
+    Ok(format!("127.0.0.1:{}", cluster.process("store-1")?.peer_port()? + TWIN_PORTS))
+}
+
+#[test]
+fn a_promotion_deposes_a_primary_that_lives_on() -> Result<()> {
+    let (cluster, mut old) = with_standbys(1)?;
+    let mut open = cluster.sql_on("store-1")?;
+    open.run("BEGIN; DELETE FROM items WHERE id = 100")?;
+    let mut new = promote(&cluster, "store-2")?;
+    new.run("DELETE FROM items WHERE id <= 40")?;
+    expect_only_count(&cluster, 60)?;
+
+    assert_fails(open.run("COMMIT"), "57014", "");
+    wait_for("the old primary to know", || {
+        let refusal = old.run("DELETE FROM items WHERE id = 99").expect_err("it has committed");
+        ensure!(format!("{refusal:?}").contains("snapdex adopt"), refusal);
+        Ok(())
+    })?;
+    assert_fails(old.search("items", "{}"), "57014", "deposed");
+    assert_fails(old.run("SELECT snapdex.rebuild_index('items')"), "57014", "deposed");
+    old.run("INSERT INTO other VALUES (1)")?;
+    assert_eq!(old.value("SELECT count(*) FROM items")?, "100");
+
+    // Once it is detached it takes writes, and still gives the cluster none of them.
+    printed(cluster.command(&["detach", &address(&cluster, "store-1")?])?)?;
+    old.run("DELETE FROM items WHERE id > 10")?;
+    new.run("DELETE FROM items WHERE id = 41")?;
+    expect_only_count(&cluster, 59)?;
+    assert_eq!(new.checked_search("items", "{}")?["hits"]["total"]["value"], 59);
+    Ok(())
+}
+
+#[test]
+fn a_crashed_primary_comes_back_deposed_and_the_other_standby_can_take_over_next() -> Result<()> {
+    let (cluster, _) = with_standbys(2)?;
+    let [second, third] = [address(&cluster, "store-2")?, address(&cluster, "store-3")?];
+    cluster.kill("store-3")?;
+    cluster.kill("store-1")?;
+    promote(&cluster, "store-2")?.run("DELETE FROM items WHERE id <= 40")?;
+    cluster.restart("store-1")?;
+    let mut old = cluster.sql_on("store-1")?;
+    old.run("SET snapdex.timeout = '100s'")?;
+    assert_fails(old.run("DELETE FROM items WHERE id = 99"), "57014", "deposed");
+    expect_only_count(&cluster, 60)?;
+
+    cluster.restart("store-3")?;
+    wait_for_record(&cluster, &second, &[&third])?;
+    wait_until(&mut cluster.sql_on("store-3")?, "SELECT count(*) = 60 FROM items")?;
+    cluster.kill("store-2")?;
+    promote(&cluster, "store-3")?.run("DELETE FROM items WHERE id <= 50")?;
+    expect_only_count(&cluster, 50)?;
+    wait_for_record(&cluster, &third, &[])
+}
+
+#[test]
+fn a_promoted_standby_waits_for_the_map_unless_it_is_told_not_to() -> Result<()> {
+    let (cluster, _) = with_standbys(1)?;
+    // `dev` has waited for the map to enrol it, and it hears of that a moment later.
+    wait_for("the standby to know", || {
+        ensure!(cluster.log("store-2")?.contains("this standby is enrolled"));
+        Ok(())
+    })?;
+    cluster.nodes().iter().try_for_each(|node| cluster.pause(&node.name))?;
+    cluster.kill("store-1")?;
+    let mut new = promote(&cluster, "store-2")?;
+    new.run("INSERT INTO other VALUES (1)")?;
+    wait_for("a refusal that says why", || {
+        let write = new.run("SET LOCAL snapdex.timeout = '3s'; DELETE FROM items WHERE id = 1");
+        ensure!(format!("{:?}", write.expect_err("it has committed")).contains("grant it the epoch"));
+        Ok(())
+    })?;
+
+    new.run("ALTER SYSTEM SET snapdex.takeover_wait = '1s'")?;
+    new.run("SELECT pg_reload_conf()")?;
+    new.run("DELETE FROM items WHERE id <= 40")?;
+    assert_fails(new.search("items", "{}"), "57014", "stale");
+    cluster.nodes().iter().try_for_each(|node| cluster.resume(&node.name))?;
+    expect_only_count(&cluster, 60)
+}
+
+/// That is how Patroni restarts its leader.
+#[test]
+fn a_primary_that_is_restarted_as_a_standby_and_promoted_gets_its_indexes_back() -> Result<()> {
+    let (cluster, mut sql) = with_standbys(0)?;
+    sql.run("DELETE FROM items WHERE id <= 40")?;
+    let store = cluster.process("store-1")?;
+    kill(Pid::from_raw(store.pid()?), Signal::SIGQUIT)?;
+    wait_for("PostgreSQL to stop", || (!store.is_alive()).then_some(()).context("it runs on"))?;
+    fs::write(store.dir.join("data/standby.signal"), "")?;
+    cluster.restart("store-1")?;
+    wait_until(&mut cluster.sql()?, "SELECT count(*) = 0 FROM pg_replication_slots")?;
+    promote(&cluster, "store-1")?;
+    expect_only_count(&cluster, 60)
+}
+
+/// It has production's settings and secret. Only the address that it binds differs, as on another host.
+#[test]
+fn a_staging_copy_takes_writes_and_never_touches_productions_indexes() -> Result<()> {
+    let (cluster, mut live) = with_standbys(0)?;
+    let mut cluster = cluster.forbidding_rebuilds();
+    let production = address(&cluster, "store-1")?;
+    let before = cluster.status()?["database"].clone();
+    let listen = format!("snapdex.listen = '{}'", twin_address(&cluster)?);
+    let mut staging = start_backup(&mut cluster, &production, &[], &listen)?;
+    staging.run("SET snapdex.timeout = '100s'")?;
+
+    staging.run("DELETE FROM items WHERE id <= 90")?;
+    assert_fails(staging.search("items", "{}"), "57014", "stale");
+    assert_fails(staging.run("SELECT snapdex.rebuild_index('items')"), "57014", "snapdex adopt");
+    staging.run("SELECT snapdex.start_over()")?;
+    staging.run("SELECT snapdex.drop_index('items')")?;
+    assert_fails(create_index(&mut staging), "57014", "snapdex adopt");
+
+    live.run("DELETE FROM items WHERE id <= 40")?;
+    expect_only_count(&cluster, 60)?;
+    assert_eq!(cluster.status()?["database"], before);
+    cluster.verify("items")
+}
+
+#[test]
+fn a_standby_that_is_not_enrolled_is_named_and_needs_adopting_after_its_promotion() -> Result<()> {
+    let (mut cluster, _) = with_standbys(0)?;
+    let own = twin_address(&cluster)?;
+    // It can enrol only once it has the secret.
+    let secret = cluster.dir().join("twin-store-1/later-secret");
+    let setting = "snapdex.secret_file = '../later-secret'";
+    let mut standby = start_backup(&mut cluster, &own, &["--write-recovery-conf"], setting)?;
+    wait_for("the status to name it", || {
+        let problems = cluster.status()?["problems"].to_string();
+        ensure!(problems.contains("the standby at 127.0.0.1") && problems.contains("not enrolled"));
+        Ok(())
+    })?;
+
+    cluster.kill("store-1")?;
+    assert_eq!(standby.value(PROMOTE)?, "t");
+    fs::hard_link(secret.with_file_name("secret"), secret)?;
+    standby.run("SET snapdex.timeout = '100s'")?;
+    standby.run("DELETE FROM items WHERE id <= 40")?;
+    assert_ne!(cluster.http(0).get("/items/_count?timeout=1s")?.status, 200);
+    printed(cluster.command(&["adopt", &own, "--accept-loss"])?)?;
+    expect_only_count(&cluster, 60)
+}
