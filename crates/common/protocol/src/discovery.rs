@@ -20,7 +20,7 @@ use tokio::task::block_in_place;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::map::{ClusterMap, NodeInfo};
+use crate::map::{ClusterMap, NodeInfo, format7};
 use crate::{
     CachedMap, Cluster, ClusterId, Member, MemberId, Message, Network, Router, essential, requests,
     state_file,
@@ -122,7 +122,7 @@ impl NodeDiscovery {
 
     /// The copy of the map in `dir`, or an empty map.
     pub fn known_map(dir: &Path) -> ClusterMap {
-        let read = state_file::read(&dir.join(FILE)).inspect_err(|error| tracing::warn!("{error}"));
+        let read = format7::read(&dir.join(FILE)).inspect_err(|error| tracing::warn!("{error}"));
         read.ok().flatten().unwrap_or_default()
     }
 

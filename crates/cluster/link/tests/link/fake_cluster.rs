@@ -1,16 +1,18 @@
 //! A link between a database that does nothing and nodes whose answers the test gives by hand.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
-use snapdex_link::{CommitFeed, Database, Index, Link, Transaction};
+use snapdex_link::{Claimant, CommitFeed, Database, Index, Link, Role, Server, Transaction};
 use snapdex_mvcc::{
     ChangeBatch, Command, FeedCursor, Generation, Incarnation, Position, Serial, Snapshot,
 };
+use snapdex_protocol::discovery::NodeDiscovery;
 use snapdex_protocol::maintenance::CleanupProgress;
 use snapdex_protocol::map::{ClusterMap, IndexRouting};
+use snapdex_protocol::record::{DatabaseRecord, EnrolledServer, Epoch, Floor, FolderId, Seat};
 use snapdex_protocol::status::{PinStatus, StoreReport};
 use snapdex_protocol::to_database::{
     DatabaseError, HorizonLease, LeaseReply, PinSnapshot, SearchSnapshot,
@@ -25,7 +27,8 @@ use snapdex_schema::{
 };
 use tokio::sync::{mpsc, oneshot, watch};
 
-pub const INCARNATION: Incarnation = Incarnation(5);
+pub const EPOCH: Epoch = Epoch { number: 1, nonce: 3 };
+pub const INCARNATION: Incarnation = Incarnation(Incarnation::before_epoch(EPOCH.number).0 + 5);
 pub const NODES: [&str; 3] = ["a", "b", "c"];
 pub const TITLE_BYTES: usize = 100;
 
@@ -74,6 +77,7 @@ impl FakeCluster {
             latest: generation,
             routings,
             map_voters: NODES.map(MemberId::of).into(),
+            record: record(),
             ..ClusterMap::default()
         });
         let (delivered, deliveries) = mpsc::channel(1);
@@ -89,7 +93,8 @@ impl FakeCluster {
         }
         let database = Arc::new(IdleDatabase::default());
         let indexes = [(generation, definition.into())];
-        let link = Link::start(INCARNATION, database, Network::new(&cluster), indexes);
+        let link =
+            Link::start(INCARNATION, database, &holder(Network::new(&cluster)).await, indexes);
         FakeCluster { index: link.index(generation).unwrap(), link, tellings, heard, deliveries }
     }
 
@@ -170,6 +175,7 @@ pub fn definition(shards: u16) -> IndexDefinition {
 pub struct IdleDatabase {
     feed: CommitFeed,
     can_confirm: bool,
+    pub link: OnceLock<Link>,
     /// The generations that it has been told are lost.
     pub stale: Mutex<Vec<Generation>>,
 }
@@ -191,7 +197,7 @@ impl Database for IdleDatabase {
     }
 
     fn link(&self) -> Option<Link> {
-        None
+        self.link.get().cloned()
     }
 
     async fn fresh(&self) -> Result<SearchSnapshot, DatabaseError> {
@@ -262,4 +268,57 @@ impl Database for IdleDatabase {
 pub fn cluster_of(nodes: Vec<Member>) -> Cluster {
     let identity = Default::default();
     Cluster { name: "shop".into(), secret: [7; 32].into(), identity, nodes, stores: vec![] }
+}
+
+fn store() -> Member {
+    Member { name: "store".into(), address: "store:1".into() }
+}
+
+/// The record in which the test's database holds [`EPOCH`].
+pub fn record() -> DatabaseRecord {
+    let seats = vec![Seat { member: store(), moved_from: None }];
+    let holder = EnrolledServer { seats, folder: FolderId(1), floor: Some(Floor::default()) };
+    DatabaseRecord { epoch: EPOCH, holder: Some(holder), ..DatabaseRecord::default() }
+}
+
+/// A claimant that follows the nodes' map, and does not lead yet.
+pub fn follower(network: Network) -> (Claimant, NodeDiscovery) {
+    let discovery = NodeDiscovery::open(std::path::Path::new("no-such-folder"), network.clone());
+    let map = discovery.map.clone();
+    tokio::spawn(async move { map.follow(&network).await });
+    let claimant = Claimant::new(discovery.clone(), store(), Some(EPOCH));
+    tokio::spawn(claimant.clone().run(Arc::new(IdleDatabase::default())));
+    (claimant, discovery)
+}
+
+/// A claimant that holds [`EPOCH`], which the nodes' map must have.
+pub async fn holder(network: Network) -> Claimant {
+    let (claimant, discovery) = follower(network);
+    discovery.map.wait_for(|map, _| map.record.epoch == EPOCH).await;
+    claimant.set_role(Role::Primary);
+    claimant.subscribe().wait_for(|standing| standing.epoch().is_some()).await.unwrap();
+    claimant
+}
+
+#[async_trait]
+impl Server for IdleDatabase {
+    async fn folder(&self) -> Option<FolderId> {
+        Some(FolderId(1))
+    }
+
+    async fn mark(&self) -> Option<Floor> {
+        None
+    }
+
+    async fn floor(&self) -> Option<Floor> {
+        None
+    }
+
+    async fn contains(&self, _: Floor) -> Option<bool> {
+        Some(true)
+    }
+
+    fn last_incarnation(&self) -> Incarnation {
+        INCARNATION
+    }
 }

@@ -3,20 +3,19 @@
 
 use std::sync::{Arc, OnceLock};
 
-use snapdex_link::{Link, routes};
-use snapdex_mvcc::{FeedCursor, Generation, Incarnation, IncarnationNonce, Position};
+use snapdex_link::{Claimant, Link, routes};
+use snapdex_mvcc::{FeedCursor, Generation, Position};
 use snapdex_protocol::map::{BootId, ClusterMap, NodeInfo, RosterEntry};
+use snapdex_protocol::record::Epoch;
 use snapdex_protocol::status::{DiskState, NodeReport};
-use snapdex_protocol::to_database::{DatabaseError, ReadFeed};
-use snapdex_protocol::to_node::{
-    ChangeMap, GetNodeReport, IdentifyDatabase, MapAuthority, MapOffer, WatchMap,
-};
+use snapdex_protocol::to_database::{DatabaseError, GetFreshSnapshot, ReadFeed};
+use snapdex_protocol::to_node::{ChangeMap, GetNodeReport, MapAuthority, MapOffer, WatchMap};
 use snapdex_protocol::{Member, MemberId, Network, Router, bind};
 use tokio::sync::watch;
 
-use crate::fake_cluster::{IdleDatabase, cluster_of, definition};
-
-const OURS: Incarnation = Incarnation::new(2, 77);
+use crate::fake_cluster::{
+    EPOCH, INCARNATION, IdleDatabase, cluster_of, definition, follower, holder, record,
+};
 
 /// Serves `router` as the only node of a new cluster.
 async fn serve(router: Router) -> Network {
@@ -27,44 +26,9 @@ async fn serve(router: Router) -> Network {
     Network::new(&cluster)
 }
 
-#[tokio::test]
-async fn only_the_incarnation_that_the_nodes_name_is_told_to_go_above_them() {
-    let map = Arc::new(ClusterMap {
-        version: 1,
-        latest: Generation::new(9 << 20 | 1, 5),
-        map_voters: vec![MemberId::of("a")],
-        ..ClusterMap::default()
-    });
-    // The nonce of the node's database, and how often the node has been asked for it.
-    let database = Arc::new(watch::Sender::new((None, 0)));
-    let node = Router::default()
-        .request_with(&map, async |map, watch: WatchMap| match watch.is_confirmed {
-            false => Some(MapOffer { map, authority: MapAuthority::Leader }),
-            true => std::future::pending().await,
-        })
-        .request_with(&map, async |map, _: ChangeMap| Ok(map))
-        .request_with(&database, async |database, IdentifyDatabase| {
-            database.send_modify(|(_, asked)| *asked += 1);
-            database.borrow().0.map(|random| IncarnationNonce { since: Position(1), random })
-        });
-    let link = Link::start(OURS, Arc::new(IdleDatabase::default()), serve(node).await, []);
-
-    // The node has no database, and then another one. A second question follows a rejected answer.
-    for other in [None, Some(OURS.nonce() + 1)] {
-        database.send_replace((other, 0));
-        let mut asked = database.subscribe();
-        tokio::select! {
-            found = link.foreign_history() => panic!("{found:?}, although the database is {other:?}"),
-            _ = asked.wait_for(|(_, asked)| *asked >= 3) => {}
-        }
-    }
-    database.send_replace((Some(OURS.nonce()), 0));
-    assert_eq!(link.foreign_history().await.later.map(Incarnation::number), Some(9));
-}
-
 fn empty_map(bootstrap_id: u32, voters: &[&str]) -> ClusterMap {
     let map_voters = voters.iter().map(|name| MemberId::of(name)).collect();
-    ClusterMap { version: 1, bootstrap_id, map_voters, ..ClusterMap::default() }
+    ClusterMap { version: 1, bootstrap_id, map_voters, record: record(), ..ClusterMap::default() }
 }
 
 fn live_map() -> ClusterMap {
@@ -92,6 +56,7 @@ async fn gives_up_index(database: IdleDatabase, answer: ClusterMap) -> bool {
             replicas: Vec::new(),
             unusable_shards: Vec::new(),
             map_group_nonce: None,
+            awaited_witnesses: Vec::new(),
         })
         .request_with(&Arc::new((Arc::new(answer), asked.clone())), async |state, _: ChangeMap| {
             state.1.send_modify(|asked| *asked += 1);
@@ -103,7 +68,7 @@ async fn gives_up_index(database: IdleDatabase, answer: ClusterMap) -> bool {
     live.set(Arc::new(ClusterMap { roster, ..live_map() })).unwrap();
     let database = Arc::new(database);
     let indexes = [(Generation(1), Arc::new(definition(1)))];
-    let _link = Link::start(OURS, database.clone(), network, indexes);
+    let _link = Link::start(INCARNATION, database.clone(), &holder(network).await, indexes);
 
     asked.subscribe().wait_for(|asked| *asked >= 3).await.unwrap();
     !database.stale.lock().is_empty()
@@ -120,9 +85,49 @@ async fn a_deposed_leader_does_not_take_a_dropped_index_for_a_lost_one() {
 }
 
 #[tokio::test]
+async fn a_server_that_has_lost_the_epoch_does_not_take_a_dropped_index_for_a_lost_one() {
+    let mut answer = live_map();
+    answer.record.epoch = Epoch { nonce: EPOCH.nonce + 1, ..EPOCH };
+    assert!(!gives_up_index(IdleDatabase::confirmed(), answer).await);
+}
+
+/// A node whose map has the test's database as the holder.
+async fn node_with_map() -> Network {
+    serve(Router::default().request(async |watch: WatchMap| match watch.is_confirmed {
+        false => Some(MapOffer { map: Arc::new(live_map()), authority: MapAuthority::Leader }),
+        true => std::future::pending().await,
+    }))
+    .await
+}
+
+/// Starts a link for `database`, and serves both as the member `a`.
+async fn serve_database(database: IdleDatabase, claimant: &Claimant) -> (Network, Link) {
+    let database = Arc::new(database);
+    let link = Link::start(INCARNATION, database.clone(), claimant, []);
+    database.link.get_or_init(|| link.clone());
+    (serve(routes(Router::default(), database, claimant)).await, link)
+}
+
+#[tokio::test]
 async fn a_deposed_leader_does_not_tell_a_reader_that_it_has_diverged() {
-    let network = serve(routes(Router::default(), Arc::new(IdleDatabase::default()))).await;
+    let claimant = holder(node_with_map().await).await;
+    let (network, _) = serve_database(IdleDatabase::default(), &claimant).await;
     let request = ReadFeed { after: FeedCursor::default().at(Position(5)), shards: None };
     let reply = network.call(MemberId::of("a"), &request).await.unwrap();
     assert!(matches!(reply, Err(DatabaseError::NotLeading)), "{reply:?}");
+}
+
+#[tokio::test]
+async fn only_the_holder_of_the_epoch_supplies_a_snapshot_or_builds_an_index() {
+    let claimant = holder(node_with_map().await).await;
+    let (network, _) = serve_database(IdleDatabase::confirmed(), &claimant).await;
+    let reply = network.call(MemberId::of("a"), &GetFreshSnapshot).await.unwrap();
+    assert_eq!(reply.unwrap().0, EPOCH);
+
+    let (claimant, _) = follower(node_with_map().await);
+    let (network, link) = serve_database(IdleDatabase::confirmed(), &claimant).await;
+    let reply = network.call(MemberId::of("a"), &GetFreshSnapshot).await.unwrap();
+    assert!(matches!(reply, Err(DatabaseError::NotLeading)), "{reply:?}");
+    let refusal = link.create_generation(definition(1), None).await.err();
+    assert!(refusal.is_some() && refusal == link.refusal());
 }
