@@ -53,13 +53,21 @@ fn expect_only_count(cluster: &Cluster, rows: u64) -> Result<()> {
 fn wait_for_record(cluster: &Cluster, holder: &str, standbys: &[&str]) -> Result<()> {
     wait_for("the record", || {
         let record = &cluster.status()?["database"];
-        ensure!(record["holder"] == json!([holder]) && record["standbys"] == json!(standbys), "{record}");
+        ensure!(
+            record["holder"] == json!([holder]) && record["standbys"] == json!(standbys),
+            "{record}"
+        );
         Ok(())
     })
 }
 
 /// Starts a base backup of `store-1` beside it, with `settings`. Its `snapdex.store` is `address`.
-fn start_backup(cluster: &mut Cluster, address: &str, flags: &[&str], settings: &str) -> Result<Sql> {
+fn start_backup(
+    cluster: &mut Cluster,
+    address: &str,
+    flags: &[&str],
+    settings: &str,
+) -> Result<Sql> {
     let primary = cluster.process("store-1")?.clone();
     let dir = cluster.dir().join("twin-store-1");
     let mut copy = Command::new("pg_basebackup");
@@ -145,7 +153,9 @@ fn a_promoted_standby_waits_for_the_map_unless_it_is_told_not_to() -> Result<()>
     new.run("INSERT INTO other VALUES (1)")?;
     wait_for("a refusal that says why", || {
         let write = new.run("SET LOCAL snapdex.timeout = '3s'; DELETE FROM items WHERE id = 1");
-        ensure!(format!("{:?}", write.expect_err("it has committed")).contains("grant it the epoch"));
+        ensure!(
+            format!("{:?}", write.expect_err("it has committed")).contains("grant it the epoch")
+        );
         Ok(())
     })?;
 

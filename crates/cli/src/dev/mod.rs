@@ -185,10 +185,14 @@ async fn wait_until_ready(client: &ClusterHttpClient, standbys: &[String]) {
 /// Waits until a promotion of any standby would be a failover. After one, fewer may be standbys.
 async fn wait_until_enrolled(client: &ClusterHttpClient, standbys: usize) {
     let deadline = Instant::now() + ENROLMENT_TIMEOUT;
-    let enrolled = async || client.get("/_status").await.ok()?["database"]["standbys"].as_array().map(Vec::len);
+    let enrolled = async || {
+        client.get("/_status").await.ok()?["database"]["standbys"].as_array().map(Vec::len)
+    };
     while standbys > 0 && enrolled().await.unwrap_or(0) < standbys {
         if Instant::now() >= deadline {
-            return warn(format_args!("Not every standby is enrolled; `snapdex status` lists them."));
+            return warn(format_args!(
+                "Not every standby is enrolled; `snapdex status` lists them."
+            ));
         }
         sleep(POLL_INTERVAL).await;
     }
