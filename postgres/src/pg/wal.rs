@@ -19,7 +19,7 @@ use pgrx::pg_sys::{self, RmgrIds};
 use pgrx::{PgSqlErrorCode, PgTryBuilder};
 use serde::{Deserialize, Serialize};
 
-use super::transaction::next_xid;
+use super::transaction::{is_standby, next_xid};
 use super::{DatabaseId, string};
 use crate::wal_record::WalRecord;
 use crate::xid::Xid;
@@ -33,7 +33,7 @@ const XLOG_DBASE_DROP: u32 = 0x20;
 const PAGE_BYTES: u64 = pg_sys::XLOG_BLCKSZ as u64;
 /// Records up to this long are always read, so that PostgreSQL checks them.
 const MAX_SHORT_RECORD_BYTES: u32 = 64 << 10;
-/// The resource managers whose records [`WalReader::decode`] looks at.
+/// The resource managers whose records [`decode`] looks at.
 const MANAGERS: [u32; 3] = [RmgrIds::RM_XLOG_ID, RmgrIds::RM_XACT_ID, RmgrIds::RM_DBASE_ID];
 
 /// A log sequence number: a byte position in the WAL.
@@ -55,6 +55,8 @@ pub enum DecodedRecord {
     Aborted(Xid),
     /// A database's files were removed: it was dropped, or moved to another tablespace.
     DatabaseDropped(DatabaseId),
+    /// The server shut down or ended a recovery here. What follows may differ in its copies.
+    Started(Lsn),
 }
 
 /// Follows the WAL as far as it is on disk.
@@ -105,7 +107,7 @@ pub fn write(wal_record: &WalRecord) -> Lsn {
         pg_sys::XLogBeginInsert();
         // An idle server would otherwise answer each of the relay's checkpoints with a record of its
         // own, which makes another checkpoint due.
-        if matches!(wal_record, WalRecord::Checkpoint { .. }) {
+        if matches!(wal_record, WalRecord::Checkpoint { .. } | WalRecord::Heartbeat { .. }) {
             pg_sys::XLogSetRecordFlags(pg_sys::XLOG_MARK_UNIMPORTANT as u8);
         }
         pg_sys::XLogRegisterData(bytes.as_mut_ptr().cast(), bytes.len() as _);
@@ -119,10 +121,23 @@ pub fn flush(end: Lsn) {
     unsafe { pg_sys::XLogFlush(end.0) }
 }
 
+/// Has the WAL writer do that, within its `wal_writer_delay`.
+pub fn flush_soon(end: Lsn) {
+    // SAFETY: any process may.
+    unsafe { pg_sys::XLogSetAsyncXactLSN(end.0) }
+}
+
 /// Where the next record will begin.
 pub fn end() -> Lsn {
     // SAFETY: it takes its own lock.
     Lsn(unsafe { pg_sys::GetXLogInsertRecPtr() })
+}
+
+/// How far the server has replayed the WAL, unless it started without a recovery. After the recovery
+/// it stays where that ended.
+pub fn recovery_end() -> Option<Lsn> {
+    // SAFETY: it takes its own lock.
+    Some(Lsn(unsafe { pg_sys::GetXLogReplayRecPtr(null_mut()) })).filter(|end| end.0 != 0)
 }
 
 pub fn timeline() -> Timeline {
@@ -145,7 +160,7 @@ impl WalReader {
             state: allocate_reader().0,
             page: Vec::new(),
             page_start: 0,
-            crash_limit: end().0,
+            crash_limit: if is_standby() { u64::MAX } else { end().0 },
         };
         WalReader { state, progress, headers, next }
     }
@@ -155,14 +170,29 @@ impl WalReader {
         self.next
     }
 
-    /// Reads every record that is wholly on disk by now. The error is PostgreSQL's, or `take`'s.
+    /// Reads every record that is wholly on disk by now, or on a standby has been replayed. `take` also
+    /// gets its end. The error is PostgreSQL's, or `take`'s.
     pub fn read(
         &mut self,
-        mut take: impl FnMut(DecodedRecord) -> Result<(), String>,
+        mut take: impl FnMut(DecodedRecord, Lsn) -> Result<(), String>,
     ) -> Result<(), String> {
-        // SAFETY: recovery is over.
-        let flushed = Lsn(unsafe { pg_sys::GetFlushRecPtr(null_mut()) });
         let near = next_xid();
+        self.read_raw(|record| {
+            decode(record, near)?.map_or(Ok(()), |it| take(it, Lsn(record.next_lsn)))
+        })
+    }
+
+    /// The same, with each record as PostgreSQL has it. The long ones that are skipped never change
+    /// a table's page.
+    pub(super) fn read_raw(
+        &mut self,
+        mut take: impl FnMut(&pg_sys::DecodedXLogRecord) -> Result<(), String>,
+    ) -> Result<(), String> {
+        let flushed = match is_standby() {
+            true => recovery_end().unwrap_or_default(),
+            // SAFETY: recovery is over.
+            false => Lsn(unsafe { pg_sys::GetFlushRecPtr(null_mut()) }),
+        };
         let read_all = AssertUnwindSafe(|| {
             while self.next < flushed {
                 match self.headers.skip(self.next, flushed) {
@@ -171,7 +201,8 @@ impl WalReader {
                         // SAFETY: a record begins or ends there.
                         unsafe { pg_sys::XLogBeginRead(self.state, next.0) };
                     }
-                    Ok(None) if self.advance()? => self.decode(near)?.map_or(Ok(()), &mut take)?,
+                    // SAFETY: a record has just been read.
+                    Ok(None) if self.advance()? => take(unsafe { &*(*self.state).record })?,
                     Ok(None) | Err(IncompleteWalRecord::NotFlushed) => break,
                 }
                 pgrx::check_for_interrupts!();
@@ -206,52 +237,56 @@ impl WalReader {
         }
         Ok(false)
     }
+}
 
-    fn decode(&self, near: Xid) -> Result<Option<DecodedRecord>, String> {
-        // SAFETY: a record has just been read, and its kind says what its data is.
-        unsafe {
-            let record = &*(*self.state).record;
-            let info = record.header.xl_info;
-            let data = record.main_data;
-            let widen = |xid: pg_sys::TransactionId| near.nearest(xid.into());
-            let manager = u32::from(record.header.xl_rmid);
-            let own = widen(record.header.xl_xid);
-            if manager == RmgrIds::RM_XLOG_ID
-                && u32::from(info) & pg_sys::XLR_RMGR_INFO_MASK == pg_sys::XLOG_NOOP
-                && !data.is_null()
-            {
-                let bytes =
-                    std::slice::from_raw_parts(data.cast::<u8>(), record.main_data_len as usize);
-                let wal_record = bytes.strip_prefix(MAGIC).map(postcard::from_bytes).transpose();
-                return wal_record
-                    .map(|it| it.map(DecodedRecord::Snapdex))
-                    .map_err(|error| format!("a Snapdex record cannot be read: {error}"));
-            } else if manager == RmgrIds::RM_DBASE_ID
-                && u32::from(info) & pg_sys::XLR_RMGR_INFO_MASK == XLOG_DBASE_DROP
-            {
-                // The record begins with the database's OID.
-                let database = DatabaseId(data.cast::<u32>().read_unaligned());
-                return Ok(Some(DecodedRecord::DatabaseDropped(database)));
-            } else if manager != RmgrIds::RM_XACT_ID {
-                return Ok(None);
-            }
-            Ok(Some(match u32::from(info) & pg_sys::XLOG_XACT_OPMASK {
-                pg_sys::XLOG_XACT_PREPARE => DecodedRecord::Prepared(own),
-                pg_sys::XLOG_XACT_COMMIT => DecodedRecord::Committed(own),
-                pg_sys::XLOG_XACT_ABORT => DecodedRecord::Aborted(own),
-                pg_sys::XLOG_XACT_COMMIT_PREPARED => {
-                    let mut parsed = Default::default();
-                    pg_sys::ParseCommitRecord(info, data.cast(), &mut parsed);
-                    DecodedRecord::Committed(widen(parsed.twophase_xid))
-                }
-                pg_sys::XLOG_XACT_ABORT_PREPARED => {
-                    let mut parsed = Default::default();
-                    pg_sys::ParseAbortRecord(info, data.cast(), &mut parsed);
-                    DecodedRecord::Aborted(widen(parsed.twophase_xid))
-                }
-                _ => return Ok(None),
-            }))
+fn decode(record: &pg_sys::DecodedXLogRecord, near: Xid) -> Result<Option<DecodedRecord>, String> {
+    // SAFETY: the kind of a record says what its data is.
+    unsafe {
+        let info = record.header.xl_info;
+        let data = record.main_data;
+        let widen = |xid: pg_sys::TransactionId| near.nearest(xid.into());
+        let manager = u32::from(record.header.xl_rmid);
+        let own = widen(record.header.xl_xid);
+        if manager == RmgrIds::RM_XLOG_ID
+            && u32::from(info) & pg_sys::XLR_RMGR_INFO_MASK == pg_sys::XLOG_NOOP
+            && !data.is_null()
+        {
+            let bytes =
+                std::slice::from_raw_parts(data.cast::<u8>(), record.main_data_len as usize);
+            let wal_record = bytes.strip_prefix(MAGIC).map(postcard::from_bytes).transpose();
+            return wal_record
+                .map(|it| it.map(DecodedRecord::Snapdex))
+                .map_err(|error| format!("a Snapdex record cannot be read: {error}"));
+        } else if manager == RmgrIds::RM_XLOG_ID
+            && [pg_sys::XLOG_CHECKPOINT_SHUTDOWN, pg_sys::XLOG_END_OF_RECOVERY]
+                .contains(&(u32::from(info) & pg_sys::XLR_RMGR_INFO_MASK))
+        {
+            return Ok(Some(DecodedRecord::Started(Lsn(record.lsn))));
+        } else if manager == RmgrIds::RM_DBASE_ID
+            && u32::from(info) & pg_sys::XLR_RMGR_INFO_MASK == XLOG_DBASE_DROP
+        {
+            // The record begins with the database's OID.
+            let database = DatabaseId(data.cast::<u32>().read_unaligned());
+            return Ok(Some(DecodedRecord::DatabaseDropped(database)));
+        } else if manager != RmgrIds::RM_XACT_ID {
+            return Ok(None);
         }
+        Ok(Some(match u32::from(info) & pg_sys::XLOG_XACT_OPMASK {
+            pg_sys::XLOG_XACT_PREPARE => DecodedRecord::Prepared(own),
+            pg_sys::XLOG_XACT_COMMIT => DecodedRecord::Committed(own),
+            pg_sys::XLOG_XACT_ABORT => DecodedRecord::Aborted(own),
+            pg_sys::XLOG_XACT_COMMIT_PREPARED => {
+                let mut parsed = Default::default();
+                pg_sys::ParseCommitRecord(info, data.cast(), &mut parsed);
+                DecodedRecord::Committed(widen(parsed.twophase_xid))
+            }
+            pg_sys::XLOG_XACT_ABORT_PREPARED => {
+                let mut parsed = Default::default();
+                pg_sys::ParseAbortRecord(info, data.cast(), &mut parsed);
+                DecodedRecord::Aborted(widen(parsed.twophase_xid))
+            }
+            _ => return Ok(None),
+        }))
     }
 }
 

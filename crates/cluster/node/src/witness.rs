@@ -1,12 +1,11 @@
-//! The database as the witness of the shards' groups and of the map's.
+//! The database as the witness of the shards' groups. The map has [its own](crate::map::Witnesses).
 //!
 //! A majority of a group may go on without its silent members if one of them attests that it holds
 //! all that the database relies on (see `consensus/member/rejoin.rs`). For a shard, that is the
 //! backfill and the marks of every commit up to a fresh snapshot, which is also what a replica must
 //! have before it answers, and the marks of the commits that are on their way to the database's log.
 //! For a generation that is being built, it is whatever a commit or the builder was told is durable.
-//! The link sends the shard's other changes again, unless the shard acknowledges them anew. For the
-//! map, it is every change that the stores have heard of, and every generation that serves an index.
+//! The link sends the shard's other changes again, unless the shard acknowledges them anew.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,8 +14,8 @@ use parking_lot::Mutex;
 use snapdex_consensus::{Challenge, Group};
 use snapdex_mvcc::{Generation, ShardId};
 use snapdex_protocol::Network;
-use snapdex_protocol::discovery::GetMapId;
 use snapdex_protocol::map::{ClusterMap, MapId};
+use snapdex_protocol::record::Testify;
 use snapdex_protocol::to_database::{ReliedOn, SearchSnapshot};
 use tokio::time::{sleep, timeout};
 
@@ -76,9 +75,10 @@ impl Witness {
             let network = network.clone();
             async move {
                 let fresh = timeout(SNAPSHOT_TIMEOUT, database.fresh()).await.ok()?.ok()?;
-                let stores = &network.cluster().stores;
-                let maps = network.call_all(stores, &GetMapId, STORE_TIMEOUT).await;
-                Some(Testimony { fresh, maps: maps.into_values().collect(), stores: stores.len() })
+                let stores = network.stores();
+                let answers = network.call_all(&stores, &Testify, STORE_TIMEOUT).await;
+                let maps = answers.into_values().map(|answer| answer.map).collect();
+                Some(Testimony { fresh, maps, stores: stores.len() })
             }
         })))
     }

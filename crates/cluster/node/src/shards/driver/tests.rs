@@ -63,7 +63,7 @@ impl LoneReplica {
         let node = ReplicaDependencies {
             me,
             map: watch::channel(Arc::default()).1,
-            database: DatabaseClient::new(me, network, &Handle::current()),
+            database: DatabaseClient::new(me, network, Default::default(), &Handle::current()),
             disk: DiskMonitor::new(&folder, &cluster, me, &listener).unwrap(),
             job_pools: JobPools::new(1),
             tails: TailMemoryBudget::default(),
