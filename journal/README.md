@@ -30,6 +30,7 @@ in the history, at the commit that its page names. Many things have since been r
 - [When two of three members fail](two-of-three.md)
 - [A member's fitness to lead](fitness-to-lead.md)
 - [A database that comes back from a backup](restored-database.md)
+- [One database at a time: epochs in the map](epochs.md), and [the rules that they replaced](histories-before-epochs.md)
 - [Disks that fill, fail and change files](disks.md)
 - [Many commits a second](many-commits.md)
 - [Commits that wait less](commits-without-waiting.md)

@@ -25,5 +25,5 @@ if its first batch ended at another number than the old stream did; an update of
 after, was acknowledged and skipped as a repeat. So a stream now begins with an empty batch, which costs each
 shard's first commit in an incarnation one more round trip.
 
-**Afterwards.** This gave only the feed an identity. Every other counter has one now, by [one rule](../docs/histories.md), and a restored database
+**Afterwards.** This gave only the feed an identity. Every other counter has one now, by [one rule](histories-before-epochs.md), and a restored database
 [uses its nodes as they are](bugs/restored-database-fenced-by-its-nodes.md). What each part costs is on its page in [bugs](bugs/README.md).

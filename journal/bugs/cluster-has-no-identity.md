@@ -13,7 +13,7 @@ empty folder deleted every index.
 
 **Fix.** The database draws a random id, which every member keeps and the handshake compares. A folder that is started at another address has no id until its
 database says which it is, and a database that has moved as a whole draws a new one. Nodes follow a database with another id only if each side is configured
-with the other, and keep their indexes from one that has none. The rules are in [histories.md](../../docs/histories.md#the-clusters-id).
+with the other, and keep their indexes from one that has none. The rules are in [histories.md](../histories-before-epochs.md#the-clusters-id).
 
 **Test.** The tests in `cluster_identity` of a namesake, of a copy of each database, of a store on the wrong folder, and of members from before a reload. The rules themselves are tested in `identity/choice.rs`.
 

@@ -11,7 +11,7 @@ Found by: an independent tester of the operator's tools
 
 **Cause.** Any one seed that belonged to a calling database was enough to add that database's addresses, whatever the other seeds said. And nothing ever made the node give up a store that still answered.
 
-**Fix.** The node asks all its seeds every second, and [one rule](../../docs/histories.md#a-node-that-has-joined) says whether it stays, follows or refuses to answer. No connection to a store is used before that,
+**Fix.** The node asks all its seeds every second, and [one rule](../histories-before-epochs.md#a-node-that-has-joined) says whether it stays, follows or refuses to answer. No connection to a store is used before that,
 or kept against it. A plain majority would not do: with one founding node and several that have joined, each of those would wait for the others. So a seed that has joined has no vote for staying, and its own seeds are asked instead.
 
 An independent tester of that fix found that it had made four things worse. A copy at the former address of a seed that had moved took the node at once, or made it refuse searches even after the copy had stopped.

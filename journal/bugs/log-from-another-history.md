@@ -10,7 +10,7 @@ Found by: the independent reviews of `160fd60`
 **Cause.** Raft takes entries with equal terms and indexes to be equal, and a restore has both used again.
 
 **Fix.** Each term has a nonce, and each log keeps a lineage of them. Members compare lineages before anything else passes between them, and the one that a majority
-contradicts gives up its log. A store sets its files aside. See [histories.md](../../docs/histories.md#raft-logs).
+contradicts gives up its log. A store sets its files aside. See [histories.md](../histories-before-epochs.md#raft-logs).
 
 Comparing only at a member's start would not do: a log from before the fork agrees with both branches, and may follow one of them later. Nor would commit indexes alone,
 which are saved late. Hence a leader now waits for its first entry to commit, so that a second entry is proof.

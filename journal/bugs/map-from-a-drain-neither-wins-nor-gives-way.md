@@ -8,7 +8,7 @@ Found by: an independent tester of the fixes to the stores' histories
 Health was red and named no problem. One node logged every 16 s that "the map's voters can elect no leader, so they begin a new log". No answer was wrong.
 Three nodes are enough: one with such a folder, one with an empty one, and one that is sound.
 
-**Cause.** Two of the [rules that choose between maps](../../docs/histories.md#which-map-wins) counted different voters while a node was leaving the map.
+**Cause.** Two of the [rules that choose between maps](../histories-before-epochs.md#which-map-wins) counted different voters while a node was leaving the map.
 
 - A node kept its map against the store's if most of `member_nodes` held it, and those include the node that is leaving (`stores_rival_of` in `refounding.rs`). Two of three did, so they never gave way.
 - A node takes another history's map if most of its `map_voters` hold it, and those do not include that node (`consider_offers` in `cached_map.rs`). One of two did, so the sound node never took it. Nor did it give way, since the store agreed with it.

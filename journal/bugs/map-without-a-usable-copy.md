@@ -10,7 +10,7 @@ A node that took itself for the map's only voter, and had lost its log, exited a
 **Cause.** The one voter with the group's log had no checkpoint to go with it, so it could neither apply that log nor refill the others. Nor can voters that have all lost their logs reach the entry that made their membership.
 A new map was made only if no node had any copy.
 
-**Fix.** When all the voters are up and have had no leader for 15 s, the first of them [refounds the group](../../docs/histories.md#a-map-that-can-elect-no-leader) from the latest copy that a voter or a store has.
+**Fix.** When all the voters are up and have had no leader for 15 s, the first of them [refounds the group](../histories-before-epochs.md#a-map-that-can-elect-no-leader) from the latest copy that a voter or a store has.
 An only voter discards a log or a replica that it cannot use, and goes on from its cached copy. A cluster's only node sets a damaged log aside, as other nodes do.
 
 The new map keeps the old one's `bootstrap_id` and epochs, and only names another Raft group. A new `bootstrap_id` would have needed a new rule for which hint replaces which, and that rule would also have replaced

@@ -10,7 +10,7 @@ State: partly fixed
 **Fix.** Each member's announcement lists the stores that have moved and that it reaches. Announcements pass only between members with the same cluster id, so a copy's never arrive.
 Only addresses that a moved store has announced are passed on. Those that a member was configured with may be its own tunnels.
 
-A node without an id asks the stores that it reaches for that list, [if enough members agree with them](../../docs/histories.md#the-clusters-id). It does not ask the nodes alone: after a promotion they still have the old primary's id,
+A node without an id asks the stores that it reaches for that list, [if enough members agree with them](../histories-before-epochs.md#the-clusters-id). It does not ask the nodes alone: after a promotion they still have the old primary's id,
 and would lead it back there. So a member with no right address for any other store still has to be given one, as when [the whole database has moved](moved-store-is-not-found.md). So does an emptied node that has one right address and no other member to confirm it.
 
 **Test.** In `tests/suite/addresses.rs`: `two_stores_that_were_each_given_only_their_own_new_address_meet` and `an_emptied_founding_node_finds_stores_that_have_moved`. A unit test in `identity/choice.rs`.

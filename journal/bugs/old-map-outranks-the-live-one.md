@@ -14,7 +14,7 @@ also made its changes to its process's cached copy, and so wrote the old map int
 
 **Fix.** Each leader of the map begins an epoch with a random number, so one map can tell whether it descends from another. A copy from
 a disk or a peer is a hint, which replaces only its own ancestors. The map that the leader confirms with a majority replaces any other, and
-only such a map makes a node delete anything. The rule is in [histories.md](../../docs/histories.md#the-cluster-and-its-map).
+only such a map makes a node delete anything. The rule is in [histories.md](../histories-before-epochs.md#the-cluster-and-its-map).
 
 **Test.** `map_histories::a_map_of_an_abandoned_history_replaces_no_other` and
 `map_histories::a_disk_from_before_the_whole_cluster_was_restored_catches_up` fail without the fix.

@@ -10,7 +10,7 @@ State: partly fixed
 - Once the faults end, the simulated operator made sure of the index only once. A `drop_index` whose client had died, or whose outcome was unknown, may commit after that, as in any database. Nobody then built the index again.
   That this is what happened is not proved: the event log was not kept, and 650 seeds with frequent drops had no such late drop.
 - Seed 890 finishes, as do all seeds up to 3,700. But that name also selects `three_members_survive_restores`, which was stuck with seed 1166. After a restore, one member had the new history only in a checkpoint that it had just copied, and its log still ended
-  before the fork. The test counted it as being of the new history, and gave a second member an abandoned disk. Two of three were then unproven, so the group [rightly waited](../../docs/histories.md#raft-logs).
+  before the fork. The test counted it as being of the new history, and gave a second member an abandoned disk. Two of three were then unproven, so the group [rightly waited](../histories-before-epochs.md#raft-logs).
 
 **Fix.** The simulated operator builds the index again if it goes missing, but at most once for each drop whose outcome it has not heard. The consensus test counts a member as being of the new history only once its log is. The product is unchanged.
 

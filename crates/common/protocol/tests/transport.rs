@@ -33,7 +33,7 @@ impl Message for TestMessage {
     const METHOD: u16 = 3;
 }
 
-const GREETING_BYTES: usize = 76;
+const GREETING_BYTES: usize = 84;
 const PROOF_BYTES: usize = 32;
 const TAG_BYTES: usize = 16;
 

@@ -1,4 +1,7 @@
-# Histories: what happens when a counter goes back
+# Histories, before the map had epochs
+
+This was a page of the manual until [epochs](epochs.md) replaced it. What it says of Raft logs, the feed, generations, maps and the WAL still holds, in more detail
+than [the manual](../docs/epochs.md) has now. What it says of the cluster's id, of moves, of seeds and of a restored database's incarnation does not.
 
 Terms, log indexes, incarnations, generations, writers' ids, feed positions and WAL positions are counters.
 A restore, a reload or a copy turns them back, and they are then used again for other things. Each run of
@@ -34,12 +37,12 @@ That is not so against a copy that was made within the same term, where only the
 neither acknowledges nor applies an entry until a majority has saved an index that covers it (`saved_commits.rs`).
 A log that is too old to be compared counts as conflicting.
 
-**Who wins.** A member gives way if a majority of the voters conflicts with it and agrees among itself, or if a partner that [holds its promise](failures.md#one-down-and-another-restarting) conflicts with it.
+**Who wins.** A member gives way if a majority of the voters conflicts with it and agrees among itself, or if a partner that [holds its promise](../docs/failures.md#one-down-and-another-restarting) conflicts with it.
 While a shard or the map is being moved, the voters are those of the membership that the map knows, and no learner counts. If that membership has only one voter, which may be speaking for an old disk, the target members decide.
-A promise comes with its giver's history, which is compared too, since the partner's own log may end before the fork. A replica or a map voter takes a partner's word only once that partner has [attested](failures.md#the-database-as-a-witness). Terms and lengths play no part, and stores that know that they have lost commits do not count. A store moves its `log/` and `checkpoint` to `abandoned/N/` and starts again. A replica or a map voter deletes its own. Each then rejoins as an empty member.
+A promise comes with its giver's history, which is compared too, since the partner's own log may end before the fork. A replica or a map voter takes a partner's word only once that partner has [attested](../docs/failures.md#the-database-as-a-witness). Terms and lengths play no part, and stores that know that they have lost commits do not count. A store moves its `log/` and `checkpoint` to `abandoned/N/` and starts again. A replica or a map voter deletes its own. Each then rejoins as an empty member.
 Without such a majority no store gives way, and the status has a problem of the kind `history`. The map and the shards can be recomputed, so they do not wait for an operator. A majority that agrees, and can attest, goes on without the others. Failing that, if all
 the members of such a group are up, as in a group of two, they give way in turn, 5 s apart, until the rest agree. A replica that has failed gives way at once. Those that have just started go next, unless they are replicas that have attested, and a voter of the map lets its turn pass while the stores' map agrees with its own and not with another's. If the wrong history is left, its indexes are
-[rebuilt](failures.md#a-lost-index).
+[rebuilt](../docs/failures.md#a-lost-index).
 
 Before the comparison a member may replay its own log on its own checkpoint, which are of one history. It gives its checkpoint to no peer. Whether a replica may *answer* is
 decided by the feed, below.
@@ -47,7 +50,7 @@ decided by the feed, below.
 **A checkpoint that is ahead of its log.** A store's becomes the base of its log, so the store can report it and lead with it. A replica's or a map voter's has no lineage, so
 it is replaced by the leader's before that member takes entries or leads. The same happens if a leader overwrites the checkpoint's last entry.
 
-**A peer's checkpoint.** A shard or the map can [abandon committed entries](failures.md#the-database-as-a-witness), so every copy comes with its source's history, whether a leader has called for it or a replica repairs itself.
+**A peer's checkpoint.** A shard or the map can [abandon committed entries](../docs/failures.md#the-database-as-a-witness), so every copy comes with its source's history, whether a leader has called for it or a replica repairs itself.
 It is refused if that conflicts with the copier's log. Otherwise nothing is applied to it until that log is committed as far, and it is replaced if a leader or the log lacks its last entry.
 The log saves the copy's index and history before it is installed, so that this holds after a restart too.
 
@@ -63,7 +66,7 @@ start a store knows whether it is whole, empty or a copy, and it stays so until 
 |---|---|
 | every majority has a whole store, or none has any entry | go on |
 | every folder is a copy | take that for a restore, log a warning, and go on from the most advanced log |
-| otherwise | refuse sessions, say why, and wait for [`snapdex accept-loss`](operations.md#when-most-stores-have-lost-their-folders) |
+| otherwise | refuse sessions, say why, and wait for [`snapdex accept-loss`](../docs/operations.md#when-most-stores-have-lost-their-folders) |
 
 A snapshot of a file system keeps birth times, so stores that are rolled back in place look whole. The nodes are the witnesses then. Each keeps a *bookmark* in `feed-cursor`: the end of the feed,
 the cluster's id, and a nonce for each restore and each `snapdex accept-loss` so far, which the stores record in their log. It shows the bookmark to the leader and saves a later one, at most every 0.5 s. On SIGTERM it saves how far it has read.
@@ -97,13 +100,13 @@ incarnations with one number are ordered by their nonces. That order means nothi
 
 **A place in the feed is a position and the nonce that is in force there**, which is called a *cursor*. A nonce is in force from the first
 position that its incarnation assigns. Only one process ever assigns positions under it, so a cursor identifies the whole feed up to that position.
-On the stand-in, that first position comes before any [reserved commits](visibility.md#a-large-commit-takes-a-later-position) that the incarnation
+On the stand-in, that first position comes before any [reserved commits](../docs/visibility.md#a-large-commit-takes-a-later-position) that the incarnation
 inherits, because another history may have put other commits in the gap.
 
 | who | checks | otherwise |
 |---|---|---|
 | the database, for each read of the feed | that the reader's cursor is in its own feed (`link/feed_history.rs`) | It confirms that it leads, since a deposed leader also lacks later positions. It then says that the reader has *diverged*. |
-| a replica, for each batch and each empty range | that it passes through the replica's cursor (`FeedBatch::passes_through`) | It does not advance, and asks the database. If it has diverged it fails, and copies a peer. If no peer is sound, the index is [rebuilt](failures.md#a-lost-index). |
+| a replica, for each batch and each empty range | that it passes through the replica's cursor (`FeedBatch::passes_through`) | It does not advance, and asks the database. If it has diverged it fails, and copies a peer. If no peer is sound, the index is [rebuilt](../docs/failures.md#a-lost-index). |
 | a replica, for each search | that it has followed the snapshot's nonce, and that no other took over before the snapshot's position | It waits if it is behind, and otherwise refuses. |
 
 A node's subscription holds no data, so when it has diverged it starts again from the end of the database's feed. An index that had not gone past the
@@ -171,8 +174,8 @@ The last row needs each side to be configured with the other's address, so one r
 - A new database, such as a restored dump or the result of `pg_upgrade`, gets the old nodes with its first build, and their folders need not be emptied.
 
 **The nodes never follow a database to addresses that they were not given.** A folder that has moved may be stale: while a node was down, the store may have gone on in a copy of it.
-That leaves no trace in the folder or on the node, so [no rule can tell](../journal/bugs/stale-folder-took-a-moved-stores-nodes.md). The moved store, the nodes and `snapdex status` all say what they see, and an operator
-[gives the nodes the addresses](operations.md#moving-the-database).
+That leaves no trace in the folder or on the node, so [no rule can tell](bugs/stale-folder-took-a-moved-stores-nodes.md). The moved store, the nodes and `snapdex status` all say what they see, and an operator
+[gives the nodes the addresses](../docs/operations.md#moving-the-database).
 
 An emptied store cannot know that it has moved. So each member keeps in `store-addresses` what each store first announced, and tries any other address that it announces later.
 The exception is an address from before the member was given another for that store, where a backup may have been started.
@@ -185,7 +188,7 @@ A store that starts in an empty folder, or in one that was last used elsewhere, 
 - It has caught up itself, or it returns with its folder to an address that it had left. An empty store returns to one only when an operator allows it.
 
 Members merge their records in announcements, and before a new connection to or from a store is used. A node first asks the other nodes, for up to 1 s (`protocol/transport/move_check.rs`).
-No connection is used while either end is at an address that it has left. A store that finds itself there ends, and [refuses to start](operations.md#moving-the-database) until an operator allows it (`store/superseded.rs`). Nor does a store take a new id at an address that it knows it has left.
+No connection is used while either end is at an address that it has left. A store that finds itself there ends, and [refuses to start](../docs/operations.md#moving-the-database) until an operator allows it (`store/superseded.rs`). Nor does a store take a new id at an address that it knows it has left.
 It also refuses to start if the nodes say that its name has last announced another address, and a store with its name and its id answers there.
 
 If the moves were not recorded, there may be two databases with one id. Each needs a majority of the stores, so some store then runs twice. A node saves the addresses that stores have moved to, and asks at each of them and at the configured one who is there,
@@ -227,7 +230,7 @@ It heeds one that answers at most of the stores' present addresses, as a restore
 A refusal does not end just because a seed that had left falls silent. Unless the seeds that stay outnumber all the others, or all of them answer, the node asks the other nodes.
 It goes back to its database only if more founding nodes are with that than have left, and a majority of the nodes answer and have not left.
 
-A copy that passes these checks [looks just like a move](../journal/bugs/joined-node-and-its-seeds.md), as one does that has the name and the address of the only founding node. So give a cluster several founding nodes, and a node several seeds.
+A copy that passes these checks [looks just like a move](bugs/joined-node-and-its-seeds.md), as one does that has the name and the address of the only founding node. So give a cluster several founding nodes, and a node several seeds.
 
 ### Which map wins
 
@@ -248,7 +251,7 @@ that it still leads. Nodes, stores, the link and the relay all follow one rule (
 
 A hint is enough to find replicas and to open them, so searches and commits go on while the map has no majority. **Only a confirmed map makes
 a node delete a replica.** The last four rows let a voter with an old disk find the group that cannot elect a leader without it. It then discards its own log of the map.
-A node that is joining or leaving the map's group [counts towards neither](../journal/bugs/map-from-a-drain-neither-wins-nor-gives-way.md) of the table's majorities, so a map that its holders keep is one that can spread.
+A node that is joining or leaving the map's group [counts towards neither](bugs/map-from-a-drain-neither-wins-nor-gives-way.md) of the table's majorities, so a map that its holders keep is one that can spread.
 
 A node with a disk from when it was the map's only voter is a majority by itself. So an only voter, of the map or of a shard, starts only once the map is confirmed or most stores have shown their copies. It takes any that descends from its own.
 If a store's map is of another history, and has other voters, it waits for about 30 s for one of the two to give way.
@@ -276,4 +279,4 @@ anything. A WAL that has the record shares all that precedes it with the WAL tha
 If the record is missing, the database wins: the checkpoint is discarded, a new feed begins, and every index is stale until a superuser
 has rebuilt it (`postgres/src/relay/feed_log.rs`). If the WAL was cut short only after that record, the checkpoint is still true, and the relay
 goes on as an older copy of the server does. A replica that has received more then finds that the [feed](#incarnations-and-the-feed) is of another history.
-A [copy of a server that had not been shut down](postgres.md#copies-of-a-running-server) keeps its feed, but rebuilds every index.
+A [copy of a server that had not been shut down](../docs/postgres.md#copies-of-a-running-server) keeps its feed, but rebuilds every index.
