@@ -137,10 +137,13 @@ impl Server {
                     is_open_on_loopback: false,
                     listen,
                     cores: 2,
-                    cache_bytes: 1 << 24,
-                    segment_bytes: 1 << 30,
-                    request_bytes: 1 << 28,
-                    change_memory_bytes: 1 << 30,
+                    memory: snapdex_node::MemoryShares {
+                        process_bytes: None,
+                        cache_bytes: 1 << 24,
+                        request_bytes: 1 << 28,
+                        change_bytes: 1 << 30,
+                        ..snapdex_node::MemoryShares::of(8 << 30, 2)
+                    },
                     max_connections: 1024,
                     bookmark: Default::default(),
                 })

@@ -12,6 +12,7 @@ mod dev;
 mod indexed_table;
 mod maintenance;
 mod node_admin_commands;
+mod node_memory;
 mod postgres;
 mod rebuild;
 mod retry;

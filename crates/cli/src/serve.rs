@@ -11,9 +11,8 @@ use snapdex_protocol::{Cluster, Member};
 
 use crate::config::{Config, MemberConfigEntry};
 use crate::credentials::SecretFileArgument;
+use crate::node_memory::MemoryArguments;
 use crate::postgres;
-
-pub const SEGMENT_MEMORY_VARIABLE: &str = "SNAPDEX_SEGMENT_MEMORY";
 
 /// Run one search node
 ///
@@ -50,24 +49,10 @@ pub struct NodeArguments {
     /// The number of cores to use [default: all that the process may run on]
     #[arg(long, value_name = "N", env = "SNAPDEX_CORES")]
     cores: Option<NonZeroUsize>,
-    /// The size of the search caches [default: 512 per core, and at most an eighth of the machine's
-    /// memory]
-    #[arg(long, value_name = "MIB", env = "SNAPDEX_CACHE")]
-    cache: Option<u32>,
-    /// The memory for verified copies of segments. What does not fit is read and verified again
-    /// whenever it is needed, which is slower [default: a third of the machine's]
-    #[arg(long, value_name = "MIB", env = SEGMENT_MEMORY_VARIABLE)]
-    segment_memory: Option<u32>,
-    /// The memory for searches in progress, with their requests and unread responses. Beyond it,
-    /// the largest are refused [default: a quarter of the machine's, and at most 4096]
-    #[arg(long, value_name = "MIB", env = "SNAPDEX_REQUEST_MEMORY")]
-    request_memory: Option<u32>,
-    /// The memory for the changes of open transactions. The database refuses those that the smallest
-    /// node has no room for [default: an eighth of the machine's]
-    #[arg(long, value_name = "MIB", env = "SNAPDEX_CHANGE_MEMORY")]
-    change_memory: Option<u32>,
     #[command(flatten)]
     member: MemberArguments,
+    #[command(flatten)]
+    memory: MemoryArguments,
 }
 
 /// Run one replica of the stand-in database
@@ -172,36 +157,6 @@ impl NodeArguments {
     pub fn cores(&self) -> usize {
         self.cores.or_else(|| std::thread::available_parallelism().ok()).map_or(1, usize::from)
     }
-
-    /// The default grows with the cores, because more cores serve more searches, and because nodes
-    /// that share a machine are given fewer cores each.
-    fn cache_bytes(&self) -> usize {
-        const BYTES_PER_CORE: u64 = 512 << 20;
-        const MEMORY_DIVISOR: u64 = 8;
-        let by_cores = BYTES_PER_CORE.saturating_mul(self.cores() as u64);
-        let usual = by_cores.min(snapdex_runtime::memory::machine_bytes() / MEMORY_DIVISOR);
-        self.cache.map_or(usual, |mebibytes| u64::from(mebibytes) << 20) as usize
-    }
-
-    fn segment_bytes(&self) -> usize {
-        (self.segment_memory.map_or_else(default_segment_mebibytes, u64::from) << 20) as usize
-    }
-
-    fn request_bytes(&self) -> usize {
-        let default = (snapdex_runtime::memory::machine_bytes() / 4).min(4 << 30);
-        self.request_memory.map_or(default, |mebibytes| u64::from(mebibytes) << 20) as usize
-    }
-
-    fn change_memory_bytes(&self) -> u64 {
-        let default = snapdex_runtime::memory::machine_bytes() / 8;
-        self.change_memory.map_or(default, |mebibytes| u64::from(mebibytes) << 20)
-    }
-}
-
-/// The rest of the machine's memory is for the heap, and for the page cache from which blocks are
-/// copied.
-pub fn default_segment_mebibytes() -> u64 {
-    (snapdex_runtime::memory::machine_bytes() / 3) >> 20
 }
 
 /// Clients may take half of the limit on open files. The rest is for the log, segments and peers.
@@ -212,11 +167,7 @@ fn max_connections() -> usize {
 
 pub async fn node(arguments: NodeArguments, bookmark: BookmarkKeeper) -> Result<()> {
     let cores = arguments.cores();
-    let cache_bytes = arguments.cache_bytes();
-    let segment_bytes = arguments.segment_bytes();
-    let request_bytes = arguments.request_bytes();
-    let change_memory_bytes = arguments.change_memory_bytes();
-    let NodeArguments { http, address, join, zone, mut member, .. } = arguments;
+    let NodeArguments { http, address, join, zone, memory, mut member, .. } = arguments;
     let role = if join.is_empty() { MemberRole::Node } else { MemberRole::Joiner };
     if let MemberRole::Joiner = role {
         member.nodes.push(Member { name: member.name.clone(), address: String::new() });
@@ -234,6 +185,7 @@ pub async fn node(arguments: NodeArguments, bookmark: BookmarkKeeper) -> Result<
         me.address = address;
     }
     let zone = zone.or(filed_zone);
+    let memory = memory.shares(cores, &cluster.nodes, &name);
     let config = snapdex_node::Config {
         cluster,
         join,
@@ -244,10 +196,7 @@ pub async fn node(arguments: NodeArguments, bookmark: BookmarkKeeper) -> Result<
         is_open_on_loopback,
         listen,
         cores,
-        cache_bytes,
-        segment_bytes,
-        request_bytes,
-        change_memory_bytes,
+        memory,
         max_connections: max_connections(),
         bookmark,
     };

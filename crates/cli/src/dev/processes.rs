@@ -21,7 +21,6 @@ use super::dev_folder::DevFolder;
 use crate::cluster_manifest::Process;
 use crate::postgres;
 use crate::retry::{POLL_INTERVAL, retry};
-use crate::serve::{SEGMENT_MEMORY_VARIABLE, default_segment_mebibytes};
 
 const TERMINATE_TIMEOUT: Duration = Duration::from_secs(3);
 const KILL_TIMEOUT: Duration = Duration::from_secs(60);
@@ -31,7 +30,6 @@ const LOG_TAIL_LINES: usize = 5;
 pub struct ChildProcesses {
     home: PathBuf,
     cluster: String,
-    nodes: u16,
     started: Vec<(String, Child)>,
 }
 
@@ -45,8 +43,7 @@ pub struct ProcessExit {
 impl ChildProcesses {
     pub fn new(home: &DevFolder) -> Self {
         let cluster = home.topology().cluster.clone();
-        let nodes = home.topology().nodes;
-        ChildProcesses { home: home.path().into(), cluster, nodes, started: Vec::new() }
+        ChildProcesses { home: home.path().into(), cluster, started: Vec::new() }
     }
 
     /// Starts `process`, and returns its pid.
@@ -59,11 +56,6 @@ impl ChildProcesses {
             let log = File::options().create(true).append(true).open(self.log(&process.name))?;
             let mut command = Command::new(&process.command[0]);
             command.args(&process.command[1..]).stdin(Stdio::null());
-            // The kernel cannot take this memory back, so the nodes must share one machine's worth.
-            if std::env::var_os(SEGMENT_MEMORY_VARIABLE).is_none() {
-                let share = default_segment_mebibytes() / u64::from(self.nodes);
-                command.env(SEGMENT_MEMORY_VARIABLE, share.to_string());
-            }
             command.stdout(log.try_clone()?).stderr(log).spawn()
         };
         let child = spawn().with_context(|| format!("cannot start {}", process.name))?;
@@ -185,12 +177,8 @@ mod tests {
 
     #[test]
     fn only_this_cluster_in_this_folder_is_ours() {
-        let children = ChildProcesses {
-            home: "/data".into(),
-            cluster: "dev-1".into(),
-            nodes: 1,
-            started: vec![],
-        };
+        let children =
+            ChildProcesses { home: "/data".into(), cluster: "dev-1".into(), started: vec![] };
         let owns = |line: &str| children.owns(&line.split(' ').map(Into::into).collect::<Vec<_>>());
         assert!(owns("snapdex node --dir /data/node-1 --cluster dev-1"));
         assert!(!owns("snapdex node --dir /copy/node-1 --cluster dev-1"));

@@ -90,7 +90,7 @@ impl Consensus {
         .map_err(failed)?;
         fetcher.throttle.set(options.copy_bytes_per_second);
         exporter.throttle.set(options.copy_bytes_per_second);
-        let (inbox, inputs) = DriverInbox::new();
+        let (inbox, inputs) = DriverInbox::new(options.memory_bytes);
         let (writer, changes) = mpsc::channel();
         let (writing, writer_ended) = mpsc::channel::<()>();
         let context = RaftDriverResources {
@@ -100,6 +100,7 @@ impl Consensus {
             fetcher: fetcher.clone(),
             inbox: inbox.clone(),
             failure: disk.failure(),
+            cache_bytes: options.memory_bytes,
             writer,
         };
         let written = disk.clone();

@@ -45,9 +45,6 @@ const PAUSE: Duration = Duration::from_micros(250);
 const FREQUENT_PROPOSALS_PER_TICK: usize = 25;
 const MAX_HOLD: Duration = Duration::from_millis(5);
 const BATCH_BYTES: usize = 1 << 20;
-/// Peers' messages are dropped while this many bytes of them are queued. Callers limit their own
-/// requests.
-const INBOX_BYTES: usize = 256 << 20;
 const CACHE_FLUSH_TICKS: u64 = snapdex_runtime::memory::FLUSH_INTERVAL.as_millis() as u64 / TICK_MS;
 const WARNING_TICKS: u64 = 10_000 / TICK_MS;
 
@@ -109,12 +106,15 @@ pub enum RaftGroupCommand {
 pub struct DriverInbox {
     inputs: Sender<DriverInput>,
     queued_bytes: Arc<AtomicUsize>,
+    /// Peers' messages are dropped while this many bytes of them are queued. Callers limit their
+    /// own requests.
+    max_bytes: usize,
 }
 
 impl DriverInbox {
-    pub fn new() -> (DriverInbox, Receiver<DriverInput>) {
+    pub fn new(max_bytes: usize) -> (DriverInbox, Receiver<DriverInput>) {
         let (inputs, receiver) = std::sync::mpsc::channel();
-        (DriverInbox { inputs, queued_bytes: Arc::default() }, receiver)
+        (DriverInbox { inputs, queued_bytes: Arc::default(), max_bytes }, receiver)
     }
 
     pub fn send(&self, input: DriverInput) {
@@ -133,7 +133,7 @@ impl DriverInbox {
     }
 
     pub fn take_batch(&self, batch: MessageBatch) {
-        if self.queued_bytes.load(Relaxed) < INBOX_BYTES {
+        if self.queued_bytes.load(Relaxed) < self.max_bytes {
             let bytes = batch.envelopes.iter().map(|(_, envelope)| envelope.size_bytes()).sum();
             self.queued_bytes.fetch_add(bytes, Relaxed);
             self.send(DriverInput::Messages(batch, bytes));
@@ -265,6 +265,8 @@ pub struct RaftDriverResources {
     pub fetcher: Arc<CheckpointFetcher>,
     pub inbox: DriverInbox,
     pub failure: LogFailure,
+    /// The groups that have entries in memory share this equally.
+    pub cache_bytes: usize,
     pub writer: Sender<Vec<(GroupId, LogChange, Option<GroupJoinId>)>>,
 }
 
@@ -400,8 +402,11 @@ impl RaftDriver {
     }
 
     fn tick(&mut self, context: &RaftDriverResources) {
+        let caching = self.groups.values().filter(|it| it.member.has_cached_entries()).count();
+        let cache_bytes = (context.cache_bytes / caching.max(1)) as u64;
         for group in self.groups.keys().copied().collect::<Vec<_>>() {
             if let Some(running) = self.touch(group) {
+                running.member.limit_cache(cache_bytes);
                 if context.failure.is_set() {
                     running.member.abstain(true);
                 }

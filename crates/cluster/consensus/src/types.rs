@@ -42,6 +42,9 @@ pub struct Options {
     /// Whether the groups have a witness, so that a majority can go on without a silent member. The
     /// caller must then answer [`Status::needs_attestation`]. All members must agree on this.
     pub has_witness: bool,
+    /// The memory for the newest entries of all the logs. Peers' messages are dropped while as much
+    /// again is queued.
+    pub memory_bytes: usize,
 }
 
 impl Default for Options {
@@ -51,6 +54,7 @@ impl Default for Options {
             slack_bytes: 16 << 20,
             copy_bytes_per_second: 0,
             has_witness: false,
+            memory_bytes: 256 << 20,
         }
     }
 }

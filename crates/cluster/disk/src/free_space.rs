@@ -37,7 +37,12 @@ impl FreeSpace {
         self.free_bytes < self.reserve_bytes + kept_bytes + margin_bytes
     }
 
-    /// The space that a merge or a checkpoint may use temporarily. Half of the reserve is kept for
+    /// The space that can be used without the disk becoming low.
+    pub fn spare_bytes(self) -> u64 {
+        self.free_bytes.saturating_sub(self.reserve_bytes)
+    }
+
+    /// The space that a cleanup or a checkpoint may use temporarily. Half of the reserve is kept for
     /// the log.
     pub fn room_bytes(self) -> u64 {
         self.free_bytes.saturating_sub(self.reserve_bytes / 2)

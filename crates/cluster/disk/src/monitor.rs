@@ -117,10 +117,18 @@ impl DiskMonitor {
         self.0.report.subscribe()
     }
 
-    /// How many bytes a merge or a checkpoint may write.
+    /// How many bytes a cleanup or a checkpoint may write.
     pub fn room_bytes(&self) -> u64 {
-        let space = FreeSpace::of(&self.0.dir).ok().filter(|_| self.state() != DiskState::Failed);
-        space.map_or(0, FreeSpace::room_bytes)
+        self.usable_space().map_or(0, FreeSpace::room_bytes)
+    }
+
+    /// How many bytes can be written before the usual reserve is touched.
+    pub fn spare_bytes(&self) -> u64 {
+        self.usable_space().map_or(0, FreeSpace::spare_bytes)
+    }
+
+    fn usable_space(&self) -> Option<FreeSpace> {
+        FreeSpace::of(&self.0.dir).ok().filter(|_| self.state() != DiskState::Failed)
     }
 
     /// Adds to the reserve the bytes that the process must write before it can free anything.

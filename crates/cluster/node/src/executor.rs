@@ -30,6 +30,9 @@ use tokio::runtime::{Builder, Handle};
 const CORES_PER_WORKER: usize = 4;
 /// How long a task may wait before a helper is started, and the least time between two such starts.
 const MAX_WAIT: Duration = Duration::from_micros(500);
+/// A request is charged only between its steps, and a step such as parsing the largest body can
+/// allocate this much. So the memory for requests limits the helpers too.
+const STEP_BYTES: usize = 64 << 20;
 
 /// A body of this size takes a few hundred microseconds to parse.
 pub const MAX_SMALL_BODY_BYTES: usize = 16 << 10;
@@ -87,7 +90,7 @@ struct ExecutorState {
 
 impl RequestExecutor {
     /// Starts a runtime that lasts as long as the process.
-    pub fn start(cores: usize) -> std::io::Result<RequestExecutor> {
+    pub fn start(cores: usize, request_bytes: usize) -> std::io::Result<RequestExecutor> {
         let mut builder = Builder::new_multi_thread();
         builder.worker_threads(cores.div_ceil(CORES_PER_WORKER)).thread_name("request");
         let runtime = snapdex_runtime::memory::runtime(builder.enable_all(), Priority::Urgent)?;
@@ -99,7 +102,8 @@ impl RequestExecutor {
             helpers: 0,
             last_helper_start: Instant::now(),
         });
-        Ok(RequestExecutor(Arc::new(SharedExecutorState { runtime, max_helpers: cores, state })))
+        let max_helpers = cores.min((request_bytes / STEP_BYTES).max(2));
+        Ok(RequestExecutor(Arc::new(SharedExecutorState { runtime, max_helpers, state })))
     }
 
     /// The runtime whose sockets and timers the tasks use.
@@ -189,7 +193,7 @@ mod tests {
 
     #[tokio::test]
     async fn tasks_that_wait_behind_a_busy_runner_get_a_helper() {
-        let executor = RequestExecutor::start(1).unwrap();
+        let executor = RequestExecutor::start(1, usize::MAX).unwrap();
         let (release, released) = mpsc::channel();
         let mut blocked = executor.spawn(async move { released.recv().unwrap() });
         let releasing = executor.spawn(async move { release.send(7).unwrap() });
@@ -207,7 +211,7 @@ mod tests {
 
     #[tokio::test]
     async fn large_work_stops_neither_other_tasks_nor_the_worker() {
-        let executor = RequestExecutor::start(1).unwrap();
+        let executor = RequestExecutor::start(1, usize::MAX).unwrap();
         let (begin, begun) = oneshot::channel();
         let (release, released) = mpsc::channel();
         let large = executor.spawn(async move {
@@ -226,7 +230,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_task_that_panics_or_is_dropped_does_not_stop_the_others() {
-        let executor = RequestExecutor::start(1).unwrap();
+        let executor = RequestExecutor::start(1, usize::MAX).unwrap();
         let panicking = executor.spawn(async { panic!("on purpose") });
         assert!(std::panic::AssertUnwindSafe(panicking).catch_unwind().await.is_err());
 

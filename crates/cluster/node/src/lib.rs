@@ -18,6 +18,7 @@ mod feed_bookmark;
 mod http;
 mod lease;
 mod map;
+mod memory;
 mod metrics;
 mod node;
 mod placement;
@@ -50,9 +51,10 @@ use crate::executor::RequestExecutor;
 pub use crate::feed_bookmark::BookmarkKeeper;
 use crate::http::AccessControl;
 use crate::map::MapVoter;
+pub use crate::memory::{MIN_MEMORY_BYTES, MemoryShares};
 use crate::node::Node;
 use crate::search::{Coordinator, SearchResources};
-use crate::shards::LocalReplicas;
+use crate::shards::{LocalReplicas, ReplicaResources};
 
 /// What a node needs to start.
 #[derive(Clone, Debug)]
@@ -75,14 +77,8 @@ pub struct Config {
     pub listen: Option<String>,
     /// The number of cores to use.
     pub cores: usize,
-    /// The size of the search caches.
-    pub cache_bytes: usize,
-    /// The memory for verified copies of segments. All the nodes of one process share it.
-    pub segment_bytes: usize,
-    /// The memory that searches in progress may take, with their requests and unread responses.
-    pub request_bytes: usize,
-    /// The memory that the replicas may hold for the changes of open writers.
-    pub change_memory_bytes: u64,
+    /// The memory that it may take.
+    pub memory: MemoryShares,
     /// How many HTTP connections may be open. Each takes a file descriptor.
     pub max_connections: usize,
     /// Whoever ends the process on purpose should first [close](BookmarkKeeper::close) a clone of this.
@@ -109,10 +105,7 @@ pub async fn run(config: Config) -> Result<()> {
         is_open_on_loopback,
         listen,
         cores,
-        cache_bytes,
-        segment_bytes,
-        request_bytes,
-        change_memory_bytes,
+        memory,
         max_connections,
         bookmark,
     } = config;
@@ -136,24 +129,23 @@ pub async fn run(config: Config) -> Result<()> {
         cluster = map::discover_cluster(folder.path(), &cluster, &info.member, &join).await;
     }
     let disk = DiskMonitor::new(&folder, &cluster, info.member.id(), &peer_listener)?;
-    snapdex_segment::limit_segment_memory(segment_bytes);
-    let search = SearchResources { cores, cache_bytes, request_bytes };
-    let resources = NodeResources { search, change_memory_bytes, bookmark };
+    let resources = NodeResources { cores, memory, bookmark };
+    let max_connections = max_connections.min(memory.max_connections());
     let http = HttpListener { socket: http_listener, access, max_connections };
     disk.supervise(serve(cluster, info, resources, &folder, &disk, peer_listener, http)).await
 }
 
 /// What a node is given by its machine and its process.
 struct NodeResources {
-    search: SearchResources,
-    change_memory_bytes: u64,
+    cores: usize,
+    memory: MemoryShares,
     bookmark: BookmarkKeeper,
 }
 
 async fn serve(
     cluster: Cluster,
     info: NodeInfo,
-    NodeResources { search: resources, change_memory_bytes, bookmark }: NodeResources,
+    NodeResources { cores, memory, bookmark }: NodeResources,
     folder: &DataFolder,
     disk: &DiskMonitor,
     peer_listener: TcpListener,
@@ -161,13 +153,14 @@ async fn serve(
 ) -> Result<()> {
     let me = info.member.id();
     let name = info.member.name.clone();
-    let executor = RequestExecutor::start(resources.cores)?;
+    let executor = RequestExecutor::start(cores, memory.request_bytes)?;
     let requests = &executor.runtime().clone();
     let network = Network::with_search_runtime(&cluster, requests.clone());
     let database = DatabaseClient::new(me, network.clone(), requests);
     let discovery = NodeDiscovery::open(folder.path(), network.clone());
     let witness = witness::Witness::start(database.clone(), network.clone());
-    let options = Options { has_witness: true, ..Options::default() };
+    let options =
+        Options { has_witness: true, memory_bytes: memory.log_bytes, ..Options::default() };
     let consensus = disk.open_log(&network, options).await?;
     let map_voter =
         MapVoter::new(folder.path(), me, disk.clone(), consensus.clone(), discovery.clone());
@@ -180,7 +173,7 @@ async fn serve(
         consensus.clone(),
         network.clone(),
         database.clone(),
-        resources.cores,
+        ReplicaResources::new(cores, &memory, disk),
     ));
     let metrics = metrics::Metrics::new(shards.feed.time.clone());
     let coordinator = Arc::new(Coordinator::new(
@@ -189,9 +182,10 @@ async fn serve(
         database.clone(),
         discovery.map.subscribe(),
         shards.clone(),
-        resources,
+        SearchResources { cores, memory },
         &metrics,
     )?);
+    memory::governor::start(memory, coordinator.resizable_memory())?;
     let polled = discovery.clone();
     let status = CoalescedPoll::start(move || {
         let discovery = polled.clone();
@@ -206,7 +200,7 @@ async fn serve(
         shards: shards.clone(),
         coordinator,
         executor: executor.clone(),
-        change_memory_bytes,
+        change_memory_bytes: memory.change_bytes as u64,
         metrics,
         status,
         store_metrics,
@@ -222,7 +216,7 @@ async fn serve(
     let router = disk.routes(router).with_search_runtime(requests.clone());
     let detector = FailureDetector::new(me, discovery.clone());
     let router = detector.routes(router, || false);
-    let replicas = replica_runtime(resources.cores)?;
+    let replicas = replica_runtime(cores)?;
     let following_map = discovery.saved.clone();
     let following_feed = node.clone();
     let opening = node.clone();

@@ -14,7 +14,8 @@ use snapdex_segment::SegmentWriter;
 
 use crate::checkpoint::Manifest;
 use crate::error::Result;
-use crate::folder::{ReplicaFolder, discard};
+use crate::folder::{FileName, ReplicaFolder, discard};
+use crate::merge_policy::MergeNeeds;
 use crate::part_state::PartWithVisibility;
 use crate::rewrite::{RewritePlan, SegmentRewrite};
 use crate::saved_part_state::{PartSaveParameters, SavedPartState};
@@ -31,7 +32,7 @@ pub struct BackgroundJob {
 
 pub(crate) enum JobKind {
     Checkpoint(Box<CheckpointInput>),
-    Merge { plan: RewritePlan, is_ready: bool },
+    Merge { plan: RewritePlan, is_ready: bool, disk_bytes: u64 },
     Discard(Vec<PathBuf>),
 }
 
@@ -57,10 +58,29 @@ pub struct FinishedJob {
 pub(crate) enum JobResult {
     Checkpoint(Result<(Arc<Manifest>, Vec<SegmentRewrite>)>),
     Merge(Result<SegmentRewrite>),
+    MergeAbandoned,
     Discarded,
 }
 
 impl BackgroundJob {
+    /// What it needs, if it is a merge or a cleanup.
+    pub fn merge_needs(&self) -> Option<MergeNeeds> {
+        let JobKind::Merge { plan, disk_bytes, .. } = &self.task else { return None };
+        let outputs = plan.outputs.iter().map(|&(id, _)| self.folder.path(&FileName::Segment(id)));
+        Some(MergeNeeds {
+            docs: plan.inputs.iter().map(|input| u64::from(input.docs)).sum(),
+            disk_bytes: *disk_bytes,
+            inputs: plan.inputs.len(),
+            outputs: outputs.collect(),
+        })
+    }
+
+    /// Gives up a merge that has not begun, so that another can be chosen.
+    pub fn abandon(self) -> FinishedJob {
+        assert!(matches!(self.task, JobKind::Merge { .. }), "only a merge can be abandoned");
+        FinishedJob { folder: self.folder, report: JobResult::MergeAbandoned }
+    }
+
     /// Does the work. This blocks, for minutes if it is a large merge.
     pub fn run(self) -> FinishedJob {
         let BackgroundJob { folder, segment_writer, task } = self;
@@ -68,7 +88,7 @@ impl BackgroundJob {
             JobKind::Checkpoint(input) => {
                 JobResult::Checkpoint(input.save(&folder, &segment_writer))
             }
-            JobKind::Merge { plan, is_ready } => {
+            JobKind::Merge { plan, is_ready, .. } => {
                 let merged = SegmentRewrite::run(&folder, &segment_writer, &plan);
                 make_tables(merged.iter().filter(|_| is_ready).flat_map(|it| &it.outputs));
                 JobResult::Merge(merged)

@@ -58,7 +58,7 @@ pub use catch_up_forecast::CatchUpForecast;
 pub use checkpoint::Checkpoint;
 pub use error::{CatchUpError, FeedGap, IndexError};
 pub use job::{BackgroundJob, FinishedJob};
-pub use merge_policy::{CleanupMode, ReplicaSizeThresholds};
+pub use merge_policy::{CleanupMode, MergeNeeds, MergeRoom, ReplicaSizeThresholds};
 pub use replica::Replica;
 pub use state::{ReplicaState, ReplicaStats};
 pub use stream_progress::StreamProgress;

@@ -26,8 +26,8 @@ use crate::error::{FeedGap, IndexError, Result};
 use crate::folder::{FileId, ReplicaFolder, discard, is_segment};
 use crate::job::{BackgroundJob, CheckpointInput, FinishedJob, JobKind, JobResult};
 use crate::merge_policy::{
-    CleanupMode, MergePolicy, OutputVersionKinds, PartVersionCounts, ReplicaSizeThresholds,
-    VersionCounts, VersionKind,
+    CleanupMode, MergePolicy, MergeRoom, OutputVersionKinds, PartVersionCounts,
+    ReplicaSizeThresholds, VersionCounts, VersionKind,
 };
 use crate::part_state::PartWithVisibility;
 use crate::pending_feed_events::PendingFeedEventQueue;
@@ -56,7 +56,7 @@ pub struct Replica {
     merging: Vec<FileId>,
     /// Segments that were merged away, and that no checkpoint needs any more.
     obsolete_segments: Vec<PathBuf>,
-    room_bytes: u64,
+    room: MergeRoom,
     run_long: LongStepRunner,
 }
 
@@ -132,7 +132,7 @@ impl Replica {
             checkpointing: false,
             merging: Vec::new(),
             obsolete_segments: Vec::new(),
-            room_bytes: u64::MAX,
+            room: MergeRoom::UNLIMITED,
             run_long: Arc::new(|step| step()),
         };
         if replica.state.is_ready() {
@@ -166,8 +166,13 @@ impl Replica {
     }
 
     /// From now on, starts no merge that is estimated to write more than this.
-    pub fn set_room(&mut self, room_bytes: u64) {
-        self.room_bytes = room_bytes;
+    pub fn set_room(&mut self, room: MergeRoom) {
+        self.room = room;
+    }
+
+    /// From now on, makes no segment with more than `docs` versions.
+    pub fn limit_segment_docs(&mut self, docs: u32) {
+        self.state.limits.segment_docs = self.state.limits.segment_docs.min(docs);
     }
 
     /// Requests that every part with a removable version be rewritten, even if cleanup is off.
@@ -349,21 +354,22 @@ impl Replica {
             part_states.iter().map(|part| (part.id, part.version_counts())).collect();
         self.policy.review_request(&parts, self.last_id);
         let segments = &parts[..part_states.partition_point(|part_state| !part_state.is_tail())];
+        let sizes: Vec<u64> = part_states.iter().map(|part| needed_bytes(part)).collect();
+        let needed_bytes = |run: &[usize]| run.iter().map(|&place| sizes[place]).sum();
         let places = self.policy.choose(
             segments,
             self.state.limits.segment_docs,
             self.state.progress.is_building(),
-            |run| {
-                run.iter().map(|&at| needed_bytes(&part_states[at])).sum::<u64>() <= self.room_bytes
-            },
+            |run| self.room.fits(run.len(), needed_bytes(run)),
         )?;
+        let disk_bytes = needed_bytes(&places);
         let inputs: Vec<_> = places.into_iter().map(|place| part_states[place].clone()).collect();
         let soon_removable = self.soon_removable(&inputs);
         let plan =
             self.plan(inputs, |version_counts, kept| version_counts.apart(kept, soon_removable));
         self.merging.extend(plan.inputs.iter().map(|input| input.id));
         self.merging.extend(plan.outputs.iter().map(|&(id, _)| id));
-        Some(self.job(JobKind::Merge { plan, is_ready: self.state.is_ready() }))
+        Some(self.job(JobKind::Merge { plan, is_ready: self.state.is_ready(), disk_bytes }))
     }
 
     /// Applies the result of a job. If the job failed, nothing is lost and the work can be started
@@ -399,6 +405,7 @@ impl Replica {
                 self.obsolete_segments = segments;
                 discard(&small);
             }
+            JobResult::MergeAbandoned => self.merging.clear(),
             JobResult::Discarded => {}
         }
         self.state.overlays.trim(&self.state.part_states);
@@ -476,7 +483,8 @@ impl Replica {
         self.state.part_states.split_last().map_or(&[], |(_, before)| before)
     }
 
-    fn unsealed_bytes(&self) -> usize {
+    /// The memory that its tails take.
+    pub fn unsealed_bytes(&self) -> usize {
         self.state.part_states.iter().map(|part_state| size_bytes(part_state)).sum()
     }
 

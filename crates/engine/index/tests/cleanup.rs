@@ -10,7 +10,9 @@ use std::sync::Arc;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use snapdex_index::{BackgroundJob, CatchUpError, Replica, ReplicaSizeThresholds, ReplicaStats};
+use snapdex_index::{
+    BackgroundJob, CatchUpError, MergeRoom, Replica, ReplicaSizeThresholds, ReplicaStats,
+};
 use snapdex_mvcc::{
     Change, ChangeBatch, Command, Commit, FeedEvent, FeedRecord, Horizon, Incarnation, Position,
     Serial, Snapshot, Stamp, Writer,
@@ -278,7 +280,8 @@ fn cleanup_goes_on_where_there_is_no_room_for_a_merge() {
     const ROWS: i64 = 10_000;
     for (updated, room_share) in [(7000, 0.5), (2200, 0.9)] {
         let mut shard = TestShard::built(ROWS);
-        shard.replica.set_room((room_share * shard.disk_bytes()) as u64);
+        let room_bytes = (room_share * shard.disk_bytes()) as u64;
+        shard.replica.set_room(MergeRoom { merge_bytes: room_bytes, cleanup_bytes: room_bytes });
         shard.update(0..updated, 1);
         shard.tick();
         settle(&mut shard.replica);

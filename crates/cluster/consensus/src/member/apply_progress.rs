@@ -389,6 +389,16 @@ impl Member {
         }
     }
 
+    /// Whether it has entries in memory.
+    pub fn has_cached_entries(&self) -> bool {
+        self.raft.store().has_cached_entries()
+    }
+
+    /// Sets its part of the process's memory for entries.
+    pub fn limit_cache(&mut self, max_bytes: u64) {
+        self.raft.mut_store().max_cache_bytes = max_bytes.min(super::log::MAX_CACHE_BYTES);
+    }
+
     pub(super) fn trim_cache(&mut self) {
         let followers = self.peers().filter_map(|peer| self.progress_of(peer));
         let unwanted =

@@ -23,8 +23,8 @@ use super::history::Lineage;
 use super::wire::{self, LogId};
 
 const RUN_BYTES: u64 = 1 << 20;
-/// Entries that are still wanted stay in the cache up to this size.
-const CACHE_BYTES: u64 = 16 << 20;
+/// Entries that are still wanted stay in the cache up to this size, if the process has room.
+pub const MAX_CACHE_BYTES: u64 = 16 << 20;
 /// A read from disk blocks every group, so each read is short, and a turn has only a few.
 const COLD_READ_ENTRIES: u64 = 512;
 const COLD_READS_PER_TURN: u8 = 2;
@@ -109,6 +109,7 @@ pub struct GroupLog {
     /// Ends at `last`.
     cache: VecDeque<Entry>,
     cache_bytes: u64,
+    pub max_cache_bytes: u64,
     log_reader: Box<dyn LogReader>,
     cold_reads: Cell<u8>,
 }
@@ -152,6 +153,7 @@ impl GroupLog {
             last: stored.last,
             cache: VecDeque::new(),
             cache_bytes: 0,
+            max_cache_bytes: MAX_CACHE_BYTES,
             log_reader,
             cold_reads: Cell::new(0),
         }
@@ -263,13 +265,18 @@ impl GroupLog {
     /// cache is full.
     pub fn evict(&mut self, synced: u64, unwanted: u64) {
         while let Some(entry) = self.cache.pop_front_if(|entry| {
-            entry.index <= synced && (entry.index <= unwanted || self.cache_bytes > CACHE_BYTES)
+            entry.index <= synced
+                && (entry.index <= unwanted || self.cache_bytes > self.max_cache_bytes)
         }) {
             self.cache_bytes -= size_bytes(&entry);
         }
         if self.cache.is_empty() {
             self.cache.shrink_to(64);
         }
+    }
+
+    pub fn has_cached_entries(&self) -> bool {
+        !self.cache.is_empty()
     }
 
     /// Resets the limit on reads from disk, for the next turn.

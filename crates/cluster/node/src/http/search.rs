@@ -8,6 +8,7 @@ use axum::extract::State;
 use futures::{StreamExt, stream};
 use serde_json::{Map, Value, json};
 use snapdex_query::Body;
+use snapdex_query::limits::MAX_RESPONSE_BYTES;
 use snapdex_schema::{ErrorKind, Result};
 
 use super::request::{HandlerResult, HttpError, HttpRequest, all_shards};
@@ -65,6 +66,12 @@ pub async fn multi_search(State(node): State<Arc<Node>>, mut call: HttpRequest) 
     let mut responses = stream::iter(searches).map(one).buffered(MAX_CONCURRENT_SEARCHES);
     let mut json = String::new();
     while let Some(response) = responses.next().await {
+        if json.len() + response.len() > MAX_RESPONSE_BYTES {
+            return Err(HttpError::from(ErrorKind::Invalid.because(format!(
+                "the responses of this _msearch are over the limit of {MAX_RESPONSE_BYTES} bytes \
+                 together; send fewer searches in one request"
+            ))));
+        }
         json.push_str(if json.is_empty() { "" } else { "," });
         json.push_str(&response);
         // Searches that are refused never wait. The memory budget is checked only at a wait.

@@ -20,7 +20,6 @@ use tokio::time::sleep;
 
 use super::request::ParsedIndexRequest;
 
-const ROOM_BYTES_PER_CORE: usize = 32 << 20;
 /// The estimated size of a context's request, and of each of its views.
 const REQUEST_BYTES: usize = 64 << 10;
 const VIEW_BYTES: usize = 1 << 10;
@@ -56,8 +55,8 @@ impl SearchContextId {
 }
 
 impl SearchContexts {
-    pub fn new(cores: usize) -> SearchContexts {
-        SearchContexts(Mutex::new(SearchContextTable::new(ROOM_BYTES_PER_CORE * cores)))
+    pub fn new(room_bytes: usize) -> SearchContexts {
+        SearchContexts(Mutex::new(SearchContextTable::new(room_bytes)))
     }
 
     /// Keeps a context, if there is room.

@@ -26,6 +26,7 @@ use super::request::{ParsedIndexRequest, Response};
 use super::{Deadline, out_of_memory, root};
 use crate::database::DatabaseClient;
 use crate::lease::SearchHorizonLease;
+use crate::memory::governor::ResizableMemory;
 use crate::metrics::Metrics;
 use crate::shards::LocalReplicas;
 
@@ -78,7 +79,7 @@ impl Coordinator {
             map,
             lease: SearchHorizonLease::default(),
             admission: AdmissionControl::new(resources.cores),
-            request_memory: MemoryBudget::new(resources.request_bytes / 2),
+            request_memory: MemoryBudget::new(resources.memory.request_bytes / 2),
             leaves,
             restarts: metrics.restarts.clone(),
         })
@@ -111,6 +112,14 @@ impl Coordinator {
     /// The budget for executing searches on this node's replicas.
     pub fn execution_memory(&self) -> &MemoryBudget {
         self.leaves.local.scheduler.memory()
+    }
+
+    /// What the memory's governor may resize.
+    pub fn resizable_memory(&self) -> ResizableMemory {
+        ResizableMemory {
+            caches: self.leaves.local.shared.caches.clone(),
+            requests: [self.request_memory.clone(), self.execution_memory().clone()],
+        }
     }
 
     /// Exchanges load reports and expires search contexts. It never returns.

@@ -25,6 +25,7 @@ use super::leaf_messages::{
     AttemptId, LeafError, LeafRequest, LeafResponse, LeafWork, RemoteLeafRequest,
 };
 use super::scheduler::{Scheduler, SearchPriority};
+use crate::memory::MemoryShares;
 use crate::metrics::SearchStageTimings;
 use crate::shards::LocalReplicas;
 
@@ -35,10 +36,10 @@ const CATCH_UP_TIMEOUT: Duration = Duration::from_millis(250);
 #[derive(Clone, Copy)]
 pub struct SearchResources {
     pub cores: usize,
-    pub cache_bytes: usize,
-    /// Half is for requests and responses, and half for executing searches. They are kept apart so
-    /// that clients who send or read slowly cannot stop the searches of other nodes.
-    pub request_bytes: usize,
+    /// Of the requests' share, half is for requests and responses, and half for executing searches.
+    /// They are kept apart so that clients who send or read slowly cannot stop the searches of other
+    /// nodes.
+    pub memory: MemoryShares,
 }
 
 /// Runs searches over this node's replicas.
@@ -59,14 +60,15 @@ impl Leaf {
         resources: SearchResources,
         stages: SearchStageTimings,
     ) -> std::io::Result<Self> {
-        let SearchResources { cores, cache_bytes, request_bytes } = resources;
+        let SearchResources { cores, memory } = resources;
+        let MemoryShares { cache_bytes: entry_bytes, ordinal_bytes, request_bytes, .. } = memory;
         // One search's groups may take a quarter of what all running searches may.
         let group_bytes = request_bytes / 8;
-        let limits = CacheLimits { entry_bytes: cache_bytes, group_bytes, ..Default::default() };
+        let limits = CacheLimits { entry_bytes, ordinal_bytes, group_bytes, ..Default::default() };
         let shared = SharedLeafResources {
             caches: Arc::new(SearchCaches::new(limits)),
             parse_cache: AggregationParseCache::default(),
-            contexts: SearchContexts::new(cores),
+            contexts: SearchContexts::new(memory.context_bytes),
             stages,
         };
         Ok(Leaf {

@@ -42,6 +42,6 @@ pub use replica_selection::tests::{LoadSpread, spread};
 /// The error for a request that a memory budget has refused.
 pub fn out_of_memory(refusal: snapdex_runtime::memory::BudgetExceeded) -> snapdex_schema::Error {
     snapdex_schema::ErrorKind::Overloaded.because(format!(
-        "{refusal}; try again shortly, ask for less, or raise the node's --request-memory"
+        "{refusal}; try again shortly, ask for less, or raise the node's --memory or --request-memory"
     ))
 }

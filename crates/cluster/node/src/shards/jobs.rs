@@ -1,26 +1,38 @@
-//! Limits on the cores that the replicas' background jobs may use.
+//! Limits on the cores, memory and disk space that the replicas' background jobs may use.
 //!
 //! Writes wait for seals, so those run at once. Nothing waits for a merge or a cleanup, so together
 //! they get a third of the cores, and searches keep the rest. If a third is not a whole number, a
 //! slot stays idle for a while after each job.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use snapdex_disk::DiskMonitor;
 use snapdex_index::{BackgroundJob, FinishedJob};
 use snapdex_runtime::priority::in_background;
-use tokio::sync::Semaphore;
-use tokio::time::sleep;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::{sleep, timeout};
+
+use super::merge_space::MergeSpace;
 
 const CORES_PER_MERGE: usize = 3;
 const MAX_PAUSE: Duration = Duration::from_secs(60);
+/// The heap that a merge takes for each doc of its inputs, at its peak.
+const MERGE_BYTES_PER_DOC: usize = 16;
+/// How often a merge's reservation is reduced by what it has written.
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The slots for each kind of job. They are apart so that a long merge cannot hold up a seal.
 #[derive(Clone)]
 pub struct JobPools {
     pub checkpoints: JobPool,
     pub merges: JobPool,
+    pub merge_space: MergeSpace,
+    /// The most docs that the running merges may have among them, for want of memory.
+    pub max_merge_docs: u32,
+    free_merge_docs: Arc<Semaphore>,
 }
 
 /// Runs a few jobs at once, each on a thread of its own.
@@ -33,7 +45,7 @@ pub struct JobPool {
 }
 
 impl JobPools {
-    pub fn new(cores: usize) -> JobPools {
+    pub fn new(cores: usize, merge_bytes: usize, disk: DiskMonitor) -> JobPools {
         let slots = |count, pause_ratio| JobPool {
             count,
             free: Arc::new(Semaphore::new(count)),
@@ -41,7 +53,35 @@ impl JobPools {
         };
         let merges = cores.div_ceil(CORES_PER_MERGE);
         let pause_ratio = (merges * CORES_PER_MERGE - cores) as f64 / cores as f64;
-        JobPools { checkpoints: slots(cores.max(2), 0.0), merges: slots(merges, pause_ratio) }
+        let max_merge_docs = (merge_bytes / MERGE_BYTES_PER_DOC).try_into().unwrap_or(u32::MAX);
+        JobPools {
+            checkpoints: slots(cores.max(2), 0.0),
+            merges: slots(merges, pause_ratio),
+            merge_space: MergeSpace::new(disk),
+            max_merge_docs,
+            free_merge_docs: Arc::new(Semaphore::new(max_merge_docs as usize)),
+        }
+    }
+
+    /// Runs a merge once it has a slot, memory and disk space. The space that it was planned for may
+    /// have been taken while it waited. It is then abandoned, and its replica plans a smaller one.
+    pub async fn merge(self, job: BackgroundJob) -> Result<FinishedJob> {
+        // Deleting merged segments makes the room that others need, so it waits for none of them.
+        let Some(needs) = job.merge_needs() else { return self.checkpoints.run(job).await };
+        let docs = needs.docs.min(self.max_merge_docs.into()) as u32;
+        let _memory = self.free_merge_docs.acquire_many(docs).await?;
+        let slot = self.merges.free.clone().acquire_owned().await?;
+        let Some(mut space) = self.merge_space.reserve(needs.disk_bytes, |room| needs.fit(room))
+        else {
+            return Ok(job.abandon());
+        };
+        let mut running = pin!(self.merges.run_in(slot, job));
+        loop {
+            match timeout(PROGRESS_INTERVAL, &mut running).await {
+                Ok(done) => return done,
+                Err(_) => space.shrink_to(needs.unwritten_bytes()),
+            }
+        }
     }
 }
 
@@ -52,7 +92,10 @@ impl JobPool {
     }
 
     pub async fn run(self, job: BackgroundJob) -> Result<FinishedJob> {
-        let slot = self.free.acquire_owned().await?;
+        self.run_in(self.free.clone().acquire_owned().await?, job).await
+    }
+
+    async fn run_in(&self, slot: OwnedSemaphorePermit, job: BackgroundJob) -> Result<FinishedJob> {
         let began = Instant::now();
         let done = in_background("job", || job.run()).await?;
         let pause = began.elapsed().mul_f64(self.pause_ratio).min(MAX_PAUSE);

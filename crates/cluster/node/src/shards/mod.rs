@@ -11,6 +11,7 @@ mod feed;
 mod feed_silence;
 mod input_batching;
 mod jobs;
+mod merge_space;
 mod published_state;
 mod replica_handle;
 mod tail_budget;
@@ -40,6 +41,7 @@ use self::jobs::JobPools;
 pub use self::replica_handle::ReplicaHandle;
 use self::tail_budget::TailMemoryBudget;
 use crate::database::DatabaseClient;
+use crate::memory::MemoryShares;
 use crate::raft_group_helpers;
 use crate::witness::Witness;
 
@@ -68,6 +70,19 @@ pub struct LocalReplicas {
     opened: watch::Sender<()>,
 }
 
+/// The cores, memory and disk space that a node's replicas share.
+pub struct ReplicaResources {
+    job_pools: JobPools,
+    tails: TailMemoryBudget,
+}
+
+impl ReplicaResources {
+    pub fn new(cores: usize, memory: &MemoryShares, disk: &DiskMonitor) -> Self {
+        let job_pools = JobPools::new(cores, memory.merge_bytes, disk.clone());
+        ReplicaResources { job_pools, tails: TailMemoryBudget::new(memory.tail_bytes) }
+    }
+}
+
 impl LocalReplicas {
     pub fn new(
         dir: PathBuf,
@@ -76,15 +91,14 @@ impl LocalReplicas {
         consensus: Consensus,
         network: Network,
         database: DatabaseClient,
-        cores: usize,
+        ReplicaResources { job_pools, tails }: ReplicaResources,
     ) -> Self {
-        let job_pools = JobPools::new(cores);
         let cleanup = watch::Sender::default();
         let boot = BootId(rand::random());
         let feed = FeedDispatcher::default();
         let open = RwLock::default();
         let opened = watch::Sender::new(());
-        let (searched, tails) = Default::default();
+        let searched = Arc::default();
         LocalReplicas {
             dir,
             me,

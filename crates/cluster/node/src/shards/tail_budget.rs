@@ -1,29 +1,48 @@
 //! The memory budget for the replicas' tails.
 //!
 //! A tail takes eight times the bytes of a segment, all on the heap. With a fixed size for each, a
-//! node that receives rows for dozens of replicas at once would use gigabytes. So they share one
-//! budget.
+//! node that receives rows for dozens of replicas at once would use gigabytes. So the replicas that
+//! are being written to share one budget equally.
 
 use std::sync::Arc;
 
 use snapdex_index::ReplicaSizeThresholds;
 
-/// The total size of all tails at which they are due to be sealed.
-const NODE_BYTES: usize = 256 << 20;
+/// Smaller tails would make too many small segments. A replica with less than this is not counted.
+const MIN_BYTES: usize = 256 << 10;
 
-/// Smaller tails would make too many small segments.
-const MIN_BYTES: usize = 4 << 20;
+/// A handle on the shared budget. The node keeps one, and each replica has a clone.
+#[derive(Clone)]
+pub struct TailMemoryBudget {
+    shared: Arc<SharedTailBudget>,
+    counted: Option<Arc<()>>,
+}
 
-/// A handle on the shared budget. The node keeps one, which does not count, and each replica has a
-/// clone.
-#[derive(Clone, Default)]
-pub struct TailMemoryBudget(Arc<()>);
+struct SharedTailBudget {
+    /// The total size of all tails at which they are due to be sealed.
+    node_bytes: usize,
+    /// Each replica that is counted has a clone.
+    counter: Arc<()>,
+}
 
 impl TailMemoryBudget {
+    pub fn new(node_bytes: usize) -> Self {
+        let shared = Arc::new(SharedTailBudget { node_bytes, counter: Arc::default() });
+        TailMemoryBudget { shared, counted: None }
+    }
+
+    /// Records how much this handle's replica holds in tails.
+    pub fn set_unsealed(&mut self, bytes: usize) {
+        if (bytes >= MIN_BYTES) != self.counted.is_some() {
+            self.counted = (bytes >= MIN_BYTES).then(|| self.shared.counter.clone());
+        }
+    }
+
     /// The size at which a replica should now seal its tail.
     pub fn bytes(&self) -> usize {
-        let replicas = Arc::strong_count(&self.0) - 1;
-        (NODE_BYTES / replicas.max(1)).clamp(MIN_BYTES, ReplicaSizeThresholds::default().tail_bytes)
+        let replicas = Arc::strong_count(&self.shared.counter) - 1;
+        let max_bytes = ReplicaSizeThresholds::default().tail_bytes;
+        (self.shared.node_bytes / replicas.max(1)).clamp(MIN_BYTES, max_bytes)
     }
 }
 
@@ -32,10 +51,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_share_shrinks_while_there_are_many_replicas() {
-        let node = TailMemoryBudget::default();
-        let mut replicas = vec![node.clone(); 32];
+    fn a_share_shrinks_while_many_replicas_are_written_to() {
+        const NODE_BYTES: usize = 64 << 20;
+        let node = TailMemoryBudget::new(NODE_BYTES);
+        let mut replicas = vec![node.clone(); 600];
+        replicas[..32].iter_mut().for_each(|replica| replica.set_unsealed(1 << 20));
         assert_eq!(replicas[0].bytes(), NODE_BYTES / 32);
+        replicas[16..].iter_mut().for_each(|replica| replica.set_unsealed(0));
+        assert_eq!(replicas[0].bytes(), NODE_BYTES / 16);
         replicas.truncate(1);
         assert_eq!(replicas[0].bytes(), ReplicaSizeThresholds::default().tail_bytes);
     }

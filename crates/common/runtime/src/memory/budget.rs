@@ -26,7 +26,7 @@ const GRANULE_BYTES: usize = 64 << 10;
 pub struct MemoryBudget(Arc<BudgetCounters>);
 
 struct BudgetCounters {
-    limit_bytes: usize,
+    limit_bytes: AtomicUsize,
     reserved_bytes: AtomicUsize,
 }
 
@@ -47,12 +47,18 @@ pub struct BudgetExceeded {
 impl MemoryBudget {
     /// An empty budget.
     pub fn new(limit_bytes: usize) -> Self {
+        let limit_bytes = AtomicUsize::new(limit_bytes);
         MemoryBudget(Arc::new(BudgetCounters { limit_bytes, reserved_bytes: AtomicUsize::new(0) }))
+    }
+
+    /// Changes the limit. A request that holds too much for the new one is refused when it grows.
+    pub fn set_limit(&self, limit_bytes: usize) {
+        self.0.limit_bytes.store(limit_bytes, Relaxed);
     }
 
     /// The most that one request may hold, when it is alone.
     pub fn max_request_bytes(&self) -> usize {
-        self.0.limit_bytes / 2
+        self.0.limit_bytes.load(Relaxed) / 2
     }
 
     /// What all requests hold now.
@@ -97,7 +103,8 @@ impl Reservation {
         if wanted_bytes == self.bytes {
             return Ok(());
         }
-        let BudgetCounters { limit_bytes, ref reserved_bytes } = *self.budget.0;
+        let BudgetCounters { limit_bytes, reserved_bytes } = &*self.budget.0;
+        let limit_bytes = limit_bytes.load(Relaxed);
         let update = |reserved: usize| {
             let total = (reserved - self.bytes).saturating_add(wanted_bytes);
             let free = limit_bytes.saturating_sub(total);

@@ -20,7 +20,7 @@ use parking_lot::{Condvar, Mutex};
 use tokio::runtime::{Builder, Handle, Runtime};
 
 pub use self::allocator::{
-    AllocationMeter, Allocator, charge_received, flush_thread_cache, uncharged,
+    AllocationMeter, Allocator, charge_received, flush_thread_cache, release_free_pages, uncharged,
 };
 pub use self::budget::{BudgetExceeded, MemoryBudget, Reservation};
 
@@ -39,6 +39,14 @@ pub fn machine_bytes() -> u64 {
     let groups = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
     let limits = limit_files(&groups).filter_map(|file| std::fs::read_to_string(file).ok());
     limits.filter_map(|limit| limit.trim().parse().ok()).fold(machine, u64::min)
+}
+
+/// The memory that this process has resident.
+pub fn resident_bytes() -> io::Result<usize> {
+    let status = std::fs::read_to_string("/proc/self/status")?;
+    let size = status.lines().find_map(|line| line.strip_prefix("VmRSS:")?.strip_suffix("kB"));
+    let kibibytes = size.and_then(|size| size.trim().parse::<usize>().ok());
+    Ok(kibibytes.ok_or(io::ErrorKind::InvalidData)? << 10)
 }
 
 /// The files with the memory limits of some control groups, of either version, and of their ancestors.

@@ -13,9 +13,11 @@
 //!
 //! There is no clock here. Each of the node's regular calls for a checkpoint is one *tick*.
 
+mod room;
 mod tiered_merge;
 mod version_counts;
 
+pub use self::room::{MergeNeeds, MergeRoom};
 use self::tiered_merge::{BUILDING, BUSY, HISTORY, IDLE, MergeThresholds};
 pub use self::version_counts::{OutputVersionKinds, VersionCounts, VersionKind};
 use crate::folder::FileId;
@@ -184,7 +186,7 @@ impl MergePolicy {
         }
         let may_rewrite = |run: &[usize]| is_in_turn(run) && has_room(run);
         let merge = |kind, thresholds| {
-            merge(segments, kind, segment_docs, thresholds).filter(|it| may_rewrite(it))
+            merge(segments, kind, segment_docs, thresholds, &has_room).filter(|it| is_in_turn(it))
         };
         if is_building {
             return VersionKind::ALL.into_iter().find_map(|kind| merge(kind, BUILDING));
@@ -250,10 +252,13 @@ fn merge(
     kind: VersionKind,
     segment_docs: u32,
     thresholds: MergeThresholds,
+    has_room: impl Fn(&[usize]) -> bool,
 ) -> Option<Vec<usize>> {
     let places = places(segments, |(_, version_counts)| version_counts.kind() == kind);
     let sizes: Vec<u32> = places.iter().map(|&at| segments[at].1.count(kind) as u32).collect();
-    Some(places[tiered_merge::choose_merge(&sizes, segment_docs, thresholds)?].to_vec())
+    let run =
+        tiered_merge::choose_merge(&sizes, segment_docs, thresholds, |run| has_room(&places[run]))?;
+    Some(places[run].to_vec())
 }
 
 /// The segments to rewrite together with the one at `place`. If writes have left much waste in it,

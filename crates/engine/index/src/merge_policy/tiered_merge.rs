@@ -45,11 +45,13 @@ const LARGE_DOCS: u64 = 1 << 20;
 /// The most inputs to one merge.
 const MAX_MERGE_INPUTS: usize = 16;
 
-/// The run to merge next, given the number of docs in each segment, oldest first.
+/// The run to merge next, given the number of docs in each segment, oldest first. Runs for which
+/// the disk has no room are passed over.
 pub fn choose_merge(
     sizes: &[u32],
     segment_docs: u32,
     thresholds: MergeThresholds,
+    has_room: impl Fn(Range<usize>) -> bool,
 ) -> Option<Range<usize>> {
     let total = |run: &Range<usize>| sizes[run.clone()].iter().map(|&n| u64::from(n)).sum::<u64>();
     // A segment with only side records has no docs, and counts as having one.
@@ -61,7 +63,7 @@ pub fn choose_merge(
         .flat_map(|start| {
             (start + 2..=sizes.len().min(start + MAX_MERGE_INPUTS)).map(move |end| start..end)
         })
-        .filter(|run| total(run) <= u64::from(segment_docs));
+        .filter(|run| total(run) <= u64::from(segment_docs) && has_room(run.clone()));
     let crowded =
         sizes.iter().filter(|&&docs| docs <= segment_docs / 2).count() > thresholds.segments;
     let most_skew =
@@ -86,7 +88,7 @@ mod tests {
         for docs in seals {
             sizes.push(docs);
             sealed += f64::from(docs);
-            while let Some(run) = choose_merge(&sizes, CAP, thresholds) {
+            while let Some(run) = choose_merge(&sizes, CAP, thresholds, |_| true) {
                 let merged: u32 = sizes[run.clone()].iter().sum();
                 assert!(merged <= CAP);
                 rewritten += f64::from(merged);
@@ -114,20 +116,37 @@ mod tests {
 
     #[test]
     fn a_large_segment_is_not_rewritten_for_the_sake_of_small_ones() {
-        assert_eq!(choose_merge(&[5_000_000, 900, 1000, 1100], CAP, HISTORY), None);
-        assert_eq!(choose_merge(&[5_000_000, 900, 1000, 1100, 950], CAP, HISTORY), Some(1..5));
-        assert_eq!(choose_merge(&[5_000_000, 900_000], CAP, IDLE), None);
-        assert_eq!(choose_merge(&[5_000_000, 2_000_000], CAP, IDLE), Some(0..2));
-        assert_eq!(choose_merge(&[5_000_000, 2_000_000], CAP, BUSY), None);
+        assert_eq!(choose_merge(&[5_000_000, 900, 1000, 1100], CAP, HISTORY, |_| true), None);
+        assert_eq!(
+            choose_merge(&[5_000_000, 900, 1000, 1100, 950], CAP, HISTORY, |_| true),
+            Some(1..5)
+        );
+        assert_eq!(choose_merge(&[5_000_000, 900_000], CAP, IDLE, |_| true), None);
+        assert_eq!(choose_merge(&[5_000_000, 2_000_000], CAP, IDLE, |_| true), Some(0..2));
+        assert_eq!(choose_merge(&[5_000_000, 2_000_000], CAP, BUSY, |_| true), None);
     }
 
     #[test]
     fn small_segments_are_not_merged_first_among_themselves() {
-        assert_eq!(choose_merge(&[5_000_000, 400_000, 100_000, 100_000], CAP, BUSY), Some(1..4));
+        assert_eq!(
+            choose_merge(&[5_000_000, 400_000, 100_000, 100_000], CAP, BUSY, |_| true),
+            Some(1..4)
+        );
+    }
+
+    #[test]
+    fn a_smaller_merge_is_chosen_when_space_is_short() {
+        let sizes = [900, 1000, 1100, 950];
+        let choose =
+            |room| choose_merge(&sizes, CAP, IDLE, |run| sizes[run].iter().sum::<u32>() <= room);
+        assert_eq!(
+            [4000, 3000, 1900, 1000].map(choose),
+            [Some(0..4), Some(0..3), Some(0..2), None]
+        );
     }
 
     #[test]
     fn segments_without_docs_are_merged_too() {
-        assert_eq!(choose_merge(&[0, 0, 0, 0], CAP, HISTORY), Some(0..4));
+        assert_eq!(choose_merge(&[0, 0, 0, 0], CAP, HISTORY, |_| true), Some(0..4));
     }
 }

@@ -132,6 +132,13 @@ impl SearchCaches {
         IndexCacheHandle { caches: self, index, is_enabled }
     }
 
+    /// Changes the most memory for all cache entries, and evicts those that no longer fit.
+    pub fn set_entry_bytes(&self, entry_bytes: usize) {
+        if self.entries.capacity() != entry_bytes as u64 {
+            self.entries.set_capacity(entry_bytes as u64);
+        }
+    }
+
     /// The current statistics.
     pub fn report(&self) -> CacheStatistics {
         CacheStatistics {

@@ -116,10 +116,13 @@ impl TestCluster {
             dir.path().join("node"),
             snapdex_node::run(snapdex_node::Config {
                 cores: 4,
-                cache_bytes: 1 << 24,
-                segment_bytes: 1 << 30,
-                request_bytes: 1 << 28,
-                change_memory_bytes: 1 << 30,
+                memory: snapdex_node::MemoryShares {
+                    process_bytes: None,
+                    cache_bytes: 1 << 24,
+                    request_bytes: 1 << 28,
+                    change_bytes: 1 << 30,
+                    ..snapdex_node::MemoryShares::of(8 << 30, 2)
+                },
                 max_connections: 1024,
                 bookmark: Default::default(),
                 join: Vec::new(),

@@ -18,7 +18,7 @@ use futures::future::{BoxFuture, OptionFuture};
 use rand::seq::IteratorRandom;
 use snapdex_consensus::{Entry, Event, Events, Group};
 use snapdex_disk::DiskMonitor;
-use snapdex_index::{BackgroundJob, CleanupMode, FinishedJob, IndexError, LongStepRunner, Replica};
+use snapdex_index::{CleanupMode, FinishedJob, IndexError, LongStepRunner, Replica};
 use snapdex_mvcc::{ChangeBatch, FeedBatch, FeedCursor, Position, ShardId};
 use snapdex_protocol::MemberId;
 use snapdex_protocol::map::{ClusterMap, ReplicaGroup};
@@ -34,7 +34,7 @@ use self::repair::RepairBackoff;
 use super::feed::{EmptyFeedRange, FeedInbox};
 use super::feed_silence::FeedSilence;
 use super::input_batching::{LatestSearchedPosition, LingerTimer, ReplicaWaker};
-use super::jobs::{JobPool, JobPools};
+use super::jobs::JobPools;
 use super::published_state::{CleanupPhase, PublishedReplicaState};
 use super::replica_handle::{ForecastRequest, ReplicaHandle};
 use super::tail_budget::TailMemoryBudget;
@@ -253,6 +253,7 @@ impl ReplicaDriver {
             if self.replica.seal_is_due() {
                 self.start_checkpoint();
             }
+            self.node.tails.set_unsealed(self.replica.unsealed_bytes());
             self.publish();
         }
     }
@@ -484,18 +485,19 @@ impl ReplicaDriver {
         if self.may_write()
             && let Some(job) = self.replica.start_checkpoint()
         {
-            self.spawn(job, self.node.job_pools.checkpoints.clone());
+            self.jobs.spawn(self.node.job_pools.checkpoints.clone().run(job));
         }
     }
 
     /// Cleanups are merges too.
     fn start_merge(&mut self) {
         self.apply_setting();
-        self.replica.set_room(self.node.disk.room_bytes());
+        self.replica.set_room(self.node.job_pools.merge_space.room());
+        self.replica.limit_segment_docs(self.node.job_pools.max_merge_docs);
         if self.may_write()
             && let Some(job) = self.replica.start_merge()
         {
-            self.spawn(job, self.node.job_pools.merges.clone());
+            self.jobs.spawn(self.node.job_pools.clone().merge(job));
         }
     }
 
@@ -534,10 +536,6 @@ impl ReplicaDriver {
             self.cleanup_phase,
             self.feed_trimmed,
         ));
-    }
-
-    fn spawn(&mut self, job: BackgroundJob, slots: JobPool) {
-        self.jobs.spawn(slots.run(job));
     }
 }
 

@@ -60,13 +60,14 @@ impl LoneReplica {
         let consensus = Consensus::open(&dir.join("log"), me, network.clone()).unwrap();
         let (group, events) = consensus.join(group_id(SHARD), &[me], 0, StartMode::New).unwrap();
         let feed = FeedDispatcher::default();
+        let disk = DiskMonitor::new(&folder, &cluster, me, &listener).unwrap();
         let node = ReplicaDependencies {
             me,
             map: watch::channel(Arc::default()).1,
             database: DatabaseClient::new(me, network, &Handle::current()),
-            disk: DiskMonitor::new(&folder, &cluster, me, &listener).unwrap(),
-            job_pools: JobPools::new(1),
-            tails: TailMemoryBudget::default(),
+            job_pools: JobPools::new(1, 1 << 30, disk.clone()),
+            disk,
+            tails: TailMemoryBudget::new(256 << 20),
             feed_time: feed.time.clone(),
             cleanup: watch::channel(CleanupStatus::default()).1,
             searched: Arc::default(),

@@ -1,0 +1,93 @@
+//! One limit on a node's memory.
+//!
+//! Every queue, buffer and cache has a *share*: the most that it may take, as a fraction of the
+//! limit. Few of them are ever full, so the shares are not set aside. Instead the [`governor`]
+//! measures the process, and gives the segments whatever the rest leaves at the moment:
+//!
+//! ```text
+//!   0                                                            target   alarm  limit
+//!   ├─ tails, merges, logs, open writers ─┼─ requests ─┼─ caches ─┼─ segments ─┼────┼────┤
+//!      cannot be taken back                 refused      evicted    evicted
+//!                                           last         second     first
+//! ```
+//!
+//! Measuring also covers what has no share, such as threads' stacks, the replicas' views and the
+//! allocator's overhead. See `journal/one-memory-budget.md`.
+
+pub mod governor;
+
+/// The smallest limit that a node can keep to.
+pub const MIN_MEMORY_BYTES: usize = 256 << 20;
+
+/// More cores serve more searches, whose results are worth keeping.
+const CACHE_BYTES_PER_CORE: usize = 512 << 20;
+const CONTEXT_BYTES_PER_CORE: usize = 32 << 20;
+/// What a connection holds while it reads a request's head, or writes a response.
+const CONNECTION_BYTES: usize = 64 << 10;
+
+/// The most memory that each part of a node may take.
+#[derive(Clone, Copy, Debug)]
+pub struct MemoryShares {
+    /// The limit on the whole process. It is `None` for a node that shares its process with others,
+    /// as in tests, where only the shares apply.
+    pub process_bytes: Option<usize>,
+    /// The segments' blocks.
+    pub segment_bytes: usize,
+    /// The entries of the search caches.
+    pub cache_bytes: usize,
+    /// The global ordinals.
+    pub ordinal_bytes: usize,
+    /// What leaves keep between the rounds of searches.
+    pub context_bytes: usize,
+    /// Searches in progress, with their requests and unread responses.
+    pub request_bytes: usize,
+    /// The changes of open writers.
+    pub change_bytes: usize,
+    /// The tails, when they are due to be sealed. A backlog may take five times as much.
+    pub tail_bytes: usize,
+    /// The merges that are running.
+    pub merge_bytes: usize,
+    /// The newest entries of the Raft logs. Raft's unread messages may take as much again.
+    pub log_bytes: usize,
+    /// The buffers of HTTP connections.
+    pub connection_bytes: usize,
+}
+
+impl MemoryShares {
+    /// The default shares of a node that has its process to itself.
+    pub fn of(limit_bytes: usize, cores: usize) -> MemoryShares {
+        MemoryShares {
+            process_bytes: Some(limit_bytes),
+            segment_bytes: limit_bytes,
+            cache_bytes: (limit_bytes / 7).min(CACHE_BYTES_PER_CORE * cores),
+            ordinal_bytes: (limit_bytes / 16).min(256 << 20),
+            context_bytes: (limit_bytes / 64).min(CONTEXT_BYTES_PER_CORE * cores),
+            request_bytes: (limit_bytes / 7 * 2).min(4 << 30),
+            change_bytes: limit_bytes / 7,
+            tail_bytes: (limit_bytes / 32).min(256 << 20),
+            merge_bytes: limit_bytes / 8,
+            log_bytes: (limit_bytes / 32).min(256 << 20),
+            connection_bytes: limit_bytes / 4,
+        }
+    }
+
+    pub(crate) fn max_connections(&self) -> usize {
+        self.connection_bytes / CONNECTION_BYTES
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn what_cannot_be_taken_back_fits_the_limit_even_if_it_is_all_full() {
+        for limit_bytes in [MIN_MEMORY_BYTES, 1 << 30, 28 << 30] {
+            let shares = MemoryShares::of(limit_bytes, 32);
+            let MemoryShares { change_bytes, tail_bytes, merge_bytes, log_bytes, .. } = shares;
+            // A large commit takes three times its changes while it is applied.
+            let writes = 3 * change_bytes + 5 * tail_bytes + merge_bytes + 2 * log_bytes;
+            assert!(writes + shares.ordinal_bytes + shares.context_bytes < limit_bytes / 8 * 7);
+        }
+    }
+}
