@@ -17,6 +17,9 @@ use crate::DiskMonitor;
 
 /// For the whole process: about 28 GB an hour.
 const BYTES_PER_SECOND: f64 = 8e6;
+/// A smaller file is charged as this much. Otherwise a node with hundreds of small indexes would read
+/// thousands of files per second.
+const MIN_FILE_BYTES: u64 = 256 << 10;
 const CHUNK_BYTES: usize = 512 << 10;
 /// The alignment that direct I/O requires of a buffer.
 const ALIGNMENT_BYTES: usize = 4096;
@@ -63,7 +66,7 @@ async fn verify(path: &Path) -> io::Result<()> {
     while reading.offset_bytes < reading.size_bytes {
         let before_bytes = reading.offset_bytes;
         reading = spawn_blocking(|| reading.advance()).await??;
-        let read_bytes = reading.offset_bytes - before_bytes;
+        let read_bytes = (reading.offset_bytes - before_bytes).max(MIN_FILE_BYTES);
         sleep(Duration::from_secs_f64(read_bytes as f64 / BYTES_PER_SECOND)).await;
     }
     match reading.found_sum == reading.sum.finalize().to_le_bytes() {
@@ -81,9 +84,11 @@ impl ChecksumReader {
     }
 
     fn advance(mut self) -> io::Result<ChecksumReader> {
-        let mut buffer = vec![0; CHUNK_BYTES + ALIGNMENT_BYTES];
+        let chunk_bytes =
+            CHUNK_BYTES.min((self.size_bytes as usize).next_multiple_of(ALIGNMENT_BYTES));
+        let mut buffer = vec![0; chunk_bytes + ALIGNMENT_BYTES];
         let start = buffer.as_ptr().align_offset(ALIGNMENT_BYTES);
-        let chunk = &mut buffer[start..][..CHUNK_BYTES];
+        let chunk = &mut buffer[start..][..chunk_bytes];
         let read = self.file.read_at(chunk, self.offset_bytes)?;
         if read == 0 {
             return Err(ErrorKind::UnexpectedEof.into());

@@ -292,6 +292,20 @@ impl Replica {
         self.unsealed_bytes() >= self.state.limits.unsealed_bytes
     }
 
+    /// How far the feed has moved since the last checkpoint, if there is nothing else to save and
+    /// nothing to clean up.
+    pub fn idle_positions(&self) -> Option<u64> {
+        let is_clean = |part_state: &Arc<PartWithVisibility>| {
+            let VersionCounts { pinned, removable, awaits_outcomes, .. } =
+                part_state.version_counts();
+            pinned + removable == 0 && !awaits_outcomes
+        };
+        let is_idle = self.log_index == self.durable.log_index
+            && self.has_durable_parts()
+            && self.state.part_states.iter().all(is_clean);
+        is_idle.then(|| self.received().0.saturating_sub(self.durable.outcomes.received().0))
+    }
+
     /// The last durable checkpoint. Its files exist until the next [`finish`](Self::finish).
     pub fn checkpoint(&self) -> Checkpoint {
         self.durable.checkpoint(&self.folder)

@@ -9,6 +9,7 @@ mod driver;
 mod early_ack;
 mod feed;
 mod feed_silence;
+mod idle_checkpoints;
 mod input_batching;
 mod jobs;
 mod merge_space;
@@ -36,6 +37,7 @@ use tokio_util::sync::CancellationToken;
 
 use self::driver::{ReplicaConfig, ReplicaDependencies, ReplicaDriver, repair};
 pub use self::feed::FeedDispatcher;
+use self::idle_checkpoints::IdleCheckpoints;
 use self::input_batching::LatestSearchedPosition;
 use self::jobs::JobPools;
 pub use self::replica_handle::ReplicaHandle;
@@ -59,6 +61,7 @@ pub struct LocalReplicas {
     database: DatabaseClient,
     pub job_pools: JobPools,
     tails: TailMemoryBudget,
+    idle_checkpoints: IdleCheckpoints,
     pub feed: FeedDispatcher,
     searched: Arc<LatestSearchedPosition>,
     /// What the database last said of cleanup.
@@ -109,6 +112,7 @@ impl LocalReplicas {
             database,
             job_pools,
             tails,
+            idle_checkpoints: IdleCheckpoints::default(),
             feed,
             searched,
             cleanup,
@@ -237,6 +241,7 @@ impl LocalReplicas {
             disk: self.disk.clone(),
             job_pools: self.job_pools.clone(),
             tails: self.tails.clone(),
+            idle_checkpoints: self.idle_checkpoints.clone(),
             feed_time: self.feed.time.clone(),
             cleanup: self.cleanup.subscribe(),
             searched: self.searched.clone(),

@@ -33,6 +33,7 @@ use tokio_util::sync::CancellationToken;
 use self::repair::RepairBackoff;
 use super::feed::{EmptyFeedRange, FeedInbox};
 use super::feed_silence::FeedSilence;
+use super::idle_checkpoints::IdleCheckpoints;
 use super::input_batching::{LatestSearchedPosition, LingerTimer, ReplicaWaker};
 use super::jobs::JobPools;
 use super::published_state::{CleanupPhase, PublishedReplicaState};
@@ -66,6 +67,7 @@ pub struct ReplicaDependencies {
     pub disk: DiskMonitor,
     pub job_pools: JobPools,
     pub tails: TailMemoryBudget,
+    pub idle_checkpoints: IdleCheckpoints,
     pub feed_time: Stopwatch,
     pub cleanup: watch::Receiver<CleanupStatus>,
     pub searched: Arc<LatestSearchedPosition>,
@@ -226,8 +228,10 @@ impl ReplicaDriver {
                 Some(done) = self.jobs.join_next() => self.finish(done)?,
                 _ = checkpoints.tick() => {
                     self.pass(&mut empty_range);
-                    self.start_checkpoint();
-                    self.start_merge();
+                    if !self.node.idle_checkpoints.skips(self.replica.idle_positions()) {
+                        self.start_checkpoint();
+                        self.start_merge();
+                    }
                 }
                 Some(request) = self.forecasts.recv() => {
                     self.pass(&mut empty_range);

@@ -68,6 +68,7 @@ impl LoneReplica {
             job_pools: JobPools::new(1, 1 << 30, disk.clone()),
             disk,
             tails: TailMemoryBudget::new(256 << 20),
+            idle_checkpoints: IdleCheckpoints::default(),
             feed_time: feed.time.clone(),
             cleanup: watch::channel(CleanupStatus::default()).1,
             searched: Arc::default(),
