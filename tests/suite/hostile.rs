@@ -16,7 +16,7 @@ const REQUEST_MEMORY_MIB: u64 = 128;
 const REQUEST_METRIC: &str = r#"snapdex_search_memory_bytes{for="requests"}"#;
 const EXECUTION_METRIC: &str = r#"snapdex_search_memory_bytes{for="execution"}"#;
 /// Its response takes about 3 MB.
-const LARGE_SEARCH: &str = r#"{"size": 10000}"#;
+pub const LARGE_SEARCH: &str = r#"{"size": 10000}"#;
 
 fn start() -> Result<Cluster> {
     let options = Cluster::options().nodes(1).stores(1).demo(10_000);
@@ -39,7 +39,7 @@ fn expect_service(cluster: &Cluster, raised: u64) -> Result<()> {
     sample_table::expect_prices(&cluster.http(0), raised)
 }
 
-fn peak_memory_mib(cluster: &Cluster) -> Result<u64> {
+pub fn peak_memory_mib(cluster: &Cluster) -> Result<u64> {
     let pid = cluster.process("node-1")?.pid()?;
     let status = std::fs::read_to_string(format!("/proc/{pid}/status"))?;
     let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).context("no peak")?;

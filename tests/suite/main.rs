@@ -23,6 +23,7 @@ mod lost_disks;
 mod lost_majorities;
 mod lost_maps;
 mod map_histories;
+mod memory;
 mod nodes;
 mod overload;
 mod postgres;
