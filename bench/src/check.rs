@@ -44,6 +44,8 @@ pub enum CheckedAnswerKind {
     Probe,
     /// A fresh search of a shard with dead versions, against the same shard clean.
     Twin,
+    /// A search at a pin, against its own answer when the node had other room for its index.
+    Repeated,
     /// A search of a peer that has caught up, against SQL.
     AtRest,
 }
@@ -170,6 +172,7 @@ impl CheckedAnswerKind {
             CheckedAnswerKind::Report => "reports",
             CheckedAnswerKind::ReportBySql => "reports_against_sql",
             CheckedAnswerKind::Twin => "searches_against_the_clean_shard",
+            CheckedAnswerKind::Repeated => "searches_repeated",
             CheckedAnswerKind::AtRest => "searches_at_rest",
             CheckedAnswerKind::Seller => "seller_searches",
             CheckedAnswerKind::SellerTotal => "seller_totals",
@@ -180,7 +183,10 @@ impl CheckedAnswerKind {
     fn is_scanned(self) -> bool {
         !matches!(
             self,
-            CheckedAnswerKind::SellerTotal | CheckedAnswerKind::Probe | CheckedAnswerKind::Twin
+            CheckedAnswerKind::SellerTotal
+                | CheckedAnswerKind::Probe
+                | CheckedAnswerKind::Twin
+                | CheckedAnswerKind::Repeated
         )
     }
 }

@@ -16,6 +16,7 @@ mod cleanup;
 mod core_assignment;
 mod full;
 mod hostile;
+mod memory;
 mod options;
 mod peak_search;
 mod percentiles;
@@ -102,6 +103,7 @@ fn run_through(
             performance_cliffs::run(options, seed, &mut report)?
         }
         (Scenario::Hostile, SystemName::Snapdex) => hostile::run(options, seed, &mut report)?,
+        (Scenario::Memory, SystemName::Snapdex) => memory::run(options, seed, &mut report)?,
         (Scenario::Varied, _) => varied::run(options, seed, &mut report)?,
         (Scenario::Text, _) => text::run(options, seed, &mut report)?,
         _ => run_script(options, seed, wrap, &mut report)?,

@@ -91,6 +91,18 @@ fn cliffs_runs() {
 }
 
 #[test]
+fn memory_runs() {
+    for (flags, figure) in
+        [("", "/room/25%/without_page_cache"), (" --node-memory 512", "/peak_mib")]
+    {
+        let report = run(&options(&format!("memory{flags}"))).unwrap();
+        let figures = last_line(&report);
+        assert!(report.exit_code() == 0 && figures["checked"].as_u64() > Some(0), "{report}");
+        assert!(figures.pointer(figure).and_then(Value::as_f64) > Some(0.0), "{report}");
+    }
+}
+
+#[test]
 fn dead_runs() {
     let report = run(&options("dead")).unwrap();
     let figures = last_line(&report);

@@ -59,6 +59,13 @@ pub fn resident_bytes(pid: u32) -> Result<[u64; 2]> {
     Ok([size_bytes(pid, "VmRSS:")?, size_bytes(pid, "RssAnon:")?])
 }
 
+/// What a process has read from disks, and not from the page cache.
+pub fn disk_read_bytes(pid: u32) -> Result<u64> {
+    let counts = read(pid, "io")?;
+    let bytes = counts.lines().find_map(|line| line.strip_prefix("read_bytes: "));
+    Ok(bytes.context("the kernel does not count reads")?.parse()?)
+}
+
 /// How many threads a process has.
 pub fn threads(pid: u32) -> Result<usize> {
     Ok(fs::read_dir(format!("/proc/{pid}/task"))?.count())

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::Result;
 use futures::future::try_join_all;
 use snapdex_larkspur::Catalogue;
-use snapdex_tests::{Cluster, Process, Role, built_binary};
+use snapdex_tests::{Cluster, Process};
 use tempfile::TempDir;
 use tokio::task::spawn_blocking;
 
@@ -17,7 +17,7 @@ use super::stage_result_files::{StageResultsFolder, now};
 use super::{build, load_driver, resource_monitor};
 use crate::options::{DriverRound, LoadStepSpec, Options};
 use crate::report::BenchmarkReport;
-use crate::system::RemoteCluster;
+use crate::system::{RemoteCluster, generate_rows};
 use crate::traffic::LoadDriverNumber;
 
 const NODES: usize = 4;
@@ -46,17 +46,8 @@ pub fn run(options: &Options, seed: u64, report: &mut BenchmarkReport) -> Result
 
 /// Starts a cluster, and then starts its stores again as the benchmark's own.
 fn start(options: &Options, seed: u64) -> Result<Cluster> {
-    let store = std::env::var("LARKSPUR_STORE")
-        .or_else(|_| built_binary("larkspur-store").map(|path| path.display().to_string()))?;
     let mut cluster = Cluster::options().nodes(NODES).under(&options.dir).start()?;
-    cluster.kill_all()?;
-    for process in cluster.processes_mut().iter_mut().filter(|each| each.role == Role::Store) {
-        let own = [store.clone(), format!("--rows={}", options.rows), format!("--seed={seed}")];
-        process.command.splice(..2, own);
-    }
-    cluster.processes().iter().try_for_each(|process| cluster.restart(&process.name))?;
-    cluster.wait_for_green()?;
-    Ok(cluster)
+    generate_rows(&mut cluster, options.rows, seed).map(|()| cluster)
 }
 
 async fn play(

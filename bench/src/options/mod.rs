@@ -29,9 +29,9 @@ pub struct Options {
     // measure the extension and its relay. See journal/postgres-commit-cost.md.
     #[arg(long, conflicts_with_all = ["system", "store_dir"])]
     pub(crate) postgres: bool,
-    /// How many listings to load. For dead it is 33000000 unless given, for text and wide 2000000, for cliffs 3000000, for hostile 1000000, and for report 200000
+    /// How many listings to load. For dead it is 33000000 unless given, for memory 50000000, for text and wide 2000000, for cliffs 3000000, for hostile 1000000, and for report 200000
     #[arg(long, value_name = "N", default_value_t = 10_000_000)]
-    #[arg(default_value_ifs = [("scenario", "dead", "33000000"), ("scenario", "report", "200000"), ("scenario", "wide", "2000000"), ("scenario", "text", "2000000"), ("scenario", "cliffs", "3000000"), ("scenario", "hostile", "1000000")])]
+    #[arg(default_value_ifs = [("scenario", "dead", "33000000"), ("scenario", "memory", "50000000"), ("scenario", "report", "200000"), ("scenario", "wide", "2000000"), ("scenario", "text", "2000000"), ("scenario", "cliffs", "3000000"), ("scenario", "hostile", "1000000")])]
     #[arg(value_parser = value_parser!(u64).range(20_000..=1 << 40))]
     pub(crate) rows: u64,
     /// Turn off the system's result caches
@@ -80,6 +80,9 @@ pub struct Options {
     /// Nodes in the cluster, for wide
     #[arg(long, value_name = "N", default_value_t = 40, value_parser = value_parser!(u16).range(4..=200))]
     pub(crate) nodes: u16,
+    /// The node's --memory, for memory. The run fails if the node takes more
+    #[arg(long, value_name = "MIB")]
+    pub(crate) node_memory: Option<u32>,
     /// Where to put the system's folder, which is deleted afterwards
     #[arg(long, value_name = "PATH", env = "SNAPDEX_BENCH_DIR")]
     #[arg(default_value_os_t = std::env::temp_dir())]
@@ -114,6 +117,8 @@ pub enum Scenario {
     Failover,
     /// The write mix, beside each kind of hostile client in turn: do commits suffer?
     Hostile,
+    /// One node with room for less and less of its index, or within --node-memory under writes
+    Memory,
     /// Many small nodes on one machine: what each costs when idle, under load, and when one fails
     Wide,
     /// The full-size target, in stages on a list of hosts, or a small rehearsal on this machine

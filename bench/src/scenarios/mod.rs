@@ -15,7 +15,7 @@ use anyhow::{Result, bail};
 use async_trait::async_trait;
 use serde_json::{Value, json};
 
-pub use self::slice::{FIRST_SHARE, shards_for};
+pub use self::slice::{FIRST_SHARE, WRITES_PER_SECOND, shards_for};
 use crate::core_assignment::CoreAssignment;
 use crate::options::{Options, Scenario, SliceMeasurement};
 use crate::peak_search::{self, StartingRate, TrialResult};

@@ -2,7 +2,8 @@
 //! have no equivalent.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::thread;
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -144,6 +145,29 @@ impl Snapdex {
             cluster.wait_for_green()
         };
         aside(restart).await
+    }
+
+    /// Kills a node, starts it again on `cores` with one more flag, and waits until it has caught up.
+    pub async fn restart_node_with(
+        &self,
+        node: usize,
+        cores: &[usize],
+        flag: Option<String>,
+    ) -> Result<()> {
+        let cluster = self.cluster.clone();
+        let cores = cores.to_vec();
+        let restart = move || {
+            let snapdex_tests::Process { name, command, .. } = cluster.nodes()[node];
+            cluster.kill(name)?;
+            pin_this_thread(&cores)?;
+            cluster.spawn(name, Command::new(&command[0]).args(&command[1..]).args(flag))?;
+            cluster.wait_for_green()
+        };
+        aside(restart).await
+    }
+
+    pub fn node_folder(&self, node: usize) -> PathBuf {
+        self.cluster.nodes()[node].dir.clone()
     }
 
     /// The size of the largest node's folder.

@@ -30,7 +30,7 @@ pub use self::opensearch::OpenSearch;
 pub use self::postgres::{Postgres, search as search_by_sql};
 pub use self::process_sandbox::ProcessSandbox;
 pub use self::remote_cluster::RemoteCluster;
-pub use self::snapdex::Snapdex;
+pub use self::snapdex::{Snapdex, generate_rows};
 pub use self::table::{IndexOptions, Table};
 
 /// The set-up that a scenario asks for.

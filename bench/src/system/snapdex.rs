@@ -13,7 +13,7 @@ use bytes::Bytes;
 use hyper::Method;
 use serde_json::{Value, json};
 use snapdex_tests::FaultShim;
-use snapdex_tests::{Cluster, Process, Role};
+use snapdex_tests::{Cluster, Process, Role, built_binary};
 use tempfile::TempDir;
 use tokio_postgres::Client;
 
@@ -75,6 +75,17 @@ impl Snapdex {
         })
     }
 
+    /// The same, with stores whose table of listings starts with generated rows.
+    pub fn start_generated(
+        options: &Options,
+        shape: ClusterTopology,
+        cores: &CoreAssignment,
+        seed: u64,
+    ) -> Result<Self> {
+        let prepare = |cluster: &mut Cluster| generate_rows(cluster, options.rows, seed);
+        Snapdex::start_with(options, shape, cores, None, prepare)
+    }
+
     /// The same, with a chance to `prepare` the cluster before its nodes are moved.
     pub(super) fn start_with(
         options: &Options,
@@ -127,6 +138,13 @@ impl Snapdex {
         self.session().await?.batch_execute(table.create).await?;
         self.create_index(table).await?;
         table.copy_to(&self.cluster.connection_string()).await
+    }
+
+    /// Creates and indexes the table whose rows the stores generate.
+    pub async fn index_generated(&self, table: &Table) -> Result<()> {
+        self.session().await?.batch_execute(table.create).await?;
+        self.create_index(table).await?;
+        wait_for_green(&self.http).await
     }
 
     /// Moves every node to `cores`.
@@ -293,6 +311,19 @@ pub async fn read_counters(http: &HttpClient) -> Result<NodeCounters> {
         live_versions: sum("snapdex_live_versions")?,
         dead_versions: sum("snapdex_dead_versions")?,
     })
+}
+
+/// Starts a cluster's processes again, with the benchmark's own stores in place of the usual ones.
+pub fn generate_rows(cluster: &mut Cluster, rows: u64, seed: u64) -> Result<()> {
+    let store = std::env::var("LARKSPUR_STORE")
+        .or_else(|_| built_binary("larkspur-store").map(|path| path.display().to_string()))?;
+    cluster.kill_all()?;
+    for process in cluster.processes_mut().iter_mut().filter(|each| each.role == Role::Store) {
+        let own = [store.clone(), format!("--rows={rows}"), format!("--seed={seed}")];
+        process.command.splice(..2, own);
+    }
+    cluster.processes().iter().try_for_each(|process| cluster.restart(&process.name))?;
+    cluster.wait_for_green()
 }
 
 /// Moves each store's folder to a new one under `parent`, and leaves a link in its place.
