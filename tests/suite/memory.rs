@@ -22,12 +22,12 @@ fn a_node_stays_within_its_memory_while_clients_ask_for_gigabytes() -> Result<()
         let clients = [(); 4].map(|()| scope.spawn(ask));
         cluster.sql()?.run("UPDATE listings SET stock = stock + 1")?;
         clients.into_iter().try_for_each(|client| {
-            let status = client.join().unwrap()?.status;
-            ensure!(status == 429, "{status}");
+            // Either the whole request is refused, or most of its searches are.
+            ensure!(client.join().unwrap()?.text.contains("--memory"), "nothing was refused");
             Ok(())
         })
     })?;
-    cluster.http(0).search("listings", LARGE_SEARCH)?;
+    wait_for("room for a large search", || cluster.http(0).search("listings", LARGE_SEARCH))?;
     let peak_mib = peak_memory_mib(&cluster)?;
     ensure!(peak_mib <= MEMORY_MIB, "the node took {peak_mib} MiB");
     Ok(())

@@ -58,26 +58,33 @@ pub async fn multi_search(State(node): State<Arc<Node>>, mut call: HttpRequest) 
                 respond(node, header.index.or(call.index.clone()).as_deref(), &body, deadline).await
             };
             match searching.await {
-                Ok(json) => format!(r#"{},"status":200}}"#, &json[..json.len() - 1]),
+                Ok(json) => [&json[..json.len() - 1], r#","status":200}"#].concat(),
                 Err(error) => HttpError::from(error).to_json(),
             }
         }
     };
     let mut responses = stream::iter(searches).map(one).buffered(MAX_CONCURRENT_SEARCHES);
-    let mut json = String::new();
+    let mut answered = Vec::new();
+    let mut size_bytes = 0;
     while let Some(response) = responses.next().await {
-        if json.len() + response.len() > MAX_RESPONSE_BYTES {
+        size_bytes += response.len() + ",".len();
+        if size_bytes > MAX_RESPONSE_BYTES {
             return Err(HttpError::from(ErrorKind::Invalid.because(format!(
                 "the responses of this _msearch are over the limit of {MAX_RESPONSE_BYTES} bytes \
                  together; send fewer searches in one request"
             ))));
         }
-        json.push_str(if json.is_empty() { "" } else { "," });
-        json.push_str(&response);
+        answered.push(response);
         // Searches that are refused never wait. The memory budget is checked only at a wait.
         tokio::task::yield_now().await;
     }
-    json.insert_str(0, &format!(r#"{{"took":{},"responses":["#, began.elapsed().as_millis()));
+    // A string that grew by doubling would hold up to three times its length while it moved.
+    let mut json = format!(r#"{{"took":{},"responses":["#, began.elapsed().as_millis());
+    json.reserve_exact(size_bytes + "]}".len());
+    for (number, response) in answered.into_iter().enumerate() {
+        json.push_str(if number == 0 { "" } else { "," });
+        json.push_str(&response);
+    }
     call.reply(json + "]}")
 }
 

@@ -80,8 +80,9 @@ impl Governor {
     fn adjust(&self, parts: &ResizableMemory) -> io::Result<Duration> {
         let mut resident = resident_bytes()?;
         let is_alarmed = resident > self.alarm_bytes;
-        if is_alarmed {
-            // Otherwise blocks would be evicted to make room for pages that are free already.
+        let usual_request_bytes = self.shares.request_bytes.min(self.target_bytes / 2);
+        if is_alarmed || self.divide(resident, parts.used()).requests < usual_request_bytes {
+            // Nothing should be evicted or refused to make room for pages that are free already.
             release_free_pages();
             resident = resident_bytes()?;
         }
