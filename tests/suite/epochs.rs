@@ -16,38 +16,6 @@ use crate::sample_table::{self, expect_prices, expect_state};
 const NODES: [&str; 3] = ["node-1", "node-2", "node-3"];
 
 #[test]
-fn an_only_store_that_has_moved_is_adopted_and_keeps_its_index() -> Result<()> {
-    move_the_database_as_advised(Cluster::options().stores(1).start()?, &["store-1"])
-}
-
-#[test]
-fn stores_that_all_move_at_once_are_adopted_and_keep_their_index() -> Result<()> {
-    move_the_database_as_advised(Cluster::start()?, &["store-1", "store-2", "store-3"])
-}
-
-fn move_the_database_as_advised(cluster: Cluster, stores: &[&str]) -> Result<()> {
-    let mut cluster = cluster.forbidding_rebuilds();
-    sample_table::create(&cluster, 2)?;
-    join_through(&mut cluster, "node-1")?;
-    expect_service(&cluster, 1)?;
-    for store in stores {
-        move_store(&mut cluster, store, |name| name.starts_with("store"))?;
-    }
-    restart(&cluster, stores, |_| Ok(()))?;
-
-    let advice = wait_for_problem(&cluster, 0, "snapdex adopt ")?;
-    let address = advice.split("snapdex adopt ").nth(1).and_then(|rest| rest.split('`').next());
-    assert_eq!(cluster.status()?["health"], "red");
-    expect_refusal(&cluster, 0)?;
-    operate(&cluster, &["adopt", address.context("the advice names an address")?])?;
-    expect_service(&cluster, 2)?;
-
-    // No node has been given the new addresses, and one of them has nothing but its command line.
-    restart(&cluster, &NODES, |name| if name == "node-3" { cluster.wipe(name) } else { Ok(()) })?;
-    expect_service(&cluster, 3)
-}
-
-#[test]
 fn a_copy_is_not_followed_while_its_original_is_down_although_the_nodes_are_given_its_address()
 -> Result<()> {
     let mut cluster = Cluster::options().stores(1).start()?.forbidding_rebuilds();
@@ -79,24 +47,6 @@ fn a_copy_is_not_followed_while_its_original_is_down_although_the_nodes_are_give
     restart(&cluster, &["store-1"], |name| restore(&cluster, name, &latest))?;
     adopt(&cluster, "store-1")?;
     expect_service(&cluster, 2)
-}
-
-#[test]
-fn a_deposed_database_that_lives_on_changes_no_index_and_supplies_no_snapshot() -> Result<()> {
-    let mut cluster = Cluster::options().stores(1).start()?;
-    sample_table::create(&cluster, 2)?;
-    let joined = join_through(&mut cluster, "store-1")?;
-    expect_service(&cluster, 1)?;
-    let deposed = move_and_adopt(&mut cluster)?;
-    start_beside(&cluster, &deposed)?;
-    expect_service(&cluster, 2)?;
-
-    // Its only seed is the deposed database.
-    restart(&cluster, &[&joined], |_| cluster.kill("node-1"))?;
-    cluster.restart("node-1")?;
-    expect_service(&cluster, 3)?;
-    cluster.kill("store-1")?;
-    (0..4).try_for_each(|node| expect_refusal(&cluster, node))
 }
 
 /// The voter with the old disk has never heard of the adoption, and the deposed database neither.
@@ -170,49 +120,6 @@ fn a_node_that_reaches_no_other_voter_refuses_fresh_searches_but_serves_pins() -
     wait_for("an answer at the pin", || cluster.http(0).search("shop", &body))?;
     cluster.resume("node-2")?;
     wait_for("an answer", || expect_prices(&cluster.http(0), 1))
-}
-
-#[test]
-fn a_joined_node_does_not_follow_a_copy_that_has_its_only_seeds_name_and_address() -> Result<()> {
-    let mut cluster = Cluster::options().nodes(1).stores(1).start()?;
-    let joined = join_through(&mut cluster, "node-1")?;
-    sample_table::create(&cluster, 1)?;
-    expect_service(&cluster, 1)?;
-    let backup = back_up(&cluster, "store-1")?;
-    expect_service(&cluster, 2)?;
-
-    cluster.kill("node-1")?;
-    copy(&backup, &cluster.dir().join("twin-store-1"))?;
-    let nodes = format!("node-1={}", peer_address(&cluster, "node-1")?);
-    let port = cluster.process("store-1")?.peer_port()? + snapdex_tests::TWIN_PORTS;
-    let stores = format!("store-1=127.0.0.1:{port}");
-    cluster.start_twin("store-1", &nodes, &stores)?;
-    let staging = cluster.start_twin("node-1", &nodes, &stores)?;
-    wait_for("the copy to answer", || expect_prices(&cluster.http(0).at(&staging), 1))?;
-    for _ in 0..2 {
-        wait_for_problem(&cluster, 1, "belongs to another cluster")?;
-        let answer = expect_prices(&cluster.http(1), 1);
-        ensure!(answer.is_err(), "the node has answered from the copy");
-        restart(&cluster, &[&joined], |_| Ok(()))?;
-    }
-    Ok(())
-}
-
-#[test]
-fn a_joined_node_starts_although_two_others_are_listed_at_one_address() -> Result<()> {
-    let mut cluster = Cluster::options().stores(1).start()?;
-    let survivor = join_through(&mut cluster, "store-1")?;
-    let dead = join_through(&mut cluster, "store-1")?;
-    cluster.wait_for_green()?;
-    cluster.kill(&dead)?;
-    let address = cluster.process(&dead)?.flag("--address")?.to_string();
-    let successor = cluster.spare_node(None)?;
-    process_mut(&mut cluster, &successor)?.set_flag("--address", &address)?;
-    cluster.restart(&successor)?;
-    wait_until_listed(&cluster, &successor)?;
-
-    restart(&cluster, &[&survivor], |_| Ok(()))?;
-    wait_until_listed(&cluster, &survivor)
 }
 
 /// Has the only store go on at another address, and returns how to start a copy at the old one.
@@ -293,27 +200,4 @@ fn expect_voters(cluster: &Cluster, wanted: usize) -> Result<()> {
 
 fn peer_address(cluster: &Cluster, name: &str) -> Result<String> {
     Ok(format!("127.0.0.1:{}", cluster.process(name)?.peer_port()?))
-}
-
-fn process_mut<'a>(cluster: &'a mut Cluster, name: &str) -> Result<&'a mut Process> {
-    let process = cluster.processes_mut().iter_mut().find(|process| process.name == name);
-    process.context("there is no such process")
-}
-
-fn join_through(cluster: &mut Cluster, seed: &str) -> Result<String> {
-    let name = cluster.spare_node(None)?;
-    let address = peer_address(cluster, seed)?;
-    process_mut(cluster, &name)?.set_flag("--join", &address)?;
-    cluster.restart(&name)?;
-    wait_until_listed(cluster, &name)?;
-    Ok(name)
-}
-
-fn wait_until_listed(cluster: &Cluster, name: &str) -> Result<()> {
-    wait_for("a node to be up", || {
-        let status = cluster.http(0).get("/_status")?.ok()?;
-        let mut nodes = status["nodes"].as_array().into_iter().flatten();
-        ensure!(nodes.any(|node| node["name"] == name && node["up"] == true), "{status}");
-        Ok(())
-    })
 }

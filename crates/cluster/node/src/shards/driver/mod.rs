@@ -18,7 +18,7 @@ use futures::future::{BoxFuture, OptionFuture};
 use rand::seq::IteratorRandom;
 use snapdex_consensus::{Entry, Event, Events, Group};
 use snapdex_disk::DiskMonitor;
-use snapdex_index::{BackgroundJob, CleanupMode, FinishedJob, IndexError, LongStepRunner, Replica};
+use snapdex_index::{CleanupMode, FinishedJob, IndexError, LongStepRunner, Replica};
 use snapdex_mvcc::{ChangeBatch, FeedBatch, FeedCursor, Position, ShardId};
 use snapdex_protocol::MemberId;
 use snapdex_protocol::map::{ClusterMap, ReplicaGroup};
@@ -33,8 +33,9 @@ use tokio_util::sync::CancellationToken;
 use self::repair::RepairBackoff;
 use super::feed::{EmptyFeedRange, FeedInbox};
 use super::feed_silence::FeedSilence;
+use super::idle_checkpoints::IdleCheckpoints;
 use super::input_batching::{LatestSearchedPosition, LingerTimer, ReplicaWaker};
-use super::jobs::{JobPool, JobPools};
+use super::jobs::JobPools;
 use super::published_state::{CleanupPhase, PublishedReplicaState};
 use super::replica_handle::{ForecastRequest, ReplicaHandle};
 use super::tail_budget::TailMemoryBudget;
@@ -66,6 +67,7 @@ pub struct ReplicaDependencies {
     pub disk: DiskMonitor,
     pub job_pools: JobPools,
     pub tails: TailMemoryBudget,
+    pub idle_checkpoints: IdleCheckpoints,
     pub feed_time: Stopwatch,
     pub cleanup: watch::Receiver<CleanupStatus>,
     pub searched: Arc<LatestSearchedPosition>,
@@ -226,8 +228,10 @@ impl ReplicaDriver {
                 Some(done) = self.jobs.join_next() => self.finish(done)?,
                 _ = checkpoints.tick() => {
                     self.pass(&mut empty_range);
-                    self.start_checkpoint();
-                    self.start_merge();
+                    if !self.node.idle_checkpoints.skips(self.replica.idle_positions()) {
+                        self.start_checkpoint();
+                        self.start_merge();
+                    }
                 }
                 Some(request) = self.forecasts.recv() => {
                     self.pass(&mut empty_range);
@@ -253,6 +257,7 @@ impl ReplicaDriver {
             if self.replica.seal_is_due() {
                 self.start_checkpoint();
             }
+            self.node.tails.set_unsealed(self.replica.unsealed_bytes());
             self.publish();
         }
     }
@@ -484,18 +489,19 @@ impl ReplicaDriver {
         if self.may_write()
             && let Some(job) = self.replica.start_checkpoint()
         {
-            self.spawn(job, self.node.job_pools.checkpoints.clone());
+            self.jobs.spawn(self.node.job_pools.checkpoints.clone().run(job));
         }
     }
 
     /// Cleanups are merges too.
     fn start_merge(&mut self) {
         self.apply_setting();
-        self.replica.set_room(self.node.disk.room_bytes());
+        self.replica.set_room(self.node.job_pools.merge_space.room());
+        self.replica.limit_segment_docs(self.node.job_pools.max_merge_docs);
         if self.may_write()
             && let Some(job) = self.replica.start_merge()
         {
-            self.spawn(job, self.node.job_pools.merges.clone());
+            self.jobs.spawn(self.node.job_pools.clone().merge(job));
         }
     }
 
@@ -534,10 +540,6 @@ impl ReplicaDriver {
             self.cleanup_phase,
             self.feed_trimmed,
         ));
-    }
-
-    fn spawn(&mut self, job: BackgroundJob, slots: JobPool) {
-        self.jobs.spawn(slots.run(job));
     }
 }
 
