@@ -4,7 +4,7 @@ use std::fs;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use snapdex_mvcc::Generation;
-use snapdex_protocol::to_node::ChangeMap;
+use snapdex_protocol::to_node::{ChangeMap, GenerationChange};
 use snapdex_protocol::{ClusterIdentity, Network};
 use snapdex_tests::{Cluster, wait_for};
 use tokio::runtime::Runtime;
@@ -49,19 +49,21 @@ fn skip_most_generations(cluster: &Cluster) -> Result<()> {
     let folder = tempfile::tempdir()?;
     let id = cluster.process("store-1")?.dir.join("data/snapdex/cluster-id");
     fs::copy(id, folder.path().join("cluster-id"))?;
-    store.identity = ClusterIdentity::open(folder.path(), &store, &store.stores[0], &[]);
+    store.identity = ClusterIdentity::open(folder.path(), &store, &store.stores[0]);
     let network = Network::new(&store);
-    let change = |change: ChangeMap| {
+    let change = |epoch, change| {
+        let change = ChangeMap { epoch, change };
         wait_for("the map to change", || {
             let reply = runtime.block_on(network.call(store.nodes[0].id(), &change))?;
             reply.map_err(|_| anyhow!("the map has no leader"))
         })
     };
-    let map = change(ChangeMap::Drop(Vec::new()))?;
+    let map = change(Default::default(), GenerationChange::Drop(Vec::new()))?;
     let routing = map.routings.values().next().context("there is no index")?;
     let generation = Generation::new((map.latest.number() | 0xf_ffff) - 2, 0);
     let definition = routing.definition.clone();
-    let map = change(ChangeMap::Add { generation, definition, start: routing.start })?;
+    let add = GenerationChange::Add { generation, definition, start: routing.start };
+    let map = change(map.record.epoch, add)?;
     assert_eq!(map.latest, generation);
     Ok(())
 }
