@@ -16,6 +16,9 @@ timeline and its slot, whether it owned the cluster. The map now decides. This e
 
 A feed that has never had an index is served without the epoch, so that a restored dump or a detached copy can be written. A grant then costs a restart of the relay, about a second.
 
+A standby was first marked as enrolled when it heard so from the map, half a second after the status showed it. The first test promoted it within that time. It detached, took
+writes, and the old primary went on answering. So it now notes that it *may* be enrolled before it asks, and after a promotion only the map's refusal detaches it.
+
 ## Floors
 
 A floor must show that a WAL has not gone back, although copies write other records at the same positions.

@@ -23,12 +23,23 @@ pub struct Folder {
     pub id: FolderId,
     /// The address in `snapdex.store` for which the id was drawn.
     address: Option<String>,
-    /// If so, as a primary it calls nobody, and takes writes with all its indexes stale.
-    pub is_detached: bool,
+    pub attachment: Attachment,
     /// Whether the server has been a standby since a relay last began a feed.
     pub was_standby: bool,
     /// As of the last nonce that it logged or replayed. Only a promotion uses this copy.
     pub history: WalHistory,
+}
+
+/// What the server does as a primary.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Attachment {
+    /// It calls nobody, and takes writes with all its indexes stale.
+    Detached,
+    /// As a standby it has asked to be enrolled, and has not heard that it was. It claims the epoch,
+    /// and detaches if the map does not know it.
+    Applied,
+    /// It claims the epoch.
+    Attached,
 }
 
 impl Folder {
@@ -40,7 +51,7 @@ impl Folder {
         if exists("backup_label") || (exists("recovery.signal") && !is_standby) {
             spool::make_folder()?;
             NodeDiscovery::forget_map(Path::new(DIR))?;
-            return Folder { was_standby: is_standby, ..Folder::new(true)? }.save();
+            return Folder { was_standby: is_standby, ..Folder::new(Attachment::Detached)? }.save();
         }
         match Folder::read()? {
             Some(folder) if is_standby && !folder.was_standby => {
@@ -48,7 +59,7 @@ impl Folder {
             }
             None if is_standby => {
                 spool::make_folder()?;
-                Folder { was_standby: true, ..Folder::new(true)? }.save()
+                Folder { was_standby: true, ..Folder::new(Attachment::Detached)? }.save()
             }
             _ => Ok(()),
         }
@@ -56,13 +67,15 @@ impl Folder {
 
     /// The folder of the server at `address`.
     pub fn open(address: &str) -> io::Result<Folder> {
-        let mut folder = Folder::read()?.map_or_else(|| Folder::new(false), Ok)?;
+        let mut folder = Folder::read()?.map_or_else(|| Folder::new(Attachment::Attached), Ok)?;
         if folder.address.as_deref() != Some(address) {
             if folder.address.is_some() {
                 NodeDiscovery::forget_map(Path::new(DIR))?;
                 folder.id = FolderId(random()?);
                 // A standby has never been enrolled under this id.
-                folder.is_detached |= folder.was_standby;
+                if folder.was_standby {
+                    folder.attachment = Attachment::Detached;
+                }
             }
             folder.address = Some(address.into());
             folder.save()?;
@@ -77,12 +90,12 @@ impl Folder {
         changed.save().map(|()| *self = changed)
     }
 
-    fn new(is_detached: bool) -> io::Result<Folder> {
+    fn new(attachment: Attachment) -> io::Result<Folder> {
         let id = FolderId(random()?);
         Ok(Folder {
             id,
             address: None,
-            is_detached,
+            attachment,
             was_standby: false,
             history: Default::default(),
         })

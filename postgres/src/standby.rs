@@ -16,7 +16,7 @@ use snapdex_mvcc::Incarnation;
 use snapdex_protocol::record::{Floor, FolderId, Standing};
 use snapdex_protocol::{Cluster, Router, essential};
 
-use crate::folder::Folder;
+use crate::folder::{Attachment, Folder};
 use crate::membership::{self, Membership};
 use crate::pg::wal::{self, DecodedRecord, WalReader};
 use crate::pg::{ReplicationSlot, replication, transaction, worker};
@@ -61,6 +61,7 @@ fn serve() -> Result<(), Box<dyn Error>> {
     let claimant = member.claimant.clone();
     let router = claimant.routes(member.discovery.routes(Router::of(member.me.id()), None));
     let listening = member.listen(|| ());
+    let map = member.discovery.map.clone();
     let shown = server.clone();
     runtime.spawn(essential(async move {
         // The address may be the primary's, and then this server must not speak in its name.
@@ -89,14 +90,18 @@ fn serve() -> Result<(), Box<dyn Error>> {
             }
             Ok(())
         })?;
-        let is_enrolled = claimant.standing() == Standing::Standby { is_enrolled: true };
-        // A floor is shown only once a promotion would find it in the saved history.
-        if history != folder.history || (is_enrolled && folder.is_detached) {
-            folder.update(|it| {
-                (it.history, it.is_detached) = (history, it.is_detached && !is_enrolled)
-            })?;
+        let floor = nonce.map(|nonce| Floor { position: reader.position().0, nonce });
+        // It applies as soon as it shows a floor, and may be promoted before it hears the outcome.
+        let floor = floor.filter(|_| !map.get().is_placeholder());
+        let attachment = match (claimant.standing(), folder.attachment) {
+            (Standing::Standby { is_enrolled: true }, _) => Attachment::Attached,
+            (_, Attachment::Detached) if floor.is_some() => Attachment::Applied,
+            (_, unchanged) => unchanged,
+        };
+        if history != folder.history || attachment != folder.attachment {
+            folder.update(|it| (it.history, it.attachment) = (history, attachment))?;
         }
-        *server.floor.lock() = nonce.map(|nonce| Floor { position: reader.position().0, nonce });
+        *server.floor.lock() = floor;
         let is_streaming = replication::is_streaming();
         if std::mem::replace(&mut was_streaming, is_streaming) != is_streaming {
             claimant.set_role(if is_streaming { Role::Standby } else { Role::Follower });

@@ -24,7 +24,7 @@ use tokio::sync::oneshot;
 use super::feed_log::DurableFeedLog;
 use super::wal_state::ClusterOwnership;
 use crate::epoch_obstacle::EpochObstacle;
-use crate::folder::Folder;
+use crate::folder::{Attachment, Folder};
 use crate::pg::shared_memory::RelaySharedCounters;
 use crate::pg::{wal, worker};
 use crate::settings;
@@ -33,6 +33,8 @@ use crate::wal_record::WalRecord;
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// A feed that needs no epoch waits this long for one, to spare the relay a restart.
 const OPTIONAL_GRANT_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long the relay lives on after a `detach`, so that its reply is sent.
+const REPLY_DELAY: Duration = Duration::from_millis(200);
 const LAST_FLOOR_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// What the claimant asks of the main thread.
@@ -86,7 +88,7 @@ impl EpochKeeper {
 
     /// The claimant's role, once the server listens at its address.
     pub fn role(&self) -> Role {
-        if self.folder.is_detached { Role::Detached } else { Role::Primary }
+        if self.folder.attachment == Attachment::Detached { Role::Detached } else { Role::Primary }
     }
 
     /// Waits for the epoch, unless the feed can do without, and then begins an incarnation.
@@ -151,8 +153,12 @@ impl EpochKeeper {
             _ if self.server.lacks_port.load(SeqCst) => Err(EpochObstacle::NoPort),
             _ => Err(EpochObstacle::of(standing).expect("it does not hold the epoch")),
         };
-        if outcome.is_ok() && self.folder.is_detached {
-            self.folder.update(|it| it.is_detached = false)?;
+        if outcome.is_ok() && self.folder.attachment != Attachment::Attached {
+            self.folder.update(|it| it.attachment = Attachment::Attached)?;
+        } else if standing == Standing::NotEnrolled && self.folder.attachment == Attachment::Applied
+        {
+            self.detach()?;
+            pgrx::error!("the Snapdex relay starts again, detached, since it was never enrolled");
         }
         self.shared.set_epoch(outcome.ok());
         if self.shared.obstacle() != outcome.err() {
@@ -182,28 +188,29 @@ impl EpochKeeper {
             }
             LogRequest::Contains(floor, reply) => _ = reply.send(log.contains(floor)),
             LogRequest::Detach(reply) => {
-                let detached = self.folder.update(|it| it.is_detached = true);
-                if detached.is_ok() {
-                    self.claimant.set_role(Role::Detached);
-                    self.shared.set_epoch(None);
-                    // Backends now wait for the next relay, and this one has time to reply.
-                    self.shared.set_incarnation(None);
-                    self.shared.set_obstacle(None);
-                    start_over();
-                    _ = reply.send(detached);
-                    std::thread::sleep(LAST_FLOOR_TIMEOUT);
-                    pgrx::error!("the Snapdex relay starts again, detached from the cluster");
-                }
-                _ = reply.send(detached);
+                _ = reply.send(self.detach());
+                std::thread::sleep(REPLY_DELAY);
+                pgrx::error!("the Snapdex relay starts again, having been told to detach");
             }
         }
+        Ok(())
+    }
+
+    /// Gives the feed up, and calls nobody from now on. The caller then ends the relay.
+    fn detach(&mut self) -> io::Result<()> {
+        start_over();
+        self.folder.update(|it| it.attachment = Attachment::Detached)?;
+        self.claimant.set_role(Role::Detached);
+        self.shared.set_incarnation(None);
+        self.shared.set_epoch(None);
+        self.shared.set_obstacle(None);
         Ok(())
     }
 
     /// The map agrees only if it reaches this very process at the holder's address.
     fn take_over(&self, request: u64) {
         let (claimant, shared) = (self.claimant.clone(), self.shared);
-        let is_detached = self.folder.is_detached;
+        let is_detached = self.role() == Role::Detached;
         self.runtime.spawn(async move {
             if claimant.standing() == Standing::Detached {
                 claimant.set_role(Role::Primary);

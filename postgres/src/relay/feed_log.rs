@@ -22,7 +22,7 @@ use tokio::runtime::Handle;
 use super::checkpoint_file;
 use super::wal_state::{Checkpoint, ClusterOwnership, STARTED_OVER, WalReplayState};
 use crate::catalogue::FeedId;
-use crate::folder::{Folder, random};
+use crate::folder::{Attachment, Folder, random};
 use crate::pg::wal::{self, DecodedRecord, Lsn, WalReader};
 use crate::pg::{ReplicationSlot, replication};
 use crate::run_marker;
@@ -92,7 +92,7 @@ impl DurableFeedLog {
             saved.map_or(used, |(it, _)| it.wal_state.incarnation_start.incarnation.max(used));
         // The old checkpoint must not be found beside the new slot.
         checkpoint_file::invalidate()?;
-        let is_successor = folder.was_standby && !folder.is_detached;
+        let is_successor = folder.was_standby && folder.attachment != Attachment::Detached;
         let ownership = match is_new {
             true => ClusterOwnership::New,
             false if is_successor => ClusterOwnership::Adopted,

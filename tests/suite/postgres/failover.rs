@@ -142,11 +142,6 @@ fn a_crashed_primary_comes_back_deposed_and_the_other_standby_can_take_over_next
 #[test]
 fn a_promoted_standby_waits_for_the_map_unless_it_is_told_not_to() -> Result<()> {
     let (cluster, _) = with_standbys(1)?;
-    // `dev` has waited for the map to enrol it, and it hears of that a moment later.
-    wait_for("the standby to know", || {
-        ensure!(cluster.log("store-2")?.contains("this standby is enrolled"));
-        Ok(())
-    })?;
     cluster.nodes().iter().try_for_each(|node| cluster.pause(&node.name))?;
     cluster.kill("store-1")?;
     let mut new = promote(&cluster, "store-2")?;
