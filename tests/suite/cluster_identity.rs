@@ -3,6 +3,7 @@
 use anyhow::{Result, ensure};
 use snapdex_tests::{Cluster, TWIN_PORTS, wait_for};
 
+use crate::epochs::wait_for_problem;
 use crate::map_histories::{back_up, copy, expect_service, restart, restore};
 use crate::sample_table::{self, expect_prices, reprice};
 
@@ -32,17 +33,18 @@ fn a_namesake_at_a_recycled_address_is_kept_out() -> Result<()> {
 }
 
 #[test]
-fn a_copy_of_the_stand_in_does_not_find_the_original() -> Result<()> {
+fn a_copy_of_the_stand_in_is_not_followed() -> Result<()> {
     start_a_copy_of_the_database(Cluster::options().stores(1).start()?)
 }
 
 #[test]
-fn a_copy_of_postgres_does_not_find_the_original() -> Result<()> {
+fn a_copy_of_postgres_is_not_followed() -> Result<()> {
     start_a_copy_of_the_database(Cluster::options().postgres().start()?)
 }
 
 /// The copy is given another address, and still names the original's nodes.
-fn start_a_copy_of_the_database(mut cluster: Cluster) -> Result<()> {
+fn start_a_copy_of_the_database(cluster: Cluster) -> Result<()> {
+    let mut cluster = cluster.forbidding_rebuilds();
     sample_table::create(&cluster, 2)?;
     let store = cluster.process("store-1")?.clone();
     restart(&cluster, &["store-1"], |_| {
@@ -54,11 +56,8 @@ fn start_a_copy_of_the_database(mut cluster: Cluster) -> Result<()> {
     expect_service(&cluster, 1)?;
 
     cluster.start_twin("store-1", store.flag("--nodes")?, &twin_stores(&cluster)?)?;
-    wait_for("the copy to be refused by every node", || {
-        let log = std::fs::read_to_string(cluster.dir().join("logs/twin-store-1.log"))?;
-        for node in cluster.nodes() {
-            ensure!(log.lines().any(|line| line.contains(&node.name) && line.contains(FOREIGN)));
-        }
+    wait_for("the copy to be refused", || {
+        ensure!(cluster.log("twin-store-1")?.contains("is not enrolled"));
         Ok(())
     })?;
     expect_service(&cluster, 2)
@@ -77,7 +76,7 @@ fn a_store_on_the_wrong_folder_costs_no_index_and_a_new_database_gets_the_nodes(
     restart(&cluster, &["store-1"], |name| {
         Ok(std::fs::rename(&cluster.process(name)?.dir, &real)?)
     })?;
-    expect_foreign(&cluster, "store-1")?;
+    wait_for_problem(&cluster, 0, "is not enrolled")?;
     restart(&cluster, &["store-1"], |name| restore(&cluster, name, &real))?;
     expect_service(&cluster, 1)?;
     assert_eq!(generation()?, original);

@@ -185,7 +185,8 @@ fn wait_for_floor(cluster: &Cluster) -> Result<()> {
 }
 
 fn expect_refusal(cluster: &Cluster, node: usize) -> Result<()> {
-    let reply = wait_for("the node to be up", || cluster.http(node).get("/shop/_count?timeout=1s"))?;
+    let reply =
+        wait_for("the node to be up", || cluster.http(node).get("/shop/_count?timeout=1s"))?;
     ensure!(reply.status == 503, "the node has answered {}", reply.status);
     Ok(())
 }
