@@ -385,6 +385,8 @@ fn a_shard_that_waits_for_a_node_which_the_map_omits_is_rebuilt() -> Result<()> 
         true => Ok(()),
         false => restore(&cluster, name, &abandoned(name)),
     })?;
+    // That map has the floor of the abandoned database.
+    accept_loss(&cluster)?;
     expect_service(&cluster, 3)
 }
 

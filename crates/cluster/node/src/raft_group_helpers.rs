@@ -81,15 +81,17 @@ pub async fn follow_target_members(
 /// Usually a majority says so. But a group of two has none for either side, and a larger one may be
 /// tied too. The map and the shards can be recomputed, so they do not wait for an operator as the
 /// stores do: if all the members are up, they give way in turn until the rest agree. Those that
-/// have just started go first, unless their `standing` says otherwise. If the wrong history is left,
+/// have just started go first, unless their `standing` says otherwise. That comes from the
+/// database, so no turn passes while it cannot testify. If the wrong history is left,
 /// its indexes are lost and rebuilt.
-pub async fn wait_to_give_way(
+pub async fn wait_to_give_way<F: Future<Output = bool>>(
     group: &Group,
     replica_group: ReplicaGroup,
     me: MemberId,
     maps: &CachedMap,
     network: &Network,
     standing: impl Fn() -> Standing,
+    is_witness_up: impl Fn() -> F,
 ) {
     let is_tied = |status: &Status| status.obstacle == Some(RejoinObstacle::RivalHistories);
     let loses_tie = async {
@@ -109,7 +111,8 @@ pub async fn wait_to_give_way(
             }
             sleep(TIE_CHECK_INTERVAL).await;
             let are_all_up = members.iter().all(|&member| member == me || !network.is_down(member));
-            checks = if are_all_up && is_tied(&statuses.borrow()) { checks + 1 } else { 0 };
+            let is_due = are_all_up && is_witness_up().await;
+            checks = if is_due && is_tied(&statuses.borrow()) { checks + 1 } else { 0 };
         }
         std::future::pending().await
     };

@@ -83,6 +83,11 @@ impl Witness {
         })))
     }
 
+    /// Whether the database can testify just now.
+    pub async fn is_up(&self) -> bool {
+        self.0.get().await.is_ok_and(|testimony| testimony.is_some())
+    }
+
     /// Calls `attest` with a new testimony, for as long as `group` needs one. It never returns.
     pub async fn serve<F: Future>(
         &self,

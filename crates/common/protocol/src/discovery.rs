@@ -71,6 +71,18 @@ pub async fn describe_at(cluster: &Cluster, address: &str) -> io::Result<Cluster
     Network::call_as_client(cluster, address, None, &DescribeCluster).await
 }
 
+/// The roster of the first configured store that has a map, whatever its cluster id.
+async fn stores_roster(cluster: Cluster) -> Vec<Member> {
+    for store in &cluster.stores {
+        if let Ok(ClusterDescription { nodes, removed: Some(_), .. }) =
+            describe_at(&cluster, &store.address).await
+        {
+            return nodes;
+        }
+    }
+    Vec::new()
+}
+
 #[derive(Serialize, Deserialize)]
 struct AddressAnnouncement {
     /// Nodes, each with whether it is known to have moved. A node announces itself. A store passes
@@ -108,7 +120,9 @@ impl NodeDiscovery {
         update_peers(&network, &ClusterMap::default(), &known);
         map.offer_hint(known.clone());
         saved.offer_hint(known);
-        let keeping = network.cluster().identity.clone().keep(network.clone());
+        let cluster = network.cluster().clone();
+        let keeping =
+            cluster.identity.clone().keep(network.clone(), move || stores_roster(cluster.clone()));
         let _identity_task = Arc::new(AbortOnDropHandle::new(tokio::spawn(essential(keeping))));
         NodeDiscovery {
             network,

@@ -169,6 +169,7 @@ impl MapVoter {
                 saved,
                 network,
                 || Standing::Unproven,
+                || async { self.stores_map().await.is_some() },
             )
             .await;
             let obstacle = || group.status().borrow().obstacle;

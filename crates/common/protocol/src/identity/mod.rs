@@ -267,8 +267,12 @@ impl ClusterIdentity {
         let _ = member.allegiance.subscribe().wait_for(is_over).await;
     }
 
-    /// Finds this member's id, and saves it. For a member it never returns.
-    pub(crate) async fn keep(self, network: Network) {
+    /// Finds this member's id, and saves it. For a member it never returns. `stores_roster` gives the
+    /// nodes in the map of whatever database is at the configured addresses.
+    pub(crate) async fn keep<F>(self, network: Network, stores_roster: impl Fn() -> F)
+    where
+        F: Future<Output = Vec<Member>>,
+    {
         let Some(member) = &self.0 else { return };
         let start = Instant::now();
         let mut next_warning = start + WARNING_INTERVAL;
@@ -285,7 +289,13 @@ impl ClusterIdentity {
             let chosen = match own {
                 None => member.find_id(network.cluster(), start).await,
                 Some(own) if !has_served && others().any(|id| network.is_foreign(id)) => {
-                    member.evidence(network.cluster()).await.later_id(own)
+                    // A node that was its cluster's first has been told of no other.
+                    let mut cluster = network.cluster().clone();
+                    let roster = stores_roster().await;
+                    if cluster.nodes.len() == 1 && roster.contains(&member.me) {
+                        cluster.nodes = roster;
+                    }
+                    member.evidence(&cluster).await.later_id(own)
                 }
                 Some(_) => None,
             };
