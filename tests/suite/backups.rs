@@ -10,6 +10,7 @@ use snapdex_tests::{Cluster, Process, binary, sql_password, wait_for};
 
 use crate::command_line::printed;
 use crate::sample_table::{self, expect_prices, expect_stale, reprice};
+use crate::store_histories::expect_reported_loss;
 
 const PAGE: &str = include_str!("../../docs/failures.md");
 
@@ -34,6 +35,9 @@ fn the_stand_in_is_backed_up_and_restored_as_documented() -> Result<()> {
     }
     steps.next("Start every store.")?;
     stores.iter().try_for_each(|store| start_again(&cluster, store))?;
+    let accept = steps.next("Give up the commits that the backup lacks")?;
+    expect_reported_loss(&cluster)?;
+    wait_for("the loss to be accepted", || accept.run(&cluster, stores[0]))?;
     steps.next("Wait until this says that health is green.")?.run_until_green(&cluster)?;
     steps.last("Check each index against its table.")?.run(&cluster, stores[0])?;
     expect_the_backup(&cluster)

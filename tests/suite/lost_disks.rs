@@ -13,6 +13,7 @@ use crate::sample_table::{
     self, ROWS, expect_broken, expect_error, expect_recovery, expect_stale, expect_state,
     hold_rebuilds, total,
 };
+use crate::store_histories::accept_reported_loss;
 
 const REBUILD: &str = "snapdex rebuild";
 
@@ -24,6 +25,7 @@ fn nodes_that_are_ahead_of_a_restored_database_refuse_it() -> Result<()> {
     cluster.sql()?.run("DELETE FROM shop WHERE id <= 10")?;
     assert_eq!(total(&cluster.http(0).search("shop", "{}")?), ROWS - 10);
     restore(&cluster, "store-1", backup)?;
+    accept_reported_loss(&cluster)?;
 
     // The second restart is one that the nodes do hear of, at a position that is new to them.
     for round in 0..2 {
@@ -47,6 +49,7 @@ fn a_restored_database_does_not_take_its_forgotten_changes_for_new_ones() -> Res
     cluster.sql()?.run("UPDATE shop SET price = 1000 WHERE id = 1")?;
     cluster.verify("shop")?;
     restore(&cluster, "store-1", backup)?;
+    accept_reported_loss(&cluster)?;
     let mut sql = cluster.sql()?;
     sql.run("UPDATE shop SET price = 2000 WHERE id = 1")?;
     expect_all_rows_or_refusal(&cluster, &mut sql, r#"{"query": {"term": {"price": 2000}}}"#, 1)?;

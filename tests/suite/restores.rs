@@ -9,6 +9,7 @@ use serde_json::json;
 use snapdex_tests::{Cluster, Sql, wait_for};
 
 use crate::sample_table::{self, ROWS, total};
+use crate::store_histories::accept_reported_loss;
 
 /// Copies the folder of a process that is not running.
 fn save(cluster: &Cluster, name: &str, backup: &str) -> Result<()> {
@@ -52,6 +53,9 @@ fn restored_database_uses_its_nodes(cluster: &Cluster) -> Result<()> {
     }
     wait_for("a rebuild", || cluster.sql()?.run("SELECT snapdex.rebuild_index('shop')"))?;
     while_down(cluster, &["store-1"], || put_back(cluster, "store-1", "backup"))?;
+    if !cluster.is_postgres() {
+        accept_reported_loss(cluster)?;
+    }
     expect_usable(cluster)
 }
 
@@ -79,6 +83,7 @@ fn a_transaction_does_not_find_the_rows_of_a_forgotten_one() -> Result<()> {
     assert_eq!(write_and_find(&mut forgotten, 1)?, 1);
     // The replica has the change in its log, and has usually not saved its place in the feed.
     while_down(&cluster, &["node-1", "store-1"], || put_back(&cluster, "store-1", "backup"))?;
+    accept_reported_loss(&cluster)?;
 
     let found = wait_for("an answer", || write_and_find(&mut cluster.sql()?, 2))?;
     assert_eq!(found, 2);

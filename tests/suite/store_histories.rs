@@ -27,6 +27,7 @@ fn a_store_from_before_a_restore_sets_its_files_aside() -> Result<()> {
         restart(&cluster, &STORES, |name| back_up(&cluster, name, &format!("tuesday-{key}")))?;
     }
     restart(&cluster, &STORES, |name| put_back(&cluster, name, "monday"))?;
+    accept_reported_loss(&cluster)?;
     insert(&cluster, 10)?;
     cluster.wait_for_green()?;
 
@@ -492,6 +493,9 @@ fn a_bookmark_from_before_a_restore_or_from_another_cluster_stops_no_commit() ->
             "store-1" => cluster.wipe(name),
             _ => Ok(fs::write(&bookmark, &old)?),
         })?;
+        if is_restored {
+            accept_reported_loss(&cluster)?;
+        }
         wait_for("the bookmark to be checked and replaced", || {
             ensure!(fs::read(&bookmark)? != old);
             cluster.sql()?.run(create)
@@ -508,6 +512,7 @@ fn a_node_shows_that_a_store_has_gone_back_to_the_earlier_of_two_restores() -> R
     cluster.wait_for_green()?;
     restart(&cluster, &["store-1"], |name| back_up(&cluster, name, "monday"))?;
     restart(&cluster, &["store-1"], |name| put_back(&cluster, name, "monday"))?;
+    accept_restore(&cluster)?;
     insert(&cluster, 2)?;
     stop_node_with_bookmark(&cluster)?;
 
@@ -518,6 +523,7 @@ fn a_node_shows_that_a_store_has_gone_back_to_the_earlier_of_two_restores() -> R
         put_back(&cluster, name, "monday")
     })?;
     cluster.restart("node-1")?;
+    accept_reported_loss(&cluster)?;
     insert(&cluster, 3)?;
     wait_for("the bookmark to be replaced", || {
         ensure!(fs::read(&bookmark)? != old);
@@ -532,6 +538,39 @@ fn a_node_shows_that_a_store_has_gone_back_to_the_earlier_of_two_restores() -> R
     })?;
     restart(&cluster, &["store-1"], |_| Ok(()))?;
     insert(&cluster, 11)
+}
+
+/// The node is down during the first restore, so that its bookmark cannot order the two.
+#[test]
+fn the_floor_shows_that_a_store_has_gone_back_to_a_restore_that_no_node_has_seen() -> Result<()> {
+    let cluster = Cluster::options().stores(1).nodes(1).start()?;
+    cluster.sql()?.run("CREATE TABLE orders (id bigint PRIMARY KEY, note text)")?;
+    cluster.kill("node-1")?;
+    restart(&cluster, &["store-1"], |name| {
+        back_up(&cluster, name, "monday").and_then(|()| put_back(&cluster, name, "monday"))
+    })?;
+    insert(&cluster, 2)?;
+    restart(&cluster, &["store-1"], |name| {
+        take_snapshot(&cluster, name).and_then(|()| put_back(&cluster, name, "monday"))
+    })?;
+    cluster.restart("node-1")?;
+    cluster.wait_for_green()?;
+    insert(&cluster, 3)?;
+
+    restart(&cluster, &["store-1"], |name| roll_back(&cluster, name))?;
+    expect_commits_to_be_refused(&cluster)
+}
+
+/// Accepts a restore if the status asks for that, which it does unless the backup has the floor.
+pub fn accept_restore(cluster: &Cluster) -> Result<()> {
+    wait_for("green health after the restore", || {
+        let status = cluster.status()?;
+        if status["problems"].to_string().contains("snapdex accept-loss") {
+            operate(cluster, &["accept-loss"])?;
+        }
+        ensure!(status["health"] == "green", "{status}");
+        Ok(())
+    })
 }
 
 /// Stops the first node once it has saved a bookmark from after every commit so far.
@@ -687,13 +726,17 @@ fn accept_loss(cluster: &Cluster) -> Result<()> {
 
 /// Checks that the loss is reported and that no table can be written, and then accepts it.
 pub fn accept_reported_loss(cluster: &Cluster) -> Result<()> {
+    expect_reported_loss(cluster)?;
+    wait_for("the loss to be accepted", || operate(cluster, &["accept-loss"])).map(drop)
+}
+
+pub fn expect_reported_loss(cluster: &Cluster) -> Result<()> {
     wait_for("the stores to report the loss", || {
         let status = cluster.status()?;
         let is_reported = status["problems"].to_string().contains("snapdex accept-loss");
         ensure!(status["health"] == "red" && is_reported, "{status}");
         expect_state(cluster.sql()?.run("CREATE TABLE refused (id bigint PRIMARY KEY)"), "25006")
-    })?;
-    wait_for("the loss to be accepted", || operate(cluster, &["accept-loss"])).map(drop)
+    })
 }
 
 fn expect_commits_to_be_refused(cluster: &Cluster) -> Result<()> {

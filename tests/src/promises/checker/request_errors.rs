@@ -3,7 +3,7 @@
 
 use super::{CheckResult, Promise, histories, postgres, rebuilds};
 use crate::promises::history::{
-    RecordedRead, RequestError, RequestKind, RunHistory, TokenLifetime, Transaction,
+    Micros, RecordedRead, RequestError, RequestKind, RunHistory, TokenLifetime, Transaction,
     TransactionOutcome,
 };
 
@@ -24,7 +24,8 @@ pub fn check(record: &RunHistory, verdict: &mut CheckResult) {
     for (at, request, refusal) in &record.errors {
         let no_room = refusal.is("53100") && record.shortages.iter().any(|it| it.contains(*at));
         let bad_disk = postgres::blames_the_disk(record, *at, refusal);
-        if !is_documented(*request, refusal) && !no_room && !bad_disk {
+        let unaccepted = refusal.is("25006") && is_restoring(record, *at);
+        if !is_documented(*request, refusal) && !no_room && !bad_disk && !unaccepted {
             verdict.broken_at(Promise::Errors, *at, format!("{request:?} got {refusal:?} at {at}"));
         }
     }
@@ -35,6 +36,13 @@ pub fn check(record: &RunHistory, verdict: &mut CheckResult) {
             verdict.broken_at(Promise::Majority, end.until, evidence);
         }
     }
+}
+
+/// Whether the database was recovering from a restore, which takes no commits until it is accepted.
+fn is_restoring(record: &RunHistory, at: Micros) -> bool {
+    let restores = || record.restores.iter().filter(|restore| restore.backup.is_some());
+    let mut recoveries = record.recoveries.iter().filter(|span| span.contains(at));
+    recoveries.any(|span| restores().any(|restore| span.contains(restore.at)))
 }
 
 fn check_read(record: &RunHistory, read: &RecordedRead, verdict: &mut CheckResult) {

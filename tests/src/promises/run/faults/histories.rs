@@ -127,6 +127,9 @@ impl FaultInjector<'_> {
             if backup.is_base_backup {
                 self.rebuild_by_command(from)?;
             }
+            if !shared.plan.postgres {
+                self.accept_restore()?;
+            }
             self.recover()
         });
         let span = shared.since(from);
@@ -192,6 +195,18 @@ impl FaultInjector<'_> {
             copy_folder(&path, dir)?;
         }
         self.restart_slowly(&[name])
+    }
+
+    /// Runs `snapdex accept-loss` if the status asks for it, as the procedure for a restore says.
+    fn accept_restore(&self) -> Result<()> {
+        wait_for("green health after the restore", || {
+            let status = self.cluster.status()?;
+            if status["problems"].to_string().contains("snapdex accept-loss") {
+                self.shared.command(&["accept-loss"])?;
+            }
+            ensure!(status["health"] == "green", "{status}");
+            Ok(())
+        })
     }
 
     fn load(&mut self) -> Result<()> {
