@@ -23,6 +23,8 @@ in the history, at the commit that its page names. Many things have since been r
 
 - [The Raft library, and one log for all groups](raft-library.md)
 - [The rejoin rule](rejoin-rule.md)
+- [The stand-in as one server of the map](stand-in-and-the-epoch.md)
+- [What no rule can notice](what-no-rule-can-notice.md)
 - [Migrating a store's log of format 6](migrating-format-6.md)
 - [Which replica to move, and where](placement.md)
 - [A roster that changes, and commands that do not](roster.md)

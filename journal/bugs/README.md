@@ -7,7 +7,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 
 ## Lost commits
 
-- [Stores that are rolled back by snapshots can lose commits silently](stores-rolled-back-by-snapshots.md) **(partly fixed)**
+- [Stores that are rolled back by snapshots can lose commits silently](stores-rolled-back-by-snapshots.md)
 - [`accept-loss` discarded the latest folder if its store was still starting](loss-accepted-before-a-store-had-started.md)
 - [A disk from a copy of the database could overwrite the original's last commit](a-copy-overwrites-the-last-commit.md)
 - [A disk from another history could rejoin through a partner that was behind](abandoned-disk-rejoined-through-a-partner.md)
@@ -16,7 +16,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [A lone store dropped acknowledged commits after one flipped bit in the last two seconds of its log](flipped-bit-in-a-recent-batch.md)
 - [Health was green while a store had no tables, so the only other store seemed free to lose its disk](green-without-a-checkpoint.md)
 - [Intact logs and checkpoints were set aside as damaged after an error such as EACCES](intact-files-set-aside.md)
-- [Folders from between two restores discarded every commit since the second, and health was green](earlier-restore-explained-a-later-loss.md) **(partly fixed)**
+- [Folders from between two restores discarded every commit since the second, and health was green](earlier-restore-explained-a-later-loss.md)
 - [Two stores from before a reload replaced the live database of a cluster without indexes, and health was green](stores-from-before-a-reload-took-the-nodes.md)
 - [Stores that knew they had lost commits outvoted the only log that had them](latest-folder-outvoted-after-a-rollback.md)
 - [After an upgrade, an abandoned folder of the previous release passed for a prefix of the live log](log-without-nonces-passed-for-a-prefix.md)
@@ -31,11 +31,11 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 
 ## Wrong answers
 
-- [Backups at the old addresses of moved stores took the nodes from the live ones](backups-at-old-addresses-took-the-nodes.md) **(partly fixed)**
+- [Backups at the old addresses of moved stores took the nodes from the live ones](backups-at-old-addresses-took-the-nodes.md)
 - [Empty stores and stale copies unseated the live stores](newcomers-unseated-the-live-stores.md)
 - [Stores that moved in quick succession recorded none of their moves](quick-moves-were-not-recorded.md)
 - [Searches differ from a table that was copied after its WAL](postgres-copy-newer-than-its-wal.md) **(partly fixed)**
-- [A node that had joined followed one recycled seed address to a copy, and did not follow all its seeds after a failover](joined-node-and-its-seeds.md) **(partly fixed)**
+- [A node that had joined followed one recycled seed address to a copy, and did not follow all its seeds after a failover](joined-node-and-its-seeds.md)
 - [A copy of a running PostgreSQL was not noticed if it was put back over its folder](postgres-copy-put-back-over-its-folder.md) **(partly fixed)**
 - [A build missed a writer whose lock had gone with a failed cursor](postgres-build-missed-a-writer-without-a-lock.md)
 - [A node that knew of two running databases answered from the wrong one, through another node](twins-reached-through-another-node.md)
@@ -120,11 +120,11 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 
 ## Hangs
 
-- [A member that is out of date does not find stores that have moved](members-do-not-pass-on-the-stores-addresses.md) **(partly fixed)**
-- [A node that has joined does not follow a move while half of its seeds are dead](joined-node-waits-for-dead-seeds.md) **(open)**
+- [A member that is out of date does not find stores that have moved](members-do-not-pass-on-the-stores-addresses.md)
+- [A node that has joined does not follow a move while half of its seeds are dead](joined-node-waits-for-dead-seeds.md)
 - [A node that had joined forgot the primary of a failover that was undone](joined-node-forgets-an-undone-failover.md)
 - [A shard waited for a node that an abandoned map omitted](shard-waits-for-a-node-that-the-map-omits.md)
-- [The only store at a new address, or an emptied store at a new address, is not found](moved-store-is-not-found.md) **(partly fixed)**
+- [The only store at a new address, or an emptied store at a new address, is not found](moved-store-is-not-found.md)
 - [Two disks from before a move left their shard broken](old-disks-from-before-a-move.md) **(partly fixed)**
 - [Any role could stop the relay by filling PostgreSQL's lock table](postgres-full-lock-table.md) **(partly fixed)**
 - [A backend that is stopped within its commit keeps a new relay from starting](postgres-stopped-committer-keeps-the-relay-down.md) **(open)**
@@ -136,8 +136,8 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [A store with a damaged checkpoint did not help to outvote an abandoned folder](damaged-checkpoint-outvoted-nobody.md) **(partly fixed)**
 - [Two stores waited for an operator when one came back with a backup from before the upgrade](two-stores-wait-for-a-folder-without-nonces.md)
 - [Two intact stores of three wait for the third, or for an operator](stores-wait-for-a-third.md) **(open)**
-- [A store that moves back waits for another, which cannot catch up without it](store-that-moves-back-waits-for-one-that-needs-it.md) **(open)**
-- [Backups from before the stores moved back do not start at the present addresses](backups-from-before-a-move-back-do-not-start.md) **(open)**
+- [A store that moves back waits for another, which cannot catch up without it](store-that-moves-back-waits-for-one-that-needs-it.md)
+- [Backups from before the stores moved back do not start at the present addresses](backups-from-before-a-move-back-do-not-start.md)
 - [One row that was written while an index was stale made every rebuild fail](a-row-kept-a-lost-index-from-being-rebuilt.md)
 - [A shard whose replicas had all lost their Raft logs was never rebuilt](a-shard-without-logs-was-never-rebuilt.md)
 - [A change that was cancelled forked the map, and its leader never changed it again](cancelled-change-forked-the-map.md)

@@ -1,7 +1,7 @@
 # Backups from before the stores moved back do not start at the present addresses
 
 Harm: hang
-State: open
+State: fixed
 Found by: an independent tester of the [record of the stores' moves](backups-at-old-addresses-took-the-nodes.md), which caused it
 
 **How it showed.** Three stores moved one at a time, were backed up, and moved back one at a time. The backups were then restored at the stores' present addresses.
@@ -15,3 +15,5 @@ The nodes know that the stores came back, but their records are not merged witho
 **No fix has been tried.** The same refusal keeps stale folders from forming a new database at old addresses, which nodes that still have those addresses would follow. Trusting a record of another id needs fault runs of its own.
 
 **Test.** `tests/known-issues/recovery/backups_from_before_the_stores_moved_back_do_not_start.py`, which is expected to fail.
+
+**Later.** The code above is gone, and so are the scripts: the map now [records which stores it follows](../stand-in-and-the-epoch.md). The tests are in `tests/suite/addresses/stores.rs`.

@@ -1,7 +1,7 @@
 # Folders from between two restores discarded every commit since the second, and health was green
 
 Harm: lost commit
-State: partly fixed
+State: fixed
 Found by: an independent tester of the operator's tools
 
 **How it showed.** The stores were restored twice from one backup, and took 20 commits. Two then came back with their folders from before the second restore, and outvoted the third. The nodes had run throughout, but nothing was reported.
@@ -16,3 +16,5 @@ A node that never saw the first restore has no trace of which came first. If no 
 What remains is shown by `tests/known-issues/histories/snapshots_go_back_to_a_restore_that_no_node_has_seen.py`, which is expected to fail.
 
 **Cost.** A bookmark has one more field. A node [also reads](upgrade-dropped-the-nodes-bookmarks.md) one that lacks it.
+
+**Later.** The script is gone. The map now [records which stores it follows](../stand-in-and-the-epoch.md). The earlier restore lacks its floor: see `the_floor_shows_that_a_store_has_gone_back_to_a_restore_that_no_node_has_seen`.

@@ -1,7 +1,7 @@
 # A node that had joined followed one recycled seed address to a copy, and did not follow all its seeds after a failover
 
 Harm: wrong answer
-State: partly fixed
+State: fixed
 Found by: an independent tester of the operator's tools
 
 **How it showed.** In two ways, with either database. Each time a node that was started with `--join` and three seeds counted 100 rows, of which 40 had been deleted.
@@ -80,3 +80,5 @@ If such a copy stops before it is followed, the node refuses searches until a se
 A node with `--join primary,standby` also goes on refusing after a copy has run briefly at the standby's address, if every founding node is dead or was removed. A restart of the node ends that.
 `tests/known-issues/recovery/a_joined_node_goes_on_refusing_after_a_drill_without_a_founding_node.py` shows it. This is the price of letting no silence end a refusal. The node gets the same answers
 while a promoted standby restarts and the old primary runs, and there it would count deleted rows. That is worse than the stall, so the rule stays.
+
+**Later.** The code above is gone, and so are the scripts: the map now [records which stores it follows](../stand-in-and-the-epoch.md). A database that has moved as a whole needs `snapdex adopt`. The tests are in `tests/suite/addresses/adoption.rs`.

@@ -1,7 +1,7 @@
 # A node that has joined does not follow a move while half of its seeds are dead
 
 Harm: hang
-State: open
+State: fixed
 Found by: an independent tester of [the fix for joined nodes](joined-node-and-its-seeds.md), which caused it
 
 **How it showed.** One of a node's two seeds died, and the database moved. The node refused searches from then on. In a cluster of four, the map had no leader and commits stopped. Removing the dead seed failed there, and did not help in a cluster of five.
@@ -21,3 +21,5 @@ Nor can it go by a removal that the other cluster reports, since a copy's operat
 **Test.** `tests/known-issues/recovery/a_joined_node_does_not_follow_a_move_while_half_its_seeds_are_dead.py`, which is expected to fail.
 
 **Cost.** None.
+
+**Later.** The code above is gone, and so are the scripts: the map now [records which stores it follows](../stand-in-and-the-epoch.md). A database that has moved as a whole needs `snapdex adopt`. The tests are in `tests/suite/addresses/adoption.rs`.

@@ -1,7 +1,7 @@
 # A member that is out of date does not find stores that have moved
 
 Harm: hang
-State: partly fixed
+State: fixed
 
 **How it showed.** Two of three stores moved, one after the other, and each was given only its own new address. The second stayed a non-voter, and health stayed yellow. Likewise, a founding node that was emptied after two such moves never rejoined.
 
@@ -17,3 +17,5 @@ and would lead it back there. So a member with no right address for any other st
 What remains is shown by `an_emptied_node_misses_stores_that_have_all_moved` in `tests/known-issues`, which is expected to fail.
 
 **Cost.** One more field in an announcement and in a cluster's description.
+
+**Later.** The code above is gone, and so are the scripts: the map now [records which stores it follows](../stand-in-and-the-epoch.md). The tests are in `tests/suite/addresses/stores.rs`.

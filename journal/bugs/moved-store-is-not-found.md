@@ -1,7 +1,7 @@
 # The only store at a new address, or an emptied store at a new address, is not found
 
 Harm: hang
-State: partly fixed
+State: fixed
 
 **How it showed.** The only store restarted at a new peer address while its nodes ran on, and they never met. One of five stores came back at a new address with an empty folder, and stayed down.
 Both worked once every member was given the new address.
@@ -24,3 +24,5 @@ in its log and in the status. A host name that follows the store avoids the ques
 What remains is shown by `an_only_store_on_another_machine_never_meets_its_nodes` in `tests/known-issues`, which is expected to fail.
 
 **Cost.** A small file in each member's folder.
+
+**Later.** The code above is gone, and so are the scripts: the map now [records which stores it follows](../stand-in-and-the-epoch.md). A database that has moved as a whole needs `snapdex adopt`. The tests are in `tests/suite/addresses/adoption.rs`.

@@ -1,7 +1,7 @@
 # A store that moves back waits for another, which cannot catch up without it
 
 Harm: hang
-State: open
+State: fixed
 Found by: an independent tester of the fix for [a store that moved back and stopped itself](store-that-moved-back-stopped-itself.md)
 
 **How it showed.** One of three stores was stopped, and started with its current folder at an address that it had once left. In between, another came back with an empty folder, or moved to a new address with its own.
@@ -23,3 +23,5 @@ But a store cannot tell whether its own folder is current, and a backup that has
 Counting processes without data is how [newcomers once unseated the live stores](newcomers-unseated-the-live-stores.md), which gave wrong answers. So the rule needs a model and fault runs of its own, and the wait was kept.
 
 **Test.** `a_store_moves_back_while_another_loses_its_disk.py` and `a_store_moves_back_while_another_moves.py` in `tests/known-issues/recovery`, which are expected to fail. The first passes if the store goes to a new address instead.
+
+**Later.** The code above is gone, and so are the scripts: the map now [records which stores it follows](../stand-in-and-the-epoch.md). The tests are in `tests/suite/addresses/stores.rs`.

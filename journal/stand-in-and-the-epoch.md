@@ -1,0 +1,22 @@
+# The stand-in as one server of the map
+
+**Problem.** The stores kept their own records of which addresses each had left, and ended themselves when they seemed to be superseded. Every fix
+brought [another stall](bugs/store-that-moves-back-waits-for-one-that-needs-it.md) or [wrong answer](bugs/backups-at-old-addresses-took-the-nodes.md).
+The map now decides, and the stores only have to say what their folder, their floor and their log are (`store/server.rs`).
+
+**The floor** is an index of the Raft log, and the nonce of that entry's term. A place in the feed would have done too, but the stores forget their
+incarnations at each acceptance of a loss, and a horizon moves the feed every second, which would keep an idle map busy. The floor moves only with a commit or an election.
+It has to move with elections, because a lineage keeps only 256 terms. A mark needs no nonce of its own: an earlier copy lacks its index, and can only fill that in another term.
+
+**The folder's id** is a number that a new database logs before anything else. Upgraded ones have 0, so that every backup of them is still the same database.
+With one constant for all, a store on an empty folder would lack the floor and refuse even `CREATE TABLE`. With the number it is another database, which the nodes ignore until it builds an index.
+It also counts as the first acceptance of a loss, so that the old database's bookmarks do not stop it. A database that the map does not follow gets no bookmarks, or it would replace the evidence about the one that it does.
+
+**A missing floor is logged as a loss.** Refusing commits for as long as the map says so would have been less code. But only a logged loss keeps the rolled-back
+stores from outvoting a latest folder that is put back, and it outlasts a map that is down.
+
+**A restore still explains the nodes' bookmarks, but does not give up the floor.** Without the first, a node's folder from before the restore would stop commits months later.
+The second needs `snapdex accept-loss`, since stray backups look the same. Stores that are all copied to other disks lose nothing, have the floor, and need no command.
+
+**Cost.** A grant ends the incarnation, and so every session. A leader therefore waits for the map before its first incarnation, for up to 5 s after a start and 1 s later on.
+The first build of a new database beside old nodes ends its session, and has to be repeated. Each election has one more round of heartbeats.
