@@ -10,7 +10,10 @@ It has to move with elections, because a lineage keeps only 256 terms. A mark ne
 
 **The folder's id** is a number that a new database logs before anything else. Upgraded ones have 0, so that every backup of them is still the same database.
 With one constant for all, a store on an empty folder would lack the floor and refuse even `CREATE TABLE`. With the number it is another database, which the nodes ignore until it builds an index.
-It also counts as the first acceptance of a loss, so that the old database's bookmarks do not stop it. A database that the map does not follow gets no bookmarks, or it would replace the evidence about the one that it does.
+It also counts as the first acceptance of a loss, so that the old database's bookmarks do not stop it.
+
+**Without the epoch, a store only extends bookmarks of its own past.** At first it gave one to any node, as long as its copy of the map named its folder. An emptied node then took one from
+stray backups, and showed it to the live stores, which stopped. To give none without the epoch would leave no trace of the commits that are made while the map is down.
 
 **A missing floor is logged as a loss.** Refusing commits for as long as the map says so would have been less code. But only a logged loss keeps the rolled-back
 stores from outvoting a latest folder that is put back, and it outlasts a map that is down.

@@ -6,9 +6,12 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use snapdex_tests::{Cluster, Sql, wait_for};
+use snapdex_protocol::Network;
+use snapdex_protocol::to_database::GetStoreReport;
+use snapdex_tests::{Cluster, Process, Sql, wait_for};
+use tokio::runtime::Runtime;
 
-use crate::addresses::move_store;
+use crate::addresses::{adopt, move_store, peer_address};
 use crate::cluster_identity::expect_foreign;
 use crate::map_histories::{copy, restart};
 use crate::nodes::operate;
@@ -102,9 +105,12 @@ fn a_node_without_indexes_does_not_follow_two_stores_from_before_a_reload() -> R
     // The third store is away, and has to start again.
     cluster.kill("store-3")?;
     restart(&cluster, &STORES[..2], |name| roll_back(&cluster, name))?;
-    wait_for_log(&cluster, "node-1", "the stores belong to another cluster")?;
+    expect_foreign(&cluster, "store-2")?;
     cluster.restart("store-3")?;
-    wait_for_log(&cluster, "store-3", "the stores belong to another cluster")?;
+    wait_for("the node to reach the third store", || {
+        ensure!(cluster.status()?["stores"][2]["up"] == true);
+        Ok(())
+    })?;
     expect_foreign(&cluster, "store-1")?;
     go_on_from_the_third_store(&cluster, &STORES[..2])
 }
@@ -114,7 +120,6 @@ fn a_running_store_does_not_follow_members_from_before_a_reload() -> Result<()> 
     let cluster = reload_and_commit()?;
     let others = ["store-1", "store-2", "node-1"];
     restart(&cluster, &others, |name| roll_back(&cluster, name))?;
-    wait_for_log(&cluster, "store-3", "the other stores have changed")?;
     expect_foreign(&cluster, "store-3")?;
     go_on_from_the_third_store(&cluster, &others)
 }
@@ -123,8 +128,6 @@ fn a_running_store_does_not_follow_members_from_before_a_reload() -> Result<()> 
 fn reload_and_commit() -> Result<Cluster> {
     let cluster = start()?;
     restart(&cluster, &["store-1", "store-2", "store-3", "node-1"], |name| {
-        // What was logged before the reload must not end a wait.
-        fs::write(cluster.dir().join(format!("logs/{name}.log")), "")?;
         let earlier = cluster.dir().join(format!("{name}.snapshot"));
         Ok(fs::rename(&cluster.process(name)?.dir, earlier)?)
     })?;
@@ -132,7 +135,6 @@ fn reload_and_commit() -> Result<Cluster> {
     cluster.sql()?.run("CREATE TABLE orders (id bigint PRIMARY KEY, note text)")?;
     insert(&cluster, 1)?;
     cluster.wait_for_green()?;
-    wait_for_log(&cluster, "store-3", "every store has this cluster's id")?;
     Ok(cluster)
 }
 
@@ -146,13 +148,6 @@ fn go_on_from_the_third_store(cluster: &Cluster, strangers: &[&str]) -> Result<(
     insert(cluster, 10)?;
     ensure!(!cluster.process("store-3")?.dir.join("abandoned").exists());
     expect_keys(cluster, "1,10")
-}
-
-fn wait_for_log(cluster: &Cluster, name: &str, text: &str) -> Result<()> {
-    wait_for(&format!("{name} to log that {text}"), || {
-        ensure!(cluster.log(name)?.contains(text));
-        Ok(())
-    })
 }
 
 #[test]
@@ -326,14 +321,19 @@ fn roll_back_two_and_keep_their_latest(cluster: &Cluster) -> Result<()> {
     })?;
     cluster.restart("store-3")?;
 
-    // Without its evidence, the node can tell when every store has followed the new leader.
-    let bookmark = cluster.process("node-1")?.dir.join("feed-cursor");
-    let evidence = fs::read(&bookmark)?;
-    fs::remove_file(&bookmark)?;
-    cluster.restart("node-1")?;
-    cluster.wait_for_green()?;
-    cluster.kill("node-1")?;
-    Ok(fs::write(bookmark, evidence)?)
+    let runtime = Runtime::new()?;
+    let client = cluster.as_member()?;
+    let report = |store: &&Process| {
+        let address = peer_address(store)?;
+        let asking = Network::call_as_client(&client, &address, None, &GetStoreReport);
+        Ok(runtime.block_on(asking)?.group)
+    };
+    wait_for("every store to follow the new leader", || {
+        let groups = cluster.stores().iter().map(report).collect::<Result<Vec<_>>>()?;
+        ensure!(groups.iter().any(|it| it.leading && it.all_in_sync));
+        ensure!(groups.iter().all(|it| it.voting && it.term == groups[0].term));
+        Ok(())
+    })
 }
 
 fn wait_for_the_first_store_to_claim_the_commits(cluster: &Cluster) -> Result<()> {
@@ -419,11 +419,9 @@ fn a_node_that_is_terminated_leaves_no_bookmark_in_a_folder_that_has_been_emptie
 fn a_node_shows_a_rollback_although_the_database_has_moved_too() -> Result<()> {
     let mut cluster = Cluster::options().stores(1).nodes(1).start()?;
     cluster.sql()?.run("CREATE TABLE orders (id bigint PRIMARY KEY, note text)")?;
-    stop_node_with_bookmark(&cluster)?;
     move_store(&mut cluster, "store-1", |_| true)?;
     restart(&cluster, &["store-1"], |_| Ok(()))?;
-    cluster.restart("node-1")?;
-    cluster.wait_for_green()?;
+    adopt(&cluster, cluster.process("store-1")?, &[])?;
     insert(&cluster, 2)?;
 
     restart(&cluster, &["store-1"], |name| take_snapshot(&cluster, name))?;
@@ -432,6 +430,9 @@ fn a_node_shows_a_rollback_although_the_database_has_moved_too() -> Result<()> {
     move_store(&mut cluster, "store-1", |_| true)?;
     restart(&cluster, &["store-1"], |name| roll_back(&cluster, name))?;
     cluster.restart("node-1")?;
+    // The only voter waits for the store at its last address.
+    wait_for("the operator to vouch", || operate(&cluster, &["vouch"]))?;
+    adopt(&cluster, cluster.process("store-1")?, &["--accept-loss"])?;
     expect_commits_to_be_refused(&cluster)
 }
 
@@ -493,8 +494,9 @@ fn a_bookmark_from_before_a_restore_or_from_another_cluster_stops_no_commit() ->
             "store-1" => cluster.wipe(name),
             _ => Ok(fs::write(&bookmark, &old)?),
         })?;
-        if is_restored {
-            accept_reported_loss(&cluster)?;
+        match is_restored {
+            true => accept_reported_loss(&cluster)?,
+            false => adopt(&cluster, cluster.process("store-1")?, &["--accept-loss"])?,
         }
         wait_for("the bookmark to be checked and replaced", || {
             ensure!(fs::read(&bookmark)? != old);

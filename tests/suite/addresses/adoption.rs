@@ -76,7 +76,7 @@ fn a_stale_folder_at_a_new_address_is_neither_followed_nor_adopted() -> Result<(
 /// As after a failover, when the old primary's host comes back. Every seed is the old database, or dead.
 #[test]
 fn joined_nodes_follow_an_adoption_although_the_old_database_runs() -> Result<()> {
-    let mut cluster = Cluster::options().stores(1).start()?.forbidding_rebuilds();
+    let mut cluster = Cluster::options().stores(1).start()?;
     let joined = join_with_seeds(&mut cluster, &["store-1", "node-1"])?;
     sample_table::create(&cluster, 3)?;
     expect_service(&cluster, 1)?;

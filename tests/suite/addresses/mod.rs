@@ -51,7 +51,7 @@ fn set_flag(cluster: &mut Cluster, name: &str, flag: &str, value: &str) -> Resul
     process.context("there is no such process")?.set_flag(flag, value)
 }
 
-fn peer_address(process: &Process) -> Result<String> {
+pub fn peer_address(process: &Process) -> Result<String> {
     Ok(format!("127.0.0.1:{}", process.peer_port()?))
 }
 
@@ -116,7 +116,7 @@ fn expect_no_other_answer(cluster: &Cluster, node: usize, raised: u64) -> Result
 }
 
 /// Has the cluster follow the database that has this store.
-fn adopt(cluster: &Cluster, store: &Process, flags: &[&str]) -> Result<()> {
+pub fn adopt(cluster: &Cluster, store: &Process, flags: &[&str]) -> Result<()> {
     let address = peer_address(store)?;
     wait_for("the adoption", || {
         let output = cluster.command(&[&["adopt", &address], flags].concat())?;

@@ -66,9 +66,13 @@ impl Leader {
         checked: Option<&FeedBookmark>,
     ) -> Result<Option<FeedBookmark>, LeadershipLost> {
         let state = &self.replica.state;
-        // The nodes keep their evidence, since the operator may yet find the right folders.
-        if state.loss().are_commits_missing {
-            sleep(LONG_POLL).await;
+        // Without the epoch this may be a stray backup or a new database, whose bookmark would replace
+        // the evidence about the live one, and stop it. So it only extends one of its own past.
+        let is_own = |it: &FeedBookmark| it.accepted_losses == state.accepted_losses();
+        let is_followed = self.claimant.standing().epoch().is_some() || checked.is_some_and(is_own);
+        // After a loss the nodes keep their evidence, since the operator may yet find the right folders.
+        if !is_followed || state.loss().are_commits_missing {
+            self.ended.run_until_cancelled(sleep(LONG_POLL)).await;
             return Ok(None);
         }
         let present = || {

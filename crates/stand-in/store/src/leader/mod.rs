@@ -34,6 +34,7 @@ use snapdex_protocol::to_database::{
     DatabaseError, IndexCatalogueEntry, NO_GENERATION, SearchSnapshot,
 };
 use snapdex_rows::{self as rows, Database, Snapshot, SqlState};
+use snapdex_schema::ErrorKind;
 use tokio::sync::SetOnce;
 use tokio_util::sync::CancellationToken;
 
@@ -169,7 +170,8 @@ impl Leader {
         if self.claimant.standing() != Standing::NotEnrolled {
             return Ok(());
         }
-        self.claimant.take_over().await?;
+        let taken = self.claimant.take_over().await;
+        taken.map_err(|error| ErrorKind::Unavailable.because(error.to_string()))?;
         Err(self.end().into())
     }
 

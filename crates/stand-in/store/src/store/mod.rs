@@ -42,7 +42,6 @@ pub struct Store {
     cleaner: RowVersionCleaner,
     network: Network,
     budgets: Arc<MemoryBudgets>,
-    discovery: NodeDiscovery,
     leadership: Leadership,
 }
 
@@ -66,8 +65,8 @@ impl Store {
     ) -> Store {
         let cleaner = RowVersionCleaner::new(replica.state.clone());
         let network = discovery.network.clone();
-        let leadership = Leadership::new(claimant, RollCall::new(discovery.clone()));
-        Store { me, replica, cleaner, network, budgets, discovery, leadership }
+        let leadership = Leadership::new(claimant, RollCall::new(discovery));
+        Store { me, replica, cleaner, network, budgets, leadership }
     }
 
     /// Cleans this store's rows, for ever.
@@ -214,11 +213,6 @@ impl snapdex_link::Database for Store {
         ExchangeBookmark { node, bookmark }: ExchangeBookmark,
     ) -> Result<Option<FeedBookmark>, DatabaseError> {
         let leader = self.leader()?;
-        // A new database at these addresses must not replace the evidence about the old one.
-        let followed = self.discovery.map.get().record.holder.as_ref().map(|holder| holder.folder);
-        if followed.unwrap_or_default() != self.replica.state.birth() {
-            return Err(DatabaseError::NotLeading);
-        }
         let cluster = self.network.cluster().identity.id();
         // A disk from a copy of the cluster, or from before it was loaded again, has another id. One
         // from before the database moved still counts, since the stores may have moved in stale folders.
