@@ -9,8 +9,10 @@ mod driver;
 mod early_ack;
 mod feed;
 mod feed_silence;
+mod idle_checkpoints;
 mod input_batching;
 mod jobs;
+mod merge_space;
 mod published_state;
 mod replica_handle;
 mod tail_budget;
@@ -35,11 +37,13 @@ use tokio_util::sync::CancellationToken;
 
 use self::driver::{ReplicaConfig, ReplicaDependencies, ReplicaDriver, repair};
 pub use self::feed::FeedDispatcher;
+use self::idle_checkpoints::IdleCheckpoints;
 use self::input_batching::LatestSearchedPosition;
 use self::jobs::JobPools;
 pub use self::replica_handle::ReplicaHandle;
 use self::tail_budget::TailMemoryBudget;
 use crate::database::DatabaseClient;
+use crate::memory::MemoryShares;
 use crate::raft_group_helpers;
 use crate::witness::Witness;
 
@@ -57,6 +61,7 @@ pub struct LocalReplicas {
     database: DatabaseClient,
     pub job_pools: JobPools,
     tails: TailMemoryBudget,
+    idle_checkpoints: IdleCheckpoints,
     pub feed: FeedDispatcher,
     searched: Arc<LatestSearchedPosition>,
     /// What the database last said of cleanup.
@@ -68,6 +73,19 @@ pub struct LocalReplicas {
     opened: watch::Sender<()>,
 }
 
+/// The cores, memory and disk space that a node's replicas share.
+pub struct ReplicaResources {
+    job_pools: JobPools,
+    tails: TailMemoryBudget,
+}
+
+impl ReplicaResources {
+    pub fn new(cores: usize, memory: &MemoryShares, disk: &DiskMonitor) -> Self {
+        let job_pools = JobPools::new(cores, memory.merge_bytes, disk.clone());
+        ReplicaResources { job_pools, tails: TailMemoryBudget::new(memory.tail_bytes) }
+    }
+}
+
 impl LocalReplicas {
     pub fn new(
         dir: PathBuf,
@@ -76,15 +94,14 @@ impl LocalReplicas {
         consensus: Consensus,
         network: Network,
         database: DatabaseClient,
-        cores: usize,
+        ReplicaResources { job_pools, tails }: ReplicaResources,
     ) -> Self {
-        let job_pools = JobPools::new(cores);
         let cleanup = watch::Sender::default();
         let boot = BootId(rand::random());
         let feed = FeedDispatcher::default();
         let open = RwLock::default();
         let opened = watch::Sender::new(());
-        let (searched, tails) = Default::default();
+        let searched = Arc::default();
         LocalReplicas {
             dir,
             me,
@@ -95,6 +112,7 @@ impl LocalReplicas {
             database,
             job_pools,
             tails,
+            idle_checkpoints: IdleCheckpoints::default(),
             feed,
             searched,
             cleanup,
@@ -223,6 +241,7 @@ impl LocalReplicas {
             disk: self.disk.clone(),
             job_pools: self.job_pools.clone(),
             tails: self.tails.clone(),
+            idle_checkpoints: self.idle_checkpoints.clone(),
             feed_time: self.feed.time.clone(),
             cleanup: self.cleanup.subscribe(),
             searched: self.searched.clone(),
