@@ -146,7 +146,7 @@ fn a_joined_node_follows_a_move_once_its_dead_seed_is_removed() -> Result<()> {
     cluster.kill("node-1")?;
     move_store(&mut cluster, "store-1", |name| name == "store-1")?;
     restart(&cluster, &["store-1"], |_| Ok(()))?;
-    wait_for("the node to be removed", || operate(&cluster, &["remove", "node-1"]))?;
+    wait_for("the node to be removed", || operate(&cluster, &["remove", "node-1", "--no-wait"]))?;
     adopt(&cluster, cluster.process("store-1")?, &[])?;
     reprice(&cluster, 2)?;
     wait_for("an answer", || expect_prices(&cluster.http(3), 2))

@@ -42,6 +42,17 @@ fn an_emptied_store_at_a_new_address_rejoins() -> Result<()> {
 }
 
 #[test]
+fn a_store_whose_checkpoint_was_damaged_on_its_way_to_a_new_address_rejoins() -> Result<()> {
+    let mut cluster = Cluster::options().nodes(1).start()?;
+    sample_table::create(&cluster, 0)?;
+    cluster.wait_for_green()?;
+    move_store(&mut cluster, "store-3", |name| name == "store-3")?;
+    let checkpoint = cluster.process("store-3")?.dir.join("checkpoint");
+    restart(&cluster, &["store-3"], |_| Ok(fs::write(&checkpoint, [0xff; 100])?))?;
+    expect_service(&cluster, 1)
+}
+
+#[test]
 fn two_stores_that_were_each_given_only_their_own_new_address_meet() -> Result<()> {
     let mut cluster = Cluster::options().nodes(1).start()?;
     sample_table::create(&cluster, 0)?;

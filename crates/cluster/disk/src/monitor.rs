@@ -3,8 +3,8 @@
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Error, Result};
@@ -37,6 +37,8 @@ pub(crate) struct SharedDiskMonitorState {
     /// The socket that peers connect to. It is used to report the disk's state when nothing else is
     /// running. [`DiskMonitor::supervise`] takes it, so that it closes when that ends.
     listener: Mutex<Option<OwnedFd>>,
+    /// What else is served there while the process waits with damaged files.
+    routes_while_damaged: OnceLock<Box<dyn Fn(Router) -> Router + Send + Sync>>,
     /// Subscribers are woken when the state changes, but not when only the free space does.
     pub report: watch::Sender<DiskReport>,
     /// The space that the process wants kept free, in addition to the usual reserve.
@@ -58,6 +60,7 @@ impl DiskMonitor {
             me,
             cluster: cluster.clone(),
             listener: Some(listener.as_fd().try_clone_to_owned()?).into(),
+            routes_while_damaged: OnceLock::new(),
             report: watch::Sender::default(),
             kept_bytes: AtomicU64::new(0),
             scrubbing: Mutex::default(),
@@ -73,7 +76,7 @@ impl DiskMonitor {
         let living = async {
             let Err(error) = process.await else { return Ok(()) };
             self.ignore_if_disk_failed(error).await?;
-            self.serve_disk_status(&listener).await
+            self.serve_disk_status(&listener, Router::of(self.0.me)).await
         };
         tokio::select! {
             ended = living => ended,
@@ -141,6 +144,11 @@ impl DiskMonitor {
         router.request_with(self, async |disk, CheckDisk| disk.report())
     }
 
+    /// Has these routes served too while the process waits with damaged files. Call it once.
+    pub fn serve_while_damaged(&self, routes: impl Fn(Router) -> Router + Send + Sync + 'static) {
+        assert!(self.0.routes_while_damaged.set(Box::new(routes)).is_ok());
+    }
+
     /// Marks the log as failed when the disk fails, and the other way round.
     pub(crate) fn bind_to(&self, consensus: &Consensus) {
         let disk = self.clone();
@@ -155,10 +163,10 @@ impl DiskMonitor {
         });
     }
 
-    /// Serves only `CheckDisk` requests, until the future is dropped.
-    async fn serve_disk_status(&self, listener: &OwnedFd) -> Result<()> {
+    /// Serves only `CheckDisk` requests and those of `router`, until the future is dropped.
+    async fn serve_disk_status(&self, listener: &OwnedFd, router: Router) -> Result<()> {
         let listener = TcpListener::from_std(listener.try_clone()?.into())?;
-        self.routes(Router::of(self.0.me)).serve(listener, &self.0.cluster).await;
+        self.routes(router).serve(listener, &self.0.cluster).await;
         Ok(())
     }
 
@@ -166,8 +174,10 @@ impl DiskMonitor {
         let mut report = self.subscribe();
         loop {
             report.wait_for(|now| now.state == DiskState::Damaged).await?;
+            let routes = self.0.routes_while_damaged.get();
+            let router = routes.into_iter().fold(Router::of(self.0.me), |router, add| add(router));
             tokio::select! {
-                ended = self.serve_disk_status(listener) => ended?,
+                ended = self.serve_disk_status(listener, router) => ended?,
                 _ = report.wait_for(|now| now.state != DiskState::Damaged) => {}
             }
         }

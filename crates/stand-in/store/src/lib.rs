@@ -114,6 +114,15 @@ async fn serve(
     // not on Raft's.
     let network = Network::with_search_runtime(cluster, sessions.handle().clone());
     let directory = NodeDiscovery::open(folder.path(), network.clone());
+    // A store with damaged files waits for its peers, which refuse it until the map has its address.
+    let claimant = Claimant::new(directory.clone(), member.clone(), None);
+    let (witness, known) = (claimant.clone(), directory.clone());
+    let witness_routes = move |router| witness.routes(known.routes(router, None));
+    disk.serve_while_damaged(witness_routes.clone());
+    let mut parts = tokio::task::JoinSet::new();
+    parts.spawn(directory.clone().run(member.clone()));
+    parts.spawn(claimant.clone().keep_seat());
+
     // A change of leader ends every session, so leadership never moves back to a preferred member.
     let options = Options { return_to_preferred: false, ..Options::default() };
     abandoned::set_aside_if_asked(folder.path())?;
@@ -123,7 +132,6 @@ async fn serve(
     folder.finish_migration()?;
     let low_disk_task =
         low_disk::handle_low_disk(member.id(), disk.clone(), replica.clone(), network.clone());
-    let claimant = Claimant::new(directory.clone(), member.clone(), None);
     let store = Store::new(
         member.id(),
         replica.clone(),
@@ -133,7 +141,7 @@ async fn serve(
     );
     let store = Arc::new(store);
     let router = snapdex_link::routes(
-        claimant.routes(consensus.routes(directory.routes(Router::of(member.id()), None))),
+        consensus.routes(witness_routes(Router::of(member.id()))),
         store.clone(),
         &claimant,
     );
@@ -151,9 +159,7 @@ async fn serve(
     let router = monitor.routes(disk.routes(router), leads_database);
     tracing::info!("{} serves SQL on {}", member.name, sql_listener.socket.local_addr()?);
 
-    let mut parts = tokio::task::JoinSet::new();
     parts.spawn(router.serve(peer_listener, cluster));
-    parts.spawn(directory.run(member.clone()));
     parts.spawn(monitor.run(consensus));
     parts.spawn(sessions.serve(sql_listener, store.clone(), memory.sessions.clone()));
     parts.spawn(low_disk_task);

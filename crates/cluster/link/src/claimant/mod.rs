@@ -138,18 +138,15 @@ impl Claimant {
     /// Does what this process's role asks for. It never returns.
     pub async fn run(self, server: Arc<dyn Server>) {
         assert!(self.0.server.set(server.clone()).is_ok(), "a claimant runs once");
-        let acting = async {
-            let mut roles = self.0.role.subscribe();
-            loop {
-                let tenure = *roles.borrow_and_update();
-                tokio::select! {
-                    biased;
-                    _ = roles.changed() => {}
-                    () = self.act(tenure, &*server) => {}
-                }
+        let mut roles = self.0.role.subscribe();
+        loop {
+            let tenure = *roles.borrow_and_update();
+            tokio::select! {
+                biased;
+                _ = roles.changed() => {}
+                () = self.act(tenure, &*server) => {}
             }
-        };
-        tokio::join!(acting, self.keep_seat());
+        }
     }
 
     async fn act(&self, tenure: Tenure, server: &dyn Server) {

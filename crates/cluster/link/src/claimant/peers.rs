@@ -59,7 +59,7 @@ impl Claimant {
 
     /// Asks the map to record this store's address, whenever the holder has it at another one. Its
     /// peers refuse it until then. It never returns.
-    pub(super) async fn keep_seat(&self) {
+    pub async fn keep_seat(self) {
         let me = &self.0.process.member;
         let mut last_refusal = None;
         loop {

@@ -56,7 +56,7 @@ impl MapGroupMember {
         let outcome = match voters.iter().find(|voter| saved.get(&voter.id()) != Some(&true)) {
             Some(silent) => Err(refusal(format!(
                 "every voter of the map must store an adoption, and {0} does not answer. Start it, or \
-                 run `snapdex remove {0}` if it is gone for good",
+                 run `snapdex remove {0} --no-wait` if it is gone for good",
                 silent.name
             ))),
             None => self.bring_into_force(&adopt, &adoption, &candidates).await?,
