@@ -82,7 +82,11 @@ fn a_store_on_the_wrong_folder_costs_no_index_and_a_new_database_gets_the_nodes(
     assert_eq!(generation()?, original);
 
     restart(&cluster, &["store-1"], |name| cluster.wipe(name))?;
-    sample_table::create(&cluster, 2)?;
+    // The first build takes the epoch, which ends its session.
+    wait_for("a build", || {
+        cluster.sql()?.run("DROP TABLE IF EXISTS shop")?;
+        sample_table::create(&cluster, 2)
+    })?;
     expect_service(&cluster, 2)?;
 
     // The first database gets them back in the same way.

@@ -16,6 +16,7 @@ mod database;
 mod database_status;
 mod executor;
 mod feed_bookmark;
+mod format7;
 mod http;
 mod lease;
 mod map;
@@ -124,6 +125,7 @@ pub async fn run(config: Config) -> Result<()> {
         is_open_on_loopback,
     )?;
     let folder = DataFolder::claim(&dir, &cluster, &name)?;
+    format7::migrate(&folder)?;
     cluster.identity = ClusterIdentity::open(folder.path(), &cluster, &info.member);
     // A roster may list two nodes at one address, if one of them is dead, so it is not checked.
     if join.is_empty() {

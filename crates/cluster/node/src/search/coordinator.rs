@@ -275,15 +275,20 @@ impl Coordinator {
         }
     }
 
-    /// The generation that serves `index` now.
+    /// The generation that serves `index` now. It shows no row, so its epoch is confirmed only if it has
+    /// no such index.
     pub async fn present_routing(
         &self,
         index: &str,
         deadline: Deadline,
     ) -> Result<Arc<IndexRouting>> {
         let attempt = || async move {
-            let search_snapshot = deadline.database(self.database.fresh()).await?;
-            self.routing(search_snapshot.generation(index)?, deadline).await
+            let (_, unconfirmed) = deadline.database(self.database.unconfirmed_snapshot()).await?;
+            let generation = match unconfirmed.generation(index) {
+                Ok(generation) => generation,
+                Err(_) => deadline.database(self.database.fresh()).await?.generation(index)?,
+            };
+            self.routing(generation, deadline).await
         };
         retry_across_rebuilds(attempt).await
     }
