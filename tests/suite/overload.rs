@@ -161,6 +161,8 @@ fn a_node_without_the_feed_stops_taking_changes_until_it_has_the_feed_again() ->
     cluster.kill("node-1")?;
     machines.divert("node-1", store_port, closed_port)?;
     cluster.restart("node-1")?;
+    // An only voter does not start without its witness.
+    wait_for("an operator to vouch", || crate::nodes::operate(&cluster, &["vouch"]))?;
     wait_for("a commit", || sql.run("UPDATE shop SET price = 0"))?;
 
     wait_for("a refusal", || {
