@@ -36,6 +36,9 @@ pub struct RelaySharedCounters {
     /// The number and the nonce of the epoch that this server has been granted, or zeros. It is
     /// nowhere on disk, so that no copy of the server has it.
     epoch: [AtomicU64; 2],
+    /// The last nonce that a relay has logged, or 0. The WAL cannot have gone back since, even if the
+    /// feed is lost.
+    pub last_nonce: AtomicU64,
     /// An [`EpochObstacle`], or 0.
     obstacle: AtomicU8,
     /// How many superusers' builds have asked the relay to take the cluster over, and how many of

@@ -160,6 +160,7 @@ impl EpochKeeper {
             self.detach()?;
             pgrx::error!("the Snapdex relay starts again, detached, since it was never enrolled");
         }
+        self.shared.last_nonce.store(log.floor.lock().map_or(0, |floor| floor.nonce), SeqCst);
         self.shared.set_epoch(outcome.ok());
         if self.shared.obstacle() != outcome.err() {
             self.shared.set_obstacle(outcome.err());

@@ -9,6 +9,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::{self, Receiver, TryRecvError};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
@@ -23,6 +24,7 @@ use super::checkpoint_file;
 use super::wal_state::{Checkpoint, ClusterOwnership, STARTED_OVER, WalReplayState};
 use crate::catalogue::FeedId;
 use crate::folder::{Attachment, Folder, random};
+use crate::pg::shared_memory::RelaySharedCounters;
 use crate::pg::wal::{self, DecodedRecord, Lsn, WalReader};
 use crate::pg::{ReplicationSlot, replication};
 use crate::run_marker;
@@ -69,11 +71,11 @@ impl LostFeed {
 
 impl DurableFeedLog {
     /// Recovers the state of earlier incarnations, or begins a new feed. `may_be_used` is false if
-    /// the catalogue shows no sign of an earlier one. No incarnation is to repeat `used`.
+    /// the catalogue shows no sign of an earlier one.
     pub fn open(
         folder: &mut Folder,
         may_be_used: bool,
-        used: Incarnation,
+        shared: &RelaySharedCounters,
     ) -> io::Result<DurableFeedLog> {
         let slot = ReplicationSlot::acquire();
         let is_new = slot.is_none() && !checkpoint_file::exists() && !may_be_used;
@@ -87,6 +89,7 @@ impl DurableFeedLog {
         if !is_new {
             pgrx::warning!("every Snapdex index must be rebuilt, because {reason}");
         }
+        let used = shared.last_incarnation();
         let saved = checkpoint_file::read().ok().flatten();
         let used =
             saved.map_or(used, |(it, _)| it.wal_state.incarnation_start.incarnation.max(used));
@@ -106,6 +109,9 @@ impl DurableFeedLog {
         if is_successor {
             log.history = folder.history.clone();
             log.history.truncate(wal::recovery_end().unwrap_or_else(wal::end).0);
+        }
+        if let Some(nonce) = Some(shared.last_nonce.load(SeqCst)).filter(|&nonce| nonce != 0) {
+            log.history.record_nonce(nonce, wal::end().0);
         }
         checkpoint_file::write(&log.begin_checkpoint()?)?;
         folder.update(|it| it.was_standby = false)?;

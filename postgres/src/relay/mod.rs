@@ -188,7 +188,7 @@ fn serve(cluster: &Cluster) -> Result<std::convert::Infallible, Box<dyn Error>> 
     let latest = worker::in_transaction(|| Snapshot::executing().to_pg_snapshot());
     spool::sweep(|xid| latest.includes(xid) || xid >= transaction::next_xid());
     let mut folder = Folder::open(&cluster.stores[0].address)?;
-    let mut log = DurableFeedLog::open(&mut folder, may_be_used, shared.last_incarnation())?;
+    let mut log = DurableFeedLog::open(&mut folder, may_be_used, shared)?;
     let recovery_check = RecoveryCheck::due(shared, log.last_heartbeat)?;
     if run_marker::is_copied()? {
         log.lose_every_index();

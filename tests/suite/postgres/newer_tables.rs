@@ -32,10 +32,11 @@ fn the_automatic_rebuild_refuses_it_until_its_ids_have_been_used() -> Result<()>
     create_index(&mut sql)?;
     let xid = start_copy(&cluster, |sql| {
         let xid = commit(sql, "DELETE FROM items WHERE id <= 3")?;
-        // The replicas must know of the commit, if there are no birth times to give the copy away.
         assert!(cluster.command(&["cleanup"])?.status.success());
         Ok(xid)
     })?;
+    let address = format!("127.0.0.1:{}", cluster.process("store-1")?.peer_port()?);
+    wait_for("an adoption", || printed(cluster.command(&["adopt", &address, "--accept-loss"])?))?;
 
     wait_for("the reason in the log", || {
         let log = cluster.log("store-1")?;
@@ -66,6 +67,37 @@ fn a_copy_is_noticed_if_cp_puts_it_over_the_folder() -> Result<()> {
 #[test]
 fn a_copy_that_keeps_its_marker_is_found_out_by_its_pages() -> Result<()> {
     expect_index_refused("page 0 has an LSN at which the WAL has no change to it", |_| Ok(()))
+}
+
+/// Neither the marker nor the floor can have moved on.
+#[test]
+fn a_copy_is_found_out_although_the_relay_was_paused_until_the_crash() -> Result<()> {
+    let (cluster, mut sql) = with_quiet_items()?;
+    create_index(&mut sql)?;
+    let relay = cluster.pause_relay()?;
+    let data = cluster.process("store-1")?.dir.join("data");
+    let copy = data.with_file_name("copy");
+    sql.run("CHECKPOINT")?;
+    cp("-a", &data, &copy)?;
+    let xid = sql.value("SELECT txid_current()")?.parse::<u64>()? + XID_GAP;
+    use_ids_before(&mut sql, xid)?;
+    // Without a relay it fails, but has marked a row by then.
+    let mut writer = cluster.sql()?;
+    assert_fails(writer.run("SET snapdex.timeout = '100ms'; DELETE FROM items"), "57014", "");
+    sql.run("CHECKPOINT")?;
+    let table = sql.value("SELECT pg_relation_filepath('items')")?;
+    fs::copy(data.join(&table), copy.join(&table))?;
+    cluster.pause("store-1")?;
+    kill(relay, Signal::SIGKILL)?;
+    restore_keeping_marker(&cluster, &copy, &data)?;
+    cluster.restart("store-1")?;
+
+    let mut sql = cluster.sql()?;
+    sql.run(WAL_GAP)?;
+    use_ids_before(&mut sql, xid + 1)?;
+    expect_equal_counts(&cluster, &mut sql)?;
+    assert!(cluster.log("store-1")?.contains(CHECK_WARNING));
+    Ok(())
 }
 
 /// The page then has an LSN that the WAL accounts for, and only the copy's rows give it away.
@@ -422,12 +454,7 @@ fn expect_index_refused(reason: &str, meanwhile: fn(&mut Sql) -> Result<()>) -> 
         sql.run("ROLLBACK")?;
         Ok(xid)
     };
-    let xid = start_copy_with(&cluster, change, |cluster, copy, data| {
-        cluster.kill("store-1")?;
-        fs::rename(data.join(MARKER), copy.join(MARKER))?;
-        fs::remove_dir_all(data)?;
-        Ok(fs::rename(copy, data)?)
-    })?;
+    let xid = start_copy_with(&cluster, change, restore_keeping_marker)?;
 
     let mut sql = cluster.sql()?;
     sql.run("SET snapdex.timeout = '100s'")?;
@@ -502,6 +529,13 @@ fn start_copy_with<T>(
 
 fn replace_folder(cluster: &Cluster, copy: &Path, data: &Path) -> Result<()> {
     cluster.kill("store-1")?;
+    fs::remove_dir_all(data)?;
+    Ok(fs::rename(copy, data)?)
+}
+
+fn restore_keeping_marker(cluster: &Cluster, copy: &Path, data: &Path) -> Result<()> {
+    cluster.kill("store-1")?;
+    fs::rename(data.join(MARKER), copy.join(MARKER))?;
     fs::remove_dir_all(data)?;
     Ok(fs::rename(copy, data)?)
 }

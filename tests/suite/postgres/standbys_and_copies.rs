@@ -257,24 +257,25 @@ fn a_restore_that_first_drops_the_primary_key_works_once_the_index_is_dropped() 
     Ok(())
 }
 
-/// A new feed is numbered by the clock, and the nodes accept no lower number than they have seen.
+/// A new feed's positions begin at the clock's time.
 #[test]
 fn a_new_server_builds_although_the_clock_of_the_last_was_ahead() -> Result<()> {
     let machines = FaultShim::new()?;
     let cluster = machines.host(Cluster::options().nodes(1).postgres()).start()?;
+    let mut clocks = Vec::new();
     for ahead_seconds in [365 * 24 * 3600, 0] {
         cluster.kill("store-1").and_then(|()| cluster.wipe("store-1"))?;
         machines.set_clock("store-1", ahead_seconds)?;
         cluster.restart("store-1")?;
         let mut sql = cluster.sql()?;
+        clocks.push(sql.value("SELECT extract(epoch FROM now())::bigint")?.parse::<u64>()?);
         sql.run("CREATE TABLE items (id bigint PRIMARY KEY, name text, price bigint)")?;
         sql.run("INSERT INTO items VALUES (1, 'apple', 10)")?;
         wait_for("a build", || create_index(&mut sql))?;
         let answer = wait_for("an answer", || sql.search("items", "{}"))?;
         assert_eq!(answer["hits"]["total"]["value"], 1);
     }
-    let log = fs::read_to_string(cluster.dir().join("logs/store-1.log"))?;
-    assert!(log.contains("starts again, above incarnation"), "the clock was not ahead");
+    assert!(clocks[0] > clocks[1], "the clock was not ahead");
     Ok(())
 }
 

@@ -13,7 +13,7 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use snapdex_tests::{Cluster, Http, Sql, TWIN_PORTS, sql_password, sqlstate, wait_for};
 
-use super::{assert_fails, create_index, wait_until, with_items};
+use super::{create_index, wait_until, with_items};
 use crate::command_line::printed;
 
 const ROWS: u64 = 100;
@@ -124,7 +124,7 @@ fn login(ports: &str) -> String {
     format!("host={hosts} port={ports} user=postgres password={} dbname=postgres", sql_password())
 }
 
-/// Starts a standby with its own `snapdex.store`, and returns that and its port for SQL.
+/// Starts a standby with its own address in `snapdex.store`, and returns that and its port for SQL.
 fn start_standby(cluster: &mut Cluster) -> Result<(String, String)> {
     let primary = cluster.process("store-1")?.clone();
     let dir = cluster.dir().join("twin-store-1");
@@ -135,22 +135,26 @@ fn start_standby(cluster: &mut Cluster) -> Result<(String, String)> {
     // It would first sync its files one by one, which can take minutes on a busy disk.
     let settings = dir.join("data/postgresql.auto.conf");
     fs::write(&settings, fs::read_to_string(&settings)? + "fsync = off\n")?;
-    let store = format!("store-1=127.0.0.1:{}", primary.peer_port()? + TWIN_PORTS);
+    let own = format!("127.0.0.1:{}", primary.peer_port()? + TWIN_PORTS);
+    let store = format!("store-1={own}");
     let address = cluster.start_twin("store-1", primary.flag("--nodes")?, &store)?;
-    Ok((store, port_of(&address)?))
+    Ok((own, port_of(&address)?))
 }
 
 fn port_of(address: &str) -> Result<String> {
     Ok(address.rsplit_once(':').context("an address has a port")?.1.into())
 }
 
-fn switch_over(cluster: &mut Cluster, load: &Load, new_store: &str, new_port: &str) -> Result<()> {
+fn switch_over(cluster: &Cluster, load: &Load, new_store: &str, new_port: &str) -> Result<()> {
     const IS_FOLLOWED: &str =
         "SELECT count(*) = 1 FROM pg_stat_replication WHERE state = 'streaming'";
     let old = cluster.process("store-1")?.clone();
     let mut new = wait_for("the standby to start", || Sql::connect(&login(new_port)))?;
     let mut sql = cluster.sql()?;
-    wait_until(&mut sql, IS_FOLLOWED)?;
+    wait_for("the standby to be enrolled", || {
+        ensure!(cluster.status()?["database"]["standbys"][0] == new_store, "it is not");
+        Ok(())
+    })?;
     wait_for_service(load)?;
 
     // Stop the primary, and promote the standby. Writes go on at once.
@@ -162,21 +166,13 @@ fn switch_over(cluster: &mut Cluster, load: &Load, new_store: &str, new_port: &s
     })?;
     assert_eq!(new.value("SELECT pg_promote(wait_seconds => 120)")?, "t");
     wait_for_more("writes to the new primary", &load.confirmed_writes)?;
-    assert_fails(new.search("items", "{}"), "57014", "rebuild_index");
 
     // Start the old primary as a standby.
     fs::write(old.dir.join("data/standby.signal"), "")?;
     cluster.restart("store-1")?;
     wait_until(&mut new, IS_FOLLOWED)?;
 
-    // Give each node the new address, and rebuild the index.
-    let nodes: Vec<_> = cluster.nodes().iter().map(|node| node.name.clone()).collect();
-    for name in &nodes {
-        let node = cluster.processes_mut().iter_mut().find(|process| process.name == *name);
-        node.context("it is one of the cluster's")?.set_flag("--stores", new_store)?;
-        cluster.kill(name).and_then(|()| cluster.restart(name))?;
-    }
-    wait_for("a rebuild", || new.run("SELECT snapdex.rebuild_index('items')"))?;
+    // The index is rebuilt by itself, and the nodes need no restart.
     wait_for_service(load)?;
 
     let mut standby = cluster.sql()?;
@@ -212,7 +208,7 @@ fn writes_go_on_no_answer_is_wrong_and_the_old_primary_recycles_its_wal() -> Res
             scope.spawn(|| load.search_by_sql()),
             scope.spawn(|| load.search_by_http(&nodes)),
         ];
-        let outcome = switch_over(&mut cluster, load, &new_store, &new_port);
+        let outcome = switch_over(&cluster, load, &new_store, &new_port);
         drop(end);
         clients.into_iter().try_for_each(|client| client.join().expect("a client panicked"))?;
         outcome
