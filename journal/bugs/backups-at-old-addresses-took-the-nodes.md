@@ -1,7 +1,7 @@
 # Backups at the old addresses of moved stores took the nodes from the live ones
 
 Harm: wrong answer
-State: partly fixed
+State: fixed
 
 **How it showed.** Three stores moved one at a time, and every member was given the new addresses. Backups from before the move were then started at the old addresses, beside the live stores.
 When the live stores next restarted, one at a time, all three nodes counted 1 row of 2. With the old folders in place of the backups, as when the old machines are switched on again, every search was refused.
@@ -21,7 +21,7 @@ Nor does it tell a starting store where its name runs, so a live store that rest
 That left a node which could not reach the live stores, or had not heard of the moves, answering from the backups. To such a node they looked like a restore.
 
 **Second fix.** A restore at addresses that the stores have left now [waits for an operator](../../docs/operations.md#moving-the-database). A store that moves records which addresses it has left, and
-[every member saves that record](../../docs/histories.md#the-clusters-id). The two ends of a new connection merge their records before it is used, if either is a store, and a node first asks the other nodes.
+[every member saves that record](../histories-before-epochs.md#the-clusters-id). The two ends of a new connection merge their records before it is used, if either is a store, and a node first asks the other nodes.
 So a node that knows of the moves, or reaches one that does, takes no snapshot from the backups. They cannot commit through it or change its map either, so the index and the live stores' commits are untouched. They end, and write `superseded`.
 
 The record counts how often a store has left each address and come back, so a store may move back, and a restore at the present addresses needs no step, with [one exception](backups-from-before-a-move-back-do-not-start.md).
@@ -48,3 +48,5 @@ An emptied store that returns to an address which it had left is found only by m
 
 The second fix raises the peer protocol's version, and adds a request and the file `store-moves`. With several stores, each new connection to or from one costs a second handshake. A node uses it up to 0.1 s later
 while another node is down, and up to 1 s later while most are silent. At first it also let [newcomers unseat the live stores](newcomers-unseated-the-live-stores.md).
+
+**Later.** The code above is gone, and so are the scripts: the map now [records which stores it follows](../stand-in-and-the-epoch.md). The tests are in `tests/suite/addresses/strays.rs`. The first remaining case [cannot be noticed](../what-no-rule-can-notice.md).

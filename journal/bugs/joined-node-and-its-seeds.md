@@ -1,7 +1,7 @@
 # A node that had joined followed one recycled seed address to a copy, and did not follow all its seeds after a failover
 
 Harm: wrong answer
-State: partly fixed
+State: fixed
 Found by: an independent tester of the operator's tools
 
 **How it showed.** In two ways, with either database. Each time a node that was started with `--join` and three seeds counted 100 rows, of which 40 had been deleted.
@@ -11,7 +11,7 @@ Found by: an independent tester of the operator's tools
 
 **Cause.** Any one seed that belonged to a calling database was enough to add that database's addresses, whatever the other seeds said. And nothing ever made the node give up a store that still answered.
 
-**Fix.** The node asks all its seeds every second, and [one rule](../../docs/histories.md#a-node-that-has-joined) says whether it stays, follows or refuses to answer. No connection to a store is used before that,
+**Fix.** The node asks all its seeds every second, and [one rule](../histories-before-epochs.md#a-node-that-has-joined) says whether it stays, follows or refuses to answer. No connection to a store is used before that,
 or kept against it. A plain majority would not do: with one founding node and several that have joined, each of those would wait for the others. So a seed that has joined has no vote for staying, and its own seeds are asked instead.
 
 An independent tester of that fix found that it had made four things worse. A copy at the former address of a seed that had moved took the node at once, or made it refuse searches even after the copy had stopped.
@@ -80,3 +80,5 @@ If such a copy stops before it is followed, the node refuses searches until a se
 A node with `--join primary,standby` also goes on refusing after a copy has run briefly at the standby's address, if every founding node is dead or was removed. A restart of the node ends that.
 `tests/known-issues/recovery/a_joined_node_goes_on_refusing_after_a_drill_without_a_founding_node.py` shows it. This is the price of letting no silence end a refusal. The node gets the same answers
 while a promoted standby restarts and the old primary runs, and there it would count deleted rows. That is worse than the stall, so the rule stays.
+
+**Later.** The code above is gone, and so are the scripts: the map now [records which stores it follows](../stand-in-and-the-epoch.md). A database that has moved as a whole needs `snapdex adopt`. The tests are in `tests/suite/addresses/adoption.rs`.

@@ -9,6 +9,7 @@ use snapdex_protocol::map::{ClusterMap, MoveStage, ReplicaGroup};
 use snapdex_protocol::{MemberId, state_file};
 use snapdex_tests::{Cluster, wait_for};
 
+use crate::epochs::accept_loss;
 use crate::nodes::operate;
 use crate::sample_table::{self, expect_prices, expect_state, reprice};
 
@@ -30,6 +31,7 @@ fn a_map_of_an_abandoned_history_replaces_no_other() -> Result<()> {
     restart(&cluster, &["store-1"], |name| restore(&cluster, name, &database))?;
     cluster.sql()?.run("SELECT count(*) FROM shop")?;
     restart(&cluster, &NODES, |name| cluster.wipe(name))?;
+    accept_loss(&cluster)?;
     rebuild(&cluster)?;
 
     restart(&cluster, &["node-3"], |name| restore(&cluster, name, &abandoned))?;

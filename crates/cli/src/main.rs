@@ -13,6 +13,7 @@ mod dev;
 mod indexed_table;
 mod maintenance;
 mod node_admin_commands;
+mod node_memory;
 mod postgres;
 mod rebuild;
 mod retry;
