@@ -150,6 +150,13 @@ pub fn timeline() -> Timeline {
     Timeline { system, number }
 }
 
+impl Lsn {
+    pub fn begins_segment(self) -> bool {
+        // SAFETY: it is set at startup.
+        self.0.is_multiple_of(unsafe { pg_sys::wal_segment_size } as u64)
+    }
+}
+
 impl WalReader {
     /// Starts where a record begins or ends. Call it outside any transaction.
     pub fn new(next: Lsn) -> WalReader {
@@ -417,9 +424,7 @@ fn pieces(start: u64, length: u32) -> impl Iterator<Item = Range<u64>> {
 
 /// The length of the page's header that is at this position, or 0 if no page begins there.
 fn page_header_bytes(at: u64) -> u64 {
-    // SAFETY: it is set at startup.
-    let segment_bytes = unsafe { pg_sys::wal_segment_size } as u64;
-    let bytes = if at.is_multiple_of(segment_bytes) {
+    let bytes = if Lsn(at).begins_segment() {
         size_of::<pg_sys::XLogLongPageHeaderData>()
     } else if at.is_multiple_of(PAGE_BYTES) {
         size_of::<pg_sys::XLogPageHeaderData>()

@@ -50,7 +50,7 @@ pub struct DurableFeedLog {
     checkpointed: (Lsn, Instant),
     /// Receives that checkpoint's position once it has been written.
     writing: Option<Receiver<io::Result<Lsn>>>,
-    /// Where the last heartbeat or checkpoint that it wrote ends, and when another was last considered.
+    /// Where the last heartbeat or checkpoint that it wrote ends, and when that heartbeat was.
     beaten: (Lsn, Instant),
     /// How far the WAL had been read when the run marker was last touched, and when that was.
     touched: (Lsn, Instant),
@@ -302,8 +302,10 @@ impl DurableFeedLog {
     fn beat_if_due(&mut self) {
         let (end, at) = self.beaten;
         if at.elapsed() >= HEARTBEAT_INTERVAL {
-            self.beaten.1 = Instant::now();
-            if self.reader.position() > end || !replication::standby_senders().is_empty() {
+            // A segment that has just been switched to stays empty for now.
+            let has_grown = self.reader.position() > end && !self.reader.position().begins_segment();
+            if has_grown || !replication::standby_senders().is_empty() {
+                self.beaten.1 = Instant::now();
                 wal::flush_soon(self.write_heartbeat(self.history.floor().map(|it| it.nonce)));
             }
         }
