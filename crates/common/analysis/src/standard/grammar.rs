@@ -62,32 +62,40 @@ static AUTOMATON: LazyLock<(dense::DFA<Vec<u32>>, StateID)> = LazyLock::new(|| {
     (automaton, start.expect("the automaton is anchored"))
 });
 
-/// Visits the bytes and the type of each token. A token has at most `max_units` UTF-16 units: the
-/// scanner looks no further, and starts afresh after the longest match that it saw.
-pub fn scan(text: &str, max_units: usize, mut each: impl FnMut(Range<usize>, &'static str)) {
-    let (automaton, first_state) = &*AUTOMATON;
-    let mut start = 0;
-    while let Some(first) = text[start..].chars().next() {
-        let mut state = *first_state;
-        let mut units = 0;
-        let mut longest = None;
-        for (at, c) in text[start..].char_indices() {
-            units += c.len_utf16();
-            state = automaton.next_state(state, class_of(c));
-            if units > max_units || automaton.is_dead_state(state) {
-                break;
+/// The bytes and the type of each token. A token has at most `max_units` UTF-16 units: the scanner
+/// looks no further, and starts afresh after the longest match that it saw.
+pub fn scan(text: &str, max_units: usize) -> impl Iterator<Item = (Range<usize>, &'static str)> {
+    let mut end = 0;
+    std::iter::from_fn(move || {
+        loop {
+            let start = end;
+            let first = text[start..].chars().next()?;
+            if let Some((bytes, kind)) = longest_match(&text[start..], max_units) {
+                end += bytes;
+                return Some((start..end, kind));
             }
-            let ended = automaton.next_eoi_state(state);
-            if automaton.is_match_state(ended) {
-                longest = Some((start + at + c.len_utf8(), ended));
-            }
+            end += first.len_utf8();
         }
-        let Some((end, ended)) = longest else {
-            start += first.len_utf8();
-            continue;
-        };
-        let rules = (0..automaton.match_len(ended)).map(|nth| automaton.match_pattern(ended, nth));
-        each(start..end, TYPES[rules.min().expect("some rule matched").as_usize()]);
-        start = end;
+    })
+}
+
+fn longest_match(text: &str, max_units: usize) -> Option<(usize, &'static str)> {
+    let (automaton, first_state) = &*AUTOMATON;
+    let mut state = *first_state;
+    let mut units = 0;
+    let mut longest = None;
+    for (at, c) in text.char_indices() {
+        units += c.len_utf16();
+        state = automaton.next_state(state, class_of(c));
+        if units > max_units || automaton.is_dead_state(state) {
+            break;
+        }
+        let ended = automaton.next_eoi_state(state);
+        if automaton.is_match_state(ended) {
+            longest = Some((at + c.len_utf8(), ended));
+        }
     }
+    let (bytes, ended) = longest?;
+    let rules = (0..automaton.match_len(ended)).map(|nth| automaton.match_pattern(ended, nth));
+    Some((bytes, TYPES[rules.min()?.as_usize()]))
 }

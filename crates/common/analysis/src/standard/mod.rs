@@ -6,10 +6,11 @@ mod ascii;
 mod classes;
 mod grammar;
 
+pub use self::grammar::scan;
 use crate::unicode::lower;
 
 /// A longer word is cut into pieces.
-const MAX_TOKEN_UNITS: usize = 255;
+pub const MAX_TOKEN_UNITS: usize = 255;
 
 /// Calls `each` with the standard analyser's terms in order, so that the n-th call is position n.
 pub fn words(text: &str, each: impl FnMut(&str)) {
@@ -18,11 +19,11 @@ pub fn words(text: &str, each: impl FnMut(&str)) {
 
 fn unicode_words(text: &str, mut each: impl FnMut(&str)) {
     let mut word = String::new();
-    grammar::scan(text, MAX_TOKEN_UNITS, |bytes, _| {
+    for (bytes, _) in scan(text, MAX_TOKEN_UNITS) {
         word.clear();
         word.extend(text[bytes].chars().map(lower));
         each(&word);
-    });
+    }
 }
 
 #[cfg(test)]
