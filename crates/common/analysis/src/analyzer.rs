@@ -157,7 +157,8 @@ impl Analyzer {
         self.char_filters.iter().map(|filter| filter.growth()).fold(1, usize::saturating_mul)
     }
 
-    fn growth(&self) -> usize {
+    /// About the most that it multiplies a text's length by.
+    pub fn growth(&self) -> usize {
         let growths = self.filters.iter().map(|filter| filter.growth());
         growths.chain([self.tokenizer.growth()]).fold(self.char_growth(), usize::saturating_mul)
     }

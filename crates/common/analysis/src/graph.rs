@@ -17,6 +17,13 @@ pub struct Step<'a> {
     pub paths: Vec<Vec<(&'a str, u32)>>,
 }
 
+impl Step<'_> {
+    /// Whether its alternatives are all single terms.
+    pub fn is_stack(&self) -> bool {
+        self.paths.iter().all(|path| path.len() == 1)
+    }
+}
+
 struct Edge<'a> {
     from: usize,
     to: usize,

@@ -22,6 +22,8 @@ const MAX_FILTERS: usize = 64;
 const MAX_SETTINGS_BYTES: usize = 1 << 20;
 /// The same, counting a definition once for each analyser that uses it. It bounds their memory.
 const MAX_USED_BYTES: usize = 8 << 20;
+/// The most that a normalizer may multiply a length by. A `terms` query holds all its output.
+const MAX_NORMALIZER_GROWTH: usize = 100;
 const DEFAULT_POSITION_GAP: usize = 100;
 
 /// The analysers and normalizers of an index. It is stored as its settings, and cheap to clone.
@@ -197,6 +199,9 @@ impl<'a> Compiler<'a> {
         let tokenizer = json!({"type": "keyword"});
         let normalizer = self.chain(&tokenizer, &options, Some(filter::NORMALIZING))?;
         options.finish()?;
+        if normalizer.growth() > MAX_NORMALIZER_GROWTH {
+            refuse!("[{name}] could make a keyword over {MAX_NORMALIZER_GROWTH} times as long");
+        }
         if normalizer.stacks() {
             refuse!("the normalizer [{name}] must make one term of a value, and makes several");
         }

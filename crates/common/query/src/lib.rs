@@ -15,6 +15,7 @@ macro_rules! refuse {
     };
 }
 
+mod analyze;
 mod body;
 mod cached_aggregations;
 mod calendar;
@@ -28,6 +29,7 @@ mod parse;
 mod parse_cache;
 mod request;
 
+pub use analyze::analyze;
 pub use body::{Body, PointInTime, parse_duration};
 pub use calendar::{CalendarUnit, DateBucketing, DateInterval};
 pub use definition::{check_definition, mapping_json, parse_definition};

@@ -12,6 +12,10 @@ pub const MAX_JSON_VALUES: usize = 5 * MAX_TERMS;
 pub const MAX_DEPTH: usize = 64;
 /// The queries in a request, counting each analysed word as one.
 pub const MAX_CLAUSES: usize = 1024;
+/// The texts of a request, each times the most that its analyser can lengthen it.
+pub const MAX_ANALYSED_BYTES: usize = 64 << 20;
+/// The tokens in a response of `_analyze`.
+pub const MAX_ANALYZED_TOKENS: usize = 10_000;
 /// The values in one `terms` or `ids` query.
 pub const MAX_TERMS: usize = 65_536;
 /// The most that `from + size` may be.

@@ -53,7 +53,23 @@ impl<'a> Document<'a> {
     pub fn values(&self, id: FieldId) -> FieldValues<'a> {
         let field = self.mapping.field(id);
         let value = field.whole_column().and_then(|column| self.row.values.get(column.index()));
-        value.and_then(|value| as_it_is(field, value)).unwrap_or_else(|| self.converted(field))
+        let values = value.and_then(|value| as_it_is(field, value));
+        let values = values.unwrap_or_else(|| self.converted(field));
+        if field.options.changes_values() { self.normalized(id, values) } else { values }
+    }
+
+    /// A field's keywords after its `ignore_above` and its normalizer.
+    fn normalized(&self, id: FieldId, values: FieldValues<'a>) -> FieldValues<'a> {
+        let most = self.mapping.field(id).options.ignore_above.map_or(usize::MAX, |it| it as usize);
+        let normalizer = self.mapping.normalizer(id);
+        let kept =
+            values.texts().filter(|it| it.len() <= most || it.encode_utf16().nth(most).is_none());
+        let mut normal =
+            kept.map(|text| normalizer.map_or_else(|| text.into(), |it| it.normalize(text)));
+        match &values {
+            FieldValues::Texts(_) => FieldValues::Texts(normal.map(Some).collect()),
+            _ => normal.next().map_or(FieldValues::None, |text| FieldValues::Text(text.into())),
+        }
     }
 
     fn converted(&self, field: &Field) -> FieldValues<'a> {

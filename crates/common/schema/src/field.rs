@@ -60,13 +60,34 @@ pub enum FieldType {
     /// An instant, to the microsecond.
     Date,
     /// The JSON text of a column that no other field holds unchanged. It is stored as a text without
-    /// words, and no request can name it.
+    /// words, and no request can name it. One with no origin is a
+    /// [token counter](FieldOptions::token_counter).
     Source,
 }
 
 /// The options of a field, besides its type.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct FieldOptions {}
+pub struct FieldOptions {
+    /// The name of the analyser that makes a text's terms.
+    pub analyzer: Option<String>,
+    /// That of the analyser for a query's text.
+    pub search_analyzer: Option<String>,
+    /// That of the analyser for a phrase.
+    pub search_quote_analyzer: Option<String>,
+    /// The positions between two texts of a row, if not the analyser's.
+    pub position_gap: Option<u32>,
+    /// If the analyser stacks tokens, a row's length leaves those out and BM25's mean length does
+    /// not. This later, hidden field then has the count of all of them as its length.
+    pub token_counter: Option<FieldId>,
+    /// The name of the normalizer of a keyword.
+    pub normalizer: Option<String>,
+    /// A keyword with more UTF-16 units is left out.
+    pub ignore_above: Option<u32>,
+    /// `"index": false`. A text then has no terms. Other types can still be searched.
+    pub is_unindexed: bool,
+    /// The fields that also have this one's origins.
+    pub copy_to: Vec<String>,
+}
 
 /// How a field's values are stored. Code that depends only on this needs no change for a new field
 /// type.
@@ -100,9 +121,6 @@ impl Origin {
 }
 
 impl Field {
-    /// How many positions lie between two values of a text field, so that no phrase spans them.
-    pub const POSITION_GAP: u32 = 100;
-
     /// A field with one value in each row, default options, and no origin yet.
     pub fn new(name: impl Into<String>, kind: FieldType) -> Field {
         Field {
@@ -135,6 +153,12 @@ impl Field {
         }
     }
 
+    /// Whether it only [counts the tokens](FieldOptions::token_counter) of another field.
+    #[inline]
+    pub fn is_token_counter(&self) -> bool {
+        self.kind == FieldType::Source && self.origins.is_empty()
+    }
+
     /// The column that it reads, if it reads the whole of one and nothing else.
     #[inline]
     pub fn whole_column(&self) -> Option<ColumnId> {
@@ -149,7 +173,7 @@ impl FieldOptions {
     /// Whether the field may hold other values than its column does, or fewer. An analyser does not
     /// count, since a text is stored beside its words.
     pub fn changes_values(&self) -> bool {
-        false
+        self.normalizer.is_some() || self.ignore_above.is_some()
     }
 }
 

@@ -17,6 +17,7 @@ mod definition;
 mod document;
 mod error;
 mod field;
+mod field_analysis;
 pub mod format7;
 mod json;
 mod key;

@@ -1,6 +1,7 @@
 //! The columns that an index reads, and the fields that it makes of them.
 
 use serde::{Deserialize, Serialize};
+use snapdex_analysis::Analysis;
 
 use crate::{
     Column, ColumnId, ColumnType, Field, FieldId, FieldType, Key, Origin, PrimaryKey, Row,
@@ -19,6 +20,8 @@ pub struct Mapping {
     pub source: bool,
     /// The order of versions within a segment. It changes speed, never an answer.
     pub sort: Vec<IndexSort>,
+    /// The analysers that fields and queries can name.
+    pub analysis: Analysis,
 }
 
 /// One key of the order within a segment.
@@ -52,7 +55,7 @@ impl Mapping {
                 None => {}
             }
         }
-        Mapping { key, columns, fields, source, sort: Vec::new() }
+        Mapping { key, columns, fields, source, sort: Vec::new(), analysis: Analysis::default() }
     }
 
     /// A mapping with `_source`, in which each field reads a column of its own name and type.

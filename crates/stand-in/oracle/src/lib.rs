@@ -23,6 +23,7 @@ mod metric;
 mod print_aggregations;
 mod table_statistics;
 mod values;
+mod words;
 
 use rayon::prelude::*;
 use snapdex_query::Request;

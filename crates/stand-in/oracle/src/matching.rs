@@ -9,12 +9,13 @@ use snapdex_schema::{Document, FieldId, FieldStorage};
 
 use crate::table_statistics::TableStatistics;
 use crate::values::{self, is_within};
+use crate::words::Words;
 
 /// Tests one row against queries.
 pub struct RowMatcher<'a> {
     pub row: &'a Document<'a>,
     /// The `text` fields that have been cut into words so far.
-    words: RefCell<BTreeMap<FieldId, Vec<Vec<String>>>>,
+    words: RefCell<BTreeMap<FieldId, Words>>,
 }
 
 impl<'a> RowMatcher<'a> {
@@ -37,6 +38,9 @@ impl<'a> RowMatcher<'a> {
             Query::Ids(keys) => keys.binary_search(&self.row.row.key).is_ok(),
             Query::Word { field, word, .. } => self.frequency(*field, slice::from_ref(word)) > 0,
             Query::Phrase { field, words, .. } => self.frequency(*field, words) > 0,
+            Query::Spans { field, spans, .. } => {
+                self.with_words(*field, |it| it.frequency(spans)) > 0
+            }
             Query::Constant { filter, .. } => matches(filter),
             Query::Bool(clauses) => {
                 clauses.must.iter().chain(&clauses.filter).all(matches)
@@ -55,12 +59,16 @@ impl<'a> RowMatcher<'a> {
         }
         let score = |query| self.score(query, statistics).map(f64::from);
         let bm25 = |field, phrase, boost| {
-            let length = self.with_words(field, |texts| texts.iter().map(Vec::len).sum());
+            let length = self.with_words(field, Words::length);
             statistics.bm25(field, phrase, boost, self.frequency(field, phrase), length)
         };
         Some(match query {
             Query::Word { field, word, boost } => bm25(*field, slice::from_ref(word), *boost),
             Query::Phrase { field, words, boost } => bm25(*field, words, *boost),
+            Query::Spans { field, spans, boost } => self.with_words(*field, |words| {
+                let weighed = statistics.weighed_terms(*field, spans);
+                statistics.bm25(*field, &weighed, *boost, words.frequency(spans), words.length())
+            }),
             Query::Constant { score: ConstantScore::Given(score), .. } => *score,
             &Query::Constant { score: ConstantScore::Boolean { field, value, boost }, .. } => {
                 statistics.bm25(field, &[value.to_string()], boost, 1, 1)
@@ -86,8 +94,9 @@ impl<'a> RowMatcher<'a> {
     /// The words of a `text` field, or the values of any other.
     fn terms(&self, field: FieldId) -> Vec<Scalar> {
         match self.row.mapping.field(field).storage() {
-            FieldStorage::Text => self
-                .with_words(field, |texts| texts.concat().into_iter().map(Scalar::Text).collect()),
+            FieldStorage::Text => {
+                self.with_words(field, |words| words.terms().cloned().map(Scalar::Text).collect())
+            }
             FieldStorage::Keyword { .. } | FieldStorage::Integer | FieldStorage::Double => {
                 values::of_field(self.row, field)
             }
@@ -95,15 +104,12 @@ impl<'a> RowMatcher<'a> {
     }
 
     fn frequency(&self, field: FieldId, phrase: &[String]) -> usize {
-        self.with_words(field, |texts| {
-            let places = texts.iter().flat_map(|words| words.windows(phrase.len()));
-            places.filter(|&at| at == phrase).count()
-        })
+        self.with_words(field, |words| words.phrase_frequency(phrase))
     }
 
-    fn with_words<T>(&self, field: FieldId, read: impl FnOnce(&[Vec<String>]) -> T) -> T {
+    fn with_words<T>(&self, field: FieldId, read: impl FnOnce(&Words) -> T) -> T {
         let mut words = self.words.borrow_mut();
-        read(words.entry(field).or_insert_with(|| values::words_of(self.row, field)))
+        read(words.entry(field).or_insert_with(|| Words::of(self.row, field)))
     }
 }
 
@@ -116,6 +122,9 @@ pub fn scored_terms(query: &Query) -> Vec<(FieldId, String)> {
         }
         Query::Phrase { field, words, .. } => {
             words.iter().map(|word| (*field, word.clone())).collect()
+        }
+        Query::Spans { field, spans, .. } => {
+            spans.scored.iter().map(|word| (*field, word.clone())).collect()
         }
         Query::Bool(it) => it.must.iter().chain(&it.should).flat_map(scored_terms).collect(),
         Query::DisMax { queries, .. } => queries.iter().flat_map(scored_terms).collect(),

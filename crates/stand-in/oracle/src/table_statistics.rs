@@ -3,10 +3,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use snapdex_query::{Aggregation, AggregationKind, Request, Scalar, ValuesSource};
+use snapdex_query::{
+    Aggregation, AggregationKind, Request, Scalar, Spans, SpansKind, ValuesSource,
+};
 use snapdex_schema::{Document, FieldId};
 
 use crate::values;
+use crate::words::Words;
 
 const K1: f32 = 1.2;
 const B: f32 = 0.75;
@@ -55,11 +58,12 @@ impl TableStatistics {
 
     pub fn add(&mut self, row: &Document) {
         for (&field, text) in &mut self.texts {
-            let words = values::words_of(row, field).concat();
+            let words = Words::of(row, field);
+            let words: Vec<_> = words.terms().collect();
             text.rows_with_words += u64::from(!words.is_empty());
             text.words += words.len() as u64;
             for (word, rows) in &mut text.rows_with {
-                *rows += u64::from(words.contains(word));
+                *rows += u64::from(words.contains(&word));
             }
         }
         for (&field, all) in &mut self.values {
@@ -86,6 +90,16 @@ impl TableStatistics {
     pub fn all_values<'a>(&'a self, values: &'a ValuesSource) -> impl Iterator<Item = &'a Scalar> {
         let all = self.values[&values.field].iter();
         all.filter_map(|value| value.as_ref().or(values.missing.as_ref()))
+    }
+
+    /// The terms whose idfs add up to the weight of some spans.
+    pub fn weighed_terms(&self, field: FieldId, spans: &Spans) -> Vec<String> {
+        let rows_with = |term: &&String| self.texts[&field].rows_with[*term];
+        let terms = spans.scored.iter();
+        match spans.kind {
+            SpansKind::Synonyms => terms.max_by_key(rows_with).into_iter().cloned().collect(),
+            SpansKind::Phrase => terms.filter(|term| rows_with(term) > 0).cloned().collect(),
+        }
     }
 
     /// The score of a row of `length` words, in which `phrase` occurs `frequency` times.

@@ -3,7 +3,6 @@
 use std::cmp::Reverse;
 
 use snapdex_query::{Nulls, Range, Scalar, ValuesSource};
-use snapdex_schema::analysis::words;
 use snapdex_schema::{Document, FieldId, Number};
 
 /// The distinct values of a field that is not `text`, ascending.
@@ -23,18 +22,6 @@ pub fn of(row: &Document, values: &ValuesSource) -> Vec<Scalar> {
         found.extend(values.missing.clone());
     }
     found
-}
-
-/// The words of each value of a `text` field, in order. A boolean is scored as one word.
-pub fn words_of(row: &Document, field: FieldId) -> Vec<Vec<String>> {
-    let words_in = |text| {
-        let mut found = Vec::new();
-        words(text, |word| found.push(word.to_owned()));
-        found
-    };
-    let values = row.values(field);
-    let flags = values.numbers().iter().map(|&it| vec![(it == Number::Exact(1)).to_string()]);
-    values.texts().map(words_in).chain(flags).collect()
 }
 
 pub fn distinct(values: impl Iterator<Item = Scalar>) -> Vec<Scalar> {

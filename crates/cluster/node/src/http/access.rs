@@ -56,6 +56,7 @@ fn right_for(route: &str) -> Right {
         "/" | "/_cluster/health" | "/metrics" | "/_console" => Right::Public,
         "/_search"
         | "/_msearch"
+        | "/_analyze"
         | "/_search/point_in_time"
         | "/_status"
         | "/metrics/stores"
@@ -64,6 +65,7 @@ fn right_for(route: &str) -> Right {
         | "/{index}/_count"
         | "/{index}/_msearch"
         | "/{index}/_mapping"
+        | "/{index}/_analyze"
         | "/{index}/_search/point_in_time" => Right::Search,
         _ => Right::Admin,
     }

@@ -1,6 +1,7 @@
 //! OpenSearch's search API. Writes go through the database, so nothing here changes a row.
 
 mod access;
+mod analyze;
 mod cluster;
 mod connections;
 mod maintenance;
@@ -60,6 +61,8 @@ pub async fn serve(
         .route("/", get(cluster::welcome))
         .route("/{index}", head(cluster::exists))
         .route("/{index}/_mapping", get(cluster::mapping))
+        .route("/_analyze", get(analyze::analyze).post(analyze::analyze))
+        .route("/{index}/_analyze", get(analyze::analyze).post(analyze::analyze))
         .route("/_cluster/health", get(cluster::health))
         .route("/_status", get(cluster::status))
         .route("/metrics", rate_limited(SCRAPES_PER_SECOND, get(cluster::metrics)))

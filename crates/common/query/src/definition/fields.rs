@@ -2,15 +2,14 @@
 
 use serde_json::Value;
 use snapdex_schema::{
-    Column, ColumnId, Field, FieldOptions, FieldType, Mapping, Origin, PrimaryKey, Result,
+    Column, ColumnId, ColumnType, Field, FieldType, Mapping, Origin, PrimaryKey, Result,
 };
 
-use super::column;
+use super::{analysis_options, column};
 use crate::limits::MAX_FIELDS;
 use crate::options::{JsonOptions, choice, finite, flag, object, text};
 
-const FIELD_OPTIONS: &str =
-    "type fields scaling_factor analyzer index doc_values store eager_global_ordinals";
+const FIELD_OPTIONS: &str = "type fields scaling_factor doc_values store eager_global_ordinals";
 
 /// The fields that have been read so far, and their columns.
 struct MappingReader<'a> {
@@ -30,6 +29,11 @@ pub fn mapping(key: PrimaryKey, table: &[Column], mappings: &Value) -> Result<Ma
     for (name, property) in options.read("properties", object)?.into_iter().flatten() {
         reader.property(name, property)?;
     }
+    analysis_options::copy_origins(&mut reader.fields)?;
+    // Only the target of a `copy_to` needs no column.
+    if let Some(field) = reader.fields.iter().find(|field| field.origins.is_empty()) {
+        column(table, &field.name)?;
+    }
     Ok(Mapping::new(key, reader.columns, reader.fields, source.unwrap_or(true)))
 }
 
@@ -38,38 +42,46 @@ impl MappingReader<'_> {
         if matches!(name, "_id" | "_score" | "_doc") {
             refuse!("[{name}] is a reserved name, and cannot be a field");
         }
-        let origin = Origin::of(self.column_id(name)?);
-        let options = JsonOptions::new(name, property, FIELD_OPTIONS)?;
-        self.field(name, options, &origin)?;
+        let options = field_options(name, property)?;
+        let is_string = options.get("type").is_some_and(|it| it == "text" || it == "keyword");
+        let origin = match column(self.table, name) {
+            Err(_) if is_string && !name.contains('.') => None,
+            _ => Some(Origin::of(self.column_id(name)?)),
+        };
+        self.field(name, options, origin.as_ref())?;
         for (suffix, property) in options.read("fields", object)?.into_iter().flatten() {
             let name = format!("{name}.{suffix}");
-            let options = JsonOptions::new(&name, property, FIELD_OPTIONS)?;
+            let options = field_options(&name, property)?;
             if suffix.is_empty() || suffix.contains('.') || options.get("fields").is_some() {
                 refuse!(
                     "the multi-field [{name}] needs a name without dots, and takes no [fields]"
                 );
             }
-            self.field(&name, options, &origin)?;
+            if options.get("copy_to").is_some() {
+                refuse!("the multi-field [{name}] takes no [copy_to]");
+            }
+            self.field(&name, options, origin.as_ref())?;
         }
         Ok(())
     }
 
-    fn field(&mut self, name: &str, options: JsonOptions, origin: &Origin) -> Result<()> {
+    fn field(&mut self, name: &str, options: JsonOptions, origin: Option<&Origin>) -> Result<()> {
         if self.fields.len() == MAX_FIELDS {
             refuse!("the mapping has too many fields: the limit is {MAX_FIELDS}");
         }
         if self.fields.iter().any(|field| field.name == name) {
             refuse!("the field [{name}] is mapped twice");
         }
-        let column = &self.columns[origin.column.index()];
+        let copied = Column::new(name, ColumnType::Text);
+        let column = origin.map_or(&copied, |origin| &self.columns[origin.column.index()]);
         let kind = field_type(name, options, column)?;
         if column.is_array && !kind.is_string() {
             refuse!("the array [{name}] cannot be indexed: only arrays of text can");
         }
         self.fields.push(Field {
-            origins: vec![origin.clone()],
+            origins: Vec::from_iter(origin.cloned()),
             is_multi_valued: column.is_array,
-            options: field_options(options)?,
+            options: analysis_options::read(name, kind, options)?,
             ..Field::new(name, kind)
         });
         Ok(())
@@ -100,10 +112,10 @@ fn field_type(name: &str, options: JsonOptions, column: &Column) -> Result<Field
     Ok(kind)
 }
 
-fn field_options(options: JsonOptions) -> Result<FieldOptions> {
-    options.only("analyzer", "standard")?;
-    options.only("index", "true")?;
+fn field_options<'a>(name: &'a str, property: &'a Value) -> Result<JsonOptions<'a>> {
+    let known = [&analysis_options::OPTIONS[..], &[FIELD_OPTIONS]].concat();
+    let options = JsonOptions::among(name, property, &known)?;
     options.only("doc_values", "true")?;
     options.only("store", "false")?;
-    Ok(FieldOptions {})
+    Ok(options)
 }

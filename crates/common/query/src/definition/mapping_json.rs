@@ -18,8 +18,11 @@ pub fn mapping_json(definition: &IndexDefinition) -> Value {
     }
     json["properties"] = json!({});
     for (_, field) in mapping.searchable() {
-        let column =
-            field.origins.first().map_or(&field.name, |it| &mapping.column(it.column).name);
+        // The target of a `copy_to` may have no column of its own.
+        let column = field.origins.first().map_or("", |it| &mapping.column(it.column).name);
+        let is_own =
+            field.name.strip_prefix(column).is_some_and(|it| it.is_empty() || it.starts_with('.'));
+        let column = if is_own { column } else { field.name.split('.').next().unwrap_or_default() };
         let mut place = &mut json["properties"][column];
         // A multi-field's name goes on from its parent's, which has been printed already.
         if let Some(suffix) = field.name.strip_prefix(column).and_then(|it| it.strip_prefix('.')) {
@@ -35,5 +38,6 @@ fn property(field: &Field) -> Value {
     if let FieldType::ScaledFloat { scaling_factor, .. } = field.kind {
         property["scaling_factor"] = scaling_factor.into();
     }
+    super::analysis_options::print(&field.options, &mut property);
     property
 }

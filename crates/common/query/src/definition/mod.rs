@@ -1,5 +1,6 @@
 //! The body of `create_index`, checked against the table that it is for.
 
+mod analysis_options;
 mod fields;
 mod mapping_json;
 
@@ -17,8 +18,16 @@ const SETTINGS: &str = "number_of_shards number_of_replicas routing_column sort.
     requests.cache.enable";
 
 /// Settings that tune OpenSearch and change no answer.
-const IGNORED_SETTINGS: &[&str] =
-    &["codec", "merge.*", "queries.cache.enabled", "refresh_interval", "translog.*"];
+const IGNORED_SETTINGS: &[&str] = &[
+    "codec",
+    "merge.*",
+    "queries.cache.enabled",
+    "refresh_interval",
+    "translog.*",
+    "mapping.*.limit",
+    "max_ngram_diff",
+    "max_shingle_diff",
+];
 
 /// Reads OpenSearch's create-index body for a table with these columns.
 pub fn parse_definition(
@@ -33,10 +42,12 @@ pub fn parse_definition(
     if let Some(settings) = body.read("settings", object)? {
         flatten("", settings, &mut flat)?;
     }
+    let analysis = analysis_options::take_analysis(&mut flat)?;
     let settings = JsonOptions::of("settings", &flat, SETTINGS)?;
 
     let key = primary_key(key_columns, columns)?;
-    let mut mapping = fields::mapping(key, columns, body.get("mappings").unwrap_or(&json!({})))?;
+    let mapping = fields::mapping(key, columns, body.get("mappings").unwrap_or(&json!({})))?;
+    let mut mapping = mapping.with_analysis(analysis)?;
     mapping.sort = index_sort(settings, &mapping)?;
     let routing_column = settings.read("routing_column", text)?;
     routing_column.map(|name| column(columns, name)).transpose()?;
@@ -68,7 +79,7 @@ pub fn check_definition(definition: &IndexDefinition) -> Result<()> {
     let is_possible =
         |field: &Field| !matches!(field.kind, FieldType::ScaledFloat { scale: 39.., .. });
     if mapping.searchable().count().max(mapping.columns.len()) > MAX_FIELDS
-        || mapping.fields.len() > 2 * MAX_FIELDS
+        || mapping.fields.len() > 3 * MAX_FIELDS
         || !mapping.fields.iter().all(is_possible)
     {
         refuse!("the mapping has too many fields, or a decimal with too many digits");
@@ -81,7 +92,7 @@ pub fn check_definition(definition: &IndexDefinition) -> Result<()> {
     if mapping.sort.len() > MAX_KEYS || !mapping.sort.iter().all(can_sort) {
         refuse!("the index cannot be sorted by those fields");
     }
-    Ok(())
+    mapping.check_analysis()
 }
 
 fn is_sortable(field: &Field) -> bool {

@@ -4,11 +4,12 @@ use std::cell::Cell;
 
 use jiff::tz::TimeZone;
 use serde_json::Value;
+use snapdex_schema::analysis::Analyzer;
 use snapdex_schema::{FieldId, FieldType, Mapping, Result};
 
 use crate::decimal::FlooredDecimal;
 use crate::format::{DateFormat, FormatKind, NumberFormat, Rounding, time_zone};
-use crate::limits::{MAX_AGGREGATIONS, MAX_BODY_BYTES, MAX_CLAUSES};
+use crate::limits::{MAX_AGGREGATIONS, MAX_ANALYSED_BYTES, MAX_BODY_BYTES, MAX_CLAUSES};
 use crate::options::{JsonOptions, check_pattern, fits, flag, repeated, text};
 use crate::{Format, Scalar, ValuesSource};
 
@@ -20,6 +21,7 @@ pub struct ParseContext<'a> {
     pub aggregations: RequestItemLimit,
     /// A `multi_match` copies or analyses its text for each of its fields.
     pub multi_match_bytes: RequestItemLimit,
+    pub analysed_bytes: RequestItemLimit,
     now_micros: i64,
 }
 
@@ -37,6 +39,9 @@ pub struct ResolvedField<'a> {
     pub kind: FieldType,
     /// How its values are written as strings. Dates and booleans always have one.
     pub format: Option<Format>,
+    /// It applies to the values of queries, but not to those that stand for a row's own.
+    normalizer: Option<&'a Analyzer>,
+    pub is_unindexed: bool,
     now_micros: i64,
 }
 
@@ -53,7 +58,7 @@ impl RequestItemLimit {
     }
 
     pub fn spend(&self, amount: usize) -> Result<()> {
-        self.used.set(self.used.get() + amount);
+        self.used.set(self.used.get().saturating_add(amount));
         if self.used.get() > self.limit {
             refuse!("the request has too many {}: the limit is {}", self.what, self.limit);
         }
@@ -72,6 +77,10 @@ impl<'a> ParseContext<'a> {
             multi_match_bytes: count_limit(
                 "bytes of text in [multi_match], counted once for each field",
                 MAX_BODY_BYTES,
+            ),
+            analysed_bytes: count_limit(
+                "bytes that its analysers might produce",
+                MAX_ANALYSED_BYTES,
             ),
             now_micros,
         }
@@ -111,7 +120,7 @@ impl<'a> ParseContext<'a> {
                 "the field [{name}] is not mapped; GET /{{index}}/_mapping lists those that are"
             );
         };
-        let snapdex_schema::Field { name, kind, .. } = self.mapping.field(id);
+        let snapdex_schema::Field { name, kind, options, .. } = self.mapping.field(id);
         let style = match (kind, format) {
             (FieldType::Date, _) => Some(FormatKind::Date(DateFormat::new(format, zone)?)),
             (FieldType::Boolean, None) => Some(FormatKind::Boolean),
@@ -126,6 +135,8 @@ impl<'a> ParseContext<'a> {
             name,
             kind: *kind,
             format: style.map(Format),
+            normalizer: self.mapping.normalizer(id),
+            is_unindexed: options.is_unindexed,
             now_micros: self.now_micros,
         })
     }
@@ -155,6 +166,14 @@ impl ResolvedField<'_> {
         Ok(())
     }
 
+    /// A query's string as the field would hold it.
+    pub fn term(&self, given: &str) -> Result<String> {
+        if self.is_unindexed && self.kind == FieldType::Text {
+            refuse!("the text field [{}] cannot be searched: it has [index] false", self.name);
+        }
+        Ok(self.normalizer.map_or_else(|| given.to_owned(), |it| it.normalize(given)))
+    }
+
     /// Its values, for sorting or aggregating.
     pub fn values(&self, missing: Option<&Value>) -> Result<ValuesSource> {
         if self.kind == FieldType::Text {
@@ -173,6 +192,7 @@ impl ResolvedField<'_> {
     pub fn value(&self, value: &Value) -> Result<Scalar> {
         let held = match (self.kind, text(self.name, value)?) {
             (FieldType::Boolean, digit @ ("0" | "1")) => Some(Scalar::Int((digit == "1").into())),
+            (FieldType::Keyword, keyword) => Some(Scalar::Text(keyword.to_owned())),
             _ => self.exactly(value)?,
         };
         let Some(held) = held else { refuse!("the field [{}] cannot hold [{value}]", self.name) };
@@ -235,7 +255,7 @@ impl ResolvedField<'_> {
         let given = text(self.name, value)?;
         let point = match self.kind {
             FieldType::Text | FieldType::Keyword | FieldType::Source => {
-                Some(ParsedValue::Text(given.to_owned()))
+                Some(ParsedValue::Text(self.term(given)?))
             }
             FieldType::Long | FieldType::Integer => {
                 FlooredDecimal::read(given, 0).map(ParsedValue::Units)

@@ -4,11 +4,12 @@
 use std::borrow::Cow;
 
 use serde_json::{Value, json};
-use snapdex_schema::analysis::words;
+use snapdex_schema::analysis::{Analyzer, Token};
 use snapdex_schema::{FieldId, FieldType, Result};
 
+use super::analysed_text::{self, TextQuery, TextQueryBuilder};
 use super::field::{ParseContext, ResolvedField};
-use crate::limits::{MAX_BOOST, MAX_CLAUSES};
+use crate::limits::MAX_BOOST;
 use crate::options::{JsonOptions, choice, finite, flag, single, text};
 use crate::{Bool, ConstantScore, Query, Range, Scalar};
 
@@ -17,13 +18,16 @@ const MATCH_PHRASE: &str = "query slop zero_terms_query analyzer boost";
 const MULTI_MATCH: &str = "query fields type tie_breaker operator minimum_should_match slop \
     zero_terms_query lenient analyzer boost";
 
-/// Java's clients always send these. They tune fuzziness and synonyms, of which there are none.
-const IGNORED_OPTIONS: &str =
+/// Java's clients always send these. All but the last tune fuzziness, of which there is none.
+const COMMON_OPTIONS: &str =
     "prefix_length max_expansions fuzzy_transpositions auto_generate_synonyms_phrase_query";
 
 /// The text and the options of a full-text query, for use on any one field.
 struct MatchOptions<'a> {
     text: &'a Value,
+    /// The analyser that the query names, in place of each field's own.
+    analyzer: Option<&'a Analyzer>,
+    synonyms_are_phrases: bool,
     words: MatchOperator,
     minimum_should_match: Option<&'a str>,
     /// Whether a text without words matches every row, rather than none.
@@ -32,7 +36,7 @@ struct MatchOptions<'a> {
     lenient: bool,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 enum MatchOperator {
     Any,
     All,
@@ -47,9 +51,9 @@ pub fn in_one_field(context: &ParseContext, kind: &str, body: &Value, boost: f32
     let options = JsonOptions::among(
         kind,
         &body,
-        &[if phrase { MATCH_PHRASE } else { MATCH }, IGNORED_OPTIONS],
+        &[if phrase { MATCH_PHRASE } else { MATCH }, COMMON_OPTIONS],
     )?;
-    MatchOptions::new(options, phrase)?.in_field(
+    MatchOptions::new(context, options, phrase)?.in_field(
         context,
         &context.field(name)?,
         boosted(options, boost)?,
@@ -58,7 +62,7 @@ pub fn in_one_field(context: &ParseContext, kind: &str, body: &Value, boost: f32
 
 /// `multi_match`.
 pub fn in_many_fields(context: &ParseContext, body: &Value, boost: f32) -> Result<Query> {
-    let options = JsonOptions::among("multi_match", body, &[MULTI_MATCH, IGNORED_OPTIONS])?;
+    let options = JsonOptions::among("multi_match", body, &[MULTI_MATCH, COMMON_OPTIONS])?;
     let types =
         [("best_fields", (false, 0.0)), ("most_fields", (false, 1.0)), ("phrase", (true, 0.0))];
     let kind = options.read("type", |name, value| choice(name, value, &types))?;
@@ -67,7 +71,7 @@ pub fn in_many_fields(context: &ParseContext, body: &Value, boost: f32) -> Resul
     if !(0.0..=1.0).contains(&tie_breaker) {
         refuse!("[tie_breaker] must be from 0 to 1, not {tie_breaker}");
     }
-    let search = MatchOptions::new(options, phrase)?;
+    let search = MatchOptions::new(context, options, phrase)?;
     let boost = boosted(options, boost)?;
 
     let targets = targets(context, options.list("fields"))?;
@@ -122,15 +126,23 @@ fn targets(context: &ParseContext, patterns: &[Value]) -> Result<Vec<BoostedFiel
 }
 
 impl<'a> MatchOptions<'a> {
-    fn new(options: JsonOptions<'a>, phrase: bool) -> Result<MatchOptions<'a>> {
+    fn new(
+        context: &ParseContext<'a>,
+        options: JsonOptions<'a>,
+        phrase: bool,
+    ) -> Result<MatchOptions<'a>> {
         options.only("slop", "0")?;
-        options.only("analyzer", "standard")?;
+        let analyzer = options.read("analyzer", text)?;
         let operators = [("or", MatchOperator::Any), ("and", MatchOperator::All)];
         let operator = options.read("operator", |name, value| choice(name, value, &operators))?;
         let blanks = [("none", false), ("all", true)];
         let blank = options.read("zero_terms_query", |name, value| choice(name, value, &blanks))?;
         let search = MatchOptions {
             text: options.require("query")?,
+            analyzer: analyzer.map(|name| context.mapping.analysis.analyzer(name)).transpose()?,
+            synonyms_are_phrases: options
+                .read("auto_generate_synonyms_phrase_query", flag)?
+                .unwrap_or(true),
             words: if phrase {
                 MatchOperator::Phrase
             } else {
@@ -147,32 +159,55 @@ impl<'a> MatchOptions<'a> {
     }
 
     fn in_field(&self, context: &ParseContext, field: &ResolvedField, boost: f32) -> Result<Query> {
-        if field.kind != FieldType::Text {
-            let query = term(field, self.text, boost);
-            return if self.lenient { query.or(Ok(Query::None)) } else { query };
-        }
-        let mut found = Vec::new();
-        words(text("query", self.text)?, |word| {
-            if found.len() <= MAX_CLAUSES {
-                found.push(word.to_owned());
+        let is_phrase = self.words == MatchOperator::Phrase;
+        let text = text("query", self.text)?;
+        let query = match self.analyzer {
+            _ if field.kind == FieldType::Text && !field.is_unindexed => {
+                let own = || context.mapping.search_analyzer(field.id, is_phrase);
+                let synonyms_are_phrases = self.synonyms_are_phrases;
+                let builder =
+                    TextQueryBuilder { context, field: field.id, boost, synonyms_are_phrases };
+                builder.build(self.analyzer.unwrap_or_else(own), text, is_phrase)?
             }
-        });
-        context.clauses.spend(found.len().saturating_sub(1))?;
-        let word = |word| Query::Word { field: field.id, word, boost };
-        let clauses = match (found.len(), self.words) {
-            (0, _) if self.blank_matches_all => return Ok(constant(Query::All, boost)),
-            (0 | 1, _) => return Ok(found.pop().map_or(Query::None, word)),
-            (_, MatchOperator::Phrase) => {
-                return Ok(Query::Phrase { field: field.id, words: found, boost });
+            Some(analyzer) => self.in_values(context, analyzer, field, boost)?,
+            None => TextQuery::Whole(self.leniently(term(field, self.text, boost))?),
+        };
+        let clauses = match query {
+            TextQuery::Blank if self.blank_matches_all => return Ok(constant(Query::All, boost)),
+            TextQuery::Blank => return Ok(Query::None),
+            TextQuery::Whole(query) => return Ok(query),
+            TextQuery::Clauses(must) if self.words == MatchOperator::All => {
+                Bool { must, ..Bool::default() }
             }
-            (_, MatchOperator::All) => {
-                Bool { must: found.into_iter().map(word).collect(), ..Bool::default() }
-            }
-            (_, MatchOperator::Any) => {
-                Bool { should: found.into_iter().map(word).collect(), ..Bool::default() }
-            }
+            TextQuery::Clauses(should) => Bool { should, ..Bool::default() },
         };
         with_minimum(clauses, self.minimum_should_match)
+    }
+
+    /// Looks for each token of the text as a value of a field that has no terms.
+    fn in_values(
+        &self,
+        context: &ParseContext,
+        analyzer: &Analyzer,
+        field: &ResolvedField,
+        boost: f32,
+    ) -> Result<TextQuery> {
+        let tokens = analysed_text::tokens(context, analyzer, text("query", self.text)?)?;
+        let has_stacks = tokens.iter().any(|token| token.increment == 0);
+        if tokens.len() > 1 && (has_stacks || self.words == MatchOperator::Phrase) {
+            let refusal = field.must_be(false, "a phrase, or an analyzer that stacks tokens");
+            return self.leniently(refusal.map(|()| Query::None)).map(TextQuery::Whole);
+        }
+        let clause = |token: &Token| self.leniently(term(field, &json!(token.term), boost));
+        Ok(match &tokens[..] {
+            [] => TextQuery::Blank,
+            [only] => TextQuery::Whole(clause(only)?),
+            _ => TextQuery::Clauses(tokens.iter().map(clause).collect::<Result<_>>()?),
+        })
+    }
+
+    fn leniently(&self, query: Result<Query>) -> Result<Query> {
+        if self.lenient { query.or(Ok(Query::None)) } else { query }
     }
 }
 
@@ -181,12 +216,12 @@ pub fn term(field: &ResolvedField, value: &Value, boost: f32) -> Result<Query> {
     if field.kind == FieldType::Text {
         return Ok(Query::Word {
             field: field.id,
-            word: text(field.name, value)?.to_owned(),
+            word: field.term(text(field.name, value)?)?,
             boost,
         });
     }
     let filter = equal(field, value)?;
-    if field.kind == FieldType::Boolean {
+    if field.kind == FieldType::Boolean && !field.is_unindexed {
         let score =
             ConstantScore::Boolean { field: field.id, value: flag(field.name, value)?, boost };
         return Ok(Query::Constant { filter: Box::new(filter), score });

@@ -1,6 +1,7 @@
 //! From a body and a mapping to a [`Request`].
 
 mod aggregation;
+mod analysed_text;
 mod composite;
 mod field;
 mod full_text_queries;

@@ -98,7 +98,7 @@ fn term_or_prefix(context: &ParseContext, kind: &str, body: &Value, boost: f32) 
         return term(&field, value, boost);
     }
     field.must_be(field.is_string(), kind)?;
-    let prefix = text(kind, value)?;
+    let prefix = &field.term(text(kind, value)?)?;
     let range = Range { from: Some(Scalar::Text(prefix.to_owned())), to: past_prefix(prefix) };
     Ok(constant(Query::Range { field: field.id, range }, boost))
 }

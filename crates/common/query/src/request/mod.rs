@@ -5,7 +5,7 @@ mod query;
 mod scalar;
 
 pub use aggregation::*;
-pub use query::{Bool, ConstantScore, Query};
+pub use query::{Bool, ConstantScore, Query, SpanPath, Spans, SpansKind};
 pub use scalar::{Range, Scalar};
 use std::sync::Arc;
 

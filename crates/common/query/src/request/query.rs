@@ -52,6 +52,15 @@ pub enum Query {
         /// The product of the boosts above it.
         boost: f32,
     },
+    /// Rows with these spans in a `text` field, scored by BM25.
+    Spans {
+        /// The field.
+        field: FieldId,
+        /// What must be there.
+        spans: Box<Spans>,
+        /// The product of the boosts above it.
+        boost: f32,
+    },
     /// The rows that `filter` matches, all with one score.
     Constant {
         /// Its own scores are ignored.
@@ -69,6 +78,36 @@ pub enum Query {
         /// That fraction, from 0 to 1.
         tie_breaker: f32,
     },
+}
+
+/// Synonyms, or a phrase with gaps or alternatives: what Lucene has `SynonymQuery`,
+/// `MultiPhraseQuery` and `SpanNearQuery` for.
+///
+/// A step's spans are the places where a row has one of its paths, ordered by start and then by end.
+/// Each span of the first step is followed through the others: each step passes over its spans that
+/// start before the end so far, and never goes back. The frequency is the number of spans for which
+/// every step then starts just at that end.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Spans {
+    /// How it is weighted.
+    pub kind: SpansKind,
+    /// The alternatives at each step. There is at least one of each.
+    pub steps: Vec<Vec<SpanPath>>,
+    /// All the terms of the paths, each as often as its idf counts.
+    pub scored: Vec<String>,
+}
+
+/// Terms, each with its offset from the start of the span, which ends after the last. A term that a
+/// row has twice at one position starts two spans, unless a gap comes first.
+pub type SpanPath = Vec<(u32, String)>;
+
+/// What [`Spans`] stand for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum SpansKind {
+    /// One step of single terms. The idf is that of the commonest.
+    Synonyms,
+    /// The idf is the sum of those of the terms that some row has.
+    Phrase,
 }
 
 /// The one score of all the matches of a [`Query::Constant`].

@@ -7,7 +7,7 @@
 use std::hash::{BuildHasher, Hash, Hasher};
 
 use foldhash::quality::FixedState;
-use snapdex_query::{Nulls, Query, SortBy, SortKey, ValuesSource};
+use snapdex_query::{Nulls, Query, SortBy, SortKey, SpansKind, ValuesSource};
 use snapdex_schema::{FieldId, FieldType, Mapping};
 
 /// A hash of what a query matches. Queries with the same hash use the same cached aggregation
@@ -22,6 +22,7 @@ pub fn of_query(query: &Query) -> u64 {
         Query::Ids(keys) => hash((5u8, keys)),
         Query::Word { field, word: term, .. } => of_term(*field, term),
         Query::Phrase { field, words: terms, .. } => hash((7u8, field, terms)),
+        Query::Spans { field, spans, .. } => hash((10u8, field, &spans.steps)),
         Query::Constant { filter, .. } => of_query(filter),
         Query::DisMax { queries, .. } => at_least(1, queries),
         Query::Bool(it) => {
@@ -58,6 +59,7 @@ pub(super) fn has_postings_already(query: &Query, mapping: &Mapping) -> bool {
             values.len() == 1 && matches!(kind, FieldType::Text | FieldType::Keyword)
         }
         Query::Range { .. } | Query::Exists(_) | Query::Phrase { .. } => false,
+        Query::Spans { spans, .. } => spans.kind == SpansKind::Synonyms,
         Query::Constant { filter, .. } => has_postings_already(filter, mapping),
         Query::DisMax { queries, .. } => queries.iter().all(|it| has_postings_already(it, mapping)),
         Query::Bool(bool) => {
@@ -103,6 +105,7 @@ impl CacheKey {
             Query::Ids(keys) => keys.hash(self),
             Query::Word { field, word: term, .. } => (field, term).hash(self),
             Query::Phrase { field, words: terms, .. } => (field, terms).hash(self),
+            Query::Spans { field, spans, .. } => (field, &spans.steps).hash(self),
             Query::Constant { filter, .. } => self.add_query(filter),
             Query::DisMax { queries, .. } => self.add_queries(queries),
             Query::Bool(bool) => {

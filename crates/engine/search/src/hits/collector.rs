@@ -401,7 +401,7 @@ fn begins_with_best_score(sort: &[SortKey]) -> bool {
 fn has_constant_score(query: &Query) -> bool {
     match ScoreKind::of(query) {
         ScoreKind::Zero | ScoreKind::Constant(_) => true,
-        ScoreKind::Bm25 { .. } | ScoreKind::DisMax { .. } => false,
+        ScoreKind::Bm25 { .. } | ScoreKind::Spans { .. } | ScoreKind::DisMax { .. } => false,
         ScoreKind::Sum { must, should } => should.is_empty() && must.iter().all(has_constant_score),
     }
 }

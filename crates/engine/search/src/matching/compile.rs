@@ -12,6 +12,7 @@ use snapdex_segment::{Ordinal, PartReader, Postings, RangeFilter};
 use super::filter::Filter;
 use super::phrase::PhraseMatcher;
 use super::postings_cursor::PostingsCursor;
+use super::spans::SpanMatcher;
 use super::term_states::TermStates;
 use super::value_filters::{KeywordSetFilter, NumberRangeFilter, NumberSetFilter, overlaps};
 use crate::column_encoding::{numbers_equal_to, numbers_in};
@@ -65,6 +66,9 @@ impl<'a> QueryCompiler<'a> {
                 let mut clauses = Vec::from_iter(terms);
                 clauses.push(Filter::Phrase(phrase));
                 Filter::and(clauses)
+            }
+            Query::Spans { field, spans, .. } => {
+                SpanMatcher::new(self, *field, spans)?.into_filter()
             }
             Query::Constant { filter, .. } => self.filter(filter)?,
             Query::Bool(bool) => self.bool(bool)?,

@@ -16,6 +16,7 @@ use snapdex_segment::{Doc, LengthColumn, and_not, count_bits, push_bits, set_bit
 
 use super::phrase::PhraseMatcher;
 use super::postings_cursor::PostingsCursor;
+use super::spans::SpanMatcher;
 use super::value_filters::{KeywordSetFilter, NumberRangeFilter, NumberSetFilter};
 use crate::deadline::Deadline;
 use crate::doc_set::DocSet;
@@ -30,6 +31,8 @@ pub(crate) enum Filter<'a> {
     Term(Box<PostingsCursor<'a>>),
     /// Reads positions, and so comes last, after clauses for the phrase's words.
     Phrase(PhraseMatcher<'a>),
+    /// The same.
+    Spans(Box<SpanMatcher<'a>>),
     /// Docs that have already been found, and their number.
     Set(Cow<'a, DocSet>, u64),
     Keywords(Box<KeywordSetFilter<'a>>),
@@ -131,7 +134,7 @@ impl<'a> Filter<'a> {
     /// Ranks filters by the work that they do for each doc.
     fn effort(&self) -> u8 {
         match self {
-            Filter::Phrase(_) => 3,
+            Filter::Phrase(_) | Filter::Spans(_) => 3,
             Filter::Keywords(_) | Filter::Numbers(_) => 2,
             Filter::Range(_) => 1,
             Filter::Not(filter) => filter.effort(),
@@ -160,6 +163,7 @@ impl<'a> Filter<'a> {
             Filter::None => docs.clear(),
             Filter::Term(cursor) => cursor.retain(docs),
             Filter::Phrase(phrase) => phrase.retain(docs, deadline)?,
+            Filter::Spans(spans) => spans.retain(docs, deadline)?,
             Filter::Set(set, _) => set.retain(docs),
             Filter::Keywords(set) => set.retain(docs, deadline)?,
             Filter::Numbers(set) => set.retain(docs),

@@ -20,6 +20,7 @@ mod numeric_range;
 mod phrase;
 mod planner;
 mod postings_cursor;
+mod spans;
 mod term_states;
 mod value_filters;
 
@@ -30,4 +31,5 @@ pub(crate) use lazy_matches::LazyMatches;
 pub(crate) use phrase::PhraseMatcher;
 pub(crate) use planner::{find, find_all, find_among};
 pub(crate) use postings_cursor::PostingsCursor;
+pub(crate) use spans::SpanMatcher;
 pub(crate) use term_states::{TermOrdinals, TermStates};

@@ -29,7 +29,7 @@
 
 use std::collections::BTreeMap;
 
-use snapdex_query::Query;
+use snapdex_query::{Query, Spans};
 use snapdex_schema::{FieldId, Result};
 use snapdex_segment::{Doc, Postings, View};
 
@@ -117,6 +117,18 @@ impl<'a> BlockMaxScorer<'a> {
             let max_score = bm25.max_score(cursor.postings.best());
             let formula = Bm25Scorer::new(bm25, part.reader.lengths(field));
             terms.push(TermScorer { cursor, formula, max_score });
+        }
+        // Spans are no more frequent than the first terms of their paths together, and a sum of
+        // frequencies scores no more than the sum of their scores.
+        for (field, spans, boost) in clauses.spans {
+            let bm25 = weights.spans_bm25(field, spans, boost);
+            for path in &spans.steps[0] {
+                let Some(cursor) = part.term_cursor(field, &path[0].1) else { continue };
+                total_weight += bm25.weight();
+                let max_score = bm25.max_score(cursor.postings.best());
+                let formula = Bm25Scorer::new(bm25, part.reader.lengths(field));
+                terms.push(TermScorer { cursor, formula, max_score });
+            }
         }
         terms.sort_by(|a, b| b.max_score.total_cmp(&a.max_score));
         BlockMaxScorer {
@@ -377,6 +389,7 @@ fn rounding_margin(clauses: usize, total_weight: f32) -> f32 {
 struct ScoringClauses<'q> {
     /// The sum of the boosts of each term or phrase.
     boosts: BTreeMap<(FieldId, &'q [String]), f32>,
+    spans: Vec<(FieldId, &'q Spans, f32)>,
     constants: f32,
     /// How many clauses there are, including those that only hold others.
     count: usize,
@@ -390,6 +403,10 @@ impl<'q> ScoringClauses<'q> {
             ScoreKind::Constant(score) => self.constants += score,
             ScoreKind::Bm25 { field, terms, boost } => {
                 *self.boosts.entry((field, terms)).or_default() += boost;
+            }
+            ScoreKind::Spans { field, spans, boost } => {
+                self.count += spans.steps[0].len();
+                self.spans.push((field, spans, boost));
             }
             // A tie breaker is at most 1, so a `dis_max` scores no more than the sum.
             kind @ (ScoreKind::Sum { .. } | ScoreKind::DisMax { .. }) => {

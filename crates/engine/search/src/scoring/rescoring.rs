@@ -8,8 +8,8 @@
 //! [`read_inputs`] and [`rescore`] walk the query in the same order. [`rescore`] must round exactly
 //! as the [`Scorer`](super::Scorer) does.
 
-use snapdex_query::Query;
 use snapdex_query::limits::MAX_DEPTH;
+use snapdex_query::{Query, SpansKind};
 use snapdex_schema::{FieldId, Result};
 use snapdex_segment::Doc;
 
@@ -17,7 +17,7 @@ use super::bm25::{Bm25, SCORE_ROUNDINGS, UNIT_ROUNDOFF};
 use super::score_kind::ScoreKind;
 use super::statistics::QueryWeights;
 use crate::doc_set::BLOCK_DOCS;
-use crate::matching::QueryCompiler;
+use crate::matching::{QueryCompiler, SpanMatcher};
 use crate::messages::{DocScoreInputs, TermStatistics};
 
 /// The most that rounding moves a score, as a fraction of the query's [`top_score`]. The terms'
@@ -70,6 +70,11 @@ fn read_clause(
             };
             push_frequencies(part, field, docs, &frequencies, inputs);
         }
+        ScoreKind::Spans { field, spans, .. } => {
+            let frequencies =
+                SpanMatcher::new(part, field, spans)?.frequencies(docs, part.deadline)?;
+            push_frequencies(part, field, docs, &frequencies, inputs);
+        }
         ScoreKind::Sum { .. } | ScoreKind::DisMax { .. } => {
             for (clause, is_optional) in kind.clauses() {
                 read_clause(clause, is_optional, part, docs, inputs)?;
@@ -118,6 +123,9 @@ fn score_clause(
         ScoreKind::Bm25 { field, terms, boost } => {
             weights.bm25(field, terms, boost).score(inputs.next()?, inputs.next()?)
         }
+        ScoreKind::Spans { field, spans, boost } => {
+            weights.spans_bm25(field, spans, boost).score(inputs.next()?, inputs.next()?)
+        }
         ScoreKind::Sum { .. } | ScoreKind::DisMax { .. } => {
             let mut scores = Vec::new();
             for (clause, is_optional) in kind.clauses() {
@@ -154,6 +162,7 @@ pub(crate) fn upper_bound(
         .map(|(leaf, whole)| {
             idf(whole) / idf(leaf) * (mean_length(whole) / mean_length(leaf)).max(1.0)
         });
+    let ratios = ratios.chain([phrase_ratio(query, leaf, whole)]);
     let ratio = ratios.fold(if has_a_constant(query) { 1.0 } else { 0.0 }, f64::max);
     let [leaf_most, whole_most] = [leaf, whole].map(|weights| top_score(query, weights));
     if !(SAFE_SCORES.contains(&leaf_most) && SAFE_SCORES.contains(&whole_most)) {
@@ -163,12 +172,28 @@ pub(crate) fn upper_bound(
     (ratio * unrounded + ROUNDING * f64::from(whole_most)) as f32
 }
 
+/// The largest ratio by which the score of a phrase with alternatives can rise. Its weight has the
+/// idfs of terms that only other leaves have, so the ratios of the leaf's own terms do not bound it.
+fn phrase_ratio(query: &Query, leaf: &QueryWeights, whole: &QueryWeights) -> f64 {
+    let kind = ScoreKind::of(query);
+    if let ScoreKind::Spans { field, spans, .. } = kind
+        && spans.kind == SpansKind::Phrase
+    {
+        let [here, there] = [leaf, whole].map(|weights| weights.spans_bm25(field, spans, 1.0));
+        return there.most_ratio_to(here);
+    }
+    kind.clauses().map(|(clause, _)| phrase_ratio(clause, leaf, whole)).fold(0.0, f64::max)
+}
+
 /// The sum of the weights and the constants of a query, which no doc's score exceeds.
 fn top_score(query: &Query, weights: &QueryWeights) -> f32 {
     match ScoreKind::of(query) {
         ScoreKind::Zero => 0.0,
         ScoreKind::Constant(score) => score,
         ScoreKind::Bm25 { field, terms, boost } => weights.bm25(field, terms, boost).weight(),
+        ScoreKind::Spans { field, spans, boost } => {
+            weights.spans_bm25(field, spans, boost).weight()
+        }
         kind @ (ScoreKind::Sum { .. } | ScoreKind::DisMax { .. }) => {
             kind.clauses().map(|(clause, _)| top_score(clause, weights)).sum()
         }

@@ -5,7 +5,7 @@
 
 use std::slice::from_ref;
 
-use snapdex_query::{Bool, ConstantScore, Query};
+use snapdex_query::{Bool, ConstantScore, Query, Spans};
 use snapdex_schema::FieldId;
 
 /// Where the score of a query comes from.
@@ -17,6 +17,8 @@ pub(crate) enum ScoreKind<'a> {
     Constant(f32),
     /// BM25 of one term, or of a phrase if there are several.
     Bm25 { field: FieldId, terms: &'a [String], boost: f32 },
+    /// BM25 of synonyms, or of a phrase with gaps or alternatives.
+    Spans { field: FieldId, spans: &'a Spans, boost: f32 },
     /// The sum of the scores of `must` and of the `should` clauses that match.
     Sum { must: &'a [Query], should: &'a [Query] },
     /// The best score among `queries`, plus `tie_breaker` times the others.
@@ -44,6 +46,7 @@ impl<'a> ScoreKind<'a> {
             Query::Phrase { field, words: ref terms, boost } => {
                 ScoreKind::Bm25 { field, terms, boost }
             }
+            Query::Spans { field, ref spans, boost } => ScoreKind::Spans { field, spans, boost },
             Query::Bool(Bool { ref must, ref should, .. }) => ScoreKind::Sum { must, should },
             Query::DisMax { ref queries, tie_breaker } => {
                 ScoreKind::DisMax { queries, tie_breaker }
@@ -57,7 +60,10 @@ impl<'a> ScoreKind<'a> {
         let (required, optional): (&[Query], &[Query]) = match self {
             ScoreKind::Sum { must, should } => (must, should),
             ScoreKind::DisMax { queries, .. } => (&[], queries),
-            ScoreKind::Zero | ScoreKind::Constant(_) | ScoreKind::Bm25 { .. } => (&[], &[]),
+            ScoreKind::Zero
+            | ScoreKind::Constant(_)
+            | ScoreKind::Bm25 { .. }
+            | ScoreKind::Spans { .. } => (&[], &[]),
         };
         let required = required.iter().map(|clause| (clause, false));
         required.chain(optional.iter().map(|clause| (clause, true)))
@@ -68,7 +74,10 @@ impl<'a> ScoreKind<'a> {
     pub fn needs_a_filter(self) -> bool {
         match self {
             ScoreKind::Constant(_) | ScoreKind::Sum { .. } => true,
-            ScoreKind::Zero | ScoreKind::Bm25 { .. } | ScoreKind::DisMax { .. } => false,
+            ScoreKind::Zero
+            | ScoreKind::Bm25 { .. }
+            | ScoreKind::Spans { .. }
+            | ScoreKind::DisMax { .. } => false,
         }
     }
 }

@@ -11,13 +11,14 @@ use super::bm25::Bm25Scorer;
 use super::score_kind::ScoreKind;
 use super::statistics::QueryWeights;
 use crate::deadline::Deadline;
-use crate::matching::{Filter, PhraseMatcher, PostingsCursor, QueryCompiler};
+use crate::matching::{Filter, PhraseMatcher, PostingsCursor, QueryCompiler, SpanMatcher};
 
 /// Scores docs, which must ascend from call to call.
 pub(crate) enum Scorer<'a> {
     Constant(f32),
     Term(Box<PostingsCursor<'a>>, Bm25Scorer<'a>, Vec<u32>),
     Phrase(PhraseMatcher<'a>, Bm25Scorer<'a>),
+    Spans(SpanMatcher<'a>, Bm25Scorer<'a>),
     Sum(Vec<Scorer<'a>>),
     /// The best clause's score, plus this fraction of the others'.
     DisMax(Vec<Scorer<'a>>, f32),
@@ -46,6 +47,13 @@ impl<'a> Scorer<'a> {
                 Some(phrase) => Scorer::Phrase(phrase, formula(field, terms, boost)),
                 None => Scorer::Constant(0.0),
             },
+            ScoreKind::Spans { field, spans, boost } => Scorer::Spans(
+                SpanMatcher::new(part, field, spans)?,
+                Bm25Scorer::new(
+                    weights.spans_bm25(field, spans, boost),
+                    part.reader.lengths(field),
+                ),
+            ),
             ScoreKind::Sum { must: [only], should: [] } => Scorer::new(only, weights, part)?,
             ScoreKind::Sum { must, should } => {
                 let must = must.iter().map(|query| Scorer::new(query, weights, part));
@@ -82,6 +90,9 @@ impl<'a> Scorer<'a> {
             }
             Scorer::Phrase(phrase, formula) => {
                 formula.apply(docs, &phrase.frequencies(docs, deadline)?, scores);
+            }
+            Scorer::Spans(spans, formula) => {
+                formula.apply(docs, &spans.frequencies(docs, deadline)?, scores);
             }
             Scorer::Sum(clauses) => sum(clauses, docs, scores, deadline)?,
             Scorer::DisMax(clauses, tie_breaker) => {

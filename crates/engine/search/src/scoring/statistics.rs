@@ -5,7 +5,7 @@
 
 use std::borrow::Cow;
 
-use snapdex_query::{ConstantScore, Query, Request, Scalar, SortBy};
+use snapdex_query::{ConstantScore, Query, Request, Scalar, SortBy, Spans, SpansKind};
 use snapdex_schema::{FieldId, Result};
 use snapdex_segment::View;
 
@@ -52,6 +52,9 @@ impl<'a> ScoredTerms<'a> {
         let kind = ScoreKind::of(query);
         if let ScoreKind::Bm25 { field, terms, .. } = kind {
             self.words.extend(terms.iter().map(|term| (field, term.as_str())));
+        }
+        if let ScoreKind::Spans { field, spans, .. } = kind {
+            self.words.extend(spans.scored.iter().map(|term| (field, term.as_str())));
         }
         if let Query::Constant { score: ConstantScore::Boolean { field, value, .. }, .. } = *query {
             self.booleans.push((field, value));
@@ -117,7 +120,7 @@ impl<'a> ScoredTerms<'a> {
         }
         for (&(field, term), sum) in self.words.iter().zip(of_words) {
             part.deadline.spend(64)?;
-            let totals = view.totals(field);
+            let totals = view.totals(part.mapping.token_counter(field));
             sum.field_docs += totals.docs;
             sum.field_length += totals.length;
             sum.term_docs +=
@@ -195,7 +198,27 @@ impl QueryWeights<'_> {
 
     /// The formula for a term or a phrase of the request's query.
     pub(super) fn bm25(&self, field: FieldId, terms: &[String], boost: f32) -> Bm25 {
-        let places = terms.iter().flat_map(|term| self.terms.words.binary_search(&(field, term)));
-        Bm25::new(boost, places.map(|place| self.statistics[place]))
+        Bm25::new(boost, self.statistics_of(field, terms))
+    }
+
+    /// The formula for some spans of the request's query.
+    pub(super) fn spans_bm25(&self, field: FieldId, spans: &Spans, boost: f32) -> Bm25 {
+        let terms = self.statistics_of(field, &spans.scored);
+        match spans.kind {
+            SpansKind::Synonyms => {
+                Bm25::new(boost, terms.max_by_key(|it| it.term_docs).into_iter())
+            }
+            SpansKind::Phrase => Bm25::new(boost, terms.filter(|it| it.term_docs > 0)),
+        }
+    }
+
+    fn statistics_of(
+        &self,
+        field: FieldId,
+        terms: &[String],
+    ) -> impl Iterator<Item = TermStatistics> {
+        let places =
+            terms.iter().flat_map(move |term| self.terms.words.binary_search(&(field, term)));
+        places.map(|place| self.statistics[place])
     }
 }

@@ -4,7 +4,8 @@
 //! could change, such as the column's width or its bounds, is in a [`TailFieldSummary`], of which each
 //! has its own.
 
-use snapdex_schema::{Field, FieldStorage, FieldType, FieldValues, Value, analysis};
+use snapdex_schema::analysis::{Analyzer, TokenCounts, words};
+use snapdex_schema::{FieldId, FieldStorage, FieldType, FieldValues, Mapping, Value};
 
 use super::append_vec::{Appender, ReclamationEpoch};
 use super::columns::{GrowingInts, GrowingStringArray};
@@ -23,6 +24,9 @@ const MAX_PROBED_BYTES: usize = 64 << 10;
 pub(super) struct GrowingField {
     kind: FieldType,
     storage: FieldStorage,
+    /// What makes a text's terms, and the positions between two texts.
+    analyzer: Option<Analyzer>,
+    position_gap: u32,
     present: GrowingInts<1>,
     low: GrowingInts<8>,
     high: GrowingInts<8>,
@@ -55,11 +59,14 @@ pub(crate) struct TailField<'a> {
 }
 
 impl GrowingField {
-    pub fn new(field: &Field, stores_text: bool) -> Self {
+    pub fn new(mapping: &Mapping, id: FieldId) -> Self {
+        let field = mapping.field(id);
         let storage = field.storage();
         GrowingField {
             kind: field.kind,
             storage,
+            analyzer: mapping.analyzer(id).cloned(),
+            position_gap: mapping.position_gap(id),
             present: GrowingInts::default(),
             low: GrowingInts::default(),
             high: GrowingInts::default(),
@@ -68,7 +75,7 @@ impl GrowingField {
             lengths: GrowingInts::default(),
             codes: GrowingInts::default(),
             code_ends: GrowingInts::default(),
-            stored: (stores_text && storage == FieldStorage::Text)
+            stored: (mapping.stores_text(id) && storage == FieldStorage::Text)
                 .then(GrowingStringArray::default),
         }
     }
@@ -84,18 +91,23 @@ impl GrowingField {
         TailField { arrays: self, state, docs: docs as usize, epoch }
     }
 
+    /// Returns how many tokens a text has.
     pub fn push(
         &self,
         state: &mut TailFieldSummary,
         doc: Doc,
         values: &FieldValues,
         appender: &mut Appender,
-    ) {
+    ) -> u32 {
+        let mut tokens = 0;
         let text = if let FieldValues::Text(text) = values { Some(&**text) } else { None };
         let texts = if let FieldValues::Texts(texts) = values { Some(&**texts) } else { None };
         let terms = &mut state.terms;
         let present = match self.storage {
-            FieldStorage::Text => self.push_text(terms, doc, values, appender),
+            FieldStorage::Text => {
+                tokens = self.push_text(terms, doc, values, appender);
+                values.texts().next().is_some()
+            }
             FieldStorage::Keyword { array: false } => self.push_keyword(terms, doc, text, appender),
             FieldStorage::Keyword { array: true } => self.push_array(terms, doc, texts, appender),
             FieldStorage::Integer | FieldStorage::Double => self.push_number(
@@ -107,6 +119,13 @@ impl GrowingField {
         };
         self.present.push(present.into(), appender);
         state.has_nulls |= !present;
+        tokens
+    }
+
+    /// Appends to a field that only counts another's tokens.
+    pub fn push_count(&self, tokens: u32, appender: &mut Appender) {
+        self.lengths.push(tokens.into(), appender);
+        self.present.push(1, appender);
     }
 
     fn push_text(
@@ -115,24 +134,18 @@ impl GrowingField {
         doc: Doc,
         values: &FieldValues,
         appender: &mut Appender,
-    ) -> bool {
-        let mut length = 0;
-        let mut position = 0;
-        for text in values.texts().filter(|_| self.kind != FieldType::Source) {
-            analysis::words(text, |word| {
+    ) -> u32 {
+        let counts = self.analyzer.as_ref().map_or_else(TokenCounts::default, |analyzer| {
+            analyzer.each_term(values.texts(), self.position_gap, |word, position| {
                 self.terms.add_word(terms, word, Occurrence { doc, position }, appender);
-                length += 1;
-                position += 1;
-            });
-            position += Field::POSITION_GAP;
-        }
-        self.lengths.push(length, appender);
+            })
+        });
+        self.lengths.push(counts.length.into(), appender);
         // A field that stores its text has only one.
-        let first = values.texts().next();
         if let Some(stored) = &self.stored {
-            stored.push(first.unwrap_or_default().as_bytes(), appender);
+            stored.push(values.texts().next().unwrap_or_default().as_bytes(), appender);
         }
-        first.is_some()
+        counts.all
     }
 
     fn push_keyword(
@@ -262,7 +275,12 @@ impl<'a> TailField<'a> {
             _ if self.arrays.kind == FieldType::Source => {}
             // A very long text would push its own first words out of the cache again.
             Value::Text(text) if text.len() > MAX_PROBED_BYTES => {}
-            Value::Text(text) if self.arrays.kind == FieldType::Text => analysis::words(text, add),
+            Value::Text(text) if self.arrays.kind == FieldType::Text => {
+                // Any other analyser costs more than the cache misses that running it twice saves.
+                if self.arrays.analyzer.as_ref().is_some_and(Analyzer::is_standard) {
+                    words(text, add);
+                }
+            }
             Value::Text(keyword) => add(keyword),
             Value::Texts(keywords) => keywords.iter().flatten().for_each(|keyword| add(keyword)),
             Value::Null

@@ -80,7 +80,7 @@ impl Tail {
         let contents =
             TailContents { docs: 0, keys: AtomicHashTable::default(), fields, array_bytes: 0 };
         let epoch = Arc::<ReclamationEpoch>::default();
-        let fields = mapping.iter().map(|(id, it)| GrowingField::new(it, mapping.stores_text(id)));
+        let fields = mapping.iter().map(|(id, _)| GrowingField::new(&mapping, id));
         let shared = SharedTailArrays {
             keys: GrowingKeys::new(&mapping.key),
             fields: fields.collect(),
@@ -198,8 +198,15 @@ impl SharedTailArrays {
         let doc = Doc(contents.docs);
         self.keys.push(&mut contents.keys, doc, &row.key, appender);
         let document = Document::new(&self.mapping, row);
-        for (id, (field, state)) in (0..).zip(self.fields.iter().zip(&mut contents.fields)) {
-            field.push(state, doc, &document.values(FieldId(id)), appender);
+        let fields = self.fields.iter().zip(&mut contents.fields);
+        for ((id, mapped), (field, state)) in self.mapping.iter().zip(fields) {
+            if mapped.is_token_counter() {
+                continue;
+            }
+            let tokens = field.push(state, doc, &document.values(id), appender);
+            if let Some(counter) = mapped.options.token_counter {
+                self.fields[counter.index()].push_count(tokens, appender);
+            }
         }
         contents.docs += 1;
     }

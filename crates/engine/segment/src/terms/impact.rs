@@ -60,7 +60,8 @@ impl Impact {
     /// Bounds that hold for any docs.
     pub(super) const UNKNOWN: Impact = Impact {
         shortest: 1,
-        shortest_repeating: 2,
+        // Stacked tokens repeat a term without making the doc longer.
+        shortest_repeating: 1,
         most_frequent: u32::MAX,
         best: BlockMax::UNKNOWN,
     };
