@@ -1,5 +1,6 @@
 //! What requests are read as, and which are refused.
 
+mod analysis;
 mod bodies;
 mod dates;
 mod definitions;

@@ -1,6 +1,7 @@
 //! One snapshot has one answer, however its rows are laid out.
 
 mod aggregation;
+mod analysed_text;
 mod cache;
 mod cached_hits;
 mod edge_cases;

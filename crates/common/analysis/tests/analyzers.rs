@@ -1,0 +1,130 @@
+//! What analysers make of texts, and what they refuse. `tests/opensearch` compares many more with a
+//! real OpenSearch.
+
+use serde_json::{Value, json};
+use snapdex_analysis::{Analysis, Analyzer, TokenCounts, graph};
+
+fn custom(definition: Value) -> Analyzer {
+    Analysis::default().custom(&definition).unwrap()
+}
+
+fn filtered(filters: Value) -> Analyzer {
+    custom(json!({"tokenizer": "whitespace", "filter": filters}))
+}
+
+/// Each term with its position.
+fn placed(analyzer: &Analyzer, texts: &[&str]) -> String {
+    let mut terms = Vec::new();
+    analyzer.each_term(texts.iter().copied(), 100, |term, at| terms.push(format!("{term}@{at}")));
+    terms.join(" ")
+}
+
+fn refusal(settings: Value) -> String {
+    Analysis::new(&settings).unwrap_err().to_string()
+}
+
+#[test]
+fn languages_drop_stop_words_and_stem() {
+    let analysis = Analysis::default();
+    for (language, text, expected) in [
+        ("english", "The dog's Boots were generously running", "dog@1 boot@2 were@3 gener@4 run@5"),
+        ("snowball", "generously", "generous@0"),
+        ("french", "L'avion et les chevaux", "avion@0 cheval@3"),
+        ("german", "Die Häuser, Haeuser und Straßen", "haus@1 haus@2 strass@4"),
+        ("spanish", "las luces rojas", "luz@1 roj@2"),
+        ("russian", "и красные ботинки", "красн@1 ботинк@2"),
+        ("turkish", "Irmak'ta", "ırmak@0"),
+        ("cjk", "東京都 ｶﾞｽ", "東京@0 京都@1 ガス@2"),
+    ] {
+        assert_eq!(placed(analysis.analyzer(language).unwrap(), &[text]), expected, "{language}");
+    }
+}
+
+#[test]
+fn a_stop_word_at_the_end_of_a_value_widens_the_gap_after_it() {
+    assert_eq!(placed(&filtered(json!("stop")), &["x the", "y"]), "x@0 y@102");
+}
+
+#[test]
+fn stacked_tokens_are_not_part_of_a_rows_length() {
+    let counts = filtered(json!("edge_ngram")).each_term(["red hat"], 100, |_, _| ());
+    assert_eq!(counts, TokenCounts { all: 4, length: 2 });
+}
+
+#[test]
+fn offsets_are_those_of_the_text_before_its_character_filters() {
+    let mapping = json!({"type": "mapping", "mappings": ["& => and"]});
+    let analyzer = custom(json!({"tokenizer": "standard", "char_filter": ["html_strip", mapping]}));
+    let tokens = analyzer.tokens(&["👍<p>caf&eacute; &amp; b</p>"], 10).unwrap();
+    let found: Vec<_> = tokens.iter().map(|it| (it.term.as_str(), it.offsets.clone())).collect();
+    assert_eq!(found, [("👍", 0..2), ("café", 5..16), ("and", 17..22), ("b", 23..24)]);
+}
+
+#[test]
+fn a_synonym_of_several_words_is_a_path_of_its_own() {
+    let analyzer = filtered(json!([{"type": "synonym_graph", "synonyms": ["ny, new york"]}]));
+    let tokens = analyzer.tokens(&["ny hotel"], 10).unwrap();
+    assert!(analyzer.is_graph(&tokens));
+    let paths: Vec<_> = graph::steps(&tokens, 10).unwrap().into_iter().map(|it| it.paths).collect();
+    let first = vec![vec![("new", 1), ("york", 1)], vec![("ny", 1)]];
+    assert_eq!(paths, [first, vec![vec![("hotel", 1)]]]);
+}
+
+#[test]
+fn a_graph_with_very_many_paths_is_refused() {
+    let analyzer = filtered(json!([]));
+    let mut tokens = analyzer.tokens(&[&"a ".repeat(200)], 1000).unwrap();
+    for (place, token) in tokens.iter_mut().enumerate() {
+        token.increment = u32::from(place % 2 == 0);
+        token.length = 2 - token.increment;
+    }
+    assert!(graph::steps(&tokens, 1024).unwrap_err().to_string().contains("more than 1024"));
+}
+
+#[test]
+fn what_is_not_supported_is_refused_by_name() {
+    for (section, definition, named) in [
+        ("analyzer", json!({"type": "czech"}), "[czech]"),
+        ("analyzer", json!({"tokenizer": "icu_tokenizer"}), "[icu_tokenizer]"),
+        ("analyzer", json!({"tokenizer": "standard", "filter": ["kstem"]}), "[kstem]"),
+        ("analyzer", json!({"tokenizer": "standard", "filter": ["shingle", "rules"]}), "[rules]"),
+        ("filter", json!({"type": "stemmer", "language": "greek"}), "[greek]"),
+        ("filter", json!({"type": "stop", "stopwords": "_thai_"}), "[_thai_]"),
+        ("filter", json!({"type": "synonym", "synonyms_path": "a.txt"}), "[synonyms_path]"),
+        ("filter", json!({"type": "ngram", "min_grams": 2}), "[min_grams]"),
+        ("filter", json!({"type": "ngram", "min_gram": 3}), "[max_gram]"),
+        ("tokenizer", json!({"type": "pattern", "pattern": "(?<=a)b"}), "look-around"),
+        ("tokenizer", json!({"type": "pattern", "pattern": "a++"}), "possessive"),
+        ("tokenizer", json!({"type": "pattern", "pattern": r"(\p{L}{99}){99}"}), "size limit"),
+        ("normalizer", json!({"filter": ["porter_stem"]}), "[porter_stem]"),
+    ] {
+        let mut settings = json!({"filter": {"rules": {"type": "synonym", "synonyms": ["a, b"]}}});
+        settings[section]["mine"] = definition;
+        assert!(refusal(settings.clone()).contains(named), "{}", refusal(settings));
+    }
+}
+
+#[test]
+fn an_analyser_that_could_multiply_a_text_too_much_is_refused() {
+    let grams = json!({"type": "ngram", "min_gram": 1, "max_gram": 50});
+    let widest = json!({"type": "shingle", "max_shingle_size": i32::MAX});
+    let doubling = json!({"type": "pattern_replace", "pattern": ".", "replacement": "$0$0"});
+    for (option, filters) in [
+        ("filter", json!([grams, grams])),
+        ("filter", json!([widest])),
+        ("char_filter", json!(vec![doubling; 10])),
+    ] {
+        let settings = json!({"analyzer": {"mine": {"tokenizer": "keyword", option: filters}}});
+        assert!(refusal(settings).contains("times as long"));
+    }
+    let error = filtered(json!([grams])).tokens(&[&"a".repeat(20_000)], 10).unwrap_err();
+    assert!(error.to_string().contains("the limit for its analyser"));
+}
+
+#[test]
+fn settings_are_stored_as_they_were_given() {
+    let analysis = Analysis::new(&json!({"analyzer": {"default": {"type": "english"}}})).unwrap();
+    let read: Analysis = serde_json::from_value(json!(analysis)).unwrap();
+    assert_eq!(read, analysis);
+    assert_eq!(placed(read.analyzer("default").unwrap(), &["boots"]), "boot@0");
+}
