@@ -12,7 +12,7 @@ use super::closed_cluster;
 use crate::command_line::{assert_refused, printed, snapdex};
 
 const PUBLIC: [&str; 4] = ["/", "/_cluster/health", "/metrics", "/_console"];
-const FOR_SEARCHERS: [&str; 11] = [
+const FOR_SEARCHERS: [&str; 13] = [
     "/_search",
     "/_msearch",
     "/_search/point_in_time",
@@ -23,6 +23,8 @@ const FOR_SEARCHERS: [&str; 11] = [
     "/{index}/_count",
     "/{index}/_msearch",
     "/{index}/_mapping",
+    "/_analyze",
+    "/{index}/_analyze",
     "/{index}/_search/point_in_time",
 ];
 
