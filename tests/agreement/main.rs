@@ -27,10 +27,7 @@ const SEARCHES_PER_SEED: usize = 40;
 
 #[test]
 fn search_gives_the_oracles_response() {
-    let seeds = std::env::var("SNAPDEX_SEEDS").map_or(SEEDS, |range| {
-        let (start, end) = range.split_once("..").expect("a range such as 0..100");
-        start.parse().unwrap()..end.parse().unwrap()
-    });
+    let seeds = snapdex_tests::seeds(SEEDS);
     let searches = seeds.clone().count() * SEARCHES_PER_SEED;
     let with_hits: usize = seeds.into_par_iter().map(try_seed).sum();
     assert!(

@@ -13,11 +13,4 @@ mod raw_pg_client;
 mod servers;
 mod transactions;
 
-use std::ops::Range;
-
-fn seeds(default: Range<u64>) -> Range<u64> {
-    std::env::var("SNAPDEX_SEEDS").map_or(default, |range| {
-        let (start, end) = range.split_once("..").expect("a range such as 0..100");
-        start.parse().unwrap()..end.parse().unwrap()
-    })
-}
+use snapdex_tests::seeds;

@@ -29,6 +29,8 @@ pub struct Options {
     flags: Vec<String>,
     parent: PathBuf,
     environment: Vec<(String, String)>,
+    /// What runs `dev`, in place of the binary under test.
+    pub(crate) binary: Option<PathBuf>,
 }
 
 /// One entry of `cluster.json`.
@@ -161,6 +163,7 @@ impl Cluster {
             flags: Vec::new(),
             parent,
             environment: Vec::new(),
+            binary: None,
         }
     }
 
@@ -302,7 +305,7 @@ impl Cluster {
     /// Runs `dev`, and returns the processes in its `cluster.json`.
     pub(crate) fn run_dev(&self) -> Result<Vec<Process>> {
         let Options { nodes, stores, demo_rows, .. } = self.options;
-        let mut dev = Command::new(binary());
+        let mut dev = Command::new(self.options.binary.as_deref().unwrap_or_else(|| binary()));
         dev.arg("dev").arg("--dir").arg(self.dir()).arg(format!("--port={}", self.ports.first()));
         dev.args([format!("--nodes={nodes}"), format!("--stores={stores}")]);
         dev.args(demo_rows.map(|rows| format!("--demo={rows}")));

@@ -1,5 +1,6 @@
 //! PostgreSQL as the database: what cannot be told as a script in `scenarios/postgres`.
 
+mod against_sql;
 mod cleanup;
 mod client_output;
 mod concurrent_index_build;
