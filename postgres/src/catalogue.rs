@@ -23,11 +23,13 @@ pub struct FeedId(pub u64);
 /// A row of `snapdex.indexes`.
 pub struct CatalogueRow {
     pub table: TableId,
-    /// Missing if the row came from a dump, or cannot be read.
+    /// Missing if the row came from a dump, cannot be read, or is of another release.
     pub descriptor: Option<IndexDescriptor>,
+    /// The generation that it names, even if that is of another release.
+    pub generation: Option<Generation>,
 }
 
-/// The generation that serves an index.
+/// The generation that serves an index. Every release begins it with the same three members.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct IndexDescriptor {
     pub feed_id: FeedId,
@@ -70,10 +72,13 @@ pub fn read(snapshot: &Snapshot) -> Vec<CatalogueRow> {
     let mut entries = BTreeMap::<TableId, CatalogueRow>::new();
     for (table, bytes) in IndexesTable::with(|it| it.descriptors(snapshot)).unwrap_or_default() {
         let descriptor = postcard::from_bytes::<IndexDescriptor>(&bytes).ok();
-        // Restoring a dump can add rows beside the one that we wrote, which alone has a descriptor.
-        if entries.get(&table).is_none_or(|other| other.descriptor.is_none()) {
-            let descriptor = descriptor.filter(|it| it.table == table);
-            entries.insert(table, CatalogueRow { table, descriptor });
+        // Restoring a dump can add rows beside the one that we wrote, which alone names this table.
+        if entries.get(&table).is_none_or(|other| other.generation.is_none()) {
+            let head = postcard::from_bytes::<(FeedId, TableId, Generation)>(&bytes).ok();
+            let generation = head.filter(|head| head.1 == table).map(|head| head.2);
+            let descriptor =
+                descriptor.filter(|it| it.table == table && it.definition.mapping.is_current());
+            entries.insert(table, CatalogueRow { table, descriptor, generation });
         }
     }
     entries.into_values().collect()

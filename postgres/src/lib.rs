@@ -17,6 +17,7 @@
 
 mod backend;
 mod catalogue;
+mod collation;
 mod disk_space;
 mod error;
 #[allow(unsafe_code)]

@@ -16,6 +16,7 @@ use super::index_changes::IndexChanges;
 use super::session::BackendSession;
 use super::{expect_named, record_catalogue_change, record_write, trigger_installer, with_session};
 use crate::catalogue::{self, CatalogueRow, IndexDescriptor};
+use crate::collation;
 use crate::error::{OrRaise, no_index, raise, refuse};
 use crate::pg::triggers::{self, TriggerState};
 use crate::pg::{
@@ -38,15 +39,28 @@ pub fn rebuild(name: &str, body: Option<&str>) {
     let id = find_own(name, "snapdex.rebuild_index");
     let is_untouched = !id.is_locked(LockMode::Write) && !ChangedRowCounts::has_any(id);
     let entry = || catalogue::find(id).unwrap_or_else(|| raise(no_index(name)));
-    let body = || body.map_or_else(|| catalogue::body(id), str::to_owned);
+    let body = |table: &Table| body.map_or_else(|| saved_body(table, &entry()), str::to_owned);
     let table = lock_for_build(id, name, |table| {
         entry();
-        describe(table, &body());
+        describe(table, &body(table));
     });
     let old = entry();
     let retired = live_generation(&old);
     let predecessor = old.descriptor.as_ref().filter(|_| is_untouched && retired.is_some());
-    build(&table, &body(), retired, predecessor.map(|it| &*it.definition));
+    build(&table, &body(&table), retired, predecessor.map(|it| &*it.definition));
+}
+
+/// The body that an index was built from. If an earlier release built it, it may have been allowed
+/// to ignore a collation without saying so.
+fn saved_body(table: &Table, entry: &CatalogueRow) -> String {
+    let body = catalogue::body(table.id());
+    let is_of_another_release = entry.generation.is_some() && entry.descriptor.is_none();
+    let ignores_collation =
+        |(it, _): (IndexDefinition, _)| collation::conflict(table, &it.mapping).is_some();
+    if is_of_another_release && Projection::parse(table, &body).is_ok_and(ignores_collation) {
+        return collation::accept_bytewise(&body);
+    }
+    body
 }
 
 /// This needs neither the relay nor the cluster, so it is always a way to make a table writable.
@@ -140,8 +154,10 @@ fn update_identity(old: &IndexDescriptor, identity: TableIdentity) {
 fn review(table: &Table, entry: &CatalogueRow) {
     // A table that is being restored from a dump has its row, and no index to spoil.
     let trigger_state = triggers::state(table);
-    let Some(old) = entry.descriptor.as_ref().filter(|_| trigger_state != TriggerState::Absent)
-    else {
+    // Another extension that takes a table over is not refused, since it may do so within an INSERT.
+    // The index is stale from the moment that a row can be elsewhere.
+    let is_followed = trigger_state != TriggerState::Absent && !table.is_taken_over();
+    let Some(old) = entry.descriptor.as_ref().filter(|_| is_followed) else {
         return settle(table.id());
     };
     let found = old.identity_at(&Snapshot::latest()).expect("the table is locked");
@@ -166,6 +182,9 @@ fn review(table: &Table, entry: &CatalogueRow) {
                 "it needs all its triggers, always enabled".into()
             }
             (_, Err(error)) => error.reason,
+            (_, Ok((it, _))) if let Some(conflict) = collation::conflict(table, &it.mapping) => {
+                conflict
+            }
             (_, Ok(_)) if is_rewritten => return renew(table, entry),
             (_, Ok((definition, projection)))
                 if definition == *old.definition && projection == old.projection =>
@@ -194,7 +213,7 @@ fn is_replaced(table: &Table) -> bool {
 
 /// Rebuilds the index of a table that is locked exclusively. A stale index stays stale.
 fn renew(table: &Table, entry: &CatalogueRow) {
-    if let Some(retired) = live_generation(entry) {
+    if let Some(retired) = live_generation(entry).filter(|_| !table.is_taken_over()) {
         build(table, &catalogue::body(entry.table), Some(retired), None);
     }
     settle(table.id());
@@ -293,7 +312,11 @@ fn describe(table: &Table, body: &str) -> (IndexDefinition, Projection) {
     if !transaction::has_unicode() {
         refuse!(NOT_SUPPORTED, "only a database in UTF-8 can be indexed");
     }
-    Projection::parse(table, body).or_raise()
+    let (definition, projection) = Projection::parse(table, body).or_raise();
+    if let Some(conflict) = collation::conflict(table, &definition.mapping) {
+        refuse!(NOT_SUPPORTED, "cannot index \"{}\": {conflict}", table.name());
+    }
+    (definition, projection)
 }
 
 fn find_own(name: &str, function: &str) -> TableId {

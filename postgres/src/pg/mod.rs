@@ -12,6 +12,7 @@
 //! What differs between versions of PostgreSQL is here and nowhere else.
 
 mod client_output;
+mod collation;
 mod future_changes;
 pub mod heap_page;
 mod hooks;
@@ -19,6 +20,7 @@ mod indexes_table;
 mod invalidation;
 mod lock_reserve;
 mod logged_changes;
+mod managed_tables;
 mod planner;
 mod primary_key_check;
 mod progress;
@@ -26,6 +28,7 @@ mod replication_slot;
 mod row_counts;
 pub mod shared_memory;
 mod snapshot;
+mod system_catalogue;
 mod table;
 mod table_file;
 mod table_identity;

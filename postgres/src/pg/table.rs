@@ -6,6 +6,7 @@ use std::ptr::null_mut;
 use pgrx::pg_sys::{self, Oid};
 use serde::{Deserialize, Serialize};
 
+use super::managed_tables::{is_hypertable, is_managed_by_extension};
 use super::transaction::RoleId;
 use super::tuple::{ColumnKind, MappedColumn, Tid, Tuple};
 use super::{CommandId, Snapshot, c_string, elements, string, triggers};
@@ -285,10 +286,16 @@ impl Table {
         };
         if class.relkind as u8 == pg_sys::RELKIND_PARTITIONED_TABLE || class.relispartition {
             Some("is partitioned, or a partition")
-        } else if !self.is_heap() || oid.to_u32() < pg_sys::FirstNormalObjectId {
+        } else if class.relkind as u8 != pg_sys::RELKIND_RELATION
+            || oid.to_u32() < pg_sys::FirstNormalObjectId
+        {
             Some("is not an ordinary table")
+        } else if !self.is_heap() {
+            Some("has another access method than heap")
         } else if class.relpersistence as u8 != pg_sys::RELPERSISTENCE_PERMANENT {
             Some("is unlogged or temporary")
+        } else if self.is_taken_over() {
+            Some("keeps its rows in other tables, as a hypertable or a table of Citus does")
         } else if self.key_column_index().is_none() {
             Some("has no primary key of one column that is not DEFERRABLE")
         } else if class.relrowsecurity {
@@ -298,6 +305,11 @@ impl Table {
         } else {
             inherits().then_some("inherits or is inherited from")
         }
+    }
+
+    /// Whether another extension has taken over its rows, as Citus and TimescaleDB do.
+    pub fn is_taken_over(&self) -> bool {
+        is_managed_by_extension(self.id(), &Snapshot::latest()) || is_hypertable(self.id())
     }
 
     pub fn attributes(&self) -> Vec<Attribute> {

@@ -10,6 +10,8 @@
 use pgrx::pg_sys::{self, HeapTuple, Oid};
 use serde::{Deserialize, Serialize};
 
+use super::managed_tables::is_managed_by_extension;
+use super::system_catalogue::{form, scan};
 use super::triggers::ARGUMENT;
 use super::tuple::bytes;
 use super::{LockMode, Snapshot, TableId, string};
@@ -58,7 +60,8 @@ pub struct TableIdentity {
     has_row_security: bool,
     /// Without `relhastriggers`, PostgreSQL ignores the table's rows in `pg_trigger`.
     has_triggers: bool,
-    has_parent_or_child: bool,
+    /// Whether it inherits or is inherited from, or an extension keeps its rows.
+    has_rows_elsewhere: bool,
     /// The column numbers of the primary key, unless that is missing or deferrable.
     key: Vec<i16>,
     /// The OID of the primary key's constraint, which `REINDEX` keeps. A build checks only that
@@ -83,6 +86,7 @@ pub struct ColumnIdentity {
     /// It is 0 once the column has been dropped.
     type_oid: u32,
     type_modifier: i32,
+    collation: u32,
 }
 
 impl DatabaseId {
@@ -116,8 +120,9 @@ impl TableIdentity {
             persistence: class.relpersistence as u8,
             has_row_security: class.relrowsecurity,
             has_triggers: class.relhastriggers,
-            has_parent_or_child: is_related(PG_INHERITS_CHILD_INDEX, 1)
-                || is_related(PG_INHERITS_PARENT_INDEX, 2),
+            has_rows_elsewhere: is_related(PG_INHERITS_CHILD_INDEX, 1)
+                || is_related(PG_INHERITS_PARENT_INDEX, 2)
+                || is_managed_by_extension(table, snapshot),
             key: primary_key(table, snapshot),
             key_constraint: key_constraint(table, snapshot),
             triggers: triggers(table, snapshot),
@@ -168,6 +173,7 @@ fn columns(table: TableId, column_indexes: &[u16], snapshot: &Snapshot) -> Vec<C
             name: string(column.attname.data.as_ptr())?,
             type_oid: column.atttypid.to_u32(),
             type_modifier: column.atttypmod,
+            collation: column.attcollation.to_u32(),
         })
     };
     let index = pg_sys::AttributeRelidNumIndexId;
@@ -288,42 +294,4 @@ unsafe fn is_capturing(tuple: HeapTuple) -> bool {
         pg_sys::table_close(catalogue, LockMode::Held as _);
         arguments.strip_suffix(b"\0") == Some(ARGUMENT.as_bytes())
     }
-}
-
-/// Reads a system catalogue's rows that have `object` in `column`, the first column of `index`.
-fn scan<T>(
-    catalogue: Oid,
-    index: u32,
-    column: u32,
-    object: Oid,
-    snapshot: pg_sys::Snapshot,
-    read: impl Fn(HeapTuple) -> Option<T>,
-) -> Vec<T> {
-    let mut found = Vec::new();
-    let mut key = pg_sys::ScanKeyData::default();
-    // SAFETY: the key and the snapshot outlive the scan, and each tuple is read before the next.
-    unsafe {
-        let equals = pg_sys::BTEqualStrategyNumber as _;
-        let operator = pg_sys::F_OIDEQ.into();
-        pg_sys::ScanKeyInit(&mut key, column as _, equals, operator, object.into());
-        let relation = pg_sys::table_open(catalogue, LockMode::Read as _);
-        let scan = pg_sys::systable_beginscan(relation, index.into(), true, snapshot, 1, &mut key);
-        loop {
-            let tuple = pg_sys::systable_getnext(scan);
-            if tuple.is_null() {
-                break;
-            }
-            found.extend(read(tuple));
-        }
-        pg_sys::systable_endscan(scan);
-        pg_sys::table_close(relation, LockMode::Read as _);
-    }
-    found
-}
-
-/// # Safety
-/// The tuple is a row of the system catalogue whose form is `T`.
-unsafe fn form<T>(tuple: HeapTuple) -> *const T {
-    // SAFETY: the caller guarantees this.
-    unsafe { pg_sys::GETSTRUCT(tuple).cast() }
 }

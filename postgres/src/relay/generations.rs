@@ -119,9 +119,9 @@ impl GenerationRegistry {
         has_every_change: impl Fn(&IndexDescriptor) -> bool,
         lost: &mut BTreeMap<Generation, Capture>,
     ) {
-        let descriptors = entries.iter().filter_map(|entry| entry.descriptor.as_ref());
-        (self.lost, *lost) = descriptors
-            .filter_map(|it| lost.remove_entry(&it.generation))
+        (self.lost, *lost) = entries
+            .iter()
+            .filter_map(|entry| lost.remove_entry(&entry.generation?))
             .map(|(generation, it)| ((it.table, it.projection.clone()), (generation, it)))
             .unzip();
         self.served.clear();

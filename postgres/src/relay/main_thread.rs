@@ -111,6 +111,7 @@ impl MainThread {
             rebuilder: None,
         };
         main_thread.drop_unwanted_generations();
+        main_thread.mark_outdated_stale();
         if run_marker::is_copied()? {
             main_thread.mark_all_stale();
         }
@@ -287,6 +288,15 @@ impl MainThread {
             );
         }
         generations.into_iter().for_each(|generation| self.mark_stale(generation));
+    }
+
+    /// Has the indexes that another release built rebuilt.
+    fn mark_outdated_stale(&mut self) {
+        let capturing = self.log.wal_state.capturing.iter();
+        let outdated = capturing.filter(|(_, it)| !it.definition.mapping.is_current());
+        for generation in Vec::from_iter(outdated.map(|(&generation, _)| generation)) {
+            self.mark_stale(generation);
+        }
     }
 
     fn start_link(&self) -> Link {

@@ -1,5 +1,6 @@
 //! Folders that earlier releases wrote.
 
+mod from_format_7;
 mod stores_of_format_6;
 
 use std::fs;

@@ -1,6 +1,6 @@
 //! Decides which generations can never answer again, or never take another commit.
 //!
-//! A generation is lost if one of its shards is. A shard is lost if:
+//! A generation is lost if this release cannot open it, or if one of its shards is lost. A shard is lost if:
 //!
 //! - it lacks changes that its stream can no longer send;
 //! - none of its replicas is sound, and either most have failed or none can become sound by itself;
@@ -79,6 +79,10 @@ impl LossDetector {
         let stalled_before = std::mem::take(&mut self.0);
         let mut lost = BTreeMap::new();
         for index in indexes {
+            if !index.definition().mapping.is_current() {
+                lost.insert(index.generation(), "another release built it".into());
+                continue;
+            }
             for (number, stream) in index.streams().iter().enumerate() {
                 let shard = stream.shard();
                 let verdict = match stream.is_lost() {

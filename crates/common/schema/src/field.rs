@@ -87,6 +87,8 @@ pub struct FieldOptions {
     pub is_unindexed: bool,
     /// The fields that also have this one's origins.
     pub copy_to: Vec<String>,
+    /// Whether the mapping says that the field may ignore its column's collation.
+    pub is_bytewise: bool,
 }
 
 /// How a field's values are stored. Code that depends only on this needs no change for a new field

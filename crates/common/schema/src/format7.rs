@@ -10,7 +10,11 @@ use std::marker::PhantomData;
 use serde::de::{self, DeserializeOwned, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{Field, FieldType, IndexDefinition, IndexSort, KeyType, Mapping, PrimaryKey};
+use crate::{
+    Field, FieldType, IndexDefinition, IndexSort, IndexVersions, KeyType, Mapping, PrimaryKey,
+};
+
+const VERSIONS: IndexVersions = IndexVersions { storage: 7, analysis: 0 };
 
 /// A type whose postcard encoding has changed since format 7.
 pub trait Versioned: Sized {
@@ -114,7 +118,12 @@ impl DefinitionAfterName {
             replicas: self.replicas,
             routing_column,
             caches_counts: self.caches_counts,
-            mapping: Mapping { source: self.source, sort: self.sort, ..mapping },
+            mapping: Mapping {
+                source: self.source,
+                sort: self.sort,
+                versions: VERSIONS,
+                ..mapping
+            },
         }
     }
 }
@@ -160,7 +169,7 @@ mod tests {
             replicas: 2,
             routing_column: None,
             caches_counts: true,
-            mapping: Mapping { source: false, sort, ..mapping },
+            mapping: Mapping { source: false, sort, versions: VERSIONS, ..mapping },
         };
         let record = (7_u8, definition, 9_u8);
         let new = postcard::to_stdvec(&record).unwrap();

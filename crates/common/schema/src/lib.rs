@@ -24,6 +24,7 @@ mod key;
 mod mapping;
 mod row;
 mod scalar_text;
+mod versions;
 
 pub use column::{Column, ColumnId, ColumnType};
 pub use definition::IndexDefinition;
@@ -35,3 +36,4 @@ pub use mapping::{IndexSort, Mapping};
 pub use row::{Row, Value};
 pub use scalar_text::decimal_units;
 pub use snapdex_analysis as analysis;
+pub use versions::IndexVersions;

@@ -4,7 +4,8 @@ use serde::{Deserialize, Serialize};
 use snapdex_analysis::Analysis;
 
 use crate::{
-    Column, ColumnId, ColumnType, Field, FieldId, FieldType, Key, Origin, PrimaryKey, Row,
+    Column, ColumnId, ColumnType, Field, FieldId, FieldType, IndexVersions, Key, Origin,
+    PrimaryKey, Row,
 };
 
 /// What an index holds, and how.
@@ -22,6 +23,10 @@ pub struct Mapping {
     pub sort: Vec<IndexSort>,
     /// The analysers that fields and queries can name.
     pub analysis: Analysis,
+    /// Whether it says that all its keywords and its key may ignore their columns' collations.
+    pub is_bytewise: bool,
+    /// What its generation was built with.
+    pub versions: IndexVersions,
 }
 
 /// One key of the order within a segment.
@@ -55,7 +60,22 @@ impl Mapping {
                 None => {}
             }
         }
-        Mapping { key, columns, fields, source, sort: Vec::new(), analysis: Analysis::default() }
+        let versions = IndexVersions::CURRENT;
+        Mapping {
+            key,
+            columns,
+            fields,
+            source,
+            sort: Vec::new(),
+            analysis: Analysis::default(),
+            is_bytewise: false,
+            versions,
+        }
+    }
+
+    /// Whether this release can search a generation that has this mapping.
+    pub fn is_current(&self) -> bool {
+        self.versions == IndexVersions::CURRENT
     }
 
     /// A mapping with `_source`, in which each field reads a column of its own name and type.

@@ -210,6 +210,9 @@ impl LocalReplicas {
         witness: Witness,
     ) -> Result<()> {
         let routing = &map.routings[&shard.generation];
+        if !routing.definition.mapping.is_current() {
+            return self.leave_closed(shard, maps, "was built by another release").await;
+        }
         let replica_group = ReplicaGroup::Shard(shard);
         let config = ReplicaConfig {
             shard,
@@ -220,7 +223,7 @@ impl LocalReplicas {
         let has_peers = map.replica_nodes(replica_group) != [self.me];
         let open = || repair::open(&self.disk, &config, routing.start, has_peers);
         let Some(replica) = block_in_place(open)? else {
-            return self.leave_closed(shard, maps).await;
+            return self.leave_closed(shard, maps, "has no other copy").await;
         };
 
         let origin = self.origin(&map, shard);
@@ -228,7 +231,7 @@ impl LocalReplicas {
         let (group, events) = match block_in_place(join) {
             Err(error @ snapdex_consensus::Error::Join { .. }) if !has_peers => {
                 self.disk.note_damage(&format!("shard {shard} is lost: {error}"));
-                return self.leave_closed(shard, maps).await;
+                return self.leave_closed(shard, maps, "has no other copy").await;
             }
             joined => joined?,
         };
@@ -273,10 +276,9 @@ impl LocalReplicas {
         Ok(())
     }
 
-    /// Keeps the files of a shard's only replica, which is unusable, until its generation is
-    /// dropped.
-    async fn leave_closed(&self, shard: ShardId, maps: CachedMap) -> Result<()> {
-        tracing::error!("shard {shard} has no other copy, so its index must be rebuilt");
+    /// Keeps the files of a replica that no peer can repair until its generation is dropped.
+    async fn leave_closed(&self, shard: ShardId, maps: CachedMap, reason: &str) -> Result<()> {
+        tracing::error!("shard {shard} {reason}, so its index must be rebuilt");
         self.unusable.write().insert(shard);
         maps.wait_for(|map, is_confirmed| {
             is_confirmed && !map.routings.contains_key(&shard.generation)

@@ -2,14 +2,16 @@
 
 use serde_json::Value;
 use snapdex_schema::{
-    Column, ColumnId, ColumnType, Field, FieldType, Mapping, Origin, PrimaryKey, Result,
+    Column, ColumnId, ColumnType, Field, FieldOptions, FieldType, Mapping, Origin, PrimaryKey,
+    Result,
 };
 
 use super::{analysis_options, column};
 use crate::limits::MAX_FIELDS;
 use crate::options::{JsonOptions, choice, finite, flag, object, text};
 
-const FIELD_OPTIONS: &str = "type fields scaling_factor doc_values store eager_global_ordinals";
+const FIELD_OPTIONS: &str =
+    "type fields scaling_factor doc_values store eager_global_ordinals collation";
 
 /// The fields that have been read so far, and their columns.
 struct MappingReader<'a> {
@@ -19,7 +21,8 @@ struct MappingReader<'a> {
 }
 
 pub fn mapping(key: PrimaryKey, table: &[Column], mappings: &Value) -> Result<Mapping> {
-    let options = JsonOptions::new("mappings", mappings, "properties _source _meta dynamic")?;
+    let options =
+        JsonOptions::new("mappings", mappings, "properties _source _meta dynamic collation")?;
     options.read("dynamic", |name, value| choice(name, value, &[("strict", ()), ("false", ())]))?;
     let source = match options.get("_source") {
         Some(source) => JsonOptions::new("_source", source, "enabled")?.read("enabled", flag)?,
@@ -34,7 +37,13 @@ pub fn mapping(key: PrimaryKey, table: &[Column], mappings: &Value) -> Result<Ma
     if let Some(field) = reader.fields.iter().find(|field| field.origins.is_empty()) {
         column(table, &field.name)?;
     }
-    Ok(Mapping::new(key, reader.columns, reader.fields, source.unwrap_or(true)))
+    let mapping = Mapping::new(key, reader.columns, reader.fields, source.unwrap_or(true));
+    Ok(Mapping { is_bytewise: is_bytewise(options)?, ..mapping })
+}
+
+fn is_bytewise(options: JsonOptions) -> Result<bool> {
+    options.only("collation", "C")?;
+    Ok(options.get("collation").is_some())
 }
 
 impl MappingReader<'_> {
@@ -81,7 +90,10 @@ impl MappingReader<'_> {
         self.fields.push(Field {
             origins: Vec::from_iter(origin.cloned()),
             is_multi_valued: column.is_array,
-            options: analysis_options::read(name, kind, options)?,
+            options: FieldOptions {
+                is_bytewise: is_bytewise(options)?,
+                ..analysis_options::read(name, kind, options)?
+            },
             ..Field::new(name, kind)
         });
         Ok(())

@@ -16,6 +16,9 @@ pub fn mapping_json(definition: &IndexDefinition) -> Value {
     if !mapping.source {
         json["_source"] = json!({"enabled": false});
     }
+    if mapping.is_bytewise {
+        json["collation"] = "C".into();
+    }
     json["properties"] = json!({});
     for (_, field) in mapping.searchable() {
         // The target of a `copy_to` may have no column of its own.
@@ -39,5 +42,8 @@ fn property(field: &Field) -> Value {
         property["scaling_factor"] = scaling_factor.into();
     }
     super::analysis_options::print(&field.options, &mut property);
+    if field.options.is_bytewise {
+        property["collation"] = "C".into();
+    }
     property
 }

@@ -7,7 +7,7 @@ use snapdex_protocol::to_database::IndexCatalogueEntry;
 use snapdex_query::limits::MAX_BODY_BYTES;
 use snapdex_rows::{Isolation, Position, Result, SqlState, Table, Transaction};
 use snapdex_runtime::memory::AllocationMeter;
-use snapdex_schema::{ErrorKind, IndexDefinition};
+use snapdex_schema::{ErrorKind, IndexDefinition, IndexVersions};
 use snapdex_sql::{NoticeSender, TransactionHooks};
 use tokio::time::timeout;
 
@@ -55,7 +55,11 @@ impl StoreTransaction {
         let old = IndexDescriptor::of(&table).ok_or_else(|| no_index(name))?;
         let definition = match body {
             Some(body) => parse_definition(table.schema(), body)?,
-            None => IndexDefinition::clone(&old.definition),
+            None => {
+                let mut definition = IndexDefinition::clone(&old.definition);
+                definition.mapping.versions = IndexVersions::CURRENT;
+                definition
+            }
         };
         // A search at one snapshot must always give the same answer. So a generation with a
         // different mapping may not answer for every snapshot from before its commit.

@@ -1,0 +1,43 @@
+//! Keywords and keys compare by their bytes, so a column that declares another order is refused.
+//!
+//! Its mapping can accept that difference with `"collation": "C"`. The database's default collation
+//! counts as no declaration.
+
+use serde_json::Value;
+use snapdex_schema::{FieldType, Mapping};
+
+use crate::pg::Table;
+
+/// Says which column SQL compares otherwise than the index would, if there is one.
+pub fn conflict(table: &Table, mapping: &Mapping) -> Option<String> {
+    if mapping.is_bytewise {
+        return None;
+    }
+    table.attributes().into_iter().find_map(|attribute| {
+        let name = &attribute.name;
+        let collation = table.declared_collation(attribute.column_index)?;
+        let readers = mapping.fields.iter().filter(|field| {
+            field.origins.iter().any(|origin| mapping.column(origin.column).name == *name)
+        });
+        let is_key = mapping.key.columns.iter().any(|(key, _)| key == name);
+        let mut keywords = readers.clone().filter(|field| field.kind == FieldType::Keyword);
+        let place = match keywords.find(|field| !field.options.is_bytewise) {
+            Some(field) => format!("the mapping of [{}]", field.name),
+            None if is_key && readers.clone().all(|it| !it.options.is_bytewise) => {
+                "[mappings]".into()
+            }
+            None => return None,
+        };
+        Some(format!(
+            "column [{name}] has the collation \"{collation}\", but an index compares bytes; to \
+             accept that, add \"collation\": \"C\" to {place}"
+        ))
+    })
+}
+
+/// The body of an index from before collations were checked, which goes on comparing bytes.
+pub fn accept_bytewise(body: &str) -> String {
+    let mut body: Value = serde_json::from_str(body).expect("an index was built from it");
+    body["mappings"]["collation"] = "C".into();
+    body.to_string()
+}

@@ -1,0 +1,64 @@
+//! Reading a system catalogue's rows at a given snapshot, without the caches.
+
+use pgrx::pg_sys::{self, HeapTuple, Oid};
+
+use super::LockMode;
+
+/// Reads a system catalogue's rows that have `object` in `column`, the first column of `index`.
+pub(super) fn scan<T>(
+    catalogue: Oid,
+    index: u32,
+    column: u32,
+    object: Oid,
+    snapshot: pg_sys::Snapshot,
+    read: impl Fn(HeapTuple) -> Option<T>,
+) -> Vec<T> {
+    scan_by(catalogue, index, &mut [oid_is(column, object)], snapshot, read)
+}
+
+/// The condition that a column of OIDs has this one.
+pub(super) fn oid_is(column: u32, object: Oid) -> pg_sys::ScanKeyData {
+    let mut key = pg_sys::ScanKeyData::default();
+    let equals = pg_sys::BTEqualStrategyNumber as _;
+    let operator = pg_sys::F_OIDEQ.into();
+    // SAFETY: it only fills the key in, and an OID is passed by value.
+    unsafe { pg_sys::ScanKeyInit(&mut key, column as _, equals, operator, object.into()) };
+    key
+}
+
+/// Reads the rows that meet `keys`, which are for the first columns of `index`.
+pub(super) fn scan_by<T>(
+    catalogue: Oid,
+    index: u32,
+    keys: &mut [pg_sys::ScanKeyData],
+    snapshot: pg_sys::Snapshot,
+    read: impl Fn(HeapTuple) -> Option<T>,
+) -> Vec<T> {
+    let mut found = Vec::new();
+    let count = keys.len() as _;
+    // SAFETY: the keys and the snapshot outlive the scan, and each tuple is read before the next.
+    unsafe {
+        let relation = pg_sys::table_open(catalogue, LockMode::Read as _);
+        let has_index = index != 0;
+        let keys = keys.as_mut_ptr();
+        let scan =
+            pg_sys::systable_beginscan(relation, index.into(), has_index, snapshot, count, keys);
+        loop {
+            let tuple = pg_sys::systable_getnext(scan);
+            if tuple.is_null() {
+                break;
+            }
+            found.extend(read(tuple));
+        }
+        pg_sys::systable_endscan(scan);
+        pg_sys::table_close(relation, LockMode::Read as _);
+    }
+    found
+}
+
+/// # Safety
+/// The tuple is a row of the system catalogue whose form is `T`.
+pub(super) unsafe fn form<T>(tuple: HeapTuple) -> *const T {
+    // SAFETY: the caller guarantees this.
+    unsafe { pg_sys::GETSTRUCT(tuple).cast() }
+}
