@@ -157,14 +157,11 @@ impl<'a> AggregationPrinter<'a> {
     ) -> Result<JsonObject> {
         let Histogram { steps, format, extended_bounds, .. } = histogram;
         let kind = self.kind(&histogram.values);
-        let has_two_ends = extended_bounds.len() == 2 || all.values().next().is_some();
-        let bounds = extended_bounds
-            .iter()
-            .filter(|_| has_two_ends)
-            .filter_map(|bound| buckets::step(steps, bound));
-        let mut found: BTreeSet<Scalar> = all.values().cloned().chain(bounds).collect();
-        if let (0, Some(first), Some(last)) = (histogram.min_doc_count, found.first(), found.last())
-        {
+        let [min, max] = extended_bounds.each_ref().map(|it| buckets::step(steps, it.as_ref()?));
+        let mut found: BTreeSet<Scalar> = all.values().cloned().collect();
+        let first = min.iter().chain(&found).min();
+        let last = max.iter().chain(&found).max();
+        if let (0, Some(first), Some(last)) = (histogram.min_doc_count, first, last) {
             found.extend(buckets::between(steps, first, last)?);
         }
         let ordered = self.ordered(all, &found, histogram.min_doc_count, &histogram.order)?;

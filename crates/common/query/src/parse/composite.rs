@@ -5,12 +5,11 @@ use snapdex_schema::Result;
 
 use super::field::{ParseContext, ResolvedField};
 use super::histogram;
-use crate::format::FormatKind;
 use crate::limits::{MAX_BUCKETS, MAX_KEYS, histogram_key_too_long};
 use crate::options::{
     JsonOptions, array, choice, count, descending, finite, object, repeated, single, text,
 };
-use crate::{Composite, CompositeSource, Format, HistogramInterval, Nulls, Scalar};
+use crate::{Composite, CompositeSource, HistogramInterval, Nulls, Scalar};
 
 pub fn parse(context: &ParseContext, body: &Value) -> Result<Composite> {
     let options = JsonOptions::new("composite", body, "sources size after")?;
@@ -54,7 +53,8 @@ fn source<'a>(
     let least = if descending { Nulls::Last } else { Nulls::First };
     let places = [("default", least), ("first", Nulls::First), ("last", Nulls::Last)];
     let nulls = options.read("missing_order", |name, value| choice(name, value, &places))?;
-    let after = after.and_then(|after| after.get(name)).map(|part| unformat(&field, part));
+    let after =
+        after.and_then(|after| after.get(name)).map(|part| field.without_number_format(part));
     let after = after.as_ref().and_then(|part| text(name, part).ok());
     let source = CompositeSource {
         name: repeated("source name", name)?.to_owned(),
@@ -79,7 +79,7 @@ fn after(
         let value = match parts.get(name).filter(|_| parts.len() == sources.len()) {
             None => refuse!("[after] must have one value for each source, such as [{name}]"),
             Some(Value::Null) if source.missing_bucket.is_some() => return Ok(None),
-            Some(value) => unformat(field, value),
+            Some(value) => field.without_number_format(value),
         };
         Ok(Some(match &source.steps {
             Some(HistogramInterval::Exact(steps)) => {
@@ -94,14 +94,4 @@ fn after(
         }))
     };
     sources.iter().map(part).collect()
-}
-
-/// A part of `after`, without what a number's format added to it.
-fn unformat(field: &ResolvedField, part: &Value) -> Value {
-    match (part, &field.format) {
-        (Value::String(printed), Some(Format(FormatKind::Number(format)))) => {
-            format.undo(printed).into()
-        }
-        _ => part.clone(),
-    }
 }

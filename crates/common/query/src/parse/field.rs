@@ -151,6 +151,11 @@ impl ResolvedField<'_> {
         !self.is_string() && !matches!(self.kind, FieldType::Boolean | FieldType::Date)
     }
 
+    /// Whether a query for one of its two values is scored by BM25.
+    pub fn scores_booleans(&self) -> bool {
+        self.kind == FieldType::Boolean && !self.is_unindexed
+    }
+
     pub fn date_format(&self) -> Option<&DateFormat> {
         match &self.format {
             Some(Format(FormatKind::Date(format))) => Some(format),
@@ -184,7 +189,9 @@ impl ResolvedField<'_> {
         }
         Ok(ValuesSource {
             field: self.id,
-            missing: missing.map(|value| self.value(value)).transpose()?,
+            missing: missing
+                .map(|value| self.value(&self.without_number_format(value)))
+                .transpose()?,
         })
     }
 
@@ -202,6 +209,16 @@ impl ResolvedField<'_> {
     /// Like [`value`](Self::value), but a JSON number for a date is milliseconds in any format.
     pub fn millis_or_formatted(&self, value: &Value) -> Result<Scalar> {
         if value.is_number() { self.unformatted().value(value) } else { self.value(value) }
+    }
+
+    /// A value that is written in the field's number format, such as `$1,000.00`, as a plain number.
+    pub fn without_number_format(&self, value: &Value) -> Value {
+        match (value, &self.format) {
+            (Value::String(printed), Some(Format(FormatKind::Number(format)))) => {
+                format.undo(printed).into()
+            }
+            _ => value.clone(),
+        }
     }
 
     /// The same field in its default format.

@@ -98,18 +98,24 @@ struct BoostedField {
     named: bool,
 }
 
-/// Each field once, with the product of the boosts that it was given.
+/// Each field once, with the product of the boosts of the patterns that it fits. As in OpenSearch,
+/// a pattern that is repeated has only its last boost.
 fn targets(context: &ParseContext, patterns: &[Value]) -> Result<Vec<BoostedField>> {
     let all = [json!("*")];
     let patterns = if patterns.is_empty() { &all } else { patterns };
     context.clauses.spend(patterns.len() - 1)?;
     let mut targets: Vec<BoostedField> = Vec::new();
+    let mut boosts: Vec<(&str, f64)> = Vec::new();
     for pattern in patterns {
         let pattern = text("fields", pattern)?;
         let (pattern, boost) = match pattern.split_once('^') {
             Some((pattern, boost)) => (pattern, finite("fields", &boost.into())?),
             None => (pattern, 1.0),
         };
+        boosts.retain(|(earlier, _)| *earlier != pattern);
+        boosts.push((pattern, boost));
+    }
+    for (pattern, boost) in boosts {
         let named = !pattern.contains('*');
         for field in context.fitting(pattern)? {
             match targets.iter_mut().find(|target| target.field == field) {
@@ -220,13 +226,16 @@ pub fn term(field: &ResolvedField, value: &Value, boost: f32) -> Result<Query> {
             boost,
         });
     }
-    let filter = equal(field, value)?;
-    if field.kind == FieldType::Boolean && !field.is_unindexed {
-        let score =
-            ConstantScore::Boolean { field: field.id, value: flag(field.name, value)?, boost };
-        return Ok(Query::Constant { filter: Box::new(filter), score });
+    if field.scores_booleans() {
+        return Ok(boolean_term(field.id, flag(field.name, value)?, boost));
     }
-    Ok(constant(filter, boost))
+    Ok(constant(equal(field, value)?, boost))
+}
+
+/// The rows that have one of the two values of a boolean, whichever kind of query asks for them.
+pub fn boolean_term(field: FieldId, value: bool, boost: f32) -> Query {
+    let filter = Box::new(Query::Terms { field, values: vec![Scalar::Int(value.into())] });
+    Query::Constant { filter, score: ConstantScore::Boolean { field, value, boost } }
 }
 
 /// The rows that have this value. A date may stand for a period of time.

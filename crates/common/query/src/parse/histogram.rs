@@ -156,7 +156,7 @@ fn extended_bounds(
     field: &ResolvedField,
     steps: &HistogramInterval,
     value: &Value,
-) -> Result<Vec<Scalar>> {
+) -> Result<[Option<Scalar>; 2]> {
     let options = JsonOptions::new("extended_bounds", value, "min max")?;
     let bound = |name: &str, value| match steps {
         HistogramInterval::Exact(steps) => Ok(Scalar::Int(exact_key(steps, name, value)?.floor)),
@@ -170,8 +170,7 @@ fn extended_bounds(
         }),
     };
     let bounds = [options.read("min", bound)?, options.read("max", bound)?];
-    let bounds: Vec<Scalar> = bounds.into_iter().flatten().collect();
-    if !bounds.is_sorted() {
+    if !bounds.iter().flatten().is_sorted() {
         refuse!("[extended_bounds] has a [min] above its [max]");
     }
     Ok(bounds)

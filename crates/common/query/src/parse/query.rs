@@ -4,7 +4,7 @@ use serde_json::Value;
 use snapdex_schema::{FieldType, Result};
 
 use super::field::{ParseContext, ResolvedField};
-use super::full_text_queries::{self, boosted, field_options, term};
+use super::full_text_queries::{self, boolean_term, boosted, field_options, term};
 use crate::limits::MAX_TERMS;
 use crate::options::{JsonOptions, array, flag, list, object, single, text};
 use crate::{Bool, Query, Range, Scalar};
@@ -134,6 +134,11 @@ fn terms(context: &ParseContext, body: &Value, boost: f32) -> Result<Query> {
     if values.is_empty() {
         return Ok(Query::None);
     }
+    if let [only] = &values[..]
+        && field.scores_booleans()
+    {
+        return Ok(boolean_term(field.id, *only == Scalar::Int(1), boost));
+    }
     Ok(constant(Query::Terms { field: field.id, values }, boost))
 }
 
@@ -182,6 +187,12 @@ fn range(context: &ParseContext, body: &Value, boost: f32) -> Result<Query> {
     }
     let range =
         Range { from: gte.max(gt.flatten()), to: lt.into_iter().chain(lte.flatten()).min() };
+    if field.scores_booleans() {
+        let [has_false, has_true] = [0, 1].map(|value| range.contains(&Scalar::Int(value)));
+        if has_false != has_true {
+            return Ok(boolean_term(field.id, has_true, boost));
+        }
+    }
     let query = match &range {
         Range { from: None, to: None } => Query::Exists(field.id),
         Range { from: Some(from), to: Some(to) } if from >= to => Query::None,

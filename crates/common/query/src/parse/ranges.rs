@@ -38,6 +38,7 @@ struct Bound {
 
 impl Bound {
     fn read(kind: &str, field: &ResolvedField, value: &Value) -> Result<Bound> {
+        let value = &field.without_number_format(value);
         // As in OpenSearch, only a `date_range` reads a JSON number in its format.
         let least = match kind == "range" && value.is_number() {
             true => field.unformatted().at_least(value)?,

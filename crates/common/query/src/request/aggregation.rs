@@ -155,9 +155,10 @@ pub struct Histogram {
     pub steps: HistogramInterval,
     /// Buckets with fewer rows are left out. At 0, the gaps between buckets are filled.
     pub min_doc_count: u64,
-    /// Values whose buckets exist even if empty, in the type and the units of the keys. There are
-    /// none unless `min_doc_count` is 0. One alone makes no bucket where there are no values.
-    pub extended_bounds: Vec<Scalar>,
+    /// The buckets go down at least to the first, and up at least to the second. They have the type
+    /// and the units of the keys, and are `None` unless `min_doc_count` is 0. One alone makes no
+    /// bucket where there are no values.
+    pub extended_bounds: [Option<Scalar>; 2],
     /// The order. Its last key, and no other, is [`OrderBy::Key`].
     pub order: Vec<Order>,
     /// Whether `buckets` is an object, not an array.

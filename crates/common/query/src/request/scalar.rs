@@ -24,6 +24,13 @@ pub struct Range {
     pub to: Option<Scalar>,
 }
 
+impl Range {
+    pub(crate) fn contains(&self, value: &Scalar) -> bool {
+        self.from.as_ref().is_none_or(|from| from <= value)
+            && self.to.as_ref().is_none_or(|to| value < to)
+    }
+}
+
 impl Scalar {
     /// A double with only one zero and one NaN, both positive, as PostgreSQL compares them.
     pub fn double(value: f64) -> Scalar {

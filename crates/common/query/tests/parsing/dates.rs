@@ -164,6 +164,7 @@ fn formats_print() {
         ("YYYY-'W'ww QQQ DDD", "-11:00", "2026-W53 Q1 003"),
         ("iso8601", "GMT+1", "2027-01-04T11:30:00.000250+01:00"),
         ("basic_date_time", "UTC", "20270104T103000.000Z"),
+        ("basic_date_time", "-03:30", "20270104T070000.000-03:30"),
         ("strict_weekyear_week", "UTC-11:00", "2026-W53"),
         ("epoch_second", "UTC", "1799058600.00025"),
     ] {

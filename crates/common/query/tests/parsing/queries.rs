@@ -27,7 +27,6 @@ fn bounds_are_exact_in_the_fields_type() {
     assert_eq!(bounds(json!({"range": {"stock": {"gt": 2.5, "lte": 7.5}}})), ints(3, 8));
     assert_eq!(bounds(json!({"range": {"stock": {"gte": -2.5, "lt": "7"}}})), ints(-2, 7));
     assert_eq!(bounds(json!({"range": {"price": {"gt": 0.1, "lt": 0.305}}})), ints(11, 31));
-    assert_eq!(bounds(json!({"range": {"sold": {"gt": false, "lte": true}}})), ints(1, 2));
     assert_eq!(
         bounds(json!({"range": {"weight": {"gt": -0.0, "lte": "Infinity"}}})),
         (Some(Scalar::Double(5e-324)), Some(Scalar::double(f64::NAN)))
@@ -43,6 +42,25 @@ fn a_prefix_is_a_range() {
     assert_eq!(bounds(json!({"prefix": {"brand": "\u{d7ff}"}})).1, text("\u{e000}"));
     assert_eq!(bounds(json!({"prefix": {"brand": "a\u{10ffff}"}})).1, text("b"));
     assert_eq!(bounds(json!({"prefix": {"brand": ""}})), (text(""), None));
+}
+
+#[test]
+fn every_query_for_one_boolean_is_a_term() {
+    let term = query(json!({"term": {"sold": true}}));
+    assert!(matches!(
+        term,
+        Query::Constant { score: ConstantScore::Boolean { value: true, .. }, .. }
+    ));
+    assert_eq!(query(json!({"terms": {"sold": [true, "true"]}})), term);
+    assert_eq!(query(json!({"range": {"sold": {"gt": false, "lte": true}}})), term);
+}
+
+#[test]
+fn a_field_that_is_named_twice_has_its_last_boost() {
+    let search =
+        |fields: &[&str]| query(json!({"multi_match": {"query": "red", "fields": fields}}));
+    assert_eq!(search(&["title^3", "title^2"]), search(&["title^2"]));
+    assert_eq!(search(&["title^3", "tit*^2"]), search(&["title^6"]));
 }
 
 #[test]

@@ -21,23 +21,21 @@ impl EmptyBucketFiller {
         of: &Histogram,
         budget: &mut ResponseSizeBudget,
     ) -> Result<()> {
-        if buckets.is_empty() && of.extended_bounds.len() < 2 {
-            return Ok(());
-        }
         let mut present: Vec<_> =
             buckets.iter().filter_map(|bucket| bucket.ordered_key.first_number()).collect();
         present.sort_unstable();
-        let bounds = of.extended_bounds.iter().filter_map(|bound| step_of_bound(&of.steps, bound));
-        let ends: Vec<_> =
-            bounds.chain(present.first().copied()).chain(present.last().copied()).collect();
+        let [min, max] =
+            of.extended_bounds.each_ref().map(|it| step_of_bound(&of.steps, it.as_ref()?));
+        let first = min.into_iter().chain(present.first().copied()).min();
+        let last = max.into_iter().chain(present.last().copied()).max();
         let descending = of.order.last().is_some_and(|by_key| by_key.descending);
 
         let address = std::ptr::from_ref(of).addr();
         let next = |&step: &i128| {
             *self.0.entry((address, step)).or_insert_with(|| next_step(&of.steps, step))
         };
-        let steps = std::iter::successors(ends.iter().min().copied(), next);
-        let steps = steps.take_while(|step| Some(step) <= ends.iter().max());
+        let steps = std::iter::successors(first, next);
+        let steps = steps.take_while(|&step| Some(step) <= last);
         for step in steps.filter(|step| present.binary_search(step).is_err()) {
             budget.add_buckets(1)?;
             let ordered_key = OrderedKey::of_number(step, descending);

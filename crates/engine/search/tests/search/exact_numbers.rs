@@ -143,3 +143,21 @@ fn numeric_bounds_are_milliseconds_in_any_format() {
     assert_eq!(since("range", 1_672_531_200_000_i64), "1672531200-*=1");
     assert_eq!(since("date_range", 1_672_531_200), "1672531200-*=1");
 }
+
+#[test]
+fn bounds_and_missing_are_read_in_a_number_format() {
+    let ranges = r#"{"range": {"field": "price", "format": "$#,##0.00", "missing": "$1,000.10",
+        "ranges": [{"from": "$1,000.10", "to": 2000}]}}"#;
+    assert_eq!(buckets("price", &[Value::Null], ranges), "$1,000.10-$2,000.00=1");
+}
+
+#[test]
+fn each_extended_bound_extends_only_its_own_end() {
+    let with = |bound| {
+        let options = format!(r#""interval": 10, "extended_bounds": {{{bound}}}"#);
+        of_counts(&[15], &histogram("count", &options))
+    };
+    assert_eq!(with(r#""min": 35"#), "10.0=1");
+    assert_eq!(with(r#""max": -5"#), "10.0=1");
+    assert_eq!(with(r#""min": 25, "max": 35"#), "10.0=1 20.0=0 30.0=0");
+}
