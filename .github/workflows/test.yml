@@ -41,4 +41,6 @@ jobs:
         with:
           fetch-depth: 0 # The tests of upgrades build the last release.
       - run: rustup toolchain install "$RUSTUP_TOOLCHAIN" --profile minimal --component clippy,rustfmt
+      - uses: actions/setup-java@v4
+        with: { distribution: temurin, java-version: 21 }
       - run: tests/run

@@ -13,16 +13,15 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use nix::sys::signal::{Signal, kill};
-use nix::unistd::{Pid, Uid};
+use nix::unistd::Pid;
 use parking_lot::Mutex;
 use serde_json::Value;
-use snapdex_tests::{Ports, ProcessGroup, TIMEOUT, ends_of_logs};
+use snapdex_tests::{Ports, ProcessGroup, TIMEOUT, ends_of_logs, server_user};
 use tempfile::TempDir;
 use tokio::time::{Instant, sleep};
 
 use crate::options::Options;
 
-const NOBODY: u32 = 65_534;
 const FIGURES: &str = "figures.json";
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -71,7 +70,7 @@ impl ProcessSandbox {
     pub fn folder(&self, name: &str) -> Result<PathBuf> {
         let path = self.path(name);
         fs::create_dir_all(&path)?;
-        chown(&path, user(), user())?;
+        chown(&path, server_user(), server_user())?;
         Ok(path)
     }
 
@@ -80,7 +79,7 @@ impl ProcessSandbox {
         let cores: Vec<_> = cores.iter().map(usize::to_string).collect();
         let mut command = Command::new("taskset");
         command.arg("--cpu-list").arg(cores.join(",")).arg(program).current_dir(&self.dir);
-        if let Some(user) = user() {
+        if let Some(user) = server_user() {
             command.uid(user).gid(user);
         }
         command
@@ -144,8 +143,4 @@ pub fn finish(command: &mut Command) -> Result<()> {
     let said = [output.stdout, output.stderr].concat();
     ensure!(output.status.success(), "{command:?} failed: {}", String::from_utf8_lossy(&said));
     Ok(())
-}
-
-fn user() -> Option<u32> {
-    Uid::effective().is_root().then_some(NOBODY)
 }

@@ -3,7 +3,7 @@
 use serde_json::{Map, Value, json};
 
 use super::Random;
-use super::queries::ZONES;
+use super::queries::{IN_SECONDS, ZONES, to_seconds};
 use super::table::{COUNTABLE, NUMBERS};
 
 const DIRECTIONS: &[&str] = &["asc", "desc"];
@@ -33,7 +33,7 @@ impl Random {
         let mut aggregation = match self.below(10) {
             0 => json!({"filter": self.query(1)}),
             1 => json!({"filters": self.filters()}),
-            2 => json!({"range": self.ranges()}),
+            2 => self.ranges(),
             3 => json!({"histogram": self.histogram(&subs, false)}),
             4 => json!({"date_histogram": self.histogram(&subs, true)}),
             _ => json!({"terms": self.terms(&subs)}),
@@ -84,7 +84,15 @@ impl Random {
             (0..).zip(&mut ranges).for_each(|(n, range)| range["key"] = format!("r{n}").into());
         }
         options["ranges"] = ranges.into();
-        options
+        if field != "listed" || self.chance(0.5) {
+            return json!({"range": options});
+        }
+        self.maybe_one_of(0.3, &mut options, "time_zone", ZONES);
+        if options["format"] == IN_SECONDS {
+            let ranges = options["ranges"].as_array_mut().into_iter().flatten();
+            ranges.for_each(to_seconds);
+        }
+        json!({"date_range": options})
     }
 
     fn histogram(&mut self, subs: &Value, dates: bool) -> Value {
@@ -92,13 +100,19 @@ impl Random {
         let mut options = self.of_field(field, true);
         self.set_steps(&mut options, dates);
         // With extreme values, filling the gaps would mostly pass the limit on buckets.
-        let sparse_share = if self.extreme_share > 0.0 { 0.9 } else { 0.4 };
+        let sparse_share = match (self.extreme_share > 0.0, self.is_within_opensearch) {
+            (true, true) => 1.0,
+            (true, false) => 0.9,
+            (false, _) => 0.4,
+        };
         self.maybe_one_of(sparse_share, &mut options, "min_doc_count", &[1, 1, 3]);
         let bounds = match dates {
-            true => {
-                [json!({"min": "2026-10-01", "max": "2026-11-03"}), json!({"max": "2026-10-26"})]
-            }
-            false => [json!({"min": -20, "max": 30.5}), json!({"min": 3})],
+            true => [
+                json!({"min": "2026-10-01", "max": "2026-11-03"}),
+                json!({"max": "2026-10-26"}),
+                json!({"min": 1_792_000_000_000_i64, "max": 1_793_000_000_000_i64}),
+            ],
+            false => [json!({"min": -20, "max": 30.5}), json!({"min": 3}), json!({"max": 2.1})],
         };
         self.maybe_one_of(0.2, &mut options, "extended_bounds", &bounds);
         self.maybe(0.3, &mut options, "order", |random| random.order(subs));
@@ -108,7 +122,7 @@ impl Random {
 
     fn set_steps(&mut self, options: &mut Value, dates: bool) {
         if !dates {
-            options["interval"] = self.pick(&[0.7, 2.5, 5.0, 10.0, 100.0]).into();
+            options["interval"] = self.pick(&[0.7, 0.35, 2.5, 5.0, 10.0, 100.0]).into();
             return self.maybe_one_of(0.3, options, "offset", &[-1.0, 0.25, 12.0]);
         }
         if self.chance(0.6) {
@@ -133,11 +147,13 @@ impl Random {
                 random.set_steps(&mut options, field == "listed");
             }
             if field == "listed" {
-                random.maybe_one_of(0.3, &mut options, "format", &["date_optional_time"]);
+                let share = if kind == "terms" { 0.05 } else { 0.3 };
+                random.maybe_one_of(share, &mut options, "format", &["date_optional_time"]);
             }
             random.maybe_one_of(0.4, &mut options, "order", DIRECTIONS);
             random.maybe_one_of(0.4, &mut options, "missing_bucket", &[true]);
-            random.maybe_one_of(0.2, &mut options, "missing_order", &["first", "last"]);
+            let share = if options["missing_bucket"] == true { 0.4 } else { 0.02 };
+            random.maybe_one_of(share, &mut options, "missing_order", &["first", "last"]);
             json!({kind: options})
         });
         let named = ["y", "x", "z"].into_iter().zip(sources).map(|(name, it)| json!({name: it}));
@@ -154,8 +170,16 @@ impl Random {
         let mut options = json!({"field": field});
         self.maybe(0.2, &mut options, "missing", |random| random.term(field));
         if formatted && field == "listed" {
-            let format = "yyyy-MM-dd HH:mm XXX||date_optional_time||epoch_millis";
-            self.maybe_one_of(0.2, &mut options, "format", &[format]);
+            let formats = [
+                "yyyy-MM-dd HH:mm XXX||date_optional_time||epoch_millis",
+                "date_optional_time||epoch_millis",
+                "basic_date_time||date_optional_time||epoch_millis",
+            ];
+            self.maybe_one_of(0.3, &mut options, "format", &formats);
+            // Milliseconds that are read as seconds would be far beyond every value.
+            if options.get("missing").is_none() && self.chance(0.05) {
+                options["format"] = IN_SECONDS.into();
+            }
         } else if formatted && NUMBERS.contains(&field) {
             self.maybe_one_of(0.1, &mut options, "format", &["#,##0.000"]);
         }

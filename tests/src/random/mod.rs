@@ -18,7 +18,7 @@ use rand::{RngExt, SeedableRng};
 pub use searches::next_page;
 use serde_json::Value;
 use snapdex_schema::KeyType;
-pub use table::{COLUMNS, copy_line, sql_key, sql_row, sql_value};
+pub use table::{COLUMNS, copy_line, document, sql_key, sql_row, sql_value};
 
 /// A source of rows for one table, and of searches on it.
 pub struct Random {
@@ -29,6 +29,8 @@ pub struct Random {
     null_share: f64,
     /// How often a value is one of its type's extremes.
     extreme_share: f64,
+    /// Whether values are only those that OpenSearch can hold.
+    is_within_opensearch: bool,
 }
 
 impl Random {
@@ -40,6 +42,7 @@ impl Random {
             variety: 0,
             null_share: 0.0,
             extreme_share: 0.0,
+            is_within_opensearch: false,
         };
         random.key_type = random.pick(&[KeyType::Int, KeyType::Text]);
         random.variety = random.pick(&[4, 12, 60, 600]);
@@ -51,6 +54,12 @@ impl Random {
     /// The same source, for a table with this type of key.
     pub fn with_keys(self, key_type: KeyType) -> Random {
         Random { key_type, ..self }
+    }
+
+    /// The same source, without the values that OpenSearch cannot hold or would round: NaN and the
+    /// infinities, numbers of more than 15 digits, and fractions of a millisecond.
+    pub fn within_opensearch(self) -> Random {
+        Random { is_within_opensearch: true, ..self }
     }
 
     /// Another source for the same table, as for another client.

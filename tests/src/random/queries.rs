@@ -16,6 +16,18 @@ pub(super) const ZONES: &[&str] = &[
     "-03:30",
 ];
 
+/// A format in which a number is seconds.
+pub(super) const IN_SECONDS: &str = "epoch_second||date_optional_time";
+
+/// Turns the numbers among an object's members from milliseconds into seconds.
+pub(super) fn to_seconds(bounds: &mut Value) {
+    for bound in bounds.as_object_mut().into_iter().flat_map(|members| members.values_mut()) {
+        if let Some(millis) = bound.as_i64() {
+            *bound = (millis / 1000).into();
+        }
+    }
+}
+
 impl Random {
     /// A query with at most `depth` levels of compound ones.
     pub fn query(&mut self, depth: usize) -> Value {
@@ -73,8 +85,12 @@ impl Random {
 
     fn multi_match(&mut self) -> Value {
         let mut options = json!({"query": self.words(1, 3)});
-        let fields: [&[&str]; 3] =
-            [&["title^3", "notes"], &["*t*s^0.7", "title"], &["colour^2", "notes", "title"]];
+        let fields: [&[&str]; 4] = [
+            &["title^3", "notes"],
+            &["*t*s^0.7", "title"],
+            &["colour^2", "notes", "title"],
+            &["title^3", "notes", "title^2"],
+        ];
         self.maybe_one_of(0.9, &mut options, "fields", &fields);
         self.maybe_one_of(0.6, &mut options, "type", &["best_fields", "most_fields", "phrase"]);
         self.maybe_one_of(0.4, &mut options, "tie_breaker", &[0.3, 1.0]);
@@ -91,6 +107,10 @@ impl Random {
         }
         if field == "listed" {
             self.maybe_one_of(0.3, &mut options, "time_zone", ZONES);
+            if self.chance(0.2) {
+                to_seconds(&mut options);
+                options["format"] = IN_SECONDS.into();
+            }
         }
         json!({"range": {field: self.boosted(options)}})
     }

@@ -23,6 +23,28 @@ impl Random {
         body
     }
 
+    /// A search whose options are divided between a URL's parameters and the body, or are in both.
+    pub fn search_with_parameters(&mut self) -> (String, Value) {
+        let choices: [(&str, &[&str]); 8] = [
+            ("size", &["0", "2", "50"]),
+            ("from", &["0", "3"]),
+            ("sort", &["price:desc", "stock,brand:asc", "_score", "_score:asc,views", "tags:desc"]),
+            ("_source", &["true", "false", "", "t*,price"]),
+            ("_source_includes", &["brand", "*o*,listed"]),
+            ("_source_excludes", &["title", "t*,notes"]),
+            ("track_scores", &["true", "false", ""]),
+            ("typed_keys", &["true", "false", ""]),
+        ];
+        let share = self.pick(&[0.0, 0.3]);
+        let mut parameters = Vec::new();
+        for (name, values) in choices {
+            if self.chance(share) {
+                parameters.push(format!("{name}={}", self.pick(values)));
+            }
+        }
+        (parameters.join("&"), self.search())
+    }
+
     fn sort_key(&mut self) -> Value {
         let mut options = json!({});
         self.maybe_one_of(0.7, &mut options, "order", &["asc", "desc"]);
@@ -36,7 +58,7 @@ impl Random {
         });
         self.maybe_one_of(0.2, &mut options, "mode", &["min", "max"]);
         if field == "listed" {
-            self.maybe_one_of(0.2, &mut options, "format", &["date_optional_time||epoch_millis"]);
+            self.maybe_one_of(0.1, &mut options, "format", &["date_optional_time||epoch_millis"]);
         }
         json!({field: options})
     }

@@ -104,6 +104,16 @@ pub fn copy_line(row: &Row) -> String {
     format!("{}\t{}\n", escaped(row.key.to_string()), cells.collect::<Vec<_>>().join("\t"))
 }
 
+/// A row as OpenSearch's `_source`.
+pub fn document(row: &Row) -> serde_json::Value {
+    let json = |value: &Value| match value {
+        Value::Texts(texts) => json!(texts),
+        Value::Null | Value::Text(_) | Value::Date(_) => json!(text(value)),
+        _ => text(value).and_then(|text| text.parse().ok()).expect("a finite number or a boolean"),
+    };
+    COLUMNS.iter().zip(&row.values).map(|((name, ..), value)| (*name, json(value))).collect()
+}
+
 fn text(value: &Value) -> Option<String> {
     Some(match value {
         Value::Null => return None,

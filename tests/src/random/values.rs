@@ -60,7 +60,8 @@ impl Random {
     pub(super) fn bound(&mut self, field: &str) -> Json {
         match field {
             "views" | "stock" | "price" if self.chance(0.2) => {
-                self.pick(&[-1e40, -1e19, -0.5, 0.125, 2.5, 3e9, 1e19, 1e40]).into()
+                let bounds = [-0.5, 0.125, 2.5, 3e9, -1e40, -1e19, 1e19, 1e40];
+                self.pick(&bounds[..if self.is_within_opensearch { 4 } else { 8 }]).into()
             }
             "listed" if self.chance(0.1) => {
                 self.pick(&["2026-10-25||/M", "2026-10-25||-1d/w", "2026-10-25||+3h"]).into()
@@ -74,6 +75,21 @@ impl Random {
     }
 
     fn one_value(&mut self, column: &str) -> Value {
+        const MOST: i64 = 999_999_999_999;
+        match self.any_value(column) {
+            value if !self.is_within_opensearch => value,
+            // The extremes of a type stand for NULL in its sorts.
+            Value::Int(value) if column == "stock" => Value::Int(value.clamp(-1 << 30, 1 << 30)),
+            Value::Int(value) => Value::Int(value.clamp(-MOST, MOST)),
+            Value::Decimal(cents) => Value::Decimal(cents.clamp((-MOST).into(), MOST.into())),
+            Value::Double(value) if !value.is_normal() => Value::Double(0.0),
+            Value::Double(value) => Value::Double(value.clamp(-1e9, 1e9) + 0.0),
+            Value::Date(micros) => Value::Date(micros - micros.rem_euclid(1000)),
+            value => value,
+        }
+    }
+
+    fn any_value(&mut self, column: &str) -> Value {
         let extreme = self.chance(self.extreme_share);
         let rank = self.rank();
         match column {

@@ -2,7 +2,7 @@
 <project xmlns="http://maven.apache.org/POM/4.0.0">
   <modelVersion>4.0.0</modelVersion>
   <groupId>snapdex</groupId>
-  <artifactId>bench-opensearch</artifactId>
+  <artifactId>opensearch-home</artifactId>
   <version>3.9.0</version>
   <packaging>pom</packaging>
   <dependencies>

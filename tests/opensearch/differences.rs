@@ -1,0 +1,291 @@
+//! The ways in which a response may differ from OpenSearch's, and exactly when each applies.
+//!
+//! Where it can be done, a difference is undone, by rewriting OpenSearch's request or by taking a
+//! member out of both responses, so that the rest is still compared. The `of_` functions excuse a
+//! part that disagrees even then.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::Result;
+use jiff::Timestamp;
+use serde_json::{Value, json};
+
+use crate::compare::{
+    AggregationPair, Comparison, buckets, is_close, is_same_score, items, untyped,
+};
+
+/// A row of the manual's table, which says what differs and why.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Difference {
+    Counts,
+    Numbers,
+    Dates,
+    OrderOfIds,
+    MissingSortValues,
+    NullMetrics,
+    EpochWithTimeZone,
+    EmptyBuckets,
+    RoundedScores,
+    ResponseMembers,
+    FewerRefusals,
+}
+
+/// What OpenSearch says of requests that Snapdex answers.
+const ITS_OWN_REFUSALS: &[&str] = &[
+    "missing_order require missing_bucket",
+    "[histogram] unknown field [offset]",
+    "[field_sort] unknown field [format]",
+    "is out of range for an integer",
+    "cannot be both included and excluded",
+    "[terms] unknown field [format]",
+    "exceeds the maximum print width",
+    "array_index_out_of_bounds_exception",
+    // The `missing` of a sort by a boolean or a date must be a number.
+    "For input string",
+];
+
+/// The body that asks OpenSearch what `body` asks Snapdex.
+pub fn for_opensearch(body: &Value, allowed: &mut BTreeSet<Difference>) -> Value {
+    let mut body = body.clone();
+    for key in body.get_mut("sort").and_then(Value::as_array_mut).into_iter().flatten() {
+        if let Some(options) = key.get("_id") {
+            // Its documents were loaded in the order of their keys.
+            *key = json!({"_doc": options});
+            allowed.insert(Difference::OrderOfIds);
+        }
+    }
+    body["track_total_hits"] = true.into();
+    if body.get("post_filter").is_none() {
+        // Without one, the total of an `exists` leaves out hits whose text has no terms.
+        body["post_filter"] = json!({"match_all": {}});
+    }
+    each_object(&mut body, &mut |options| {
+        if options["terms"]["min_doc_count"].as_u64() > Some(1) {
+            // Or its shard could send only terms that are then left out.
+            options["terms"]["shard_size"] = 2000.into();
+        }
+        if options.get("time_zone").is_some() && write_epoch_bounds_as_dates(options) {
+            allowed.insert(Difference::EpochWithTimeZone);
+        }
+        if let Some(cardinality) = options.get_mut("cardinality") {
+            cardinality["precision_threshold"] = 40_000.into();
+        }
+    });
+    body
+}
+
+fn write_epoch_bounds_as_dates(options: &mut Value) -> bool {
+    let is_in_seconds = options["format"].as_str().is_some_and(|it| it.starts_with("epoch_second"));
+    let mut has_any = false;
+    each_object(options, &mut |bounds| {
+        for name in ["gt", "gte", "lt", "lte", "from", "to", "missing"] {
+            // A whole second is included, or excluded, to its end.
+            let rest = if matches!(name, "gt" | "lte") { 999 } else { 0 };
+            let millis =
+                bounds[name].as_i64().map(|it| if is_in_seconds { it * 1000 + rest } else { it });
+            if let Some(Ok(instant)) = millis.map(Timestamp::from_millisecond) {
+                bounds[name] = format!("{instant:.3}").into();
+                has_any = true;
+            }
+        }
+    });
+    has_any
+}
+
+fn each_object(value: &mut Value, visit: &mut dyn FnMut(&mut Value)) {
+    if value.is_object() {
+        visit(value);
+    }
+    match value {
+        Value::Array(items) => items.iter_mut().for_each(|it| each_object(it, visit)),
+        Value::Object(members) => members.values_mut().for_each(|it| each_object(it, visit)),
+        _ => {}
+    }
+}
+
+/// Undoes the differences in single members of an aggregation's responses.
+pub fn undo(pair: &mut AggregationPair, allowed: &mut BTreeSet<Difference>) {
+    let [ours, theirs] = &mut pair.heads;
+    if let Some(shorter) = without_seconds_in_offsets(&ours.to_string()) {
+        *ours = shorter.parse().expect("only digits were taken out of strings");
+        allowed.insert(Difference::Dates);
+    }
+    let mut take_ours = |theirs: &mut Value, name: &str, difference| {
+        theirs[name] = ours[name].clone();
+        allowed.insert(difference);
+    };
+    if theirs["doc_count_error_upper_bound"] == -1 && ours["doc_count_error_upper_bound"] == 0 {
+        take_ours(theirs, "doc_count_error_upper_bound", Difference::Counts);
+    }
+    let others = |head: &Value| head["sum_other_doc_count"].as_u64();
+    if pair.options["min_doc_count"].as_u64() > Some(1) && others(theirs) < others(ours) {
+        take_ours(theirs, "sum_other_doc_count", Difference::Counts);
+    }
+    for name in ["min", "max", "avg", "sum", "value"] {
+        let string = format!("{name}_as_string");
+        let as_boolean = ours[&string].as_str().and_then(|it| it.parse::<bool>().ok());
+        if as_boolean.is_some() && as_boolean == theirs[&string].as_bool() {
+            take_ours(theirs, &string, Difference::ResponseMembers);
+        }
+        let Some(number) = ours[name].as_f64() else { continue };
+        let has_string = ours[&string] != theirs[&string];
+        if pair.options["field"] == "listed" && has_string && number.fract() != 0.0 {
+            take_ours(theirs, &string, Difference::Dates);
+        }
+        if has_string
+            && pair.options["format"] == "#,##0.000"
+            && is_nearly_whole(number * 1000.0 + 0.5)
+        {
+            take_ours(theirs, &string, Difference::Numbers);
+        }
+        // A sum of doubles has an error in proportion to its largest term, which is at most 10^10.
+        let is_sum = matches!((pair.kind, name), ("sum" | "avg", _) | ("stats", "sum" | "avg"));
+        let is_rounded =
+            theirs[name].as_f64().is_some_and(|it| it != number && (it - number).abs() < 1e-3);
+        if is_sum && has_fractions(pair.options) && is_rounded {
+            take_ours(theirs, name, Difference::Numbers);
+            if has_string {
+                take_ours(theirs, &string, Difference::Numbers);
+            }
+        }
+    }
+    if theirs["meta"] == json!({}) {
+        theirs.as_object_mut().map(|members| members.shift_remove("meta"));
+        allowed.insert(Difference::ResponseMembers);
+    }
+}
+
+/// The text with `+01:41` for each `+01:41:16`, if it has any. Zones had such offsets until 1972.
+fn without_seconds_in_offsets(json: &str) -> Option<String> {
+    let shorten = |piece: &str| match piece.as_bytes() {
+        [.., b'+' | b'-', _, _, b':', _, _, b':', _, _] => piece[..piece.len() - 3].to_owned(),
+        _ => piece.to_owned(),
+    };
+    Some(Vec::from_iter(json.split('"').map(shorten)).join("\"")).filter(|it| it != json)
+}
+
+fn is_nearly_whole(number: f64) -> bool {
+    (number - number.round()).abs() < 1e-2
+}
+
+fn has_fractions(options: &Value) -> bool {
+    options["field"] == "price" || options["field"] == "weight"
+}
+
+/// One side has answered with an error, or both have with different statuses.
+pub fn of_refusal(ours: &Value, theirs: &Value) -> Option<Difference> {
+    let theirs = theirs.to_string();
+    (ours.is_null() && ITS_OWN_REFUSALS.iter().any(|it| theirs.contains(it)))
+        .then_some(Difference::FewerRefusals)
+}
+
+/// The pages have other hits. That is excused if scores decide the order, and every row has nearly
+/// the same score on both sides, but some row not quite the same.
+pub fn of_hits(comparison: &Comparison) -> Result<Option<Difference>> {
+    let keys = comparison.sort_keys();
+    if !keys.is_empty() && keys.iter().all(|(name, _)| name != "_score") {
+        return Ok(None);
+    }
+    let mut body = json!({"size": 10_000, "_source": false});
+    if let Some(query) = comparison.body.get("query") {
+        body["query"] = query.clone();
+    }
+    let table = comparison.table;
+    let theirs = table.search_opensearch("", &for_opensearch(&body, &mut BTreeSet::new()))?.ok()?;
+    let [ours, theirs] = [table.search_snapdex("", &body)?.ok()?, theirs].map(|response| {
+        let hits = items(&response["hits"]["hits"]).iter();
+        BTreeMap::from_iter(hits.map(|hit| (hit["_id"].to_string(), hit["_score"].clone())))
+    });
+    let pairs = || ours.values().zip(theirs.values());
+    let bits = |score: &Value| score.as_f64().map(|score| score as f32);
+    let is_rounding = ours.keys().eq(theirs.keys())
+        && pairs().all(|(a, b)| is_same_score(a, b))
+        && pairs().any(|(a, b)| bits(a) != bits(b));
+    Ok(is_rounding.then_some(Difference::RoundedScores))
+}
+
+/// The pages are the same, but not `max_score`.
+pub fn of_max_score(comparison: &Comparison, ours: &Value, theirs: &Value) -> Option<Difference> {
+    let is_later_page = comparison.body.get("search_after").is_some();
+    (is_later_page && ours.as_f64() > theirs.as_f64()).then_some(Difference::ResponseMembers)
+}
+
+/// Only one side's hits have `sort`.
+pub fn of_sort_length(keys: &[(String, Value)], ours: &[Value]) -> Option<Difference> {
+    let is_default =
+        matches!(keys, [(name, options)] if name == "_score" && options["order"] != "asc");
+    (is_default && ours.len() == 1).then_some(Difference::ResponseMembers)
+}
+
+/// The same hit has another sort value.
+pub fn of_sort_value(name: &str, ours: &Value, theirs: &Value) -> Option<Difference> {
+    let is_extreme = theirs.as_f64().is_none_or(|it| it.abs() >= i32::MAX.into());
+    match name {
+        "_id" => Some(Difference::OrderOfIds),
+        _ => (ours.is_null() && is_extreme).then_some(Difference::MissingSortValues),
+    }
+}
+
+/// An aggregation has other buckets or values.
+pub fn of_aggregation(pair: &AggregationPair, results: [&Value; 2]) -> Option<Difference> {
+    let sources = items(&pair.options["sources"]).iter().flat_map(Value::as_object);
+    let mut histograms =
+        sources.flat_map(|it| it.values()).map(|it| &it["histogram"]).chain([pair.options]);
+    if histograms.any(has_decimal_interval) {
+        return Some(Difference::Numbers);
+    }
+    let has_negative_date = pair.heads[0].to_string().contains(r#"_as_string":"-"#);
+    if pair.options["field"] == "listed" && has_negative_date {
+        return Some(Difference::Dates);
+    }
+    let is_unused_missing =
+        |it: &&Value| it["key"] == pair.options["missing"] && it["doc_count"] == 0;
+    let lists_unused_missing = buckets(results[1]).iter().any(is_unused_missing);
+    if pair.kind == "terms"
+        && pair.options["min_doc_count"] == 0
+        && (pair.has_no_rows || lists_unused_missing)
+    {
+        return Some(Difference::EmptyBuckets);
+    }
+    let paths =
+        items(&pair.options["order"]).iter().flat_map(Value::as_object).flat_map(|it| it.keys());
+    for path in paths.filter(|path| !path.starts_with('_')) {
+        let [ours, theirs] =
+            results.map(|it| Vec::from_iter(buckets(it).into_iter().map(|it| metric(it, path))));
+        if ours.iter().chain(&theirs).any(|it| it.is_null()) {
+            return Some(Difference::NullMetrics);
+        }
+        let pairs = || ours.iter().zip(&theirs);
+        if is_rounded_sum(pair.subs, path) && pairs().all(|(a, b)| is_close(a, b, 1e-4)) {
+            return Some(Difference::Numbers);
+        }
+    }
+    None
+}
+
+/// Whether a histogram of integers or decimals has an interval that a double would round.
+fn has_decimal_interval(options: &Value) -> bool {
+    let interval = options["interval"].as_f64();
+    options["field"] != "weight" && interval.is_some_and(|it| (it * 1024.0).fract() != 0.0)
+}
+
+/// The value in a bucket that an `order` such as `a>b.avg` names.
+fn metric<'a>(bucket: &'a Value, path: &str) -> &'a Value {
+    let member = |parent: &'a Value, name| {
+        let mut members = parent.as_object().into_iter().flatten();
+        members.find(|(typed, _)| untyped(typed) == name).map_or(&Value::Null, |(_, value)| value)
+    };
+    let end = path.split(['>', '.']).fold(bucket, member);
+    end.get("value").or(end.get("doc_count")).unwrap_or(end)
+}
+
+/// Whether an `order` names a sum or a mean of numbers with fractions.
+fn is_rounded_sum(subs: &Value, path: &str) -> bool {
+    match (path.split_once('>'), path.split_once('.')) {
+        (Some((name, rest)), _) => is_rounded_sum(&subs[name]["aggs"], rest),
+        (None, Some((name, part))) => {
+            matches!(part, "sum" | "avg") && has_fractions(&subs[name]["stats"])
+        }
+        (None, None) => has_fractions(&subs[path]["sum"]) || has_fractions(&subs[path]["avg"]),
+    }
+}
