@@ -224,8 +224,14 @@ fn forge_segments(cluster: &Cluster, change: impl Fn(&mut [u8])) -> Result<()> {
     for path in files(&cluster.process(VICTIM)?.dir).into_iter().filter(|path| is_segment(path)) {
         let mut bytes = fs::read(&path)?;
         let (summed, sum) = bytes.split_last_chunk_mut().context("it has no checksum")?;
-        let layout_start = u64::from_le_bytes(*summed.last_chunk().context("it has no layout")?);
-        change(&mut summed[HEADER_BYTES..layout_start as usize]);
+        let (rest, footer_sum) = summed.split_last_chunk_mut().context("it has no footer")?;
+        let size = rest[rest.len() - 12..].first_chunk().context("it has no trailer")?;
+        let (body, footer) = rest.split_at_mut(u64::from_le_bytes(*size) as usize);
+        change(&mut body[HEADER_BYTES..]);
+        for (block, sum) in body.chunks(PAGE_BYTES).zip(footer.as_chunks_mut().0) {
+            *sum = crc32fast::hash(block).to_le_bytes();
+        }
+        *footer_sum = crc32fast::hash(footer).to_le_bytes();
         *sum = crc32fast::hash(summed).to_le_bytes();
         fs::write(path, bytes)?;
     }

@@ -23,13 +23,14 @@
 //! - The writer's side records and versions alternate, up to its last side record.
 //! - There is one live committed version if the first change is a side record, and none otherwise.
 
+use std::borrow::Borrow;
 use std::sync::Arc;
 
 use indexmap::IndexMap;
 use smallvec::SmallVec;
 use snapdex_mvcc::{Command, Writer};
 use snapdex_schema::Key;
-use snapdex_segment::{Doc, View};
+use snapdex_segment::{Doc, Part, PartReader, ReadError, View};
 
 use crate::part_state::PartWithVisibility;
 use crate::unresolved_changes::PendingChange;
@@ -38,15 +39,21 @@ use crate::visibility_delta::VisibilityDelta;
 /// How many keys are prefetched together, so that their cache misses overlap.
 const PREFETCHED_KEYS: usize = 64;
 
+/// A commit with more changes than this does not displace from the block cache what searches need.
+const MAX_CACHED_CHANGES: usize = 1000;
+
 type PartDeltas = SmallVec<[VisibilityDelta; 12]>;
 
-/// A side record that does not name exactly one version.
+/// Why a commit cannot be applied: a side record does not name exactly one version, or a segment
+/// cannot be read.
 #[derive(thiserror::Error, Debug)]
-pub enum KeyMismatch {
+pub enum ReplayError {
     #[error("ended row {0}, which has no live version")]
     Missing(Key),
     #[error("ended row {0}, which does not have exactly one live version")]
     Ambiguous(Key),
+    #[error("could not be applied, because {0}")]
+    Unreadable(#[from] ReadError),
 }
 
 /// Sums the changes of `writer` whose command `counts`, and returns what they do to each part.
@@ -54,45 +61,46 @@ pub fn replay(
     part_states: &[Arc<PartWithVisibility>],
     writer: Writer,
     counts: impl Fn(Command) -> bool,
-) -> Result<PartDeltas, KeyMismatch> {
+) -> Result<PartDeltas, ReplayError> {
     let mut deltas: PartDeltas = part_states.iter().map(|_| VisibilityDelta::default()).collect();
     // The keys of the side records, and whether each key's earliest change so far is a side record.
     let mut ending = IndexMap::<_, _, foldhash::fast::RandomState>::default();
-    for (part_state, delta) in part_states.iter().zip(&mut deltas).rev() {
+    let changes: usize = part_states.iter().map(|it| it.unresolved.count_of(writer)).sum();
+    let open = if changes > MAX_CACHED_CHANGES { Part::bulk_reader } else { Part::reader };
+    let readers: SmallVec<[_; 12]> = part_states.iter().map(|it| open(it.part())).collect();
+    for ((part_state, delta), reader) in part_states.iter().zip(&mut deltas).zip(&readers).rev() {
         let changes = part_state.unresolved.of(writer);
         for (_, change) in changes.filter(|(command, _)| counts(*command)) {
             match *change {
                 PendingChange::SideRecord(ref key) => {
                     if ending.insert(key, true) == Some(true) {
-                        return Err(KeyMismatch::Ambiguous(key.clone()));
+                        return Err(ReplayError::Ambiguous(key.clone()));
                     }
                 }
                 PendingChange::Version(doc) if ending.is_empty() => delta.began.insert(doc),
                 PendingChange::Version(doc) => {
-                    let key = part_state.part().key(doc);
+                    let key = reader.keys().key(doc)?;
                     match ending.get_mut(&key).map(std::mem::take) {
                         None => delta.began.insert(doc),
                         Some(true) => {}
-                        Some(false) => return Err(KeyMismatch::Ambiguous(key)),
+                        Some(false) => return Err(ReplayError::Ambiguous(key)),
                     }
                 }
             }
         }
     }
 
-    let views = part_states.iter().map(|part_state| &part_state.newest);
+    let views = part_states.iter().map(|part_state| &part_state.newest).zip(&readers);
     for (at, (&key, &ends_committed)) in ending.iter().enumerate() {
         if at % PREFETCHED_KEYS == 0 {
             let keys = ending[at..].keys().take(PREFETCHED_KEYS);
-            for segment in views.clone().filter_map(|view| view.part().segment()) {
-                keys.clone().for_each(|key| segment.prefetch(key));
-            }
+            readers.iter().try_for_each(|reader| reader.prefetch_keys(keys.clone().copied()))?;
         }
-        match (ends_committed, &visible_versions(views.clone(), key)[..]) {
+        match (ends_committed, &visible_versions(views.clone(), key)?[..]) {
             (true, &[(place, doc)]) => deltas[place].ended.insert(doc),
-            (true, []) => return Err(KeyMismatch::Missing(key.clone())),
+            (true, []) => return Err(ReplayError::Missing(key.clone())),
             (false, []) => {}
-            _ => return Err(KeyMismatch::Ambiguous(key.clone())),
+            _ => return Err(ReplayError::Ambiguous(key.clone())),
         }
     }
     Ok(deltas)
@@ -102,12 +110,14 @@ pub fn replay(
 /// committed views show at most one, because a row lock makes a key's next writer wait until the
 /// previous writer's commit is visible.
 pub fn visible_versions<'a>(
-    views: impl Iterator<Item = &'a View>,
+    views: impl Iterator<Item = (&'a View, impl Borrow<PartReader<'a>>)>,
     key: &Key,
-) -> SmallVec<[(usize, Doc); 2]> {
+) -> Result<SmallVec<[(usize, Doc); 2]>, ReadError> {
     let mut found = SmallVec::new();
-    for (place, view) in views.enumerate().filter(|(_, view)| view.count() > 0) {
-        view.part().find(key, |doc| found.extend(view.contains(doc).then_some((place, doc))));
+    for (place, (view, reader)) in views.enumerate().filter(|(_, (view, _))| view.count() > 0) {
+        reader
+            .borrow()
+            .find(key, |doc| found.extend(view.contains(doc).then_some((place, doc))))?;
     }
-    found
+    Ok(found)
 }

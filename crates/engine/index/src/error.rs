@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use snapdex_mvcc::Position;
 use snapdex_schema::Key;
-use snapdex_segment::SegmentError;
+use snapdex_segment::{ReadError, SegmentError};
 
 /// Why a replica cannot prove that it is caught up with a snapshot.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -28,6 +28,13 @@ pub enum CatchUpError {
          remove the duplicates, and reindex the table's primary key"
     )]
     RepeatedKey(Key),
+}
+
+impl From<ReadError> for CatchUpError {
+    /// The replica is about to be replaced with a peer's, and other replicas can answer meanwhile.
+    fn from(_: ReadError) -> Self {
+        CatchUpError::Behind
+    }
 }
 
 /// A batch of the feed was rejected. Send the feed again from `received`.
@@ -106,6 +113,9 @@ impl From<SegmentError> for IndexError {
                 IndexError::damaged(&path, format!("it {reason}"))
             }
             SegmentError::Format { path, found, .. } => IndexError::Format { path, found },
+            SegmentError::UnknownSection { ref path, .. } => {
+                IndexError::io(&path.clone())(io::Error::new(io::ErrorKind::Unsupported, error))
+            }
         }
     }
 }

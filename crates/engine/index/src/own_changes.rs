@@ -35,7 +35,7 @@ use indexmap::map::Entry;
 use smallvec::SmallVec;
 use snapdex_mvcc::{Command, OwnChanges, Writer};
 use snapdex_schema::Key;
-use snapdex_segment::{Doc, View, are_intact};
+use snapdex_segment::{Doc, ReadError, View, are_intact};
 
 use crate::commit_replay::visible_versions;
 use crate::error::CatchUpError;
@@ -134,7 +134,7 @@ impl OverlayCache {
         // The overlay is taken out while it changes, so that a panic cannot leave half of a change.
         let mut overlay = std::mem::take(&mut *cached);
         let views = overlay.views(part_states, committed, own, changes);
-        // Keys that were read from a damaged segment would outlast it in the overlay.
+        // A read that failed has left half of a change.
         if are_intact(part_states.iter().filter_map(|part_state| part_state.part().segment())) {
             *cached = overlay;
         }
@@ -198,12 +198,12 @@ impl OwnChangesOverlay {
         changes: usize,
     ) -> Result<Vec<View>, CatchUpError> {
         assert!(self.steps.len() <= changes, "the state must have all that has been applied");
-        self.rebase(part_states, committed, own.writer);
+        self.rebase(part_states, committed, own.writer)?;
         if let Some(command) = self.own.as_ref().and_then(|before| before.first_difference(own)) {
-            self.undo_from(part_states, command);
+            self.undo_from(part_states, command)?;
         }
         self.own = Some(own.clone());
-        self.apply(part_states, own, changes);
+        self.apply(part_states, own, changes)?;
         self.expect_unambiguous(part_states)?;
         let views = self.parts.iter().map(|part| part.own.as_ref().unwrap_or(&part.committed));
         Ok(views.cloned().collect())
@@ -221,7 +221,7 @@ impl OwnChangesOverlay {
         let mut cleared = Vec::new();
         for &place in &self.doubtful_keys {
             let (key, state) = self.keys.get_index(place).expect("an undone key is not in doubt");
-            let committed = self.committed_versions(key);
+            let committed = self.committed_versions(key)?;
             if !state.is_in_doubt(committed.len()) {
                 cleared.push(place);
             } else if state.ends_committed {
@@ -240,17 +240,19 @@ impl OwnChangesOverlay {
         part_states: &[Arc<PartWithVisibility>],
         committed: Vec<View>,
         writer: Writer,
-    ) {
+    ) -> Result<(), ReadError> {
         let mut old_parts = std::mem::take(&mut self.parts);
         let mut first_step = 0;
         for (part_state, committed) in part_states.iter().zip(committed) {
             let old = old_parts.extract_if(.., |part| part.id == part_state.id).next();
-            let part = old.and_then(|old| self.moved(old, &committed));
-            let part =
-                part.unwrap_or_else(|| self.laid_over(part_state, committed, writer, first_step));
+            let part = match old.map_or(Ok(None), |old| self.moved(old, &committed))? {
+                Some(part) => part,
+                None => self.laid_over(part_state, committed, writer, first_step)?,
+            };
             self.parts.push(part);
             first_step += part_state.unresolved.count_of(writer);
         }
+        Ok(())
     }
 
     /// A part's views at another snapshot, unless it would be cheaper to start again.
@@ -258,13 +260,20 @@ impl OwnChangesOverlay {
         &mut self,
         old: CommittedAndOwnViews,
         committed: &View,
-    ) -> Option<CommittedAndOwnViews> {
+    ) -> Result<Option<CommittedAndOwnViews>, ReadError> {
         // The writer's own versions are in neither committed view, so they stay as they are.
-        let changed = committed.difference(&old.committed, self.steps.len())?;
+        let Some(changed) = committed.difference(&old.committed, self.steps.len()) else {
+            return Ok(None);
+        };
         let (mut shown, hidden): (Vec<_>, Vec<_>) =
             changed.into_iter().partition(|&doc| committed.contains(doc));
-        let ended: Vec<_> =
-            shown.extract_if(.., |doc| self.meet_committed(&committed.part().key(*doc))).collect();
+        let mut ended = Vec::new();
+        let reader = committed.part().reader();
+        Doc::try_retain(&mut shown, |doc| {
+            let is_ended = self.meet_committed(&reader.keys().key(doc)?);
+            ended.extend(is_ended.then_some(doc));
+            Ok::<_, ReadError>(!is_ended)
+        })?;
         let mut part =
             CommittedAndOwnViews { id: old.id, committed: committed.clone(), own: old.own };
         match &mut part.own {
@@ -274,7 +283,7 @@ impl OwnChangesOverlay {
             }
             None => part.flip(Vec::new(), ended),
         }
-        Some(part)
+        Ok(Some(part))
     }
 
     /// Builds a part's views from scratch. The writer's changes in the part begin with
@@ -285,7 +294,7 @@ impl OwnChangesOverlay {
         committed: View,
         writer: Writer,
         first_step: usize,
-    ) -> CommittedAndOwnViews {
+    ) -> Result<CommittedAndOwnViews, ReadError> {
         let mut shown = Vec::new();
         let steps = self.steps.iter_mut().skip(first_step);
         for (step, (_, change)) in steps.zip(part_state.unresolved.oldest_first(writer)) {
@@ -298,16 +307,16 @@ impl OwnChangesOverlay {
             }
         }
         let mut hidden = Vec::new();
+        let reader = committed.part().reader();
         if committed.count() < self.keys.len() as u64 {
-            let reader = committed.part().reader();
             let keys = reader.keys();
-            hidden.extend(
-                committed.docs().filter(|&doc| self.meet_committed(&keys.get(doc).to_key())),
-            );
+            for doc in committed.docs() {
+                hidden.extend(self.meet_committed(&keys.key(doc)?).then_some(doc));
+            }
         } else {
             let keys = self.keys.iter().enumerate();
             for (place, (key, state)) in keys.filter(|(_, (_, state))| state.side_records > 0) {
-                for (_, doc) in visible_versions([&committed].into_iter(), key) {
+                for (_, doc) in visible_versions([(&committed, &reader)].into_iter(), key)? {
                     self.doubtful_keys.insert(place);
                     hidden.extend(state.ends_committed.then_some(doc));
                 }
@@ -315,7 +324,7 @@ impl OwnChangesOverlay {
         }
         let mut part = CommittedAndOwnViews { id: part_state.id, committed, own: None };
         part.flip(shown, hidden);
-        part
+        Ok(part)
     }
 
     /// Notes that a committed version of `key` has come into view, and returns whether the writer
@@ -327,7 +336,11 @@ impl OwnChangesOverlay {
     }
 
     /// Undoes every step from the first whose command is `command` or later, newest first.
-    fn undo_from(&mut self, part_states: &[Arc<PartWithVisibility>], command: Command) {
+    fn undo_from(
+        &mut self,
+        part_states: &[Arc<PartWithVisibility>],
+        command: Command,
+    ) -> Result<(), ReadError> {
         let mut flips = VisibilityChanges::new(part_states);
         while let Some(step) = self.steps.pop_if(|step| step.max_command >= command) {
             step.version.into_iter().for_each(|version| flips.hide(part_states, version));
@@ -350,16 +363,22 @@ impl OwnChangesOverlay {
             );
             self.doubtful_keys.remove(&self.keys.len());
             if state.ends_committed {
-                for (part, doc) in self.committed_versions(&key) {
+                for (part, doc) in self.committed_versions(&key)? {
                     flips.show(part_states, DocAddress { part: part_states[part].id, doc });
                 }
             }
         }
         flips.apply(&mut self.parts);
+        Ok(())
     }
 
     /// Applies the changes that have no step yet, as far as the last that `own` may count.
-    fn apply(&mut self, part_states: &[Arc<PartWithVisibility>], own: &OwnChanges, changes: usize) {
+    fn apply(
+        &mut self,
+        part_states: &[Arc<PartWithVisibility>],
+        own: &OwnChanges,
+        changes: usize,
+    ) -> Result<(), ReadError> {
         let newest_first = part_states.iter().rev().flat_map(|part_state| {
             part_state
                 .unresolved
@@ -388,7 +407,7 @@ impl OwnChangesOverlay {
                 &PendingChange::Version(doc) => {
                     let version = DocAddress { part: part_state.id, doc };
                     if !own.rewinds.contains(&command) {
-                        self.link(&mut step, part_state.part().key(doc), false);
+                        self.link(&mut step, part_state.part().key(doc)?, false);
                     }
                     step.version = Some(version);
                     flips.show(part_states, version);
@@ -414,7 +433,7 @@ impl OwnChangesOverlay {
 
         // A key that is not found has a version that is newer than the snapshot.
         for (place, key) in ended_keys {
-            let committed = self.committed_versions(key);
+            let committed = self.committed_versions(key)?;
             let state = &self.keys[place];
             self.doubtful_keys.extend(state.is_in_doubt(committed.len()).then_some(place));
             for (part, doc) in committed.into_iter().filter(|_| state.ends_committed) {
@@ -422,6 +441,7 @@ impl OwnChangesOverlay {
             }
         }
         flips.apply(&mut self.parts);
+        Ok(())
     }
 
     /// Whether `step` is a version that does not directly follow another of its key.
@@ -452,8 +472,11 @@ impl OwnChangesOverlay {
         place
     }
 
-    fn committed_versions(&self, key: &Key) -> SmallVec<[(usize, Doc); 2]> {
-        visible_versions(self.parts.iter().map(|part| &part.committed), key)
+    fn committed_versions(&self, key: &Key) -> Result<SmallVec<[(usize, Doc); 2]>, ReadError> {
+        visible_versions(
+            self.parts.iter().map(|it| (&it.committed, it.committed.part().reader())),
+            key,
+        )
     }
 }
 

@@ -99,6 +99,8 @@ impl Replica {
         staged.import(fetched)?;
         let manifest = Manifest::read(&staged, shard)?;
         let state = manifest.load(&staged, &mapping)?;
+        // Opening a segment reads little of it, and our own files are about to be deleted.
+        state.segments().try_for_each(|segment| segment.verify())?;
         if let Some(reason) = state.failure() {
             return Err(IndexError::damaged(fetched, format!("its replica had failed: {reason}")));
         }

@@ -125,6 +125,11 @@ impl SavedPartState {
         let path = folder.path(&FileName::Segment(self.id));
         let segment = Segment::open(&path, mapping.clone())
             .map_err(|error| IndexError::from(error).or_missing())?;
+        // Damage to a larger one is found when it is read, or by the scrubber.
+        const MAX_BYTES_TO_VERIFY: u64 = 256 << 10;
+        if segment.size_bytes() <= MAX_BYTES_TO_VERIFY {
+            segment.verify()?;
+        }
         let docs = segment.len();
         let mismatch = || IndexError::damaged(&path, "its saved state belongs to another segment");
         let checked = |records: Vec<Arc<UndoRecord>>| {
@@ -143,6 +148,7 @@ impl SavedPartState {
         }
         unresolved.retain(|writer| self.writers.binary_search(&writer).is_ok());
         let visible = View::from_words(Part::Segment(Arc::new(segment)), visible);
+        visible.part().segment().into_iter().try_for_each(Segment::expect_intact)?;
         let mut part_state =
             PartWithVisibility::new(self.id, visible, checked(undo_log)?.collect(), unresolved);
 

@@ -95,19 +95,20 @@ impl JsonWriter {
         self
     }
 
-    pub fn object(&mut self, members: impl FnOnce(&mut Self)) {
-        self.enclose('{', members, '}');
+    pub fn object<T>(&mut self, members: impl FnOnce(&mut Self) -> T) -> T {
+        self.enclose('{', members, '}')
     }
 
-    pub fn array(&mut self, elements: impl FnOnce(&mut Self)) {
-        self.enclose('[', elements, ']');
+    pub fn array<T>(&mut self, elements: impl FnOnce(&mut Self) -> T) -> T {
+        self.enclose('[', elements, ']')
     }
 
-    fn enclose(&mut self, open: char, inside: impl FnOnce(&mut Self), close: char) {
+    fn enclose<T>(&mut self, open: char, inside: impl FnOnce(&mut Self) -> T, close: char) -> T {
         self.separate();
         self.0.push(open);
-        inside(self);
+        let result = inside(self);
         self.0.push(close);
+        result
     }
 }
 

@@ -1,10 +1,10 @@
 //! A query's matches in one part and in one leaf, which are listed only if something must visit them.
 
 use std::cell::OnceCell;
-use std::ops::Deref;
+
 use std::sync::Arc;
 
-use snapdex_schema::FieldId;
+use snapdex_schema::{FieldId, Result};
 use snapdex_segment::{Doc, DocBitmap, Part, View, ViewId};
 
 use crate::doc_set::DocSet;
@@ -33,12 +33,13 @@ impl TermHiddenDocs {
 
     /// Lists the term's visible docs, together with some `others` that lack the term. `part` must
     /// be the segment that this describes.
-    pub fn list(&self, part: &Part, others: DocSet) -> DocSet {
+    pub fn list(&self, part: &Part, others: DocSet) -> Result<DocSet> {
         let reader = part.reader();
         let dictionary = reader.terms(self.field);
-        let ordinal =
-            dictionary.find(&self.term).expect("only a term with postings has a visibility record");
-        others.with_postings(reader.len(), dictionary.postings(ordinal), &self.hidden)
+        let ordinal = dictionary
+            .find(&self.term)?
+            .expect("only a term with postings has a visibility record");
+        Ok(others.with_postings(reader.len(), dictionary.postings(ordinal)?, &self.hidden))
     }
 
     pub fn size_bytes(&self) -> usize {
@@ -46,7 +47,7 @@ impl TermHiddenDocs {
     }
 }
 
-/// A [`DocSet`] of known size that is built only when it is first dereferenced. A search for a
+/// A [`DocSet`] of known size that is built only when it is first [listed](Self::listed). A search for a
 /// common term can often take its hits and its aggregations from the caches, and then never needs
 /// the list of its matches.
 #[derive(Clone)]
@@ -79,7 +80,7 @@ impl LazyDocSet {
         }
     }
 
-    /// A set of which only the size is known. It must never be dereferenced.
+    /// A set of which only the size is known. It must never be listed.
     pub fn counted(len: u64) -> Self {
         LazyDocSet { len, is_only_counted: true, ..DocSet::new(0).into() }
     }
@@ -97,6 +98,17 @@ impl LazyDocSet {
     pub fn visibility_and_others(&self) -> (Option<&Arc<TermHiddenDocs>>, &DocSet) {
         assert!(!self.is_only_counted, "matches that were only counted are being read");
         (self.visibility.as_ref().map(|(visibility, _)| visibility), &self.others)
+    }
+
+    /// All its docs.
+    pub fn listed(&self) -> Result<&DocSet> {
+        assert!(!self.is_only_counted, "matches that were only counted are being read");
+        let Some((visibility, part)) = &self.visibility else { return Ok(&self.others) };
+        if let Some(all) = self.all.get() {
+            return Ok(all);
+        }
+        let all = visibility.list(part, self.others.clone())?;
+        Ok(self.all.get_or_init(|| all))
     }
 
     /// The memory that it takes now.
@@ -124,16 +136,6 @@ impl From<DocSet> for LazyDocSet {
             all: OnceCell::new(),
             is_only_counted: false,
         }
-    }
-}
-
-impl Deref for LazyDocSet {
-    type Target = DocSet;
-
-    fn deref(&self) -> &DocSet {
-        assert!(!self.is_only_counted, "matches that were only counted are being read");
-        let Some((visibility, part)) = &self.visibility else { return &self.others };
-        self.all.get_or_init(|| visibility.list(part, self.others.clone()))
     }
 }
 

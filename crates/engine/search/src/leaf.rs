@@ -144,7 +144,7 @@ impl<'a> LeafSearch<'a> {
             is_plain && request.aggregations.is_empty() && request.post_filter.is_none();
         let matcher = CachingMatcher::new(&request.query, self.mapping, self.views, self.cache)
             .counting(may_count);
-        for (view, term_states) in self.parts().zip(terms.all_term_states(self.parts())) {
+        for (view, term_states) in self.parts().zip(terms.all_term_states(self.parts())?) {
             let reader = view.part().reader();
             let part = self.compiler(&reader).with_term_states(&term_states);
             let matches = matcher.find(part, view)?;
@@ -253,7 +253,7 @@ impl<'a> LeafSearch<'a> {
         match self.request.post_filter.as_ref().map(|query| part.filter(query)).transpose()? {
             None | Some(Filter::All) => Ok(None),
             Some(filter) => {
-                find_among(filter, matches, part.reader.len(), &self.deadline).map(Some)
+                find_among(filter, matches.listed()?, part.reader.len(), &self.deadline).map(Some)
             }
         }
     }

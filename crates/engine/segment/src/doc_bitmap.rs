@@ -7,6 +7,7 @@
 
 use std::ops::Range;
 
+use crate::error::ReadError;
 use crate::{ColumnSketch, Doc, Part, PostingsChunk, View, push_bits, vectorised};
 
 /// One bit per doc. Docs before and after the stored words are not in the set.
@@ -44,10 +45,14 @@ impl DocBitmap {
     }
 
     /// The docs of a range that are in some bins of a sketch.
-    pub fn of_bins(sketch: &ColumnSketch, bins: Range<usize>, range: Range<Doc>) -> Self {
+    pub fn of_bins(
+        sketch: &ColumnSketch,
+        bins: Range<usize>,
+        range: Range<Doc>,
+    ) -> Result<Self, ReadError> {
         let mut bits = DocBitmap::all(range);
-        sketch.mask(bins, Doc(64 * bits.first as u32), &mut bits.words);
-        bits
+        sketch.mask(bins, Doc(64 * bits.first as u32), &mut bits.words)?;
+        Ok(bits)
     }
 
     /// Flips the bit of each given doc. Docs outside the stored words are ignored.

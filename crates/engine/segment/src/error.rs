@@ -3,6 +3,24 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
+/// A block of a segment could not be read, or was not as it was written. The segment is then no
+/// longer [intact](crate::are_intact), which has its replica replaced with a peer's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a segment is damaged: it has changed or cannot be read")]
+pub struct ReadError;
+
+impl From<ReadError> for snapdex_schema::Error {
+    fn from(error: ReadError) -> Self {
+        snapdex_schema::ErrorKind::Unavailable.because(error.to_string())
+    }
+}
+
+impl From<ReadError> for io::Error {
+    fn from(error: ReadError) -> Self {
+        io::Error::other(error)
+    }
+}
+
 /// Why a segment could not be opened or written.
 #[derive(Debug, thiserror::Error)]
 pub enum SegmentError {
@@ -35,6 +53,18 @@ pub enum SegmentError {
         found: u32,
         /// The format version that this release reads.
         supported: u32,
+    },
+    /// A later release wrote the file, and put in it a kind of section that this one does not know.
+    #[error(
+        "the segment {} has a section '{tag}' that this release cannot read; \
+         run the release that wrote it, or build the index again",
+        path.display()
+    )]
+    UnknownSection {
+        /// The segment's file.
+        path: PathBuf,
+        /// The section's tag.
+        tag: String,
     },
 }
 

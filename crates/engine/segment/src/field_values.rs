@@ -1,18 +1,14 @@
 //! Reads one field's original values, to reconstruct rows.
-//!
-//! A page of hits is a few hundred values, and reading each takes a chain of two or three cache
-//! misses. Row by row, the misses would come one after another. So a caller first
-//! [prefetches](FieldValueReader::prefetch) the first link of every chain, for all fields and docs,
-//! then the second link, and so on. The misses of each step then overlap.
 
 use std::borrow::Cow;
 
 use snapdex_schema::{FieldType, Value};
 
+use crate::block_cache::BlockSet;
 use crate::column::{KeywordColumn, LengthColumn, NumericColumn, StoredText, text_of, value_of};
+use crate::error::ReadError;
 use crate::ids::{Doc, Ordinal};
-use crate::paging::{is_paging, prefetch_pages};
-use crate::simd::prefetch;
+
 use crate::terms::TermDictionary;
 
 const FEW_TERMS: u32 = 256;
@@ -30,6 +26,9 @@ pub(crate) enum ValueStorage<'a> {
     Array(LengthColumn<'a>, KeywordColumn<'a>, TermDictionary<'a>),
 }
 
+/// One element of an array: a keyword, or NULL.
+type ArrayItem<'a> = Result<Option<Cow<'a, str>>, ReadError>;
+
 /// A value, with its text borrowed.
 pub enum BorrowedValue<'a, Elements> {
     /// NULL, or a value of any type that is not text.
@@ -42,82 +41,90 @@ pub enum BorrowedValue<'a, Elements> {
 
 impl<'a> FieldValueReader<'a> {
     /// The longest chain of loads that leads to a value.
-    pub const LINKS: usize = 3;
+    pub(crate) const LINKS: usize = 3;
 
-    /// Prefetches one link of the chain to each doc's value. Prefetch the earlier links first.
-    pub fn prefetch(&self, docs: &[Doc], link: usize) {
-        let places = docs.iter().map(|doc| doc.index());
+    /// Announces one link of the chain to each doc's value. Load the earlier links first.
+    pub(crate) fn prefetch(
+        &self,
+        docs: &[Doc],
+        link: usize,
+        blocks: &mut BlockSet<'a>,
+    ) -> Result<(), ReadError> {
+        let mut places = docs.iter().map(|doc| doc.index());
         match (&self.0, link) {
             (ValueStorage::Numbers(numbers, _), 0) => {
-                places.for_each(|at| numbers.low.prefetch(at))
+                places.for_each(|at| numbers.low.prefetch(at, blocks));
             }
             (ValueStorage::Text(_, stored), 0) => {
-                places.for_each(|at| stored.texts.spans.prefetch(at))
-            }
-            // Stored text is the first data to be evicted from memory, so let its disk reads
-            // overlap too.
-            (ValueStorage::Text(_, stored), 1) if docs.len() > 1 && is_paging() => {
-                places.for_each(|at| prefetch_pages(stored.texts.get(at)));
+                places.for_each(|at| stored.texts.spans.prefetch(at, blocks));
             }
             (ValueStorage::Text(_, stored), 1) => {
-                places.for_each(|at| prefetch::<2>(stored.texts.get(at)))
+                places.try_for_each(|at| stored.texts.prefetch(at, blocks))?;
             }
             (ValueStorage::Keyword(keywords, _), 0) => {
-                places.for_each(|at| keywords.codes.prefetch(at))
+                places.for_each(|at| keywords.codes.prefetch(at, blocks));
             }
             (ValueStorage::Array(_, KeywordColumn { spans: Some(spans), .. }, _), 0) => {
-                places.for_each(|at| spans.prefetch(at));
+                places.for_each(|at| spans.prefetch(at, blocks));
             }
             (ValueStorage::Array(_, KeywordColumn { spans: Some(spans), codes, .. }, _), 1) => {
-                places.for_each(|at| codes.prefetch(spans.end(at).saturating_sub(1)));
+                for at in places {
+                    codes.prefetch(spans.end(at)?.saturating_sub(1), blocks);
+                }
             }
             // If there are few terms, most are in the cache already.
             (
                 ValueStorage::Keyword(keywords, terms) | ValueStorage::Array(_, keywords, terms),
                 2,
             ) if terms.len() > FEW_TERMS => {
-                let touch = |ordinal| prefetch::<1>(terms.bytes(ordinal));
-                docs.iter().for_each(|&doc| keywords.each(doc, touch));
+                for &doc in docs {
+                    keywords.each(doc, |ordinal| terms.prefetch_text(ordinal, blocks))?;
+                }
             }
             _ => {}
         }
+        Ok(())
     }
 
-    /// The doc's value. A text that must be decompressed is put in `buffer`.
+    /// The doc's value. A stored text is put in `buffer`.
     #[inline]
     pub fn get<'b>(
         &'b self,
         doc: Doc,
         buffer: &'b mut Vec<u8>,
-    ) -> BorrowedValue<'b, impl Iterator<Item = Option<Cow<'b, str>>>> {
-        let cell = match &self.0 {
+    ) -> Result<BorrowedValue<'b, impl Iterator<Item = ArrayItem<'b>>>, ReadError> {
+        const NULL: Value = Value::Null;
+        Ok(match &self.0 {
             ValueStorage::Numbers(numbers, kind) => {
-                numbers.get(doc).map(|number| BorrowedValue::Plain(value_of(number, *kind)))
+                BorrowedValue::Plain(numbers.get(doc)?.map_or(NULL, |it| value_of(it, *kind)))
             }
-            ValueStorage::Text(lengths, stored) => {
-                lengths.has(doc).then(|| BorrowedValue::Text(text_of(stored.get(doc, buffer))))
+            ValueStorage::Text(lengths, stored) if lengths.has(doc)? => {
+                stored.read(doc, buffer)?;
+                BorrowedValue::Text(text_of(buffer))
             }
-            ValueStorage::Keyword(keywords, terms) => {
-                keywords.first(doc).map(|ordinal| BorrowedValue::Text(terms.text(ordinal)))
+            ValueStorage::Keyword(keywords, terms) => match keywords.first(doc)? {
+                Some(ordinal) => BorrowedValue::Text(terms.text(ordinal)?),
+                None => BorrowedValue::Plain(NULL),
+            },
+            ValueStorage::Array(lengths, keywords, terms) if lengths.has(doc)? => {
+                BorrowedValue::Array(keywords.elements(doc)?.map(|element| {
+                    let ordinal = element?.ordinal;
+                    (ordinal != Ordinal::NULL).then(|| terms.text(ordinal)).transpose()
+                }))
             }
-            ValueStorage::Array(lengths, keywords, terms) => lengths.has(doc).then(|| {
-                let ordinals = keywords.elements(doc).map(|element| element.ordinal);
-                BorrowedValue::Array(
-                    ordinals.map(|at| (at != Ordinal::NULL).then(|| terms.text(at))),
-                )
-            }),
-        };
-        cell.unwrap_or(BorrowedValue::Plain(Value::Null))
+            ValueStorage::Text(..) | ValueStorage::Array(..) => BorrowedValue::Plain(NULL),
+        })
     }
 
     /// The doc's value, owned.
-    pub fn value(&self, doc: Doc) -> Value {
-        match self.get(doc, &mut Vec::new()) {
+    pub fn value(&self, doc: Doc) -> Result<Value, ReadError> {
+        Ok(match self.get(doc, &mut Vec::new())? {
             BorrowedValue::Plain(value) => value,
             BorrowedValue::Text(text) => Value::Text(text.into_owned()),
             BorrowedValue::Array(texts) => {
-                Value::Texts(texts.map(|it| it.map(Cow::into_owned)).collect())
+                let texts = texts.map(|text| Ok(text?.map(Cow::into_owned)));
+                Value::Texts(texts.collect::<Result<_, ReadError>>()?)
             }
-        }
+        })
     }
 }

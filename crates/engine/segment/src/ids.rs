@@ -45,6 +45,22 @@ impl Doc {
         }
         docs.truncate(kept);
     }
+
+    /// The same with a test that can fail.
+    #[inline]
+    pub fn try_retain<E>(
+        docs: &mut Vec<Doc>,
+        mut keep: impl FnMut(Doc) -> Result<bool, E>,
+    ) -> Result<(), E> {
+        let mut kept = 0;
+        for at in 0..docs.len() {
+            let doc = docs[at];
+            docs[kept] = doc;
+            kept += usize::from(keep(doc)?);
+        }
+        docs.truncate(kept);
+        Ok(())
+    }
 }
 
 impl Ordinal {

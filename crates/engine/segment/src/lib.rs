@@ -20,6 +20,7 @@
 #![warn(clippy::wildcard_enum_match_arm)]
 
 mod bitmap;
+mod block_cache;
 mod column;
 mod doc_bitmap;
 mod error;
@@ -27,7 +28,7 @@ mod field_values;
 mod ids;
 mod occurrence;
 mod paged_bitmap;
-mod paging;
+
 mod part;
 mod reader;
 mod segment;
@@ -40,15 +41,15 @@ mod view_diff_log;
 mod write;
 
 pub use bitmap::{push_bits, set_bits};
+pub use block_cache::{BlockCache, BlockCacheStats, set_disk_wait_hook};
 pub use column::{
     KeyColumn, KeyRef, KeywordColumn, LengthColumn, NumericColumn, RangeFilter, ZoneMap,
     abbreviate, double_to_number, is_whole_text, number_to_double,
 };
 pub use doc_bitmap::{DocBitmap, and, and_not, count_bits};
-pub use error::SegmentError;
+pub use error::{ReadError, SegmentError};
 pub use field_values::{BorrowedValue, FieldValueReader};
 pub use ids::{Doc, Ordinal};
-pub use paging::{is_any_block_lost, limit_segment_memory};
 pub use part::{Part, PartId};
 pub use reader::PartReader;
 pub use segment::{Segment, are_intact};

@@ -8,6 +8,8 @@ use std::sync::{Arc, Weak};
 
 use snapdex_schema::{Key, Mapping, Row};
 
+use crate::block_cache::Priority;
+use crate::error::ReadError;
 use crate::ids::Doc;
 use crate::reader::PartReader;
 use crate::segment::Segment;
@@ -54,9 +56,20 @@ impl Part {
 
     /// Opens the part for reading.
     pub fn reader(&self) -> PartReader<'_> {
+        self.reader_with(Priority::Index)
+    }
+
+    /// Opens the part for work that reads much of it once, such as a merge or a large commit. What
+    /// that reads does not displace what searches need.
+    pub fn bulk_reader(&self) -> PartReader<'_> {
+        self.reader_with(Priority::Once)
+    }
+
+    #[inline]
+    fn reader_with(&self, max_priority: Priority) -> PartReader<'_> {
         match self {
             Part::Tail(tail) => PartReader::of_tail(tail),
-            Part::Segment(segment) => PartReader::of_segment(segment),
+            Part::Segment(segment) => PartReader::of_segment(segment, max_priority),
         }
     }
 
@@ -90,17 +103,17 @@ impl Part {
     }
 
     /// Visits every doc with this key, in no particular order.
-    pub fn find(&self, key: &Key, each: impl FnMut(Doc)) {
-        self.reader().find(key, each);
+    pub fn find(&self, key: &Key, each: impl FnMut(Doc)) -> Result<(), ReadError> {
+        self.reader().find(key, each)
     }
 
     /// The doc's primary key.
-    pub fn key(&self, doc: Doc) -> Key {
-        self.reader().keys().get(doc).to_key()
+    pub fn key(&self, doc: Doc) -> Result<Key, ReadError> {
+        self.reader().keys().key(doc)
     }
 
     /// See [`PartReader::row`].
-    pub fn row(&self, doc: Doc) -> Row {
+    pub fn row(&self, doc: Doc) -> Result<Row, ReadError> {
         self.reader().row(doc)
     }
 }

@@ -3,13 +3,19 @@
 //! Opening a column costs a few nanoseconds and allocates nothing. The result is a small `Copy`
 //! value to keep for the length of a loop. Opening a structure that the field's type does not have
 //! gives a column of NULLs, or an empty dictionary.
+//!
+//! Any read of a segment may have to go to the disk, and so may fail. A slice that a read returns,
+//! such as a term's text or postings, keeps its blocks in memory until the reader is dropped. So a
+//! reader is for one piece of work, and what reads a great many texts has them lent to a function.
 
 use snapdex_schema::{ColumnId, FieldId, FieldStorage, FieldType, Key, Mapping, Row, Value};
 
+use crate::block_cache::{BlockSet, Priority};
 use crate::column::{KeyColumn, KeywordColumn, LengthColumn, NumericColumn, StoredText, ZoneMap};
+use crate::error::ReadError;
 use crate::field_values::{FieldValueReader, ValueStorage};
 use crate::ids::Doc;
-use crate::segment::Segment;
+use crate::segment::{Segment, SegmentReader};
 use crate::tail::Tail;
 use crate::terms::{RangePostings, TermDictionary};
 
@@ -19,9 +25,10 @@ pub struct PartReader<'a> {
     source: PartRef<'a>,
 }
 
+#[expect(clippy::large_enum_variant, reason = "opening a part must not allocate")]
 enum PartRef<'a> {
     Tail(&'a Tail),
-    Segment(&'a Segment),
+    Segment(SegmentReader<'a>),
 }
 
 impl<'a> PartReader<'a> {
@@ -29,15 +36,17 @@ impl<'a> PartReader<'a> {
         PartReader { mapping: tail.mapping(), source: PartRef::Tail(tail) }
     }
 
-    pub(crate) fn of_segment(segment: &'a Segment) -> Self {
-        PartReader { mapping: segment.mapping(), source: PartRef::Segment(segment) }
+    #[inline]
+    pub(crate) fn of_segment(segment: &'a Segment, max_priority: Priority) -> Self {
+        let source = PartRef::Segment(SegmentReader::new(segment, max_priority));
+        PartReader { mapping: segment.mapping(), source }
     }
 
     /// How many docs there are.
     pub fn len(&self) -> u32 {
         match &self.source {
             PartRef::Tail(tail) => tail.len(),
-            PartRef::Segment(segment) => segment.len(),
+            PartRef::Segment(reader) => reader.segment.len(),
         }
     }
 
@@ -107,31 +116,57 @@ impl<'a> PartReader<'a> {
     }
 
     /// Visits every doc with this key, in no particular order.
-    pub fn find(&self, key: &Key, each: impl FnMut(Doc)) {
+    pub fn find(&self, key: &Key, each: impl FnMut(Doc)) -> Result<(), ReadError> {
+        let key = key.into();
         match &self.source {
-            PartRef::Tail(tail) => tail.find(key.into()).for_each(each),
-            PartRef::Segment(segment) => segment.find(key.into(), each),
+            PartRef::Tail(tail) => tail.find(key).for_each(each),
+            PartRef::Segment(segment) => {
+                let has_key = |doc| segment.keys().with(doc, |other| other == key);
+                segment.key_table().find(key, has_key, each)?;
+            }
         }
+        Ok(())
     }
 
-    /// Prefetches the first cache line that [finding](Self::find) `key` will read.
-    pub fn prefetch(&self, key: &Key) {
-        if let PartRef::Segment(segment) = &self.source {
-            segment.prefetch(key);
+    /// Fetches together what [finding](Self::find) each of some keys will read first.
+    pub fn prefetch_keys<'k>(&self, keys: impl Iterator<Item = &'k Key>) -> Result<(), ReadError> {
+        let PartRef::Segment(segment) = &self.source else { return Ok(()) };
+        let table = segment.key_table();
+        let mut blocks = BlockSet::default();
+        keys.for_each(|key| table.prefetch(key.into(), &mut blocks));
+        blocks.load()
+    }
+
+    /// Fetches together the keys of some docs, and their values in some of this part's fields.
+    ///
+    /// Reading a value takes a chain of two or three loads. Row by row, their misses would come one
+    /// after another. So this takes the first link of every chain, then the second, and so on.
+    pub fn prefetch_rows<'r>(
+        &'r self,
+        fields: impl Iterator<Item = &'r FieldValueReader<'r>> + Clone,
+        docs: &[Doc],
+    ) -> Result<(), ReadError> {
+        let mut blocks = BlockSet::default();
+        let keys = self.keys();
+        docs.iter().for_each(|&doc| keys.prefetch(doc, &mut blocks));
+        for link in 0..FieldValueReader::LINKS {
+            fields.clone().try_for_each(|field| field.prefetch(docs, link, &mut blocks))?;
+            blocks.load()?;
         }
+        Ok(())
     }
 
     /// The row that was pushed. A column that no field stores is NULL, and one that is stored only
     /// for `_source` is its JSON text.
-    pub fn row(&self, doc: Doc) -> Row {
+    pub fn row(&self, doc: Doc) -> Result<Row, ReadError> {
         let value = |column| self.mapping.source_field(column).map(|field| self.value(field, doc));
         let columns = (0..self.mapping.columns.len() as u16).map(ColumnId);
-        let values = columns.map(|column| value(column).unwrap_or(Value::Null)).collect();
-        Row { key: self.keys().get(doc).to_key(), values }
+        let values = columns.map(|column| value(column).unwrap_or(Ok(Value::Null)));
+        Ok(Row { key: self.keys().key(doc)?, values: values.collect::<Result<_, _>>()? })
     }
 
     /// One doc's value in a field.
-    pub fn value(&self, field: FieldId, doc: Doc) -> Value {
+    pub fn value(&self, field: FieldId, doc: Doc) -> Result<Value, ReadError> {
         self.cells(field).value(doc)
     }
 

@@ -107,14 +107,20 @@ fn wide_prefix_sums(numbers: &mut [u32], start: u32, step: u32) -> u32 {
 /// Prefetches the first `LINES` cache lines of `bytes`.
 #[inline(always)]
 pub(crate) fn prefetch<const LINES: usize>(bytes: &[u8]) {
+    (0..LINES).for_each(|line| prefetch_address(bytes.as_ptr().wrapping_add(64 * line)));
+}
+
+/// Prefetches one cache line, which need not be in memory.
+#[inline(always)]
+pub(crate) fn prefetch_address(address: *const u8) {
     #[cfg(target_arch = "x86_64")]
-    for line in 0..LINES {
+    // SAFETY: every x86-64 has the instruction, and it faults on no address.
+    unsafe {
         use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
-        // SAFETY: every x86-64 has the instruction, and it faults on no address.
-        unsafe { _mm_prefetch::<_MM_HINT_T1>(bytes.as_ptr().wrapping_add(64 * line).cast()) };
+        _mm_prefetch::<_MM_HINT_T1>(address.cast());
     }
     #[cfg(not(target_arch = "x86_64"))]
-    let _ = bytes;
+    let _ = address;
 }
 
 /// Prefetches some elements of a table, unless the table is small enough to be in the cache anyway.
@@ -123,15 +129,6 @@ pub(crate) fn prefetch<const LINES: usize>(bytes: &[u8]) {
 pub fn prefetch_each<T>(table: &[T], indexes: impl Iterator<Item = usize>) {
     const CACHED_BYTES: usize = 1 << 20;
     if size_of_val(table) > CACHED_BYTES {
-        for index in indexes {
-            #[cfg(target_arch = "x86_64")]
-            // SAFETY: every x86-64 has the instruction, and it faults on no address.
-            unsafe {
-                use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
-                _mm_prefetch::<_MM_HINT_T1>(table.as_ptr().wrapping_add(index).cast());
-            }
-            #[cfg(not(target_arch = "x86_64"))]
-            let _ = index;
-        }
+        indexes.for_each(|index| prefetch_address(table.as_ptr().wrapping_add(index).cast()));
     }
 }

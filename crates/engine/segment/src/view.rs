@@ -13,12 +13,16 @@ use smallvec::SmallVec;
 use snapdex_schema::{FieldId, Row};
 
 use crate::bitmap;
+use crate::error::ReadError;
 use crate::ids::Doc;
 use crate::paged_bitmap::{PAGE_DOCS, PAGE_WORDS, PagedBitmap};
 use crate::part::Part;
 use crate::simd::vectorised;
 use crate::terms::{Postings, PostingsChunk};
 use crate::view_diff_log::{ViewDiffLog, ViewId};
+
+/// The lengths of more docs than this are read without displacing what searches need.
+const MAX_DOCS_TO_CACHE: usize = 1000;
 
 /// A part, and which of its docs are visible. If the part is a tail, this is one fixed state of it.
 #[derive(Clone, Debug)]
@@ -32,6 +36,8 @@ struct VisibleDocs {
     pages: PagedBitmap,
     count: u64,
     totals: Vec<FieldTotals>,
+    /// Whether every length that the totals depend on could be read. The bits need no reads.
+    are_totals_known: Result<(), ReadError>,
     /// The views of a tail have no log, because a tail has few docs and is soon sealed.
     diff_log: Option<ViewDiffLog>,
 }
@@ -50,7 +56,13 @@ impl View {
     pub fn none(part: Part) -> View {
         let totals = vec![FieldTotals::default(); part.mapping().fields.len()];
         let diff_log = part.segment().map(|segment| ViewDiffLog::new(segment.len()));
-        let visible = VisibleDocs { pages: PagedBitmap::default(), count: 0, totals, diff_log };
+        let visible = VisibleDocs {
+            pages: PagedBitmap::default(),
+            count: 0,
+            totals,
+            are_totals_known: Ok(()),
+            diff_log,
+        };
         View { part, visible: Arc::new(visible) }
     }
 
@@ -68,7 +80,7 @@ impl View {
         let mut view = View::none(part);
         let visible = Arc::make_mut(&mut view.visible);
         visible.pages = words.into_iter().zip((0..len).step_by(64)).map(within).collect();
-        visible.recount(&view.part);
+        visible.are_totals_known = visible.recount(&view.part);
         view
     }
 
@@ -120,7 +132,8 @@ impl View {
         if !flipped.is_empty() {
             let change = if is_visible { 1 } else { -1 };
             let visible = Arc::make_mut(&mut self.visible);
-            visible.correct(&self.part, &flipped, change);
+            let corrected = visible.correct(&self.part, &flipped, change);
+            visible.are_totals_known = visible.are_totals_known.and(corrected);
             debug_assert!(visible.count <= len.into(), "the count must follow the bitmap");
             visible.diff_log.iter_mut().for_each(|diff_log| diff_log.note(&flipped));
         }
@@ -277,8 +290,8 @@ impl View {
     }
 
     /// A text or keyword field's totals.
-    pub fn totals(&self, field: FieldId) -> FieldTotals {
-        self.visible.totals[field.index()]
+    pub fn totals(&self, field: FieldId) -> Result<FieldTotals, ReadError> {
+        self.visible.are_totals_known.map(|()| self.visible.totals[field.index()])
     }
 
     /// The part.
@@ -289,28 +302,42 @@ impl View {
 
 impl VisibleDocs {
     /// Counts each of `docs` once more, or once less.
-    fn correct(&mut self, part: &Part, docs: &[Doc], change: i64) {
+    fn correct(&mut self, part: &Part, docs: &[Doc], change: i64) -> Result<(), ReadError> {
         self.count = self.count.wrapping_add_signed(change * docs.len() as i64);
-        let reader = part.reader();
+        let reader =
+            if docs.len() > MAX_DOCS_TO_CACHE { part.bulk_reader() } else { part.reader() };
         for field in reader.term_fields() {
             let lengths = reader.lengths(field);
             let totals = &mut self.totals[field.index()];
-            docs.iter().for_each(|&doc| totals.add(lengths.get(doc), change));
+            for &doc in docs {
+                totals.add(lengths.get(doc)?, change);
+            }
         }
+        Ok(())
     }
 
-    fn recount(&mut self, part: &Part) {
+    fn recount(&mut self, part: &Part) -> Result<(), ReadError> {
         self.count = docs_in(&self.pages).count() as u64;
-        let reader = part.reader();
+        let reader = part.bulk_reader();
         for field in reader.term_fields() {
             let lengths = reader.lengths(field);
             let mut totals = FieldTotals::default();
             match lengths.lengths.as_constant() {
                 Some(length) => totals.add(length as u32, self.count as i64),
-                None => docs_in(&self.pages).for_each(|doc| totals.add(lengths.get(doc), 1)),
+                None => {
+                    let mut docs = docs_in(&self.pages).peekable();
+                    let (mut batch, mut values) = Default::default();
+                    while docs.peek().is_some() {
+                        Vec::clear(&mut batch);
+                        batch.extend(docs.by_ref().take(4096));
+                        lengths.gather(&batch, &mut values)?;
+                        values.iter().for_each(|&length| totals.add(length, 1));
+                    }
+                }
             }
             self.totals[field.index()] = totals;
         }
+        Ok(())
     }
 }
 

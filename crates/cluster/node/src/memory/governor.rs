@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use snapdex_runtime::memory::{MemoryBudget, release_free_pages, resident_bytes};
 use snapdex_search::SearchCaches;
+use snapdex_segment::BlockCache;
 
 use super::MemoryShares;
 
@@ -49,11 +50,11 @@ struct Governor {
 /// Governs the process for as long as it lasts, if it has a limit.
 pub fn start(shares: MemoryShares, parts: ResizableMemory) -> io::Result<()> {
     let Some(limit_bytes) = shares.process_bytes else {
-        snapdex_segment::limit_segment_memory(shares.segment_bytes);
+        BlockCache::global().set_capacity(shares.segment_bytes);
         return Ok(());
     };
     // A segment that is in memory cannot be evicted, so the segments are measured with the rest.
-    snapdex_segment::limit_segment_memory(shares.segment_bytes.min(limit_bytes / 2));
+    BlockCache::global().set_capacity(shares.segment_bytes.min(limit_bytes / 2));
     let governor = Governor::new(shares, limit_bytes);
     governor.adjust(&parts)?;
     let governing = move || {

@@ -139,7 +139,7 @@ impl Leaf {
         let shared = self.shared.clone();
         let job = LeafJob { shared, request, source, states: states.clone(), context, queued };
         let response = self.scheduler.run(priority, |permit| Ok(job.run(permit))).await;
-        // A segment may have been damaged while it was being searched.
+        // If a read has failed, other replicas must answer.
         expect_intact(&shards, &states)?;
         // A panic may be due to something that only this node has, so other replicas are tried.
         response.map_err(|panic| match shards.first() {

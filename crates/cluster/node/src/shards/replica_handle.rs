@@ -1,6 +1,5 @@
 //! A replica, as the rest of the node sees it.
 
-use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -322,10 +321,8 @@ async fn acknowledge(
 fn long_step_runner(early_ack: watch::Sender<EarlyAck>) -> LongStepRunner {
     Arc::new(move |step| {
         early_ack.send_modify(|early_ack| early_ack.begin_long_step(Instant::now()));
-        // A damaged replica may panic, and its driver then goes on with another.
-        let outcome = catch_unwind(AssertUnwindSafe(|| block_in_place(step)));
+        block_in_place(step);
         early_ack.send_modify(EarlyAck::end_long_step);
-        outcome.unwrap_or_else(|panic| resume_unwind(panic));
     })
 }
 

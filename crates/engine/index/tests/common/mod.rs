@@ -68,8 +68,8 @@ pub fn read(state: &ReplicaState, snapshot: &Snapshot) -> Result<Vec<(i64, Strin
     for view in state.views(snapshot)? {
         // Every row has one label, so the totals for scoring must agree with the bitmap.
         let docs = view.docs().count() as u64;
-        assert_eq!((view.count(), view.totals(FieldId(0)).length), (docs, docs));
-        for Row { key, values } in view.docs().map(|doc| view.part().row(doc)) {
+        assert_eq!((view.count(), view.totals(FieldId(0)).unwrap().length), (docs, docs));
+        for Row { key, values } in view.docs().map(|doc| view.part().row(doc).unwrap()) {
             let (Key::Int(key), [Value::Text(label)]) = (key, &values[..]) else {
                 panic!("no test wrote {values:?}");
             };

@@ -138,7 +138,7 @@ fn written_id(rows: u64, random: &mut Random) -> i64 {
 fn hide_all_but_newest(views: &mut [View], id: i64) {
     let mut versions = Vec::new();
     for (place, view) in views.iter().enumerate() {
-        view.part().find(&Key::Int(id), |doc| versions.push((place, doc)));
+        view.part().find(&Key::Int(id), |doc| versions.push((place, doc))).unwrap();
     }
     versions.sort_unstable();
     versions.pop();

@@ -25,7 +25,7 @@ use snapdex_search::{
     CacheLimits, IndexCacheHandle, LeafSearch, ResponseMetadata, RootSearch, RoundOutcome,
     SearchCaches, SearchResult, query_key, search_locally,
 };
-use snapdex_segment::View;
+use snapdex_segment::{BlockCache, View};
 
 use self::index::LarkspurIndex;
 
@@ -89,6 +89,9 @@ struct BenchmarkOptions {
     /// The memory that the segments may take, in MiB.
     #[arg(long)]
     segment_mib: Option<usize>,
+    /// Has every miss of the block cache go to the disk.
+    #[arg(long)]
+    no_page_cache: bool,
     /// Stores no text. It needs a folder of its own.
     #[arg(long)]
     no_source: bool,
@@ -129,7 +132,8 @@ struct SearchRunner<'a> {
 
 fn main() {
     let options = BenchmarkOptions::parse();
-    options.segment_mib.inspect(|mib| snapdex_segment::limit_segment_memory(mib << 20));
+    options.segment_mib.inspect(|mib| BlockCache::global().set_capacity(mib << 20));
+    BlockCache::global().bypass_page_cache(options.no_page_cache);
     let catalogue = Catalogue::new(1, options.table_rows.unwrap_or(options.rows));
     let mapping = Arc::new(Mapping { source: !options.no_source, ..table::mapping() });
     let mut index =
@@ -195,6 +199,7 @@ fn main() {
     }
     finance_reports.iter().for_each(|cost| report("pinned report", vec![cost]));
     println!("{:?}", caches.report());
+    println!("{:?}", BlockCache::global().stats());
     let digest = runner.digest.finish();
     println!("{:.1} bytes a version; digest {digest:016x}", index.bytes_per_version());
 }

@@ -83,6 +83,7 @@ impl<'a> CollectionPass<'a> {
         let pass_rows = rows.len();
         let mut rows_to_come = pass_rows;
         for (view, docs) in rows.parts() {
+            let docs = docs.listed()?;
             let reader = view.part().reader();
             let pieces = (docs.size_bytes() * self.filters.len()).div_ceil(max_filter_bytes).max(1);
             for piece in 0..pieces {

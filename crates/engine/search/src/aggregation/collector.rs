@@ -226,18 +226,20 @@ impl<'a> AggregationCollector<'a> for AggregationNode<'a> {
                 };
                 // In one bucket no doc is repeated, so the block's ends often show that it is
                 // small.
-                let elements = array.elements_between(rows.docs[0], rows.docs[rows.docs.len() - 1]);
+                let elements =
+                    array.elements_between(rows.docs[0], rows.docs[rows.docs.len() - 1])?;
                 if rows.buckets.is_none() && arrays.len() == 0 && elements <= MAX_BLOCK_ELEMENTS {
                     scan.context.deadline.spend(elements)?;
                     branch.collector.collect(rows, scan)?;
                     continue;
                 }
-                let mut lengths = array.array_lengths(rows.docs).expect("the field is an array");
-                for others in arrays.filter_map(|array| array.array_lengths(rows.docs)) {
+                let mut lengths = array.array_lengths(rows.docs)?.expect("the field is an array");
+                for others in arrays.filter_map(|array| array.array_lengths(rows.docs).transpose())
+                {
                     // A row that is too long by itself goes alone, whatever its length is.
                     let combinations =
                         |ours: u32, theirs: u32| ours.max(1).saturating_mul(theirs.max(1));
-                    update(&mut lengths, &others, |a, b| {
+                    update(&mut lengths, &others?, |a, b| {
                         combinations(a, b).min(MAX_BLOCK_ELEMENTS as u32)
                     });
                 }

@@ -4,7 +4,7 @@
 //! has a `missing` value for it. A row with several values is repeated.
 
 use bytemuck::cast_slice;
-use snapdex_schema::{FieldId, FieldType};
+use snapdex_schema::{FieldId, FieldType, Result};
 use snapdex_segment::{Doc, NumericColumn, Ordinal, count_where, look_up, vectorised};
 
 use super::part_scan::PartScanInfo;
@@ -46,21 +46,21 @@ pub(super) struct ZoneMapBounds {
 
 impl ZoneMapBounds {
     /// Reads the bounds and returns `true`, unless there are fewer docs than zones.
-    pub fn read(&mut self, field: FieldId, docs: &[Doc], scan: &PartScanInfo) -> bool {
-        let &[first, .., last] = docs else { return false };
+    pub fn read(&mut self, field: FieldId, docs: &[Doc], scan: &PartScanInfo) -> Result<bool> {
+        let &[first, .., last] = docs else { return Ok(false) };
         let zones = first.0 / NumericColumn::ZONE_DOCS..last.0 / NumericColumn::ZONE_DOCS + 1;
         if zones.len() > docs.len() {
-            return false;
+            return Ok(false);
         }
         self.zones.clear();
         self.zones.extend(zones);
         let map = scan.reader.numbers(field).zone_map();
-        map.gather_least(&self.zones, &mut self.least);
-        map.gather_greatest(&self.zones, &mut self.greatest);
+        map.gather_least(&self.zones, &mut self.least)?;
+        map.gather_greatest(&self.zones, &mut self.greatest)?;
         if scan.context.mapping.field(field).kind == FieldType::Double {
             self.greatest.iter_mut().for_each(|it| *it += i64::from(*it == NEGATIVE_ZERO));
         }
-        true
+        Ok(true)
     }
 }
 
@@ -80,14 +80,14 @@ impl NumberColumnReader {
         field: FieldId,
         mut block: RowBlock<'a>,
         scan: &PartScanInfo,
-    ) -> RowBlock<'a> {
+    ) -> Result<RowBlock<'a>> {
         let column = scan.reader.numbers(field);
         if !column.is_full() {
-            column.gather_present(block.docs, &mut self.present);
+            column.gather_present(block.docs, &mut self.present)?;
             self.selection.select(&self.present, |flag| flag != 0);
             block = self.selection.rows(block);
         }
-        block
+        Ok(block)
     }
 
     /// The rows and their numbers, with `missing` in place of NULL and 0 in place of −0.
@@ -97,12 +97,12 @@ impl NumberColumnReader {
         missing: Option<i128>,
         mut block: RowBlock<'a>,
         scan: &PartScanInfo,
-    ) -> (RowBlock<'a>, &'a mut BlockNumericValues) {
+    ) -> Result<(RowBlock<'a>, &'a mut BlockNumericValues)> {
         let NumberColumnReader { values, selection, present, highs } = self;
         let column = scan.reader.numbers(field);
         let mut stand_in = None;
         if !column.is_full() {
-            column.gather_present(block.docs, present);
+            column.gather_present(block.docs, present)?;
             if missing.is_some() {
                 stand_in = missing;
             } else {
@@ -110,7 +110,7 @@ impl NumberColumnReader {
                 block = selection.rows(block);
             }
         }
-        column.gather(block.docs, &mut values.narrow);
+        column.gather(block.docs, &mut values.narrow)?;
         let is_double = scan.context.mapping.field(field).kind == FieldType::Double;
         vectorised(
             #[inline(always)]
@@ -129,14 +129,16 @@ impl NumberColumnReader {
 
         values.wide.clear();
         let has_wide_values = !column.is_narrow() && {
-            column.gather_highs(block.docs, highs);
+            column.gather_highs(block.docs, highs)?;
             count_where(highs, |high| high != 0) > 0
         };
         if has_wide_values || stand_in.is_some_and(|it| i64::try_from(it).is_err()) {
-            let numbers = block.docs.iter().map(|&doc| column.get(doc).or(missing).unwrap_or(0));
-            values.wide.extend(numbers.enumerate().filter(|it| i64::try_from(it.1).is_err()));
+            for (row, &doc) in block.docs.iter().enumerate() {
+                let number = column.get(doc)?.or(missing).unwrap_or(0);
+                values.wide.extend(i64::try_from(number).is_err().then_some((row, number)));
+            }
         }
-        (block, values)
+        Ok((block, values))
     }
 }
 
@@ -158,14 +160,14 @@ impl KeywordColumnReader {
         field: FieldId,
         block: RowBlock,
         scan: &PartScanInfo,
-    ) -> &mut Vec<Ordinal> {
+    ) -> Result<&mut Vec<Ordinal>> {
         let column = scan.reader.keywords(field);
         if column.is_array() {
-            column.gather_all(block.docs, &mut self.ordinals, None);
+            column.gather_all(block.docs, &mut self.ordinals, None)?;
         } else {
-            gather_single_values(field, block.docs, &mut self.ordinals, scan);
+            gather_single_values(field, block.docs, &mut self.ordinals, scan)?;
         }
-        &mut self.ordinals
+        Ok(&mut self.ordinals)
     }
 
     /// The rows and their ordinals. With `keeps_nulls`, a row with no value gets [`Ordinal::NULL`].
@@ -175,20 +177,20 @@ impl KeywordColumnReader {
         keeps_nulls: bool,
         block: RowBlock<'a>,
         scan: &PartScanInfo,
-    ) -> (RowBlock<'a>, &'a mut Vec<Ordinal>) {
+    ) -> Result<(RowBlock<'a>, &'a mut Vec<Ordinal>)> {
         let KeywordColumnReader { ordinals, selection, owners, docs, buckets } = self;
         let column = scan.reader.keywords(field);
         if !column.is_array() {
-            gather_single_values(field, block.docs, ordinals, scan);
+            gather_single_values(field, block.docs, ordinals, scan)?;
             if keeps_nulls || count_where(ordinals, |it| it == Ordinal::NULL) == 0 {
-                return (block, ordinals);
+                return Ok((block, ordinals));
             }
             selection.select(ordinals, |it| it != Ordinal::NULL);
             selection.compact(ordinals);
-            return (selection.rows(block), ordinals);
+            return Ok((selection.rows(block), ordinals));
         }
 
-        column.gather_all(block.docs, ordinals, Some(owners));
+        column.gather_all(block.docs, ordinals, Some(owners))?;
         selection.select(ordinals, |it| it != Ordinal::NULL);
         selection.compact(ordinals);
         selection.compact(owners);
@@ -199,7 +201,10 @@ impl KeywordColumnReader {
         if let Some(parents) = block.buckets {
             look_up(parents, owners, buckets);
         }
-        (RowBlock { docs: cast_slice(docs), buckets: block.buckets.and(Some(buckets)) }, ordinals)
+        Ok((
+            RowBlock { docs: cast_slice(docs), buckets: block.buckets.and(Some(buckets)) },
+            ordinals,
+        ))
     }
 }
 
@@ -209,18 +214,21 @@ fn gather_single_values(
     docs: &[Doc],
     ordinals: &mut Vec<Ordinal>,
     scan: &PartScanInfo,
-) {
+) -> Result<()> {
     let column = scan.reader.keywords(field);
     // In the field that a segment is sorted by, a block's ends often show that it is one run.
     if let [first, _, .., last] = *docs
         && scan.context.mapping.sort.first().is_some_and(|by| by.field == field)
         && scan.reader.is_sorted()
-        && let Some(only) = column.first(first).filter(|&it| column.first(last) == Some(it))
+        && let Some(only) = column.first(first)?
+        && column.first(last)? == Some(only)
     {
         ordinals.clear();
-        return ordinals.resize(docs.len(), only);
+        ordinals.resize(docs.len(), only);
+        return Ok(());
     }
-    column.gather(docs, ordinals);
+    column.gather(docs, ordinals)?;
+    Ok(())
 }
 
 /// Gives a NULL to each of `rows` rows that owns no ordinal.

@@ -11,7 +11,7 @@
 use std::ops::Range;
 
 use snapdex_query::{CalendarUnit, DateBucketing, DateInterval};
-use snapdex_schema::FieldId;
+use snapdex_schema::{FieldId, Result};
 use snapdex_segment::{Doc, NumericColumn, bounds_of};
 
 use super::column_readers::ZoneMapBounds;
@@ -82,20 +82,20 @@ impl<'a> DateRounding<'a> {
         keys: &mut Vec<i64>,
         mut key_of: impl FnMut(i64) -> i64,
         scan: &PartScanInfo,
-    ) -> Option<Vec<u32>> {
+    ) -> Result<Option<Vec<u32>>> {
         let mut dates = std::mem::take(&mut self.dates);
-        let stretches = self.stretches(field, docs, &mut key_of, scan);
+        let stretches = self.stretches(field, docs, &mut key_of, scan)?;
         let unread =
             stretches.iter().filter(|(key, _)| key.is_none()).map(|(_, rows)| &docs[rows.clone()]);
         if stretches.is_empty() || 2 * unread.clone().map(<[_]>::len).sum::<usize>() > docs.len() {
-            scan.reader.numbers(field).gather(docs, &mut dates);
+            scan.reader.numbers(field).gather(docs, &mut dates)?;
             self.round(&dates, keys, key_of);
             self.dates = dates;
-            return None;
+            return Ok(None);
         }
         // The zones that have several steps are read together, so that their cache misses overlap.
         let mut rounded = Vec::new();
-        scan.reader.numbers(field).gather(&Vec::from_iter(unread).concat(), &mut dates);
+        scan.reader.numbers(field).gather(&Vec::from_iter(unread).concat(), &mut dates)?;
         self.round(&dates, &mut rounded, key_of);
         self.dates = dates;
 
@@ -117,7 +117,7 @@ impl<'a> DateRounding<'a> {
                 own.chunk_by(|a, b| a == b).for_each(|run| push_run(run[0], run.len()));
             }
         }
-        Some(lengths)
+        Ok(Some(lengths))
     }
 
     /// Splits the rows into ranges, each with its key if the zone map shows that all its rows have
@@ -128,10 +128,10 @@ impl<'a> DateRounding<'a> {
         docs: &[Doc],
         key_of: &mut impl FnMut(i64) -> i64,
         scan: &PartScanInfo,
-    ) -> Vec<(Option<i64>, Range<usize>)> {
+    ) -> Result<Vec<(Option<i64>, Range<usize>)>> {
         let mut stretches = Vec::new();
-        if !self.zones.read(field, docs, scan) {
-            return stretches;
+        if !self.zones.read(field, docs, scan)? {
+            return Ok(stretches);
         }
         let mut start = 0;
         let mut push = |key, end: usize| {
@@ -149,7 +149,7 @@ impl<'a> DateRounding<'a> {
             }
         }
         push(last_key, docs.len());
-        stretches
+        Ok(stretches)
     }
 
     /// Replaces `keys` with the key that `key_of` gives to the start of each date's step.

@@ -139,7 +139,8 @@ impl<'a> GroupBy<'a> {
         // A single doc with several arrays has a group for every combination of their values.
         // Counting those values lets each level drop the prefixes that cannot reach the page.
         if let (true, &[doc]) = (self.has_several_arrays, block.docs) {
-            value_counts.extend(self.levels.iter().map(|it| it.source.value_count(doc, scan)));
+            let counts = self.levels.iter().map(|it| it.source.value_count(doc, scan));
+            value_counts = counts.collect::<Result<_>>()?;
             if value_counts.contains(&0) {
                 block = RowBlock { docs: &[], buckets: block.buckets.map(|_| &[][..]) };
             }
@@ -355,9 +356,9 @@ impl GroupKeyReader {
         scan: &PartScanInfo,
     ) -> Result<&'b [Doc]> {
         let GroupKeyReader { keywords, filter, keys, slots, .. } = self;
-        filter.prepare(source, None, windows, scan);
+        filter.prepare(source, None, windows, scan)?;
         let (block, ordinals) =
-            keywords.read(source.values.field, source.keeps_nulls(), block, scan);
+            keywords.read(source.values.field, source.keeps_nulls(), block, scan)?;
         let block = filter.apply(block, ordinals, rank_of_term, Some(&mut windows.totals), scan);
         slots.find_groups(block, ordinals, groups, |ordinals, parents, groups| {
             source.encode_terms(ordinals, keys, scan)?;
@@ -381,18 +382,18 @@ impl GroupKeyReader {
         let values = source.values;
         let keeps_nulls = source.keeps_nulls();
         let missing = source.missing_number();
-        filter.prepare(source, outer, windows, scan);
+        filter.prepare(source, outer, windows, scan)?;
         let totals = outer.is_none().then_some(&mut windows.totals[..]);
         match &mut source.keys {
             KeyEncoder::Terms(_) => {
-                let (block, ordinals) = keywords.read(values.field, keeps_nulls, block, scan);
+                let (block, ordinals) = keywords.read(values.field, keeps_nulls, block, scan)?;
                 let block = filter.apply(block, ordinals, rank_of_term, totals, scan);
                 source.encode_terms(ordinals, keys, scan)?;
                 Ok(KeyedRows { rows: block, keys, run_lengths: None })
             }
             KeyEncoder::Numbers(encoder) => {
                 let (mut rows, run_lengths) =
-                    encoder.read(values, missing, numbers, block, keys, scan);
+                    encoder.read(values, missing, numbers, block, keys, scan)?;
                 if run_lengths.is_none() {
                     rows =
                         filter.apply(rows, keys, |key| (key, key >= FIRST_PLAIN_KEY), totals, scan);

@@ -110,17 +110,19 @@ impl<'a> GroupKeySource<'a> {
     }
 
     /// How many keys a doc has.
-    pub fn value_count(&self, doc: Doc, scan: &PartScanInfo) -> usize {
+    pub fn value_count(&self, doc: Doc, scan: &PartScanInfo) -> Result<usize> {
         let field = self.values.field;
         let without_value = usize::from(self.keeps_nulls());
-        match &self.keys {
-            KeyEncoder::Terms(_) => without_value.max(scan.reader.lengths(field).get(doc) as usize),
+        Ok(match &self.keys {
+            KeyEncoder::Terms(_) => {
+                without_value.max(scan.reader.lengths(field).get(doc)? as usize)
+            }
             KeyEncoder::Numbers(keys) => {
-                scan.reader.numbers(field).get(doc).map_or(without_value, |it| {
+                scan.reader.numbers(field).get(doc)?.map_or(without_value, |it| {
                     keys.steps.is_none_or(|steps| step_of(steps, it).is_some()).into()
                 })
             }
-        }
+        })
     }
 
     pub fn is_of_terms(&self) -> bool {
@@ -342,24 +344,24 @@ impl NumberKeyEncoder<'_> {
         block: RowBlock<'b>,
         keys: &mut Vec<i64>,
         scan: &PartScanInfo,
-    ) -> (RowBlock<'b>, Option<Vec<u32>>) {
+    ) -> Result<(RowBlock<'b>, Option<Vec<u32>>)> {
         let NumberKeyBuffers { numbers, with_keys } = reader;
         if let (Some(dates), None) = (&mut self.dates, missing) {
-            let block = numbers.present(values.field, block, scan);
+            let block = numbers.present(values.field, block, scan)?;
             let key_of = |start: i64| self.dictionary.key_of(start.into());
-            let mut lengths = dates.read(values.field, block.docs, keys, key_of, scan);
+            let mut lengths = dates.read(values.field, block.docs, keys, key_of, scan)?;
             if let Some(lengths) = lengths.take_if(|_| block.buckets.is_some()) {
                 expand_runs(keys, &lengths);
             }
-            return (block, lengths);
+            return Ok((block, lengths));
         }
-        let (block, numbers) = numbers.read(values.field, missing, block, scan);
+        let (block, numbers) = numbers.read(values.field, missing, block, scan)?;
         if self.encode(numbers, values.missing.is_none(), keys) {
-            return (block, None);
+            return Ok((block, None));
         }
         with_keys.select(keys, |key| key != NO_KEY);
         with_keys.compact(keys);
-        (with_keys.rows(block), None)
+        Ok((with_keys.rows(block), None))
     }
 
     /// Replaces `keys` with the keys of some numbers. Returns `true` if it is certain that none is

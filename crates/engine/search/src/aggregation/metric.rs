@@ -70,22 +70,21 @@ impl MetricAccumulator {
     pub fn collect(&mut self, block: RowBlock, len: usize, scan: &PartScanInfo) -> Result<()> {
         scan.context.deadline.spend(block.docs.len())?;
         if let FieldType::Keyword = self.field_type {
-            self.count_keywords(block, len, scan);
-            return Ok(());
+            return self.count_keywords(block, len, scan);
         }
         let mut block = block;
         self.least.iter_mut().chain(&mut self.greatest).for_each(|extremes| extremes.resize(len));
         if let (Some(only), None) | (None, Some(only)) = (&mut self.least, &mut self.greatest)
             && self.missing.is_none()
             && let Some(threshold) = only.threshold(block.bucket_bounds(), scan)
-            && self.zones.read(self.field, block.docs, scan)
+            && self.zones.read(self.field, block.docs, scan)?
         {
             block = only.competitive_rows(block, threshold, &self.zones, &mut self.selection);
         }
         if block.docs.is_empty() {
             return Ok(());
         }
-        let (block, values) = self.numbers.read(self.field, self.missing, block, scan);
+        let (block, values) = self.numbers.read(self.field, self.missing, block, scan)?;
         if let Some(counts) = &mut self.counts {
             counts.resize(len, 0);
             count_rows(counts, block, scan.sign);
@@ -101,10 +100,10 @@ impl MetricAccumulator {
     }
 
     /// A keyword's length is its number of values, so an array's elements need not be read.
-    fn count_keywords(&mut self, block: RowBlock, len: usize, scan: &PartScanInfo) {
-        let Some(counts) = &mut self.counts else { return };
+    fn count_keywords(&mut self, block: RowBlock, len: usize, scan: &PartScanInfo) -> Result<()> {
+        let Some(counts) = &mut self.counts else { return Ok(()) };
         counts.resize(len, 0);
-        scan.reader.lengths(self.field).gather(block.docs, &mut self.lengths);
+        scan.reader.lengths(self.field).gather(block.docs, &mut self.lengths)?;
         let min_values = u32::from(self.missing.is_some());
         let values = self.lengths.iter().map(|&length| i64::from(length.max(min_values)));
         match block.buckets {
@@ -115,6 +114,7 @@ impl MetricAccumulator {
                 }
             }
         }
+        Ok(())
     }
 
     /// A bucket's state, unless its minimum or maximum is no longer known.

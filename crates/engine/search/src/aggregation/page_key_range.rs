@@ -1,6 +1,7 @@
 //! The range of keys that can still be on a page of groups. Rows outside it are dropped early.
 
 use snapdex_query::Nulls;
+use snapdex_schema::Result;
 
 use super::key_source::{GroupKeySource, KeyEncoder};
 use super::part_scan::PartScanInfo;
@@ -72,7 +73,7 @@ impl PageKeyRange {
         prefix: &[u8],
         source: &GroupKeySource,
         scan: &PartScanInfo,
-    ) -> ValueBounds {
+    ) -> Result<ValueBounds> {
         let value_of = |end: &Option<OrderedKey>| {
             OrderedKey::from_bytes(end.as_ref()?.bytes().strip_prefix(prefix)?).values().next()
         };
@@ -81,21 +82,22 @@ impl PageKeyRange {
         | ([_, Some(DecodedValue::Null)], Some(Nulls::First)) = (&ends, source.nulls)
         {
             // Only NULLs are inside, and they are never dropped here.
-            return (i64::MAX, i64::MIN);
+            return Ok((i64::MAX, i64::MIN));
         }
-        let [after, last] = ends.map(|end| match (end?, &source.keys) {
-            (DecodedValue::Text(text), KeyEncoder::Terms(_)) => {
-                scan.reader.terms(source.values.field).count_before(text.as_bytes()).map(i64::from)
+        let [after, last] = ends.map(|end| match (end, &source.keys) {
+            (Some(DecodedValue::Text(text)), KeyEncoder::Terms(_)) => {
+                let terms = scan.reader.terms(source.values.field);
+                terms.count_before(text.as_bytes()).map(|count| count.map(i64::from))
             }
-            (DecodedValue::Number(number), KeyEncoder::Numbers(keys))
+            (Some(DecodedValue::Number(number)), KeyEncoder::Numbers(keys))
                 if keys.keys_equal_values() =>
             {
-                Some(number.clamp(i64::MIN.into(), i64::MAX.into()) as i64)
+                Ok(Some(number.clamp(i64::MIN.into(), i64::MAX.into()) as i64))
             }
-            _ => None,
+            _ => Ok(None),
         });
         let [least, most] = if source.descending { [last, after] } else { [after, last] };
-        (least.unwrap_or(i64::MIN), most.unwrap_or(i64::MAX))
+        Ok((least?.unwrap_or(i64::MIN), most?.unwrap_or(i64::MAX)))
     }
 }
 
@@ -107,7 +109,7 @@ impl PageKeyRangeFilter {
         outer: Option<&[KeyPrefix]>,
         windows: &PageKeyRanges,
         scan: &PartScanInfo,
-    ) {
+    ) -> Result<()> {
         if self.scan.replace(scan.id) != Some(scan.id) {
             self.bounds.clear();
             self.is_useful = false;
@@ -115,7 +117,7 @@ impl PageKeyRangeFilter {
         if windows.list.is_empty()
             || scan.part_rows < ROWS_PER_BOUND * (windows.list.len() as u64 - 1)
         {
-            return;
+            return Ok(());
         }
         for bucket in self.bounds.len()..outer.map_or(windows.list.len(), <[_]>::len) {
             let bounds = match outer.map(|outer| &outer[bucket]) {
@@ -125,10 +127,11 @@ impl PageKeyRangeFilter {
                     scan,
                 ),
                 None => windows.list[bucket].bounds_after(&[], source, scan),
-            };
+            }?;
             self.is_useful |= bounds != EVERYTHING;
             self.bounds.push(bounds);
         }
+        Ok(())
     }
 
     /// Returns the rows whose values may be inside their windows, and leaves only their values in

@@ -72,7 +72,8 @@ impl PartitionedCounts {
             unreachable!("a source of numbers")
         };
         let keys = &mut self.keys;
-        let (block, _) = encoder.read(source.values, missing, &mut self.numbers, block, keys, scan);
+        let (block, _) =
+            encoder.read(source.values, missing, &mut self.numbers, block, keys, scan)?;
         for (row, &key) in keys.iter().enumerate() {
             let partition = &mut self.partitions[place(self.bits, block.bucket(row), key)];
             if scan.sign > 0 {

@@ -117,7 +117,7 @@ impl<'a> AggregationCollector<'a> for RangeBucketsCollector<'a> {
     fn collect(&mut self, block: RowBlock, scan: &mut PartScanInfo) -> Result<()> {
         let RangeBucketsCollector { edges, counts, row_slices, row_buckets, selection, .. } = self;
         let missing = self.ranges.values.missing.as_ref().map(number_of);
-        let (block, values) = self.numbers.read(self.ranges.values.field, missing, block, scan);
+        let (block, values) = self.numbers.read(self.ranges.values.field, missing, block, scan)?;
         let counts_by_edge = block.buckets.is_none()
             && values.wide.is_empty()
             && edges.narrow.len() <= MAX_EDGES_FOR_PASSES;

@@ -65,10 +65,11 @@ impl<'a> SelectedGroupsCollector<'a> {
         }
         let terms = scan.reader.terms(field);
         let mut text = Vec::new();
-        let ordinals = Vec::from_iter(
-            ordered_keys.filter_map(|ordered_key| terms.find(ordered_key.first_text(&mut text)?)),
-        );
-        let postings: u64 = ordinals.iter().map(|&it| u64::from(terms.doc_count(it))).sum();
+        let ordinals =
+            ordered_keys.filter_map(|it| terms.find(it.first_text(&mut text)?).transpose());
+        let ordinals = ordinals.collect::<Result<Vec<_>, _>>()?;
+        let postings = ordinals.iter().map(|&it| terms.doc_count(it).map(u64::from));
+        let postings = postings.sum::<Result<u64, _>>()?;
         let max_postings = if array { 2 * scan.part_rows } else { scan.part_rows / 6 };
         if postings > max_postings.min(u64::from(scan.reader.len()) / 2) {
             return Ok(None);

@@ -107,8 +107,8 @@ impl TermOrdinalTable {
         }
         // An array's NULL elements must not be taken for rows with no value.
         let (block, ordinals) = match block.buckets.is_none() && !keeps_nulls {
-            true => (block, reader.read_any(field, block, scan)),
-            false => reader.read(field, keeps_nulls, block, scan),
+            true => (block, reader.read_any(field, block, scan)?),
+            false => reader.read(field, keeps_nulls, block, scan)?,
         };
         self.find_places(ordinals, block.buckets);
         count_buckets(&mut self.slots, &self.places, 1);
@@ -129,10 +129,10 @@ impl TermOrdinalTable {
             DocSet::Bits(DocBitmap::all(Doc(0)..Doc(scan.reader.len()))).without(scan.docs);
         others.each_block_of(BLOCK_ROWS, deadline, |docs| {
             let block = RowBlock { docs, buckets: None };
-            let lengths = column.array_lengths(docs).unwrap_or_else(|| vec![1; docs.len()]);
+            let lengths = column.array_lengths(docs)?.unwrap_or_else(|| vec![1; docs.len()]);
             block.chunks_by_weight(&lengths, MAX_BLOCK_ELEMENTS).try_for_each(
                 |(block, elements)| {
-                    self.find_places(reader.read_any(field, block, scan), None);
+                    self.find_places(reader.read_any(field, block, scan)?, None);
                     count_buckets(&mut self.slots, &self.places, 1);
                     deadline.spend(elements)
                 },
@@ -141,7 +141,7 @@ impl TermOrdinalTable {
         let terms = scan.reader.terms(field);
         for (count, ordinal) in self.slots[1..].iter_mut().zip(0..) {
             *count = terms
-                .doc_count(Ordinal(ordinal))
+                .doc_count(Ordinal(ordinal))?
                 .checked_sub(*count)
                 .expect("a term has all its docs");
         }

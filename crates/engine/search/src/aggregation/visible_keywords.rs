@@ -19,8 +19,9 @@ pub(super) fn first_keywords(
     let field = of.values.field;
     let descending = of.order.last().is_some_and(|by_key| by_key.descending);
     let mut ordered_keys = BTreeSet::new();
+    let with_value = context.views.iter().map(|view| view.totals(field).map(|it| it.docs));
     if let Some(Scalar::Text(missing)) = &of.values.missing
-        && context.views.iter().any(|view| view.totals(field).docs < view.count())
+        && with_value.sum::<Result<u64, _>>()? < context.views.iter().map(View::count).sum()
     {
         let ordered_key = OrderedKey::of_text(missing.as_bytes(), descending);
         ordered_keys.extend(Some(ordered_key).filter(|ordered_key| Some(ordered_key) > after));
@@ -30,13 +31,14 @@ pub(super) fn first_keywords(
         let terms = reader.terms(field);
         // In a segment, these places are in the order of the ordered keys.
         let ordinal = |place| Ordinal(if descending { terms.len() - 1 - place } else { place });
-        let ordered_key = |place| OrderedKey::of_text(terms.bytes(ordinal(place)), descending);
+        let ordered_key =
+            |place| terms.with_bytes(ordinal(place), |it| OrderedKey::of_text(it, descending));
         let mut places = 0..terms.len();
         if terms.is_sorted() && after.is_some() {
             let mut end = places.end;
             while places.start < end {
                 let middle = places.start.midpoint(end);
-                if Some(&ordered_key(middle)) > after {
+                if Some(&ordered_key(middle)?) > after {
                     end = middle
                 } else {
                     places.start = middle + 1
@@ -45,7 +47,7 @@ pub(super) fn first_keywords(
         }
         for place in places {
             context.deadline.spend(16)?;
-            let ordered_key = ordered_key(place);
+            let ordered_key = ordered_key(place)?;
             context.deadline.spend_bytes(ordered_key.bytes().len())?;
             let is_beyond = ordered_keys.len() >= limit && ordered_keys.last() < Some(&ordered_key);
             if is_beyond && terms.is_sorted() {
@@ -54,7 +56,7 @@ pub(super) fn first_keywords(
             if !is_beyond
                 && Some(&ordered_key) > after
                 && !ordered_keys.contains(&ordered_key)
-                && has_visible_doc(terms.postings(ordinal(place)), view, context)?
+                && has_visible_doc(terms.postings(ordinal(place))?, view, context)?
             {
                 ordered_keys.insert(ordered_key);
                 if ordered_keys.len() > limit {

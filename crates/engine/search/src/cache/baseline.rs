@@ -9,7 +9,7 @@ use std::sync::Arc;
 use snapdex_segment::{PartId, View};
 
 use super::compressed_doc_set::{CompressedDocSet, DocSetDifference};
-use crate::doc_set::DocSet;
+
 use crate::lazy_doc_set::{LazyDocSet, LeafDocs, TermHiddenDocs};
 
 /// Some docs of some segments, which are in the order of a leaf's views.
@@ -160,7 +160,7 @@ impl BaselinePartDocs {
     }
 
     /// The difference from these docs to `now`. It may be `None` if the difference exceeds
-    /// `max_docs`.
+    /// `max_docs`, and is if a segment cannot be read. The search then goes without the cache.
     fn difference(
         &self,
         now: &LazyDocSet,
@@ -168,7 +168,7 @@ impl BaselinePartDocs {
         max_docs: usize,
     ) -> Option<DocSetDifference> {
         let Some(visibility) = &self.visibility else {
-            return self.others.difference(now, max_docs);
+            return self.others.difference(now.listed().ok()?, max_docs);
         };
         if let (Some(later), others) = now.visibility_and_others()
             && let Some(DocSetDifference { added, removed }) = later.changes_since(visibility)
@@ -183,7 +183,7 @@ impl BaselinePartDocs {
             }
             return Some(difference);
         }
-        let before: &DocSet = &self.docs(view);
-        CompressedDocSet::new(before).difference(now, max_docs)
+        CompressedDocSet::new(self.docs(view).listed().ok()?)
+            .difference(now.listed().ok()?, max_docs)
     }
 }

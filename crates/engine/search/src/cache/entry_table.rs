@@ -49,11 +49,6 @@ impl<T: Any + Send + Sync> CacheSlot<'_, T> {
 
     /// Stores an entry, which owns `heap_bytes` bytes on the heap.
     pub fn insert(&self, entry: impl Into<Arc<T>>, heap_bytes: usize) {
-        // The entry may have been computed from a segment that has turned to zeros. It may also
-        // describe sound segments, and would then outlive the repair.
-        if snapdex_segment::is_any_block_lost() {
-            return;
-        }
         let size_bytes = OVERHEAD_BYTES + size_of::<T>() + heap_bytes;
         self.cache.caches.entries.insert(self.key, (entry.into(), size_bytes));
     }

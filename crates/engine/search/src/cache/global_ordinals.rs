@@ -129,10 +129,12 @@ impl GlobalOrdinals {
     ) -> Result<()> {
         // A text is seldom in the CPU cache. It is loaded before the lock is taken, so that other
         // searches do not wait for it.
+        let unknown = ordinals.iter().zip(&*globals).filter(|&(_, &global)| global == UNKNOWN);
+        terms.prefetch_texts(unknown.map(|(&at, _)| at).filter(|&at| at != Ordinal::NULL))?;
         let new = ordinals.iter().zip(globals).filter(|(_, global)| **global == UNKNOWN);
-        let text = |at| if at == Ordinal::NULL { &[][..] } else { terms.bytes(at) };
-        let mut new: Vec<_> = new.map(|(&at, global)| (place(at), text(at), global)).collect();
-        std::hint::black_box(new.iter().fold(0, |all, new| all | new.1.first().unwrap_or(&0)));
+        let text = |at| if at == Ordinal::NULL { Ok(&[][..]) } else { terms.bytes(at) };
+        let new = new.map(|(&at, global)| Ok((place(at), text(at)?, global)));
+        let mut new = new.collect::<Result<Vec<_>>>()?;
 
         let mut rest = &mut new[..];
         while !rest.is_empty() {
@@ -154,17 +156,14 @@ impl GlobalOrdinals {
             return self.size_bytes.store(contents.size_bytes(), atomic::Ordering::Relaxed);
         }
         let mut table = contents.take_table(part, terms.len() as usize + 2);
-        let mut copy = Vec::new();
+
         for &mut (place, text, &mut ref mut global) in new {
             let Some(known) = table[..=terms.len() as usize].get_mut(place) else {
                 *global = NULL_ORDINAL;
                 continue;
             };
             if *known == UNKNOWN {
-                // A segment that loses a block turns to zeros at any moment. All parts share the
-                // texts, so the one that is stored must be the one that was hashed and compared.
-                text.clone_into(&mut copy);
-                *known = contents.intern(&copy);
+                *known = contents.intern(text);
             }
             *global = *known;
         }

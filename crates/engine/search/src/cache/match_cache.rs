@@ -88,7 +88,7 @@ impl<'a> CachingMatcher<'a> {
     /// The visible matches of a part.
     pub fn find(&self, part: QueryCompiler, view: &View) -> Result<LazyDocSet> {
         if let Some((field, term)) = self.term
-            && let Some(postings) = part.postings(field, term)
+            && let Some(postings) = part.postings(field, term)?
             && let Some(visibility) =
                 TermHiddenDocs::take(part, (field, term), &postings, view, self.cache)?
         {
@@ -115,7 +115,7 @@ impl<'a> CachingMatcher<'a> {
             return Ok(entry.docs.visible(view).into());
         }
         let filter = part.filter(&self.query)?;
-        if self.may_count && is_worth_counting(&filter, view) {
+        if self.may_count && is_worth_counting(&filter, view)? {
             return count(filter, view, part.deadline).map(LazyDocSet::counted);
         }
         let Some((query_key, _)) = query_key else {
@@ -155,7 +155,9 @@ fn split<'a>(query: &'a Query, views: &[View]) -> Option<((FieldId, &'a str), Qu
     let terms = clauses.iter().enumerate().filter_map(|(place, clause)| {
         let Query::Word { field, word: term, .. } = clause else { return None };
         let dictionary = largest.terms(*field);
-        Some((dictionary.doc_count(dictionary.find(term)?), place, (*field, term.as_str())))
+        // Any term will do, so one that cannot be read is left for the search itself to fail on.
+        let docs = dictionary.doc_count(dictionary.find(term).ok()??).ok()?;
+        Some((docs, place, (*field, term.as_str())))
     });
     let (_, place, term) = terms.max()?;
     let mut should = clauses.clone();

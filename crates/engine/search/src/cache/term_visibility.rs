@@ -33,7 +33,7 @@ pub(crate) fn visible_docs(
     view: &View,
     cache: IndexCacheHandle,
 ) -> Result<u64> {
-    let Some(postings) = part.postings(field, term) else { return Ok(0) };
+    let Some(postings) = part.postings(field, term)? else { return Ok(0) };
     if view.count() == u64::from(part.reader.len()) {
         return Ok(postings.len().into());
     }

@@ -125,8 +125,8 @@ impl<'a> TopHitsCollector<'a> {
         let query = &self.request.query;
         let sort_keys = self.sort_keys();
         let sort = |all: PartMatches, depth| {
-            let columns = sort_keys.filter_map(|key| SortColumn::open(key, all.part));
-            let mut top = TopK::new(depth, columns.collect(), None, None);
+            let columns = sort_keys.filter_map(|key| SortColumn::open(key, all.part).transpose());
+            let mut top = TopK::new(depth, columns.collect::<Result<_>>()?, None, None);
             offer_by_field(&mut top, all, query)?;
             Ok(top.finish()?.iter().map(|entry| entry.doc).collect())
         };
@@ -213,7 +213,7 @@ impl<'a> TopHitsCollector<'a> {
         let is_enough = |collector: &Self| collector.min_score() > Some(tier.runner_up);
         let mut estimate = f64::from(part.reader.len());
         for clause in &tier.clauses {
-            estimate *= part.filter(clause)?.selectivity(part.reader.len());
+            estimate *= part.filter(clause)?.selectivity(part.reader.len())?;
         }
         if estimate < self.k as f64 && !is_enough(self) {
             return Ok(false);
@@ -250,12 +250,14 @@ impl<'a> TopHitsCollector<'a> {
         let has_column = |key: &&SortKey| constant_score.is_none() || !is_score(key);
         let columns = self.sort_keys().filter(has_column);
         let open = |key| {
-            SortColumn::open(key, part).unwrap_or_else(|| SortColumn::of_scores(key, scores()))
+            SortColumn::open(key, part)?.map_or_else(|| SortColumn::of_scores(key, scores()), Ok)
         };
-        let columns: Vec<_> = columns.map(open).collect();
+        let columns: Vec<_> = columns.map(open).collect::<Result<_>>()?;
         let boundary = |values, side| self.boundary(values, side, &columns, constant_score);
-        let after = self.after.as_deref().map(|values| boundary(values, Ordering::Greater));
-        let threshold = self.threshold.as_deref().map(|values| boundary(values, Ordering::Less));
+        let after =
+            self.after.as_deref().map(|values| boundary(values, Ordering::Greater)).transpose()?;
+        let threshold =
+            self.threshold.as_deref().map(|values| boundary(values, Ordering::Less)).transpose()?;
         let mut top = TopK::new(self.k, columns, after, threshold);
 
         let is_by_score = constant_score.is_none() && begins_with_best_score(self.sort);
@@ -316,23 +318,23 @@ impl<'a> TopHitsCollector<'a> {
         side: Ordering,
         columns: &[SortColumn],
         constant_score: Option<f32>,
-    ) -> SortBoundary<'v> {
+    ) -> Result<SortBoundary<'v>> {
         let mut keys = SmallVec::new();
         for (sort_key, value) in self.sort_keys().zip(values) {
             let Some(score) = constant_score.filter(|_| is_score(sort_key)) else {
-                keys.push((columns[keys.len()].key_of(value), value.borrowed()));
+                keys.push((columns[keys.len()].key_of(value)?, value.borrowed()));
                 continue;
             };
             // Any other score decides for all the docs that tie on the keys before it.
             let order = SortValue::of_score(score).cmp(value);
             let order = if sort_key.descending { order.reverse() } else { order };
             if order.is_ne() {
-                return SortBoundary { keys, is_inclusive: order == side };
+                return Ok(SortBoundary { keys, is_inclusive: order == side });
             }
         }
         // A doc that ties with `search_after` is on an earlier page. One that ties with the
         // threshold has the same primary key, and the root chooses between the two.
-        SortBoundary { keys, is_inclusive: side == Ordering::Less }
+        Ok(SortBoundary { keys, is_inclusive: side == Ordering::Less })
     }
 
     /// Keeps the best k hits and any that tie with the last, which becomes the threshold.

@@ -77,13 +77,13 @@ fn offer_by_zone(
     const FAN_OUT: u32 = ZoneMap::ZONES_PER_COARSE_ZONE;
     let PartMatches { view, part, docs: matches, count } = matches;
     let deadline = part.deadline;
-    let reach = matches.reach();
+    let reach = matches.reach()?;
     let range =
         reach.start.0 / NumericColumn::ZONE_DOCS..reach.end.0.div_ceil(NumericColumn::ZONE_DOCS);
     // Most zones of a clustered column are pruned a coarse zone at a time, and cost nothing.
     let has_coarse_zones = top.columns()[0].has_coarse_zones();
     let zones_read = range.len() as u64 / if has_coarse_zones { 8 } else { 1 };
-    let min_matches = match matches.known() {
+    let min_matches = match matches.known()? {
         Some(_) => MIN_MATCHES_TO_PRUNE.max(MIN_MATCHES_PER_ZONE * zones_read),
         // Pruning then saves finding them too.
         None => u64::from(!has_coarse_zones) * MIN_MATCHES_TO_PRUNE,
@@ -95,9 +95,9 @@ fn offer_by_zone(
     let mut coarse = Vec::new();
     if has_coarse_zones {
         let all = range.start / FAN_OUT..range.end.div_ceil(FAN_OUT);
-        coarse = top.zones(all.collect(), TopKGranularity::CoarseZones);
+        coarse = top.zones(all.collect(), TopKGranularity::CoarseZones)?;
     } else {
-        zones = top.zones(range.clone().collect(), TopKGranularity::Zones);
+        zones = top.zones(range.clone().collect(), TopKGranularity::Zones)?;
     }
     let zones_of =
         |coarse: u32| range.start.max(coarse * FAN_OUT)..range.end.min((coarse + 1) * FAN_OUT);
@@ -124,7 +124,7 @@ fn offer_by_zone(
         let opened = batch_size.div_ceil(zones_per_coarse_zone);
         let best = top.take_best_zones(&mut coarse, opened, TopKGranularity::CoarseZones)?;
         zones.extend(
-            top.zones(best.into_iter().flat_map(zones_of).collect(), TopKGranularity::Zones),
+            top.zones(best.into_iter().flat_map(zones_of).collect(), TopKGranularity::Zones)?,
         );
         top.prune_zones(&mut zones, TopKGranularity::Zones)?;
         let zones_left = zones.len() + FAN_OUT as usize * coarse.len();
@@ -209,7 +209,7 @@ fn docs_of_first_lists(
     let mut end = lists.len();
     while first_rank < end {
         let middle = first_rank.midpoint(end);
-        match *lists.keys(middle).end() < first_key {
+        match *lists.keys(middle)?.end() < first_key {
             true => first_rank = middle + 1,
             false => end = middle,
         }
@@ -226,13 +226,13 @@ fn docs_of_first_lists(
         // value.
         let mut covered = last_key;
         while ranks.end < lists.len() {
-            let key = *lists.keys(ranks.end).start();
+            let key = *lists.keys(ranks.end)?.start();
             if key > last_key || postings >= wanted_postings {
                 covered = last_key.min(key - 1);
                 break;
             }
             part.deadline.spend(POSTINGS_PER_TERM as usize)?;
-            postings += lists.doc_count(ranks.end);
+            postings += lists.doc_count(ranks.end)?;
             ranks.end += 1;
             if postings + POSTINGS_PER_TERM * ranks.len() as u64 > budget {
                 return Ok(None);
@@ -287,7 +287,7 @@ pub(super) fn offer_by_score(
 
     // If any term is enough to match, the view tells whether a term's doc is a match.
     let view = Some(view).filter(|_| request.post_filter.is_none() && is_union_of_terms(query));
-    let mut competitive = BlockMaxScorer::new(query, weights, part, matches.docs, view, count);
+    let mut competitive = BlockMaxScorer::new(query, weights, part, matches.docs, view, count)?;
     if is_first_page && top.min_score()?.is_none() {
         // Scoring a few likely hits first gives a high threshold to begin with.
         let mut likely = competitive.likely_hits()?;

@@ -128,11 +128,11 @@ impl<'a> LazyScores<'a> {
 
 impl<'a> SortColumn<'a> {
     /// The column of a field or of the primary key. The score has [another](Self::of_scores).
-    pub fn open(sort_key: &'a SortKey, part: QueryCompiler<'a>) -> Option<Self> {
+    pub fn open(sort_key: &'a SortKey, part: QueryCompiler<'a>) -> Result<Option<Self>> {
         let reader = part.reader;
         let mut missing = SortValue::Null;
         let (source, zone_map) = match &sort_key.by {
-            SortBy::Score => return None,
+            SortBy::Score => return Ok(None),
             SortBy::Id => (SortValueSource::PrimaryKeys(reader.keys()), reader.keys().zone_map()),
             SortBy::Field { values, largest } => {
                 missing = SortValue::of_scalar(values.missing.as_ref());
@@ -152,10 +152,10 @@ impl<'a> SortColumn<'a> {
                 }
             }
         };
-        Some(SortColumn::new(sort_key, source, zone_map, missing))
+        SortColumn::new(sort_key, source, zone_map, missing).map(Some)
     }
 
-    pub fn of_scores(sort_key: &'a SortKey, scores: LazyScores<'a>) -> Self {
+    pub fn of_scores(sort_key: &'a SortKey, scores: LazyScores<'a>) -> Result<Self> {
         SortColumn::new(sort_key, SortValueSource::Scores(scores), None, SortValue::Null)
     }
 
@@ -164,7 +164,7 @@ impl<'a> SortColumn<'a> {
         source: SortValueSource<'a>,
         zone_map: Option<ZoneMap<'a>>,
         missing: SortValue<'a>,
-    ) -> Self {
+    ) -> Result<Self> {
         let mut column = SortColumn {
             sort_key,
             source,
@@ -174,8 +174,8 @@ impl<'a> SortColumn<'a> {
             ordinals: Vec::new(),
             owners: Vec::new(),
         };
-        column.missing_key = column.key_of(&column.missing);
-        column
+        column.missing_key = column.key_of(&column.missing)?;
+        Ok(column)
     }
 
     /// Whether the keys are scores, which can be read only for ascending docs.
@@ -205,29 +205,31 @@ impl<'a> SortColumn<'a> {
                 keys.extend(scores.of(docs)?.iter().map(|&score| encoding.key_of_score(score)));
             }
             SortValueSource::PrimaryKeys(primary_keys) => {
-                primary_keys.gather_sort_keys(docs, keys);
+                primary_keys.gather_sort_keys(docs, keys)?;
                 encoding.apply(keys);
             }
             SortValueSource::Numbers { numbers, .. } => {
                 if numbers.is_narrow() {
-                    numbers.gather(docs, keys);
+                    numbers.gather(docs, keys)?;
                 } else {
                     keys.clear();
-                    keys.extend(docs.iter().map(|&doc| numbers.get(doc).map_or(0, saturate)));
+                    for &doc in docs {
+                        keys.push(numbers.get(doc)?.map_or(0, saturate));
+                    }
                 }
                 encoding.apply(keys);
                 if !numbers.is_full() {
                     for (key, &doc) in keys.iter_mut().zip(docs) {
-                        *key = if numbers.has(doc) { *key } else { missing_key };
+                        *key = if numbers.has(doc)? { *key } else { missing_key };
                     }
                 }
             }
             SortValueSource::Keywords { keywords, terms, by_largest, deadline } => {
-                let lengths = keywords.array_lengths(docs);
+                let lengths = keywords.array_lengths(docs)?;
                 let elements: usize = lengths.iter().flatten().map(|&len| len as usize).sum();
                 if keywords.is_array() && terms.is_sorted() && elements <= MAX_ELEMENTS_AT_ONCE {
                     deadline.spend(elements)?;
-                    keywords.gather_all(docs, &mut self.ordinals, Some(&mut self.owners));
+                    keywords.gather_all(docs, &mut self.ordinals, Some(&mut self.owners))?;
                     // NULL is the greatest ordinal, and stays so when the others are reversed.
                     let rank = |it: u32| if *by_largest { !it.wrapping_add(1) } else { it };
                     let mut chosen = vec![Ordinal::NULL; docs.len()];
@@ -241,10 +243,10 @@ impl<'a> SortColumn<'a> {
                     self.ordinals.clear();
                     for (&doc, len) in docs.iter().zip(lengths) {
                         deadline.spend(len as usize)?;
-                        self.ordinals.push(choose(keywords, terms, *by_largest, doc));
+                        self.ordinals.push(choose(keywords, terms, *by_largest, doc)?);
                     }
                 } else {
-                    keywords.gather(docs, &mut self.ordinals);
+                    keywords.gather(docs, &mut self.ordinals)?;
                 }
                 keys.resize(docs.len(), 0);
                 let pairs = keys.iter_mut().zip(&self.ordinals);
@@ -262,7 +264,7 @@ impl<'a> SortColumn<'a> {
                     for (key, &ordinal) in pairs {
                         *key = match ordinal {
                             Ordinal::NULL => missing_key,
-                            _ => encoding.key(abbreviate(terms.bytes(ordinal))),
+                            _ => encoding.key(terms.with_bytes(ordinal, abbreviate)?),
                         };
                     }
                 }
@@ -279,25 +281,27 @@ impl<'a> SortColumn<'a> {
         granularity: TopKGranularity,
         floor: i64,
         keys: &mut Vec<i64>,
-    ) {
+    ) -> Result<()> {
         let level = |map: ZoneMap<'a>| {
             if granularity == TopKGranularity::Zones { Some(map) } else { map.coarse() }
         };
         let Some(zone_map) = self.zone_map.and_then(level) else {
             keys.clear();
-            return keys.resize(zones.len(), floor);
+            keys.resize(zones.len(), floor);
+            return Ok(());
         };
-        let gather = |is_greatest, keys: &mut Vec<i64>| {
+        let gather = |is_greatest, keys: &mut Vec<i64>| -> Result<()> {
             match is_greatest {
                 true => zone_map.gather_greatest(zones, keys),
                 false => zone_map.gather_least(zones, keys),
-            }
+            }?;
             self.encoding().apply(keys);
+            Ok(())
         };
-        gather(self.sort_key.descending, keys);
+        gather(self.sort_key.descending, keys)?;
         if floor > i64::MIN {
             let mut lasts = Vec::new();
-            gather(!self.sort_key.descending, &mut lasts);
+            gather(!self.sort_key.descending, &mut lasts)?;
             for (key, last) in keys.iter_mut().zip(lasts) {
                 *key = if last < floor { i64::MAX } else { floor.max(*key) };
             }
@@ -306,6 +310,7 @@ impl<'a> SortColumn<'a> {
         if zone_map.has_nulls() && self.missing_key >= floor {
             keys.iter_mut().for_each(|key| *key = self.missing_key.min(*key));
         }
+        Ok(())
     }
 
     /// The column's terms or bands, if it has them and they are in order.
@@ -384,9 +389,9 @@ impl<'a> SortColumn<'a> {
     }
 
     /// The key that a doc with this value would have. No doc of the part needs to have the value.
-    pub fn key_of(&self, value: &SortValue) -> i64 {
+    pub fn key_of(&self, value: &SortValue) -> Result<i64> {
         let encoding = self.encoding();
-        match (value, &self.source) {
+        Ok(match (value, &self.source) {
             (SortValue::Null, _) if self.sort_key.nulls == Nulls::First => i64::MIN,
             (SortValue::Null, _) => i64::MAX,
             (&SortValue::Number(number), _) => encoding.key(saturate(number)),
@@ -396,10 +401,10 @@ impl<'a> SortColumn<'a> {
             (SortValue::Text(text), SortValueSource::Keywords { terms, .. })
                 if terms.is_sorted() =>
             {
-                let next = terms.count_before(text).unwrap_or_default();
+                let next = terms.count_before(text)?.unwrap_or_default();
                 let next_key = encoding.key(next.into());
-                if next < terms.len() && terms.bytes(Ordinal(next)) == &text[..] {
-                    return next_key;
+                if next < terms.len() && terms.bytes(Ordinal(next))? == &text[..] {
+                    return Ok(next_key);
                 }
                 // The text lies in the gap before the next term. So may the `missing` value, which
                 // then takes the middle one of the gap's three keys.
@@ -407,7 +412,7 @@ impl<'a> SortColumn<'a> {
                 next_key + if self.sort_key.descending { steps_before } else { -steps_before }
             }
             (SortValue::Text(text), _) => encoding.key(abbreviate(text)),
-        }
+        })
     }
 
     /// Whether all docs with this key have the same value.
@@ -425,10 +430,10 @@ impl<'a> SortColumn<'a> {
     }
 
     /// The doc's value. Scores are not read one at a time, so they must not be asked for here.
-    pub fn value(&self, doc: Doc) -> SortValue<'a> {
+    pub fn value(&self, doc: Doc) -> Result<SortValue<'a>> {
         let value = match &self.source {
             SortValueSource::Scores(_) => unreachable!("the key of a score is always exact"),
-            SortValueSource::Numbers { numbers, is_double } => numbers.get(doc).map(|number| {
+            SortValueSource::Numbers { numbers, is_double } => numbers.get(doc)?.map(|number| {
                 SortValue::Number(if *is_double && number == NEGATIVE_ZERO.into() {
                     0
                 } else {
@@ -436,15 +441,16 @@ impl<'a> SortColumn<'a> {
                 })
             }),
             SortValueSource::Keywords { keywords, terms, by_largest, .. } => {
-                let ordinal = choose(keywords, terms, *by_largest, doc);
-                (ordinal != Ordinal::NULL).then(|| SortValue::Text(terms.bytes(ordinal).into()))
+                let ordinal = choose(keywords, terms, *by_largest, doc)?;
+                let text = (ordinal != Ordinal::NULL).then(|| terms.bytes(ordinal)).transpose()?;
+                text.map(|text| SortValue::Text(text.into()))
             }
-            SortValueSource::PrimaryKeys(keys) => Some(match keys.get(doc) {
+            SortValueSource::PrimaryKeys(keys) => Some(match keys.get(doc)? {
                 KeyRef::Int(key) => SortValue::Number(key.into()),
                 KeyRef::Text(key) => SortValue::Text(key.into()),
             }),
         };
-        value.unwrap_or_else(|| self.missing.clone())
+        Ok(value.unwrap_or_else(|| self.missing.clone()))
     }
 
     /// The order of two values that have the same inexact key, so that neither is NULL.
@@ -484,24 +490,24 @@ impl SortedPostingLists<'_> {
     }
 
     /// The keys of a list's values.
-    pub fn keys(&self, rank: usize) -> RangeInclusive<i64> {
+    pub fn keys(&self, rank: usize) -> Result<RangeInclusive<i64>> {
         let place = self.place(rank);
         let ends = match &self.lists {
             PostingLists::Terms(_) => [place as i64; 2],
             PostingLists::Bands(bands) => {
-                <[_; 2]>::from(bands.bounds(place).into_inner()).map(saturate)
+                <[_; 2]>::from(bands.bounds(place)?.into_inner()).map(saturate)
             }
         };
         let [a, b] = ends.map(|number| self.encoding.key(number));
-        a.min(b)..=a.max(b)
+        Ok(a.min(b)..=a.max(b))
     }
 
-    pub fn doc_count(&self, rank: usize) -> u64 {
+    pub fn doc_count(&self, rank: usize) -> Result<u64> {
         let place = self.place(rank);
-        match &self.lists {
-            PostingLists::Terms(terms) => terms.doc_count(Ordinal(place as u32)).into(),
-            PostingLists::Bands(bands) => bands.doc_count(place..place + 1),
-        }
+        Ok(match &self.lists {
+            PostingLists::Terms(terms) => terms.doc_count(Ordinal(place as u32))?.into(),
+            PostingLists::Bands(bands) => bands.doc_count(place..place + 1)?,
+        })
     }
 
     /// The union of the lists with these ranks. `postings` is their total length.
@@ -548,8 +554,15 @@ pub(super) fn ordered_keys(
     // Reading a column at a time lets the cache misses of different docs overlap.
     let mut values = Vec::with_capacity(docs.len());
     for sort_key in sort.iter().chain([BY_PRIMARY_KEY]) {
-        match SortColumn::open(sort_key, part) {
-            Some(column) => values.extend(docs.iter().map(|&doc| column.value(doc))),
+        match SortColumn::open(sort_key, part)? {
+            Some(column) => {
+                if column.is_primary_key() {
+                    part.reader.prefetch_rows([].iter(), docs)?;
+                }
+                for &doc in docs {
+                    values.push(column.value(doc)?);
+                }
+            }
             None => values.extend(scores.iter().map(|&score| SortValue::of_score(score))),
         }
         for (ordered_key, value) in ordered_keys.iter_mut().zip(values.drain(..)) {
@@ -610,18 +623,24 @@ fn saturate(number: i128) -> i64 {
 
 /// The keyword that a doc is sorted by, or [`Ordinal::NULL`] if it has none.
 #[inline]
-fn choose(keywords: &KeywordColumn, terms: &TermDictionary, by_largest: bool, doc: Doc) -> Ordinal {
-    let is_larger = |a: Ordinal, b: Ordinal| match terms.is_sorted() {
-        true => a > b,
-        false => terms.bytes(a) > terms.bytes(b),
-    };
+fn choose(
+    keywords: &KeywordColumn,
+    terms: &TermDictionary,
+    by_largest: bool,
+    doc: Doc,
+) -> Result<Ordinal> {
     let mut chosen = Ordinal::NULL;
     keywords.each(doc, |ordinal| {
-        if chosen == Ordinal::NULL || is_larger(ordinal, chosen) == by_largest {
+        let is_larger = || match terms.is_sorted() {
+            true => Ok(ordinal > chosen),
+            false => Ok(terms.bytes(ordinal)? > terms.bytes(chosen)?),
+        };
+        if chosen == Ordinal::NULL || is_larger()? == by_largest {
             chosen = ordinal;
         }
-    });
-    chosen
+        Ok(())
+    })?;
+    Ok(chosen)
 }
 
 impl<'a> SortValue<'a> {

@@ -2,7 +2,7 @@
 
 use snapdex_query::iso_8601;
 use snapdex_schema::{ColumnId, FieldType, Mapping, Result, Value};
-use snapdex_segment::{BorrowedValue, Doc, FieldValueReader, PartReader};
+use snapdex_segment::{BorrowedValue, Doc, PartReader, ReadError};
 
 use crate::deadline::Deadline;
 use crate::json_writer::{JsonWriter, double_text, is_plain, number_text};
@@ -30,9 +30,7 @@ pub(super) fn write_sources(
     let mut size_bytes = 32 * columns.len();
     for (docs, hits) in docs.chunks(ROWS_PER_PREFETCH).zip(hits.chunks_mut(ROWS_PER_PREFETCH)) {
         deadline.spend(64 * docs.len())?;
-        for link in 0..FieldValueReader::LINKS {
-            columns.iter().for_each(|(.., cells)| cells.prefetch(docs, link));
-        }
+        reader.prefetch_rows(columns.iter().map(|(.., cells)| cells), docs)?;
         for (&doc, hit) in docs.iter().zip(hits) {
             let mut json = JsonWriter::with_capacity(size_bytes);
             json.object(|json| {
@@ -41,9 +39,10 @@ pub(super) fn write_sources(
                         true => json.plain_name(name),
                         false => json.name(name),
                     };
-                    write_cell(json, cells.get(doc, &mut buffer), *kind);
+                    write_cell(json, cells.get(doc, &mut buffer)?, *kind)?;
                 }
-            });
+                Ok::<_, ReadError>(())
+            })?;
             hit.source = json.finish();
             deadline.spend_bytes(hit.source.len())?;
             size_bytes = hit.source.len() + hit.source.len() / 2;
@@ -54,18 +53,21 @@ pub(super) fn write_sources(
 
 fn write_cell(
     json: &mut JsonWriter,
-    cell: BorrowedValue<impl Iterator<Item = Option<impl AsRef<str>>>>,
+    cell: BorrowedValue<impl Iterator<Item = Result<Option<impl AsRef<str>>, ReadError>>>,
     field: FieldType,
-) {
+) -> Result<(), ReadError> {
     match cell {
         BorrowedValue::Text(text) if field == FieldType::Source => json.text(&text),
         BorrowedValue::Text(text) => json.string(&text),
         BorrowedValue::Array(texts) => json.array(|json| {
-            texts.for_each(|text| match text {
-                Some(text) => json.string(text.as_ref()),
-                None => json.text("null"),
-            });
-        }),
+            for text in texts {
+                match text? {
+                    Some(text) => json.string(text.as_ref()),
+                    None => json.text("null"),
+                }
+            }
+            Ok::<_, ReadError>(())
+        })?,
         BorrowedValue::Plain(Value::Bool(flag)) => json.text(if flag { "true" } else { "false" }),
         BorrowedValue::Plain(Value::Int(number)) => json.integer(number),
         BorrowedValue::Plain(Value::Double(double)) => json.number(&double_text(double)),
@@ -73,4 +75,5 @@ fn write_cell(
         BorrowedValue::Plain(Value::Date(micros)) => json.string(&iso_8601(micros)),
         BorrowedValue::Plain(_) => json.text("null"),
     }
+    Ok(())
 }

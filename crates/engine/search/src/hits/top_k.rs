@@ -191,10 +191,14 @@ impl<'a> TopK<'a> {
 
     /// The zones among `zones` that may contain a hit, each with a lower bound on its keys in the
     /// first column.
-    pub fn zones(&mut self, zones: Vec<u32>, granularity: TopKGranularity) -> Vec<TopKEntry> {
+    pub fn zones(
+        &mut self,
+        zones: Vec<u32>,
+        granularity: TopKGranularity,
+    ) -> Result<Vec<TopKEntry>> {
         let SortColumns { list, keys, .. } = &mut self.columns;
         let floor = first_key(&self.after).unwrap_or(i64::MIN);
-        list[0].zone_keys(&zones, granularity, floor, keys);
+        list[0].zone_keys(&zones, granularity, floor, keys)?;
 
         // When a page ends among many ties, the next column shows which zones have none left.
         if let Some([_, (second_floor, _), ..]) = self.after.as_ref().map(|after| &after.keys[..])
@@ -202,7 +206,7 @@ impl<'a> TopK<'a> {
             && !list[1].may_have_max_key()
         {
             let mut seconds = Vec::new();
-            list[1].zone_keys(&zones, granularity, *second_floor, &mut seconds);
+            list[1].zone_keys(&zones, granularity, *second_floor, &mut seconds)?;
             for (key, second) in keys.iter_mut().zip(seconds) {
                 *key = key.saturating_add(i64::from(*key == floor && second == i64::MAX));
             }
@@ -219,7 +223,7 @@ impl<'a> TopK<'a> {
             kept += usize::from(key <= last);
         }
         entries.truncate(kept);
-        entries
+        Ok(entries)
     }
 
     /// A filter that every hit passes, if no first key is below `floor`.
@@ -349,7 +353,7 @@ impl<'a> SortColumns<'a> {
             if level > 0 {
                 self.load_keys(level, &mut entries[decided..], granularity)?;
             }
-            decided = split(entries, decided, side, |entry| entry.key.cmp(key));
+            decided = split(entries, decided, side, |entry| Ok(entry.key.cmp(key)))?;
             decided_by_first = decided_by_first.min(decided);
             let column = &self.list[level];
             if decided == entries.len() {
@@ -360,8 +364,9 @@ impl<'a> SortColumns<'a> {
                 keeps_ties = true;
                 break;
             }
-            decided =
-                split(entries, decided, side, |it| column.compare(&column.value(it.doc), value));
+            decided = split(entries, decided, side, |it| {
+                Ok(column.compare(&column.value(it.doc)?, value))
+            })?;
         }
         if !keeps_ties {
             entries.truncate(decided);
@@ -400,11 +405,16 @@ impl<'a> SortColumns<'a> {
             if column.is_exact(key) {
                 boundary.keys.push((key, SortValue::Null));
             } else if granularity == TopKGranularity::Docs {
-                let value = |entry: &TopKEntry| column.value(entry.doc);
-                tied = ties_of_nth(entries, tied, count - 1, |a, b| {
-                    column.compare(&value(a), &value(b))
+                let (start, entries) = (tied.start, &mut entries[tied]);
+                let values = entries.iter().map(|&entry| Ok((entry, column.value(entry.doc)?)));
+                let mut values = values.collect::<Result<Vec<_>>>()?;
+                let nth = count - 1 - start;
+                let ties = ties_of_nth(&mut values, 0..entries.len(), nth, |a, b| {
+                    column.compare(&a.1, &b.1)
                 });
-                boundary.keys.push((key, value(&entries[count - 1])));
+                entries.iter_mut().zip(&values).for_each(|(entry, value)| *entry = value.0);
+                tied = start + ties.start..start + ties.end;
+                boundary.keys.push((key, values.swap_remove(nth).1));
             } else {
                 boundary.keys.push((key, SortValue::Null));
                 break;
@@ -434,7 +444,7 @@ impl<'a> SortColumns<'a> {
         match granularity {
             TopKGranularity::Docs => column.keys(&self.docs, &mut self.keys)?,
             TopKGranularity::Zones | TopKGranularity::CoarseZones => {
-                column.zone_keys(cast_slice(&self.docs), granularity, i64::MIN, &mut self.keys)
+                column.zone_keys(cast_slice(&self.docs), granularity, i64::MIN, &mut self.keys)?
             }
         }
         entries.iter_mut().zip(&self.keys).for_each(|(entry, &key)| entry.key = key);
@@ -449,13 +459,13 @@ fn split(
     entries: &mut Vec<TopKEntry>,
     start: usize,
     side: Ordering,
-    compare: impl Fn(&TopKEntry) -> Ordering,
-) -> usize {
+    compare: impl Fn(&TopKEntry) -> Result<Ordering>,
+) -> Result<usize> {
     let mut ties_start = start;
     let mut end = start;
     for at in start..entries.len() {
         let entry = entries[at];
-        let order = compare(&entry);
+        let order = compare(&entry)?;
         entries[end] = entry;
         if order == side {
             entries.swap(ties_start, end);
@@ -464,18 +474,19 @@ fn split(
         end += usize::from(order != side.reverse());
     }
     entries.truncate(end);
-    ties_start
+    Ok(ties_start)
 }
 
 /// Partitions a `range` of the entries in three around the one that belongs at `nth`, and returns
 /// the range of those that tie with it.
-fn ties_of_nth(
-    entries: &mut [TopKEntry],
+fn ties_of_nth<T: Clone>(
+    entries: &mut [T],
     range: Range<usize>,
     nth: usize,
-    compare: impl Fn(&TopKEntry, &TopKEntry) -> Ordering,
+    compare: impl Fn(&T, &T) -> Ordering,
 ) -> Range<usize> {
-    let pivot = *entries[range.clone()].select_nth_unstable_by(nth - range.start, &compare).1;
+    let pivot =
+        entries[range.clone()].select_nth_unstable_by(nth - range.start, &compare).1.clone();
     let mut ties = nth..nth + 1;
     for at in (range.start..nth).rev() {
         if compare(&entries[at], &pivot).is_eq() {

@@ -57,11 +57,11 @@ impl<'a> QueryCompiler<'a> {
             Query::Exists(field) => self.exists(*field),
             Query::Ids(keys) => self.keys(keys)?,
             Query::Word { field, word: term, .. } => {
-                self.term_cursor(*field, term).map_or(Filter::None, Filter::Term)
+                self.term_cursor(*field, term)?.map_or(Filter::None, Filter::Term)
             }
             Query::Phrase { field, words: terms, .. } => {
                 self.deadline.spend(64 * terms.len())?;
-                let Some(phrase) = self.phrase(*field, terms) else { return Ok(Filter::None) };
+                let Some(phrase) = self.phrase(*field, terms)? else { return Ok(Filter::None) };
                 let terms = phrase.approximation().map(|cursor| Filter::Term(Box::new(cursor)));
                 let mut clauses = Vec::from_iter(terms);
                 clauses.push(Filter::Phrase(phrase));
@@ -77,18 +77,25 @@ impl<'a> QueryCompiler<'a> {
     }
 
     /// A term's postings, if the part has any.
-    pub fn postings(self, field: FieldId, term: &str) -> Option<Postings<'a>> {
-        let ordinal =
-            self.term_states.unwrap_or(&TermStates::default()).find(self.reader, field, term)?;
-        Some(self.reader.terms(field).postings(ordinal))
+    pub fn postings(self, field: FieldId, term: &str) -> Result<Option<Postings<'a>>> {
+        let none = TermStates::default();
+        let Some(ordinal) = self.term_states.unwrap_or(&none).find(self.reader, field, term)?
+        else {
+            return Ok(None);
+        };
+        Ok(Some(self.reader.terms(field).postings(ordinal)?))
     }
 
-    pub fn term_cursor(self, field: FieldId, term: &str) -> Option<Box<PostingsCursor<'a>>> {
-        self.postings(field, term).map(|postings| Box::new(PostingsCursor::new(postings)))
+    pub fn term_cursor(
+        self,
+        field: FieldId,
+        term: &str,
+    ) -> Result<Option<Box<PostingsCursor<'a>>>> {
+        Ok(self.postings(field, term)?.map(|postings| Box::new(PostingsCursor::new(postings))))
     }
 
     /// `None` if the part lacks one of the terms.
-    pub fn phrase(self, field: FieldId, terms: &[String]) -> Option<PhraseMatcher<'a>> {
+    pub fn phrase(self, field: FieldId, terms: &[String]) -> Result<Option<PhraseMatcher<'a>>> {
         PhraseMatcher::new(terms, |term| self.postings(field, term))
     }
 
@@ -121,7 +128,7 @@ impl<'a> QueryCompiler<'a> {
         let mut found = Vec::new();
         for text in values.iter().filter_map(text_of) {
             self.deadline.spend(LOOKUP_WORK)?;
-            found.extend(terms.find(text));
+            found.extend(terms.find(text)?);
         }
         self.ordinals(field, found)
     }
@@ -154,8 +161,8 @@ impl<'a> QueryCompiler<'a> {
         let mut docs = DocSet::new(self.reader.len());
         for keys in keys.chunks(KEYS_PER_BATCH) {
             self.deadline.spend(LOOKUP_WORK * keys.len())?;
-            keys.iter().for_each(|key| self.reader.prefetch(key));
-            keys.iter().for_each(|key| self.reader.find(key, |doc| docs.extend(&[doc])));
+            self.reader.prefetch_keys(keys.iter())?;
+            keys.iter().try_for_each(|key| self.reader.find(key, |doc| docs.extend(&[doc])))?;
         }
         docs.sort();
         Ok(Filter::set(docs))
@@ -184,7 +191,7 @@ impl<'a> QueryCompiler<'a> {
         let terms = self.reader.terms(field);
         Ok(match ordinals[..] {
             [] => Filter::None,
-            [only] => Filter::Term(Box::new(PostingsCursor::new(terms.postings(only)))),
+            [only] => Filter::Term(Box::new(PostingsCursor::new(terms.postings(only)?))),
             // Text has no column to check a doc on.
             _ if self.mapping.field(field).kind == FieldType::Text => {
                 let docs = ordinals.len() as u64;
@@ -208,7 +215,9 @@ impl<'a> QueryCompiler<'a> {
     /// The sum of some terms' doc counts.
     fn doc_count(self, field: FieldId, ordinals: &[Ordinal]) -> Result<u64> {
         let terms = self.reader.terms(field);
-        let count = |&ordinal| self.deadline.spend(1).map(|()| u64::from(terms.doc_count(ordinal)));
+        let count = |&ordinal| {
+            self.deadline.spend(1).and_then(|()| Ok(u64::from(terms.doc_count(ordinal)?)))
+        };
         ordinals.iter().map(count).sum()
     }
 

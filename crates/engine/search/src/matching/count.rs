@@ -23,35 +23,38 @@ const MAX_SPARSENESS: u64 = 64;
 const MIN_SPARSENESS_OF_OTHERS: u64 = 8;
 
 /// Whether [`count`] is much cheaper than finding the matches.
-pub(crate) fn is_worth_counting(filter: &Filter, view: &View) -> bool {
+pub(crate) fn is_worth_counting(filter: &Filter, view: &View) -> Result<bool> {
     let part_docs = view.part().len();
     let min_matches = u64::from(part_docs) / MAX_SPARSENESS;
-    match filter {
+    Ok(match filter {
         Filter::All => true,
         // Docs that lie side by side are found at once.
         Filter::Term(cursor) => {
             cursor.len() >= min_matches && PostingsCursor::new(cursor.restart()).as_run().is_none()
         }
-        Filter::Range(range) => range.lookup().is_some_and(|lookup| {
-            let hidden = u64::from(part_docs) - view.count();
-            lookup.inside_docs() >= min_matches
-                && hidden * COST_TO_READ_VALUE <= lookup.cost(part_docs, &(Doc(0)..Doc(part_docs)))
-        }),
+        Filter::Range(range) => match range.lookup()? {
+            Some(lookup) if lookup.inside_docs() >= min_matches => {
+                let hidden = u64::from(part_docs) - view.count();
+                hidden * COST_TO_READ_VALUE <= lookup.cost(part_docs, &(Doc(0)..Doc(part_docs)))?
+            }
+            _ => false,
+        },
         Filter::Not(filter) => filter.cost() <= u64::from(part_docs) / 2,
-        Filter::AtLeast(1, clauses) => clauses.split_last().is_some_and(|(largest, others)| {
+        Filter::AtLeast(1, clauses) => {
+            let Some((largest, others)) = clauses.split_last() else { return Ok(false) };
             let others = others.iter().map(Filter::cost).fold(0, u64::saturating_add);
             others <= u64::from(part_docs) / MIN_SPARSENESS_OF_OTHERS
                 && matches!(largest, Filter::Range(_))
-                && is_worth_counting(largest, view)
-        }),
+                && is_worth_counting(largest, view)?
+        }
         _ => false,
-    }
+    })
 }
 
 /// How many visible docs match.
 pub(crate) fn count(filter: Filter, view: &View, deadline: &Deadline) -> Result<u64> {
     match filter {
-        _ if !is_worth_counting(&filter, view) => Ok(find(filter, view, deadline)?.len()),
+        _ if !is_worth_counting(&filter, view)? => Ok(find(filter, view, deadline)?.len()),
         Filter::Not(filter) => Ok(view.count() - count(*filter, view, deadline)?),
         Filter::AtLeast(_, mut clauses) => {
             let largest = clauses.pop().expect("a union has several clauses");
@@ -71,7 +74,7 @@ fn count_clause(filter: &Filter, view: &View, deadline: &Deadline) -> Result<u64
             Ok(view.count_among(cursor.restart()))
         }
         Filter::Range(range) => {
-            let lookup = range.lookup().expect("only a range with bands is worth counting");
+            let lookup = range.lookup()?.expect("only a range with bands is worth counting");
             let all = lookup.count(
                 view.part().len(),
                 |docs| range.filter.retain_unordered(docs),
@@ -79,7 +82,7 @@ fn count_clause(filter: &Filter, view: &View, deadline: &Deadline) -> Result<u64
             )?;
             let mut hidden = view.hidden();
             deadline.spend(hidden.len())?;
-            range.filter.retain(&mut hidden);
+            range.filter.retain(&mut hidden)?;
             Ok(all - hidden.len() as u64)
         }
         _ => unreachable!("no other clause is worth counting"),

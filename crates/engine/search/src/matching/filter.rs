@@ -112,23 +112,23 @@ impl<'a> Filter<'a> {
     }
 
     /// An estimate of the fraction of a part's docs that match, if the clauses are independent.
-    pub fn selectivity(&self, part_docs: u32) -> f64 {
+    pub fn selectivity(&self, part_docs: u32) -> Result<f64> {
         const UNKNOWN: f64 = 0.5;
         let fraction = |docs: u64| (docs as f64 / f64::from(part_docs)).min(1.0);
         let each = |clause: &Filter| clause.selectivity(part_docs);
-        match self {
+        Ok(match self {
             Filter::All => 1.0,
             Filter::None | Filter::Term(_) | Filter::Set(..) | Filter::Keywords(_) => {
                 fraction(self.cost())
             }
-            Filter::Range(range) => fraction(range.max_docs(part_docs)),
-            Filter::Not(filter) => 1.0 - each(filter),
-            Filter::And(clauses) => clauses.iter().map(each).product(),
+            Filter::Range(range) => fraction(range.max_docs(part_docs)?),
+            Filter::Not(filter) => 1.0 - each(filter)?,
+            Filter::And(clauses) => clauses.iter().map(each).product::<Result<_>>()?,
             Filter::AtLeast(least, clauses) => {
-                (clauses.iter().map(each).sum::<f64>() / *least as f64).min(1.0)
+                (clauses.iter().map(each).sum::<Result<f64>>()? / *least as f64).min(1.0)
             }
             _ => UNKNOWN,
-        }
+        })
     }
 
     /// Ranks filters by the work that they do for each doc.
@@ -166,10 +166,12 @@ impl<'a> Filter<'a> {
             Filter::Spans(spans) => spans.retain(docs, deadline)?,
             Filter::Set(set, _) => set.retain(docs),
             Filter::Keywords(set) => set.retain(docs, deadline)?,
-            Filter::Numbers(set) => set.retain(docs),
-            Filter::Range(range) => range.filter.retain(docs),
-            Filter::HasText(lengths) => Doc::retain(docs, |doc| lengths.has(doc)),
-            Filter::HasKeyword(lengths) => Doc::retain(docs, |doc| lengths.get(doc) > 0),
+            Filter::Numbers(set) => set.retain(docs)?,
+            Filter::Range(range) => range.filter.retain(docs)?,
+            Filter::HasText(lengths) => Doc::try_retain(docs, |doc| lengths.has(doc))?,
+            Filter::HasKeyword(lengths) => {
+                Doc::try_retain(docs, |doc| lengths.get(doc).map(|len| len > 0))?
+            }
             Filter::Not(filter) => {
                 let mut has_matched = vec![false; docs.len()];
                 filter.each_place(docs, |place| has_matched[place] = true, deadline)?;
@@ -208,10 +210,10 @@ impl<'a> Filter<'a> {
             Filter::Set(set, _) => set.mask(first, words),
             Filter::Range(range) if count * MAX_SPARSENESS_TO_MASK > window_docs => {
                 deadline.spend(4 * words.len())?;
-                range.filter.mask(first, words, scratch);
+                range.filter.mask(first, words, scratch)?;
             }
-            Filter::HasText(lengths) => lengths.mask_present(first, words),
-            Filter::HasKeyword(lengths) => lengths.mask_not_empty(first, words),
+            Filter::HasText(lengths) => lengths.mask_present(first, words)?,
+            Filter::HasKeyword(lengths) => lengths.mask_not_empty(first, words)?,
             Filter::Not(filter) => {
                 let mut matches = words.to_vec();
                 filter.mask(first, &mut matches, scratch, deadline)?;

@@ -44,13 +44,18 @@ impl<'a> LazyMatches<'a> {
     }
 
     /// Its docs, if no query has to be run for them.
-    pub fn known(&self) -> Option<&DocSet> {
-        self.found.get().or_else(|| self.among.filter(|_| self.queries.is_empty()).map(|it| &**it))
+    pub fn known(&self) -> Result<Option<&DocSet>> {
+        match self.found.get() {
+            Some(found) => Ok(Some(found)),
+            None => {
+                self.among.filter(|_| self.queries.is_empty()).map(LazyDocSet::listed).transpose()
+            }
+        }
     }
 
     /// All its docs.
     pub fn all(&self) -> Result<&DocSet> {
-        if let Some(docs) = self.known() {
+        if let Some(docs) = self.known()? {
             return Ok(docs);
         }
         let docs = self.passing(Filter::All)?;
@@ -60,20 +65,23 @@ impl<'a> LazyMatches<'a> {
     /// The subset that passes a filter.
     pub fn passing(&self, filter: Filter<'a>) -> Result<DocSet> {
         let QueryCompiler { reader, deadline, .. } = self.part;
-        if let Some(docs) = self.known() {
+        if let Some(docs) = self.known()? {
             return find_among(filter, docs, reader.len(), deadline);
         }
         let filter = Filter::and(vec![filter, self.filter()?]);
         match self.among {
-            Some(docs) => find_among(filter, docs, reader.len(), deadline),
+            Some(docs) => find_among(filter, docs.listed()?, reader.len(), deadline),
             None => find(filter, self.view, deadline),
         }
     }
 
     /// A range that holds all its docs.
-    pub fn reach(&self) -> Range<Doc> {
-        let docs = self.known().or(self.among.map(|docs| &**docs));
-        docs.map_or(Doc(0)..Doc(self.part.reader.len()), DocSet::reach)
+    pub fn reach(&self) -> Result<Range<Doc>> {
+        let docs = match self.known()? {
+            None => self.among.map(LazyDocSet::listed).transpose()?,
+            known => known,
+        };
+        Ok(docs.map_or(Doc(0)..Doc(self.part.reader.len()), DocSet::reach))
     }
 
     /// Visits its docs in some ascending zones, in blocks.
@@ -83,13 +91,13 @@ impl<'a> LazyMatches<'a> {
         mut each: impl FnMut(&[Doc]) -> Result<()>,
     ) -> Result<()> {
         let deadline = self.part.deadline;
-        let mut filter = if self.known().is_some() { Filter::All } else { self.filter()? };
+        let mut filter = if self.known()?.is_some() { Filter::All } else { self.filter()? };
         let mut docs = Vec::new();
         let mut scratch = Vec::new();
         let runs = zones.chunk_by(|zone, next| zone + 1 == *next);
         for run in runs.flat_map(|run| run.chunks(WINDOW_WORDS / ZONE_WORDS)) {
             let first = Doc(run[0] * NumericColumn::ZONE_DOCS);
-            if let Some(known) = self.known() {
+            if let Some(known) = self.known()? {
                 known.push_docs(
                     &mut docs,
                     first..Doc((run[run.len() - 1] + 1) * NumericColumn::ZONE_DOCS),
@@ -97,7 +105,7 @@ impl<'a> LazyMatches<'a> {
             } else {
                 let mut words = BitmapWindow::from_elem(u64::MAX, ZONE_WORDS * run.len());
                 match self.among {
-                    Some(among) => among.mask(first, &mut words),
+                    Some(among) => among.listed()?.mask(first, &mut words),
                     None => self.view.mask(first.index() / 64, &mut words),
                 }
                 filter.mask(first, &mut words, &mut scratch, deadline)?;

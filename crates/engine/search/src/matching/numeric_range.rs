@@ -16,7 +16,7 @@ use std::ops::{Range, RangeInclusive};
 
 use smallvec::SmallVec;
 use snapdex_schema::Result;
-use snapdex_segment::{ColumnSketch, Doc, DocBitmap, Postings, RangePostings};
+use snapdex_segment::{ColumnSketch, Doc, DocBitmap, Postings, RangePostings, ReadError};
 
 use crate::deadline::Deadline;
 use crate::doc_set::DocSet;
@@ -36,6 +36,8 @@ pub(crate) struct RangePostingsLookup<'a> {
     inside: SmallVec<[Range<usize>; 1]>,
     /// The other bands, whose docs must be checked on the column.
     crossing: SmallVec<[usize; 2]>,
+    inside_docs: u64,
+    crossing_docs: u64,
 }
 
 /// The bins that come closest to a run of bands.
@@ -48,37 +50,46 @@ struct NearestSketchBins<'a> {
 
 impl<'a> RangePostingsLookup<'a> {
     /// The ranges must ascend.
-    pub fn new(bands: RangePostings<'a>, ranges: &[RangeInclusive<i128>]) -> Self {
+    pub fn new(bands: RangePostings<'a>, ranges: &[RangeInclusive<i128>]) -> Result<Self> {
+        let (inside, crossing) = Default::default();
         let mut lookup =
-            RangePostingsLookup { bands, inside: SmallVec::new(), crossing: SmallVec::new() };
+            RangePostingsLookup { bands, inside, crossing, inside_docs: 0, crossing_docs: 0 };
         let mut first = 0;
         for range in ranges {
-            let run = bands.meeting_from(first, range);
+            let run = bands.meeting_from(first, range)?;
             first = run.start;
-            lookup.add(range, run);
+            lookup.add(range, run)?;
         }
-        lookup
+        Ok(lookup)
     }
 
     /// Adds a later range, given the run of bands that overlap it.
-    pub fn add(&mut self, range: &RangeInclusive<i128>, mut run: Range<usize>) {
-        if !run.is_empty() && !range.contains(self.bands.bounds(run.start).start()) {
+    pub fn add(&mut self, range: &RangeInclusive<i128>, mut run: Range<usize>) -> Result<()> {
+        let known = self.crossing.len();
+        if !run.is_empty() && !range.contains(self.bands.bounds(run.start)?.start()) {
             self.crossing.extend(run.next().filter(|band| self.crossing.last() != Some(band)));
         }
-        if !run.is_empty() && !range.contains(self.bands.bounds(run.end - 1).end()) {
+        if !run.is_empty() && !range.contains(self.bands.bounds(run.end - 1)?.end()) {
             self.crossing.extend(run.next_back());
         }
-        self.inside.extend(Some(run).filter(|run| !run.is_empty()));
+        for &band in &self.crossing[known..] {
+            self.crossing_docs += self.bands.doc_count(band..band + 1)?;
+        }
+        if !run.is_empty() {
+            self.inside_docs += self.bands.doc_count(run.clone())?;
+            self.inside.push(run);
+        }
+        Ok(())
     }
 
     /// How many docs are in the bands that lie inside a range.
     pub fn inside_docs(&self) -> u64 {
-        self.inside.iter().map(|run| self.bands.doc_count(run.clone())).sum()
+        self.inside_docs
     }
 
     /// How many docs are in the other bands.
     pub fn crossing_docs(&self) -> u64 {
-        self.crossing.iter().map(|&band| self.bands.doc_count(band..band + 1)).sum()
+        self.crossing_docs
     }
 
     pub fn has_sketch(&self) -> bool {
@@ -86,38 +97,41 @@ impl<'a> RangePostingsLookup<'a> {
     }
 
     /// What it costs to find the [`matches`](Self::matches) within some docs.
-    pub fn cost(&self, part_docs: u32, reach: &Range<Doc>) -> u64 {
-        let inside = match (self.nearest_bins(reach), &self.inside[..]) {
+    pub fn cost(&self, part_docs: u32, reach: &Range<Doc>) -> Result<u64> {
+        let inside = match (self.nearest_bins(reach)?, &self.inside[..]) {
             (Some((_, cost)), _) => cost,
             (None, [run]) if run.len() == 1 => self.inside_docs(),
             (None, _) => DocSet::union_cost(part_docs, self.inside_docs()),
         };
-        inside + self.crossing_docs() * (1 + COST_TO_READ_VALUE)
+        Ok(inside + self.crossing_docs() * (1 + COST_TO_READ_VALUE))
     }
 
     /// The bins to start from and what that costs, if it is less than reading the bands inside.
-    fn nearest_bins(&self, reach: &Range<Doc>) -> Option<(NearestSketchBins<'a>, u64)> {
-        let sketch = *self.bands.sketch()?;
-        let [run] = &self.inside[..] else { return None };
+    fn nearest_bins(&self, reach: &Range<Doc>) -> Result<Option<(NearestSketchBins<'a>, u64)>> {
+        let (Some(&sketch), [run]) = (self.bands.sketch(), &self.inside[..]) else {
+            return Ok(None);
+        };
         let sketch_cost = u64::from(reach.end.0 - reach.start.0) / SKETCH_DOCS_PER_COST;
         if sketch_cost >= self.inside_docs() {
-            return None;
+            return Ok(None);
         }
-        let between = |band: usize, bin| {
-            let edge = sketch.first_band(bin);
-            band.min(edge)..band.max(edge)
+        let between =
+            |band: usize, bin| sketch.first_band(bin).map(|edge| band.min(edge)..band.max(edge));
+        let nearest = |band| -> Result<usize> {
+            let mut next = 0;
+            while next < sketch.bins() && sketch.first_band(next)? < band {
+                next += 1;
+            }
+            let distance = |bin| self.bands.doc_count(between(band, bin)?);
+            Ok(if next > 0 && distance(next - 1)? < distance(next)? { next - 1 } else { next })
         };
-        let nearest = |band| {
-            let next = (0..sketch.bins()).take_while(|&bin| sketch.first_band(bin) < band).count();
-            let distance = |bin| self.bands.doc_count(between(band, bin));
-            if next > 0 && distance(next - 1) < distance(next) { next - 1 } else { next }
-        };
-        let bins = nearest(run.start)..nearest(run.end);
-        let differences = [between(run.start, bins.start), between(run.end, bins.end)];
-        let corrections: u64 = differences.iter().map(|it| self.bands.doc_count(it.clone())).sum();
+        let bins = nearest(run.start)?..nearest(run.end)?;
+        let differences = [between(run.start, bins.start)?, between(run.end, bins.end)?];
+        let corrections = differences.iter().map(|it| self.bands.doc_count(it.clone()));
+        let corrections = corrections.sum::<Result<u64, _>>()?;
         let cost = sketch_cost + corrections;
         let is_cheaper = !bins.is_empty() && cost < self.inside_docs();
-        is_cheaper.then_some((NearestSketchBins { sketch, bins, differences }, cost))
+        Ok(is_cheaper.then_some((NearestSketchBins { sketch, bins, differences }, cost)))
     }
 
     /// The matches, given a test that keeps those of some docs in any order. Outside `reach`, the
@@ -126,13 +140,13 @@ impl<'a> RangePostingsLookup<'a> {
         &self,
         part_docs: u32,
         reach: &Range<Doc>,
-        mut retain: impl FnMut(&mut Vec<Doc>),
+        mut retain: impl FnMut(&mut Vec<Doc>) -> Result<(), ReadError>,
         deadline: &Deadline,
     ) -> Result<DocSet> {
-        let mut matches = match self.nearest_bins(reach) {
+        let mut matches = match self.nearest_bins(reach)? {
             Some((NearestSketchBins { sketch, bins, differences }, cost)) => {
                 deadline.spend(cost as usize)?;
-                let mut bits = DocBitmap::of_bins(&sketch, bins, reach.clone());
+                let mut bits = DocBitmap::of_bins(&sketch, bins, reach.clone())?;
                 self.bands.each_chunk(differences.into_iter().flatten(), |piece| {
                     bits.toggle(piece);
                     deadline.spend(Postings::BLOCK_DOCS)
@@ -148,7 +162,7 @@ impl<'a> RangePostingsLookup<'a> {
             if *reach != (Doc(0)..Doc(part_docs)) {
                 Doc::retain(docs, |doc| reach.contains(&doc));
             }
-            retain(docs);
+            retain(docs)
         };
         self.each_crossing_match(part_docs, retain, |docs| matches.extend(docs), deadline)?;
         matches.sort();
@@ -159,7 +173,7 @@ impl<'a> RangePostingsLookup<'a> {
     pub fn count(
         &self,
         part_docs: u32,
-        retain: impl FnMut(&mut Vec<Doc>),
+        retain: impl FnMut(&mut Vec<Doc>) -> Result<(), ReadError>,
         deadline: &Deadline,
     ) -> Result<u64> {
         let mut count = self.inside_docs();
@@ -170,7 +184,7 @@ impl<'a> RangePostingsLookup<'a> {
     fn each_crossing_match(
         &self,
         part_docs: u32,
-        mut retain: impl FnMut(&mut Vec<Doc>),
+        mut retain: impl FnMut(&mut Vec<Doc>) -> Result<(), ReadError>,
         mut each: impl FnMut(&[Doc]),
         deadline: &Deadline,
     ) -> Result<()> {
@@ -181,7 +195,7 @@ impl<'a> RangePostingsLookup<'a> {
                 piece.push_to(&mut docs);
                 deadline.spend(Postings::BLOCK_DOCS)
             })?;
-            retain(&mut docs);
+            retain(&mut docs)?;
             each(&docs);
             return Ok(());
         }
@@ -190,7 +204,7 @@ impl<'a> RangePostingsLookup<'a> {
         let candidates = DocSet::of_bands(part_docs, self.crossing_docs(), crossing, deadline)?;
         candidates.each_block(deadline, |block| {
             block.clone_into(&mut docs);
-            retain(&mut docs);
+            retain(&mut docs)?;
             each(&docs);
             Ok(())
         })

@@ -44,27 +44,34 @@ struct KnuthMorrisPrattMatcher<'a> {
 
 impl<'a> PhraseMatcher<'a> {
     /// `None` if there are no terms, or if one of them has no postings.
-    pub fn new(phrase: &[String], postings: impl Fn(&str) -> Option<Postings<'a>>) -> Option<Self> {
+    pub fn new(
+        phrase: &[String],
+        postings: impl Fn(&str) -> Result<Option<Postings<'a>>>,
+    ) -> Result<Option<Self>> {
         let mut terms = Vec::new();
         let mut pattern = Vec::with_capacity(phrase.len());
         for (place, term) in phrase.iter().enumerate() {
             let first_place = phrase[..place].iter().position(|it| it == term).unwrap_or(place);
             if first_place == place {
-                terms.push((PostingsCursor::new(postings(term)?), place as u32));
+                let Some(postings) = postings(term)? else { return Ok(None) };
+                terms.push((PostingsCursor::new(postings), place as u32));
             }
             pattern.push(first_place as u32);
         }
-        terms.first()?;
+        if terms.is_empty() {
+            return Ok(None);
+        }
         let repeats = if pattern.len() - terms.len() > MAX_REPEATS_WITH_PASSES {
             Some(Box::new(KnuthMorrisPrattMatcher::new(&terms, pattern)))
         } else {
             for (place, _) in (0..).zip(pattern).filter(|(place, first)| place != first) {
-                terms.push((PostingsCursor::new(postings(&phrase[place as usize])?), place));
+                let Some(postings) = postings(&phrase[place as usize])? else { return Ok(None) };
+                terms.push((PostingsCursor::new(postings), place));
             }
             None
         };
         terms.sort_by_key(|(cursor, _)| cursor.len());
-        Some(PhraseMatcher { terms, starts: TermOccurrences::default(), repeats })
+        Ok(Some(PhraseMatcher { terms, starts: TermOccurrences::default(), repeats }))
     }
 
     /// New cursors for the terms that are worth testing before any positions are read: the two
@@ -106,10 +113,10 @@ impl<'a> PhraseMatcher<'a> {
         let Some(((rarest, own), others)) = self.terms.split_first_mut() else { return Ok(()) };
         rarest.postings.prefetch(docs);
         while !docs.is_empty() {
-            docs = rarest.occurrences(docs, STARTS_PER_PASS, &mut self.starts);
+            docs = rarest.occurrences(docs, STARTS_PER_PASS, &mut self.starts)?;
             deadline.spend(self.starts.docs.len())?;
             for (cursor, place) in &mut *others {
-                cursor.retain_beside(&mut self.starts, place.wrapping_sub(*own));
+                cursor.retain_beside(&mut self.starts, place.wrapping_sub(*own))?;
                 deadline.spend(self.starts.docs.len())?;
             }
             for starts in self.starts.docs.chunk_by(Doc::eq) {
@@ -155,7 +162,7 @@ impl<'a> KnuthMorrisPrattMatcher<'a> {
         let mut text = Vec::new();
         let mut found = TermOccurrences::default();
         for (cursor, name) in &mut self.terms {
-            cursor.occurrences(&[doc], usize::MAX, &mut found);
+            cursor.occurrences(&[doc], usize::MAX, &mut found)?;
             deadline.spend(Postings::BLOCK_DOCS + found.docs.len())?;
             text.extend(found.positions.iter().map(|&position| (position, *name)));
         }

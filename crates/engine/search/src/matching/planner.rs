@@ -72,7 +72,7 @@ fn find_in(
     deadline: &Deadline,
 ) -> Result<DocSet> {
     let mut reach = Doc(0)..Doc(part_docs);
-    let filter = narrow(filter, &mut reach);
+    let filter = narrow(filter, &mut reach)?;
     if reach.is_empty() || filter.cost() == 0 {
         return Ok(DocSet::new(part_docs));
     }
@@ -90,8 +90,8 @@ fn find_in(
 }
 
 /// Narrows `reach` by the required clauses, and takes out those that have nothing more to test.
-fn narrow<'a>(filter: Filter<'a>, reach: &mut Range<Doc>) -> Filter<'a> {
-    match filter {
+fn narrow<'a>(filter: Filter<'a>, reach: &mut Range<Doc>) -> Result<Filter<'a>> {
+    Ok(match filter {
         Filter::Term(mut cursor) => match cursor.as_run() {
             Some(run) => {
                 *reach = reach.start.max(run.start)..reach.end.min(run.end);
@@ -100,14 +100,14 @@ fn narrow<'a>(filter: Filter<'a>, reach: &mut Range<Doc>) -> Filter<'a> {
             None => Filter::Term(cursor),
         },
         Filter::Range(range) => {
-            *reach = range.filter.narrow(reach.clone());
+            *reach = range.filter.narrow(reach.clone())?;
             Filter::Range(range)
         }
-        Filter::And(clauses) => {
-            Filter::and(clauses.into_iter().map(|clause| narrow(clause, reach)).collect())
-        }
+        Filter::And(clauses) => Filter::and(
+            clauses.into_iter().map(|clause| narrow(clause, reach)).collect::<Result<_>>()?,
+        ),
         filter => filter,
-    }
+    })
 }
 
 /// A search of a range of docs.
@@ -143,20 +143,19 @@ impl DocRangeSearch<'_> {
             }
             Filter::Numbers(mut set) if asked >= MIN_DOCS_TO_TRY_BANDS => {
                 deadline.spend(64 * set.ranges.len())?;
-                let lookup = set.bands.map(|bands| RangePostingsLookup::new(bands, &set.ranges));
-                match lookup.filter(|lookup| lookup.cost(part_docs, reach) <= column_cost) {
-                    Some(lookup) => {
-                        let retain = |docs: &mut Vec<Doc>| set.retain(docs);
-                        Filter::set(lookup.matches(part_docs, reach, retain, deadline)?)
-                    }
-                    None => Filter::Numbers(set),
+                let Some(bands) = set.bands else { return Ok(Filter::Numbers(set)) };
+                let lookup = RangePostingsLookup::new(bands, &set.ranges)?;
+                if lookup.cost(part_docs, reach)? > column_cost {
+                    return Ok(Filter::Numbers(set));
                 }
+                let retain = |docs: &mut Vec<Doc>| set.retain(docs);
+                Filter::set(lookup.matches(part_docs, reach, retain, deadline)?)
             }
             Filter::Range(range) if asked >= MIN_DOCS_TO_TRY_BANDS => {
-                let Some(lookup) = range.lookup() else { return Ok(Filter::Range(range)) };
+                let Some(lookup) = range.lookup()? else { return Ok(Filter::Range(range)) };
                 // A column without a sketch is clustered, so its zone map decides most docs.
                 let docs_per_cost = if lookup.has_sketch() { 1 } else { SKETCH_DOCS_PER_COST };
-                if lookup.cost(part_docs, reach)
+                if lookup.cost(part_docs, reach)?
                     > column_cost.min(self.reach_docs() / docs_per_cost)
                 {
                     return Ok(Filter::Range(range));

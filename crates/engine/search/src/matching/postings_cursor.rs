@@ -4,7 +4,7 @@ use std::hint::select_unpredictable;
 use std::ops::Range;
 
 use snapdex_segment::{
-    Doc, Positions, Postings, and, count_through, equal_bits, set_bits, vectorised,
+    Doc, Positions, Postings, ReadError, and, count_through, equal_bits, set_bits, vectorised,
 };
 
 use crate::doc_set::BitmapWindow;
@@ -230,16 +230,19 @@ impl<'a> PostingsCursor<'a> {
     /// Decodes the positions in the first few of some docs. It returns how many docs that covers,
     /// which is 0 at the end of the list, and their positions unless none has the term.
     #[inline(always)]
-    fn next_stretch(&mut self, docs: &[Doc]) -> (usize, Option<BlockPositions<'_>>) {
+    fn next_stretch(
+        &mut self,
+        docs: &[Doc],
+    ) -> Result<(usize, Option<BlockPositions<'_>>), ReadError> {
         self.locate(docs);
         let mut places = &self.places[..];
         let is_present = |place: &&u8| **place != Postings::ABSENT;
         let Some((&first, &last)) =
             places.iter().find(is_present).zip(places.iter().rfind(is_present))
         else {
-            return (places.len(), None);
+            return Ok((places.len(), None));
         };
-        let block = self.postings.positions();
+        let block = self.postings.positions()?;
         let mut span = block.span(first).start..block.span(last).end;
         if span.len() > MAX_POSITIONS_AT_ONCE {
             let is_first = |place: &&u8| **place == first || !is_present(place);
@@ -247,7 +250,7 @@ impl<'a> PostingsCursor<'a> {
             span = block.span(first);
         }
         let decoded = block.decode(span.clone(), &mut self.positions);
-        (places.len(), Some(BlockPositions { places, block, decoded, first: span.start }))
+        Ok((places.len(), Some(BlockPositions { places, block, decoded, first: span.start })))
     }
 
     /// Replaces `found` with the term's occurrences in the first docs, and stops once it has about
@@ -257,28 +260,33 @@ impl<'a> PostingsCursor<'a> {
         mut docs: &'d [Doc],
         enough: usize,
         found: &mut TermOccurrences,
-    ) -> &'d [Doc] {
+    ) -> Result<&'d [Doc], ReadError> {
         let mut len = 0;
         vectorised(
             #[inline(always)]
             || {
                 while len < enough && !docs.is_empty() {
-                    let (covered, stretch) = self.next_stretch(docs);
+                    let (covered, stretch) = self.next_stretch(docs)?;
                     if let Some(stretch) = stretch {
                         len = stretch.write(docs, found, len);
                     }
                     docs = if covered == 0 { &[] } else { &docs[covered..] };
                 }
+                Ok(())
             },
-        );
+        )?;
         found.docs.truncate(len);
         found.positions.truncate(len);
-        docs
+        Ok(docs)
     }
 
     /// Keeps the occurrences of another term that have this term `distance` positions later. A
     /// distance that wraps around means earlier.
-    pub(super) fn retain_beside(&mut self, others: &mut TermOccurrences, distance: u32) {
+    pub(super) fn retain_beside(
+        &mut self,
+        others: &mut TermOccurrences,
+        distance: u32,
+    ) -> Result<(), ReadError> {
         let TermOccurrences { docs, positions } = others;
         self.postings.prefetch(docs);
         let mut found = vec![0; docs.len()];
@@ -287,21 +295,23 @@ impl<'a> PostingsCursor<'a> {
             #[inline(always)]
             || {
                 let mut first = 0;
-                while let (covered @ 1.., stretch) = self.next_stretch(&docs[first..]) {
+                while let (covered @ 1.., stretch) = self.next_stretch(&docs[first..])? {
                     let find = |it: BlockPositions| {
                         it.find(&positions[first..], distance, first as u32, &mut found[kept..])
                     };
                     kept += stretch.map_or(0, find);
                     first += covered;
                 }
+                Ok(())
             },
-        );
+        )?;
         for (to, &from) in found[..kept].iter().enumerate() {
             docs[to] = docs[from as usize];
             positions[to] = positions[from as usize];
         }
         others.docs.truncate(kept);
         others.positions.truncate(kept);
+        Ok(())
     }
 }
 

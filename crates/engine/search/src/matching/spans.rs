@@ -35,7 +35,7 @@ impl<'a> SpanMatcher<'a> {
         let mut terms = Vec::new();
         for name in names {
             part.deadline.spend(64)?;
-            if let Some(cursor) = part.term_cursor(field, name) {
+            if let Some(cursor) = part.term_cursor(field, name)? {
                 present.push(name);
                 terms.push((cursor, TermOccurrences::default()));
             }
@@ -90,7 +90,7 @@ impl<'a> SpanMatcher<'a> {
         let mut buffers = Buffers::default();
         for (docs, sums) in docs.chunks(DOCS_PER_BATCH).zip(sums.chunks_mut(DOCS_PER_BATCH)) {
             for (cursor, found) in &mut self.terms {
-                cursor.occurrences(docs, usize::MAX, found);
+                cursor.occurrences(docs, usize::MAX, found)?;
                 deadline.spend(docs.len() + found.docs.len())?;
             }
             for (&doc, sum) in docs.iter().zip(sums) {

@@ -4,7 +4,7 @@
 //! chain of cache misses, so it is looked up only once.
 
 use smallvec::SmallVec;
-use snapdex_schema::FieldId;
+use snapdex_schema::{FieldId, Result};
 use snapdex_segment::{Ordinal, Part, PartReader, TermDictionary};
 
 /// About how many lookups are made together.
@@ -32,7 +32,7 @@ impl<'a> TermStates<'a> {
     pub fn of_each<'p>(
         terms: &'a [(FieldId, &'a str)],
         parts: impl Iterator<Item = &'p Part>,
-    ) -> Vec<Self> {
+    ) -> Result<Vec<Self>> {
         let parts: Vec<_> = parts.collect();
         let at_once = LOOKUPS_PER_BATCH.div_ceil(terms.len().max(1));
         let mut all_term_states = Vec::with_capacity(parts.len());
@@ -41,19 +41,19 @@ impl<'a> TermStates<'a> {
             let sought = readers
                 .iter()
                 .flat_map(|reader| terms.iter().map(|&(field, term)| (reader.terms(field), term)));
-            let mut found = TermDictionary::find_all(&sought.collect::<Vec<_>>()).into_iter();
+            let mut found = TermDictionary::find_all(&sought.collect::<Vec<_>>())?.into_iter();
             let next =
                 |_| TermStates { terms, ordinals: found.by_ref().take(terms.len()).collect() };
             all_term_states.extend(parts.iter().map(next));
         }
-        all_term_states
+        Ok(all_term_states)
     }
 
     /// The ordinal of any term of the part.
-    pub fn find(&self, reader: &PartReader, field: FieldId, term: &str) -> Option<Ordinal> {
-        match self.terms.binary_search(&(field, term)) {
+    pub fn find(&self, reader: &PartReader, field: FieldId, term: &str) -> Result<Option<Ordinal>> {
+        Ok(match self.terms.binary_search(&(field, term)) {
             Ok(place) => self.ordinals[place],
-            Err(_) => reader.terms(field).find(term),
-        }
+            Err(_) => reader.terms(field).find(term)?,
+        })
     }
 }

@@ -9,8 +9,8 @@ use std::ops::{Range, RangeInclusive};
 use foldhash::HashSet;
 use snapdex_schema::Result;
 use snapdex_segment::{
-    Doc, KeywordColumn, NumericColumn, Ordinal, RangeFilter, RangePostings, TermDictionary,
-    bits_where, compact, vectorised,
+    Doc, KeywordColumn, NumericColumn, Ordinal, RangeFilter, RangePostings, ReadError,
+    TermDictionary, bits_where, compact, vectorised,
 };
 
 use super::numeric_range::RangePostingsLookup;
@@ -38,7 +38,7 @@ pub(crate) struct NumberRangeFilter<'a> {
     pub filter: RangeFilter<'a>,
     bands: Option<RangePostings<'a>>,
     /// The bands that overlap the range, once they have been needed.
-    overlapping: OnceCell<Range<usize>>,
+    overlapping: OnceCell<Result<Range<usize>, ReadError>>,
 }
 
 /// Matches docs whose number is in any of many ranges, most of which are single values.
@@ -62,8 +62,8 @@ struct NumberHashSet {
 impl KeywordSetFilter<'_> {
     pub fn retain(&self, docs: &mut Vec<Doc>, deadline: &Deadline) -> Result<()> {
         let mut ordinals = Vec::new();
-        let Some(lengths) = self.column.array_lengths(docs) else {
-            self.column.gather(docs, &mut ordinals);
+        let Some(lengths) = self.column.array_lengths(docs)? else {
+            self.column.gather(docs, &mut ordinals)?;
             compact(docs, &self.bits_of_members(&ordinals));
             return Ok(());
         };
@@ -79,7 +79,7 @@ impl KeywordSetFilter<'_> {
                 end += 1;
             }
             deadline.spend(elements)?;
-            self.column.gather_all(&docs[first..end], &mut ordinals, Some(&mut owners));
+            self.column.gather_all(&docs[first..end], &mut ordinals, Some(&mut owners))?;
             for (mut members, owners) in
                 self.bits_of_members(&ordinals).into_iter().zip(owners.chunks(64))
             {
@@ -123,21 +123,21 @@ impl<'a> NumberRangeFilter<'a> {
     }
 
     /// The bands that the range overlaps, if the column has any.
-    pub fn lookup(&self) -> Option<RangePostingsLookup<'a>> {
-        let bands = self.bands?;
+    pub fn lookup(&self) -> Result<Option<RangePostingsLookup<'a>>> {
+        let Some(bands) = self.bands else { return Ok(None) };
         let range = self.filter.range();
-        let mut lookup = RangePostingsLookup::new(bands, &[]);
-        lookup.add(range, self.overlapping.get_or_init(|| bands.meeting(range)).clone());
-        Some(lookup)
+        let mut lookup = RangePostingsLookup::new(bands, &[])?;
+        lookup.add(range, self.overlapping.get_or_init(|| bands.meeting(range)).clone()?)?;
+        Ok(Some(lookup))
     }
 
     /// At least as many docs as match, and seldom many more.
-    pub fn max_docs(&self, part_docs: u32) -> u64 {
-        let Some(lookup) = self.lookup() else {
-            let reach = self.filter.narrow(Doc(0)..Doc(part_docs));
-            return (reach.end.0 - reach.start.0).into();
+    pub fn max_docs(&self, part_docs: u32) -> Result<u64> {
+        let Some(lookup) = self.lookup()? else {
+            let reach = self.filter.narrow(Doc(0)..Doc(part_docs))?;
+            return Ok((reach.end.0 - reach.start.0).into());
         };
-        lookup.inside_docs() + lookup.crossing_docs()
+        Ok(lookup.inside_docs() + lookup.crossing_docs())
     }
 }
 
@@ -150,7 +150,7 @@ impl<'a> NumberSetFilter<'a> {
         NumberSetFilter { column, bands, ranges, table: None, asked_docs: 0 }
     }
 
-    pub fn retain(&mut self, docs: &mut Vec<Doc>) {
+    pub fn retain(&mut self, docs: &mut Vec<Doc>) -> Result<(), ReadError> {
         let was_rarely_asked = self.asked_docs < self.ranges.len();
         self.asked_docs += docs.len();
         if was_rarely_asked && self.asked_docs >= self.ranges.len() && self.column.is_narrow() {
@@ -159,10 +159,10 @@ impl<'a> NumberSetFilter<'a> {
         let NumberSetFilter { column, ranges, .. } = &*self;
         let Some(table) = &self.table else {
             let contains = |number| overlaps(ranges, &(number..=number));
-            return Doc::retain(docs, |doc| column.get(doc).is_some_and(contains));
+            return Doc::try_retain(docs, |doc| Ok(column.get(doc)?.is_some_and(contains)));
         };
         let mut numbers = Vec::new();
-        column.gather(docs, &mut numbers);
+        column.gather(docs, &mut numbers)?;
         let mut kept = 0;
         for (numbers, first) in numbers.chunks(64).zip((0..).step_by(64)) {
             let mut passed = vectorised(
@@ -178,8 +178,9 @@ impl<'a> NumberSetFilter<'a> {
         }
         docs.truncate(kept);
         if !column.is_full() {
-            Doc::retain(docs, |doc| column.has(doc));
+            Doc::try_retain(docs, |doc| column.has(doc))?;
         }
+        Ok(())
     }
 }
 

@@ -147,7 +147,7 @@ impl ChampionList {
     fn find(term_weight: SingleTermWeight, part: QueryCompiler, depth: usize) -> Result<Self> {
         let formula = term_weight.bm25.unweighted();
         let mut champions = ChampionList { docs: Vec::new(), guards: Vec::new(), depth, formula };
-        let Some(mut postings) = part.postings(term_weight.field, term_weight.term) else {
+        let Some(mut postings) = part.postings(term_weight.field, term_weight.term)? else {
             return Ok(champions);
         };
         let column = part.reader.lengths(term_weight.field);
@@ -157,7 +157,7 @@ impl ChampionList {
         while postings.next_block_with(|impact| formula.block_bound(impact) >= threshold) {
             let (docs, frequencies) = postings.docs_and_frequencies();
             part.deadline.spend(docs.len())?;
-            column.gather(docs, &mut lengths);
+            column.gather(docs, &mut lengths)?;
             for ((&doc, &frequency), &length) in docs.iter().zip(frequencies).zip(&lengths) {
                 let score = formula.score(frequency, length);
                 if score >= threshold {
@@ -167,13 +167,13 @@ impl ChampionList {
             if champions.docs.len() >= room {
                 threshold = champions.drop_worst();
                 if champions.docs.len() > MAX_DOCS {
-                    champions.break_ties(part);
+                    champions.break_ties(part)?;
                 }
                 room = room.max(2 * champions.docs.len());
             }
         }
         let threshold = champions.drop_worst();
-        champions.break_ties(part);
+        champions.break_ties(part)?;
         if threshold < MIN_SCORE || champions.docs.len() > MAX_DOCS {
             // No view can pass this guard.
             champions.docs = Vec::new();
@@ -196,7 +196,7 @@ impl ChampionList {
     }
 
     /// Sorts the docs, and drops each that ranks behind n docs with the same frequency and length.
-    fn break_ties(&mut self, part: QueryCompiler) {
+    fn break_ties(&mut self, part: QueryCompiler) -> Result<()> {
         let keys = part.reader.keys();
         let mut all = std::mem::take(&mut self.docs);
         let kind = |it: &ChampionDoc| (it.frequency, it.length);
@@ -208,7 +208,9 @@ impl ChampionList {
                 self.docs.extend_from_slice(tied);
                 continue;
             }
-            let mut tied: Vec<_> = tied.iter().map(|it| (keys.get(it.doc), it)).collect();
+            part.reader.prefetch_rows([].iter(), &Vec::from_iter(tied.iter().map(|it| it.doc)))?;
+            let tied = tied.iter().map(|it| Ok((keys.get(it.doc)?, it)));
+            let mut tied = tied.collect::<Result<Vec<_>>>()?;
             let last = tied.select_nth_unstable_by_key(self.depth - 1, |it| it.0).1.0;
             tied.retain(|it| it.0 <= last);
             tied.sort_unstable_by_key(|it| it.0);
@@ -216,6 +218,7 @@ impl ChampionList {
             self.docs.extend(tied.into_iter().map(|it| *it.1));
         }
         self.docs.shrink_to_fit();
+        Ok(())
     }
 
     fn candidates(&self, bm25: Bm25, view: &View, hits: usize) -> Option<(Vec<Doc>, Vec<f32>)> {

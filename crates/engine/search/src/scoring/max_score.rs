@@ -102,7 +102,7 @@ impl<'a> BlockMaxScorer<'a> {
         matches: &'a LazyMatches<'a>,
         view: Option<&'a View>,
         match_count: u64,
-    ) -> Self {
+    ) -> Result<Self> {
         let mut clauses = ScoringClauses::default();
         clauses.add(query);
         let mut terms = Vec::with_capacity(clauses.boosts.len());
@@ -110,7 +110,10 @@ impl<'a> BlockMaxScorer<'a> {
         for ((field, phrase), boost) in clauses.boosts {
             let cursors = phrase.iter().map(|term| part.term_cursor(field, term));
             // If the part lacks one of the terms, that is the least.
-            let rarest = cursors.min_by_key(|cursor| cursor.as_ref().map(|it| it.len()));
+            let rarest = cursors
+                .collect::<Result<Vec<_>>>()?
+                .into_iter()
+                .min_by_key(|cursor| cursor.as_ref().map(|it| it.len()));
             let Some(cursor) = rarest.flatten() else { continue };
             let bm25 = weights.bm25(field, phrase, boost);
             total_weight += bm25.weight();
@@ -123,7 +126,7 @@ impl<'a> BlockMaxScorer<'a> {
         for (field, spans, boost) in clauses.spans {
             let bm25 = weights.spans_bm25(field, spans, boost);
             for path in &spans.steps[0] {
-                let Some(cursor) = part.term_cursor(field, &path[0].1) else { continue };
+                let Some(cursor) = part.term_cursor(field, &path[0].1)? else { continue };
                 total_weight += bm25.weight();
                 let max_score = bm25.max_score(cursor.postings.best());
                 let formula = Bm25Scorer::new(bm25, part.reader.lengths(field));
@@ -131,7 +134,7 @@ impl<'a> BlockMaxScorer<'a> {
             }
         }
         terms.sort_by(|a, b| b.max_score.total_cmp(&a.max_score));
-        BlockMaxScorer {
+        Ok(BlockMaxScorer {
             terms,
             constants: clauses.constants,
             margin: rounding_margin(clauses.count, total_weight),
@@ -143,7 +146,7 @@ impl<'a> BlockMaxScorer<'a> {
             window: Vec::new(),
             touched: Vec::new(),
             block: ScoredPostings::default(),
-        }
+        })
     }
 
     /// The matches that score most by the rarest terms alone, best first. They are likely to be
@@ -162,7 +165,7 @@ impl<'a> BlockMaxScorer<'a> {
             let mut postings = term.cursor.restart();
             while docs.len() < sampled && postings.next_block() {
                 let (block, frequencies) = postings.docs_and_frequencies();
-                term.formula.apply(block, frequencies, &mut scores);
+                term.formula.apply(block, frequencies, &mut scores)?;
                 docs.extend_from_slice(block);
             }
         }
@@ -282,7 +285,7 @@ impl<'a> BlockMaxScorer<'a> {
 
         if let [term] = &mut terms[..essential] {
             deadline.spend(Postings::BLOCK_DOCS)?;
-            let next = term.score_block(first..Doc(u32::MAX), by_essential_terms, block);
+            let next = term.score_block(first..Doc(u32::MAX), by_essential_terms, block)?;
             let mut kept = docs.len();
             docs.resize(kept + block.docs.len(), Doc(0));
             scores.resize(docs.len(), 0.0);
@@ -304,7 +307,7 @@ impl<'a> BlockMaxScorer<'a> {
             let mut from = first;
             while from < end && term.seek(from, by_term(term)).is_some_and(|doc| doc < end) {
                 deadline.spend(Postings::BLOCK_DOCS)?;
-                from = term.score_block(from..end, by_term(term), block);
+                from = term.score_block(from..end, by_term(term), block)?;
                 for (doc, score) in block.docs.iter().zip(&block.scores) {
                     window[doc.index() % WINDOW_DOCS] += score;
                 }
@@ -346,7 +349,7 @@ impl<'a> BlockMaxScorer<'a> {
             let ScoredPostings { frequencies, scores, .. } = &mut self.block;
             cursor.frequencies(docs, frequencies);
             scores.clear();
-            formula.apply(docs, frequencies, scores);
+            formula.apply(docs, frequencies, scores)?;
             self.scores.iter_mut().zip(&*scores).for_each(|(sum, score)| *sum += score);
             still_possible -= *max_score;
             self.keep(docs, |_, score| score >= needed - still_possible);
@@ -438,7 +441,7 @@ impl TermScorer<'_> {
         range: std::ops::Range<Doc>,
         needed: f32,
         block: &mut ScoredPostings,
-    ) -> Doc {
+    ) -> Result<Doc> {
         const MAX_FREQUENCY_TRIED: u32 = 4;
         let bm25 = self.formula.bm25;
         let impact = self.cursor.postings.impact();
@@ -464,7 +467,7 @@ impl TermScorer<'_> {
             block.frequencies.truncate(kept);
         }
         block.scores.clear();
-        self.formula.apply(&block.docs, &block.frequencies, &mut block.scores);
-        next
+        self.formula.apply(&block.docs, &block.frequencies, &mut block.scores)?;
+        Ok(next)
     }
 }

@@ -58,22 +58,22 @@ fn read_clause(
         ScoreKind::Zero | ScoreKind::Constant(_) => {}
         ScoreKind::Bm25 { field, terms: [term], .. } => {
             let mut frequencies = vec![0; docs.len()];
-            if let Some(mut cursor) = part.term_cursor(field, term) {
+            if let Some(mut cursor) = part.term_cursor(field, term)? {
                 cursor.frequencies(docs, &mut frequencies);
             }
-            push_frequencies(part, field, docs, &frequencies, inputs);
+            push_frequencies(part, field, docs, &frequencies, inputs)?;
         }
         ScoreKind::Bm25 { field, terms, .. } => {
-            let frequencies = match part.phrase(field, terms) {
+            let frequencies = match part.phrase(field, terms)? {
                 Some(mut phrase) => phrase.frequencies(docs, part.deadline)?,
                 None => vec![0; docs.len()],
             };
-            push_frequencies(part, field, docs, &frequencies, inputs);
+            push_frequencies(part, field, docs, &frequencies, inputs)?;
         }
         ScoreKind::Spans { field, spans, .. } => {
             let frequencies =
                 SpanMatcher::new(part, field, spans)?.frequencies(docs, part.deadline)?;
-            push_frequencies(part, field, docs, &frequencies, inputs);
+            push_frequencies(part, field, docs, &frequencies, inputs)?;
         }
         ScoreKind::Sum { .. } | ScoreKind::DisMax { .. } => {
             for (clause, is_optional) in kind.clauses() {
@@ -90,12 +90,13 @@ fn push_frequencies(
     docs: &[Doc],
     frequencies: &[u32],
     inputs: &mut [DocScoreInputs],
-) {
+) -> Result<()> {
     let mut lengths = Vec::new();
-    part.reader.lengths(field).gather(docs, &mut lengths);
+    part.reader.lengths(field).gather(docs, &mut lengths)?;
     for ((inputs, &frequency), length) in inputs.iter_mut().zip(frequencies).zip(lengths) {
         inputs.0.extend([frequency, if frequency == 0 { 0 } else { length }]);
     }
+    Ok(())
 }
 
 /// The score of a doc with these inputs, or `None` if they are not of this query.

@@ -38,12 +38,12 @@ impl<'a> Scorer<'a> {
             ScoreKind::Zero => Scorer::Constant(0.0),
             ScoreKind::Constant(score) => Scorer::Constant(score),
             ScoreKind::Bm25 { field, terms: terms @ [term], boost } => {
-                match part.term_cursor(field, term) {
+                match part.term_cursor(field, term)? {
                     Some(cursor) => Scorer::Term(cursor, formula(field, terms, boost), Vec::new()),
                     None => Scorer::Constant(0.0),
                 }
             }
-            ScoreKind::Bm25 { field, terms, boost } => match part.phrase(field, terms) {
+            ScoreKind::Bm25 { field, terms, boost } => match part.phrase(field, terms)? {
                 Some(phrase) => Scorer::Phrase(phrase, formula(field, terms, boost)),
                 None => Scorer::Constant(0.0),
             },
@@ -86,13 +86,13 @@ impl<'a> Scorer<'a> {
             Scorer::Constant(score) => scores.resize(docs.len(), *score),
             Scorer::Term(cursor, formula, frequencies) => {
                 cursor.frequencies(docs, frequencies);
-                formula.apply(docs, frequencies, scores);
+                formula.apply(docs, frequencies, scores)?;
             }
             Scorer::Phrase(phrase, formula) => {
-                formula.apply(docs, &phrase.frequencies(docs, deadline)?, scores);
+                formula.apply(docs, &phrase.frequencies(docs, deadline)?, scores)?;
             }
             Scorer::Spans(spans, formula) => {
-                formula.apply(docs, &spans.frequencies(docs, deadline)?, scores);
+                formula.apply(docs, &spans.frequencies(docs, deadline)?, scores)?;
             }
             Scorer::Sum(clauses) => sum(clauses, docs, scores, deadline)?,
             Scorer::DisMax(clauses, tie_breaker) => {

@@ -82,7 +82,7 @@ impl<'a> ScoredTerms<'a> {
     pub fn all_term_states<'v>(
         &self,
         views: impl Iterator<Item = &'v View>,
-    ) -> Vec<TermStates<'_>> {
+    ) -> Result<Vec<TermStates<'_>>> {
         TermStates::of_each(&self.words, views.map(View::part))
     }
 
@@ -120,7 +120,7 @@ impl<'a> ScoredTerms<'a> {
         }
         for (&(field, term), sum) in self.words.iter().zip(of_words) {
             part.deadline.spend(64)?;
-            let totals = view.totals(part.mapping.token_counter(field));
+            let totals = view.totals(part.mapping.token_counter(field))?;
             sum.field_docs += totals.docs;
             sum.field_length += totals.length;
             sum.term_docs +=

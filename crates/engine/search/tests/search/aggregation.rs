@@ -79,7 +79,7 @@ fn sealed(rows: &[Row]) -> TestIndex {
 }
 
 fn hide(layout: &mut TestIndex, id: i64) {
-    layout.each_view(|view| view.part().clone().find(&Key::Int(id), |doc| view.hide(doc)));
+    layout.each_view(|view| view.part().clone().find(&Key::Int(id), |doc| view.hide(doc)).unwrap());
 }
 
 #[test]

@@ -116,7 +116,7 @@ fn merge(views: &mut Vec<View>, random: &mut Random) {
     for view in &inputs {
         let docs = (0..view.part().len()).map(Doc);
         let kept = docs.filter(|&doc| view.contains(doc) || random.percent(50));
-        rows.extend(kept.map(|doc| (view.part().row(doc), view.contains(doc))));
+        rows.extend(kept.map(|doc| (view.part().row(doc).unwrap(), view.contains(doc))));
     }
     let rows: Vec<_> = rows.iter().map(|(row, is_visible)| (row, *is_visible)).collect();
     views.push(view(inputs[0].part().mapping(), &rows, true));

@@ -32,7 +32,7 @@ pub fn hide_hits(view: &mut View, response: &str) {
     let response: Json = serde_json::from_str(response).unwrap();
     for hit in response["hits"]["hits"].as_array().unwrap() {
         let key = Key::Int(hit["_id"].as_str().unwrap().parse().unwrap());
-        view.part().clone().find(&key, |doc| view.hide(doc));
+        view.part().clone().find(&key, |doc| view.hide(doc)).unwrap();
     }
 }
 
@@ -40,7 +40,7 @@ fn hide_by_length(view: &mut View, is_hidden: impl Fn(u32) -> bool) {
     let part = view.part().clone();
     let lengths: Vec<_> = {
         let reader = part.reader();
-        view.docs().map(|doc| (doc, reader.lengths(TITLE).get(doc))).collect()
+        view.docs().map(|doc| (doc, reader.lengths(TITLE).get(doc).unwrap())).collect()
     };
     view.set(lengths.into_iter().filter(|it| is_hidden(it.1)).map(|it| it.0), false);
 }

@@ -67,7 +67,7 @@ fn views_with_outliers(random: &mut Random) -> Vec<View> {
 /// Deletes or updates one outlier, or shows a hidden one again as an older snapshot would.
 fn change_one_row(views: &mut [View], new_id: i64, random: &mut Random) {
     let view = &mut views[random.below(views.len() as u64) as usize];
-    let is_outlier = |&doc: &Doc| view.part().row(doc).key >= Key::Int(FIRST_OUTLIER);
+    let is_outlier = |&doc: &Doc| view.part().row(doc).unwrap().key >= Key::Int(FIRST_OUTLIER);
     let doc = pick(random, &Vec::from_iter((0..view.part().len()).map(Doc).filter(is_outlier)));
     if !view.contains(doc) {
         return view.show(doc);

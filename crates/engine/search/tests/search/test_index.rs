@@ -199,7 +199,7 @@ impl snapdex_oracle::TableRows for TestIndex {
 
     fn visit(&self, _: usize, each: &mut dyn FnMut(Row)) {
         for view in self.leaves.iter().flatten() {
-            view.docs().for_each(|doc| each(view.part().row(doc)));
+            view.docs().for_each(|doc| each(view.part().row(doc).unwrap()));
         }
     }
 }

@@ -40,6 +40,12 @@ impl IntEncoding {
         IntEncoding { base: least, step: step as i64, ..packed }
     }
 
+    /// The bits of a code.
+    #[inline]
+    pub fn mask(&self) -> u64 {
+        u64::MAX.unbounded_shr(64u32.saturating_sub(self.width_bits.into()))
+    }
+
     #[inline]
     pub fn code(&self, value: i64) -> u64 {
         let distance = value.abs_diff(self.base);

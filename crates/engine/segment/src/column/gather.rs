@@ -1,4 +1,4 @@
-//! Reads a [`PackedInts`] at many indexes at once.
+//! Reads a [`PackedSlice`] at many indexes at once.
 //!
 //! No load depends on another, so their cache misses overlap. With AVX-512, sixteen values are read
 //! together, in one of two ways:
@@ -10,38 +10,46 @@
 //! Both need all the loads to be inside the array's bytes, which is checked once for the batch. A
 //! batch that fails the check is read with scalar code.
 
-use std::ops::RangeInclusive;
+use bytemuck::Pod;
 
-use bytemuck::cast_slice;
+use super::packed_slice::PackedSlice;
 
-use super::packed_ints::PackedInts;
-use crate::ids::Doc;
-use crate::simd_kernels::{bits_where, compact};
+/// What two registers hold.
+pub(super) const WINDOW_BYTES: usize = 128;
 
-impl PackedInts<'_> {
-    /// Fills `values` with those at `places`, of which there are as many.
+/// What a value is read as: all of it, or its lowest 32 bits.
+pub(crate) trait GatherOutput: Pod {
+    fn from_value(value: i64) -> Self;
+}
+
+impl GatherOutput for i64 {
     #[inline]
-    pub fn gather(&self, places: &[u32], values: &mut [i64]) {
-        let ints = self.best_for(places);
-        #[cfg(target_arch = "x86_64")]
-        // SAFETY: the required CPU features were detected above.
-        if avx512::is_worthwhile(places.len()) && unsafe { avx512::gather(&ints, places, values) } {
-            return;
-        }
-        values.iter_mut().zip(places).for_each(|(value, &at)| *value = ints.get(at as usize));
+    fn from_value(value: i64) -> i64 {
+        value
     }
+}
 
-    /// The same for the lowest 32 bits of each value.
+impl GatherOutput for u32 {
     #[inline]
-    pub fn gather_low(&self, places: &[u32], values: &mut [u32]) {
-        let ints = self.best_for(places);
+    fn from_value(value: i64) -> u32 {
+        value as u32
+    }
+}
+
+impl PackedSlice<'_> {
+    /// Fills `values` with those at `places`, of which there are as many. The slice begins with the
+    /// place `origin`.
+    #[inline]
+    pub fn gather<T: GatherOutput>(&self, origin: u32, places: &[u32], values: &mut [T]) {
         #[cfg(target_arch = "x86_64")]
-        // SAFETY: the required CPU features were detected above.
-        if avx512::is_worthwhile(places.len()) && unsafe { avx512::gather(&ints, places, values) } {
+        if avx512::is_worthwhile(places.len())
+            // SAFETY: the required CPU features were detected above.
+            && unsafe { avx512::gather(self, origin, places, values) }
+        {
             return;
         }
         for (value, &at) in values.iter_mut().zip(places) {
-            *value = ints.get(at as usize) as u32;
+            *value = T::from_value(self.get((at - origin) as usize));
         }
     }
 
@@ -57,22 +65,6 @@ impl PackedInts<'_> {
         }
         codes.iter_mut().zip(0..).for_each(|(code, at)| *code = self.get(at) as u32);
     }
-
-    /// Keeps the docs whose values are in a range that is not empty.
-    pub fn retain(&self, docs: &mut Vec<Doc>, range: RangeInclusive<i64>) {
-        const MIN_DOCS_FOR_BITMAP: usize = 32;
-        let least = *range.start();
-        let span = range.end().abs_diff(least);
-        let is_inside = move |value: i64| value.wrapping_sub(least) as u64 <= span;
-        if docs.len() < MIN_DOCS_FOR_BITMAP {
-            return Doc::retain(docs, |doc| is_inside(self.get(doc.index())));
-        }
-        let mut values = vec![0; docs.len()];
-        self.gather(cast_slice(docs), &mut values);
-        let mut words = Vec::new();
-        bits_where(&values, is_inside, &mut words);
-        compact(docs, &words);
-    }
 }
 
 #[cfg(target_arch = "x86_64")]
@@ -80,9 +72,9 @@ mod avx512 {
     use std::arch::x86_64::*;
     use std::marker::PhantomData;
 
-    use bytemuck::{Pod, cast};
+    use bytemuck::cast;
 
-    use super::PackedInts;
+    use super::{GatherOutput, PackedSlice, WINDOW_BYTES};
     use crate::simd_kernels::avx512::in_chunks;
     use crate::simd_kernels::bounds_of;
 
@@ -92,8 +84,6 @@ mod avx512 {
     const AHEAD_BYTES: usize = 4096;
     /// A code may start seven bits into a load of 32.
     const GATHERED_MASK: u64 = (1 << 25) - 1;
-    /// What two registers hold.
-    const WINDOW_BYTES: usize = 128;
     /// Windows are tried if the indexes for each span at most this on average. Indexes are not
     /// evenly spread, and a window that turns out too small costs a mispredicted branch.
     const MAX_MEAN_WINDOW_BITS: usize = 6 * WINDOW_BYTES;
@@ -106,7 +96,7 @@ mod avx512 {
     /// An array for which it has been checked that loads at a given set of indexes are in bounds.
     struct BoundsCheckedGather<'a, T> {
         /// The array, with its bytes and offset advanced so that it starts at the index `first`.
-        ints: PackedInts<'a>,
+        ints: PackedSlice<'a>,
         first: u32,
         /// How many indexes are expected to share a window: 16, 8 or none.
         places_per_window: usize,
@@ -122,11 +112,12 @@ mod avx512 {
         /// and eight bytes can be loaded there.
         #[target_feature(enable = "avx512f")]
         #[inline]
-        fn new(ints: &PackedInts<'a>, places: &[u32]) -> Option<Self> {
+        fn new(ints: &PackedSlice<'a>, origin: u32, places: &[u32]) -> Option<Self> {
             let (first, last) = bounds_of(places)?;
-            let first_bit = first as usize * ints.stride_bits + ints.offset_bits;
+            let first_bit =
+                first.checked_sub(origin)? as usize * ints.stride_bits + ints.offset_bits;
             let bytes = ints.bytes.get(first_bit / 8..)?;
-            let ints = PackedInts { bytes, offset_bits: first_bit % 8, ..*ints };
+            let ints = PackedSlice { bytes, offset_bits: first_bit % 8, ..*ints };
             let last_bit = (last - first) as usize * ints.stride_bits + ints.offset_bits;
             let spare_bytes = bytes.len().checked_sub(last_bit / 8 + 8)?;
             i32::try_from(last_bit).ok()?;
@@ -319,7 +310,7 @@ mod avx512 {
     /// Sixteen codes are a whole number of bytes, and fit one load. Two shuffles then bring to each
     /// the two words of 32 bits that it lies in.
     #[target_feature(enable = "avx512f")]
-    pub fn read_first(ints: &PackedInts, codes: &mut [u32]) -> bool {
+    pub fn read_first(ints: &PackedSlice, codes: &mut [u32]) -> bool {
         let width = ints.stride_bits;
         if width > 32 || ints.bytes.len() < codes.len() * width / 8 + LINE_BYTES {
             return false;
@@ -343,16 +334,16 @@ mod avx512 {
         true
     }
 
-    /// What a value is read as: all of it, or its lowest 32 bits.
-    pub trait GatherOutput: Pod {}
-    impl GatherOutput for i64 {}
-    impl GatherOutput for u32 {}
-
     /// Returns false if the batch must be read with scalar code instead.
     #[target_feature(enable = "avx512f,avx512dq")]
-    pub fn gather<T: GatherOutput>(ints: &PackedInts, places: &[u32], values: &mut [T]) -> bool {
-        let Some(reach) = BoundsCheckedGather::<T>::new(ints, places) else { return false };
-        let PackedInts { base, step, .. } = *ints;
+    pub fn gather<T: GatherOutput>(
+        ints: &PackedSlice,
+        origin: u32,
+        places: &[u32],
+        values: &mut [T],
+    ) -> bool {
+        let Some(reach) = BoundsCheckedGather::<T>::new(ints, origin, places) else { return false };
+        let PackedSlice { base, step, .. } = *ints;
         let finish = |codes: [__m512i; 2]| -> [T; LANES] {
             let value = |codes| {
                 let steps = if step == 1 {
@@ -398,7 +389,8 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::column::IntEncoding;
+    use crate::column::{IntEncoding, PackedInts};
+    use crate::ids::Doc;
 
     proptest! {
         #![proptest_config(ProptestConfig::with_cases(2000))]
@@ -409,7 +401,7 @@ mod tests {
             width_bits in 0..=32u8,
             len in 0..200usize,
         ) {
-            let ints = PackedInts::packed(&bytes, width_bits);
+            let ints = PackedSlice::packed(&bytes, width_bits);
             let mut codes = vec![0; len];
             ints.read_first(&mut codes);
             prop_assert_eq!(codes, Vec::from_iter((0..len).map(|at| ints.get(at) as u32)));
@@ -426,7 +418,8 @@ mod tests {
             stray in prop::option::weighted(0.1, any::<u32>()),
         ) {
             let stride_bits = u16::from(width_bits) + gap_bits;
-            let ints = PackedInts::new(&bytes, IntEncoding { width_bits, stride_bits, offset_bits, base, step });
+            let encoding = IntEncoding { width_bits, stride_bits, offset_bits, base, step };
+            let ints = PackedSlice::new(&bytes, encoding);
             if is_ascending {
                 // Most are so close that they share a window, but a few gaps are wider than one.
                 let gap = |place: u32| if place == 0 { 40 } else { place % 3 };
@@ -434,9 +427,9 @@ mod tests {
             }
             places.splice(0..0, stray);
             let scalar: Vec<_> = places.iter().map(|&at| ints.get(at as usize)).collect();
-            let (mut values, mut lows) = (vec![0; places.len()], vec![0; places.len()]);
-            ints.gather(&places, &mut values);
-            ints.gather_low(&places, &mut lows);
+            let (mut values, mut lows) = (vec![0_i64; places.len()], vec![0_u32; places.len()]);
+            ints.gather(0, &places, &mut values);
+            ints.gather(0, &places, &mut lows);
             prop_assert_eq!(lows, scalar.iter().map(|&value| value as u32).collect::<Vec<_>>());
             prop_assert_eq!(&values, &scalar);
 
@@ -445,7 +438,7 @@ mod tests {
             let mut docs: Vec<_> = places.into_iter().map(Doc).collect();
             let inside = docs.iter().zip(scalar).filter(|(_, value)| range.contains(value));
             let inside: Vec<_> = inside.map(|(&doc, _)| doc).collect();
-            ints.retain(&mut docs, range);
+            PackedInts::new(bytes[..].into(), encoding).retain(&mut docs, range).unwrap();
             prop_assert_eq!(docs, inside);
         }
     }

@@ -5,6 +5,8 @@ use snapdex_schema::Key;
 use super::packed_ints::PackedInts;
 use super::strings::StringArray;
 use super::zone_map::{ZoneMap, abbreviate};
+use crate::block_cache::BlockSet;
+use crate::error::ReadError;
 use crate::ids::Doc;
 
 /// The keys of one part.
@@ -61,15 +63,17 @@ impl<'a> KeyColumn<'a> {
     }
 
     /// Replaces `keys` with the [sort key](Self::sort_key) of each doc.
-    pub fn gather_sort_keys(&self, docs: &[Doc], keys: &mut Vec<i64>) {
+    pub fn gather_sort_keys(&self, docs: &[Doc], keys: &mut Vec<i64>) -> Result<(), ReadError> {
         keys.resize(docs.len(), 0);
         match &self.kind {
             KeyStorage::Int(ints) => ints.gather(bytemuck::cast_slice(docs), keys),
             KeyStorage::Text(strings, prefix) => {
+                let sort_key =
+                    |text: &[u8]| abbreviate(text.get(prefix.len()..).unwrap_or_default());
                 for (key, doc) in keys.iter_mut().zip(docs) {
-                    let text = strings.get(doc.index());
-                    *key = abbreviate(text.get(prefix.len()..).unwrap_or_default());
+                    *key = strings.with(doc.index(), sort_key)?;
                 }
+                Ok(())
             }
         }
     }
@@ -79,12 +83,36 @@ impl<'a> KeyColumn<'a> {
         self.zones
     }
 
-    /// The doc's key.
+    /// The doc's key. A text stays pinned for as long as the part's reader lives.
     #[inline]
-    pub fn get(&self, doc: Doc) -> KeyRef<'a> {
+    pub fn get(&self, doc: Doc) -> Result<KeyRef<'a>, ReadError> {
         match &self.kind {
-            KeyStorage::Int(ints) => KeyRef::Int(ints.get(doc.index())),
-            KeyStorage::Text(strings, _) => KeyRef::Text(strings.get(doc.index())),
+            KeyStorage::Int(ints) => ints.get(doc.index()).map(KeyRef::Int),
+            KeyStorage::Text(strings, _) => strings.get(doc.index()).map(KeyRef::Text),
+        }
+    }
+
+    /// Lends the doc's key to `read`. This is the way to read many keys.
+    #[inline]
+    pub fn with<T>(&self, doc: Doc, read: impl FnOnce(KeyRef) -> T) -> Result<T, ReadError> {
+        match &self.kind {
+            KeyStorage::Int(ints) => Ok(read(KeyRef::Int(ints.get(doc.index())?))),
+            KeyStorage::Text(strings, _) => {
+                strings.with(doc.index(), |key| read(KeyRef::Text(key)))
+            }
+        }
+    }
+
+    /// The doc's key, owned.
+    pub fn key(&self, doc: Doc) -> Result<Key, ReadError> {
+        self.with(doc, |key| key.to_key())
+    }
+
+    /// Announces that the doc's key will be read.
+    pub(crate) fn prefetch(&self, doc: Doc, blocks: &mut BlockSet<'a>) {
+        match &self.kind {
+            KeyStorage::Int(ints) => ints.prefetch(doc.index(), blocks),
+            KeyStorage::Text(strings, _) => strings.spans.prefetch(doc.index(), blocks),
         }
     }
 }

@@ -14,6 +14,7 @@ use bytemuck::{cast_slice, cast_slice_mut};
 
 use super::packed_ints::PackedInts;
 use super::strings::OffsetTable;
+use crate::error::ReadError;
 use crate::ids::{Doc, Ordinal};
 use crate::simd::vectorised;
 
@@ -49,43 +50,51 @@ impl KeywordColumn<'_> {
 
     /// The doc's value, or its first.
     #[inline]
-    pub fn first(&self, doc: Doc) -> Option<Ordinal> {
+    pub fn first(&self, doc: Doc) -> Result<Option<Ordinal>, ReadError> {
         if self.is_array() {
-            return self.elements(doc).find_map(ArrayElement::counted);
+            let mut counted = self.elements(doc)?.map(|it| it.map(ArrayElement::counted));
+            return counted.find_map(Result::transpose).transpose();
         }
-        let base = self.bases.as_ref().map_or(0, |bases| bases.get(doc.index() / Self::BLOCK_DOCS));
-        let ordinal = Ordinal(self.codes.get(doc.index()).wrapping_add(base) as u32);
-        Some(ordinal).filter(|&found| found != Ordinal::NULL)
+        let block = doc.index() / Self::BLOCK_DOCS;
+        let base = self.bases.as_ref().map_or(Ok(0), |bases| bases.get(block))?;
+        let ordinal = Ordinal(self.codes.get(doc.index())?.wrapping_add(base) as u32);
+        Ok(Some(ordinal).filter(|&found| found != Ordinal::NULL))
     }
 
     /// Visits each of the doc's distinct values, in no particular order.
     #[inline]
-    pub fn each(&self, doc: Doc, each: impl FnMut(Ordinal)) {
+    pub fn each(
+        &self,
+        doc: Doc,
+        mut each: impl FnMut(Ordinal) -> Result<(), ReadError>,
+    ) -> Result<(), ReadError> {
         if self.is_array() {
-            self.elements(doc).filter_map(ArrayElement::counted).for_each(each);
+            self.elements(doc)?.try_for_each(|it| it?.counted().map_or(Ok(()), &mut each))
         } else {
-            self.first(doc).into_iter().for_each(each);
+            self.first(doc)?.map_or(Ok(()), each)
         }
     }
 
     /// Replaces `ordinals` with each doc's [`first`](Self::first), or [`Ordinal::NULL`]. The loads
     /// overlap, so this is the way to read scattered docs.
-    pub fn gather(&self, docs: &[Doc], ordinals: &mut Vec<Ordinal>) {
-        if self.is_array() {
-            ordinals.clear();
-            return ordinals
-                .extend(docs.iter().map(|&doc| self.first(doc).unwrap_or(Ordinal::NULL)));
-        }
+    pub fn gather(&self, docs: &[Doc], ordinals: &mut Vec<Ordinal>) -> Result<(), ReadError> {
         ordinals.resize(docs.len(), Ordinal::NULL);
-        self.codes.gather_low(cast_slice(docs), cast_slice_mut(ordinals));
-        let Some(ints) = &self.bases else { return };
+        if self.is_array() {
+            for (ordinal, &doc) in ordinals.iter_mut().zip(docs) {
+                *ordinal = self.first(doc)?.unwrap_or(Ordinal::NULL);
+            }
+            return Ok(());
+        }
+        self.codes.gather::<u32>(cast_slice(docs), cast_slice_mut(ordinals))?;
+        let Some(ints) = &self.bases else { return Ok(()) };
         const AT_ONCE: usize = 128;
         let (mut blocks, mut bases) = ([0; AT_ONCE], [0; AT_ONCE]);
         for (docs, ordinals) in docs.chunks(AT_ONCE).zip(ordinals.chunks_mut(AT_ONCE)) {
             blocks.iter_mut().zip(docs).for_each(|(it, doc)| *it = doc.0 / Self::BLOCK_DOCS as u32);
-            ints.gather_low(&blocks[..docs.len()], &mut bases[..docs.len()]);
+            ints.gather(&blocks[..docs.len()], &mut bases[..docs.len()])?;
             ordinals.iter_mut().zip(&bases).for_each(|(it, &base)| it.0 = it.0.wrapping_add(base));
         }
+        Ok(())
     }
 
     /// Replaces `ordinals` with the distinct values of each doc in turn, among which there may be
@@ -96,24 +105,27 @@ impl KeywordColumn<'_> {
         docs: &[Doc],
         ordinals: &mut Vec<Ordinal>,
         mut owners: Option<&mut Vec<u32>>,
-    ) {
-        let places = self
-            .spans
-            .as_ref()
-            .and_then(|spans| spans.places(cast_slice(docs), owners.as_deref_mut()));
+    ) -> Result<(), ReadError> {
+        let places = match &self.spans {
+            Some(spans) => spans.places(cast_slice(docs), owners.as_deref_mut())?,
+            None => None,
+        };
         let Some(places) = places else {
             ordinals.clear();
             let mut unwanted = Vec::new();
             let owners = owners.unwrap_or(&mut unwanted);
             owners.clear();
             for (&doc, owner) in docs.iter().zip(0..) {
-                self.each(doc, |ordinal| ordinals.push(ordinal));
+                self.each(doc, |ordinal| {
+                    ordinals.push(ordinal);
+                    Ok(())
+                })?;
                 owners.resize(ordinals.len(), owner);
             }
-            return;
+            return Ok(());
         };
         ordinals.resize(places.len(), Ordinal::NULL);
-        self.codes.gather_low(&places, cast_slice_mut(ordinals));
+        self.codes.gather::<u32>(&places, cast_slice_mut(ordinals))?;
         vectorised(
             #[inline(always)]
             || {
@@ -124,29 +136,33 @@ impl KeywordColumn<'_> {
                 }
             },
         );
+        Ok(())
     }
 
     /// How many elements each doc's array has, including NULLs and repeats. This is how much
     /// [`gather_all`](Self::gather_all) reads. It is `None` if the field is not an array.
-    pub fn array_lengths(&self, docs: &[Doc]) -> Option<Vec<u32>> {
-        Some(self.spans.as_ref()?.lengths(cast_slice(docs)))
+    pub fn array_lengths(&self, docs: &[Doc]) -> Result<Option<Vec<u32>>, ReadError> {
+        self.spans.as_ref().map(|spans| spans.lengths(cast_slice(docs))).transpose()
     }
 
     /// How many elements the arrays from one doc to another have in all.
-    pub fn elements_between(&self, first: Doc, last: Doc) -> usize {
-        self.span(last).end.saturating_sub(self.span(first).start)
+    pub fn elements_between(&self, first: Doc, last: Doc) -> Result<usize, ReadError> {
+        Ok(self.span(last)?.end.saturating_sub(self.span(first)?.start))
     }
 
     /// An array as it was written.
     #[inline]
-    pub(crate) fn elements(&self, doc: Doc) -> impl Iterator<Item = ArrayElement> {
-        self.span(doc).map(|at| ArrayElement::from_code(self.codes.get(at)))
+    pub(crate) fn elements(
+        &self,
+        doc: Doc,
+    ) -> Result<impl Iterator<Item = Result<ArrayElement, ReadError>>, ReadError> {
+        Ok(self.span(doc)?.map(|at| self.codes.get(at).map(ArrayElement::from_code)))
     }
 
     /// The indexes of an array's codes.
     #[inline]
-    pub(crate) fn span(&self, doc: Doc) -> Range<usize> {
-        self.spans.as_ref().map_or(0..0, |spans| spans.get(doc.index()))
+    pub(crate) fn span(&self, doc: Doc) -> Result<Range<usize>, ReadError> {
+        self.spans.as_ref().map_or(Ok(0..0), |spans| spans.get(doc.index()))
     }
 }
 
@@ -188,29 +204,29 @@ pub struct LengthColumn<'a> {
 impl LengthColumn<'_> {
     /// The doc's length, which is 0 for NULL.
     #[inline]
-    pub fn get(&self, doc: Doc) -> u32 {
-        self.lengths.get(doc.index()) as u32
+    pub fn get(&self, doc: Doc) -> Result<u32, ReadError> {
+        Ok(self.lengths.get(doc.index())? as u32)
     }
 
     /// Whether the doc's value is not NULL. A text without words is not, nor is an empty array.
     #[inline]
-    pub fn has(&self, doc: Doc) -> bool {
-        self.present.get(doc.index()) != 0
+    pub fn has(&self, doc: Doc) -> Result<bool, ReadError> {
+        Ok(self.present.get(doc.index())? != 0)
     }
 
     /// Clears the bits of the docs that are NULL, in words of a bitmap whose first bit is `first`.
-    pub fn mask_present(&self, first: Doc, words: &mut [u64]) {
-        self.present.mask(first.index() / 64, words, 1..=1);
+    pub fn mask_present(&self, first: Doc, words: &mut [u64]) -> Result<(), ReadError> {
+        self.present.mask(first.index() / 64, words, 1..=1)
     }
 
     /// The same for the docs whose length is 0.
-    pub fn mask_not_empty(&self, first: Doc, words: &mut [u64]) {
-        self.lengths.mask(first.index() / 64, words, 1..=i64::MAX);
+    pub fn mask_not_empty(&self, first: Doc, words: &mut [u64]) -> Result<(), ReadError> {
+        self.lengths.mask(first.index() / 64, words, 1..=i64::MAX)
     }
 
     /// Replaces `lengths` with each doc's.
-    pub fn gather(&self, docs: &[Doc], lengths: &mut Vec<u32>) {
+    pub fn gather(&self, docs: &[Doc], lengths: &mut Vec<u32>) -> Result<(), ReadError> {
         lengths.resize(docs.len(), 0);
-        self.lengths.gather_low(cast_slice(docs), lengths);
+        self.lengths.gather(cast_slice(docs), lengths)
     }
 }

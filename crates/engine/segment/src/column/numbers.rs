@@ -18,6 +18,7 @@ use snapdex_schema::{FieldType, Number, Value};
 
 use super::packed_ints::PackedInts;
 use super::zone_map::ZoneMap;
+use crate::error::ReadError;
 use crate::ids::Doc;
 
 /// One numeric field of one part.
@@ -42,17 +43,18 @@ impl<'a> NumericColumn<'a> {
 
     /// The doc's number, or `None` for NULL.
     #[inline]
-    pub fn get(&self, doc: Doc) -> Option<i128> {
-        self.has(doc).then(|| {
-            let high = i128::from(self.high.get(doc.index())) << 64;
-            high.wrapping_add(self.narrow(doc).into())
-        })
+    pub fn get(&self, doc: Doc) -> Result<Option<i128>, ReadError> {
+        if !self.has(doc)? {
+            return Ok(None);
+        }
+        let high = i128::from(self.high.get(doc.index())?) << 64;
+        Ok(Some(high.wrapping_add(self.narrow(doc)?.into())))
     }
 
     /// Whether the doc's value is not NULL.
     #[inline]
-    pub fn has(&self, doc: Doc) -> bool {
-        self.present.get(doc.index()) != 0
+    pub fn has(&self, doc: Doc) -> Result<bool, ReadError> {
+        Ok(self.present.get(doc.index())? != 0)
     }
 
     /// Whether it is certain that no doc is NULL.
@@ -69,43 +71,50 @@ impl<'a> NumericColumn<'a> {
 
     /// The doc's number if the column [`is_narrow`](Self::is_narrow). A NULL gives any number.
     #[inline]
-    pub fn narrow(&self, doc: Doc) -> i64 {
+    pub fn narrow(&self, doc: Doc) -> Result<i64, ReadError> {
         self.low.get(doc.index())
     }
 
     /// Replaces `numbers` with [`narrow`](Self::narrow) of each doc. The loads overlap, so this is
     /// the way to read scattered docs.
-    pub fn gather(&self, docs: &[Doc], numbers: &mut Vec<i64>) {
+    pub fn gather(&self, docs: &[Doc], numbers: &mut Vec<i64>) -> Result<(), ReadError> {
         numbers.resize(docs.len(), 0);
-        self.low.gather(cast_slice(docs), numbers);
+        self.low.gather(cast_slice(docs), numbers)
     }
 
     /// Replaces `flags` with 1 for each doc that [`has`](Self::has) a number, and 0 for each NULL.
-    pub fn gather_present(&self, docs: &[Doc], flags: &mut Vec<u32>) {
+    pub fn gather_present(&self, docs: &[Doc], flags: &mut Vec<u32>) -> Result<(), ReadError> {
         flags.resize(docs.len(), 0);
-        self.present.gather_low(cast_slice(docs), flags);
+        self.present.gather(cast_slice(docs), flags)
     }
 
     /// Replaces `highs` with what each doc's number has beyond [`narrow`](Self::narrow), in units
     /// of 2^64. It is 0 for any number that fits 64 bits.
-    pub fn gather_highs(&self, docs: &[Doc], highs: &mut Vec<i64>) {
+    pub fn gather_highs(&self, docs: &[Doc], highs: &mut Vec<i64>) -> Result<(), ReadError> {
         highs.resize(docs.len(), 0);
-        self.high.gather(cast_slice(docs), highs);
+        self.high.gather(cast_slice(docs), highs)
     }
 
     /// Keeps the docs whose number is in `range`.
-    pub fn retain(&self, docs: &mut Vec<Doc>, range: &RangeInclusive<i128>) {
+    pub fn retain(
+        &self,
+        docs: &mut Vec<Doc>,
+        range: &RangeInclusive<i128>,
+    ) -> Result<(), ReadError> {
         if !self.is_narrow() {
-            return docs.retain(|&doc| self.get(doc).is_some_and(|number| range.contains(&number)));
+            return Doc::try_retain(docs, |doc| {
+                Ok(self.get(doc)?.is_some_and(|number| range.contains(&number)))
+            });
         }
         let narrow_range = clamp(*range.start())..=clamp(*range.end());
         if !range.contains(&(*narrow_range.start()).into()) {
-            return docs.clear();
+            docs.clear();
+            return Ok(());
         }
         if !self.is_full() {
-            self.present.retain(docs, 1..=1);
+            self.present.retain(docs, 1..=1)?;
         }
-        self.low.retain(docs, narrow_range);
+        self.low.retain(docs, narrow_range)
     }
 
     /// A range that holds every number of the part. It is empty if all are NULL.
@@ -115,12 +124,12 @@ impl<'a> NumericColumn<'a> {
 
     /// The same for the docs from `zone × ZONE_DOCS` up to the next zone.
     #[inline]
-    pub fn zone_bounds(&self, zone: u32) -> RangeInclusive<i128> {
+    pub fn zone_bounds(&self, zone: u32) -> Result<RangeInclusive<i128>, ReadError> {
         if let Some((_, bounds)) = self.open_zone.filter(|&(open, _)| zone >= open) {
-            return self.widen((bounds.least, bounds.most));
+            return Ok(self.widen((bounds.least, bounds.most)));
         }
         let at = 2 * zone as usize;
-        self.widen((self.bounds.get(at), self.bounds.get(at + 1)))
+        Ok(self.widen((self.bounds.get(at)?, self.bounds.get(at + 1)?)))
     }
 
     /// The bounds of all zones, clamped to 64 bits.

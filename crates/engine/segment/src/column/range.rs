@@ -9,6 +9,7 @@ use std::ops::{Range, RangeInclusive};
 use super::numbers::{NumericColumn, clamp};
 use super::zone_map::ZoneMap;
 use crate::bitmap::{push_bits, set_bits};
+use crate::error::ReadError;
 use crate::ids::Doc;
 
 const ZONE_WORDS: usize = NumericColumn::ZONE_DOCS as usize / 64;
@@ -41,37 +42,48 @@ impl<'a> RangeFilter<'a> {
     }
 
     /// Takes the docs that cannot match off both ends of `docs`.
-    pub fn narrow(&self, docs: Range<Doc>) -> Range<Doc> {
-        let zones =
+    pub fn narrow(&self, docs: Range<Doc>) -> Result<Range<Doc>, ReadError> {
+        let mut zones =
             docs.start.index() / COARSE_ZONE_DOCS..docs.end.index().div_ceil(COARSE_ZONE_DOCS);
-        let mut possible = zones.filter(|&zone| self.coarse_relation(zone) != ZoneOverlap::Outside);
-        let Some(first) = possible.next() else { return Doc(0)..Doc(0) };
-        let last = possible.next_back().unwrap_or(first);
-        let end = docs.end.index().min((last + 1) * COARSE_ZONE_DOCS);
-        docs.start.max(Doc((first * COARSE_ZONE_DOCS) as u32))..Doc(end as u32)
+        while !zones.is_empty() && self.coarse_relation(zones.start)? == ZoneOverlap::Outside {
+            zones.start += 1;
+        }
+        if zones.is_empty() {
+            return Ok(Doc(0)..Doc(0));
+        }
+        while self.coarse_relation(zones.end - 1)? == ZoneOverlap::Outside {
+            zones.end -= 1;
+        }
+        let end = docs.end.index().min(zones.end * COARSE_ZONE_DOCS);
+        Ok(docs.start.max(Doc((zones.start * COARSE_ZONE_DOCS) as u32))..Doc(end as u32))
     }
 
     /// Keeps the docs that match. They must ascend.
-    pub fn retain(&self, docs: &mut Vec<Doc>) {
-        let (Some(first), Some(last)) = (docs.first(), docs.last()) else { return };
-        let mut zones = first.index() / COARSE_ZONE_DOCS..=last.index() / COARSE_ZONE_DOCS;
-        if !zones.all(|zone| self.coarse_relation(zone) == ZoneOverlap::Inside) {
-            self.column.retain(docs, &self.range);
-        } else if !self.column.is_full() {
-            self.column.present.retain(docs, 1..=1);
+    pub fn retain(&self, docs: &mut Vec<Doc>) -> Result<(), ReadError> {
+        let (Some(first), Some(last)) = (docs.first(), docs.last()) else { return Ok(()) };
+        for zone in first.index() / COARSE_ZONE_DOCS..=last.index() / COARSE_ZONE_DOCS {
+            if self.coarse_relation(zone)? != ZoneOverlap::Inside {
+                return self.column.retain(docs, &self.range);
+            }
         }
+        if self.column.is_full() { Ok(()) } else { self.column.present.retain(docs, 1..=1) }
     }
 
     /// The same for docs in any order, without the help of the zone map.
-    pub fn retain_unordered(&self, docs: &mut Vec<Doc>) {
-        self.column.retain(docs, &self.range);
+    pub fn retain_unordered(&self, docs: &mut Vec<Doc>) -> Result<(), ReadError> {
+        self.column.retain(docs, &self.range)
     }
 
     /// Clears the bits of the docs that do not match, in words of a bitmap whose first bit is
     /// `first`, a multiple of 64. `scratch` is overwritten.
-    pub fn mask(&self, first: Doc, words: &mut [u64], scratch: &mut Vec<Doc>) {
+    pub fn mask(
+        &self,
+        first: Doc,
+        words: &mut [u64],
+        scratch: &mut Vec<Doc>,
+    ) -> Result<(), ReadError> {
         let first_word = first.index() / 64;
-        self.column.present.mask(first_word, words, 1..=1);
+        self.column.present.mask(first_word, words, 1..=1)?;
         if self.column.low.is_bitmap()
             && let Some(range) = self.narrow_range()
         {
@@ -79,21 +91,27 @@ impl<'a> RangeFilter<'a> {
             return self.column.low.mask(first_word, words, range);
         }
         for (word, words) in aligned_chunks(first_word, words, COARSE_ZONE_WORDS) {
-            match self.coarse_relation(word / COARSE_ZONE_WORDS) {
+            match self.coarse_relation(word / COARSE_ZONE_WORDS)? {
                 ZoneOverlap::Inside => {}
                 ZoneOverlap::Outside => words.fill(0),
-                ZoneOverlap::Crossing => self.mask_coarse_zone(word, words, scratch),
+                ZoneOverlap::Crossing => self.mask_coarse_zone(word, words, scratch)?,
             }
         }
+        Ok(())
     }
 
     /// Masks some words of one coarse zone, and reads the numbers only of the zones that cross an
     /// end of the range.
-    fn mask_coarse_zone(&self, first_word: usize, words: &mut [u64], scratch: &mut Vec<Doc>) {
+    fn mask_coarse_zone(
+        &self,
+        first_word: usize,
+        words: &mut [u64],
+        scratch: &mut Vec<Doc>,
+    ) -> Result<(), ReadError> {
         let mut undecided = [0; COARSE_ZONE_WORDS];
         let undecided = &mut undecided[..words.len()];
         for (word, words) in aligned_chunks(first_word, words, ZONE_WORDS) {
-            match self.relation(self.column.zone_bounds((word / ZONE_WORDS) as u32)) {
+            match self.relation(self.column.zone_bounds((word / ZONE_WORDS) as u32)?) {
                 ZoneOverlap::Inside => {}
                 ZoneOverlap::Outside => words.fill(0),
                 ZoneOverlap::Crossing => {
@@ -102,15 +120,16 @@ impl<'a> RangeFilter<'a> {
             }
         }
         if let Some(range) = self.narrow_range() {
-            self.column.low.mask(first_word, undecided, range);
+            self.column.low.mask(first_word, undecided, range)?;
             words.iter_mut().zip(undecided).for_each(|(word, passed)| *word |= *passed);
         } else {
             let first = Doc(64 * first_word as u32);
             scratch.clear();
             push_bits(scratch, first, undecided);
-            self.column.retain(scratch, &self.range);
+            self.column.retain(scratch, &self.range)?;
             set_bits(words, first, scratch);
         }
+        Ok(())
     }
 
     /// The range in 64 bits, if those are enough for the column and the range has any such number.
@@ -120,9 +139,9 @@ impl<'a> RangeFilter<'a> {
     }
 
     #[inline]
-    fn coarse_relation(&self, zone: usize) -> ZoneOverlap {
-        let Some(zones) = &self.column.coarse_bounds else { return ZoneOverlap::Crossing };
-        self.relation(self.column.widen((zones.get(2 * zone), zones.get(2 * zone + 1))))
+    fn coarse_relation(&self, zone: usize) -> Result<ZoneOverlap, ReadError> {
+        let Some(zones) = &self.column.coarse_bounds else { return Ok(ZoneOverlap::Crossing) };
+        Ok(self.relation(self.column.widen((zones.get(2 * zone)?, zones.get(2 * zone + 1)?))))
     }
 
     #[inline]

@@ -5,9 +5,9 @@
 
 use std::ops::RangeInclusive;
 
-use super::packed_ints::PackedInts;
+use super::packed_slice::PackedSlice;
 
-impl PackedInts<'_> {
+impl PackedSlice<'_> {
     /// Whether it has one bit for each index, and nothing between them.
     pub(super) fn is_bitmap(&self) -> bool {
         (self.stride_bits, self.offset_bits, self.mask) == (1, 0, 1)
@@ -20,9 +20,6 @@ impl PackedInts<'_> {
                 words.fill(0);
             }
             return;
-        }
-        if self.copy_start > 0 && self.copy_start <= self.bytes.len() {
-            return self.packed_copy().mask(first, words, range);
         }
         // A tail's array ends with its last doc, so the loops below could not load its last word.
         let loadable = self.bytes.len().saturating_sub(16) / (8 * self.stride_bits).max(1);
@@ -81,7 +78,7 @@ mod avx2 {
 
     use bytemuck::cast;
 
-    use super::PackedInts;
+    use super::PackedSlice;
 
     /// A code may start seven bits into a load of 32.
     const WIDEST_MASK: u64 = (1 << 25) - 1;
@@ -90,7 +87,7 @@ mod avx2 {
 
     /// The codes just below and just above those in `range`, if codes order as their values do.
     fn fences(
-        ints: &PackedInts,
+        ints: &PackedSlice,
         range: &RangeInclusive<i64>,
         widest_mask: u64,
     ) -> Option<[i64; 2]> {
@@ -105,7 +102,7 @@ mod avx2 {
     /// Returns false, and changes nothing, if it cannot handle this array.
     #[target_feature(enable = "avx2")]
     pub fn mask(
-        ints: &PackedInts,
+        ints: &PackedSlice,
         first: usize,
         words: &mut [u64],
         range: &RangeInclusive<i64>,
@@ -143,7 +140,7 @@ mod avx2 {
     /// to a byte, which needs no gather. Only a processor with AVX-512 is sure to do that quickly.
     #[target_feature(enable = "avx512f,avx512bw,bmi2")]
     pub fn mask_packed(
-        ints: &PackedInts,
+        ints: &PackedSlice,
         first: usize,
         words: &mut [u64],
         range: &RangeInclusive<i64>,
@@ -171,7 +168,7 @@ mod avx2 {
 
     /// The least and the greatest code in `range`, if codes are signed and order as their values
     /// do.
-    fn wide_codes(ints: &PackedInts, range: &RangeInclusive<i64>) -> Option<[i64; 2]> {
+    fn wide_codes(ints: &PackedSlice, range: &RangeInclusive<i64>) -> Option<[i64; 2]> {
         let is_whole_bytes = (ints.stride_bits | ints.offset_bits).is_multiple_of(8);
         if (ints.mask, ints.base, ints.step) == (u64::MAX, 0, 1) && is_whole_bytes {
             return Some([*range.start(), *range.end()]);
@@ -183,7 +180,7 @@ mod avx2 {
     /// The same by loads of 64 bits, as dates and a tail's numbers need.
     #[target_feature(enable = "avx2")]
     pub fn mask_wide(
-        ints: &PackedInts,
+        ints: &PackedSlice,
         first: usize,
         words: &mut [u64],
         range: &RangeInclusive<i64>,
@@ -242,7 +239,7 @@ mod tests {
             (first, words) in (0..3usize, vec(prop_oneof![Just(0), any::<u64>()], 0..4)),
         ) {
             let stride_bits = u16::from(width_bits) + gap_bits;
-            let ints = PackedInts::new(&bytes, IntEncoding { width_bits, stride_bits, offset_bits, base, step });
+            let ints = PackedSlice::new(&bytes, IntEncoding { width_bits, stride_bits, offset_bits, base, step });
             let mut fast = words.clone();
             let mut plain = words;
             ints.mask(first, &mut fast, least..=most);

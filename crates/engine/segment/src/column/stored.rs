@@ -8,6 +8,7 @@ use fsst::{Compressor, ESCAPE_CODE};
 use serde::{Deserialize, Serialize};
 
 use super::strings::StringArray;
+use crate::error::ReadError;
 use crate::ids::Doc;
 
 /// What one code stands for.
@@ -35,13 +36,17 @@ pub(crate) struct StoredText<'a> {
 }
 
 impl StoredText<'_> {
-    /// The doc's UTF-8. The library's own decoder would trust its input, which comes from a disk.
-    pub fn get<'b>(&'b self, doc: Doc, text: &'b mut Vec<u8>) -> &'b [u8] {
-        let codes = self.texts.get(doc.index());
-        if self.symbols.is_empty() {
-            return codes;
-        }
+    /// Replaces `text` with the doc's UTF-8.
+    pub fn read(&self, doc: Doc, text: &mut Vec<u8>) -> Result<(), ReadError> {
         text.clear();
+        self.texts.with(doc.index(), |codes| self.decode(codes, text))
+    }
+
+    /// The library's own decoder would trust its input, which comes from a disk.
+    fn decode(&self, codes: &[u8], text: &mut Vec<u8>) {
+        if self.symbols.is_empty() {
+            return text.extend_from_slice(codes);
+        }
         text.reserve(4 * codes.len() + 8);
         let mut codes = codes.iter();
         while let Some(&code) = codes.next() {
@@ -55,6 +60,5 @@ impl StoredText<'_> {
                 text.truncate(end);
             }
         }
-        text
     }
 }

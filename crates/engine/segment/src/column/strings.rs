@@ -4,6 +4,8 @@ use std::borrow::Cow;
 use std::ops::Range;
 
 use super::packed_ints::PackedInts;
+use crate::block_cache::{BlockSet, Bytes};
+use crate::error::ReadError;
 use crate::simd::vectorised;
 use crate::simd_kernels::bounds_of;
 
@@ -26,33 +28,43 @@ impl<'a> OffsetTable<'a> {
     }
 
     #[inline]
-    pub fn get(&self, index: usize) -> Range<usize> {
-        index.checked_sub(1).map_or(0, |before| self.end(before))..self.end(index)
+    pub fn get(&self, index: usize) -> Result<Range<usize>, ReadError> {
+        Ok(self.start(index)?..self.end(index)?)
     }
 
     /// Prefetches what [`get`](Self::get) will read.
     #[inline]
-    pub fn prefetch(&self, index: usize) {
-        self.bases.prefetch(index / Self::BLOCK);
-        self.ends.prefetch(index);
+    pub fn prefetch(&self, index: usize, blocks: &mut BlockSet<'a>) {
+        self.bases.prefetch(index / Self::BLOCK, blocks);
+        self.ends.prefetch(index, blocks);
+    }
+
+    #[inline]
+    pub fn start(&self, index: usize) -> Result<usize, ReadError> {
+        index.checked_sub(1).map_or(Ok(0), |before| self.end(before))
     }
 
     /// Where a span ends, and the next begins.
     #[inline]
-    pub fn end(&self, index: usize) -> usize {
-        self.bases.get(index / Self::BLOCK).wrapping_add(self.ends.get(index)) as usize
+    pub fn end(&self, index: usize) -> Result<usize, ReadError> {
+        Ok(self.bases.get(index / Self::BLOCK)?.wrapping_add(self.ends.get(index)?) as usize)
     }
 
     /// Every offset in the given spans, in order, or `None` if they do not fit 32 bits or the table is
     /// damaged. If `owners` is given, it is filled with the index in `spans` that each offset came
     /// from.
-    pub fn places(&self, spans: &[u32], mut owners: Option<&mut Vec<u32>>) -> Option<Vec<u32>> {
+    pub fn places(
+        &self,
+        spans: &[u32],
+        mut owners: Option<&mut Vec<u32>>,
+    ) -> Result<Option<Vec<u32>>, ReadError> {
         // Most spans are no longer than this. Always writing this many offsets, and then
         // overwriting the excess, avoids an unpredictable branch.
         const SHORT: usize = 16;
-        let last_end = u32::try_from(self.end(bounds_of(spans)?.1 as usize)).ok()?;
-        let (starts, lengths) = self.low_starts_and_lengths(spans);
-        vectorised(
+        let Some((_, last)) = bounds_of(spans) else { return Ok(None) };
+        let Ok(last_end) = u32::try_from(self.end(last as usize)?) else { return Ok(None) };
+        let (starts, lengths) = self.low_starts_and_lengths(spans)?;
+        Ok(vectorised(
             #[inline(always)]
             move || {
                 // A span that ends before it starts has a length of gigabytes.
@@ -88,42 +100,42 @@ impl<'a> OffsetTable<'a> {
                 }
                 Some(places)
             },
-        )
+        ))
     }
 
     /// The length of each of some spans.
-    pub fn lengths(&self, spans: &[u32]) -> Vec<u32> {
-        self.low_starts_and_lengths(spans).1
+    pub fn lengths(&self, spans: &[u32]) -> Result<Vec<u32>, ReadError> {
+        Ok(self.low_starts_and_lengths(spans)?.1)
     }
 
     #[inline]
-    fn low_starts_and_lengths(&self, spans: &[u32]) -> (Vec<u32>, Vec<u32>) {
+    fn low_starts_and_lengths(&self, spans: &[u32]) -> Result<(Vec<u32>, Vec<u32>), ReadError> {
         vectorised(
             #[inline(always)]
             || {
                 let mut before = spans.to_vec();
                 before.iter_mut().for_each(|span| *span = span.saturating_sub(1));
-                let mut starts = self.low_ends(&before);
-                let mut lengths = self.low_ends(spans);
+                let mut starts = self.low_ends(&before)?;
+                let mut lengths = self.low_ends(spans)?;
                 for ((start, length), &span) in starts.iter_mut().zip(&mut lengths).zip(spans) {
                     *start *= u32::from(span > 0);
                     *length = length.wrapping_sub(*start);
                 }
-                (starts, lengths)
+                Ok((starts, lengths))
             },
         )
     }
 
     #[inline(always)]
-    fn low_ends(&self, spans: &[u32]) -> Vec<u32> {
+    fn low_ends(&self, spans: &[u32]) -> Result<Vec<u32>, ReadError> {
         // This first holds each span's block.
         let mut ends = spans.to_vec();
         ends.iter_mut().for_each(|span| *span /= Self::BLOCK as u32);
         let mut bases = vec![0; spans.len()];
-        self.bases.gather_low(&ends, &mut bases);
-        self.ends.gather_low(spans, &mut ends);
+        self.bases.gather(&ends, &mut bases)?;
+        self.ends.gather(spans, &mut ends)?;
         ends.iter_mut().zip(bases).for_each(|(end, base)| *end = end.wrapping_add(base));
-        ends
+        Ok(ends)
     }
 }
 
@@ -131,20 +143,32 @@ impl<'a> OffsetTable<'a> {
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct StringArray<'a> {
     pub spans: OffsetTable<'a>,
-    pub bytes: &'a [u8],
+    pub bytes: Bytes<'a>,
 }
 
 impl<'a> StringArray<'a> {
+    /// A string, which stays pinned for as long as the part's reader lives.
     #[inline]
-    pub fn get(&self, index: usize) -> &'a [u8] {
-        self.bytes.get(self.spans.get(index)).unwrap_or_default()
+    pub fn get(&self, index: usize) -> Result<&'a [u8], ReadError> {
+        self.bytes.get(self.spans.get(index)?)
     }
 
-    /// A string and all the bytes after it, so that packed integers inside it can load whole words.
-    #[inline(always)]
-    pub fn onwards(&self, index: usize) -> &'a [u8] {
-        let start = index.checked_sub(1).map_or(0, |before| self.spans.end(before));
-        self.bytes.get(start..).unwrap_or_default()
+    /// Lends a string to `read`.
+    #[inline]
+    pub fn with<T>(&self, index: usize, read: impl FnOnce(&[u8]) -> T) -> Result<T, ReadError> {
+        self.bytes.with(self.spans.get(index)?, read)
+    }
+
+    /// A string of a tail, which is always in memory.
+    #[inline]
+    pub fn in_memory(&self, index: usize) -> &'a [u8] {
+        self.get(index).expect("a tail reads no file")
+    }
+
+    /// Announces that a string will be read.
+    #[inline]
+    pub fn prefetch(&self, index: usize, blocks: &mut BlockSet<'a>) -> Result<(), ReadError> {
+        self.spans.get(index).map(|span| blocks.add(&self.bytes, span))
     }
 }
 
@@ -167,7 +191,7 @@ mod tests {
     fn a_span_that_ends_before_it_starts_allocates_nothing() {
         let ends = [3, 5, 0, 9, 0, 0, 0, 0, 0, 0, 0, 0];
         let table = OffsetTable::ending_at(PackedInts::packed(&ends, 8));
-        assert_eq!(table.places(&[0, 1], None), Some(vec![0, 1, 2, 3, 4]));
-        assert!(table.places(&[1, 2, 3], None).is_none());
+        assert_eq!(table.places(&[0, 1], None), Ok(Some(vec![0, 1, 2, 3, 4])));
+        assert_eq!(table.places(&[1, 2, 3], None), Ok(None));
     }
 }

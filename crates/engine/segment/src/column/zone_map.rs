@@ -8,6 +8,7 @@
 
 use super::numbers::MinMax;
 use super::packed_ints::PackedInts;
+use crate::error::ReadError;
 
 /// The zone map of one column of one part.
 #[derive(Clone, Copy, Debug)]
@@ -36,27 +37,23 @@ impl ZoneMap<'_> {
     }
 
     /// Replaces `values` with the least value of each zone. A zone of NULLs gives `i64::MAX`.
-    pub fn gather_least(&self, zones: &[u32], values: &mut Vec<i64>) {
-        self.gather(zones, 0, values);
+    pub fn gather_least(&self, zones: &[u32], values: &mut Vec<i64>) -> Result<(), ReadError> {
+        self.gather(zones, 0, values)
     }
 
     /// Replaces `values` with the greatest value of each zone. A zone of NULLs gives `i64::MIN`.
-    pub fn gather_greatest(&self, zones: &[u32], values: &mut Vec<i64>) {
-        self.gather(zones, 1, values);
+    pub fn gather_greatest(&self, zones: &[u32], values: &mut Vec<i64>) -> Result<(), ReadError> {
+        self.gather(zones, 1, values)
     }
 
-    fn gather(&self, zones: &[u32], end: usize, values: &mut Vec<i64>) {
-        let every_other = PackedInts {
-            stride_bits: 2 * self.bounds.stride_bits,
-            offset_bits: self.bounds.offset_bits + end * self.bounds.stride_bits,
-            ..self.bounds
-        };
+    fn gather(&self, zones: &[u32], end: usize, values: &mut Vec<i64>) -> Result<(), ReadError> {
         values.resize(zones.len(), 0);
-        every_other.gather(zones, values);
+        self.bounds.every_other(end as u32).gather(zones, values)?;
         if let Some((open, bounds)) = self.open_zone {
             let in_open_zone = values.iter_mut().zip(zones).filter(|&(_, &zone)| zone >= open);
             in_open_zone.for_each(|(value, _)| *value = [bounds.least, bounds.most][end]);
         }
+        Ok(())
     }
 }
 

@@ -1,6 +1,6 @@
-//! Detects writes to a segment's file after its checksum was verified.
+//! Detects writes to a segment's file after it was opened.
 //!
-//! No answer depends on this, because readers see only [verified copies](crate::paging). But a
+//! No answer depends on this, because readers see only [verified copies](crate::block_cache). But a
 //! replica whose file has changed has nothing to restart from, so it should be repaired at once, and
 //! not when the scrubber comes by. We watch the file with inotify. All files share one event queue,
 //! so a check costs one system call however many segments there are.
@@ -47,13 +47,13 @@ struct InotifyQueue {
 
 impl FileModificationWatch {
     /// Starts watching `file`, which is at `path`.
-    pub fn set(path: &Path, file: File) -> io::Result<FileModificationWatch> {
+    pub fn set(path: &Path, file: &File) -> io::Result<FileModificationWatch> {
         let modified = Arc::new(AtomicBool::new(false));
         match INOTIFY.as_ref().and_then(|reports| reports.watch(path, &modified)) {
             Some(watch) => {
                 Ok(FileModificationWatch { modified, method: WatchMethod::Watch(watch) })
             }
-            None => FileModificationWatch::unwatched(file),
+            None => FileModificationWatch::unwatched(file.try_clone()?),
         }
     }
 
@@ -164,11 +164,11 @@ mod tests {
             let open = || File::open(&path).unwrap();
             open().set_modified(SystemTime::UNIX_EPOCH).unwrap();
             let flags = [
-                FileModificationWatch::set(&path, open()),
+                FileModificationWatch::set(&path, &open()),
                 FileModificationWatch::unwatched(open()),
             ];
             let flags = flags.map(Result::unwrap);
-            drop(FileModificationWatch::set(&path, open()));
+            drop(FileModificationWatch::set(&path, &open()));
 
             std::fs::rename(&path, &moved).unwrap();
             assert!(flags.iter().all(|flag| flag.is_unmodified(InotifyDrainedProof::now())));

@@ -9,13 +9,15 @@
 //! random seed that is drawn when a tail is sealed. A merge keeps the seed of its first input, so its
 //! output depends only on its inputs.
 
-use std::hint::black_box;
 use std::io;
 
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
 
+use crate::block_cache::BlockSet;
 use crate::column::{KeyRef, PackedInts};
+use crate::error::ReadError;
 use crate::ids::Doc;
 
 const DOCS_PER_BUCKET: usize = 4;
@@ -29,7 +31,7 @@ pub(crate) struct KeyHasher {
     seed: [u8; 16],
 }
 
-pub(super) struct PrimaryKeyHashTable<'a> {
+pub(crate) struct PrimaryKeyHashTable<'a> {
     pub hasher: KeyHasher,
     pub buckets: u32,
     /// The filter in the high half, and the start in `docs` in the low. A last head marks the end.
@@ -37,20 +39,30 @@ pub(super) struct PrimaryKeyHashTable<'a> {
     pub docs: PackedInts<'a>,
 }
 
-impl PrimaryKeyHashTable<'_> {
-    /// Prefetches the head of the key's bucket.
-    pub fn prefetch(&self, key: KeyRef<'_>) {
-        black_box(self.heads.get(locate(self.hasher.hash(key), self.buckets).0));
+impl<'a> PrimaryKeyHashTable<'a> {
+    /// Announces that the head of the key's bucket will be read.
+    #[inline]
+    pub fn prefetch(&self, key: KeyRef<'_>, blocks: &mut BlockSet<'a>) {
+        self.heads.prefetch(locate(self.hasher.hash(key), self.buckets).0, blocks);
     }
 
-    pub fn find(&self, key: KeyRef<'_>, has_key: impl Fn(Doc) -> bool, each: impl FnMut(Doc)) {
+    pub fn find(
+        &self,
+        key: KeyRef<'_>,
+        has_key: impl Fn(Doc) -> Result<bool, ReadError>,
+        mut each: impl FnMut(Doc),
+    ) -> Result<(), ReadError> {
         let (bucket, filter) = locate(self.hasher.hash(key), self.buckets);
-        let head = self.heads.get(bucket) as u64;
+        let head = self.heads.get(bucket)? as u64;
         if head & filter == filter {
-            let places = head as u32..self.heads.get(bucket + 1) as u32;
-            let docs = places.map(|place| Doc(self.docs.get(place as usize) as u32));
-            docs.filter(|&doc| has_key(doc)).for_each(each);
+            for place in head as u32..self.heads.get(bucket + 1)? as u32 {
+                let doc = Doc(self.docs.get(place as usize)? as u32);
+                if has_key(doc)? {
+                    each(doc);
+                }
+            }
         }
+        Ok(())
     }
 }
 
@@ -72,21 +84,22 @@ pub(crate) fn heads(len: usize, hashes: impl Iterator<Item = Vec<u64>>) -> Vec<u
 /// buckets, so as not to hold them all at once.
 pub(crate) fn docs(
     heads: &[u64],
-    hashes: impl Iterator<Item = Vec<u64>> + Clone,
-) -> impl Iterator<Item = Doc> {
+    hashes: impl Iterator<Item = Result<Vec<u64>, ReadError>> + Clone,
+) -> impl Iterator<Item = Result<Vec<Doc>, ReadError>> {
     let buckets = heads.len() - 1;
     let at_once = buckets.div_ceil(MAX_PASSES).max(MIN_BUCKETS_PER_PASS);
-    (0..buckets).step_by(at_once).flat_map(move |first| {
+    (0..buckets).step_by(at_once).map(move |first| {
         let heads = &heads[first..=buckets.min(first + at_once)];
         let mut next: Vec<u32> = heads.iter().map(|&head| head as u32 - heads[0] as u32).collect();
         let mut docs = vec![Doc(0); next.pop().unwrap_or(0) as usize];
-        hashes.clone().flatten().zip(0..).for_each(|(hash, doc)| {
+        let place = |(hash, doc)| {
             if let Some(next) = next.get_mut(locate(hash, buckets as u32).0.wrapping_sub(first)) {
                 docs[*next as usize] = Doc(doc);
                 *next += 1;
             }
-        });
-        docs
+        };
+        hashes.clone().process_results(|hashes| hashes.flatten().zip(0..).for_each(place))?;
+        Ok(docs)
     })
 }
 
@@ -122,6 +135,8 @@ mod tests {
     use snapdex_schema::{Key, KeyType, Mapping, PrimaryKey, Row};
 
     use super::*;
+    use crate::block_cache::Priority;
+    use crate::segment::SegmentReader;
     use crate::{Part, Segment, Tail};
 
     fn seal(keys: impl Iterator<Item = i64>) -> Segment {
@@ -136,10 +151,13 @@ mod tests {
     #[test]
     fn keys_that_share_a_bucket_in_one_segment_are_spread_in_the_next() {
         const KEYS: usize = 1024;
-        let PrimaryKeyHashTable { hasher, buckets, .. } = seal(0..KEYS as i64).key_table();
+        let first = seal(0..KEYS as i64);
+        let PrimaryKeyHashTable { hasher, buckets, .. } =
+            SegmentReader::new(&first, Priority::Index).key_table();
         let chosen = (0..).filter(|&key| locate(hasher.hash(KeyRef::Int(key)), buckets).0 == 0);
         let segment = seal(chosen.take(KEYS));
-        let start = |bucket: u32| segment.key_table().heads.get(bucket as usize) as u32;
+        let reader = SegmentReader::new(&segment, Priority::Index);
+        let start = |bucket: u32| reader.key_table().heads.get(bucket as usize).unwrap() as u32;
         let fullest = (0..buckets).map(|bucket| start(bucket + 1) - start(bucket)).max();
         assert!(fullest < Some(64), "a bucket has {fullest:?} docs");
     }
@@ -151,7 +169,7 @@ mod tests {
         ) {
             let batches = hashes.chunks(7).map(<[u64]>::to_vec);
             let heads = heads(hashes.len(), batches.clone());
-            let docs: Vec<_> = docs(&heads, batches).collect();
+            let docs: Vec<_> = docs(&heads, batches.map(Ok)).flat_map(Result::unwrap).collect();
             prop_assert_eq!(docs.len(), hashes.len());
             for (&hash, doc) in hashes.iter().zip(0..) {
                 let (bucket, filter) = locate(hash, heads.len() as u32 - 1);

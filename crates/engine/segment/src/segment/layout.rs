@@ -1,19 +1,27 @@
-//! The footer of a segment file: where everything else in it lies.
+//! The kinds of [section](super::container), and where their arrays lie.
 //!
-//! Any change to these types, or to what they point at, needs a new [`FORMAT`].
+//! | tag | of | holds |
+//! |---|---|---|
+//! | `INFO` | the segment | its mapping, and how many docs it has |
+//! | `KEYS` | the segment | the primary keys, or for integers their zone map |
+//! | `KTAB` | the segment | the hash table from keys to docs |
+//! | `COLS` | the segment | the values of all columns, which may be interleaved across fields |
+//! | `NUMS` | a numeric field | its zone map |
+//! | `BAND` | a numeric field | its range postings and sketch |
+//! | `TERM` | a text or keyword field | its postings, positions and dictionary |
+//! | `KWRD` | a keyword field | its zone map, and an array's elements |
+//! | `TEXT` | a text field | its stored text |
 
 use serde::{Deserialize, Serialize};
-use snapdex_schema::Mapping;
+use snapdex_schema::{FieldId, Mapping};
 
+use super::container::{Directory, Section};
 use super::key_table::KeyHasher;
 use crate::column::{FsstSymbol, IntEncoding};
+use crate::error::SegmentError;
 
-pub(crate) const MAGIC: [u8; 8] = *b"SNAPDEXS";
-pub(crate) const FORMAT: u32 = 11;
-
-#[derive(Serialize, Deserialize)]
+/// The descriptors of all of a segment's sections.
 pub(crate) struct SegmentLayout {
-    pub mapping: Mapping,
     pub docs: u32,
     pub int_arrays: Vec<PackedIntsLayout>,
     pub keys: KeysLayout,
@@ -21,7 +29,61 @@ pub(crate) struct SegmentLayout {
     pub fields: Vec<FieldLayout>,
 }
 
-/// An index in [`SegmentLayout::int_arrays`]. An array gets its id before its position in the file
+/// The sections of one field.
+pub(crate) struct FieldLayout {
+    pub numbers: Option<NumbersLayout>,
+    pub bands: Option<RangePostingsLayout>,
+    pub terms: Option<TermsLayout>,
+    pub keywords: Option<KeywordsLayout>,
+    pub stored: Option<StoredTextLayout>,
+}
+
+impl SegmentLayout {
+    /// Takes every other section from a directory.
+    pub fn read(mut directory: Directory, info: &SegmentInfo) -> Result<Self, SegmentError> {
+        let fields = info.mapping.iter().map(|(field, _)| FieldLayout::read(&mut directory, field));
+        let layout = SegmentLayout {
+            docs: info.docs,
+            fields: fields.collect::<Result<_, _>>()?,
+            keys: directory.take_required()?,
+            key_table: directory.take_required()?,
+            int_arrays: directory.take_required::<ColumnsLayout>()?.0,
+        };
+        directory.finish().map(|()| layout)
+    }
+}
+
+impl FieldLayout {
+    fn read(directory: &mut Directory, field: FieldId) -> Result<Self, SegmentError> {
+        Ok(FieldLayout {
+            numbers: directory.take(Some(field))?,
+            bands: directory.take(Some(field))?,
+            terms: directory.take(Some(field))?,
+            keywords: directory.take(Some(field))?,
+            stored: directory.take(Some(field))?,
+        })
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SegmentInfo {
+    pub mapping: Mapping,
+    pub docs: u32,
+}
+
+impl Section for SegmentInfo {
+    const TAG: [u8; 4] = *b"INFO";
+}
+
+/// Every array of integers in the file, whichever section its bytes are in.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ColumnsLayout(pub Vec<PackedIntsLayout>);
+
+impl Section for ColumnsLayout {
+    const TAG: [u8; 4] = *b"COLS";
+}
+
+/// An index in [`ColumnsLayout`]. An array gets its id before its position in the file
 /// is known.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct PackedIntsId(pub u32);
@@ -52,6 +114,10 @@ pub(crate) enum KeysLayout {
     Text { keys: StringArrayLayout, shared_prefix: Vec<u8>, zones: ZoneMapLayout },
 }
 
+impl Section for KeysLayout {
+    const TAG: [u8; 4] = *b"KEYS";
+}
+
 #[derive(Serialize, Deserialize)]
 pub(crate) struct PrimaryKeyHashTableLayout {
     pub hasher: KeyHasher,
@@ -60,27 +126,34 @@ pub(crate) struct PrimaryKeyHashTableLayout {
     pub docs: PackedIntsId,
 }
 
+impl Section for PrimaryKeyHashTableLayout {
+    const TAG: [u8; 4] = *b"KTAB";
+}
+
 #[derive(Serialize, Deserialize)]
-pub(crate) enum FieldLayout {
-    Numbers {
-        present: PackedIntsId,
-        low: PackedIntsId,
-        high: PackedIntsId,
-        zones: ZoneMapLayout,
-        extremes: (i64, i64),
-        bands: Option<RangePostingsLayout>,
-    },
-    Text {
-        terms: TermsLayout,
-        stored: Option<StoredTextLayout>,
-    },
-    Keyword {
-        terms: TermsLayout,
-        codes: PackedIntsId,
-        bases: Option<PackedIntsId>,
-        spans: Option<OffsetTableLayout>,
-        zones: ZoneMapLayout,
-    },
+pub(crate) struct NumbersLayout {
+    pub present: PackedIntsId,
+    pub low: PackedIntsId,
+    pub high: PackedIntsId,
+    pub zones: ZoneMapLayout,
+    pub extremes: (i64, i64),
+}
+
+impl Section for NumbersLayout {
+    const TAG: [u8; 4] = *b"NUMS";
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct KeywordsLayout {
+    pub codes: PackedIntsId,
+    /// What the codes of each block of docs are added to, if anything.
+    pub bases: Option<PackedIntsId>,
+    pub spans: Option<OffsetTableLayout>,
+    pub zones: ZoneMapLayout,
+}
+
+impl Section for KeywordsLayout {
+    const TAG: [u8; 4] = *b"KWRD";
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -106,11 +179,19 @@ pub(crate) struct RangePostingsLayout {
     pub sketch: Option<ColumnSketchLayout>,
 }
 
+impl Section for RangePostingsLayout {
+    const TAG: [u8; 4] = *b"BAND";
+}
+
 #[derive(Serialize, Deserialize)]
 pub(crate) struct TermsLayout {
     pub dictionary: DictionaryLayout,
     pub present: PackedIntsId,
     pub lengths: PackedIntsId,
+}
+
+impl Section for TermsLayout {
+    const TAG: [u8; 4] = *b"TERM";
 }
 
 #[derive(Serialize, Deserialize)]
@@ -125,4 +206,8 @@ pub(crate) struct DictionaryLayout {
 pub(crate) struct StoredTextLayout {
     pub texts: StringArrayLayout,
     pub symbols: Vec<FsstSymbol>,
+}
+
+impl Section for StoredTextLayout {
+    const TAG: [u8; 4] = *b"TEXT";
 }

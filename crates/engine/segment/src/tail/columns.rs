@@ -45,7 +45,7 @@ impl GrowingStringArray {
     pub fn strings<'a>(&'a self, len: usize, epoch: &'a ReclamationEpoch) -> StringArray<'a> {
         StringArray {
             spans: OffsetTable::ending_at(self.ends.ints(len, epoch)),
-            bytes: self.bytes.read(epoch),
+            bytes: self.bytes.read(epoch).into(),
         }
     }
 }

@@ -247,7 +247,7 @@ impl<'a> TailField<'a> {
         let is_array = self.arrays.storage == FieldStorage::Keyword { array: true };
         let spans = is_array.then(|| OffsetTable::ending_at(self.per_doc(&self.arrays.code_ends)));
         let codes = match (spans, self.docs.checked_sub(1)) {
-            (Some(spans), Some(last)) => spans.end(last),
+            (Some(spans), Some(last)) => spans.end(last).expect("a tail reads no file"),
             _ => self.docs,
         };
         KeywordColumn { spans, codes: self.arrays.codes.ints(codes, self.epoch), bases: None }

@@ -40,7 +40,8 @@ impl GrowingKeys {
             (GrowingKeyColumn::Int(ints), Key::Text(_)) => ints.push(0, appender),
             (GrowingKeyColumn::Text(texts), Key::Int(_)) => texts.push(b"", appender),
         }
-        let key = self.keys(doc.index() + 1, appender.epoch()).get(doc);
+        let key =
+            self.keys(doc.index() + 1, appender.epoch()).get(doc).expect("a tail reads no file");
         let older = self.newest_doc(newest, key, appender.epoch());
         self.older.push(older, appender);
         newest.insert(self.hash(key), doc.0, |other| Some(Doc(other)) == older);
@@ -79,7 +80,7 @@ impl GrowingKeys {
         key: KeyRef<'_>,
         epoch: &ReclamationEpoch,
     ) -> Option<Doc> {
-        let has_key = |doc: u32| self.keys(doc as usize + 1, epoch).get(Doc(doc)) == key;
+        let has_key = |doc: u32| self.keys(doc as usize + 1, epoch).get(Doc(doc)) == Ok(key);
         newest.find(self.hash(key), has_key).map(Doc)
     }
 

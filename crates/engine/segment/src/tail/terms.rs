@@ -144,7 +144,7 @@ impl GrowingTerms {
     ) -> Option<Ordinal> {
         // The table may have later terms too, for which this slice has no list.
         let lists = &self.lists.read(epoch)[..state.len as usize];
-        let text = |ordinal| self.texts.strings(lists.len(), epoch).get(ordinal);
+        let text = |ordinal| self.texts.strings(lists.len(), epoch).in_memory(ordinal);
         let is_it = |ordinal: u32| {
             lists.get(ordinal as usize).is_some_and(|list| list.label == label)
                 && (term.len() <= InlineTermKey::BYTES || text(ordinal as usize) == term)

@@ -9,12 +9,15 @@
 
 use std::ops::Range;
 
+use crate::block_cache::Bytes;
 use crate::column::PackedInts;
+use crate::error::ReadError;
 use crate::ids::Doc;
-use crate::simd::{prefetch, vectorised};
+use crate::simd::{prefetch_address, vectorised};
 
 /// How many words of each slice are compared together: the width of the widest registers.
 const GROUP_WORDS: usize = 8;
+const MAX_SLICES: usize = ColumnSketch::MAX_BINS.ilog2() as usize;
 /// The prefetch distance in each slice.
 const PREFETCH_BYTES: usize = 1024;
 
@@ -26,7 +29,7 @@ pub struct ColumnSketch<'a> {
     /// The first band of each bin, and last the number of bands.
     pub(crate) first_bands: PackedInts<'a>,
     /// One bitmap after another, from the lowest bit of the bin numbers to the highest.
-    pub(crate) slices: &'a [u8],
+    pub(crate) slices: Bytes<'a>,
     /// Which docs are not NULL.
     pub(crate) present: PackedInts<'a>,
 }
@@ -50,41 +53,46 @@ impl ColumnSketch<'_> {
     }
 
     /// The first band of a bin. After the last bin, it is the number of bands.
-    pub fn first_band(&self, bin: usize) -> usize {
-        self.first_bands.get(bin) as usize
+    pub fn first_band(&self, bin: usize) -> Result<usize, ReadError> {
+        Ok(self.first_bands.get(bin)? as usize)
     }
 
     /// Clears the bits of the docs that are not in some bins, in words of a bitmap whose first bit
     /// is `first`, a multiple of 64.
-    pub fn mask(&self, bins: Range<usize>, first: Doc, words: &mut [u64]) {
+    pub fn mask(&self, bins: Range<usize>, first: Doc, words: &mut [u64]) -> Result<(), ReadError> {
         let first_word = first.index() / 64;
+        let slice_bytes = ColumnSketch::slice_bytes(self.docs as usize);
+        let mut slices = [&[][..]; MAX_SLICES];
+        let slices = &mut slices[..ColumnSketch::slice_count(self.bins).min(MAX_SLICES)];
+        for (bit, slice) in slices.iter_mut().enumerate() {
+            let start = bit * slice_bytes + 8 * first_word;
+            *slice = self.slices.get(start..start + 8 * (words.len() + GROUP_WORDS))?;
+        }
         vectorised(
             #[inline(always)]
             || {
                 let (groups, rest) = words.as_chunks_mut::<GROUP_WORDS>();
-                let rest_start = first_word + GROUP_WORDS * groups.len();
-                for (group, word) in groups.iter_mut().zip((first_word..).step_by(GROUP_WORDS)) {
-                    and(group, self.group(&bins, word));
+                let rest_start = GROUP_WORDS * groups.len();
+                for (group, word) in groups.iter_mut().zip((0..).step_by(GROUP_WORDS)) {
+                    and(group, self.group(slices, &bins, word));
                 }
-                and(rest, self.group(&bins, rest_start));
+                and(rest, self.group(slices, &bins, rest_start));
             },
         );
-        self.present.mask(first_word, words, 1..=1);
+        self.present.mask(first_word, words, 1..=1)
     }
 
     /// The docs of some bins, in the group of words that begins at `word`.
     #[inline(always)]
-    fn group(&self, bins: &Range<usize>, word: usize) -> [u64; GROUP_WORDS] {
-        let slice_count = ColumnSketch::slice_count(self.bins);
-        let slice_bytes = ColumnSketch::slice_bytes(self.docs as usize);
+    fn group(&self, slices: &[&[u8]], bins: &Range<usize>, word: usize) -> [u64; GROUP_WORDS] {
         let limits = [bins.start, bins.end];
         // The docs whose bins are at least each limit. Going from the lowest bit up, a higher bit
         // that differs overrules all those below it.
         let mut at_least = [[u64::MAX; GROUP_WORDS]; 2];
-        for bit in 0..slice_count {
-            let bytes = self.slices.get(bit * slice_bytes + 8 * word..).unwrap_or_default();
+        for (bit, slice) in slices.iter().enumerate() {
+            let bytes = slice.get(8 * word..).unwrap_or_default();
             // The hardware prefetcher does not follow this many streams.
-            prefetch::<1>(bytes.get(PREFETCH_BYTES..).unwrap_or(bytes));
+            prefetch_address(bytes.as_ptr().wrapping_add(PREFETCH_BYTES));
             let slice: [u64; GROUP_WORDS] =
                 bytemuck::cast(*bytes.first_chunk().unwrap_or(&[0; 8 * GROUP_WORDS]));
             for (results, limit) in at_least.iter_mut().zip(limits) {

@@ -13,8 +13,10 @@ use std::ops::{Bound, Range, RangeBounds};
 
 use super::hash_table::TermHashTable;
 use super::postings::{Postings, PostingsChunk};
-use super::postings_format::{PostingSource, PostingsReader};
+use super::postings_format::{PostingLists, PostingSource};
+use crate::block_cache::BlockSet;
 use crate::column::{PackedInts, StringArray, partition_point, text_of};
+use crate::error::ReadError;
 use crate::ids::Ordinal;
 use crate::tail::TailTerms;
 
@@ -29,11 +31,12 @@ pub struct TermDictionary<'a> {
 }
 
 #[derive(Clone, Copy)]
+#[expect(clippy::large_enum_variant, reason = "opening a dictionary must not allocate")]
 enum TermIndex<'a> {
     Growing(TailTerms<'a>),
     Sealed {
         sparse_index: PackedInts<'a>,
-        lists: StringArray<'a>,
+        lists: PostingLists<'a>,
         table: Option<&'a TermHashTable>,
     },
 }
@@ -49,7 +52,13 @@ impl<'a> TermDictionary<'a> {
     }
 
     pub(crate) fn none() -> Self {
-        Self::sealed(0, StringArray::default(), PackedInts::default(), StringArray::default(), None)
+        Self::sealed(
+            0,
+            StringArray::default(),
+            PackedInts::default(),
+            PostingLists::default(),
+            None,
+        )
     }
 
     pub(crate) fn growing(terms: TailTerms<'a>) -> Self {
@@ -60,7 +69,7 @@ impl<'a> TermDictionary<'a> {
         len: u32,
         texts: StringArray<'a>,
         sparse_index: PackedInts<'a>,
-        lists: StringArray<'a>,
+        lists: PostingLists<'a>,
         table: Option<&'a TermHashTable>,
     ) -> Self {
         TermDictionary { len, texts, index: TermIndex::Sealed { sparse_index, lists, table } }
@@ -82,27 +91,58 @@ impl<'a> TermDictionary<'a> {
         matches!(self.index, TermIndex::Sealed { .. })
     }
 
-    /// A term's UTF-8.
+    /// A term's UTF-8, which stays pinned for as long as the part's reader lives.
     #[inline]
-    pub fn bytes(&self, ordinal: Ordinal) -> &'a [u8] {
+    pub fn bytes(&self, ordinal: Ordinal) -> Result<&'a [u8], ReadError> {
         self.texts.get(ordinal.index())
     }
 
     /// A term's text.
     #[inline]
-    pub fn text(&self, ordinal: Ordinal) -> Cow<'a, str> {
-        text_of(self.bytes(ordinal))
+    pub fn text(&self, ordinal: Ordinal) -> Result<Cow<'a, str>, ReadError> {
+        self.bytes(ordinal).map(text_of)
+    }
+
+    /// Lends a term's UTF-8 to `read`. This is the way to read many terms.
+    #[inline]
+    pub fn with_bytes<T>(
+        &self,
+        ordinal: Ordinal,
+        read: impl FnOnce(&[u8]) -> T,
+    ) -> Result<T, ReadError> {
+        self.texts.with(ordinal.index(), read)
+    }
+
+    /// Fetches together the texts of some terms, which are about to be read.
+    pub fn prefetch_texts(
+        &self,
+        mut ordinals: impl Iterator<Item = Ordinal>,
+    ) -> Result<(), ReadError> {
+        let mut blocks = BlockSet::default();
+        ordinals.try_for_each(|ordinal| self.prefetch_text(ordinal, &mut blocks))?;
+        blocks.load()
+    }
+
+    /// Announces that a term's text will be read.
+    #[inline]
+    pub(crate) fn prefetch_text(
+        &self,
+        ordinal: Ordinal,
+        blocks: &mut BlockSet<'a>,
+    ) -> Result<(), ReadError> {
+        self.texts.prefetch(ordinal.index(), blocks)
     }
 
     /// The ordinal of `term`, if the part has it.
-    pub fn find(&self, term: &str) -> Option<Ordinal> {
+    pub fn find(&self, term: &str) -> Result<Option<Ordinal>, ReadError> {
         let term = term.as_bytes();
-        match self.index {
-            TermIndex::Growing(terms) => terms.find(term),
-            TermIndex::Sealed { table: Some(table), .. } => table.find(term, |it| self.bytes(it)),
+        match &self.index {
+            TermIndex::Growing(terms) => Ok(terms.find(term)),
+            TermIndex::Sealed { table: Some(table), .. } => table.find(term, &self.texts),
             TermIndex::Sealed { table: None, .. } => {
-                let found = Ordinal(self.rank(term, |other| other < term)?);
-                (found.0 < self.len && self.bytes(found) == term).then_some(found)
+                let found = Ordinal(self.count_before(term)?.unwrap_or(self.len));
+                let is_found = found.0 < self.len && self.with_bytes(found, |text| text == term)?;
+                Ok(is_found.then_some(found))
             }
         }
     }
@@ -111,7 +151,7 @@ impl<'a> TermDictionary<'a> {
     ///
     /// Finding one is a chain of cache misses. So all the lookups first take each step together,
     /// only to prefetch what they will need.
-    pub fn find_all(sought: &[(TermDictionary, &str)]) -> Vec<Option<Ordinal>> {
+    pub fn find_all(sought: &[(TermDictionary, &str)]) -> Result<Vec<Option<Ordinal>>, ReadError> {
         let guess = |(terms, term): &(TermDictionary, &str)| match terms.index {
             TermIndex::Sealed { table: Some(table), .. } => table.guess(term.as_bytes()),
             TermIndex::Sealed { table: None, .. } | TermIndex::Growing(_) => None,
@@ -119,9 +159,10 @@ impl<'a> TermDictionary<'a> {
         let guesses: Vec<_> = sought.iter().map(guess).collect();
         for ((terms, _), guess) in sought.iter().zip(guesses) {
             if let (TermIndex::Sealed { lists, .. }, Some(guess)) = (&terms.index, guess) {
-                black_box(
-                    [&terms.texts, lists].map(|it| it.onwards(guess.index()).first().copied()),
-                );
+                let blocks = &mut BlockSet::default();
+                terms.texts.prefetch(guess.index(), blocks)?;
+                lists.prefetch(guess.index(), blocks)?;
+                blocks.load()?;
             }
         }
         sought.iter().map(|(terms, term)| terms.find(term)).collect()
@@ -131,7 +172,7 @@ impl<'a> TermDictionary<'a> {
     ///
     /// They come in batches, each with the number of terms that were read to find it, so that the
     /// caller can give up on a long scan by returning an error.
-    pub fn between<E>(
+    pub fn between<E: From<ReadError>>(
         &self,
         from: Bound<&str>,
         to: Bound<&str>,
@@ -139,7 +180,7 @@ impl<'a> TermDictionary<'a> {
     ) -> Result<(), E> {
         const BATCH_TERMS: u32 = 1024;
         let bounds = (from.map(str::as_bytes), to.map(str::as_bytes));
-        let candidates = self.sorted_range(bounds).unwrap_or(0..self.len);
+        let candidates = self.candidates(bounds)?;
         let mut batch = Vec::new();
         for first in candidates.clone().step_by(BATCH_TERMS as usize) {
             let read = first..candidates.end.min(first.saturating_add(BATCH_TERMS));
@@ -176,114 +217,108 @@ impl<'a> TermDictionary<'a> {
         for (heads, first) in chunks.zip(ordinals.step_by(LANES)) {
             if heads.iter().fold(false, |any, head| any | may_be_within(head)) {
                 let candidates = heads.iter().zip(first..).filter(|(head, _)| may_be_within(head));
-                let is_within =
-                    |&it: &Ordinal| RangeBounds::<[u8]>::contains(&bounds, self.bytes(it));
+                let is_within = |&it: &Ordinal| {
+                    RangeBounds::<[u8]>::contains(&bounds, self.texts.in_memory(it.index()))
+                };
                 found.extend(candidates.map(|(_, ordinal)| Ordinal(ordinal)).filter(is_within));
             }
         }
     }
 
-    fn sorted_range(&self, (from, to): TermBounds) -> Option<Range<u32>> {
+    /// The ordinals that may be within bounds, which are all of them unless they are sorted.
+    fn candidates(&self, (from, to): TermBounds) -> Result<Range<u32>, ReadError> {
         let start = match from {
             Bound::Included(from) => self.rank(from, |term| term < from)?,
             Bound::Excluded(from) => self.rank(from, |term| term <= from)?,
-            Bound::Unbounded => 0,
+            Bound::Unbounded => None,
         };
         let end = match to {
             Bound::Included(to) => self.rank(to, |term| term <= to)?,
             Bound::Excluded(to) => self.rank(to, |term| term < to)?,
-            Bound::Unbounded => self.len,
+            Bound::Unbounded => None,
         };
-        Some(start..end)
+        Ok(start.unwrap_or(0)..end.unwrap_or(self.len))
     }
 
     /// If the terms are sorted, how many come before `text`.
-    pub fn count_before(&self, text: &[u8]) -> Option<u32> {
+    pub fn count_before(&self, text: &[u8]) -> Result<Option<u32>, ReadError> {
         self.rank(text, |term| term < text)
     }
 
     /// If the terms are sorted, how many come before a point at or just after `near`.
-    fn rank(&self, near: &[u8], is_before: impl Fn(&[u8]) -> bool) -> Option<u32> {
-        let TermIndex::Sealed { sparse_index, .. } = self.index else { return None };
+    fn rank(
+        &self,
+        near: &[u8],
+        is_before: impl Fn(&[u8]) -> bool,
+    ) -> Result<Option<u32>, ReadError> {
+        let TermIndex::Sealed { sparse_index, .. } = self.index else { return Ok(None) };
         let len = self.len as usize;
         let entry = Self::sparse_index_entry(near);
         let entries = len.div_ceil(Self::SPARSE_INDEX_STEP);
-        let below = partition_point(0..entries, |at| sparse_index.get(at) < entry);
-        let is_tied = below < entries && sparse_index.get(below) == entry;
+        let below = partition_point(0..entries, |at| Ok(sparse_index.get(at)? < entry))?;
+        let is_tied = below < entries && sparse_index.get(below)? == entry;
         let tied = if is_tied { below..entries } else { below..below };
-        let above = partition_point(tied, |at| sparse_index.get(at) == entry);
+        let above = partition_point(tied, |at| Ok(sparse_index.get(at)? == entry))?;
         let terms = below.saturating_sub(1) * Self::SPARSE_INDEX_STEP
             ..len.min(above * Self::SPARSE_INDEX_STEP);
-        Some(partition_point(terms, |at| is_before(self.texts.get(at))) as u32)
+        Ok(Some(partition_point(terms, |at| self.texts.with(at, &is_before))? as u32))
     }
 
     /// How many docs have the term, visible or not.
-    pub fn doc_count(&self, ordinal: Ordinal) -> u32 {
-        match self.index {
-            TermIndex::Growing(terms) => terms.occurrences(ordinal).0,
-            TermIndex::Sealed { lists, .. } => {
-                PostingsReader::len_of(self.list_bytes(lists, ordinal))
-            }
+    pub fn doc_count(&self, ordinal: Ordinal) -> Result<u32, ReadError> {
+        match &self.index {
+            TermIndex::Growing(terms) => Ok(terms.occurrences(ordinal).0),
+            TermIndex::Sealed { lists, .. } => lists.doc_count(ordinal.index()),
         }
     }
 
-    /// The docs that have the term.
-    pub fn postings(&self, ordinal: Ordinal) -> Postings<'a> {
-        match self.index {
+    /// The docs that have the term. They stay pinned for as long as the part's reader lives.
+    #[inline]
+    pub fn postings(&self, ordinal: Ordinal) -> Result<Postings<'a>, ReadError> {
+        Ok(match &self.index {
             TermIndex::Growing(terms) => {
                 let (docs, occurrences) = terms.occurrences(ordinal);
                 Postings::growing(docs, occurrences)
             }
-            TermIndex::Sealed { lists, .. } => Postings::sealed(self.list(lists, ordinal)),
-        }
+            TermIndex::Sealed { lists, .. } => Postings::sealed(lists.open(ordinal.index())?),
+        })
     }
 
     /// Visits the docs of each of some terms in turn. Unlike opening their
     /// [postings](Self::postings), this costs little more than the docs, however rare the terms
-    /// are.
-    pub fn each_chunk<E>(
+    /// are, and leaves nothing pinned.
+    pub fn each_chunk<E: From<ReadError>>(
         &self,
         ordinals: impl Iterator<Item = Ordinal>,
         mut each: impl FnMut(PostingsChunk) -> Result<(), E>,
     ) -> Result<(), E> {
         let mut block = [0; Postings::BLOCK_DOCS];
         for ordinal in ordinals {
-            match self.index {
-                TermIndex::Growing(_) => self.postings(ordinal).try_each_chunk(&mut each)?,
+            match &self.index {
+                TermIndex::Growing(_) => self.postings(ordinal)?.try_each_chunk(&mut each)?,
                 TermIndex::Sealed { lists, .. } => {
-                    PostingsReader::each_chunk_of(
-                        self.list_bytes(lists, ordinal),
-                        &mut block,
-                        &mut each,
-                    )?;
+                    lists.each_chunk(ordinal.index(), &mut block, &mut each)?;
                 }
             }
         }
         Ok(())
     }
 
-    /// Prefetches some of a tail's terms, and the start of their occurrences,.
+    /// Prefetches some of a tail's terms, and the start of their occurrences.
     pub(crate) fn prefetch_terms(&self, ordinals: &[Ordinal]) {
         let TermIndex::Growing(terms) = self.index else { return };
-        ordinals.iter().for_each(|&ordinal| _ = black_box(self.bytes(ordinal).first().copied()));
+        ordinals.iter().for_each(|&ordinal| {
+            _ = black_box(self.texts.in_memory(ordinal.index()).first().copied())
+        });
         terms.prefetch_lists(ordinals);
     }
 
     /// All of a term's postings, for the segment writer.
     #[inline]
-    pub(crate) fn source(&self, ordinal: Ordinal) -> PostingSource<'a> {
-        match self.index {
+    pub(crate) fn source(&self, ordinal: Ordinal) -> Result<PostingSource<'a>, ReadError> {
+        Ok(match self.index {
             TermIndex::Growing(terms) => PostingSource::growing(terms.occurrences(ordinal).1),
-            TermIndex::Sealed { lists, .. } => PostingSource::sealed(self.list(lists, ordinal)),
-        }
-    }
-
-    fn list(&self, lists: StringArray<'a>, ordinal: Ordinal) -> PostingsReader<'a> {
-        PostingsReader::new(self.list_bytes(lists, ordinal))
-    }
-
-    #[inline]
-    fn list_bytes(&self, lists: StringArray<'a>, ordinal: Ordinal) -> &'a [u8] {
-        if ordinal.0 < self.len { lists.onwards(ordinal.index()) } else { &[] }
+            TermIndex::Sealed { lists, .. } => PostingSource::sealed(lists.open(ordinal.index())?),
+        })
     }
 }

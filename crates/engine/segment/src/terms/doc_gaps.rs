@@ -19,7 +19,7 @@ use bitpacking::{BitPacker, BitPacker4x};
 use bytemuck::cast_slice_mut;
 
 use crate::bitmap::decode_bitmap;
-use crate::column::{BitWriter, PackedInts, width_of};
+use crate::column::{BitWriter, PackedSlice, width_of};
 use crate::ids::Doc;
 use crate::simd::prefix_sums;
 
@@ -174,7 +174,7 @@ pub(super) fn read_bitmap(bytes: &[u8], after: Option<u32>) -> Option<(Doc, &[Bi
 fn patch<'a>(bytes: &'a [u8], low_bits: u8, gaps: &mut [u32]) -> Option<&'a [u8]> {
     let (&high_bits, bytes) = bytes.split_first()?;
     let (marks, bytes) = bytes.split_at_checked(run_bytes(gaps.len(), 1))?;
-    let highs = PackedInts::packed(bytes, high_bits);
+    let highs = PackedSlice::packed(bytes, high_bits);
     let mut taken = 0;
     for (marks, gaps) in marks.chunks(8).zip(gaps.chunks_mut(64)) {
         let mut marks = marks.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte));
@@ -202,7 +202,7 @@ pub(super) fn run_bytes(len: usize, width_bits: u8) -> usize {
     (len * usize::from(width_bits)).div_ceil(8)
 }
 
-/// Writes numbers end to end, as a [`PackedInts`] reads them.
+/// Writes numbers end to end, as a [`PackedSlice`] reads them.
 pub(super) fn push_run(out: &mut BitWriter, numbers: impl Iterator<Item = u32>, width_bits: u8) {
     if width_bits > 0 {
         numbers.for_each(|number| out.push(number.into(), width_bits));
@@ -231,7 +231,7 @@ pub(super) fn read_block<'a>(
     if numbers.len() == BLOCK_DOCS {
         BitPacker4x::new().decompress(bytes, numbers, width_bits);
     } else {
-        PackedInts::packed(bytes, width_bits).read_first(numbers);
+        PackedSlice::packed(bytes, width_bits).read_first(numbers);
     }
     Some(rest)
 }

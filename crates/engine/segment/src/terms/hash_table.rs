@@ -11,6 +11,7 @@ use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 
 use crate::column::StringArray;
+use crate::error::ReadError;
 use crate::ids::Ordinal;
 
 /// The ordinals of some terms, by the hash of their text.
@@ -20,38 +21,30 @@ pub(crate) struct TermHashTable {
 }
 
 impl TermHashTable {
-    /// A table of the first `len` texts. They are distinct, unless the segment has lost a block: then
-    /// they are all empty, and to insert each of them would take quadratic time.
-    pub fn of(texts: StringArray<'_>, len: u32) -> Self {
+    /// A table of the first `len` texts, which are distinct.
+    pub fn of(texts: StringArray<'_>, len: u32) -> Result<Self, ReadError> {
         let mut ordinals = HashTable::with_capacity(len as usize);
         let hasher = RandomState::default();
-        let hash = |ordinal: &Ordinal| hasher.hash_one(texts.get(ordinal.index()));
         for ordinal in (0..len).map(Ordinal) {
-            let text = texts.get(ordinal.index());
-            let is_same = |other: &Ordinal| texts.get(other.index()) == text;
-            ordinals.entry(hasher.hash_one(text), is_same, hash).or_insert(ordinal);
+            let hash = texts.with(ordinal.index(), |text| hasher.hash_one(text))?;
+            ordinals.insert_unique(hash, ordinal, |_| unreachable!("the table never grows"));
         }
-        TermHashTable { ordinals, hasher }
+        Ok(TermHashTable { ordinals, hasher })
     }
 
     #[inline]
-    pub fn find<'t>(&self, term: &[u8], text: impl Fn(Ordinal) -> &'t [u8]) -> Option<Ordinal> {
-        self.ordinals.find(self.hasher.hash_one(term), |&it| text(it) == term).copied()
+    pub fn find(&self, term: &[u8], texts: &StringArray) -> Result<Option<Ordinal>, ReadError> {
+        for &ordinal in self.ordinals.iter_hash(self.hasher.hash_one(term)) {
+            if texts.with(ordinal.index(), |text| text == term)? {
+                return Ok(Some(ordinal));
+            }
+        }
+        Ok(None)
     }
 
     /// What [`find`](Self::find) would most likely give, without reading any text.
     #[inline]
     pub fn guess(&self, term: &[u8]) -> Option<Ordinal> {
         self.ordinals.find(self.hasher.hash_one(term), |_| true).copied()
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn equal_texts_make_no_chain_of_collisions() {
-        assert_eq!(TermHashTable::of(StringArray::default(), 1000).ordinals.len(), 1);
     }
 }

@@ -18,6 +18,6 @@ pub use impact::{BlockMax, Impact};
 pub use positions::Positions;
 pub use postings::{Postings, PostingsChunk, count_through};
 pub(crate) use postings_format::{
-    DecodeBuffers, PositionRuns, Posting, PostingSource, PostingsWriter,
+    DecodeBuffers, PositionRuns, Posting, PostingLists, PostingSource, PostingsWriter,
 };
 pub use range_postings::RangePostings;

@@ -7,7 +7,7 @@
 use std::ops::Range;
 
 use super::doc_gaps::BLOCK_DOCS;
-use crate::column::PackedInts;
+use crate::column::PackedSlice;
 use crate::occurrence::Occurrence;
 
 /// The positions of one block of [`Postings`](super::Postings).
@@ -18,7 +18,7 @@ pub struct Positions<'a> {
 }
 
 pub(super) enum PositionSource<'a> {
-    Packed(PackedInts<'a>),
+    Packed(PackedSlice<'a>),
     Growing(&'a [Occurrence]),
 }
 

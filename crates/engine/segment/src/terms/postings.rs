@@ -13,6 +13,7 @@ use super::impact::{BlockMax, Impact};
 use super::positions::{PositionSource, Positions};
 use super::postings_format::PostingsReader;
 use crate::bitmap::push_bits;
+use crate::error::ReadError;
 use crate::ids::Doc;
 use crate::occurrence::{Occurrence, by_doc};
 
@@ -304,13 +305,13 @@ impl<'a> Postings<'a> {
 
     /// The positions of the term in the docs of the current block.
     #[inline]
-    pub fn positions(&mut self) -> Positions<'_> {
+    pub fn positions(&mut self) -> Result<Positions<'_>, ReadError> {
         self.frequencies();
         let kept = match &self.source {
-            PostingsSource::Sealed(list) => PositionSource::Packed(list.positions),
+            PostingsSource::Sealed(list) => PositionSource::Packed(list.positions()?),
             PostingsSource::Growing { block, .. } => PositionSource::Growing(block),
         };
-        Positions::new(&self.frequencies[..self.block_len], kept)
+        Ok(Positions::new(&self.frequencies[..self.block_len], kept))
     }
 
     /// Visits all the docs, in whichever form is at hand. The cursor must not have been moved.

@@ -11,8 +11,9 @@ use std::ops::{Range, RangeInclusive};
 
 use super::column_sketch::ColumnSketch;
 use super::postings::{Postings, PostingsChunk};
-use super::postings_format::PostingsReader;
-use crate::column::{PackedInts, StringArray, partition_point};
+use super::postings_format::PostingLists;
+use crate::column::{PackedInts, partition_point};
+use crate::error::ReadError;
 
 /// The bands of one field of one segment, in ascending order.
 #[derive(Clone, Copy)]
@@ -22,7 +23,7 @@ pub struct RangePostings<'a> {
     pub(crate) bounds: PackedInts<'a>,
     /// How many docs there are before each band, and after the last.
     pub(crate) starts: PackedInts<'a>,
-    pub(crate) lists: StringArray<'a>,
+    pub(crate) lists: PostingLists<'a>,
     pub(crate) sketch: Option<ColumnSketch<'a>>,
 }
 
@@ -71,25 +72,33 @@ impl<'a> RangePostings<'a> {
     }
 
     /// The bands that may have a number in `range`.
-    pub fn meeting(&self, range: &RangeInclusive<i128>) -> Range<usize> {
+    pub fn meeting(&self, range: &RangeInclusive<i128>) -> Result<Range<usize>, ReadError> {
         self.meeting_from(0, range)
     }
 
     /// Like the previous function, given that none of those is before `first`. It is quickest if
     /// they are close to it.
-    pub fn meeting_from(&self, first: usize, range: &RangeInclusive<i128>) -> Range<usize> {
-        let least = |band| i128::from(self.bounds.get(2 * band));
-        let greatest = |band| i128::from(self.bounds.get(2 * band + 1));
-        let start = self.find(first, |band| greatest(band) < *range.start());
-        start..self.find(start, |band| least(band) <= *range.end())
+    pub fn meeting_from(
+        &self,
+        first: usize,
+        range: &RangeInclusive<i128>,
+    ) -> Result<Range<usize>, ReadError> {
+        let least = |band| self.bounds.get(2 * band).map(i128::from);
+        let greatest = |band| self.bounds.get(2 * band + 1).map(i128::from);
+        let start = self.find(first, |band| Ok(greatest(band)? < *range.start()))?;
+        Ok(start..self.find(start, |band| Ok(least(band)? <= *range.end()))?)
     }
 
     /// The first band from `first` on that is not before some point. It looks nearby first.
     #[inline]
-    fn find(&self, first: usize, is_before: impl Fn(usize) -> bool) -> usize {
+    fn find(
+        &self,
+        first: usize,
+        is_before: impl Fn(usize) -> Result<bool, ReadError>,
+    ) -> Result<usize, ReadError> {
         let mut start = first;
         for near in [first, first + 1, first + 16].into_iter().filter(|&near| near < self.len()) {
-            if !is_before(near) {
+            if !is_before(near)? {
                 return partition_point(start..near, is_before);
             }
             start = near + 1;
@@ -99,30 +108,28 @@ impl<'a> RangePostings<'a> {
 
     /// A band's least and greatest number.
     #[inline]
-    pub fn bounds(&self, band: usize) -> RangeInclusive<i128> {
-        self.bounds.get(2 * band).into()..=self.bounds.get(2 * band + 1).into()
+    pub fn bounds(&self, band: usize) -> Result<RangeInclusive<i128>, ReadError> {
+        Ok(self.bounds.get(2 * band)?.into()..=self.bounds.get(2 * band + 1)?.into())
     }
 
     /// How many docs some bands have, visible or not.
-    pub fn doc_count(&self, bands: Range<usize>) -> u64 {
-        self.starts.get(bands.end).abs_diff(self.starts.get(bands.start))
+    pub fn doc_count(&self, bands: Range<usize>) -> Result<u64, ReadError> {
+        Ok(self.starts.get(bands.end)?.abs_diff(self.starts.get(bands.start)?))
     }
 
     /// One band's docs.
-    pub fn postings(&self, band: usize) -> Postings<'a> {
-        Postings::sealed(PostingsReader::new(self.lists.onwards(band)))
+    pub fn postings(&self, band: usize) -> Result<Postings<'a>, ReadError> {
+        self.lists.open(band).map(Postings::sealed)
     }
 
     /// Visits the docs of each of some bands in turn, without the cost of opening their postings.
     #[inline]
-    pub fn each_chunk<E>(
+    pub fn each_chunk<E: From<ReadError>>(
         &self,
         mut bands: impl Iterator<Item = usize>,
         mut each: impl FnMut(PostingsChunk) -> Result<(), E>,
     ) -> Result<(), E> {
         let mut block = [0; Postings::BLOCK_DOCS];
-        bands.try_for_each(|band| {
-            PostingsReader::each_chunk_of(self.lists.onwards(band), &mut block, &mut each)
-        })
+        bands.try_for_each(|band| self.lists.each_chunk(band, &mut block, &mut each))
     }
 }

@@ -6,12 +6,15 @@
 
 use std::io;
 
+use itertools::Itertools;
 use snapdex_schema::{FieldId, FieldStorage};
 
 use super::SegmentMergeInputs;
 use super::file_writer::{SegmentFileWriter, StringArrayWriter};
 use super::term_merger::{InputTerm, TermMerger};
+use crate::error::ReadError;
 use crate::ids::{Doc, Ordinal};
+use crate::part::Part;
 use crate::reader::PartReader;
 use crate::segment::layout::{DictionaryLayout, TermsLayout};
 use crate::terms::{
@@ -19,6 +22,7 @@ use crate::terms::{
 };
 
 const LONG_LIST_DOCS: usize = 1 << 14;
+const POSTINGS_PER_READER: usize = 1 << 16;
 const STRETCH_DOCS: usize = 1 << 16;
 
 /// From this many postings on, a radix sort is faster than a comparison sort.
@@ -30,33 +34,38 @@ pub(super) type OrdinalMap = Vec<Vec<Ordinal>>;
 /// Merges the postings of one term at a time. The buffers are reused, since most lists are tiny.
 struct PostingsMerger<'a> {
     plan: SegmentMergeInputs<'a>,
+    terms: Vec<TermDictionary<'a>>,
     sources: Vec<(usize, PostingSource<'a>)>,
     decoder: DecodeBuffers,
     batch: Vec<Posting>,
     runs: PositionRuns<'a>,
-    writer: PostingsWriter,
+    writer: &'a mut PostingsWriter,
+    /// How many postings the lists that it has opened have.
+    read_postings: usize,
 }
 
 impl<'a> SegmentMergeInputs<'a> {
+    /// Writes the field's section of terms.
     pub(super) fn terms(
         self,
         out: &mut SegmentFileWriter<'a>,
         field: FieldId,
-    ) -> io::Result<(TermsLayout, OrdinalMap)> {
+    ) -> io::Result<OrdinalMap> {
         let (dictionary, ordinals) = self.dictionary(out, field)?;
-        let present = out.copy(self.each(|part| part.lengths(field).present));
+        let present = out.copy(self.each(|part| part.lengths(field).present))?;
         let lengths = match self.mapping.field(field).storage() {
             FieldStorage::Keyword { array: false } => present,
             // Scoring and `exists` read the lengths of many docs, and no other column with them.
             FieldStorage::Text | FieldStorage::Keyword { array: true } => {
-                let lengths = out.copy(self.each(|part| part.lengths(field).lengths));
+                let lengths = out.copy(self.each(|part| part.lengths(field).lengths))?;
                 out.keep_apart(lengths)
             }
             FieldStorage::Integer | FieldStorage::Double => {
-                out.copy(self.each(|part| part.lengths(field).lengths))
+                out.copy(self.each(|part| part.lengths(field).lengths))?
             }
         };
-        Ok((TermsLayout { dictionary, present, lengths }, ordinals))
+        out.file.end_section(Some(field), &TermsLayout { dictionary, present, lengths })?;
+        Ok(ordinals)
     }
 
     fn dictionary(
@@ -71,72 +80,91 @@ impl<'a> SegmentMergeInputs<'a> {
             false => TermDictionary::none(),
         };
         let terms: Vec<_> = self.inputs.iter().enumerate().map(terms).collect();
-        let mut union = TermMerger::new(terms.clone());
+        let mut union = TermMerger::new(terms.clone())?;
         let unmapped = |terms: &TermDictionary| {
             vec![Ordinal::NULL; if is_text { 0 } else { terms.len() as usize }]
         };
         let mut ordinals: OrdinalMap = terms.iter().map(unmapped).collect();
-        let writer = PostingsWriter::new(is_text.then(|| self.norms(field)));
-        let sources = Vec::new();
-        let decoder = DecodeBuffers::new();
-        let batch = Vec::new();
-        let runs = PositionRuns::default();
-        let mut maker = PostingsMerger { plan: self, sources, decoder, batch, runs, writer };
+        let mut writer = PostingsWriter::new(is_text.then(|| self.norms(field)).transpose()?);
 
         let mut lists = out.strings();
         let mut input_terms = Vec::new();
         let mut kept = Vec::new();
-        while union.next(&mut input_terms) {
-            if !maker.write(&terms, &input_terms, &mut lists)? {
-                continue;
+        let mut has_more = union.next(&mut input_terms)?;
+        while has_more {
+            // A reader pins every list that it has opened, so each is replaced after a few.
+            let readers: Vec<_> = self.parts.iter().map(Part::bulk_reader).collect();
+            let terms = readers.iter().map(|reader| reader.terms(field)).collect();
+            let mut merger = PostingsMerger::new(self, terms, &mut writer);
+            while has_more && merger.read_postings < POSTINGS_PER_READER {
+                if merger.write(&input_terms, &mut lists)? {
+                    for input_term in input_terms.iter().filter(|_| !is_text) {
+                        ordinals[input_term.input()][input_term.ordinal.index()] =
+                            Ordinal(kept.len() as u32);
+                    }
+                    if kept.len() == kept.capacity() {
+                        kept.reserve_exact(kept.len() / 4 + 1024);
+                    }
+                    kept.push(input_terms[0]);
+                }
+                has_more = union.next(&mut input_terms)?;
             }
-            for input_term in input_terms.iter().filter(|_| !is_text) {
-                ordinals[input_term.input()][input_term.ordinal.index()] =
-                    Ordinal(kept.len() as u32);
-            }
-            if kept.len() == kept.capacity() {
-                kept.reserve_exact(kept.len() / 4 + 1024);
-            }
-            kept.push(input_terms[0]);
         }
         let lists = lists.finish()?;
-        let text = |input_term: &InputTerm| terms[input_term.input()].bytes(input_term.ordinal);
         let mut texts = out.strings();
-        kept.iter().try_for_each(|input_term| texts.push(text(input_term)))?;
+        let mut sparse_index = Vec::new();
+        for (at, input_term) in kept.iter().enumerate() {
+            terms[input_term.input()].with_bytes(input_term.ordinal, |text| {
+                if at % TermDictionary::SPARSE_INDEX_STEP == 0 {
+                    sparse_index.push(TermDictionary::sparse_index_entry(text));
+                }
+                texts.push(text)
+            })??;
+        }
         let texts = texts.finish()?;
-        let sampled = kept.iter().step_by(TermDictionary::SPARSE_INDEX_STEP);
-        let sparse_index = out
-            .ints(sampled.map(|input_term| TermDictionary::sparse_index_entry(text(input_term))))?;
+        let sparse_index = out.ints(sparse_index.iter().copied())?;
         Ok((DictionaryLayout { len: kept.len() as u32, texts, sparse_index, lists }, ordinals))
     }
 
-    fn norms(self, field: FieldId) -> Norms {
+    fn norms(self, field: FieldId) -> Result<Norms, ReadError> {
         let int_arrays = self.each(|part| part.lengths(field).lengths);
-        let lengths = self.order.windows().flat_map(|window| window.values(&int_arrays));
-        Norms::new(lengths.map(|length| length as u32))
+        let lengths = self.order.windows().map(|window| window.values(&int_arrays));
+        lengths.process_results(|all| Norms::new(all.flatten().map(|length| length as u32)))
     }
 }
 
 impl<'a> PostingsMerger<'a> {
+    fn new(
+        plan: SegmentMergeInputs<'a>,
+        terms: Vec<TermDictionary<'a>>,
+        writer: &'a mut PostingsWriter,
+    ) -> Self {
+        let (sources, batch, runs) = Default::default();
+        let decoder = DecodeBuffers::new();
+        PostingsMerger { plan, terms, sources, decoder, batch, runs, writer, read_postings: 0 }
+    }
+
     /// Writes the merged postings of the term that `input_terms` refer to. It returns false, and
     /// writes nothing, if they are empty.
     fn write(
         &mut self,
-        terms: &[TermDictionary<'a>],
         input_terms: &[InputTerm],
         lists: &mut StringArrayWriter,
     ) -> io::Result<bool> {
         self.runs.clear();
         self.batch.clear();
         self.sources.clear();
-        let open = |it: &InputTerm| (it.input(), terms[it.input()].source(it.ordinal));
-        self.sources.extend(input_terms.iter().map(open));
-        if self.sources.iter().map(|(_, source)| source.len()).sum::<usize>() >= LONG_LIST_DOCS {
-            self.push_stretches();
+        for it in input_terms {
+            self.sources.push((it.input(), self.terms[it.input()].source(it.ordinal)?));
+        }
+        let postings = self.sources.iter().map(|(_, source)| source.len()).sum::<usize>();
+        self.read_postings += postings;
+        if postings >= LONG_LIST_DOCS {
+            self.push_stretches()?;
         } else {
             for (input, source) in &mut self.sources {
                 let start = self.batch.len();
-                while source.read_more(&mut self.decoder, &mut self.runs, &mut self.batch) {}
+                while source.read_more(&mut self.decoder, &mut self.runs, &mut self.batch)? {}
                 self.plan.order.map.renumber(*input, &mut self.batch, start);
             }
             sort(&mut self.batch);
@@ -150,7 +178,7 @@ impl<'a> PostingsMerger<'a> {
     }
 
     /// Gives the writer all but the last of a long list, which stays in the batch.
-    fn push_stretches(&mut self) {
+    fn push_stretches(&mut self) -> Result<(), ReadError> {
         let order = self.plan.order;
         // Read and renumbered, but for a later stretch.
         let mut ahead = vec![Vec::<Posting>::new(); self.sources.len()];
@@ -160,7 +188,7 @@ impl<'a> PostingsMerger<'a> {
             for ((input, source), ahead) in self.sources.iter_mut().zip(&mut ahead) {
                 while let read = ahead.len()
                     && ahead.last().is_none_or(|last| last.doc < end)
-                    && source.read_more(&mut self.decoder, &mut self.runs, ahead)
+                    && source.read_more(&mut self.decoder, &mut self.runs, ahead)?
                 {
                     order.map.renumber(*input, ahead, read);
                     if order.sorted[*input].is_some() {
@@ -172,6 +200,7 @@ impl<'a> PostingsMerger<'a> {
             sort(&mut self.batch[start..]);
             self.writer.push(&mut self.batch, &self.runs);
         }
+        Ok(())
     }
 }
 

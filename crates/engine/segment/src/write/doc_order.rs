@@ -4,7 +4,8 @@
 //! them. Comparing two docs reads several columns, so each doc first gets a *prefix*: one number
 //! that sorts as the doc does, except for ties.
 
-use std::cmp::Ordering;
+use std::cell::Cell;
+use std::cmp::{Ordering, Reverse};
 use std::collections::BinaryHeap;
 use std::collections::binary_heap::PeekMut;
 
@@ -12,6 +13,7 @@ use snapdex_schema::{FieldType, IndexSort, Mapping};
 
 use super::term_merger::TermMerger;
 use crate::column::{KeyColumn, KeyRef, KeywordColumn, NumericColumn};
+use crate::error::ReadError;
 use crate::ids::Doc;
 use crate::reader::PartReader;
 use crate::terms::{Posting, TermDictionary};
@@ -62,22 +64,28 @@ impl DocOrder {
         mapping: &Mapping,
         inputs: &'a [PartReader<'a>],
         keep: impl Fn(usize, Doc) -> bool,
-    ) -> Self {
+    ) -> Result<Self, ReadError> {
         let ranking = &IndexSortComparator {
-            sorts: mapping.sort.iter().map(|&sort| SortField::new(mapping, inputs, sort)).collect(),
+            sorts: mapping
+                .sort
+                .iter()
+                .map(|&sort| SortField::new(mapping, inputs, sort))
+                .collect::<Result<_, _>>()?,
+            ties: Cell::new(Ok(())),
             keys: inputs.iter().map(PartReader::keys).collect(),
         };
         let keep = &keep;
         let kept =
             |input: usize| (0..inputs[input].len()).map(Doc).filter(move |&it| keep(input, it));
         let sort = |input: usize| {
-            let mut docs: Vec<_> = kept(input).map(|doc| ranking.of(input, doc)).collect();
+            let mut docs: Vec<_> =
+                kept(input).map(|doc| ranking.of(input, doc)).collect::<Result<_, _>>()?;
             docs.sort_unstable();
-            docs.into_iter().map(|ranked| ranked.doc).collect::<Vec<_>>()
+            Ok(docs.into_iter().map(|ranked| ranked.doc).collect::<Vec<_>>())
         };
         let sorted: Vec<_> = (0..inputs.len())
-            .map(|input| (!inputs[input].is_sorted()).then(|| sort(input)))
-            .collect();
+            .map(|input| (!inputs[input].is_sorted()).then(|| sort(input)).transpose())
+            .collect::<Result<_, ReadError>>()?;
 
         let mut queues: Vec<_> = (0..inputs.len()).map(|input| (kept(input), 0)).collect();
         let mut next = |input: usize| {
@@ -87,22 +95,24 @@ impl DocOrder {
                 Some(sorted) => sorted.get(*taken - 1).copied(),
                 None => unsorted.next(),
             };
-            doc.map(|doc| std::cmp::Reverse(ranking.of(input, doc)))
+            doc.map(|doc| ranking.of(input, doc).map(Reverse))
         };
         let mut map: Vec<_> = inputs.iter().map(|it| vec![DROPPED; it.len() as usize]).collect();
-        let mut heads = BinaryHeap::from_iter((0..inputs.len()).filter_map(&mut next));
+        let mut heads =
+            (0..inputs.len()).filter_map(&mut next).collect::<Result<BinaryHeap<_>, _>>()?;
         let mut docs = 0;
         while let Some(mut head) = heads.peek_mut() {
             let SortableDoc { input, doc, .. } = head.0;
             map[input as usize][doc.index()] = Doc(docs as u32);
             docs += 1;
             match next(input as usize) {
-                Some(next) => *head = next,
+                Some(next) => *head = next?,
                 None => drop(PeekMut::pop(head)),
             }
         }
+        ranking.ties.get()?;
         assert!(docs < DROPPED.index(), "a segment numbers its docs in 32 bits");
-        DocOrder { docs, map: DocMap(map), sorted }
+        Ok(DocOrder { docs, map: DocMap(map), sorted })
     }
 }
 
@@ -110,6 +120,8 @@ impl DocOrder {
 struct IndexSortComparator<'a> {
     sorts: Vec<SortField<'a>>,
     keys: Vec<KeyColumn<'a>>,
+    /// Whether every tie could be broken. A comparison has no way to return an error.
+    ties: Cell<Result<(), ReadError>>,
 }
 
 /// A doc of one of the inputs, which orders as the new segment does.
@@ -123,35 +135,38 @@ struct SortableDoc<'a> {
 
 impl IndexSortComparator<'_> {
     #[inline]
-    fn of(&self, input: usize, doc: Doc) -> SortableDoc<'_> {
+    fn of(&self, input: usize, doc: Doc) -> Result<SortableDoc<'_>, ReadError> {
         let word = |place: usize| match self.sorts.get(place) {
             Some(sort) => sort.word(input, doc),
-            None if place > self.sorts.len() => 0,
-            None => match self.keys[input].get(doc) {
+            None if place > self.sorts.len() => Ok(0),
+            None => self.keys[input].with(doc, |key| match key {
                 KeyRef::Int(key) => key,
                 KeyRef::Text(key) => TermDictionary::sparse_index_entry(key),
-            },
+            }),
         };
         // Clamping maps several values to each extreme, so the second key must not break such a
         // tie.
-        let first = word(0);
-        let second = if first == i64::MIN || first == i64::MAX { 0 } else { word(1) };
-        SortableDoc {
+        let first = word(0)?;
+        let second = if first == i64::MIN || first == i64::MAX { 0 } else { word(1)? };
+        Ok(SortableDoc {
             prefix: (i128::from(first) << 64) + i128::from((second ^ i64::MIN) as u64),
             input: input as u32,
             doc,
             ranking: self,
-        }
+        })
     }
 }
 
 impl SortableDoc<'_> {
     #[cold]
     fn break_tie(&self, other: &Self) -> Ordering {
-        let IndexSortComparator { sorts, keys } = self.ranking;
+        let IndexSortComparator { sorts, keys, ties } = self.ranking;
         let [a, b] = [self, other].map(|ranked| (ranked.input as usize, ranked.doc));
-        let by_fields = sorts.iter().map(|sort| sort.compare(a, b)).find(|order| order.is_ne());
-        by_fields.unwrap_or_else(|| (keys[a.0].get(a.1), a).cmp(&(keys[b.0].get(b.1), b)))
+        let mut by_fields = sorts.iter().map(|sort| sort.compare(a, b));
+        let by_keys = || keys[a.0].with(a.1, |ours| keys[b.0].with(b.1, |it| ours.cmp(&it)))?;
+        let order = by_fields.find(|order| *order != Ok(Ordering::Equal)).unwrap_or_else(by_keys);
+        ties.set(ties.get().and(order.map(drop)));
+        order.unwrap_or(Ordering::Equal).then(a.cmp(&b))
     }
 }
 
@@ -189,11 +204,15 @@ enum SortColumn<'a> {
 }
 
 impl<'a> SortField<'a> {
-    fn new(mapping: &Mapping, inputs: &'a [PartReader<'a>], sort: IndexSort) -> Self {
+    fn new(
+        mapping: &Mapping,
+        inputs: &'a [PartReader<'a>],
+        sort: IndexSort,
+    ) -> Result<Self, ReadError> {
         let IndexSort { field, descending } = sort;
         let columns = if let FieldType::Keyword = mapping.field(field).kind {
             let ranks =
-                TermMerger::new(inputs.iter().map(|part| part.terms(field)).collect()).ranks();
+                TermMerger::new(inputs.iter().map(|part| part.terms(field)).collect())?.ranks()?;
             let column = |(part, ranks): (&'a PartReader, _)| {
                 SortColumn::Keywords(part.keywords(field), ranks)
             };
@@ -201,30 +220,30 @@ impl<'a> SortField<'a> {
         } else {
             inputs.iter().map(|part| SortColumn::Numbers(part.numbers(field))).collect()
         };
-        SortField { descending, columns }
+        Ok(SortField { descending, columns })
     }
 
     /// A number that orders as the doc's value is to, or `None` for NULL.
     #[inline]
-    fn value(&self, input: usize, doc: Doc) -> Option<i128> {
+    fn value(&self, input: usize, doc: Doc) -> Result<Option<i128>, ReadError> {
         let value = match &self.columns[input] {
             SortColumn::Numbers(numbers) => numbers.get(doc)?,
             SortColumn::Keywords(keywords, ranks) => {
-                (*ranks.get(keywords.first(doc)?.index())?).into()
+                keywords.first(doc)?.and_then(|it| ranks.get(it.index())).map(|&rank| rank.into())
             }
         };
-        Some(if self.descending { !value } else { value })
+        Ok(value.map(|value| if self.descending { !value } else { value }))
     }
 
     /// The same in 64 bits.
     #[inline]
-    fn word(&self, input: usize, doc: Doc) -> i64 {
+    fn word(&self, input: usize, doc: Doc) -> Result<i64, ReadError> {
         let clamp = |value: i128| value.clamp(i64::MIN.into(), i64::MAX.into()) as i64;
-        self.value(input, doc).map_or(i64::MAX, clamp)
+        Ok(self.value(input, doc)?.map_or(i64::MAX, clamp))
     }
 
-    fn compare(&self, a: (usize, Doc), b: (usize, Doc)) -> Ordering {
-        let [a, b] = [a, b].map(|(input, doc)| self.value(input, doc));
-        (a.is_none(), a).cmp(&(b.is_none(), b))
+    fn compare(&self, a: (usize, Doc), b: (usize, Doc)) -> Result<Ordering, ReadError> {
+        let [a, b] = [self.value(a.0, a.1)?, self.value(b.0, b.1)?];
+        Ok((a.is_none(), a).cmp(&(b.is_none(), b)))
     }
 }

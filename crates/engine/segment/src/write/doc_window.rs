@@ -17,6 +17,7 @@ use bytemuck::cast_slice;
 
 use super::doc_order::{DROPPED, DocOrder};
 use crate::column::PackedInts;
+use crate::error::ReadError;
 use crate::ids::Doc;
 
 /// How many docs a window has, unless it is the last. Every kind of block divides it.
@@ -84,11 +85,11 @@ impl DocWindow {
     pub fn read_in_new_order<T: Copy>(
         &self,
         blank: T,
-        mut read: impl FnMut(usize, &[Doc], &mut [T]),
-    ) -> Vec<T> {
+        mut read: impl FnMut(usize, &[Doc], &mut [T]) -> Result<(), ReadError>,
+    ) -> Result<Vec<T>, ReadError> {
         let (mut values, mut start) = (vec![blank; self.docs.len()], 0);
         for (input, &end) in self.ends.iter().enumerate() {
-            read(input, &self.docs[start..end], &mut values[start..end]);
+            read(input, &self.docs[start..end], &mut values[start..end])?;
             start = end;
         }
         let mut ordered = vec![blank; values.len()];
@@ -96,21 +97,26 @@ impl DocWindow {
             .iter()
             .zip(values)
             .for_each(|(&place, value)| ordered[usize::from(place)] = value);
-        ordered
+        Ok(ordered)
     }
 
     /// Like the previous function, a doc at a time, from one of `columns` for each input.
-    pub fn read<C, T: Copy>(&self, blank: T, columns: &[C], read: impl Fn(&C, Doc) -> T) -> Vec<T> {
+    pub fn read<C, T: Copy>(
+        &self,
+        blank: T,
+        columns: &[C],
+        read: impl Fn(&C, Doc) -> Result<T, ReadError>,
+    ) -> Result<Vec<T>, ReadError> {
         self.read_in_new_order(blank, |input, docs, values| {
-            values
-                .iter_mut()
-                .zip(docs)
-                .for_each(|(value, &doc)| *value = read(&columns[input], doc));
+            for (value, &doc) in values.iter_mut().zip(docs) {
+                *value = read(&columns[input], doc)?;
+            }
+            Ok(())
         })
     }
 
     /// Each doc's value, given an array for each input.
-    pub fn values(&self, int_arrays: &[PackedInts]) -> Vec<i64> {
+    pub fn values(&self, int_arrays: &[PackedInts]) -> Result<Vec<i64>, ReadError> {
         self.read_in_new_order(0, |input, docs, values| {
             int_arrays[input].gather(cast_slice(docs), values)
         })
@@ -118,8 +124,13 @@ impl DocWindow {
 
     /// Each doc's input, and its number there.
     pub fn origins(&self) -> Vec<(usize, Doc)> {
-        self.read_in_new_order((0, Doc(0)), |input, docs, origins| {
-            origins.iter_mut().zip(docs).for_each(|(origin, &doc)| *origin = (input, doc));
-        })
+        let mut origins = vec![(0, Doc(0)); self.docs.len()];
+        let mut start = 0;
+        for (input, &end) in self.ends.iter().enumerate() {
+            for at in std::mem::replace(&mut start, end)..end {
+                origins[usize::from(self.places[at])] = (input, self.docs[at]);
+            }
+        }
+        origins
     }
 }

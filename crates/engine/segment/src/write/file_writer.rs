@@ -1,22 +1,20 @@
 //! Writes a segment's file sequentially, and lays out its packed arrays.
 
 use std::fs::File;
-use std::io::{self, Write};
+use std::io;
+
+use itertools::Itertools;
+use snapdex_schema::FieldId;
 
 use super::delta_varint_list::DeltaVarintList;
 use super::doc_order::DocOrder;
 use super::doc_window::DocWindow;
 use crate::column::{BitWriter, IntEncoding, OffsetTable, PackedInts};
+use crate::error::ReadError;
+use crate::segment::container::{ContainerWriter, Section};
 use crate::segment::layout::{
-    FORMAT, MAGIC, OffsetTableLayout, PackedIntsId, PackedIntsLayout, SegmentLayout,
-    StringArrayLayout,
+    ColumnsLayout, OffsetTableLayout, PackedIntsId, PackedIntsLayout, StringArrayLayout,
 };
-
-/// The file is written a whole huge page at a time, so that the kernel can cache it in those.
-const HUGE_PAGE_BYTES: usize = 2 << 20;
-
-/// Commits wait for the log's fsyncs, which queue behind ours. So ours are kept short.
-const SYNC_EVERY_BYTES: usize = 8 << 20;
 
 /// The maximum total width of interleaved arrays. Wider records bring unused fields into the cache,
 /// and slow down the scan of any one field: see `journal/segment-format.md`.
@@ -29,13 +27,10 @@ const MAX_INTERLEAVED_BITS: u8 = 32;
 const MIN_COPY_RATIO: u16 = 6;
 
 /// Computes a column's value for each doc of a window.
-type WindowValuesFn<'a> = Box<dyn Fn(&DocWindow) -> Vec<i64> + 'a>;
+type WindowValuesFn<'a> = Box<dyn Fn(&DocWindow) -> Result<Vec<i64>, ReadError> + 'a>;
 
 pub(super) struct SegmentFileWriter<'a> {
-    file: File,
-    buffer: Vec<u8>,
-    flushed_bytes: usize,
-    checksum: crc32fast::Hasher,
+    pub file: ContainerWriter,
     int_arrays: Vec<PackedIntsLayout>,
     order: &'a DocOrder,
     /// The columns, which are written only once all their widths are known.
@@ -46,18 +41,18 @@ pub(super) struct SegmentFileWriter<'a> {
 
 impl<'a> SegmentFileWriter<'a> {
     pub fn new(file: File, order: &'a DocOrder) -> Self {
-        let buffer = [&MAGIC[..], &FORMAT.to_le_bytes()].concat();
-        let (checksum, int_arrays, columns) = Default::default();
-        SegmentFileWriter {
-            file,
-            buffer,
-            flushed_bytes: 0,
-            checksum,
-            int_arrays,
-            order,
-            columns,
-            apart: Vec::new(),
-        }
+        let (int_arrays, columns, apart) = Default::default();
+        SegmentFileWriter { file: ContainerWriter::new(file), int_arrays, order, columns, apart }
+    }
+
+    /// Makes a section of what `write` writes, for a field or for the whole segment.
+    pub fn section<S: Section>(
+        &mut self,
+        field: Option<FieldId>,
+        write: impl FnOnce(&mut Self) -> io::Result<S>,
+    ) -> io::Result<()> {
+        let descriptor = write(self)?;
+        self.file.end_section(field, &descriptor)
     }
 
     /// Writes an array now.
@@ -75,33 +70,37 @@ impl<'a> SegmentFileWriter<'a> {
         const BATCH: usize = 4096;
         let id = self.allocate_id(encoding);
         let mut bits = BitWriter::default();
-        self.int_arrays[id.0 as usize].start = self.position();
+        self.int_arrays[id.0 as usize].start = self.file.position();
         for (value, count) in values.zip(1_usize..) {
             bits.push(encoding.code(value), encoding.width_bits);
             if count.is_multiple_of(BATCH) {
-                self.write(bits.finish())?;
+                self.file.write(bits.finish())?;
                 bits.clear();
             }
         }
-        self.write(bits.finish()).map(|()| id)
+        self.file.write(bits.finish()).map(|()| id)
     }
 
     /// Registers a column with a value for each doc. It is written by
     /// [`finish_columns`](Self::finish_columns).
-    pub fn column(&mut self, values: impl Fn(&DocWindow) -> Vec<i64> + 'a) -> PackedIntsId {
-        let id =
-            self.allocate_id(IntEncoding::fitting(self.order.windows().flat_map(|it| values(&it))));
+    pub fn column(
+        &mut self,
+        values: impl Fn(&DocWindow) -> Result<Vec<i64>, ReadError> + 'a,
+    ) -> Result<PackedIntsId, ReadError> {
+        let windows = self.order.windows().map(|window| values(&window));
+        let encoding = windows.process_results(|all| IntEncoding::fitting(all.flatten()))?;
+        let id = self.allocate_id(encoding);
         if self.encoding(id).width_bits > 0 {
             self.columns.push((id, Box::new(values)));
         }
-        id
+        Ok(id)
     }
 
     /// Registers a column whose values come from one array for each input.
-    pub fn copy(&mut self, int_arrays: Vec<PackedInts<'a>>) -> PackedIntsId {
+    pub fn copy(&mut self, int_arrays: Vec<PackedInts<'a>>) -> Result<PackedIntsId, ReadError> {
         let constant = int_arrays.first().and_then(PackedInts::as_constant);
         match constant.filter(|_| int_arrays.iter().all(|ints| ints.as_constant() == constant)) {
-            Some(value) => self.allocate_id(IntEncoding::fitting([value].into_iter())),
+            Some(value) => Ok(self.allocate_id(IntEncoding::fitting([value].into_iter()))),
             None => self.column(move |window| window.values(&int_arrays)),
         }
     }
@@ -126,12 +125,16 @@ impl<'a> SegmentFileWriter<'a> {
 
     /// Writes a run of strings. Nothing else can be written until it ends.
     pub fn strings(&mut self) -> StringArrayWriter<'_, 'a> {
-        StringArrayWriter { start: self.position(), ends: DeltaVarintList::default(), out: self }
+        StringArrayWriter {
+            start: self.file.position(),
+            ends: DeltaVarintList::default(),
+            out: self,
+        }
     }
 
     /// Writes the registered columns, and returns the layout of every array. The narrowest columns
     /// are interleaved first, because a field with few values is likely to be a facet.
-    pub fn finish_columns(&mut self) -> io::Result<Vec<PackedIntsLayout>> {
+    pub fn finish_columns(&mut self) -> io::Result<ColumnsLayout> {
         let promised = std::mem::take(&mut self.columns);
         // A one-bit column that is not interleaved is a bitmap, which a filter reads 64 docs at a
         // time.
@@ -153,18 +156,7 @@ impl<'a> SegmentFileWriter<'a> {
             (together, rest) = rest.split_at(sharing.count().max(1));
             self.records(together)?;
         }
-        Ok(std::mem::take(&mut self.int_arrays))
-    }
-
-    /// Ends the file and syncs it.
-    pub fn finish(mut self, layout: &SegmentLayout) -> io::Result<()> {
-        let start = self.position() as u64;
-        self.write(&postcard::to_stdvec(layout).map_err(io::Error::other)?)?;
-        self.write(&start.to_le_bytes())?;
-        self.checksum.update(&self.buffer);
-        self.buffer.extend(self.checksum.finalize().to_le_bytes());
-        self.file.write_all(&self.buffer)?;
-        self.file.sync_all()
+        Ok(ColumnsLayout(std::mem::take(&mut self.int_arrays)))
     }
 
     /// Writes a record for each doc, with its value of each array.
@@ -172,7 +164,7 @@ impl<'a> SegmentFileWriter<'a> {
         let encodings: Vec<IntEncoding> =
             int_arrays.iter().map(|&(id, _)| self.encoding(id)).collect();
         let stride_bits = encodings.iter().map(|encoding| u16::from(encoding.width_bits)).sum();
-        let start = self.position();
+        let start = self.file.position();
         let mut offset_bits = 0;
         for ((id, _), &encoding) in int_arrays.iter().zip(&encodings) {
             let encoding = IntEncoding { stride_bits, offset_bits, ..encoding };
@@ -188,7 +180,7 @@ impl<'a> SegmentFileWriter<'a> {
         for window in self.order.windows() {
             let mut records = Vec::new();
             for ((id, values), copy) in int_arrays.iter().zip(&mut copies) {
-                let values = values(&window);
+                let values = values(&window)?;
                 let encoding = self.encoding(*id);
                 records.resize(values.len(), 0_u128);
                 for (record, value) in records.iter_mut().zip(values) {
@@ -203,13 +195,13 @@ impl<'a> SegmentFileWriter<'a> {
                 bits.push((record >> 64) as u64, (stride_bits - low_bits) as u8);
             }
             // A whole window ends on a whole byte.
-            self.write(bits.finish())?;
+            self.file.write(bits.finish())?;
             bits.clear();
         }
         for ((id, _), copy) in int_arrays.iter().zip(copies) {
             if let Some(mut copy) = copy {
-                self.int_arrays[id.0 as usize].copy_offset = self.position() - start;
-                copy.finish().chunks(HUGE_PAGE_BYTES).try_for_each(|bytes| self.write(bytes))?;
+                self.int_arrays[id.0 as usize].copy_offset = self.file.position() - start;
+                copy.finish().chunks(1 << 20).try_for_each(|bytes| self.file.write(bytes))?;
             }
         }
         Ok(())
@@ -222,26 +214,6 @@ impl<'a> SegmentFileWriter<'a> {
 
     fn encoding(&self, id: PackedIntsId) -> IntEncoding {
         self.int_arrays[id.0 as usize].encoding
-    }
-
-    pub fn position(&self) -> usize {
-        self.flushed_bytes + self.buffer.len()
-    }
-
-    #[inline]
-    pub fn write(&mut self, bytes: &[u8]) -> io::Result<()> {
-        self.buffer.extend_from_slice(bytes);
-        if self.buffer.len() >= HUGE_PAGE_BYTES {
-            let whole = self.buffer.len() - self.buffer.len() % HUGE_PAGE_BYTES;
-            self.checksum.update(&self.buffer[..whole]);
-            self.file.write_all(&self.buffer[..whole])?;
-            if self.flushed_bytes % SYNC_EVERY_BYTES + whole >= SYNC_EVERY_BYTES {
-                self.file.sync_data()?;
-            }
-            self.flushed_bytes += whole;
-            self.buffer.drain(..whole);
-        }
-        Ok(())
     }
 }
 
@@ -260,11 +232,11 @@ impl StringArrayWriter<'_, '_> {
     /// Writes the next piece of a string.
     #[inline]
     pub fn write(&mut self, piece: &[u8]) -> io::Result<()> {
-        self.out.write(piece)
+        self.out.file.write(piece)
     }
 
     pub fn end_string(&mut self) {
-        self.ends.push(self.out.position() - self.start);
+        self.ends.push(self.out.file.position() - self.start);
     }
 
     pub fn finish(self) -> io::Result<StringArrayLayout> {

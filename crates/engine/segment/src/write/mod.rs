@@ -37,7 +37,7 @@ use crate::part::Part;
 use crate::reader::PartReader;
 use crate::segment::Segment;
 use crate::segment::key_table::KeyHasher;
-use crate::segment::layout::{FieldLayout, SegmentLayout};
+use crate::segment::layout::SegmentInfo;
 
 /// Writes the segments of one shard, and reuses its FSST symbol tables from one to the next.
 pub struct SegmentWriter {
@@ -50,6 +50,8 @@ pub struct SegmentWriter {
 struct SegmentMergeInputs<'a> {
     mapping: &'a Mapping,
     codecs: &'a FsstCompressors,
+    parts: &'a [Part],
+    /// A reader of each part. They last for the whole merge, so no slice of theirs may be kept.
     inputs: &'a [PartReader<'a>],
     order: &'a DocOrder,
 }
@@ -76,7 +78,7 @@ impl SegmentWriter {
     /// mapping's `sort` and then of their keys. Docs that tie keep the order of the inputs.
     ///
     /// The file is synced, but its folder is the caller's to sync. It replaces any other of that
-    /// name, and a failure leaves none. No tail among the inputs can grow until this returns.
+    /// name, and a failure leaves none.  No tail among the inputs can grow until this returns.
     pub fn write(
         &self,
         path: &Path,
@@ -84,65 +86,67 @@ impl SegmentWriter {
         keep: impl Fn(usize, Doc) -> bool,
     ) -> Result<(Segment, DocMap), SegmentError> {
         let SegmentWriter { mapping, codecs } = self;
-        // Zeros that stood in for a lost block would be hidden for good behind the new checksum.
+        let parts = inputs;
         let verify_inputs =
-            || inputs.iter().filter_map(Part::segment).try_for_each(Segment::expect_intact);
+            || parts.iter().filter_map(Part::segment).try_for_each(Segment::expect_intact);
         verify_inputs()?;
-        let hasher = match inputs.iter().find_map(Part::segment) {
-            Some(segment) => segment.key_hasher(),
-            None => KeyHasher::random().map_err(SegmentError::io(path))?,
+        let write = || {
+            let hasher = match parts.iter().find_map(Part::segment) {
+                Some(segment) => segment.key_hasher(),
+                None => KeyHasher::random()?,
+            };
+            let inputs: Vec<_> = parts.iter().map(Part::bulk_reader).collect();
+            let order = DocOrder::new(mapping, &inputs, keep)?;
+            SegmentMergeInputs { mapping, codecs, parts, inputs: &inputs, order: &order }
+                .write(path, hasher)?;
+            Ok(order.map)
         };
-        let inputs: Vec<_> = inputs.iter().map(Part::reader).collect();
-        let order = DocOrder::new(mapping, &inputs, keep);
         // Unlink an older file, because a segment may still be reading it.
         let _ = fs::remove_file(path);
-        let segment = (SegmentMergeInputs { mapping, codecs, inputs: &inputs, order: &order }
-            .write(path, hasher))
-        .map_err(SegmentError::io(path))
-        .and_then(|()| verify_inputs())
-        .and_then(|()| Segment::open(path, mapping.clone()))
-        .inspect_err(|_| drop(fs::remove_file(path)))?;
-        Ok((segment, order.map))
+        let written = write().map_err(SegmentError::io(path));
+        let open = |map| {
+            let segment = Segment::open(path, mapping.clone())?;
+            segment.preload().map(|()| (segment, map))
+        };
+        // If a read has failed, the error must name the damaged input, and not blame the disk.
+        verify_inputs().and(written).and_then(open).inspect_err(|_| drop(fs::remove_file(path)))
     }
 }
 
 impl<'a> SegmentMergeInputs<'a> {
     fn write(self, path: &Path, hasher: KeyHasher) -> io::Result<()> {
-        let mut out = SegmentFileWriter::new(File::create_new(path)?, self.order);
-        let fields = self.mapping.iter().map(|(field, _)| self.field(&mut out, field));
-        let layout = SegmentLayout {
-            mapping: self.mapping.clone(),
-            docs: self.order.docs as u32,
-            fields: fields.collect::<io::Result<_>>()?,
-            keys: self.keys(&mut out)?,
-            key_table: self.key_table(&mut out, hasher)?,
-            int_arrays: out.finish_columns()?,
-        };
-        out.finish(&layout)
+        let out = &mut SegmentFileWriter::new(File::create_new(path)?, self.order);
+        let docs = self.order.docs as u32;
+        out.section(None, |_| Ok(SegmentInfo { mapping: self.mapping.clone(), docs }))?;
+        self.mapping.iter().try_for_each(|(field, _)| self.field(out, field))?;
+        out.section(None, |out| self.keys(out))?;
+        out.section(None, |out| self.key_table(out, hasher))?;
+        out.section(None, SegmentFileWriter::finish_columns)?;
+        out.file.finish()
     }
 
-    fn field(self, out: &mut SegmentFileWriter<'a>, field: FieldId) -> io::Result<FieldLayout> {
-        Ok(match self.mapping.field(field).storage() {
-            FieldStorage::Text => FieldLayout::Text {
-                terms: self.terms(out, field)?.0,
-                stored: self
-                    .mapping
-                    .stores_text(field)
-                    .then(|| self.stored(out, field))
-                    .transpose()?,
-            },
+    /// Writes the sections of one field.
+    fn field(self, out: &mut SegmentFileWriter<'a>, field: FieldId) -> io::Result<()> {
+        match self.mapping.field(field).storage() {
+            FieldStorage::Text => {
+                self.terms(out, field)?;
+                match self.mapping.stores_text(field) {
+                    true => out.section(Some(field), |out| self.stored(out, field)),
+                    false => Ok(()),
+                }
+            }
             FieldStorage::Keyword { array: false } => {
-                let (terms, ordinals) = self.terms(out, field)?;
-                let (codes, bases, zones) = self.keyword(out, field, ordinals)?;
-                FieldLayout::Keyword { terms, codes, bases, spans: None, zones }
+                let ordinals = self.terms(out, field)?;
+                out.section(Some(field), |out| self.keyword(out, field, ordinals))
             }
             FieldStorage::Keyword { array: true } => {
-                let (terms, ordinals) = self.terms(out, field)?;
-                let (codes, spans, zones) = self.arrays(out, field, &ordinals)?;
-                FieldLayout::Keyword { terms, codes, bases: None, spans: Some(spans), zones }
+                let ordinals = self.terms(out, field)?;
+                out.section(Some(field), |out| self.arrays(out, field, &ordinals))
             }
-            FieldStorage::Integer | FieldStorage::Double => self.numbers(out, field)?,
-        })
+            FieldStorage::Integer | FieldStorage::Double => {
+                out.section(Some(field), |out| self.numbers(out, field))
+            }
+        }
     }
 
     /// Opens something in every input.

@@ -13,6 +13,7 @@ use super::delta_varint_list::DeltaVarintList;
 use super::doc_window::WINDOW_DOCS;
 use super::file_writer::SegmentFileWriter;
 use crate::column::{NumericColumn, ZoneMapBuilder};
+use crate::error::ReadError;
 use crate::ids::Doc;
 use crate::segment::layout::{ColumnSketchLayout, RangePostingsLayout};
 use crate::terms::{ColumnSketch, PositionRuns, Posting, PostingsWriter, RangePostings};
@@ -60,18 +61,18 @@ impl<'a> SegmentMergeInputs<'a> {
         let needs_sketch = least.saturating_add(1) < most
             && self.order.docs >= MIN_DOCS_FOR_SKETCH
             && columns.iter().all(NumericColumn::is_narrow)
-            && !self.is_clustered(columns, zones);
+            && !self.is_clustered(columns, zones)?;
         if !needs_lookups && !needs_sketch {
             return Ok(None);
         }
 
-        let cuts = self.cuts(columns);
+        let cuts = self.cuts(columns)?;
         let empty = DeltaVarintList::default();
         let mut bands =
             vec![ValueRangeDocs { docs: empty, least: i64::MAX, most: i64::MIN }; cuts.len() + 1];
-        let number = |numbers: &NumericColumn, doc| numbers.has(doc).then(|| numbers.narrow(doc));
+
         for window in self.order.windows() {
-            let numbers = window.read(None, columns, number);
+            let numbers = window.read(None, columns, narrow_number)?;
             let places =
                 numbers.chunks(PARALLEL_SEARCHES).flat_map(|numbers| places(&cuts, numbers));
             for ((number, place), doc) in numbers.iter().zip(places).zip(window.first..) {
@@ -107,15 +108,20 @@ impl<'a> SegmentMergeInputs<'a> {
         }))
     }
 
-    fn is_clustered(self, columns: &[NumericColumn], zones: &ZoneMapBuilder) -> bool {
-        let sample = self.sample_numbers(columns, self.order.docs.div_ceil(CLUSTERING_SAMPLE_DOCS));
+    fn is_clustered(
+        self,
+        columns: &[NumericColumn],
+        zones: &ZoneMapBuilder,
+    ) -> Result<bool, ReadError> {
+        let sample =
+            self.sample_numbers(columns, self.order.docs.div_ceil(CLUSTERING_SAMPLE_DOCS))?;
         let zones = zones.blocks.as_chunks().0;
         // A zone with only one number is never in doubt.
         let mixed_zones = zones.iter().filter(|[least, most]| least < most);
         let numbers_held = mixed_zones.map(|[least, most]| {
             sample.partition_point(|it| it <= most) - sample.partition_point(|it| it < least)
         });
-        numbers_held.sum::<usize>() <= sample.len() * MAX_ZONES_PER_NUMBER.min(zones.len() / 2)
+        Ok(numbers_held.sum::<usize>() <= sample.len() * MAX_ZONES_PER_NUMBER.min(zones.len() / 2))
     }
 
     /// Groups the bands into bins of about equal size, and writes each doc's bin as bit slices.
@@ -142,31 +148,44 @@ impl<'a> SegmentMergeInputs<'a> {
         let bin_count = first_bands.len();
         first_bands.push(bands.len() as i64);
         let first_bands = out.ints(first_bands.into_iter())?;
-        let start = out.position();
+        let start = out.file.position();
         for bit in 0..ColumnSketch::slice_count(bin_count) {
-            out.write(&Vec::from_iter(bins.as_chunks().0.iter().map(|&it| bit_of_each(it, bit))))?;
+            out.file.write(&Vec::from_iter(
+                bins.as_chunks().0.iter().map(|&it| bit_of_each(it, bit)),
+            ))?;
         }
         Ok(ColumnSketchLayout { bins: bin_count as u32, first_bands, start })
     }
 
-    fn cuts(self, columns: &[NumericColumn]) -> Vec<i64> {
+    fn cuts(self, columns: &[NumericColumn]) -> Result<Vec<i64>, ReadError> {
         let weight = if self.order.docs > UNSAMPLED_DOCS { DOCS_PER_SAMPLE } else { 1 };
-        RangePostings::cuts(&self.sample_numbers(columns, weight), weight, self.order.docs)
+        Ok(RangePostings::cuts(&self.sample_numbers(columns, weight)?, weight, self.order.docs))
     }
 
     /// The numbers of about one doc in every `weight`, in ascending order.
-    fn sample_numbers(self, columns: &[NumericColumn], weight: usize) -> Vec<i64> {
+    fn sample_numbers(
+        self,
+        columns: &[NumericColumn],
+        weight: usize,
+    ) -> Result<Vec<i64>, ReadError> {
         let mut sample = Vec::with_capacity(self.order.docs / weight);
         for (input, (numbers, part)) in columns.iter().zip(self.inputs).enumerate() {
             // One doc in each few, but not always the same one, in case the numbers repeat in step.
             let chosen = |run: u32| run + (run.wrapping_mul(0x9e37_79b1) >> 24) % weight as u32;
             let docs = (0..part.len()).step_by(weight).map(|run| Doc(chosen(run)));
             let kept = docs.filter(|&doc| self.order.map.get(input, doc).is_some());
-            sample.extend(kept.filter(|&doc| numbers.has(doc)).map(|doc| numbers.narrow(doc)));
+            for doc in kept {
+                sample.extend(narrow_number(numbers, doc)?);
+            }
         }
         sample.sort_unstable();
-        sample
+        Ok(sample)
     }
+}
+
+#[inline]
+fn narrow_number(numbers: &NumericColumn, doc: Doc) -> Result<Option<i64>, ReadError> {
+    numbers.has(doc)?.then(|| numbers.narrow(doc)).transpose()
 }
 
 /// For each number, how many cuts are not above it. The searches go in step, so that their loads

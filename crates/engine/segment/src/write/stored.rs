@@ -9,12 +9,14 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use fsst::Compressor;
+use itertools::Itertools;
 use parking_lot::Mutex;
 use snapdex_schema::FieldId;
 
 use super::SegmentMergeInputs;
 use super::file_writer::SegmentFileWriter;
 use crate::column::{FsstSymbol, StoredText};
+use crate::error::ReadError;
 use crate::ids::Doc;
 use crate::segment::layout::StoredTextLayout;
 
@@ -42,31 +44,39 @@ impl<'a> SegmentMergeInputs<'a> {
         field: FieldId,
     ) -> io::Result<StoredTextLayout> {
         let columns = self.each(|part| part.stored(field));
-        let compressor = self.compressor(field, &columns);
+        let compressor = self.compressor(field, &columns)?;
         let symbols = compressor.as_deref().map(FsstSymbol::table_of).unwrap_or_default();
         let is_ready: Vec<bool> = columns.iter().map(|stored| stored.symbols == symbols).collect();
         let mut texts = out.strings();
         let mut buffer = Vec::new();
         for (input, doc) in self.order.windows().flat_map(|window| window.origins()) {
             let stored = &columns[input];
+            if is_ready[input] {
+                stored.texts.with(doc.index(), |codes| texts.push(codes))??;
+                continue;
+            }
+            stored.read(doc, &mut buffer)?;
             match &compressor {
-                _ if is_ready[input] => texts.push(stored.texts.get(doc.index())),
-                Some(it) => texts.push(&it.compress(stored.get(doc, &mut buffer))),
-                None => texts.push(stored.get(doc, &mut buffer)),
+                Some(it) => texts.push(&it.compress(&buffer)),
+                None => texts.push(&buffer),
             }?;
         }
         Ok(StoredTextLayout { texts: texts.finish()?, symbols })
     }
 
     /// A compressor for the texts, unless there are too few to learn from or it is of no use.
-    fn compressor(self, field: FieldId, columns: &[StoredText]) -> Option<Arc<Compressor>> {
+    fn compressor(
+        self,
+        field: FieldId,
+        columns: &[StoredText],
+    ) -> Result<Option<Arc<Compressor>>, ReadError> {
         let known = self.codecs.0.lock().get(&field).cloned();
         if known.is_some() && self.order.docs < TRIAL_DOCS {
-            return known;
+            return Ok(known);
         }
-        let sample = self.sample(columns);
+        let sample = self.sample(columns)?;
         if sample.iter().map(Vec::len).sum::<usize>() < MIN_SAMPLE_BYTES {
-            return known;
+            return Ok(known);
         }
         let half = |first| sample.iter().skip(first).step_by(2).map(Vec::as_slice);
         let bytes =
@@ -75,15 +85,15 @@ impl<'a> SegmentMergeInputs<'a> {
         let new_bytes = bytes(&new);
         if new_bytes >= half(1).map(<[u8]>::len).sum() {
             self.codecs.0.lock().remove(&field);
-            return None;
+            return Ok(None);
         }
         let best = known.filter(|known| bytes(known) <= new_bytes + new_bytes / MIN_SAVING_DIVISOR);
         let best = best.unwrap_or_else(|| Arc::new(new));
         self.codecs.0.lock().insert(field, best.clone());
-        Some(best)
+        Ok(Some(best))
     }
 
-    fn sample(self, columns: &[StoredText]) -> Vec<Vec<u8>> {
+    fn sample(self, columns: &[StoredText]) -> Result<Vec<Vec<u8>>, ReadError> {
         let step = self.order.docs.div_ceil(SAMPLE_DOCS).max(1);
         let mut buffer = Vec::new();
         let docs = self.inputs.iter().enumerate().flat_map(|(input, part)| {
@@ -91,9 +101,9 @@ impl<'a> SegmentMergeInputs<'a> {
             docs.filter(|&(input, doc)| self.order.map.get(input, doc).is_some())
         });
         let beginnings = docs.map(|(input, doc)| {
-            let text = columns[input].get(doc, &mut buffer);
-            text[..text.len().min(SAMPLE_TEXT_BYTES)].to_vec()
+            columns[input].read(doc, &mut buffer)?;
+            Ok(buffer[..buffer.len().min(SAMPLE_TEXT_BYTES)].to_vec())
         });
-        beginnings.filter(|text| !text.is_empty()).collect()
+        beginnings.filter_ok(|text: &Vec<u8>| !text.is_empty()).collect()
     }
 }

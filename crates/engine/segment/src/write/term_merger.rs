@@ -4,6 +4,9 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::collections::binary_heap::PeekMut;
 
+use smallvec::SmallVec;
+
+use crate::error::ReadError;
 use crate::ids::Ordinal;
 use crate::terms::TermDictionary;
 
@@ -23,32 +26,33 @@ impl InputTerm {
 
 /// A term's first eight bytes, how many of those it has, and its other bytes, which seldom need
 /// comparing.
-type TermSortKey<'a> = (i64, u8, Option<&'a [u8]>);
+type TermSortKey = (i64, u8, Option<SmallVec<[u8; 32]>>);
 
 /// An input's next term.
-type TermHeapEntry<'a> = Reverse<(TermSortKey<'a>, InputTerm)>;
+type TermHeapEntry = Reverse<(TermSortKey, InputTerm)>;
 
 pub(super) struct TermMerger<'a> {
     terms: Vec<TermDictionary<'a>>,
     /// For each input, the ordinals yet to come.
     queues: Vec<Box<dyn Iterator<Item = Ordinal> + 'a>>,
-    heads: BinaryHeap<TermHeapEntry<'a>>,
+    heads: BinaryHeap<TermHeapEntry>,
 }
 
 impl<'a> TermMerger<'a> {
-    pub fn new(terms: Vec<TermDictionary<'a>>) -> Self {
-        let mut queues: Vec<_> = terms.iter().map(in_byte_order).collect();
+    pub fn new(terms: Vec<TermDictionary<'a>>) -> Result<Self, ReadError> {
+        let mut queues: Vec<_> = terms.iter().map(in_byte_order).collect::<Result<_, _>>()?;
         let firsts = queues
             .iter_mut()
             .zip(0..)
             .filter_map(|(queue, input)| Some(InputTerm { input, ordinal: queue.next()? }));
-        let heads = firsts.map(|input_term| head_of(&terms, input_term)).collect();
-        TermMerger { terms, queues, heads }
+        let heads =
+            firsts.map(|input_term| head_of(&terms, input_term)).collect::<Result<_, _>>()?;
+        Ok(TermMerger { terms, queues, heads })
     }
 
     /// Replaces `input_terms` with the inputs that have the next term, in order. False at the end.
-    pub fn next(&mut self, input_terms: &mut Vec<InputTerm>) -> bool {
-        let Some(&Reverse((term, _))) = self.heads.peek() else { return false };
+    pub fn next(&mut self, input_terms: &mut Vec<InputTerm>) -> Result<bool, ReadError> {
+        let Some(Reverse((term, _))) = self.heads.peek().cloned() else { return Ok(false) };
         input_terms.clear();
         while let Some(mut head) = self.heads.peek_mut()
             && (input_terms.is_empty() || head.0.0 == term)
@@ -56,52 +60,56 @@ impl<'a> TermMerger<'a> {
             let input_term = head.0.1;
             input_terms.push(input_term);
             match self.queues[input_term.input()].next() {
-                Some(ordinal) => *head = head_of(&self.terms, InputTerm { ordinal, ..input_term }),
+                Some(ordinal) => *head = head_of(&self.terms, InputTerm { ordinal, ..input_term })?,
                 None => drop(PeekMut::pop(head)),
             }
         }
-        true
+        Ok(true)
     }
 
     /// For each input, where each of its ordinals comes in the union.
-    pub fn ranks(mut self) -> Vec<Vec<u32>> {
+    pub fn ranks(mut self) -> Result<Vec<Vec<u32>>, ReadError> {
         let mut ranks: Vec<_> = self.terms.iter().map(|all| vec![0; all.len() as usize]).collect();
         let mut input_terms = Vec::new();
         let mut rank = 0;
-        while self.next(&mut input_terms) {
+        while self.next(&mut input_terms)? {
             input_terms.iter().for_each(|input_term| {
                 ranks[input_term.input()][input_term.ordinal.index()] = rank
             });
             rank += 1;
         }
-        ranks
+        Ok(ranks)
     }
 }
 
-fn head_of<'a>(terms: &[TermDictionary<'a>], input_term: InputTerm) -> TermHeapEntry<'a> {
-    let term = terms[input_term.input()].bytes(input_term.ordinal);
-    let rest = term.get(8..).filter(|rest| !rest.is_empty());
-    Reverse(((TermDictionary::sparse_index_entry(term), term.len().min(8) as u8, rest), input_term))
+fn head_of(terms: &[TermDictionary], input_term: InputTerm) -> Result<TermHeapEntry, ReadError> {
+    terms[input_term.input()].with_bytes(input_term.ordinal, |term| {
+        let rest = term.get(8..).filter(|rest| !rest.is_empty()).map(SmallVec::from_slice);
+        let key = (TermDictionary::sparse_index_entry(term), term.len().min(8) as u8, rest);
+        Reverse((key, input_term))
+    })
 }
 
-fn in_byte_order<'a>(&terms: &TermDictionary<'a>) -> Box<dyn Iterator<Item = Ordinal> + 'a> {
+fn in_byte_order<'a>(
+    &terms: &TermDictionary<'a>,
+) -> Result<Box<dyn Iterator<Item = Ordinal> + 'a>, ReadError> {
     let ordinals = (0..terms.len()).map(Ordinal);
     if terms.is_sorted() {
-        return Box::new(ordinals);
+        return Ok(Box::new(ordinals));
     }
-    let mut sorted: Vec<_> = ordinals
-        .map(|ordinal| (TermDictionary::sparse_index_entry(terms.bytes(ordinal)), ordinal))
-        .collect();
-    sorted.sort_unstable_by(|a, b| {
-        a.0.cmp(&b.0).then_with(|| terms.bytes(a.1).cmp(terms.bytes(b.1)))
-    });
+    let entry = |ordinal| {
+        let text = terms.bytes(ordinal)?;
+        Ok((TermDictionary::sparse_index_entry(text), text, ordinal))
+    };
+    let mut sorted = ordinals.map(entry).collect::<Result<Vec<_>, ReadError>>()?;
+    sorted.sort_unstable();
     // In this order the terms are scattered over the tail, so they are prefetched in groups.
     const AHEAD: usize = 32;
-    let sorted: Vec<_> = sorted.into_iter().map(|(_, ordinal)| ordinal).collect();
-    Box::new((0..sorted.len()).map(move |at| {
+    let sorted: Vec<_> = sorted.into_iter().map(|(.., ordinal)| ordinal).collect();
+    Ok(Box::new((0..sorted.len()).map(move |at| {
         if at % AHEAD == 0 {
             terms.prefetch_terms(&sorted[at..sorted.len().min(at + AHEAD)]);
         }
         sorted[at]
-    }))
+    })))
 }

@@ -25,7 +25,8 @@ fn intact_bytes() -> Vec<u8> {
 fn open(bytes: &[u8], mapping: Mapping) -> Result<Segment, SegmentError> {
     let file = tempfile::NamedTempFile::new().unwrap();
     fs::write(&file, bytes).unwrap();
-    Segment::open(file.path(), Arc::new(mapping))
+    let segment = Segment::open(file.path(), Arc::new(mapping))?;
+    segment.verify().map(|()| segment)
 }
 
 #[test]
@@ -48,12 +49,24 @@ fn a_foreign_file_is_told_from_a_damaged_one() {
     let other = Mapping { source: false, ..plain_mapping() };
     assert!(refusal(&bytes, other).contains("another mapping"));
     assert!(refusal(b"some other program's file", plain_mapping()).contains("fails its checksum"));
-    let summed = |bytes: &[u8]| [bytes, &crc32fast::hash(bytes).to_le_bytes()].concat();
-    assert!(refusal(&summed(b"another program's"), plain_mapping()).contains("does not begin"));
-    bytes[8] = 200;
+    let format = bytes.len() - 12;
+    bytes[format] = 200;
     assert!(refusal(&bytes, plain_mapping()).contains("fails its checksum"));
-    let later_format = summed(&bytes[..bytes.len() - 4]);
-    assert!(refusal(&later_format, plain_mapping()).contains("has format 200"));
+    assert!(refusal(&with_good_footer(bytes), plain_mapping()).contains("has format 200"));
+
+    let mut bytes = intact_bytes();
+    let tag = bytes.windows(4).rposition(|it| it == b"TEXT").unwrap();
+    bytes[tag..][..4].copy_from_slice(b"VECT");
+    assert!(refusal(&with_good_footer(bytes), plain_mapping()).contains("a section 'VECT'"));
+}
+
+/// Gives a file whose footer has been changed the right checksum for that.
+fn with_good_footer(mut bytes: Vec<u8>) -> Vec<u8> {
+    let end = bytes.len() - 8;
+    let start = u64::from_le_bytes(*bytes[end - 12..].first_chunk().unwrap()) as usize;
+    let checksum = crc32fast::hash(&bytes[start..end]);
+    bytes[end..][..4].copy_from_slice(&checksum.to_le_bytes());
+    bytes
 }
 
 #[test]

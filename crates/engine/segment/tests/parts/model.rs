@@ -7,7 +7,7 @@ use std::ops::{Bound, RangeBounds};
 use snapdex_schema::{FieldId, FieldType, Key, Mapping, Row, Value, analysis};
 use snapdex_segment::{
     Doc, LengthColumn, NumericColumn, Ordinal, Part, PartReader, Postings, RangePostings,
-    TermDictionary, double_to_number,
+    ReadError, TermDictionary, double_to_number,
 };
 
 use crate::rows::edges;
@@ -90,13 +90,13 @@ fn check_rows(part: &Part, rows: &[Row]) {
             }
         }
         // As text, NaN equals itself and −0 differs from 0.
-        assert_eq!(format!("{:?}", part.row(doc)), format!("{expected:?}"));
-        assert_eq!(part.key(doc), row.key);
+        assert_eq!(format!("{:?}", part.row(doc).unwrap()), format!("{expected:?}"));
+        assert_eq!(part.key(doc).unwrap(), row.key);
         by_key.entry(row.key.clone()).or_default().push(doc);
     }
     for (key, expected) in by_key {
         let mut found = Vec::new();
-        part.find(&key, |doc| found.push(doc));
+        part.find(&key, |doc| found.push(doc)).unwrap();
         found.sort();
         assert_eq!(found, expected, "docs of {key}");
     }
@@ -106,52 +106,63 @@ fn check_numbers(numbers: NumericColumn<'_>, bands: Option<RangePostings<'_>>, v
     let docs = docs(values.len());
     let mut gathered = Vec::new();
     let expected: Vec<_> = values.iter().map(|value| number(value)).collect();
-    numbers.gather(&docs, &mut gathered);
+    numbers.gather(&docs, &mut gathered).unwrap();
     for (&doc, &expected) in docs.iter().zip(&expected) {
-        assert_eq!((numbers.get(doc), numbers.has(doc)), (expected, expected.is_some()));
+        assert_eq!(
+            (numbers.get(doc).unwrap(), numbers.has(doc).unwrap()),
+            (expected, expected.is_some())
+        );
         let Some(expected) = expected else {
             assert!(!numbers.is_full());
             continue;
         };
         assert!(!numbers.is_narrow() || i128::from(gathered[doc.index()]) == expected);
         assert!(numbers.bounds().contains(&expected));
-        assert!(numbers.zone_bounds(doc.0 / NumericColumn::ZONE_DOCS).contains(&expected));
+        assert!(numbers.zone_bounds(doc.0 / NumericColumn::ZONE_DOCS).unwrap().contains(&expected));
     }
     let is_narrow = expected.iter().flatten().all(|&number| i64::try_from(number).is_ok());
     assert_eq!(numbers.is_narrow(), is_narrow);
     for (block, expected) in (0..).zip(expected.chunks(NumericColumn::ZONE_DOCS as usize)) {
         match (expected.iter().flatten().min(), expected.iter().flatten().max()) {
             (Some(&least), Some(&most)) => {
-                assert!(!is_narrow || numbers.zone_bounds(block) == (least..=most));
+                assert!(!is_narrow || numbers.zone_bounds(block).unwrap() == (least..=most));
             }
-            _ => assert!(numbers.zone_bounds(block).is_empty()),
+            _ => assert!(numbers.zone_bounds(block).unwrap().is_empty()),
         }
         let [mut least, mut most] = [Vec::new(), Vec::new()];
-        numbers.zone_map().gather_least(&[block], &mut least);
-        numbers.zone_map().gather_greatest(&[block], &mut most);
-        assert!(!is_narrow || numbers.zone_bounds(block) == (least[0].into()..=most[0].into()));
+        numbers.zone_map().gather_least(&[block], &mut least).unwrap();
+        numbers.zone_map().gather_greatest(&[block], &mut most).unwrap();
+        assert!(
+            !is_narrow || numbers.zone_bounds(block).unwrap() == (least[0].into()..=most[0].into())
+        );
     }
     let ends: Vec<_> = expected.iter().flatten().copied().take(3).chain(edges()).collect();
     for range in ends.iter().flat_map(|&from| ends.iter().map(move |&to| from..=to)) {
         let mut fast = docs.clone();
         let mut plain = docs.clone();
-        numbers.retain(&mut fast, &range);
+        numbers.retain(&mut fast, &range).unwrap();
         plain.retain(|doc| expected[doc.index()].is_some_and(|number| range.contains(&number)));
         assert_eq!(fast, plain, "docs in {range:?}");
         if let Some(bands) = bands {
             let mut found = Vec::new();
-            for band in bands.meeting(&range) {
-                let mut postings = bands.postings(band);
+            for band in bands.meeting(&range).unwrap() {
+                let mut postings = bands.postings(band).unwrap();
                 let start = found.len();
                 while postings.next_block() {
                     found.extend_from_slice(postings.docs());
                 }
                 let own = found[start..].iter().map(|doc| expected[doc.index()].unwrap());
-                assert_eq!(bands.bounds(band), own.clone().min().unwrap()..=own.max().unwrap());
+                assert_eq!(
+                    bands.bounds(band).unwrap(),
+                    own.clone().min().unwrap()..=own.max().unwrap()
+                );
             }
-            assert_eq!(bands.doc_count(bands.meeting(&range)), found.len() as u64);
+            assert_eq!(
+                bands.doc_count(bands.meeting(&range).unwrap()).unwrap(),
+                found.len() as u64
+            );
             found.sort();
-            numbers.retain(&mut found, &range);
+            numbers.retain(&mut found, &range).unwrap();
             assert_eq!(found, plain, "docs of the bands that meet {range:?}");
         }
     }
@@ -163,18 +174,27 @@ fn check_keywords(reader: &PartReader<'_>, field: FieldId, kind: FieldType, valu
     let docs = docs(values.len());
     let mut gathered = Vec::new();
     let mut all = Vec::new();
-    docs.iter().for_each(|&doc| keywords.each(doc, |ordinal| all.push((doc.0, ordinal))));
+    let ordinals_of = |doc| {
+        let mut found = Vec::new();
+        let push = |ordinal| {
+            found.push(ordinal);
+            Ok(())
+        };
+        keywords.each(doc, push).unwrap();
+        found
+    };
+    docs.iter().for_each(|&doc| all.extend(ordinals_of(doc).into_iter().map(|it| (doc.0, it))));
     let mut owners = Vec::new();
-    keywords.gather_all(&docs, &mut gathered, Some(&mut owners));
+    keywords.gather_all(&docs, &mut gathered, Some(&mut owners)).unwrap();
     let owned = owners.into_iter().zip(gathered.iter().copied());
     assert_eq!(Vec::from_iter(owned.filter(|&(_, ordinal)| ordinal != Ordinal::NULL)), all);
-    keywords.gather(&docs, &mut gathered);
+    keywords.gather(&docs, &mut gathered).unwrap();
     for (&doc, value) in docs.iter().zip(values) {
-        let mut found = Vec::new();
-        keywords.each(doc, |ordinal| found.push(ordinal));
-        assert_eq!(keywords.first(doc), found.first().copied());
-        assert_eq!(gathered[doc.index()], keywords.first(doc).unwrap_or(Ordinal::NULL));
-        let mut found: Vec<_> = found.into_iter().map(|ordinal| terms.text(ordinal)).collect();
+        let found = ordinals_of(doc);
+        assert_eq!(keywords.first(doc).unwrap(), found.first().copied());
+        assert_eq!(gathered[doc.index()], keywords.first(doc).unwrap().unwrap_or(Ordinal::NULL));
+        let mut found: Vec<_> =
+            found.into_iter().map(|ordinal| terms.text(ordinal).unwrap()).collect();
         found.sort();
         assert_eq!(found, terms_of(kind, value));
     }
@@ -186,8 +206,8 @@ fn check_terms(reader: &PartReader<'_>, field: FieldId, kind: FieldType, values:
     let mut lists = BTreeMap::<String, ExpectedPostings>::new();
     for (doc, value) in docs(values.len()).into_iter().zip(values) {
         let words = terms_of(kind, value);
-        assert_eq!(lengths.get(doc) as usize, words.len());
-        assert_eq!(lengths.has(doc), **value != Value::Null);
+        assert_eq!(lengths.get(doc).unwrap() as usize, words.len());
+        assert_eq!(lengths.has(doc).unwrap(), **value != Value::Null);
         for (word, position) in words.into_iter().zip(0..) {
             let position = if kind == FieldType::Text { position } else { 0 };
             lists.entry(word).or_default().entry(doc).or_default().push(position);
@@ -195,15 +215,18 @@ fn check_terms(reader: &PartReader<'_>, field: FieldId, kind: FieldType, values:
     }
     assert_eq!(terms.len() as usize, lists.len());
     for ((term, list), rank) in lists.iter().zip(0..) {
-        let ordinal = terms.find(term).expect("a term of some row");
-        assert_eq!(terms.text(ordinal), *term);
+        let ordinal = terms.find(term).unwrap().expect("a term of some row");
+        assert_eq!(terms.text(ordinal).unwrap(), *term);
         assert!(!terms.is_sorted() || ordinal == Ordinal(rank));
-        assert_eq!(terms.doc_count(ordinal) as usize, list.len());
-        assert_eq!(terms.find(&format!("{term}~")), None);
-        check_blocks(terms.postings(ordinal), list, lengths);
-        assert_eq!(TermDictionary::find_all(&[(terms, "~"), (terms, term)])[1], Some(ordinal));
+        assert_eq!(terms.doc_count(ordinal).unwrap() as usize, list.len());
+        assert_eq!(terms.find(&format!("{term}~")).unwrap(), None);
+        check_blocks(terms.postings(ordinal).unwrap(), list, lengths);
+        assert_eq!(
+            TermDictionary::find_all(&[(terms, "~"), (terms, term)]).unwrap()[1],
+            Some(ordinal)
+        );
         for stride in [1, 7, 300, 2500] {
-            check_seeks(terms.postings(ordinal), list, stride);
+            check_seeks(terms.postings(ordinal).unwrap(), list, stride);
         }
     }
     check_enumeration(terms, &lists.keys().map(String::as_str).collect::<Vec<_>>());
@@ -217,9 +240,10 @@ fn check_blocks(mut postings: Postings<'_>, list: &ExpectedPostings, lengths: Le
         let (docs, frequencies) = postings.docs_and_frequencies();
         for (&doc, &frequency) in docs.iter().zip(frequencies) {
             let shortest = if frequency > 1 { impact.shortest_repeating } else { impact.shortest };
-            assert!(shortest <= lengths.get(doc) && frequency <= impact.most_frequent);
+            assert!(shortest <= lengths.get(doc).unwrap() && frequency <= impact.most_frequent);
             for mean in [1.0, 7.5, 300.0] {
-                let penalty = (0.25 + 0.75 * lengths.get(doc) as f32 / mean) / frequency as f32;
+                let penalty =
+                    (0.25 + 0.75 * lengths.get(doc).unwrap() as f32 / mean) / frequency as f32;
                 let least = [impact.best, best].map(|best| best.least_penalty(mean));
                 assert!(least.iter().all(|&least| least <= penalty * (1.0 + 10.0 * f32::EPSILON)));
             }
@@ -235,7 +259,7 @@ fn check_blocks(mut postings: Postings<'_>, list: &ExpectedPostings, lengths: Le
 }
 
 fn positions(postings: &mut Postings<'_>, place: u8) -> Vec<u32> {
-    let positions = postings.positions();
+    let positions = postings.positions().unwrap();
     let span = positions.span(place);
     positions.decode(span.clone(), &mut Vec::new())[..span.len()].to_vec()
 }
@@ -285,10 +309,12 @@ fn check_enumeration(terms: TermDictionary<'_>, all: &[&str]) {
     let bounds: Vec<_> = bounds.chain([Bound::Unbounded]).collect();
     for range in bounds.iter().flat_map(|&from| bounds.iter().map(move |&to| (from, to))) {
         let mut found = Vec::new();
-        let Ok(()) = terms.between(range.0, range.1, |_, ordinals| {
-            found.extend(ordinals.iter().map(|&ordinal| terms.text(ordinal)));
-            Ok::<_, std::convert::Infallible>(())
-        });
+        terms
+            .between(range.0, range.1, |_, ordinals| {
+                found.extend(ordinals.iter().map(|&ordinal| terms.text(ordinal).unwrap()));
+                Ok::<_, ReadError>(())
+            })
+            .unwrap();
         agrees(found, &|term| RangeBounds::<str>::contains(&range, term));
     }
 }

@@ -54,16 +54,16 @@ proptest! {
 
         let reader = segment.reader();
         if let Some(bands) = reader.bands(FIELD) && let Some(sketch) = bands.sketch() {
-            prop_assert_eq!([0, sketch.bins()].map(|bin| sketch.first_band(bin)), [0, bands.len()]);
+            prop_assert_eq!([0, sketch.bins()].map(|bin| sketch.first_band(bin).unwrap()), [0, bands.len()]);
             for (ends, _, window_words, _) in &ranges {
                 let start = ends[0] as usize % sketch.bins();
                 let bins = start..start + 1 + ends[1] as usize % (sketch.bins() - start);
-                let least = *bands.bounds(sketch.first_band(bins.start)).start();
-                let greatest = *bands.bounds(sketch.first_band(bins.end) - 1).end();
+                let least = *bands.bounds(sketch.first_band(bins.start).unwrap()).unwrap().start();
+                let greatest = *bands.bounds(sketch.first_band(bins.end).unwrap() - 1).unwrap().end();
                 let expected = (0..rows).filter(|&row| !is_null(row) && (least..=greatest).contains(&number(row)));
                 let mut words = vec![u64::MAX; rows.div_ceil(64) as usize];
                 for (window, first) in words.chunks_mut(*window_words).zip((0..).step_by(64 * window_words)) {
-                    sketch.mask(bins.clone(), Doc(first), window);
+                    sketch.mask(bins.clone(), Doc(first), window).unwrap();
                 }
                 let mut found = Vec::new();
                 push_bits(&mut found, Doc(0), &words);
@@ -80,13 +80,13 @@ proptest! {
             for part in [&tail, &segment] {
                 let reader = part.reader();
                 let filter = RangeFilter::new(reader.numbers(FIELD), range.clone());
-                let reach = filter.narrow(Doc(0)..Doc(rows));
+                let reach = filter.narrow(Doc(0)..Doc(rows)).unwrap();
                 prop_assert!(expected.iter().all(|doc| reach.contains(doc)));
 
                 let mut kept = Vec::new();
                 for docs in asked.chunks(window_words) {
                     let mut docs = docs.to_vec();
-                    filter.retain(&mut docs);
+                    filter.retain(&mut docs).unwrap();
                     kept.extend(docs);
                 }
                 prop_assert!(kept == expected, "retaining {:?}", range);
@@ -94,7 +94,7 @@ proptest! {
                 let mut words = vec![0; rows.div_ceil(64) as usize];
                 set_bits(&mut words, Doc(0), &asked);
                 for (window, first) in words.chunks_mut(window_words).zip((0..).step_by(64 * window_words)) {
-                    filter.mask(Doc(first), window, &mut kept);
+                    filter.mask(Doc(first), window, &mut kept).unwrap();
                 }
                 kept.clear();
                 push_bits(&mut kept, Doc(0), &words);

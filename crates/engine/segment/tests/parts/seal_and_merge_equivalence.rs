@@ -85,7 +85,7 @@ fn large_parts_agree_with_their_rows() {
     let (merged, _) = merge(&[seal(0..6000), seal(6000..9000)], |_, doc| doc.0 % 10 != 0);
     let reader = merged.reader();
     let bands = reader.bands(FieldId(3)).unwrap();
-    assert_eq!(bands.doc_count(bands.meeting(&(0..=9000))), 8100);
+    assert_eq!(bands.doc_count(bands.meeting(&(0..=9000)).unwrap()), Ok(8100));
 }
 
 #[test]
@@ -132,7 +132,7 @@ fn a_writer_keeps_its_table_of_symbols_until_the_text_changes() {
         assert!(kept.size_bytes() <= afresh.size_bytes() * 11 / 10);
         sealed.push(Part::Segment(kept));
         let merged = Part::Segment(write(&writer, &sealed));
-        assert!((0..).zip(&rows).all(|(doc, row)| merged.row(Doc(doc)) == *row));
+        assert!((0..).zip(&rows).all(|(doc, row)| merged.row(Doc(doc)).unwrap() == *row));
     }
 }
 

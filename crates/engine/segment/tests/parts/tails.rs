@@ -24,7 +24,7 @@ fn check_state(state: &Part, rows: &[Row]) {
         assert_eq!(summary(state, field), summary(&alone, field));
     }
     for row in later.iter().take(50) {
-        state.find(&row.key, |doc| assert!(doc.0 < state.len()));
+        state.find(&row.key, |doc| assert!(doc.0 < state.len())).unwrap();
     }
 }
 

@@ -26,7 +26,7 @@ fn check(view: &View, rows: &[Row], visible: &BTreeSet<Doc>) {
                 totals.length += length as u64;
             }
         }
-        assert_eq!(view.totals(id), totals);
+        assert_eq!(view.totals(id).unwrap(), totals);
     }
 }
 

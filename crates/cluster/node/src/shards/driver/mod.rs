@@ -6,7 +6,6 @@
 
 pub mod repair;
 
-use std::panic::{AssertUnwindSafe, resume_unwind};
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::sync::Arc;
@@ -153,40 +152,17 @@ impl ReplicaDriver {
     /// Runs until `stop`, and returns once nothing more will be written to the replica's folder.
     pub async fn run(
         mut self,
-        events: Events,
-        inbox: FeedInbox,
+        mut events: Events,
+        mut inbox: FeedInbox,
         stop: CancellationToken,
     ) -> Result<()> {
-        let result = stop.run_until_cancelled(self.drive_through_damage(events, inbox)).await;
+        let result = stop.run_until_cancelled(self.drive(&mut events, &mut inbox)).await;
         while self.jobs.join_next().await.is_some() {}
         result.unwrap_or(Ok(()))
     }
 
-    /// A segment that has lost a block reads as zeros, which can break any of the replica's
-    /// invariants. The replica is replaced whole then, so a panic does no harm.
-    async fn drive_through_damage(
-        &mut self,
-        mut events: Events,
-        mut inbox: FeedInbox,
-    ) -> Result<()> {
+    async fn drive(&mut self, events: &mut Events, inbox: &mut FeedInbox) -> Result<()> {
         let mut reading = None;
-        loop {
-            let driving = self.drive(&mut events, &mut inbox, reading);
-            match AssertUnwindSafe(driving).catch_unwind().await {
-                Ok(result) => return result,
-                Err(panic) if self.is_intact() => resume_unwind(panic),
-                Err(_) => self.repair(&mut events).await?,
-            }
-            reading = Some(self.read_feed(Duration::ZERO));
-        }
-    }
-
-    async fn drive(
-        &mut self,
-        events: &mut Events,
-        inbox: &mut FeedInbox,
-        mut reading: Option<FeedRead>,
-    ) -> Result<()> {
         // Replicas that start together should not all checkpoint together.
         let first = Instant::now() + CHECKPOINT_INTERVAL.mul_f64(rand::random());
         let mut checkpoints = interval_at(first, CHECKPOINT_INTERVAL);
@@ -514,8 +490,7 @@ impl ReplicaDriver {
         self.node.disk.state() != DiskState::Failed && self.is_intact()
     }
 
-    /// Applies a finished job, unless the replica is damaged. A job that read a damaged segment may
-    /// have panicked.
+    /// Applies a finished job, unless the replica is damaged.
     fn apply_job_result(&mut self, done: Result<Result<FinishedJob>, JoinError>) -> Result<()> {
         if self.is_intact() {
             let done = done??;

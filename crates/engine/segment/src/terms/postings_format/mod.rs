@@ -1,32 +1,40 @@
 //! The format of one term's postings in a segment.
 //!
 //! ```text
-//!   list    │ number of docs │ flags │ best score │ bitmap │ table │ block │ block │ …
-//!   table   │ each block's last doc, end and impact │
-//!   block   │ three widths │ docs, as gaps │ frequencies − 1 │ positions │
+//!   list    │ number of docs │ flags │ size │ best score │ bitmap │ table │ block │ … │ positions │
+//!   table   │ each block's last doc and end, its impact, and the end of its positions │
+//!   block   │ three widths │ docs, as gaps │ frequencies − 1 │
 //! ```
+//!
+//! The size is that of all that comes before the positions. That much is loaded when a list is
+//! opened, with one read, and positions are loaded only if they are asked for.
 //!
 //! Each sequence of numbers is bit-packed to the width of its largest. That width is often 0: for
 //! the gaps in the field that the segment is sorted by, and for a keyword's frequencies and
 //! positions. Positions are not delta-encoded, so a phrase query reads those of one doc without
 //! decoding the rest. The table is a skip list. A list of one block, which is what most terms have,
-//! has no table. Only text has a best score and [impacts](Impact).
+//! has no flags, size or table. Only text has positions, a best score and [impacts](Impact).
 //!
 //! A dense list stores all its docs in one bitmap, and none in its blocks. It can then be
 //! intersected, united and counted at the speed of memory, and any doc is looked up with one load.
 
+mod lists;
 mod posting_source;
 mod writer;
 
+use std::convert::Infallible;
 use std::ops::RangeInclusive;
 
+pub(crate) use self::lists::PostingLists;
 pub(crate) use self::posting_source::{DecodeBuffers, PositionRuns, Posting, PostingSource};
 pub(crate) use self::writer::PostingsWriter;
 use super::doc_gaps::{BLOCK_DOCS, DocGapEncoding, read_bitmap, read_block, run_bytes};
 use super::impact::{BlockMax, Impact};
 use super::postings::PostingsChunk;
 use crate::bitmap::decode_bitmap_range;
-use crate::column::{PackedInts, partition_point};
+use crate::block_cache::{Bytes, Priority};
+use crate::column::{PackedSlice, partition_point};
+use crate::error::ReadError;
 use crate::ids::Doc;
 use crate::simd::prefetch;
 
@@ -34,13 +42,15 @@ const LAST_DOC_BITS: u8 = 32;
 const BLOCK_END_BITS: u8 = 40;
 /// The size of an entry of the table, without an impact.
 const ENTRY_BYTES: usize = (LAST_DOC_BITS + BLOCK_END_BITS) as usize / 8;
+/// What an entry of a text's list has after that: its impact, and the end of its positions.
+const TEXT_ENTRY_BYTES: usize = ENTRY_BYTES + Impact::BYTES + BLOCK_END_BITS as usize / 8;
+/// The kernels are quickest if they may load this far beyond what they decode.
+const PADDING_BYTES: usize = 64;
 /// The flags of a list that has a table.
 const HAS_IMPACTS: u8 = 1;
 const HAS_BITMAP: u8 = 2;
 /// A list's bitmap is visited this many words at a time.
 const WORDS_PER_CHUNK: usize = 512;
-/// The prefetch distance, in blocks.
-const BLOCKS_AHEAD: usize = 6;
 
 #[inline]
 fn split_varint(bytes: &[u8]) -> (u32, &[u8]) {
@@ -50,6 +60,13 @@ fn split_varint(bytes: &[u8]) -> (u32, &[u8]) {
     let len = bytes.iter().take(5).position(|&byte| byte < 0x80).map_or(0, |last| last + 1);
     let (digits, rest) = bytes.split_at(len);
     (digits.iter().rev().fold(0, |number, &digit| number << 7 | u32::from(digit & 0x7f)), rest)
+}
+
+/// The flags and the size of a list of `len` docs if it has them, and what follows them.
+#[inline]
+fn split_flags_and_size(len: u32, bytes: &[u8]) -> Option<(u8, usize, &[u8])> {
+    let (&[flags, size @ ..], rest) = bytes.split_first_chunk::<5>()?;
+    (len as usize > BLOCK_DOCS).then_some((flags, u32::from_le_bytes(size) as usize, rest))
 }
 
 #[derive(Clone, Copy)]
@@ -87,13 +104,15 @@ pub(super) struct PostingsReader<'a> {
     next: usize,
     /// The encoded frequencies (minus one) of the block that was read last, and their width.
     repeats: (&'a [u8], u8),
-    pub positions: PackedInts<'a>,
+    position_bits: u8,
+    /// The positions of all blocks, if there is a table.
+    positions: Bytes<'a>,
 }
 
 impl<'a> PostingsReader<'a> {
-    /// `bytes` may go on beyond the list.
+    /// `bytes` go at least up to the positions, and `whole` starts where they do.
     #[inline]
-    pub fn new(bytes: &'a [u8]) -> Self {
+    pub fn new(bytes: &'a [u8], whole: Bytes<'a>) -> Self {
         let (len, rest) = split_varint(bytes);
         let mut list = PostingsReader {
             len,
@@ -105,17 +124,16 @@ impl<'a> PostingsReader<'a> {
             mean_length: 1.0,
             next: 0,
             repeats: (&[], 0),
-            positions: PackedInts::default(),
+            position_bits: 0,
+            positions: Bytes::default(),
         };
-        let Some((&flags, mut rest)) = rest.split_first().filter(|_| len as usize > BLOCK_DOCS)
-        else {
-            return list;
-        };
+        let Some((flags, size, mut rest)) = split_flags_and_size(len, rest) else { return list };
+        list.positions = whole.skip(size).at_most(Priority::Text);
         list.entry_bytes = ENTRY_BYTES;
         if flags & HAS_IMPACTS != 0
             && let Some((&[low, high, mean_length @ ..], after)) = rest.split_first_chunk::<6>()
         {
-            list.entry_bytes += Impact::BYTES;
+            list.entry_bytes = TEXT_ENTRY_BYTES;
             list.least_penalty = [low, high];
             list.mean_length = f32::from_le_bytes(mean_length);
             rest = after;
@@ -128,12 +146,6 @@ impl<'a> PostingsReader<'a> {
         list.table = rest;
         list.blocks = skip(rest, list.entries() * list.entry_bytes);
         list
-    }
-
-    /// How many docs the list in these bytes has.
-    #[inline]
-    pub fn len_of(bytes: &[u8]) -> u32 {
-        split_varint(bytes).0
     }
 
     /// A bound on the score of the best doc of the whole list.
@@ -208,7 +220,9 @@ impl<'a> PostingsReader<'a> {
             first += reach;
             reach *= 2;
         }
-        partition_point(first + 1..blocks.min(first + reach), is_before)
+        let blocks = first + 1..blocks.min(first + reach);
+        let Ok(block) = partition_point(blocks, |block| Ok::<_, Infallible>(is_before(block)));
+        block
     }
 
     /// Passes over blocks for as long as their impacts are not wanted.
@@ -227,11 +241,6 @@ impl<'a> PostingsReader<'a> {
         let start = before.map_or(0, |block| self.end(block));
         let (header, bytes) = skip(self.blocks, start).split_first_chunk()?;
         let widths = BlockBitWidths::from_header(u16::from_le_bytes(*header));
-        // Positions lie between the blocks' docs, so the hardware prefetcher does not find the next
-        // blocks.
-        if self.next + BLOCKS_AHEAD < self.entries() {
-            prefetch::<3>(skip(self.blocks, self.end(self.next + BLOCKS_AHEAD - 1)));
-        }
         Some((widths, bytes, before.map(|block| self.last_doc(block))))
     }
 
@@ -253,7 +262,7 @@ impl<'a> PostingsReader<'a> {
                 Ok(())
             };
         }
-        PostingsReader::new(bytes).each_chunk(docs, each)
+        PostingsReader::new(bytes, Bytes::default()).each_chunk(docs, each)
     }
 
     /// Visits all the docs, in whichever form is at hand. `docs` is room for a block.
@@ -299,8 +308,7 @@ impl<'a> PostingsReader<'a> {
         };
         let Some(repeats) = repeats else { return 0 };
         self.repeats = (repeats, widths.repeat);
-        self.positions =
-            PackedInts::packed(skip(repeats, run_bytes(len, widths.repeat)), widths.position);
+        self.position_bits = widths.position;
         self.next += 1;
         len
     }
@@ -346,6 +354,25 @@ impl<'a> PostingsReader<'a> {
             let start = block.checked_sub(1).map_or(0, |before| self.end(before));
             prefetch::<3>(skip(self.blocks, start));
         }
+    }
+
+    /// The positions of the block that was read last.
+    #[inline]
+    pub fn positions(&self) -> Result<PackedSlice<'a>, ReadError> {
+        let bytes = if self.position_bits == 0 {
+            &[]
+        } else if self.entry_bytes == 0 {
+            skip(self.repeats.0, run_bytes(self.len as usize, self.repeats.1))
+        } else {
+            let end = |block| {
+                let bytes = self.entry(block, TEXT_ENTRY_BYTES - 8);
+                (u64::from_le_bytes(bytes) >> (64 - BLOCK_END_BITS)) as usize
+            };
+            let start = self.next.checked_sub(2).map_or(0, end);
+            self.positions.get(start..end(self.next.saturating_sub(1)) + PADDING_BYTES)?
+        };
+        prefetch::<2>(bytes);
+        Ok(PackedSlice::packed(bytes, self.position_bits))
     }
 
     /// Decodes the frequencies of the block that was read last, one for each of its docs.

@@ -1,7 +1,8 @@
 //! Reads a term's postings for the segment writer, without decoding their positions.
 
 use super::PostingsReader;
-use crate::column::PackedInts;
+use crate::column::PackedSlice;
+use crate::error::ReadError;
 use crate::ids::Doc;
 use crate::occurrence::{Occurrence, by_doc};
 use crate::terms::doc_gaps::BLOCK_DOCS;
@@ -23,7 +24,7 @@ pub(crate) struct PositionRuns<'a>(Vec<PositionRun<'a>>);
 
 enum PositionRun<'a> {
     Growing(&'a [Occurrence]),
-    Sealed(PackedInts<'a>),
+    Sealed(PackedSlice<'a>),
 }
 
 /// The run of a posting whose positions are all 0.
@@ -106,15 +107,16 @@ impl<'a> PostingSource<'a> {
         decoder: &mut DecodeBuffers,
         runs: &mut PositionRuns<'a>,
         into: &mut Vec<Posting>,
-    ) -> bool {
+    ) -> Result<bool, ReadError> {
         let before = into.len();
         match &mut self.0 {
             RemainingPostings::Sealed(list) if list.next * BLOCK_DOCS < list.len as usize => {
                 let len = list.read_block(&mut decoder.docs);
                 list.read_frequencies(&mut decoder.frequencies[..len]);
-                let run = match list.positions.as_constant() {
+                let positions = list.positions()?;
+                let run = match positions.as_constant() {
                     Some(0) => NO_RUN,
-                    _ => runs.push(PositionRun::Sealed(list.positions)),
+                    _ => runs.push(PositionRun::Sealed(positions)),
                 };
                 let docs = decoder.docs[..len].iter().map(|&doc| Doc(doc));
                 push_postings(into, run, docs.zip(decoder.frequencies.iter().copied()));
@@ -130,7 +132,7 @@ impl<'a> PostingSource<'a> {
                 );
             }
         }
-        into.len() > before
+        Ok(into.len() > before)
     }
 }
 

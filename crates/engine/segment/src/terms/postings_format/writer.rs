@@ -10,11 +10,12 @@ use std::ops::Range;
 
 use super::{
     BLOCK_END_BITS, BlockBitWidths, ENTRY_BYTES, HAS_BITMAP, HAS_IMPACTS, LAST_DOC_BITS,
-    PositionRuns, Posting, PostingsReader,
+    PositionRuns, Posting, PostingsReader, TEXT_ENTRY_BYTES,
 };
+use crate::block_cache::Bytes;
 use crate::column::BitWriter;
 use crate::terms::doc_gaps::{BLOCK_DOCS, DocGapEncoding, push_block, push_run, run_bytes, widest};
-use crate::terms::impact::{Impact, Norms};
+use crate::terms::impact::Norms;
 
 /// A list gets a bitmap if that takes at most this many times the bytes that its docs take in
 /// blocks.
@@ -24,9 +25,6 @@ const MAX_HELD_POSITION_BYTES: usize = BLOCK_DOCS * size_of::<Posting>();
 /// They are then written this many at a time. A multiple of eight ends on a whole byte.
 const POSITIONS_PER_WRITE: usize = 4096;
 
-/// Where an entry of the table has its block's end.
-const BLOCK_END: Range<usize> = LAST_DOC_BITS as usize / 8..ENTRY_BYTES;
-
 /// The positions of one block.
 enum BlockPositions {
     /// They are encoded in these bytes of the writer's buffer.
@@ -34,17 +32,7 @@ enum BlockPositions {
     InInputs {
         postings: Vec<Posting>,
         width_bits: u8,
-        size_bytes: usize,
     },
-}
-
-impl BlockPositions {
-    fn size_bytes(&self) -> usize {
-        match self {
-            BlockPositions::Held(bytes) => bytes.len(),
-            BlockPositions::InInputs { size_bytes, .. } => *size_bytes,
-        }
-    }
 }
 
 /// Encodes lists, and keeps its buffers from one to the next.
@@ -53,19 +41,21 @@ pub(crate) struct PostingsWriter {
     /// How many docs of the list have been written.
     len: usize,
     head: BitWriter,
-    /// The table and the blocks, as they would be if there were no positions.
+
     table: BitWriter,
     blocks: BitWriter,
     /// The positions of each block.
     positions: Vec<BlockPositions>,
     held_positions: BitWriter,
+    /// The size of all the positions so far.
+    position_bytes: usize,
     /// Those of the last block.
     docs: Vec<u32>,
     repeats: Vec<u32>,
     norms: Option<Norms>,
     /// How many bytes of `blocks` are docs.
     doc_bytes: usize,
-    /// The least of the blocks' penalties, as an [`Impact`] keeps it.
+    /// The least of the blocks' penalties, as an [`Impact`](crate::Impact) keeps it.
     least_penalty: u16,
 }
 
@@ -94,12 +84,15 @@ impl PostingsWriter {
         rest.chunks(BLOCK_DOCS).for_each(|block| self.push_next(block, runs));
         self.head.clear();
         push_varint(&mut self.head, self.len as u32);
+        let mut size_start = None;
         if self.len > BLOCK_DOCS {
             self.push_entry();
             let bitmap_words = self.docs[self.docs.len() - 1] as usize / 64 + 1;
             let has_bitmap = 8 * bitmap_words <= MAX_BITMAP_GROWTH * self.doc_bytes;
             let impacts_flag = if self.norms.is_some() { HAS_IMPACTS } else { 0 };
             self.head.push_bytes(&[impacts_flag | if has_bitmap { HAS_BITMAP } else { 0 }]);
+            size_start = Some(self.head.len_bytes());
+            self.head.push_bytes(&[0; 4]);
             if let Some(norms) = &self.norms {
                 self.head.push_bytes(&self.least_penalty.to_le_bytes());
                 self.head.push_bytes(&norms.mean_length.to_le_bytes());
@@ -109,39 +102,28 @@ impl PostingsWriter {
             }
         }
         self.len = 0;
-        write(self.head.finish())?;
-        self.write_table_and_blocks(runs, write)
+        let pieces = [self.head.finish(), self.table.finish(), self.blocks.finish()];
+        let [mut head, table, blocks] = pieces;
+        if let Some(start) = size_start {
+            let size = pieces.iter().map(|piece| piece.len()).sum::<usize>();
+            write(&head[..start])?;
+            write(&u32::try_from(size).map_err(io::Error::other)?.to_le_bytes())?;
+            head = &head[start + 4..];
+        }
+        [head, table, blocks].into_iter().try_for_each(&mut write)?;
+        self.write_positions(runs, write)
     }
 
-    /// Writes each block with its positions, and the table with the ends that the blocks then have.
-    fn write_table_and_blocks(
+    fn write_positions(
         &mut self,
         runs: &PositionRuns,
         mut write: impl FnMut(&[u8]) -> io::Result<()>,
     ) -> io::Result<()> {
-        let entry_bytes = self.entry_bytes();
-        let table = self.table.finish();
-        let blocks = self.blocks.finish();
         let held_positions = self.held_positions.finish();
-
-        let mut position_bytes = 0;
-        for (entry, positions) in table.chunks(entry_bytes).zip(&self.positions) {
-            position_bytes += positions.size_bytes();
-            let end = (block_end(entry) + position_bytes) as u64;
-            write(&entry[..BLOCK_END.start])?;
-            write(&end.to_le_bytes()[..BLOCK_END.len()])?;
-            write(&entry[BLOCK_END.end..])?;
-        }
-
-        // A list of one block has no table.
-        let ends = table.chunks(entry_bytes).map(block_end).chain([blocks.len()]);
-        let mut start = 0;
-        for (end, positions) in ends.zip(&self.positions) {
-            write(&blocks[start..end])?;
-            start = end;
+        for positions in &self.positions {
             match positions {
                 BlockPositions::Held(bytes) => write(&held_positions[bytes.clone()])?,
-                BlockPositions::InInputs { postings, width_bits, .. } => {
+                BlockPositions::InInputs { postings, width_bits } => {
                     let mut positions = postings.iter().flat_map(|it| runs.of(it)).peekable();
                     let mut piece = BitWriter::default();
                     while positions.peek().is_some() {
@@ -160,7 +142,7 @@ impl PostingsWriter {
     }
 
     fn entry_bytes(&self) -> usize {
-        ENTRY_BYTES + if self.norms.is_some() { Impact::BYTES } else { 0 }
+        if self.norms.is_some() { TEXT_ENTRY_BYTES } else { ENTRY_BYTES }
     }
 
     /// Writes the finished blocks again without their docs, and adds a bitmap of those to the head.
@@ -172,7 +154,7 @@ impl PostingsWriter {
             table: old_table.finish(),
             entry_bytes: self.entry_bytes(),
             blocks: old_blocks.finish(),
-            ..PostingsReader::new(&[])
+            ..PostingsReader::new(&[], Bytes::default())
         };
         let mut bitmap = vec![0; 8 * words];
         let mut docs = [0; BLOCK_DOCS];
@@ -204,6 +186,7 @@ impl PostingsWriter {
             self.positions.clear();
             self.held_positions.clear();
             self.doc_bytes = 0;
+            self.position_bytes = 0;
             self.least_penalty = u16::MAX;
         }
         self.push_block(block, after, runs);
@@ -221,6 +204,7 @@ impl PostingsWriter {
             // Positive floats are in the order of their bits.
             self.least_penalty = self.least_penalty.min(u16::from_le_bytes([low, high]));
             self.table.push_bytes(&impact);
+            self.table.push(self.position_bytes as u64, BLOCK_END_BITS);
         }
     }
 
@@ -247,19 +231,17 @@ impl PostingsWriter {
         push_block(out, &self.repeats, widths.repeat);
 
         let width_bits = widths.position;
+        assert!(width_bits == 0 || self.norms.is_some(), "only text has positions");
         let size_bytes = run_bytes(occurrences, width_bits);
+        self.position_bytes += size_bytes;
         self.positions.push(if size_bytes <= MAX_HELD_POSITION_BYTES {
             let start = self.held_positions.len_bytes();
             push_run(&mut self.held_positions, block.iter().flat_map(|it| runs.of(it)), width_bits);
             BlockPositions::Held(start..start + size_bytes)
         } else {
-            BlockPositions::InInputs { postings: block.to_vec(), width_bits, size_bytes }
+            BlockPositions::InInputs { postings: block.to_vec(), width_bits }
         });
     }
-}
-
-fn block_end(entry: &[u8]) -> usize {
-    entry[BLOCK_END].iter().rev().fold(0, |end, &byte| end << 8 | usize::from(byte))
 }
 
 fn push_varint(out: &mut BitWriter, mut number: u32) {

@@ -1,0 +1,236 @@
+//! One open file: the states of its blocks, and how they are loaded.
+
+use std::cell::RefCell;
+use std::io;
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, AtomicUsize};
+
+use smallvec::SmallVec;
+
+use super::disk::{BlockFile, wait_for_disk};
+use super::pins::STRIPES;
+use super::slots::{CHUNK_BLOCKS, Slots};
+use super::state::{ABSENT, BUSY, INDEX_TIER, Priority, is_present};
+use super::{BLOCK_BYTES, BlockCache};
+use crate::error::ReadError;
+
+/// The most that one system call reads. It stays in the CPU's cache while it is verified and copied.
+pub(super) const MAX_READ_BLOCKS: usize = (256 << 10) / BLOCK_BYTES;
+
+thread_local! {
+    /// Bytes wait here until they are verified.
+    static BUFFER: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
+}
+
+/// Runs of consecutive blocks, in ascending order.
+pub(super) type Runs = SmallVec<[Range<usize>; 8]>;
+
+/// A file whose blocks the cache can hold. It is read through a [`FileReader`](super::FileReader).
+pub(crate) struct CachedFile {
+    pub(super) cache: &'static BlockCache,
+    pub(super) id: u64,
+    pub(super) disk: BlockFile,
+    pub(super) slots: Slots,
+    pub(super) states: Box<[AtomicU8]>,
+    /// For each chunk, whether it may be in a huge page.
+    pub(super) is_huge: Box<[AtomicBool]>,
+    /// A stripe has two to the power of this many blocks.
+    pub(super) stripe_shift: u32,
+    /// Its shares of the cache's counts.
+    pub(super) used_blocks: AtomicUsize,
+    pub(super) index_blocks: AtomicUsize,
+    /// Whether every block is present, and will stay so for as long as a reader pins the whole file.
+    /// It changes only under the cache's clock.
+    pub(super) is_whole: AtomicBool,
+    has_failed: AtomicBool,
+}
+
+impl CachedFile {
+    /// Reads nothing yet.
+    pub fn open(cache: &'static BlockCache, disk: BlockFile) -> io::Result<Arc<CachedFile>> {
+        static NEXT_ID: AtomicU64 = AtomicU64::new(1);
+        let blocks = disk.len().div_ceil(BLOCK_BYTES);
+        if cache.bypasses_page_cache.load(Relaxed) {
+            disk.leave_page_cache(0..disk.len());
+        }
+        let file = Arc::new(CachedFile {
+            cache,
+            id: NEXT_ID.fetch_add(1, Relaxed),
+            disk,
+            slots: Slots::reserve(blocks)?,
+            states: (0..blocks).map(|_| AtomicU8::new(ABSENT)).collect(),
+            is_huge: (0..blocks.div_ceil(CHUNK_BLOCKS)).map(|_| false.into()).collect(),
+            stripe_shift: blocks.div_ceil(STRIPES).next_power_of_two().ilog2(),
+            used_blocks: 0.into(),
+            index_blocks: 0.into(),
+            is_whole: false.into(),
+            has_failed: false.into(),
+        });
+        cache.file_blocks.fetch_add(blocks, Relaxed);
+        cache.files.lock().insert(file.id, Arc::downgrade(&file));
+        Ok(file)
+    }
+
+    /// Whether any read has failed.
+    pub fn has_failed(&self) -> bool {
+        self.has_failed.load(SeqCst)
+    }
+
+    /// Loads all of the file, for as long as there is room for all of every file.
+    pub fn preload(&self) -> Result<(), ReadError> {
+        let chunks = (0..self.is_huge.len()).take_while(|_| self.cache.fits_everything());
+        chunks.into_iter().try_for_each(|chunk| self.load_chunk(chunk))?;
+        if self.may_become_whole() {
+            let _clock = self.cache.clock.lock();
+            self.is_whole.store(self.may_become_whole(), SeqCst);
+        }
+        Ok(())
+    }
+
+    /// Whether readers could stop checking its blocks. While memory is short they must go on, since
+    /// that is how the cache learns which blocks are hot.
+    #[inline]
+    pub(super) fn may_become_whole(&self) -> bool {
+        self.used_blocks.load(SeqCst) == self.states.len() && self.cache.fits_everything()
+    }
+
+    #[cold]
+    pub(super) fn try_to_become_whole(&self) {
+        if let Some(_clock) = self.cache.clock.try_lock() {
+            self.is_whole.store(self.may_become_whole(), SeqCst);
+        }
+    }
+
+    /// The stripes of a run of blocks that is not empty.
+    #[inline]
+    pub(super) fn stripes_of(&self, blocks: &Range<usize>) -> RangeInclusive<usize> {
+        blocks.start >> self.stripe_shift..=(blocks.end - 1) >> self.stripe_shift
+    }
+
+    /// Whether a block is present. If so, its state is raised to at least `least`.
+    pub(super) fn raise(&self, block: usize, least: u8) -> bool {
+        let raised = |state| (is_present(state) && state < least).then_some(least);
+        let old = match self.states[block].fetch_update(SeqCst, SeqCst, raised) {
+            Ok(old) => old,
+            Err(state) => return is_present(state),
+        };
+        if INDEX_TIER.contains(&least) && !INDEX_TIER.contains(&old) {
+            self.index_blocks.fetch_add(1, Relaxed);
+            self.cache.index_blocks.fetch_add(1, Relaxed);
+        }
+        true
+    }
+
+    /// Loads those of some ascending blocks that are absent, with the lowest priority. Unless they
+    /// are pinned, they may be gone again by the time that it returns.
+    pub(super) fn load(&self, blocks: impl Iterator<Item = usize>) -> Result<(), ReadError> {
+        let runs = self.absent_runs(blocks);
+        if runs.is_empty() {
+            // Another thread has them busy, which takes microseconds.
+            std::thread::yield_now();
+            return Ok(());
+        }
+        self.cache.misses.fetch_add(1, Relaxed);
+        if !self.cache.fits_everything() {
+            return self.read(&runs);
+        }
+        let mut chunks = runs.iter().flat_map(|run| [run.start, run.end - 1]);
+        chunks.try_for_each(|block| self.load_chunk(block / CHUNK_BLOCKS))
+    }
+
+    fn load_chunk(&self, chunk: usize) -> Result<(), ReadError> {
+        let blocks = chunk * CHUNK_BLOCKS..self.states.len().min((chunk + 1) * CHUNK_BLOCKS);
+        let runs = self.absent_runs(blocks.clone());
+        if runs.is_empty() {
+            return Ok(());
+        }
+        let result = self.slots.in_huge_page(blocks, || self.read(&runs));
+        self.is_huge[chunk].store(true, Relaxed);
+        result
+    }
+
+    fn absent_runs(&self, blocks: impl Iterator<Item = usize>) -> Runs {
+        let mut runs = Runs::new();
+        for block in blocks.filter(|&block| self.states[block].load(Relaxed) == ABSENT) {
+            match runs.last_mut() {
+                Some(run) if run.contains(&block) => {}
+                Some(run) if run.end == block && run.len() < MAX_READ_BLOCKS => run.end += 1,
+                _ => runs.push(block..block + 1),
+            }
+        }
+        runs
+    }
+
+    /// Takes what it can from the page cache, and then has the disk read the rest all at once.
+    fn read(&self, runs: &[Range<usize>]) -> Result<(), ReadError> {
+        if self.has_failed() {
+            return Err(ReadError);
+        }
+        self.cache.make_room(runs.iter().map(Range::len).sum());
+        BUFFER.with_borrow_mut(|buffer| {
+            let longest = runs.iter().map(Range::len).max().unwrap_or(0);
+            buffer.resize(buffer.len().max(longest * BLOCK_BYTES), 0);
+            let mut waiting = Runs::new();
+            for run in runs {
+                let bytes = self.disk.bytes_of(run);
+                let buffer = &mut buffer[..bytes.len()];
+                if self.disk.read_without_waiting(bytes.start, buffer) {
+                    self.fill(run, buffer);
+                } else {
+                    self.disk.start_reading(bytes);
+                    waiting.push(run.clone());
+                }
+            }
+            if waiting.is_empty() {
+                return Ok(());
+            }
+            self.cache.disk_waits.fetch_add(1, Relaxed);
+            let read = |run| {
+                let bytes = self.disk.bytes_of(run);
+                let buffer = &mut buffer[..bytes.len()];
+                self.disk.read(bytes.start, buffer).map(|()| self.fill(run, buffer))
+            };
+            let result = wait_for_disk(|| waiting.iter().try_for_each(read));
+            result.inspect_err(|_| self.has_failed.store(true, SeqCst))
+        })
+    }
+
+    /// Copies the verified bytes of some blocks into those of their slots that are still empty.
+    fn fill(&self, blocks: &Range<usize>, bytes: &[u8]) {
+        if blocks.len() > 2 {
+            self.slots.populate(blocks.clone());
+        }
+        // A block is counted before it can be evicted, so that the cache's count is never negative.
+        self.cache.used_blocks.fetch_add(blocks.len(), Relaxed);
+        for (block, bytes) in blocks.clone().zip(bytes.chunks(BLOCK_BYTES)) {
+            let state = &self.states[block];
+            if state.compare_exchange(ABSENT, BUSY, SeqCst, Relaxed).is_err() {
+                self.cache.used_blocks.fetch_sub(1, Relaxed);
+                continue;
+            }
+            let slot = self.slots.address(block * BLOCK_BYTES);
+            // SAFETY: the slot is as long as a block. No slice covers it, because it was absent, and
+            // no other thread writes to it while this one has it busy.
+            unsafe { slot.copy_from_nonoverlapping(bytes.as_ptr(), bytes.len()) };
+            state.store(Priority::Once as u8, SeqCst);
+            // The file's count may lag, and even wrap. It must never lead, or the file would seem
+            // whole too soon.
+            self.used_blocks.fetch_add(1, SeqCst);
+        }
+        self.cache.read_bytes.fetch_add(bytes.len() as u64, Relaxed);
+        if self.cache.bypasses_page_cache.load(Relaxed) {
+            self.disk.leave_page_cache(self.disk.bytes_of(blocks));
+        }
+    }
+}
+
+impl Drop for CachedFile {
+    fn drop(&mut self) {
+        self.cache.files.lock().remove(&self.id);
+        self.cache.file_blocks.fetch_sub(self.states.len(), Relaxed);
+        self.cache.index_blocks.fetch_sub(*self.index_blocks.get_mut(), Relaxed);
+        self.cache.used_blocks.fetch_sub(*self.used_blocks.get_mut(), Relaxed);
+    }
+}

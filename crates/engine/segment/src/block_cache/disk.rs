@@ -1,0 +1,105 @@
+//! Reads blocks from a file, and verifies them.
+
+use std::cell::Cell;
+use std::fs::File;
+use std::ops::Range;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::FileExt;
+
+use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
+use nix::libc;
+
+use super::BLOCK_BYTES;
+use crate::error::ReadError;
+
+/// A file has a CRC-32 for each run of this many bytes.
+pub(crate) const CHECKSUM_BLOCK_BYTES: usize = 4096;
+
+/// Runs a wait for the disk.
+type DiskWaitHook = fn(&mut dyn FnMut());
+
+thread_local! {
+    static DISK_WAIT_HOOK: Cell<DiskWaitHook> = const { Cell::new(|wait| wait()) };
+}
+
+/// Has this thread call `hook` to run each of its waits for the disk, so that it can give up its
+/// core meanwhile. The hook must call its argument once. The thread may hold locks, so the hook must
+/// not wait for another thread.
+pub fn set_disk_wait_hook(hook: fn(&mut dyn FnMut())) {
+    DISK_WAIT_HOOK.set(hook);
+}
+
+pub(super) fn wait_for_disk<T>(wait: impl FnOnce() -> T) -> T {
+    let mut wait = Some(wait);
+    let mut result = None;
+    DISK_WAIT_HOOK.get()(&mut || result = wait.take().map(|wait| wait()));
+    result.expect("the hook calls its argument once")
+}
+
+/// The start of a file, and its checksums.
+pub(crate) struct BlockFile {
+    file: File,
+    len: usize,
+    checksums: Box<[u32]>,
+}
+
+impl BlockFile {
+    /// The checksums are those of the file's first `len` bytes.
+    pub fn new(file: File, len: usize, checksums: Box<[u32]>) -> BlockFile {
+        assert_eq!(checksums.len(), len.div_ceil(CHECKSUM_BLOCK_BYTES), "each has a checksum");
+        // We know better than the kernel what to read ahead.
+        let _ = posix_fadvise(&file, 0, 0, PosixFadviseAdvice::POSIX_FADV_RANDOM);
+        BlockFile { file, len, checksums }
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.len
+    }
+
+    /// Where some blocks are in the file. The last block may be short.
+    pub(super) fn bytes_of(&self, blocks: &Range<usize>) -> Range<usize> {
+        blocks.start * BLOCK_BYTES..self.len.min(blocks.end * BLOCK_BYTES)
+    }
+
+    /// Fills `buffer` from `start` on, and says whether that could be done without waiting for the
+    /// disk and gave the right bytes.
+    pub(super) fn read_without_waiting(&self, start: usize, buffer: &mut [u8]) -> bool {
+        let vector = libc::iovec { iov_base: buffer.as_mut_ptr().cast(), iov_len: buffer.len() };
+        let file = self.file.as_raw_fd();
+        // SAFETY: the kernel writes only to the buffer, which is borrowed for the call.
+        let read = unsafe { libc::preadv2(file, &vector, 1, start as _, libc::RWF_NOWAIT) };
+        read == buffer.len() as isize && self.verify(start, buffer)
+    }
+
+    /// Fills `buffer` with the verified bytes from `start` on.
+    pub(super) fn read(&self, start: usize, buffer: &mut [u8]) -> Result<(), ReadError> {
+        let mut try_read =
+            || self.file.read_exact_at(buffer, start as u64).is_ok() && self.verify(start, buffer);
+        if try_read() {
+            return Ok(());
+        }
+        // The disk may have misread it only once. The page cache then has the wrong bytes, perhaps
+        // in a larger page that it would not drop for these blocks alone.
+        self.leave_page_cache(0..self.len);
+        if try_read() { Ok(()) } else { Err(ReadError) }
+    }
+
+    /// Starts to read some bytes into the page cache, and does not wait.
+    pub(super) fn start_reading(&self, bytes: Range<usize>) {
+        self.advise(bytes, PosixFadviseAdvice::POSIX_FADV_WILLNEED);
+    }
+
+    pub(super) fn leave_page_cache(&self, bytes: Range<usize>) {
+        self.advise(bytes, PosixFadviseAdvice::POSIX_FADV_DONTNEED);
+    }
+
+    fn verify(&self, start: usize, bytes: &[u8]) -> bool {
+        let first = start / CHECKSUM_BLOCK_BYTES;
+        let mut blocks = bytes.chunks(CHECKSUM_BLOCK_BYTES).zip(first..);
+        blocks.all(|(block, at)| crc32fast::hash(block) == self.checksums[at])
+    }
+
+    fn advise(&self, bytes: Range<usize>, advice: PosixFadviseAdvice) {
+        let _ = posix_fadvise(&self.file, bytes.start as _, bytes.len() as _, advice);
+    }
+}

@@ -1,0 +1,174 @@
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+
+use super::*;
+use crate::error::ReadError;
+
+const BLOCKS: usize = 4096;
+
+/// Every word of a file is its own offset, so no wrong or missing byte can pass.
+fn word_at(offset: usize) -> u64 {
+    offset as u64 | 1 << 63
+}
+
+fn cache_of(blocks: usize) -> &'static BlockCache {
+    let cache = Box::leak(Box::new(BlockCache::new()));
+    cache.set_capacity(blocks * BLOCK_BYTES);
+    cache
+}
+
+fn file_in(cache: &'static BlockCache, blocks: usize) -> (Arc<CachedFile>, File) {
+    let words = (0..blocks * BLOCK_BYTES).step_by(8).map(word_at);
+    let bytes: Vec<u8> = words.flat_map(u64::to_le_bytes).collect();
+    let file = tempfile::tempfile().unwrap();
+    file.write_all_at(&bytes, 0).unwrap();
+    let checksums = bytes.chunks(CHECKSUM_BLOCK_BYTES).map(crc32fast::hash).collect();
+    let disk = BlockFile::new(file.try_clone().unwrap(), bytes.len(), checksums);
+    (CachedFile::open(cache, disk).unwrap(), file)
+}
+
+fn is_right(bytes: &[u8], start: usize) -> bool {
+    let mut words = bytes.as_chunks().0.iter().zip((start..).step_by(8));
+    !bytes.is_empty() && words.all(|(&word, at)| u64::from_le_bytes(word) == word_at(at))
+}
+
+/// Reads a word of each block with one reader, and returns how many misses that took.
+fn read(file: &CachedFile, blocks: impl Iterator<Item = usize>, priority: Priority) -> u64 {
+    let before = file.cache.stats().misses;
+    let reader = FileReader::new(file, priority);
+    for at in blocks.map(|block| block * BLOCK_BYTES) {
+        assert_eq!(reader.bytes_from(0, priority).word(at), Ok(word_at(at)));
+    }
+    file.cache.stats().misses - before
+}
+
+#[test]
+fn one_reader_goes_through_more_than_the_cache_holds() {
+    let cache = cache_of(BLOCKS / 8);
+    let (file, _) = file_in(cache, BLOCKS);
+    assert_eq!(cache.stats().read_bytes, 0, "opening reads nothing");
+    let reader = FileReader::new(&file, Priority::Index);
+    let bytes = reader.bytes_from(0, Priority::Index);
+    for start in (0..(BLOCKS - 3) * BLOCK_BYTES).step_by(BLOCK_BYTES + 8) {
+        assert_eq!(bytes.with(start..start + 2 * BLOCK_BYTES, |it| is_right(it, start)), Ok(true));
+        assert!(cache.used_bytes() <= cache.stats().capacity_bytes);
+    }
+}
+
+#[test]
+fn a_slice_outlasts_any_eviction_and_is_freed_with_its_reader() {
+    let cache = cache_of(BLOCKS);
+    let (file, _) = file_in(cache, BLOCKS);
+    for is_whole in [false, true] {
+        cache.set_capacity(BLOCKS * BLOCK_BYTES - usize::from(!is_whole));
+        file.preload().unwrap();
+        let reader = FileReader::new(&file, Priority::Index);
+        let bytes = reader.bytes_from(0, Priority::Index);
+        assert_eq!(bytes.is_paged(), !is_whole);
+        let slice = bytes.get(8..3 * BLOCK_BYTES).unwrap();
+        cache.set_capacity(0);
+        (100..BLOCKS).step_by(7).for_each(|block| _ = bytes.word(block * BLOCK_BYTES).unwrap());
+        assert!(is_right(slice, 8));
+        drop(reader);
+        cache.set_capacity(0);
+        assert_eq!(cache.used_bytes(), 0);
+    }
+}
+
+#[test]
+fn neither_a_merge_nor_stored_text_displaces_the_index() {
+    let cache = cache_of(BLOCKS / 4);
+    let (index, _) = file_in(cache, BLOCKS);
+    let (other, _) = file_in(cache, BLOCKS);
+    let hot = (0..BLOCKS).step_by(6);
+    read(&index, hot.clone(), Priority::Index);
+    for priority in [Priority::Once, Priority::Text] {
+        read(&other, (0..BLOCKS).cycle().take(8 * BLOCKS), priority);
+        assert_eq!(read(&index, hot.clone(), Priority::Index), 0, "{priority:?}");
+    }
+}
+
+#[test]
+fn blocks_that_are_read_often_stay_while_others_come_and_go() {
+    let cache = cache_of(BLOCKS / 4);
+    let (file, _) = file_in(cache, BLOCKS);
+    let hot = (0..BLOCKS).step_by(32);
+    read(&file, hot.clone(), Priority::Index);
+    for round in 0..200 {
+        read(&file, (2 + round % 28..BLOCKS).step_by(32), Priority::Index);
+        assert_eq!(read(&file, hot.clone(), Priority::Index), 0);
+    }
+    assert!(cache.stats().evicted_bytes > (BLOCKS * BLOCK_BYTES) as u64);
+}
+
+#[test]
+fn a_scan_is_read_ahead_and_scattered_blocks_are_read_together() {
+    let cache = cache_of(8 * BLOCKS);
+    let files: Vec<_> = (0..9).map(|_| file_in(cache, BLOCKS).0).collect();
+    assert!(read(&files[0], 0..BLOCKS, Priority::Once) < BLOCKS as u64 / 16);
+
+    let before = cache.stats();
+    let reader = FileReader::new(&files[1], Priority::Index);
+    let offsets = (0..100).map(|at| at * 9 * BLOCK_BYTES);
+    let mut words = Vec::new();
+    let bytes = reader.bytes_from(0, Priority::Index);
+    bytes.scattered_words(offsets.clone(), |word| words.push(word)).unwrap();
+    assert_eq!(words, Vec::from_iter(offsets.map(word_at)));
+    assert_eq!(cache.stats().misses - before.misses, 1);
+    assert_eq!(cache.stats().read_bytes - before.read_bytes, 100 * BLOCK_BYTES as u64);
+}
+
+#[test]
+fn a_block_is_verified_each_time_that_it_is_read_again() {
+    let cache = cache_of(16);
+    let (file, disk) = file_in(cache, 64);
+    let word = || FileReader::new(&file, Priority::Index).bytes_from(0, Priority::Index).word(8);
+    assert_eq!(word(), Ok(word_at(8)));
+    disk.write_all_at(b"!", 100).unwrap();
+    assert_eq!((word(), file.has_failed()), (Ok(word_at(8)), false));
+    cache.set_capacity(0);
+    assert_eq!((word(), file.has_failed()), (Err(ReadError), true));
+    assert_eq!(cache.used_bytes(), 0);
+}
+
+#[test]
+fn readers_see_the_right_bytes_while_the_capacity_swings() {
+    let cache = cache_of(0);
+    let files = [file_in(cache, 700).0, file_in(cache, 90).0];
+    std::thread::scope(|scope| {
+        let read = |seed: usize| {
+            let files = &files;
+            scope.spawn(move || {
+                for round in 0..1500 {
+                    let random = |salt: usize| {
+                        (seed << 40 | round << 8 | salt).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 20
+                    };
+                    let file = &files[random(0) % 2];
+                    let start = |salt| random(salt) % (file.disk.len() - 8) / 8 * 8;
+                    let priority = [Priority::Once, Priority::Text, Priority::Index][round % 3];
+                    let reader = FileReader::new(file, priority);
+                    let bytes = reader.bytes_from(0, priority);
+                    let held = bytes.get(start(1)..start(1) + 9000).unwrap();
+                    let lent = |outer: &[u8]| {
+                        let inner =
+                            bytes.with(start(3)..start(3) + 5000, |it| is_right(it, start(3)));
+                        inner == Ok(true) && is_right(outer, start(2))
+                    };
+                    assert_eq!(bytes.with(start(2)..start(2) + 9000, lent), Ok(true));
+                    assert!(is_right(held, start(1)));
+                }
+            })
+        };
+        let readers: Vec<_> = (0..4).map(read).collect();
+        for blocks in [0, 50, 1000, 400, 1000].into_iter().cycle() {
+            cache.set_capacity(blocks * BLOCK_BYTES);
+            files[0].preload().unwrap();
+            if readers.iter().all(|reader| reader.is_finished()) {
+                break;
+            }
+        }
+    });
+    drop(files);
+    assert_eq!((cache.used_bytes(), cache.index_blocks.load(Relaxed)), (0, 0));
+}

@@ -1,0 +1,161 @@
+//! Opens the columns and dictionaries of a segment.
+
+use snapdex_schema::FieldId;
+
+use super::Segment;
+use super::key_table::PrimaryKeyHashTable;
+use super::layout::{
+    DictionaryLayout, FieldLayout, KeysLayout, KeywordsLayout, NumbersLayout, OffsetTableLayout,
+    PackedIntsId, StringArrayLayout, ZoneMapLayout,
+};
+use crate::block_cache::{Bytes, FileReader, Priority};
+use crate::column::{
+    KeyColumn, KeywordColumn, LengthColumn, NumericColumn, OffsetTable, PackedInts, StoredText,
+    StringArray, ZoneMap,
+};
+use crate::error::ReadError;
+use crate::terms::{ColumnSketch, PostingLists, RangePostings, TermDictionary, TermHashTable};
+
+/// A segment, and the pins of one piece of work on it. Opening a structure reads none of its bytes.
+pub(crate) struct SegmentReader<'a> {
+    pub segment: &'a Segment,
+    file: FileReader<'a>,
+}
+
+impl<'a> SegmentReader<'a> {
+    #[inline]
+    pub fn new(segment: &'a Segment, max_priority: Priority) -> Self {
+        SegmentReader { segment, file: FileReader::new(&segment.file, max_priority) }
+    }
+
+    pub fn keys(&self) -> KeyColumn<'_> {
+        match self.segment.layout.keys {
+            KeysLayout::Int { keys, zones } => {
+                KeyColumn::ints(self.ints(keys), Some(self.zone_map(zones)))
+            }
+            KeysLayout::Text { keys, ref shared_prefix, zones } => {
+                KeyColumn::sealed_texts(self.strings(keys), shared_prefix, self.zone_map(zones))
+            }
+        }
+    }
+
+    #[inline]
+    pub fn key_table(&self) -> PrimaryKeyHashTable<'_> {
+        let layout = &self.segment.layout.key_table;
+        let heads = self.ints(layout.heads);
+        let docs = self.ints(layout.docs);
+        PrimaryKeyHashTable { hasher: layout.hasher, buckets: layout.buckets, heads, docs }
+    }
+
+    pub fn numbers(&self, field: FieldId) -> NumericColumn<'_> {
+        let Some(NumbersLayout { present, low, high, zones, extremes }) = self.field(field).numbers
+        else {
+            return NumericColumn::default();
+        };
+        let [present, low, high] = [present, low, high].map(|id| self.ints(id));
+        let ZoneMap { bounds, coarse_bounds, .. } = self.zone_map(zones);
+        NumericColumn { present, low, high, bounds, coarse_bounds, open_zone: None, extremes }
+    }
+
+    pub fn bands(&self, field: FieldId) -> Option<RangePostings<'_>> {
+        let FieldLayout { bands: Some(bands), numbers: Some(numbers), .. } = self.field(field)
+        else {
+            return None;
+        };
+        let sketch = bands.sketch.map(|sketch| ColumnSketch {
+            docs: self.segment.len(),
+            bins: sketch.bins as usize,
+            first_bands: self.ints(sketch.first_bands),
+            slices: self.bytes_from(sketch.start),
+            present: self.ints(numbers.present),
+        });
+        Some(RangePostings {
+            len: bands.len,
+            bounds: self.ints(bands.bounds),
+            starts: self.ints(bands.starts),
+            lists: PostingLists { len: bands.len, lists: self.strings(bands.lists) },
+            sketch,
+        })
+    }
+
+    pub fn keywords(&self, field: FieldId) -> KeywordColumn<'_> {
+        let Some(KeywordsLayout { codes, bases, spans, .. }) = self.field(field).keywords else {
+            return KeywordColumn::none();
+        };
+        let spans = spans.map(|it| self.spans(it));
+        let bases = bases.map(|it| self.ints(it));
+        KeywordColumn { spans, codes: self.ints(codes), bases }
+    }
+
+    pub fn ordinal_zone_map(&self, field: FieldId) -> Option<ZoneMap<'_>> {
+        Some(self.zone_map(self.field(field).keywords.as_ref()?.zones))
+    }
+
+    pub fn terms(&self, field: FieldId) -> TermDictionary<'_> {
+        let Some(terms) = &self.field(field).terms else { return TermDictionary::none() };
+        let DictionaryLayout { len, texts, sparse_index, lists } = terms.dictionary;
+        let lists = PostingLists { len, lists: self.strings(lists) };
+        let table = self.segment.tables.get().and_then(|tables| tables[field.index()].as_ref());
+        TermDictionary::sealed(len, self.strings(texts), self.ints(sparse_index), lists, table)
+    }
+
+    /// Keywords that are nearly unique get no table, since it would grow as the docs do.
+    pub(super) fn make_table(&self, field: FieldId) -> Result<Option<TermHashTable>, ReadError> {
+        const FEW_TERMS: u32 = 1 << 14;
+        let FieldLayout { terms: Some(terms), keywords, .. } = self.field(field) else {
+            return Ok(None);
+        };
+        let DictionaryLayout { len, texts, .. } = terms.dictionary;
+        let is_worthwhile = keywords.is_none() || len <= FEW_TERMS.max(self.segment.len() / 4);
+        is_worthwhile.then(|| TermHashTable::of(self.strings(texts), len)).transpose()
+    }
+
+    pub fn lengths(&self, field: FieldId) -> LengthColumn<'_> {
+        self.field(field).terms.as_ref().map_or(LengthColumn::default(), |terms| LengthColumn {
+            present: self.ints(terms.present),
+            lengths: self.ints(terms.lengths),
+        })
+    }
+
+    pub fn stored(&self, field: FieldId) -> StoredText<'_> {
+        let Some(stored) = &self.field(field).stored else { return StoredText::default() };
+        let StringArray { spans, bytes } = self.strings(stored.texts);
+        let texts = StringArray { spans, bytes: bytes.at_most(Priority::Text) };
+        StoredText { texts, symbols: &stored.symbols }
+    }
+
+    fn field(&self, field: FieldId) -> &'a FieldLayout {
+        &self.segment.layout.fields[field.index()]
+    }
+
+    #[inline]
+    fn zone_map(&self, layout: ZoneMapLayout) -> ZoneMap<'_> {
+        ZoneMap {
+            bounds: self.ints(layout.bounds),
+            coarse_bounds: Some(self.ints(layout.coarse_bounds)),
+            open_zone: None,
+            has_nulls: layout.has_nulls,
+        }
+    }
+
+    #[inline]
+    fn ints(&self, id: PackedIntsId) -> PackedInts<'_> {
+        let layout = self.segment.layout.int_arrays.get(id.0 as usize).copied().unwrap_or_default();
+        PackedInts::new(self.bytes_from(layout.start), layout.encoding)
+            .with_copy(layout.copy_offset)
+    }
+
+    fn spans(&self, layout: OffsetTableLayout) -> OffsetTable<'_> {
+        OffsetTable { bases: self.ints(layout.bases), ends: self.ints(layout.ends) }
+    }
+
+    fn strings(&self, layout: StringArrayLayout) -> StringArray<'_> {
+        StringArray { spans: self.spans(layout.spans), bytes: self.bytes_from(layout.start) }
+    }
+
+    /// The bytes run to the end of the file, so that packed integers can always load a whole word.
+    #[inline]
+    fn bytes_from(&self, start: usize) -> Bytes<'_> {
+        self.file.bytes_from(start, Priority::Index)
+    }
+}
