@@ -1,9 +1,11 @@
 //! Java's regular expressions, as far as an automaton can match them.
 //!
-//! They are translated for the `regex` crate, which never backtracks. Look-around, back-references
-//! and possessive repeats need backtracking, and are refused.
+//! They are translated for the `regex` crate, which never backtracks. Back-references, possessive
+//! repeats and look-around are refused, except for a `(?=…)` that ends the pattern. That is matched
+//! as part of the pattern, after an empty group that marks the true end.
 
 use std::fmt::Write;
+use std::ops::Range;
 
 use regex::{Captures, Regex, RegexBuilder};
 
@@ -19,7 +21,27 @@ const POSIX_CLASSES: [&str; 12] = [
     "XDigit", "Space",
 ];
 
-pub struct Pattern(Regex);
+pub struct Pattern {
+    regex: Regex,
+    /// The group that marks where a look-ahead starts.
+    end_group: Option<usize>,
+}
+
+/// One match of a pattern.
+pub struct Found<'a> {
+    /// Its place in the text.
+    pub bytes: Range<usize>,
+    groups: Captures<'a>,
+}
+
+impl Found<'_> {
+    /// The place of a group, if that took part. Group 0 is the whole match.
+    pub fn group(&self, nth: usize) -> Option<Range<usize>> {
+        if nth == 0 { Some(self.bytes.clone()) } else { Some(self.groups.get(nth)?.range()) }
+    }
+}
+
+const END_GROUP: &str = "end_of_match";
 
 /// What replaces a match: `$1` and `${name}` stand for its groups.
 pub struct Replacement(Vec<Piece>);
@@ -52,7 +74,10 @@ impl Pattern {
         };
         let mut builder = RegexBuilder::new(&format!("{letters}{translated}"));
         match builder.size_limit(MAX_COMPILED_BYTES).crlf(true).build() {
-            Ok(regex) => Ok(Pattern(regex)),
+            Ok(regex) => {
+                let end_group = regex.capture_names().position(|name| name == Some(END_GROUP));
+                Ok(Pattern { regex, end_group })
+            }
             Err(error) => {
                 let error = error.to_string();
                 let reason = error.rsplit("error: ").next().unwrap_or_default();
@@ -63,20 +88,22 @@ impl Pattern {
 
     /// How many groups it has, counting the whole match.
     pub fn groups(&self) -> usize {
-        self.0.captures_len()
+        self.end_group.unwrap_or(self.regex.captures_len())
     }
 
     /// As in Java, an empty match may directly follow another match.
-    pub fn matches<'a>(&'a self, text: &'a str) -> impl Iterator<Item = Captures<'a>> {
+    pub fn matches<'a>(&'a self, text: &'a str) -> impl Iterator<Item = Found<'a>> {
         let mut from = Some(0);
         std::iter::from_fn(move || {
-            let found = self.0.captures_at(text, from.take()?)?;
-            let whole = found.get_match();
-            from = match whole.is_empty() {
-                true => text[whole.end()..].chars().next().map(|c| whole.end() + c.len_utf8()),
-                false => Some(whole.end()),
+            let groups = self.regex.captures_at(text, from.take()?)?;
+            let start = groups.get_match().start();
+            let end =
+                self.end_group.and_then(|it| groups.get(it)).unwrap_or(groups.get_match()).end();
+            from = match start == end {
+                true => text[end..].chars().next().map(|c| end + c.len_utf8()),
+                false => Some(end),
             };
-            Some(found)
+            Some(Found { bytes: start..end, groups })
         })
     }
 }
@@ -91,6 +118,10 @@ fn translate(source: &str, is_unicode: bool) -> Option<String> {
             '\\' => translate_escape(&mut chars, is_unicode, &mut out),
             '+' if follows_repeat => return None,
             '(' if chars.as_str().starts_with("?U") => return None,
+            '(' if class_depth == 0 && is_last_look_ahead(chars.as_str()) => {
+                chars.nth(1);
+                out.push_str(&format!("(?<{END_GROUP}>)(?:"));
+            }
             // These would be operations on sets.
             '~' => out.push_str(r"\~"),
             '-' if class_depth > 0 && chars.as_str().starts_with('-') => out.push_str(r"\-"),
@@ -100,6 +131,12 @@ fn translate(source: &str, is_unicode: bool) -> Option<String> {
         follows_repeat = class_depth == 0 && matches!(c, '*' | '+' | '?' | '}');
     }
     Some(out)
+}
+
+/// Whether the text after a `(` is a look-ahead that has no group in it, and ends the pattern.
+fn is_last_look_ahead(rest: &str) -> bool {
+    let inner = rest.strip_prefix("?=").and_then(|rest| rest.strip_suffix(')'));
+    inner.is_some_and(|inner| !inner.contains(['(', ')']))
 }
 
 fn translate_escape(chars: &mut std::str::Chars, is_unicode: bool, out: &mut String) {
@@ -158,11 +195,11 @@ impl Replacement {
         self.0.len() + 1
     }
 
-    pub fn append(&self, found: &Captures, out: &mut String) {
+    pub fn append(&self, text: &str, found: &Found, out: &mut String) {
         for piece in &self.0 {
             match *piece {
                 Piece::Char(c) => out.push(c),
-                Piece::Group(group) => out.push_str(found.get(group).map_or("", |it| it.as_str())),
+                Piece::Group(group) => out.push_str(&text[found.group(group).unwrap_or(0..0)]),
             }
         }
     }
@@ -171,7 +208,7 @@ impl Replacement {
 /// The group that a text starts by naming, and the rest. A number takes as many digits as it can.
 fn group<'a>(pattern: &Pattern, text: &'a str) -> Option<(usize, &'a str)> {
     if let Some((name, rest)) = text.strip_prefix('{').and_then(|rest| rest.split_once('}')) {
-        return Some((pattern.0.capture_names().position(|it| it == Some(name))?, rest));
+        return Some((pattern.regex.capture_names().position(|it| it == Some(name))?, rest));
     }
     let digits = text.bytes().take_while(u8::is_ascii_digit).count().min(4);
     let numbers = (1..=digits).filter_map(|len| Some((text[..len].parse().ok()?, &text[len..])));

@@ -89,6 +89,33 @@ pub struct FieldOptions {
     pub copy_to: Vec<String>,
     /// Whether the mapping says that the field may ignore its column's collation.
     pub is_bytewise: bool,
+    /// The name under which the settings have `bm25`.
+    pub similarity: Option<String>,
+    /// How it is scored.
+    pub bm25: Bm25Parameters,
+}
+
+/// The parameters of BM25.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Bm25Parameters {
+    /// How slowly the score levels off as a term is repeated.
+    pub k1: f32,
+    /// How much a row's length matters.
+    pub b: f32,
+}
+
+impl Default for Bm25Parameters {
+    fn default() -> Self {
+        Bm25Parameters { k1: 1.2, b: 0.75 }
+    }
+}
+
+impl Bm25Parameters {
+    /// Whether they are within the ranges for which the bounds on scores hold.
+    pub fn is_valid(self) -> bool {
+        let is_within = |value: f32, most| value.is_sign_positive() && value <= most;
+        is_within(self.k1, 1000.0) && is_within(self.b, 1.0)
+    }
 }
 
 /// How a field's values are stored. Code that depends only on this needs no change for a new field

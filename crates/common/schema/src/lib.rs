@@ -30,7 +30,7 @@ pub use column::{Column, ColumnId, ColumnType};
 pub use definition::IndexDefinition;
 pub use document::{Document, FieldValues, Number};
 pub use error::{Error, ErrorKind, Result};
-pub use field::{Field, FieldId, FieldOptions, FieldStorage, FieldType, Origin};
+pub use field::{Bm25Parameters, Field, FieldId, FieldOptions, FieldStorage, FieldType, Origin};
 pub use key::{Key, KeyType, PrimaryKey};
 pub use mapping::{IndexSort, Mapping};
 pub use row::{Row, Value};

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use snapdex_mvcc::{FeedCursor, Position, ShardId};
-use snapdex_schema::{Mapping, analysis};
+use snapdex_schema::Mapping;
 
 use crate::error::{IndexError, Result};
 use crate::folder::{FileId, FileName, ReplicaFolder};
@@ -35,8 +35,6 @@ pub(crate) struct Manifest {
     /// Higher than the id of any part in it.
     pub id: FileId,
     pub shard: ShardId,
-    /// The version of the analysers that made the segments' terms.
-    pub analysis_version: u32,
     pub log_index: u64,
     pub progress: ReplicaProgress,
     pub outcomes: PendingFeedEventQueue,
@@ -50,7 +48,6 @@ impl Manifest {
         Manifest {
             id: FileId(0),
             shard,
-            analysis_version: analysis::VERSION,
             log_index: 0,
             progress: ReplicaProgress::new(start),
             outcomes: PendingFeedEventQueue::new(start.position),
@@ -66,16 +63,6 @@ impl Manifest {
         let manifest: Manifest = folder.read(&name)?;
         if (manifest.id, manifest.shard) != (id, shard) {
             let reason = format!("it is manifest {} of shard {}", manifest.id.0, manifest.shard);
-            return Err(IndexError::damaged(&folder.path(&name), reason));
-        }
-        // A query's terms would not be the segments'. If no peer has a better copy, the index
-        // counts as lost, and is rebuilt from its table.
-        if manifest.analysis_version != analysis::VERSION {
-            let reason = format!(
-                "its terms come from version {} of the analysers, and this release has version {}",
-                manifest.analysis_version,
-                analysis::VERSION
-            );
             return Err(IndexError::damaged(&folder.path(&name), reason));
         }
         Ok(manifest)
@@ -110,31 +97,5 @@ impl Manifest {
                 .map(|name| folder.path(&name))
                 .collect(),
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use snapdex_mvcc::{Generation, IncarnationNonce};
-
-    use super::*;
-
-    #[test]
-    fn a_checkpoint_with_terms_from_other_analysers_is_not_opened() {
-        let dir = tempfile::tempdir().unwrap();
-        let folder = ReplicaFolder::stage(dir.path()).unwrap();
-        let shard = ShardId { generation: Generation(1), number: 0 };
-        let nonce = IncarnationNonce { since: Position(0), random: 1 };
-        let start = FeedCursor { position: Position(0), nonce };
-        let mut manifest = Manifest::empty(shard, start);
-        folder.publish(manifest.id, &manifest).unwrap();
-        assert!(Manifest::read(&folder, shard).is_ok());
-
-        manifest.id = FileId(1);
-        manifest.analysis_version -= 1;
-        folder.publish(manifest.id, &manifest).unwrap();
-        let error = Manifest::read(&folder, shard).err().unwrap();
-        assert!(matches!(error, IndexError::Damaged { .. }));
-        assert!(error.to_string().contains("of the analysers"), "{error}");
     }
 }

@@ -339,7 +339,6 @@ impl Replica {
         let manifest = Manifest {
             id: self.next_id(),
             shard: self.state.shard,
-            analysis_version: snapdex_schema::analysis::VERSION,
             log_index: self.log_index,
             progress: self.state.progress.clone(),
             outcomes: self.outcomes.clone(),

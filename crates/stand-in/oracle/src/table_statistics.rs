@@ -6,13 +6,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use snapdex_query::{
     Aggregation, AggregationKind, Request, Scalar, Spans, SpansKind, ValuesSource,
 };
-use snapdex_schema::{Document, FieldId};
+use snapdex_schema::{Bm25Parameters, Document, FieldId};
 
 use crate::values;
 use crate::words::Words;
-
-const K1: f32 = 1.2;
-const B: f32 = 0.75;
 
 #[derive(Clone, Default)]
 pub struct TableStatistics {
@@ -24,6 +21,7 @@ pub struct TableStatistics {
 /// The statistics of one `text` or `boolean` field.
 #[derive(Clone, Default)]
 struct TextFieldStatistics {
+    parameters: Bm25Parameters,
     rows_with_words: u64,
     words: u64,
     /// For the words of the query only.
@@ -35,7 +33,9 @@ impl TableStatistics {
     pub fn needed_by(request: &Request, scored_terms: Vec<(FieldId, String)>) -> TableStatistics {
         let mut statistics = TableStatistics::default();
         for (field, term) in scored_terms {
-            statistics.texts.entry(field).or_default().rows_with.insert(term, 0);
+            let text = statistics.texts.entry(field).or_default();
+            text.parameters = request.bm25_parameters(field);
+            text.rows_with.insert(term, 0);
         }
         statistics.add_aggregations(&request.aggregations);
         statistics
@@ -119,7 +119,8 @@ impl TableStatistics {
         };
         let weight = boost * phrase.iter().map(|word| f64::from(idf(word))).sum::<f64>() as f32;
         let mean = (text.words as f64 / rows) as f32;
-        let inverse = 1.0 / (K1 * ((1.0 - B) + B * stored_length(length) as f32 / mean));
+        let Bm25Parameters { k1, b } = text.parameters;
+        let inverse = 1.0 / (k1 * ((1.0 - b) + b * stored_length(length) as f32 / mean));
         weight - weight / (1.0 + frequency as f32 * inverse)
     }
 }

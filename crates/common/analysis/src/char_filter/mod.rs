@@ -72,8 +72,8 @@ impl CharFilter {
                 let mut with = String::new();
                 for found in pattern.matches(text) {
                     with.clear();
-                    replacement.append(&found, &mut with);
-                    replace(found.get_match().range(), &with);
+                    replacement.append(text, &found, &mut with);
+                    replace(found.bytes, &with);
                 }
             }
         }

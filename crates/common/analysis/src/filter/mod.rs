@@ -1,8 +1,10 @@
 //! Token filters, which change, remove and add tokens.
 
 mod cjk_bigram;
+mod flatten_graph;
 mod folding;
 pub mod ngram;
+mod pattern_capture;
 mod removal;
 mod rewriting;
 mod shingle;
@@ -88,6 +90,8 @@ pub fn new(kind: &str, options: &Options) -> Result<Filter> {
         "ngram" | "edge_ngram" => Arc::new(ngram::Ngram::new(kind == "edge_ngram", options)?),
         "shingle" => Arc::new(shingle::Shingle::new(options)?),
         "cjk_bigram" => Arc::new(cjk_bigram::CjkBigram::new(options)?),
+        "pattern_capture" => Arc::new(pattern_capture::PatternCapture::new(options)?),
+        "flatten_graph" => Arc::new(flatten_graph::FlattenGraph),
         "word_delimiter" => word_delimiter::flat(options)?,
         "word_delimiter_graph" => word_delimiter::graph(options)?,
         _ => refuse!("the token filter [{kind}] is not defined, or not supported"),

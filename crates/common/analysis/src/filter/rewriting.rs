@@ -52,9 +52,9 @@ pub fn pattern_replace(options: &Options) -> Result<Filter> {
         let mut out = String::new();
         let mut done = 0;
         for found in pattern.matches(&token.term).take(most) {
-            out.push_str(&token.term[done..found.get_match().start()]);
-            replacement.append(&found, &mut out);
-            done = found.get_match().end();
+            out.push_str(&token.term[done..found.bytes.start]);
+            replacement.append(&token.term, &found, &mut out);
+            done = found.bytes.end;
         }
         token.term.replace_range(..done, &out);
     }))

@@ -82,7 +82,8 @@ impl TokenFilter for Shingle {
             let with_unigram = *with_unigrams.get_or_insert(self.keeps_unigrams || is_short);
             (!window.is_empty()).then(|| self.starting(&window, with_unigram))
         });
-        Box::new(stacks.flatten())
+        // Lucene stops at a filler that starts no shingle, even if a word follows it.
+        Box::new(stacks.take_while(|stack| !stack.is_empty()).flatten())
     }
 
     fn growth(&self) -> usize {

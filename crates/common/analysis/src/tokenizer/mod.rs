@@ -119,11 +119,11 @@ impl Tokenizer {
                 words(text, chars.runs(text, usize::MAX).flat_map(of_run))
             }
             Tokenizer::Pattern { pattern, group: Some(group) } => {
-                let groups = pattern.matches(text).filter_map(|it| Some(it.get(*group)?.range()));
+                let groups = pattern.matches(text).filter_map(|it| it.group(*group));
                 words(text, groups.filter(|bytes| !bytes.is_empty()))
             }
             Tokenizer::Pattern { pattern, group: None } => {
-                let separators = pattern.matches(text).map(|found| found.get_match().range());
+                let separators = pattern.matches(text).map(|found| found.bytes);
                 let between = (separators.chain(std::iter::once(text.len()..text.len())))
                     .scan(0, |start, next| Some(std::mem::replace(start, next.end)..next.start));
                 words(text, between.filter(|bytes| !bytes.is_empty()))

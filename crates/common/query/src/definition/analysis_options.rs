@@ -40,7 +40,6 @@ pub fn read(name: &str, kind: FieldType, options: JsonOptions) -> Result<FieldOp
         }
     }
     options.only("norms", if kind == FieldType::Text { "true" } else { "false" })?;
-    options.only("similarity", "BM25")?;
     options.only("fielddata", "false")?;
     // These only make OpenSearch's highlighting quicker.
     options.read("term_vector", text)?;
@@ -58,6 +57,7 @@ pub fn read(name: &str, kind: FieldType, options: JsonOptions) -> Result<FieldOp
         search_analyzer: named("search_analyzer")?,
         search_quote_analyzer: named("search_quote_analyzer")?,
         position_gap: position_gap.map(|gap| gap as u32),
+        similarity: named("similarity")?,
         normalizer: named("normalizer")?,
         ignore_above: options.read("ignore_above", count)?.map(|units| units as u32),
         is_unindexed: options.read("index", flag)? == Some(false),
@@ -73,6 +73,7 @@ pub fn print(options: &FieldOptions, property: &mut Value) {
         ("search_analyzer", json!(options.search_analyzer)),
         ("search_quote_analyzer", json!(options.search_quote_analyzer)),
         ("position_increment_gap", json!(options.position_gap)),
+        ("similarity", json!(options.similarity)),
         ("normalizer", json!(options.normalizer)),
         ("ignore_above", json!(options.ignore_above)),
         ("index", json!(options.is_unindexed.then_some(false))),

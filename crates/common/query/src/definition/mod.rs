@@ -3,6 +3,7 @@
 mod analysis_options;
 mod fields;
 mod mapping_json;
+mod similarity;
 
 use serde_json::{Map, Value, json};
 use snapdex_schema::{
@@ -43,11 +44,13 @@ pub fn parse_definition(
         flatten("", settings, &mut flat)?;
     }
     let analysis = analysis_options::take_analysis(&mut flat)?;
+    let similarities = similarity::Similarities::take(&mut flat)?;
     let settings = JsonOptions::of("settings", &flat, SETTINGS)?;
 
     let key = primary_key(key_columns, columns)?;
     let mapping = fields::mapping(key, columns, body.get("mappings").unwrap_or(&json!({})))?;
     let mut mapping = mapping.with_analysis(analysis)?;
+    similarities.apply(&mut mapping.fields)?;
     mapping.sort = index_sort(settings, &mapping)?;
     let routing_column = settings.read("routing_column", text)?;
     routing_column.map(|name| column(columns, name)).transpose()?;
@@ -91,6 +94,9 @@ pub fn check_definition(definition: &IndexDefinition) -> Result<()> {
     let can_sort = |key: &IndexSort| mapping.fields.get(key.field.index()).is_some_and(is_sortable);
     if mapping.sort.len() > MAX_KEYS || !mapping.sort.iter().all(can_sort) {
         refuse!("the index cannot be sorted by those fields");
+    }
+    if !mapping.fields.iter().all(|field| field.options.bm25.is_valid()) {
+        refuse!("a field has impossible parameters for BM25");
     }
     mapping.check_analysis()
 }

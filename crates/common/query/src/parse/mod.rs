@@ -41,11 +41,13 @@ impl Request {
         let track_scores = options.flag("track_scores")?;
         let best_first = matches!(sort.keys[0].by, SortBy::Score) && sort.keys[0].descending;
         let parse_query = |_: &str, value| query::parse(context, value, 1.0);
+        let similarities = mapping.iter().map(|(id, field)| (id, field.options.bm25));
         Ok(Request {
             query: options
                 .read("query", parse_query)?
                 .unwrap_or_else(|| query::constant(Query::All, 1.0)),
             post_filter: options.read("post_filter", |_, value| query::filter(context, value))?,
+            similarities: similarities.filter(|&(_, it)| it != Default::default()).collect(),
             from,
             size,
             sort_values: !options.list("sort").is_empty(),

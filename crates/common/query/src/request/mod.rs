@@ -9,7 +9,7 @@ pub use query::{Bool, ConstantScore, Query, SpanPath, Spans, SpansKind};
 pub use scalar::{Range, Scalar};
 use std::sync::Arc;
 
-use snapdex_schema::{ColumnId, FieldId, FieldType};
+use snapdex_schema::{Bm25Parameters, ColumnId, FieldId, FieldType};
 
 use crate::Format;
 
@@ -20,6 +20,8 @@ pub struct Request {
     pub query: Query,
     /// Narrows the hits and their total, but not the aggregations. It moves no score.
     pub post_filter: Option<Query>,
+    /// The fields whose parameters of BM25 are not the usual ones, in order.
+    pub similarities: Vec<(FieldId, Bm25Parameters)>,
     /// How many hits to skip.
     pub from: usize,
     /// How many hits to return.
@@ -41,6 +43,14 @@ pub struct Request {
     pub aggregations: Arc<[Aggregation]>,
     /// Whether counts may be taken from a cache, and kept there. It changes no answer.
     pub uses_cache: bool,
+}
+
+impl Request {
+    /// The parameters with which a field is scored.
+    pub fn bm25_parameters(&self, field: FieldId) -> Bm25Parameters {
+        let place = self.similarities.binary_search_by_key(&field, |&(field, _)| field);
+        place.map_or_else(|_| Bm25Parameters::default(), |place| self.similarities[place].1)
+    }
 }
 
 /// One key of the order of hits.

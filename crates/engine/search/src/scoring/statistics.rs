@@ -24,6 +24,7 @@ pub(crate) fn needs_scores(request: &Request) -> bool {
 
 /// The terms whose statistics a request needs, in an order that every node agrees on.
 pub(crate) struct ScoredTerms<'a> {
+    request: &'a Request,
     words: Vec<(FieldId, &'a str)>,
     /// Their statistics follow those of the words.
     booleans: Vec<(FieldId, bool)>,
@@ -37,7 +38,7 @@ pub(crate) struct QueryWeights<'a> {
 
 impl<'a> ScoredTerms<'a> {
     pub fn of(request: &'a Request) -> Self {
-        let mut terms = ScoredTerms { words: Vec::new(), booleans: Vec::new() };
+        let mut terms = ScoredTerms { request, words: Vec::new(), booleans: Vec::new() };
         if needs_scores(request) {
             terms.collect(&request.query);
         }
@@ -177,7 +178,7 @@ impl QueryWeights<'_> {
         {
             let place = self.terms.booleans.binary_search(&(field, value));
             let place = self.terms.words.len() + place.expect("every scored boolean was counted");
-            let bm25 = Bm25::new(boost, [self.statistics[place]].into_iter());
+            let bm25 = self.formula(field, boost, [self.statistics[place]].into_iter());
             *score = ConstantScore::Given(bm25.score(1, 1));
         } else if let Query::Bool(bool) = query {
             bool.must.iter_mut().chain(&mut bool.should).for_each(|it| self.give_scores(it));
@@ -198,7 +199,7 @@ impl QueryWeights<'_> {
 
     /// The formula for a term or a phrase of the request's query.
     pub(super) fn bm25(&self, field: FieldId, terms: &[String], boost: f32) -> Bm25 {
-        Bm25::new(boost, self.statistics_of(field, terms))
+        self.formula(field, boost, self.statistics_of(field, terms))
     }
 
     /// The formula for some spans of the request's query.
@@ -206,10 +207,19 @@ impl QueryWeights<'_> {
         let terms = self.statistics_of(field, &spans.scored);
         match spans.kind {
             SpansKind::Synonyms => {
-                Bm25::new(boost, terms.max_by_key(|it| it.term_docs).into_iter())
+                self.formula(field, boost, terms.max_by_key(|it| it.term_docs).into_iter())
             }
-            SpansKind::Phrase => Bm25::new(boost, terms.filter(|it| it.term_docs > 0)),
+            SpansKind::Phrase => self.formula(field, boost, terms.filter(|it| it.term_docs > 0)),
         }
+    }
+
+    fn formula(
+        &self,
+        field: FieldId,
+        boost: f32,
+        terms: impl Iterator<Item = TermStatistics>,
+    ) -> Bm25 {
+        Bm25::new(boost, terms).with(self.terms.request.bm25_parameters(field))
     }
 
     fn statistics_of(

@@ -15,7 +15,10 @@ const WORDS: [&str; 14] = [
     "the", "new", "york", "boots", "ny", "of", "boot", "wi-fi", "wifi", "city", "aaa", "shoes",
     "nyc", "Café",
 ];
-const FIELDS: [&str; 8] = [
+const FIELDS: [&str; 11] = [
+    "title.flat",
+    "title.steep",
+    "title.binary",
     "title",
     "title.synonyms",
     "title.grams",
@@ -45,6 +48,9 @@ fn mapping() -> Arc<Mapping> {
     let text = |analyzer: &str| json!({"type": "text", "analyzer": analyzer});
     let fields = json!({
         "synonyms": {"type": "text", "search_analyzer": "synonyms"},
+        "flat": {"type": "text", "similarity": "flat"},
+        "steep": {"type": "text", "similarity": "steep"},
+        "binary": {"type": "text", "similarity": "binary"},
         "grams": text("grams"),
         "repeated": text("repeated"),
         "parts": text("parts"),
@@ -55,7 +61,13 @@ fn mapping() -> Arc<Mapping> {
         "tags": {"type": "text", "analyzer": "repeated", "position_increment_gap": 1, "copy_to": "all"},
         "all": text("synonyms"),
     });
-    let body = json!({"settings": {"analysis": analysis}, "mappings": {"properties": properties}});
+    let similarity = json!({
+        "flat": {"type": "BM25", "b": 0},
+        "steep": {"type": "BM25", "k1": 3, "b": 0.95},
+        "binary": {"type": "BM25", "k1": 0},
+    });
+    let settings = json!({"analysis": analysis, "similarity": similarity});
+    let body = json!({"settings": settings, "mappings": {"properties": properties}});
     let columns = [
         Column::new("id", ColumnType::BigInt),
         Column::new("title", ColumnType::Text),
@@ -102,7 +114,7 @@ fn scores_are_the_oracles_however_the_rows_are_laid_out() {
         let hidden = all.split_off(rows as usize);
         let index = TestIndex::random(&mapping, &all, &hidden, random);
         let visible = OracleRows(all);
-        for _ in 0..50 {
+        for _ in 0..70 {
             let query = match random.percent(70) {
                 true => query(random),
                 false => json!({"bool": {"should": [query(random), query(random)]}}),

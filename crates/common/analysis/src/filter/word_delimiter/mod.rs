@@ -100,8 +100,9 @@ impl WordDelimiter {
         let mut rest = parts;
         let mut last_run = 0;
         let mut follows_run = false;
+        let mut is_joined = false;
         while let Some(first) = rest.first() {
-            let is_joined = first.class & self.joined != 0;
+            is_joined = first.class & self.joined != 0;
             let in_run = |part: &&&Part| is_joined && part.class & first.class != 0;
             let (run, later) = rest.split_at(rest.iter().take_while(in_run).count().max(1));
             rest = later;
@@ -127,7 +128,8 @@ impl WordDelimiter {
             }
         }
         if self.joins_all && parts.len() > last_run {
-            pieces.push(piece(parts, 0..position.max(1), true));
+            let follows_run = follows_run && !is_joined;
+            pieces.push(Piece { follows_run, ..piece(parts, 0..position.max(1), true) });
         }
         pieces
     }
