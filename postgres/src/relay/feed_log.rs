@@ -303,7 +303,8 @@ impl DurableFeedLog {
         let (end, at) = self.beaten;
         if at.elapsed() >= HEARTBEAT_INTERVAL {
             // A segment that has just been switched to stays empty for now.
-            let has_grown = self.reader.position() > end && !self.reader.position().begins_segment();
+            let has_grown =
+                self.reader.position() > end && !self.reader.position().begins_segment();
             if has_grown || !replication::standby_senders().is_empty() {
                 self.beaten.1 = Instant::now();
                 wal::flush_soon(self.write_heartbeat(self.history.floor().map(|it| it.nonce)));

@@ -123,10 +123,11 @@ impl GenerationRegistry {
         lost: &mut BTreeMap<Generation, Capture>,
     ) {
         let descriptors = entries.iter().filter_map(|entry| entry.descriptor.as_ref());
-        let earlier = descriptors.clone().filter(|it| it.feed_id != feed_id);
+        let earlier = descriptors.filter(|it| it.feed_id != feed_id);
         self.of_earlier_feeds = earlier.map(|it| it.table).collect();
-        (self.lost, *lost) = descriptors
-            .filter_map(|it| lost.remove_entry(&it.generation))
+        (self.lost, *lost) = entries
+            .iter()
+            .filter_map(|entry| lost.remove_entry(&entry.generation?))
             .map(|(generation, it)| ((it.table, it.projection.clone()), (generation, it)))
             .unzip();
         self.served.clear();
