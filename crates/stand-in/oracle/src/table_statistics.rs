@@ -3,13 +3,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use snapdex_query::{Aggregation, AggregationKind, Request, Scalar, ValuesSource};
-use snapdex_schema::{Document, FieldId};
+use snapdex_query::{
+    Aggregation, AggregationKind, Request, Scalar, Spans, SpansKind, ValuesSource,
+};
+use snapdex_schema::{Bm25Parameters, Document, FieldId};
 
 use crate::values;
-
-const K1: f32 = 1.2;
-const B: f32 = 0.75;
+use crate::words::Words;
 
 #[derive(Clone, Default)]
 pub struct TableStatistics {
@@ -21,6 +21,7 @@ pub struct TableStatistics {
 /// The statistics of one `text` or `boolean` field.
 #[derive(Clone, Default)]
 struct TextFieldStatistics {
+    parameters: Bm25Parameters,
     rows_with_words: u64,
     words: u64,
     /// For the words of the query only.
@@ -32,7 +33,9 @@ impl TableStatistics {
     pub fn needed_by(request: &Request, scored_terms: Vec<(FieldId, String)>) -> TableStatistics {
         let mut statistics = TableStatistics::default();
         for (field, term) in scored_terms {
-            statistics.texts.entry(field).or_default().rows_with.insert(term, 0);
+            let text = statistics.texts.entry(field).or_default();
+            text.parameters = request.bm25_parameters(field);
+            text.rows_with.insert(term, 0);
         }
         statistics.add_aggregations(&request.aggregations);
         statistics
@@ -55,11 +58,12 @@ impl TableStatistics {
 
     pub fn add(&mut self, row: &Document) {
         for (&field, text) in &mut self.texts {
-            let words = values::words_of(row, field).concat();
+            let words = Words::of(row, field);
+            let words: Vec<_> = words.terms().collect();
             text.rows_with_words += u64::from(!words.is_empty());
             text.words += words.len() as u64;
             for (word, rows) in &mut text.rows_with {
-                *rows += u64::from(words.contains(word));
+                *rows += u64::from(words.contains(&word));
             }
         }
         for (&field, all) in &mut self.values {
@@ -88,6 +92,16 @@ impl TableStatistics {
         all.filter_map(|value| value.as_ref().or(values.missing.as_ref()))
     }
 
+    /// The terms whose idfs add up to the weight of some spans.
+    pub fn weighed_terms(&self, field: FieldId, spans: &Spans) -> Vec<String> {
+        let rows_with = |term: &&String| self.texts[&field].rows_with[*term];
+        let terms = spans.scored.iter();
+        match spans.kind {
+            SpansKind::Synonyms => terms.max_by_key(rows_with).into_iter().cloned().collect(),
+            SpansKind::Phrase => terms.filter(|term| rows_with(term) > 0).cloned().collect(),
+        }
+    }
+
     /// The score of a row of `length` words, in which `phrase` occurs `frequency` times.
     pub fn bm25(
         &self,
@@ -105,7 +119,8 @@ impl TableStatistics {
         };
         let weight = boost * phrase.iter().map(|word| f64::from(idf(word))).sum::<f64>() as f32;
         let mean = (text.words as f64 / rows) as f32;
-        let inverse = 1.0 / (K1 * ((1.0 - B) + B * stored_length(length) as f32 / mean));
+        let Bm25Parameters { k1, b } = text.parameters;
+        let inverse = 1.0 / (k1 * ((1.0 - b) + b * stored_length(length) as f32 / mean));
         weight - weight / (1.0 + frequency as f32 * inverse)
     }
 }

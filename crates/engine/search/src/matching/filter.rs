@@ -16,6 +16,7 @@ use snapdex_segment::{Doc, LengthColumn, and_not, count_bits, push_bits, set_bit
 
 use super::phrase::PhraseMatcher;
 use super::postings_cursor::PostingsCursor;
+use super::spans::SpanMatcher;
 use super::value_filters::{KeywordSetFilter, NumberRangeFilter, NumberSetFilter};
 use crate::deadline::Deadline;
 use crate::doc_set::DocSet;
@@ -30,6 +31,8 @@ pub(crate) enum Filter<'a> {
     Term(Box<PostingsCursor<'a>>),
     /// Reads positions, and so comes last, after clauses for the phrase's words.
     Phrase(PhraseMatcher<'a>),
+    /// The same.
+    Spans(Box<SpanMatcher<'a>>),
     /// Docs that have already been found, and their number.
     Set(Cow<'a, DocSet>, u64),
     Keywords(Box<KeywordSetFilter<'a>>),
@@ -109,29 +112,29 @@ impl<'a> Filter<'a> {
     }
 
     /// An estimate of the fraction of a part's docs that match, if the clauses are independent.
-    pub fn selectivity(&self, part_docs: u32) -> f64 {
+    pub fn selectivity(&self, part_docs: u32) -> Result<f64> {
         const UNKNOWN: f64 = 0.5;
         let fraction = |docs: u64| (docs as f64 / f64::from(part_docs)).min(1.0);
         let each = |clause: &Filter| clause.selectivity(part_docs);
-        match self {
+        Ok(match self {
             Filter::All => 1.0,
             Filter::None | Filter::Term(_) | Filter::Set(..) | Filter::Keywords(_) => {
                 fraction(self.cost())
             }
-            Filter::Range(range) => fraction(range.max_docs(part_docs)),
-            Filter::Not(filter) => 1.0 - each(filter),
-            Filter::And(clauses) => clauses.iter().map(each).product(),
+            Filter::Range(range) => fraction(range.max_docs(part_docs)?),
+            Filter::Not(filter) => 1.0 - each(filter)?,
+            Filter::And(clauses) => clauses.iter().map(each).product::<Result<_>>()?,
             Filter::AtLeast(least, clauses) => {
-                (clauses.iter().map(each).sum::<f64>() / *least as f64).min(1.0)
+                (clauses.iter().map(each).sum::<Result<f64>>()? / *least as f64).min(1.0)
             }
             _ => UNKNOWN,
-        }
+        })
     }
 
     /// Ranks filters by the work that they do for each doc.
     fn effort(&self) -> u8 {
         match self {
-            Filter::Phrase(_) => 3,
+            Filter::Phrase(_) | Filter::Spans(_) => 3,
             Filter::Keywords(_) | Filter::Numbers(_) => 2,
             Filter::Range(_) => 1,
             Filter::Not(filter) => filter.effort(),
@@ -160,12 +163,15 @@ impl<'a> Filter<'a> {
             Filter::None => docs.clear(),
             Filter::Term(cursor) => cursor.retain(docs),
             Filter::Phrase(phrase) => phrase.retain(docs, deadline)?,
+            Filter::Spans(spans) => spans.retain(docs, deadline)?,
             Filter::Set(set, _) => set.retain(docs),
             Filter::Keywords(set) => set.retain(docs, deadline)?,
-            Filter::Numbers(set) => set.retain(docs),
-            Filter::Range(range) => range.filter.retain(docs),
-            Filter::HasText(lengths) => Doc::retain(docs, |doc| lengths.has(doc)),
-            Filter::HasKeyword(lengths) => Doc::retain(docs, |doc| lengths.get(doc) > 0),
+            Filter::Numbers(set) => set.retain(docs)?,
+            Filter::Range(range) => range.filter.retain(docs)?,
+            Filter::HasText(lengths) => Doc::try_retain(docs, |doc| lengths.has(doc))?,
+            Filter::HasKeyword(lengths) => {
+                Doc::try_retain(docs, |doc| lengths.get(doc).map(|len| len > 0))?
+            }
             Filter::Not(filter) => {
                 let mut has_matched = vec![false; docs.len()];
                 filter.each_place(docs, |place| has_matched[place] = true, deadline)?;
@@ -204,10 +210,10 @@ impl<'a> Filter<'a> {
             Filter::Set(set, _) => set.mask(first, words),
             Filter::Range(range) if count * MAX_SPARSENESS_TO_MASK > window_docs => {
                 deadline.spend(4 * words.len())?;
-                range.filter.mask(first, words, scratch);
+                range.filter.mask(first, words, scratch)?;
             }
-            Filter::HasText(lengths) => lengths.mask_present(first, words),
-            Filter::HasKeyword(lengths) => lengths.mask_not_empty(first, words),
+            Filter::HasText(lengths) => lengths.mask_present(first, words)?,
+            Filter::HasKeyword(lengths) => lengths.mask_not_empty(first, words)?,
             Filter::Not(filter) => {
                 let mut matches = words.to_vec();
                 filter.mask(first, &mut matches, scratch, deadline)?;

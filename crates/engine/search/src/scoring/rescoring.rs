@@ -8,8 +8,8 @@
 //! [`read_inputs`] and [`rescore`] walk the query in the same order. [`rescore`] must round exactly
 //! as the [`Scorer`](super::Scorer) does.
 
-use snapdex_query::Query;
 use snapdex_query::limits::MAX_DEPTH;
+use snapdex_query::{Query, SpansKind};
 use snapdex_schema::{FieldId, Result};
 use snapdex_segment::Doc;
 
@@ -17,7 +17,7 @@ use super::bm25::{Bm25, SCORE_ROUNDINGS, UNIT_ROUNDOFF};
 use super::score_kind::ScoreKind;
 use super::statistics::QueryWeights;
 use crate::doc_set::BLOCK_DOCS;
-use crate::matching::QueryCompiler;
+use crate::matching::{QueryCompiler, SpanMatcher};
 use crate::messages::{DocScoreInputs, TermStatistics};
 
 /// The most that rounding moves a score, as a fraction of the query's [`top_score`]. The terms'
@@ -58,17 +58,22 @@ fn read_clause(
         ScoreKind::Zero | ScoreKind::Constant(_) => {}
         ScoreKind::Bm25 { field, terms: [term], .. } => {
             let mut frequencies = vec![0; docs.len()];
-            if let Some(mut cursor) = part.term_cursor(field, term) {
+            if let Some(mut cursor) = part.term_cursor(field, term)? {
                 cursor.frequencies(docs, &mut frequencies);
             }
-            push_frequencies(part, field, docs, &frequencies, inputs);
+            push_frequencies(part, field, docs, &frequencies, inputs)?;
         }
         ScoreKind::Bm25 { field, terms, .. } => {
-            let frequencies = match part.phrase(field, terms) {
+            let frequencies = match part.phrase(field, terms)? {
                 Some(mut phrase) => phrase.frequencies(docs, part.deadline)?,
                 None => vec![0; docs.len()],
             };
-            push_frequencies(part, field, docs, &frequencies, inputs);
+            push_frequencies(part, field, docs, &frequencies, inputs)?;
+        }
+        ScoreKind::Spans { field, spans, .. } => {
+            let frequencies =
+                SpanMatcher::new(part, field, spans)?.frequencies(docs, part.deadline)?;
+            push_frequencies(part, field, docs, &frequencies, inputs)?;
         }
         ScoreKind::Sum { .. } | ScoreKind::DisMax { .. } => {
             for (clause, is_optional) in kind.clauses() {
@@ -85,12 +90,13 @@ fn push_frequencies(
     docs: &[Doc],
     frequencies: &[u32],
     inputs: &mut [DocScoreInputs],
-) {
+) -> Result<()> {
     let mut lengths = Vec::new();
-    part.reader.lengths(field).gather(docs, &mut lengths);
+    part.reader.lengths(field).gather(docs, &mut lengths)?;
     for ((inputs, &frequency), length) in inputs.iter_mut().zip(frequencies).zip(lengths) {
         inputs.0.extend([frequency, if frequency == 0 { 0 } else { length }]);
     }
+    Ok(())
 }
 
 /// The score of a doc with these inputs, or `None` if they are not of this query.
@@ -117,6 +123,9 @@ fn score_clause(
         ScoreKind::Constant(score) => score,
         ScoreKind::Bm25 { field, terms, boost } => {
             weights.bm25(field, terms, boost).score(inputs.next()?, inputs.next()?)
+        }
+        ScoreKind::Spans { field, spans, boost } => {
+            weights.spans_bm25(field, spans, boost).score(inputs.next()?, inputs.next()?)
         }
         ScoreKind::Sum { .. } | ScoreKind::DisMax { .. } => {
             let mut scores = Vec::new();
@@ -154,6 +163,7 @@ pub(crate) fn upper_bound(
         .map(|(leaf, whole)| {
             idf(whole) / idf(leaf) * (mean_length(whole) / mean_length(leaf)).max(1.0)
         });
+    let ratios = ratios.chain([phrase_ratio(query, leaf, whole)]);
     let ratio = ratios.fold(if has_a_constant(query) { 1.0 } else { 0.0 }, f64::max);
     let [leaf_most, whole_most] = [leaf, whole].map(|weights| top_score(query, weights));
     if !(SAFE_SCORES.contains(&leaf_most) && SAFE_SCORES.contains(&whole_most)) {
@@ -163,12 +173,28 @@ pub(crate) fn upper_bound(
     (ratio * unrounded + ROUNDING * f64::from(whole_most)) as f32
 }
 
+/// The largest ratio by which the score of a phrase with alternatives can rise. Its weight has the
+/// idfs of terms that only other leaves have, so the ratios of the leaf's own terms do not bound it.
+fn phrase_ratio(query: &Query, leaf: &QueryWeights, whole: &QueryWeights) -> f64 {
+    let kind = ScoreKind::of(query);
+    if let ScoreKind::Spans { field, spans, .. } = kind
+        && spans.kind == SpansKind::Phrase
+    {
+        let [here, there] = [leaf, whole].map(|weights| weights.spans_bm25(field, spans, 1.0));
+        return there.most_ratio_to(here);
+    }
+    kind.clauses().map(|(clause, _)| phrase_ratio(clause, leaf, whole)).fold(0.0, f64::max)
+}
+
 /// The sum of the weights and the constants of a query, which no doc's score exceeds.
 fn top_score(query: &Query, weights: &QueryWeights) -> f32 {
     match ScoreKind::of(query) {
         ScoreKind::Zero => 0.0,
         ScoreKind::Constant(score) => score,
         ScoreKind::Bm25 { field, terms, boost } => weights.bm25(field, terms, boost).weight(),
+        ScoreKind::Spans { field, spans, boost } => {
+            weights.spans_bm25(field, spans, boost).weight()
+        }
         kind @ (ScoreKind::Sum { .. } | ScoreKind::DisMax { .. }) => {
             kind.clauses().map(|(clause, _)| top_score(clause, weights)).sum()
         }
