@@ -224,7 +224,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 
 - [`snapdex status` showed the old addresses of stores that had moved](status-showed-old-addresses.md)
 - [A folder from when a node was alone could cost a cluster of two its index](only-voter-costs-two-nodes-their-index.md)
-- [A tie between two histories of a shard was decided by the nodes' ids](tie-between-shards-decided-by-id.md) **(partly fixed)**
+- [A tie between two histories of a shard was decided by the nodes' ids](tie-between-shards-decided-by-id.md)
 - [Small faults of the extension that had no reproduction](postgres-small-things.md)
 - [A build called a healthy table corrupt after a cursor had failed](postgres-build-refused-after-a-failed-cursor.md)
 - [A search in a rule got 40001, which is not among a search's errors](postgres-search-in-a-rule-got-40001.md)

@@ -143,7 +143,7 @@ fn start_beside(cluster: &Cluster, store: &Process) -> Result<()> {
 }
 
 /// Has the cluster follow the database that this store is in, once it can.
-pub fn adopt(cluster: &Cluster, store: &str) -> Result<()> {
+fn adopt(cluster: &Cluster, store: &str) -> Result<()> {
     let address = peer_address(cluster, store)?;
     wait_for("an adoption", || operate(cluster, &["adopt", &address]).map(drop))
 }

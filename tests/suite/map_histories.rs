@@ -2,6 +2,7 @@
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
@@ -119,7 +120,7 @@ fn the_store_decides_between_the_maps_of_two_nodes() -> Result<()> {
 
 #[test]
 fn shards_that_have_read_an_abandoned_feed_lose_a_tie() -> Result<()> {
-    expect_live_shards_to_win_tie(|cluster| {
+    expect_live_shards_to_win_tie(Duration::ZERO, |cluster| {
         expect_service(cluster, 666)?;
         // The replicas save how far they have read.
         ensure!(cluster.command(&["cleanup"])?.status.success());
@@ -130,12 +131,21 @@ fn shards_that_have_read_an_abandoned_feed_lose_a_tie() -> Result<()> {
 /// Nothing makes these replicas fail. They only wait for changes that will never come.
 #[test]
 fn shards_that_only_lack_the_live_commits_lose_a_tie() -> Result<()> {
-    expect_live_shards_to_win_tie(Cluster::wait_for_green)
+    expect_live_shards_to_win_tie(Duration::ZERO, Cluster::wait_for_green)
+}
+
+/// Nothing shows that a member has let its turn pass, so the store stays down for more than two turns.
+#[test]
+fn a_tie_between_shards_waits_for_the_store() -> Result<()> {
+    expect_live_shards_to_win_tie(Duration::from_secs(12), Cluster::wait_for_green)
 }
 
 /// Restarts two nodes, one of them with a folder from a history in which `abandoned_work` was done.
 /// The other has the lower id, so it would be the first to give way.
-fn expect_live_shards_to_win_tie(abandoned_work: fn(&Cluster) -> Result<()>) -> Result<()> {
+fn expect_live_shards_to_win_tie(
+    store_outage: Duration,
+    abandoned_work: fn(&Cluster) -> Result<()>,
+) -> Result<()> {
     let cluster = Cluster::options().nodes(2).stores(1).start()?.forbidding_rebuilds();
     sample_table::create(&cluster, 1)?;
     cluster.wait_for_green()?;
@@ -154,8 +164,13 @@ fn expect_live_shards_to_win_tie(abandoned_work: fn(&Cluster) -> Result<()>) -> 
 
     restart(&cluster, &NODES[..2], |name| match name == last {
         true => restore(&cluster, name, &abandoned),
-        false => Ok(()),
+        false if store_outage.is_zero() => Ok(()),
+        false => cluster.kill("store-1"),
     })?;
+    if !store_outage.is_zero() {
+        std::thread::sleep(store_outage);
+        cluster.restart("store-1")?;
+    }
     expect_service(&cluster, 2)
 }
 

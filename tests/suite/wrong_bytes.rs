@@ -146,8 +146,14 @@ fn outlives_wrong_pages(options: Options) -> Result<String> {
     // needs its peers again if the scrubber has yet to report a page that it read earlier.
     let answers = wait_for("the node to answer alone", || {
         cluster.wait_for_green()?;
+        // A fresh snapshot needs the map's other voters, and one that is pinned does not.
+        let pin = cluster.http(0).pin("t")?;
         PEERS.iter().try_for_each(|name| cluster.pause(name))?;
-        let answers = searches(0).into_iter().map(|body| cluster.http(0).search("t", &body));
+        let answers = searches(0).into_iter().map(|body| {
+            let mut body: serde_json::Value = serde_json::from_str(&body)?;
+            body["pit"] = json!({"id": pin});
+            cluster.http(0).search("t", &body.to_string())
+        });
         let answers: Result<Vec<_>> = answers.collect();
         PEERS.iter().try_for_each(|name| cluster.resume(name))?;
         answers
