@@ -44,6 +44,8 @@ pub(crate) struct CachedFile {
     /// Whether every block is present, and will stay so for as long as a reader pins the whole file.
     /// It changes only under the cache's clock.
     pub(super) is_whole: AtomicBool,
+    /// Whether it is waiting to be [preloaded](super::preloader).
+    pub(super) is_queued: AtomicBool,
     has_failed: AtomicBool,
 }
 
@@ -66,6 +68,7 @@ impl CachedFile {
             used_blocks: 0.into(),
             index_blocks: 0.into(),
             is_whole: false.into(),
+            is_queued: false.into(),
             has_failed: false.into(),
         });
         cache.file_blocks.fetch_add(blocks, Relaxed);
@@ -82,25 +85,13 @@ impl CachedFile {
     pub fn preload(&self) -> Result<(), ReadError> {
         let chunks = (0..self.is_huge.len()).take_while(|_| self.cache.fits_everything());
         chunks.into_iter().try_for_each(|chunk| self.load_chunk(chunk))?;
-        if self.may_become_whole() {
+        // While memory is short readers must go on checking blocks, since that is how the cache
+        // learns which are hot.
+        if self.cache.fits_everything() {
             let _clock = self.cache.clock.lock();
-            self.is_whole.store(self.may_become_whole(), SeqCst);
+            self.is_whole.store(self.used_blocks.load(SeqCst) == self.states.len(), SeqCst);
         }
         Ok(())
-    }
-
-    /// Whether readers could stop checking its blocks. While memory is short they must go on, since
-    /// that is how the cache learns which blocks are hot.
-    #[inline]
-    pub(super) fn may_become_whole(&self) -> bool {
-        self.used_blocks.load(SeqCst) == self.states.len() && self.cache.fits_everything()
-    }
-
-    #[cold]
-    pub(super) fn try_to_become_whole(&self) {
-        if let Some(_clock) = self.cache.clock.try_lock() {
-            self.is_whole.store(self.may_become_whole(), SeqCst);
-        }
     }
 
     /// The stripes of a run of blocks that is not empty.

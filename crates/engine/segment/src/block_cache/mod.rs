@@ -22,6 +22,7 @@ mod cached_file;
 mod disk;
 mod eviction;
 mod pins;
+mod preloader;
 mod reader;
 mod slots;
 mod state;

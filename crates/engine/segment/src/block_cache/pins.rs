@@ -76,6 +76,12 @@ impl Pins {
         masks(stripes).all(|(at, mask)| self.record.pinned[at].load(Relaxed) & mask == mask)
     }
 
+    /// Whether one stripe is pinned.
+    #[inline]
+    pub fn has_one(&self, stripe: usize) -> bool {
+        self.record.pinned[stripe / 64 % WORDS].load(Relaxed) >> (stripe % 64) & 1 == 1
+    }
+
     /// Pins some stripes until the next [`release`](Self::release).
     #[inline]
     pub fn pin(&self, stripes: RangeInclusive<usize>) {

@@ -8,13 +8,15 @@
 use std::cell::Cell;
 use std::fmt;
 use std::ops::Range;
-use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 
 use smallvec::SmallVec;
 
 use super::BLOCK_BYTES;
 use super::cached_file::{CachedFile, MAX_READ_BLOCKS};
 use super::pins::Pins;
+use super::preloader;
 use super::state::Priority;
 use crate::error::ReadError;
 use crate::simd::{prefetch, prefetch_address};
@@ -68,7 +70,7 @@ pub(crate) struct BlockSet<'a> {
 
 impl<'a> FileReader<'a> {
     #[inline]
-    pub fn new(file: &'a CachedFile, max_priority: Priority) -> Self {
+    pub fn new(file: &'a Arc<CachedFile>, max_priority: Priority) -> Self {
         let pins = Pins::of_whole(file.id);
         // A merge would keep all of its inputs pinned for minutes.
         let whole = if max_priority > Priority::Once && file.is_whole.load(SeqCst) {
@@ -77,8 +79,8 @@ impl<'a> FileReader<'a> {
             Some(unsafe { std::slice::from_raw_parts(file.slots.address(0), file.disk.len()) })
         } else {
             pins.give_up_whole();
-            if !file.is_whole.load(Relaxed) && file.may_become_whole() {
-                file.try_to_become_whole();
+            if max_priority > Priority::Once {
+                preloader::request(file);
             }
             None
         };
@@ -101,9 +103,19 @@ impl<'a> FileReader<'a> {
     /// Pins a run of blocks that is not empty, and loads those that are absent.
     #[inline]
     fn acquire(&self, blocks: Range<usize>, priority: Priority) -> Result<(), ReadError> {
-        if !self.pins.has(self.file.stripes_of(&blocks)) {
-            self.pin(&blocks);
+        let is_hit = blocks.len() == 1
+            && self.pins.has_one(blocks.start >> self.file.stripe_shift)
+            && self.file.states[blocks.start].load(SeqCst) >= priority as u8;
+        if is_hit {
+            self.pins.count_hit();
+            return Ok(());
         }
+        self.acquire_any(blocks, priority)
+    }
+
+    #[inline(never)]
+    fn acquire_any(&self, blocks: Range<usize>, priority: Priority) -> Result<(), ReadError> {
+        self.pin(&blocks);
         if blocks.clone().all(|block| self.touch(block, priority)) {
             self.pins.count_hit();
             return Ok(());
@@ -127,7 +139,11 @@ impl<'a> FileReader<'a> {
         is_present
     }
 
+    #[inline]
     fn pin(&self, blocks: &Range<usize>) {
+        if self.pins.has(self.file.stripes_of(blocks)) {
+            return;
+        }
         // A long reader that never misses must not come to pin all that it has read.
         self.new_pins.set(self.new_pins.get().wrapping_add(1));
         if self.max_priority == Priority::Once && self.new_pins.get().is_multiple_of(32) {
@@ -150,6 +166,27 @@ impl<'a> FileReader<'a> {
             self.file.load(blocks.clone())?;
         }
         Ok(())
+    }
+
+    /// Loads those of some blocks that are absent. They are all within `span`, which is pinned.
+    #[cold]
+    fn acquire_scattered(
+        &self,
+        blocks: impl Iterator<Item = usize> + Clone,
+        span: &Range<usize>,
+        priority: Priority,
+    ) -> Result<(), ReadError> {
+        loop {
+            let absent = blocks.clone().filter(|&block| !self.touch(block, priority));
+            let mut absent: SmallVec<[usize; 32]> = absent.collect();
+            if absent.is_empty() {
+                return Ok(());
+            }
+            absent.sort_unstable();
+            self.release();
+            self.pins.pin(self.file.stripes_of(span));
+            self.file.load(absent.into_iter())?;
+        }
     }
 
     fn release(&self) {
@@ -214,6 +251,40 @@ impl<'a> PagedBytes<'a> {
         loans.set(loans.get() - 1);
         Ok(result)
     }
+
+    /// Returns false, and changes nothing, unless all the words are inside the file.
+    fn replace_with_words(&self, offsets: &mut [u64]) -> Result<bool, ReadError> {
+        let PagedBytes { reader, start, priority } = *self;
+        let file = reader.file;
+        let widen = |(least, most): (u64, u64), &at: &u64| (least.min(at), most.max(at));
+        let (least, most) = offsets.iter().fold((u64::MAX, 0), widen);
+        let span = least as usize..(most as usize).saturating_add(8);
+        let Some((_, blocks)) = self.locate(span.clone()).filter(|it| it.0.len() == span.len())
+        else {
+            return Ok(false);
+        };
+        let blocks_of = |&at: &u64| [0, 7].map(|byte| (start + at as usize + byte) / BLOCK_BYTES);
+
+        reader.pin(&blocks);
+        let states = &file.states[..];
+        let mut lowest = u8::MAX;
+        for at in &*offsets {
+            prefetch_address(file.slots.address(start + *at as usize));
+            let [first, last] = blocks_of(at).map(|block| states[block].load(SeqCst));
+            lowest = lowest.min(first).min(last);
+        }
+        if lowest >= priority as u8 {
+            reader.pins.count_hit();
+        } else {
+            reader.acquire_scattered(offsets.iter().flat_map(blocks_of), &blocks, priority)?;
+        }
+        for at in offsets {
+            let word = file.slots.address(start + *at as usize).cast::<u64>();
+            // SAFETY: the word's blocks were present after they had been pinned, and still are pinned.
+            *at = u64::from_le(unsafe { word.read_unaligned() });
+        }
+        Ok(true)
+    }
 }
 
 impl<'a> Bytes<'a> {
@@ -260,17 +331,15 @@ impl<'a> Bytes<'a> {
         }
     }
 
-    /// The eight bytes at each of some offsets, as little-endian words. It is for offsets that are too
+    /// Replaces each of some offsets with the [word](Self::word) there. It is for offsets that are too
     /// far apart for the blocks between them to be worth loading.
-    pub fn scattered_words(
-        &self,
-        offsets: impl Iterator<Item = usize> + Clone,
-        mut each: impl FnMut(u64),
-    ) -> Result<(), ReadError> {
-        let mut blocks = BlockSet::default();
-        offsets.clone().for_each(|at| blocks.add(self, at..at + 8));
-        blocks.load()?;
-        offsets.into_iter().try_for_each(|at| self.word(at).map(&mut each))
+    pub fn replace_with_words(&self, offsets: &mut [u64]) -> Result<(), ReadError> {
+        if let Some(paged) = &self.paged
+            && paged.replace_with_words(offsets)?
+        {
+            return Ok(());
+        }
+        offsets.iter_mut().try_for_each(|at| self.word(*at as usize).map(|word| *at = word))
     }
 
     /// The eight bytes at an offset, as a little-endian word.

@@ -34,7 +34,7 @@ fn is_right(bytes: &[u8], start: usize) -> bool {
 }
 
 /// Reads a word of each block with one reader, and returns how many misses that took.
-fn read(file: &CachedFile, blocks: impl Iterator<Item = usize>, priority: Priority) -> u64 {
+fn read(file: &Arc<CachedFile>, blocks: impl Iterator<Item = usize>, priority: Priority) -> u64 {
     let before = file.cache.stats().misses;
     let reader = FileReader::new(file, priority);
     for at in blocks.map(|block| block * BLOCK_BYTES) {
@@ -111,9 +111,9 @@ fn a_scan_is_read_ahead_and_scattered_blocks_are_read_together() {
     let before = cache.stats();
     let reader = FileReader::new(&files[1], Priority::Index);
     let offsets = (0..100).map(|at| at * 9 * BLOCK_BYTES);
-    let mut words = Vec::new();
+    let mut words = Vec::from_iter(offsets.clone().map(|at| at as u64));
     let bytes = reader.bytes_from(0, Priority::Index);
-    bytes.scattered_words(offsets.clone(), |word| words.push(word)).unwrap();
+    bytes.replace_with_words(&mut words).unwrap();
     assert_eq!(words, Vec::from_iter(offsets.map(word_at)));
     assert_eq!(cache.stats().misses - before.misses, 1);
     assert_eq!(cache.stats().read_bytes - before.read_bytes, 100 * BLOCK_BYTES as u64);
@@ -156,6 +156,9 @@ fn readers_see_the_right_bytes_while_the_capacity_swings() {
                         inner == Ok(true) && is_right(outer, start(2))
                     };
                     assert_eq!(bytes.with(start(2)..start(2) + 9000, lent), Ok(true));
+                    let mut words = [4, 5, 6].map(|salt| start(salt) as u64);
+                    bytes.replace_with_words(&mut words).unwrap();
+                    assert_eq!(words, [4, 5, 6].map(|salt| word_at(start(salt))));
                     assert!(is_right(held, start(1)));
                 }
             })
@@ -170,5 +173,23 @@ fn readers_see_the_right_bytes_while_the_capacity_swings() {
         }
     });
     drop(files);
-    assert_eq!((cache.used_bytes(), cache.index_blocks.load(Relaxed)), (0, 0));
+    // The preloader may still have one of them.
+    while cache.used_bytes() > 0 {
+        std::thread::yield_now();
+    }
+    assert_eq!(cache.index_blocks.load(Relaxed), 0);
+}
+
+#[test]
+fn a_file_that_is_searched_becomes_whole_once_there_is_room() {
+    let cache = cache_of(BLOCKS / 2);
+    let (file, _) = file_in(cache, BLOCKS);
+    let is_paged =
+        || FileReader::new(&file, Priority::Index).bytes_from(0, Priority::Index).is_paged();
+    assert!(is_paged());
+    cache.set_capacity(BLOCKS * BLOCK_BYTES);
+    while is_paged() {
+        std::thread::yield_now();
+    }
+    assert_eq!(read(&file, 0..BLOCKS, Priority::Index), 0);
 }

@@ -33,6 +33,8 @@ use crate::simd_kernels::{bits_where, bounds_of, compact};
 const PADDING_BYTES: usize = WINDOW_BYTES + 16;
 /// A paged array is read in pieces of at most this many values, so that a read pins little.
 const VALUES_PER_READ: usize = 1 << 13;
+/// The same for values that are far apart, and may each need a block.
+const SCATTERED_VALUES_PER_READ: usize = 256;
 
 /// A bit-packed array. It does not store its length: reading past its end returns an arbitrary
 /// integer, and never panics.
@@ -142,13 +144,18 @@ impl<'a> PackedInts<'a> {
         if Bytes::is_dense(span.len(), places.len()) {
             return self.bytes.with(span, |bytes| self.over(bytes).gather(first, places, values));
         }
-        let offsets = places.iter().map(|&place| self.bit(place as usize) / 8);
-        let mut slots = values.iter_mut().zip(places);
-        self.bytes.scattered_words(offsets, |word| {
-            if let Some((value, &place)) = slots.next() {
-                *value = T::from_value(self.value(word, self.bit(place as usize)));
+        let mut words = [0; SCATTERED_VALUES_PER_READ];
+        let pieces = places.chunks(SCATTERED_VALUES_PER_READ);
+        for (places, values) in pieces.zip(values.chunks_mut(SCATTERED_VALUES_PER_READ)) {
+            let words = &mut words[..places.len()];
+            let bits = places.iter().map(|&place| self.bit(place as usize));
+            words.iter_mut().zip(bits.clone()).for_each(|(word, bit)| *word = bit as u64 / 8);
+            self.bytes.replace_with_words(words)?;
+            for ((value, &word), bit) in values.iter_mut().zip(&*words).zip(bits) {
+                *value = T::from_value(self.value(word, bit));
             }
-        })
+        }
+        Ok(())
     }
 
     /// Keeps the docs whose values are in a range that is not empty.
