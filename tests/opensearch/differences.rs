@@ -7,8 +7,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
-use jiff::Timestamp;
 use serde_json::{Value, json};
+use snapdex_query::iso_8601;
 
 use crate::compare::{
     AggregationPair, Comparison, buckets, is_close, is_same_score, items, untyped,
@@ -26,8 +26,26 @@ pub enum Difference {
     EpochWithTimeZone,
     EmptyBuckets,
     RoundedScores,
+    Positions,
     ResponseMembers,
     FewerRefusals,
+}
+
+impl Difference {
+    pub const ALL: [Difference; 12] = [
+        Self::Counts,
+        Self::Numbers,
+        Self::Dates,
+        Self::OrderOfIds,
+        Self::MissingSortValues,
+        Self::NullMetrics,
+        Self::EpochWithTimeZone,
+        Self::EmptyBuckets,
+        Self::RoundedScores,
+        Self::Positions,
+        Self::ResponseMembers,
+        Self::FewerRefusals,
+    ];
 }
 
 /// What OpenSearch says of requests that Snapdex answers.
@@ -40,9 +58,13 @@ const ITS_OWN_REFUSALS: &[&str] = &[
     "[terms] unknown field [format]",
     "exceeds the maximum print width",
     "array_index_out_of_bounds_exception",
+    "null_pointer_exception",
     // The `missing` of a sort by a boolean or a date must be a number.
     "For input string",
 ];
+
+/// Snapdex prints a larger sum of dates as a number, since no date is that far from 1970.
+const MAX_MILLIS: f64 = (i64::MAX / 1000) as f64;
 
 /// The body that asks OpenSearch what `body` asks Snapdex.
 pub fn for_opensearch(body: &Value, allowed: &mut BTreeSet<Difference>) -> Value {
@@ -67,6 +89,9 @@ pub fn for_opensearch(body: &Value, allowed: &mut BTreeSet<Difference>) -> Value
         if options.get("time_zone").is_some() && write_epoch_bounds_as_dates(options) {
             allowed.insert(Difference::EpochWithTimeZone);
         }
+        if options.get_mut("listed").is_some_and(write_negative_epochs_as_dates) {
+            allowed.insert(Difference::Dates);
+        }
         if let Some(cardinality) = options.get_mut("cardinality") {
             cardinality["precision_threshold"] = 40_000.into();
         }
@@ -83,12 +108,32 @@ fn write_epoch_bounds_as_dates(options: &mut Value) -> bool {
             let rest = if matches!(name, "gt" | "lte") { 999 } else { 0 };
             let millis =
                 bounds[name].as_i64().map(|it| if is_in_seconds { it * 1000 + rest } else { it });
-            if let Some(Ok(instant)) = millis.map(Timestamp::from_millisecond) {
-                bounds[name] = format!("{instant:.3}").into();
+            if let Some(millis) = millis {
+                bounds[name] = iso_8601(millis * 1000).into();
                 has_any = true;
             }
         }
     });
+    has_any
+}
+
+/// Rewrites the values that a query on a date has.
+fn write_negative_epochs_as_dates(query: &mut Value) -> bool {
+    let values: Vec<&mut Value> = match query {
+        Value::Array(values) => values.iter_mut().collect(),
+        Value::Object(options) if !options.contains_key("format") => {
+            let options = options.iter_mut().filter(|(name, _)| *name != "missing");
+            options.map(|(_, value)| value).collect()
+        }
+        _ => Vec::new(),
+    };
+    let mut has_any = false;
+    for value in values {
+        if let Some(millis) = value.as_i64().filter(|&it| it < 0) {
+            *value = iso_8601(millis * 1000).into();
+            has_any = true;
+        }
+    }
     has_any
 }
 
@@ -129,7 +174,10 @@ pub fn undo(pair: &mut AggregationPair, allowed: &mut BTreeSet<Difference>) {
         }
         let Some(number) = ours[name].as_f64() else { continue };
         let has_string = ours[&string] != theirs[&string];
-        if pair.options["field"] == "listed" && has_string && number.fract() != 0.0 {
+        if pair.options["field"] == "listed"
+            && has_string
+            && (number.fract() != 0.0 || number.abs() > MAX_MILLIS)
+        {
             take_ours(theirs, &string, Difference::Dates);
         }
         if has_string
@@ -157,11 +205,13 @@ pub fn undo(pair: &mut AggregationPair, allowed: &mut BTreeSet<Difference>) {
 
 /// The text with `+01:41` for each `+01:41:16`, if it has any. Zones had such offsets until 1972.
 fn without_seconds_in_offsets(json: &str) -> Option<String> {
-    let shorten = |piece: &str| match piece.as_bytes() {
-        [.., b'+' | b'-', _, _, b':', _, _, b':', _, _] => piece[..piece.len() - 3].to_owned(),
-        _ => piece.to_owned(),
-    };
-    Some(Vec::from_iter(json.split('"').map(shorten)).join("\"")).filter(|it| it != json)
+    let mut shorter = json.to_owned();
+    for (at, _) in json.rmatch_indices(['+', '-']) {
+        if let [_, b'0'..=b'1', _, b':', _, _, b':', ..] = json.as_bytes()[at..] {
+            shorter.replace_range(at + 6..at + 9, "");
+        }
+    }
+    Some(shorter).filter(|it| it != json)
 }
 
 fn is_nearly_whole(number: f64) -> bool {
@@ -233,6 +283,21 @@ pub fn of_aggregation(pair: &AggregationPair, results: [&Value; 2]) -> Option<Di
         sources.flat_map(|it| it.values()).map(|it| &it["histogram"]).chain([pair.options]);
     if histograms.any(has_decimal_interval) {
         return Some(Difference::Numbers);
+    }
+    let is_of_integers = pair.options["field"] == "views" || pair.options["field"] == "stock";
+    let mut bounds = items(&pair.options["ranges"]).iter().flat_map(|it| [&it["from"], &it["to"]]);
+    if is_of_integers && bounds.any(|it| it.as_f64().is_some_and(|it| it.fract() != 0.0)) {
+        return Some(Difference::Numbers);
+    }
+    if without_seconds_in_offsets(&pair.options["after"].to_string()).is_some() {
+        return Some(Difference::Dates);
+    }
+    let first_key = pair.heads[1]["buckets"][0]["key"]["y"].as_i64();
+    let is_descending = pair.options["sources"][0]["y"]["date_histogram"]["order"] == "desc";
+    if is_descending
+        && pair.options["after"]["y"].as_i64().is_some_and(|after| first_key > Some(after))
+    {
+        return Some(Difference::Positions);
     }
     let has_negative_date = pair.heads[0].to_string().contains(r#"_as_string":"-"#);
     if pair.options["field"] == "listed" && has_negative_date {

@@ -12,6 +12,7 @@
 
 mod compare;
 mod differences;
+mod manual;
 mod table;
 
 use std::collections::BTreeMap;

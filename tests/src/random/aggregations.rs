@@ -112,9 +112,12 @@ impl Random {
                 json!({"max": "2026-10-26"}),
                 json!({"min": 1_792_000_000_000_i64, "max": 1_793_000_000_000_i64}),
             ],
-            false => [json!({"min": -20, "max": 30.5}), json!({"min": 3}), json!({"max": 2.1})],
+            false => [json!({"min": -20, "max": 30.5}), json!({"min": 3}), json!({"max": 2.2})],
         };
         self.maybe_one_of(0.2, &mut options, "extended_bounds", &bounds);
+        if options.get("extended_bounds").is_none() {
+            self.maybe_one_of(0.2, &mut options, "hard_bounds", &bounds);
+        }
         self.maybe(0.3, &mut options, "order", |random| random.order(subs));
         self.maybe_one_of(0.2, &mut options, "keyed", &[true]);
         options

@@ -8,7 +8,9 @@ use std::ops::Range;
 
 use jiff::Timestamp;
 use snapdex_query::limits::histogram_key_too_long;
-use snapdex_query::{AggregationKind, DateBucketing, ExactSteps, HistogramInterval, Scalar};
+use snapdex_query::{
+    AggregationKind, DateBucketing, ExactSteps, Histogram, HistogramInterval, Scalar,
+};
 use snapdex_schema::{FieldType, Result};
 use snapdex_segment::number_to_double;
 
@@ -94,6 +96,12 @@ pub(crate) fn key_of(steps: &HistogramInterval, step: i128) -> i128 {
             number_of_double(number_to_double(step as i64) * interval + offset)
         }
     }
+}
+
+pub(crate) fn is_within_hard_bounds(histogram: &Histogram, step: i128) -> bool {
+    let key = key_of(&histogram.steps, step);
+    histogram.hard_bounds.from.as_ref().is_none_or(|from| number_of(from) <= key)
+        && histogram.hard_bounds.to.as_ref().is_none_or(|to| key < number_of(to))
 }
 
 /// The step after this one, unless there is none.

@@ -54,9 +54,10 @@ pub fn of(matcher: &RowMatcher, kind: &AggregationKind) -> Vec<BucketKey> {
         AggregationKind::Terms(terms) => {
             values::of(row, &terms.values).into_iter().map(BucketKey::Value).collect()
         }
-        AggregationKind::Histogram(histogram) => {
-            steps_of(row, &histogram.values, &histogram.steps).map(BucketKey::Value).collect()
-        }
+        AggregationKind::Histogram(histogram) => steps_of(row, &histogram.values, &histogram.steps)
+            .filter(|step| is_within(&key(&histogram.steps, step), &histogram.hard_bounds))
+            .map(BucketKey::Value)
+            .collect(),
         AggregationKind::Composite(composite) => combinations(row, composite),
     }
 }

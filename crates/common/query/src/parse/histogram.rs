@@ -10,7 +10,7 @@ use crate::limits::histogram_key_too_long;
 use crate::options::{JsonOptions, count, finite, text};
 use crate::{
     Aggregation, CalendarUnit, DateBucketing, DateInterval, ExactSteps, Histogram,
-    HistogramInterval, Scalar, parse_duration,
+    HistogramInterval, Range, Scalar, parse_duration,
 };
 
 /// The options that [`steps`] reads for this kind of aggregation.
@@ -27,19 +27,41 @@ pub fn histogram(
     body: &Value,
     subs: &[Aggregation],
 ) -> Result<Histogram> {
-    let known =
-        format!("field missing format min_doc_count extended_bounds order keyed {}", known(kind));
+    let known = format!(
+        "field missing format min_doc_count extended_bounds hard_bounds order keyed {}",
+        known(kind)
+    );
     let options = JsonOptions::new(kind, body, &known)?;
     let (field, values) = context.values(options)?;
     let steps = steps(kind, &field, options, None)?;
     let min_doc_count = options.read("min_doc_count", count)?.unwrap_or(0) as u64;
-    let bounds =
-        options.read("extended_bounds", |_, value| extended_bounds(&field, &steps, value))?;
+    let bounds = |name| -> Result<Bounds> {
+        Ok(options
+            .read(name, |name, value| bounds(name, &field, &steps, value))?
+            .unwrap_or_default())
+    };
+    let extended = bounds("extended_bounds")?;
+    let hard = bounds("hard_bounds")?;
+    let is_in_order =
+        |low: &Option<Scalar>, high: &Option<Scalar>| [low, high].into_iter().flatten().is_sorted();
+    if !is_in_order(&hard[0], &extended[0]) || !is_in_order(&extended[1], &hard[1]) {
+        refuse!("[extended_bounds] must lie within [hard_bounds]");
+    }
+    let extended_bounds =
+        extended.map(|bound| match (&steps, bound.filter(|_| min_doc_count == 0)?) {
+            // OpenSearch moves these bounds along with the steps.
+            (HistogramInterval::Dates(steps), Scalar::Int(micros)) => {
+                Some(Scalar::Int((micros as i64).saturating_add(steps.offset_micros).into()))
+            }
+            (_, bound) => Some(bound),
+        });
+    let hard_bounds = keys_within(&steps, hard, options.get("hard_bounds"))?;
     Ok(Histogram {
         values,
         steps,
         min_doc_count,
-        extended_bounds: bounds.filter(|_| min_doc_count == 0).unwrap_or_default(),
+        extended_bounds,
+        hard_bounds,
         order: order::parse(context, options.list("order"), None, subs)?,
         keyed: options.flag("keyed")?,
         format: field.format,
@@ -152,26 +174,53 @@ fn date_offset_micros(name: &str, value: &Value) -> Result<i64> {
     Ok(if given.starts_with('-') { -micros } else { micros })
 }
 
-fn extended_bounds(
+/// `min` and `max`, rounded down to the units of the keys.
+type Bounds = [Option<Scalar>; 2];
+
+fn bounds(
+    name: &str,
     field: &ResolvedField,
     steps: &HistogramInterval,
     value: &Value,
-) -> Result<[Option<Scalar>; 2]> {
-    let options = JsonOptions::new("extended_bounds", value, "min max")?;
+) -> Result<Bounds> {
+    let options = JsonOptions::new(name, value, "min max")?;
     let bound = |name: &str, value| match steps {
         HistogramInterval::Exact(steps) => Ok(Scalar::Int(exact_key(steps, name, value)?.floor)),
         HistogramInterval::Doubles { .. } => finite(name, value).map(Scalar::double),
-        // OpenSearch moves these bounds along with the steps.
-        HistogramInterval::Dates(steps) => Ok(match field.millis_or_formatted(value)? {
-            Scalar::Int(micros) => {
-                Scalar::Int((micros as i64).saturating_add(steps.offset_micros).into())
-            }
-            other => other,
-        }),
+        HistogramInterval::Dates(_) => field.millis_or_formatted(value),
     };
     let bounds = [options.read("min", bound)?, options.read("max", bound)?];
     if !bounds.iter().flatten().is_sorted() {
-        refuse!("[extended_bounds] has a [min] above its [max]");
+        refuse!("[{name}] has a [min] above its [max]");
     }
     Ok(bounds)
+}
+
+/// The keys that `hard_bounds` keeps. As in OpenSearch, the bounds of numbers move with the offset
+/// and include `max`, while those of dates are rounded to steps without it, and exclude `max`.
+fn keys_within(
+    steps: &HistogramInterval,
+    [min, max]: Bounds,
+    given: Option<&Value>,
+) -> Result<Range> {
+    let is_min_rounded = match (steps, given.and_then(|it| it.get("min"))) {
+        (HistogramInterval::Exact(steps), Some(value)) if min.is_some() => {
+            !exact_key(steps, "min", value)?.exact
+        }
+        _ => false,
+    };
+    let key = |bound: Scalar, is_just_above: bool| match (steps, bound) {
+        (HistogramInterval::Exact(steps), Scalar::Int(units)) => {
+            Scalar::Int(units + steps.offset + i128::from(is_just_above))
+        }
+        (HistogramInterval::Doubles { offset, .. }, Scalar::Double(bound)) => {
+            Scalar::double(if is_just_above { (bound + offset).next_up() } else { bound + offset })
+        }
+        (HistogramInterval::Dates(steps), Scalar::Int(micros)) => {
+            let steps = DateBucketing { offset_micros: 0, ..steps.clone() };
+            Scalar::Int(steps.floor(micros as i64).into())
+        }
+        _ => unreachable!("a bound has the type of the keys"),
+    };
+    Ok(Range { from: min.map(|it| key(it, is_min_rounded)), to: max.map(|it| key(it, true)) })
 }

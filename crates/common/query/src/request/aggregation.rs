@@ -159,6 +159,8 @@ pub struct Histogram {
     /// and the units of the keys, and are `None` unless `min_doc_count` is 0. One alone makes no
     /// bucket where there are no values.
     pub extended_bounds: [Option<Scalar>; 2],
+    /// A value whose bucket's key is outside this range is in no bucket.
+    pub hard_bounds: Range,
     /// The order. Its last key, and no other, is [`OrderBy::Key`].
     pub order: Vec<Order>,
     /// Whether `buckets` is an object, not an array.

@@ -1,7 +1,7 @@
 //! Describes in one form which groups a `terms`, a histogram or a `composite` turns into buckets.
 
 use snapdex_query::limits::MAX_BUCKETS;
-use snapdex_query::{Aggregation, AggregationKind, Composite, Nulls, Order, OrderBy};
+use snapdex_query::{Aggregation, AggregationKind, Composite, Nulls, Order, OrderBy, Range};
 use snapdex_schema::Result;
 
 use super::order;
@@ -9,6 +9,7 @@ use super::paging::PageCursor;
 use super::state::{Bucket, BucketSelection, SelectionPhase};
 use crate::aggregation_shape::GroupingRules;
 use crate::deadline::Deadline;
+use crate::histogram_steps::is_within_hard_bounds;
 use crate::messages::{GroupResult, ranking_key};
 use crate::ordered_key::OrderedKey;
 
@@ -20,6 +21,8 @@ pub(super) struct BucketSelectionCriteria {
     pub is_ranked: bool,
     /// How many values an ordered key has.
     pub values: usize,
+    /// Whether `hard_bounds` can leave groups out.
+    is_bounded: bool,
 }
 
 impl BucketSelectionCriteria {
@@ -31,10 +34,11 @@ impl BucketSelectionCriteria {
             min_count: rules.min_count,
             is_ranked: rules.order.len() > 1 && !rules.returns_all_groups,
             values: rules.key_len,
+            is_bounded: matches!(&aggregation.kind, AggregationKind::Histogram(it) if it.hard_bounds != Range::default()),
         }
     }
 
-    /// The groups that are large enough, as buckets. Those with sub-aggregations can take far more
+    /// The groups that are large enough and within bounds, as buckets. Those with sub-aggregations can take far more
     /// memory than their groups did.
     pub fn buckets(
         &self,
@@ -42,7 +46,17 @@ impl BucketSelectionCriteria {
         of: &Aggregation,
         deadline: &Deadline,
     ) -> Result<Vec<Bucket>> {
-        let large = groups.into_iter().filter(|group| group.count >= self.min_count);
+        let is_in_bounds = |group: &GroupResult| {
+            let (true, AggregationKind::Histogram(histogram)) = (self.is_bounded, &of.kind) else {
+                return true;
+            };
+            group
+                .ordered_key
+                .first_number()
+                .is_some_and(|step| is_within_hard_bounds(histogram, step))
+        };
+        let large =
+            groups.into_iter().filter(|group| group.count >= self.min_count && is_in_bounds(group));
         let buckets = large.map(|group| Bucket::new(group, of));
         if of.subs.is_empty() {
             return Ok(buckets.collect());
@@ -52,7 +66,7 @@ impl BucketSelectionCriteria {
 
     /// How many groups a leaf's page need have.
     pub fn page_limit(&self) -> usize {
-        if self.is_ranked || self.min_count > 1 { usize::MAX } else { self.size }
+        if self.is_ranked || self.is_bounded || self.min_count > 1 { usize::MAX } else { self.size }
     }
 }
 

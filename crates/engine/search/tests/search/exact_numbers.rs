@@ -161,3 +161,19 @@ fn each_extended_bound_extends_only_its_own_end() {
     assert_eq!(with(r#""max": -5"#), "10.0=1");
     assert_eq!(with(r#""min": 25, "max": 35"#), "10.0=1 20.0=0 30.0=0");
 }
+
+#[test]
+fn hard_bounds_are_exact_and_keep_far_values_from_the_limit_on_buckets() {
+    let within = |bounds| {
+        let options = format!(r#""interval": 0.1, "hard_bounds": {{{bounds}}}"#);
+        of_prices(&[-1 << 60, 20, 30, 60, 69, 70, 1 << 60], &histogram("price", &options))
+    };
+    assert_eq!(within(r#""min": 0.3, "max": 0.6"#), "0.3=1 0.4=0 0.5=0 0.6=2");
+    assert_eq!(within(r#""min": 0.3001, "max": 0.6999"#), "0.6=2");
+    let many: Vec<i64> = (0..70_000).collect();
+    let last = histogram("count", r#""interval": 1, "hard_bounds": {"min": 69999}"#);
+    assert_eq!(of_counts(&many, &last), "69999.0=1");
+    let outside = r#""interval": 1, "hard_bounds": {"max": 1}, "extended_bounds": {"max": 2}"#;
+    let error = aggregate("count", &[], &histogram("count", outside)).unwrap_err();
+    assert!(error.reason.contains("within [hard_bounds]"), "{error}");
+}
