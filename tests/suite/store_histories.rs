@@ -6,8 +6,8 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use snapdex_protocol::Network;
 use snapdex_protocol::to_database::GetStoreReport;
+use snapdex_protocol::{Member, Network};
 use snapdex_tests::{Cluster, Process, Sql, wait_for};
 use tokio::runtime::Runtime;
 
@@ -324,8 +324,9 @@ fn roll_back_two_and_keep_their_latest(cluster: &Cluster) -> Result<()> {
     let runtime = Runtime::new()?;
     let client = cluster.as_member()?;
     let report = |store: &&Process| {
-        let address = peer_address(store)?;
-        let asking = Network::call_as_client(&client, &address, None, &GetStoreReport);
+        let member = Member { name: store.name.clone(), address: peer_address(store)? };
+        let asking =
+            Network::call_as_client(&client, &member.address, Some(member.id()), &GetStoreReport);
         Ok(runtime.block_on(asking)?.group)
     };
     wait_for("every store to follow the new leader", || {

@@ -120,6 +120,28 @@ fn a_voter_with_a_folder_from_before_an_adoption_does_not_go_back() -> Result<()
 }
 
 #[test]
+fn an_only_voter_with_a_folder_from_before_an_adoption_does_not_go_back() -> Result<()> {
+    let mut cluster = Cluster::options().nodes(1).stores(1).start()?;
+    sample_table::create(&cluster, 0)?;
+    expect_service(&cluster, 1)?;
+    let old = move_and_run_the_old_database(&mut cluster)?;
+    let dir = cluster.process("node-1")?.dir.clone();
+    let image = cluster.dir().join("image");
+    restart(&cluster, &["node-1"], |_| copy(&dir, &image))?;
+    adopt(&cluster, cluster.process("store-1")?, &["--accept-loss"])?;
+    reprice(&cluster, 2)?;
+
+    let stores = cluster.process("store-1")?.flag("--stores")?.to_string();
+    set_flag(&mut cluster, "node-1", "--stores", &stores)?;
+    restart(&cluster, &["node-1"], |name| {
+        cluster.wipe(name).and_then(|()| Ok(fs::rename(&image, &dir)?))
+    })?;
+    expect_no_other_answer(&cluster, 0, 2)?;
+    expect_no_say(&old)?;
+    expect_service(&cluster, 3)
+}
+
+#[test]
 fn a_database_that_has_moved_is_adopted_at_its_first_address_again() -> Result<()> {
     let mut cluster = Cluster::options().nodes(1).stores(1).start()?.forbidding_rebuilds();
     join_with_seeds(&mut cluster, &["node-1"])?;

@@ -214,6 +214,15 @@ impl MapVoter {
             adopting: Mutex::default(),
             logged_stamp: Default::default(),
         });
+        // An only voter is a majority however old its log is, so it would undo what `map` has gained from
+        // the witnesses. It goes on from that map instead.
+        if map.member_nodes(ReplicaGroup::Map) == [self.me]
+            && let Some(last) = member.logged_maps().await.and_then(|mut maps| maps.pop())
+            && !last.descends_from(map.id())
+        {
+            tracing::warn!("this node's log of the map is out of date, so it starts anew");
+            return Ok(());
+        }
         *self.member.write() = Some(member.clone());
         let maps = &self.discovery.saved;
         let abandoned = maps.wait_for(|live, is_confirmed| {
