@@ -26,6 +26,7 @@ in the history, at the commit that its page names. Many things have since been r
 - [The stand-in as one server of the map](stand-in-and-the-epoch.md)
 - [What no rule can notice](what-no-rule-can-notice.md)
 - [Migrating a store's log of format 6](migrating-format-6.md)
+- [Upgrading an index: convert or rebuild](upgrading-an-index.md)
 - [Which replica to move, and where](placement.md)
 - [A roster that changes, and commands that do not](roster.md)
 - [Changing a group's members](changing-members.md)

@@ -120,6 +120,7 @@ impl MainThread {
             rebuilder: None,
         };
         main_thread.drop_unwanted_generations();
+        main_thread.mark_outdated_stale();
         main_thread.round([]);
         main_thread.commit_order.forget(Xid(0), &main_thread.latest);
         let incarnation = main_thread.log.wal_state.incarnation_start.incarnation;
@@ -272,6 +273,15 @@ impl MainThread {
         if self.generations.mark_stale(generation, &self.latest) {
             self.write_record(&WalRecord::Lost(generation));
             self.drop_generations(&[generation]);
+        }
+    }
+
+    /// Has the indexes that another release built rebuilt.
+    fn mark_outdated_stale(&mut self) {
+        let capturing = self.log.wal_state.capturing.iter();
+        let outdated = capturing.filter(|(_, it)| !it.definition.mapping.is_current());
+        for generation in Vec::from_iter(outdated.map(|(&generation, _)| generation)) {
+            self.mark_stale(generation);
         }
     }
 

@@ -5,7 +5,7 @@
 
 use std::borrow::Cow;
 
-use snapdex_query::{ConstantScore, Query, Request, Scalar, SortBy};
+use snapdex_query::{ConstantScore, Query, Request, Scalar, SortBy, Spans, SpansKind};
 use snapdex_schema::{FieldId, Result};
 use snapdex_segment::View;
 
@@ -24,6 +24,7 @@ pub(crate) fn needs_scores(request: &Request) -> bool {
 
 /// The terms whose statistics a request needs, in an order that every node agrees on.
 pub(crate) struct ScoredTerms<'a> {
+    request: &'a Request,
     words: Vec<(FieldId, &'a str)>,
     /// Their statistics follow those of the words.
     booleans: Vec<(FieldId, bool)>,
@@ -37,7 +38,7 @@ pub(crate) struct QueryWeights<'a> {
 
 impl<'a> ScoredTerms<'a> {
     pub fn of(request: &'a Request) -> Self {
-        let mut terms = ScoredTerms { words: Vec::new(), booleans: Vec::new() };
+        let mut terms = ScoredTerms { request, words: Vec::new(), booleans: Vec::new() };
         if needs_scores(request) {
             terms.collect(&request.query);
         }
@@ -52,6 +53,9 @@ impl<'a> ScoredTerms<'a> {
         let kind = ScoreKind::of(query);
         if let ScoreKind::Bm25 { field, terms, .. } = kind {
             self.words.extend(terms.iter().map(|term| (field, term.as_str())));
+        }
+        if let ScoreKind::Spans { field, spans, .. } = kind {
+            self.words.extend(spans.scored.iter().map(|term| (field, term.as_str())));
         }
         if let Query::Constant { score: ConstantScore::Boolean { field, value, .. }, .. } = *query {
             self.booleans.push((field, value));
@@ -79,7 +83,7 @@ impl<'a> ScoredTerms<'a> {
     pub fn all_term_states<'v>(
         &self,
         views: impl Iterator<Item = &'v View>,
-    ) -> Vec<TermStates<'_>> {
+    ) -> Result<Vec<TermStates<'_>>> {
         TermStates::of_each(&self.words, views.map(View::part))
     }
 
@@ -117,7 +121,7 @@ impl<'a> ScoredTerms<'a> {
         }
         for (&(field, term), sum) in self.words.iter().zip(of_words) {
             part.deadline.spend(64)?;
-            let totals = view.totals(field);
+            let totals = view.totals(part.mapping.token_counter(field))?;
             sum.field_docs += totals.docs;
             sum.field_length += totals.length;
             sum.term_docs +=
@@ -174,7 +178,7 @@ impl QueryWeights<'_> {
         {
             let place = self.terms.booleans.binary_search(&(field, value));
             let place = self.terms.words.len() + place.expect("every scored boolean was counted");
-            let bm25 = Bm25::new(boost, [self.statistics[place]].into_iter());
+            let bm25 = self.formula(field, boost, [self.statistics[place]].into_iter());
             *score = ConstantScore::Given(bm25.score(1, 1));
         } else if let Query::Bool(bool) = query {
             bool.must.iter_mut().chain(&mut bool.should).for_each(|it| self.give_scores(it));
@@ -195,7 +199,36 @@ impl QueryWeights<'_> {
 
     /// The formula for a term or a phrase of the request's query.
     pub(super) fn bm25(&self, field: FieldId, terms: &[String], boost: f32) -> Bm25 {
-        let places = terms.iter().flat_map(|term| self.terms.words.binary_search(&(field, term)));
-        Bm25::new(boost, places.map(|place| self.statistics[place]))
+        self.formula(field, boost, self.statistics_of(field, terms))
+    }
+
+    /// The formula for some spans of the request's query.
+    pub(super) fn spans_bm25(&self, field: FieldId, spans: &Spans, boost: f32) -> Bm25 {
+        let terms = self.statistics_of(field, &spans.scored);
+        match spans.kind {
+            SpansKind::Synonyms => {
+                self.formula(field, boost, terms.max_by_key(|it| it.term_docs).into_iter())
+            }
+            SpansKind::Phrase => self.formula(field, boost, terms.filter(|it| it.term_docs > 0)),
+        }
+    }
+
+    fn formula(
+        &self,
+        field: FieldId,
+        boost: f32,
+        terms: impl Iterator<Item = TermStatistics>,
+    ) -> Bm25 {
+        Bm25::new(boost, terms).with(self.terms.request.bm25_parameters(field))
+    }
+
+    fn statistics_of(
+        &self,
+        field: FieldId,
+        terms: &[String],
+    ) -> impl Iterator<Item = TermStatistics> {
+        let places =
+            terms.iter().flat_map(move |term| self.terms.words.binary_search(&(field, term)));
+        places.map(|place| self.statistics[place])
     }
 }
