@@ -167,8 +167,10 @@ impl Leader {
     /// Has the cluster follow this database, if that is another one at the address of the one that
     /// it followed. The new epoch ends this incarnation.
     pub async fn take_over_for_build(&self) -> rows::Result<()> {
-        if self.claimant.standing() != Standing::NotEnrolled {
-            return Ok(());
+        match self.claimant.standing() {
+            Standing::NotEnrolled => {}
+            Standing::LacksFloor => return self.expect_no_loss().await,
+            _ => return Ok(()),
         }
         let taken = self.claimant.take_over().await;
         taken.map_err(|error| ErrorKind::Unavailable.because(error.to_string()))?;
