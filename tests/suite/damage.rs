@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use nix::errno::Errno;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
-use serde_json::Value;
+use serde_json::{Value, json};
 use snapdex_tests::{Cluster, FaultShim, Process, wait_for};
 
 use crate::sample_table::{self, disk_of, expect_error, expect_prices, reprice, wait_for_disk};
@@ -140,9 +140,12 @@ fn a_segment_that_is_damaged_while_in_use_gives_no_answer_and_is_replaced() -> R
         })?;
         cluster.wait_for_green()?;
     }
-    // It has only its own copies to answer from now.
+    // It has only its own copies to answer from now. A fresh snapshot would need the other voters.
+    let pin = cluster.http(0).pin("shop")?;
     ["node-2", "node-3"].iter().try_for_each(|name| cluster.kill(name))?;
-    expect_prices(&cluster.http(0), 3)
+    let body = json!({"size": 1000, "sort": ["price"], "pit": {"id": pin}});
+    sample_table::assert_prices(&cluster.http(0).search("shop", &body.to_string())?, 3);
+    Ok(())
 }
 
 /// A write through a mapping stands for a bad read, since the node is not told of it.
@@ -179,8 +182,9 @@ fn a_replica_that_fails_on_a_misread_key_copies_a_peer() -> Result<()> {
     bytes[at] ^= 1;
 
     cluster.wait_for_green()?;
+    // A fresh search over HTTP would need the map's other voters, and one from SQL does not.
     ["node-2", "node-3"].iter().try_for_each(|name| cluster.kill(name))?;
-    let response = cluster.http(0).search("t", r#"{"query": {"term": {"n": 1}}}"#)?;
+    let response = sql.search("t", r#"{"query": {"term": {"n": 1}}}"#)?;
     assert_eq!(sample_table::total(&response), 2);
     Ok(())
 }

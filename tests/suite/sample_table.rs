@@ -27,12 +27,16 @@ pub fn reprice(cluster: &Cluster, raised: u64) -> Result<()> {
 
 /// Fails if a node does not answer, and panics unless it has every price `raised` above its key.
 pub fn expect_prices(node: &Http, raised: u64) -> Result<()> {
-    let response = node.search("shop", r#"{"size": 1000, "sort": ["price"]}"#)?;
+    assert_prices(&node.search("shop", r#"{"size": 1000, "sort": ["price"]}"#)?, raised);
+    Ok(())
+}
+
+/// Panics unless the hits are all the rows, by price, with every price `raised` above its key.
+pub fn assert_prices(response: &Value, raised: u64) {
     let hits = response["hits"]["hits"].as_array().into_iter().flatten();
     let found: Vec<_> = hits.map(|hit| (hit["_id"].clone(), hit["_source"].clone())).collect();
     let row = |n: u64| (json!(n.to_string()), json!({"title": title(n), "price": n + raised}));
     assert_eq!(found, (1..=ROWS).map(row).collect::<Vec<_>>());
-    Ok(())
 }
 
 fn title(key: u64) -> String {

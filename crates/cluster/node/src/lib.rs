@@ -264,6 +264,7 @@ async fn serve(
     parts.spawn(async move {
         tokio::join!(
             map::bootstrap_if_new(&discovery, &refounding.map_voter.witnesses, me),
+            refounding.map_voter.witnesses.remember_told_stores(&discovery.saved),
             refounding.map_voter.refound_when_stuck(),
             refounding.map_voter.give_way_when_split(),
             map::stay_registered(&discovery, &info),

@@ -10,7 +10,7 @@
 //! |---|---|
 //! | the leader's map, whatever its counters | confirmed |
 //! | a map that descends from it | a hint |
-//! | a map of another history that most of that map's voters hold | a hint |
+//! | a map of another history that most of that map's voters hold, unless an only voter's has an earlier epoch | a hint |
 //! | a map of another history that a peer has had confirmed, if the copy is only a hint | a hint |
 //! | a store's map of another history, if the copy is a hint that its voters have long been split over, or an only voter's that others dispute | a hint |
 //!
@@ -176,7 +176,10 @@ impl CachedMap {
                 let is_earlier = map.may_precede(held.id()) && !map.conflicts_with(held);
                 let is_backed =
                     has_majority || (authority == MapAuthority::ConfirmedCopy && !is_confirmed);
-                is_backed && !is_earlier && !is_outnumbered(&map, held, network)
+                // An only voter with an old disk is about to ask its witnesses what it has forgotten.
+                let has_forgotten =
+                    map.map_voters.len() == 1 && map.record.epoch.number < held.record.epoch.number;
+                is_backed && !is_earlier && !has_forgotten && !is_outnumbered(&map, held, network)
             });
             for &voter in &map.map_voters {
                 if !asked.contains(&voter) {

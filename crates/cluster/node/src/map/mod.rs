@@ -107,7 +107,7 @@ impl MapVoter {
         // Offer the replica's map, so that a node whose cached copy is damaged does not bootstrap a
         // new cluster.
         discovery.map.offer_hint(MapApplier::peek(dir).unwrap_or_default());
-        let witnesses = Witnesses::new(discovery.network.clone());
+        let witnesses = Witnesses::new(dir, discovery.network.clone());
         MapVoter {
             me,
             dir: dir.into(),
@@ -221,6 +221,11 @@ impl MapVoter {
             && !last.descends_from(map.id())
         {
             tracing::warn!("this node's log of the map is out of date, so it starts anew");
+            // An empty log would not reach the group's membership, and so could never be elected.
+            let refounded = Arc::new(map.refounded(rand::random(), rand::random()));
+            if self.discovery.map.offer_hint(refounded.clone()) {
+                self.discovery.save(refounded).await;
+            }
             return Ok(());
         }
         *self.member.write() = Some(member.clone());
@@ -247,8 +252,10 @@ impl MapVoter {
             () = allocator::run(&member, self.me) => Ok(()),
             () = raft_group_helpers::follow_target_members(&group, ReplicaGroup::Map, self.me, maps) => Ok(()),
         };
+        // After a failed write the member acknowledges nothing more, so it can still say which epoch it has.
+        outcome?;
         *self.member.write() = None;
-        outcome
+        Ok(())
     }
 }
 

@@ -4,7 +4,11 @@
 //! nothing either. So a voter that cannot hear from all its peers asks every enrolled server, and every
 //! server that those name. So does an only voter, and a node that founds or refounds the map. A server
 //! that is silent might hold a later epoch, so it is waited for until an operator vouches.
+//!
+//! No witness need know of an adoption, and an only voter has no peer that does. So the addresses in
+//! `--stores` are waited for too, if this folder has not yet had a confirmed map with them.
 
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -14,9 +18,12 @@ use parking_lot::Mutex;
 use snapdex_protocol::discovery::GetMapCopy;
 use snapdex_protocol::map::ClusterMap;
 use snapdex_protocol::record::{DatabaseRecord, Seat, Testimony, testimony_at};
-use snapdex_protocol::{Member, Network};
+use snapdex_protocol::{CachedMap, Member, Network, state_file};
+use tokio::task::block_in_place;
 use tokio::time::Instant;
 
+/// It has the stores that this node was configured with when its map was last confirmed.
+const TOLD_FILE: &str = "told-stores";
 /// The witnesses are asked again at least this often, for as long as they are needed.
 const AWAITED_FOR: Duration = Duration::from_secs(3);
 
@@ -25,6 +32,8 @@ const AWAITED_FOR: Duration = Duration::from_secs(3);
 pub struct Witnesses {
     network: Network,
     is_vouched: Arc<AtomicBool>,
+    told_path: PathBuf,
+    are_told_stores_new: Arc<AtomicBool>,
     awaited: Arc<Mutex<Option<(Instant, Vec<String>)>>>,
 }
 
@@ -71,8 +80,25 @@ pub async fn reach(network: &Network, seat: &Seat) -> Option<(String, Testimony)
 }
 
 impl Witnesses {
-    pub fn new(network: Network) -> Witnesses {
-        Witnesses { network, is_vouched: Arc::default(), awaited: Arc::default() }
+    pub fn new(dir: &Path, network: Network) -> Witnesses {
+        let told_path = dir.join(TOLD_FILE);
+        let are_new = match state_file::read::<Vec<Member>>(&told_path) {
+            Ok(told) => told.is_some_and(|told| told != network.cluster().stores),
+            Err(_) => false,
+        };
+        let (is_vouched, awaited) = Default::default();
+        let are_told_stores_new = Arc::new(AtomicBool::new(are_new));
+        Witnesses { network, is_vouched, told_path, are_told_stores_new, awaited }
+    }
+
+    /// Saves the stores that this node was configured with, once `saved` has been confirmed.
+    pub async fn remember_told_stores(&self, saved: &CachedMap) {
+        saved.wait_for(|_, is_confirmed| is_confirmed).await;
+        self.are_told_stores_new.store(false, Relaxed);
+        let told = &self.network.cluster().stores;
+        if let Err(error) = block_in_place(|| state_file::write(&self.told_path, told)) {
+            tracing::warn!("{error}");
+        }
     }
 
     /// Takes an operator's word that no silent server knows more than those that answer.
@@ -105,7 +131,8 @@ impl Witnesses {
         };
         let told = cluster.stores.iter().map(|it| Seat { member: it.clone(), moved_from: None });
         let mut unasked: Vec<_> = [own].into_iter().chain(others).flat_map(named).collect();
-        unasked.push((told.collect(), own.holder_in(id).is_none()));
+        let is_awaited = own.holder_in(id).is_none() || self.are_told_stores_new.load(Relaxed);
+        unasked.push((told.collect(), is_awaited));
         let mut servers: Vec<HeardServer> = Vec::new();
         while !unasked.is_empty() {
             let mut round: Vec<(Vec<Seat>, bool)> = Vec::new();
