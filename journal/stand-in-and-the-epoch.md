@@ -23,3 +23,12 @@ The second needs `snapdex accept-loss`, since stray backups look the same. Store
 
 **Cost.** A grant ends the incarnation, and so every session. A leader therefore waits for the map before its first incarnation, for up to 5 s after a start and 1 s later on.
 The first build of a new database beside old nodes ends its session, and has to be repeated. Each election has one more round of heartbeats.
+
+**What the simulation found.** It now moves stores, runs stray copies, and adopts a copy while the deposed stores live on. With three to five voters it found one stall: a store that
+moved with a damaged log waited for its peers, which refused it until it had asked the map to record its move. With one voter (`--nodes 1`), 5 of the first 24 seeds failed, most with the deposed database back in charge:
+
+- The voter came back with an old disk, took its witnesses' later map as a hint, and then led from its old log. It now discards a log that does not descend from that map.
+- If the old disk was of another history, the stores took *its* map as a hint before it had questioned them, since most of that map's voters held it. They now keep a later epoch against an only voter's hint.
+- It did not wait for the adopted stores if they were still starting, although they were new in `--stores`. A node now saves the addresses with which its map was last confirmed.
+
+The model had three voters, and treated a witness as something that cannot forget.
