@@ -37,7 +37,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [Stores that moved in quick succession recorded none of their moves](quick-moves-were-not-recorded.md)
 - [Searches differ from a table that was copied after its WAL](postgres-copy-newer-than-its-wal.md) **(partly fixed)**
 - [A node that had joined followed one recycled seed address to a copy, and did not follow all its seeds after a failover](joined-node-and-its-seeds.md)
-- [A copy of a running PostgreSQL was not noticed if it was put back over its folder](postgres-copy-put-back-over-its-folder.md) **(partly fixed)**
+- [A copy of a running PostgreSQL was not noticed if it was put back over its folder](postgres-copy-put-back-over-its-folder.md)
 - [A build missed a writer whose lock had gone with a failed cursor](postgres-build-missed-a-writer-without-a-lock.md)
 - [A node that knew of two running databases answered from the wrong one, through another node](twins-reached-through-another-node.md)
 - [Some bounds of days and seconds were wrong](bounds-of-days-and-seconds.md)

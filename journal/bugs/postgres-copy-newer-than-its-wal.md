@@ -17,12 +17,10 @@ And the relay has every index rebuilt if the data directory was copied from a se
 
 These remain:
 
-- Snapshots of several disks keep birth times, and some file systems have none. If the tables are newer than the WAL there, and the nodes have no commit that it lacks, no build runs, and the wrong answer is as before.
-  Such a server cannot be told from one that crashed. The check would have to read every indexed table after every crash, before any of them could be written, and that outage was judged worse.
-- A few other copies [are not noticed](../../docs/postgres.md#copies-of-a-running-server) either, with the same result.
+- Snapshots of several disks keep birth times, and some file systems have none. Checking every indexed table after every crash was first judged too long an outage. It is now done [while writes go on](../postgres-epochs.md#the-check-after-a-crash), and misses only the two narrow cases named there.
 - A page from the future that the copy has changed before the build has a plausible LSN in memory. If the server crashes before it writes that page, recovery skips the change, and the table loses a commit that the index has. This follows from PostgreSQL's code, and was not reproduced.
 - The table itself is not repaired. It may have parts of transactions that never committed, and the index then has them too.
 
-**Test.** The tests in `postgres::newer_tables`. `disk_snapshots_have_tables_that_are_newer_than_the_wal` in `tests/known-issues` is expected to fail.
+**Test.** The tests in `postgres::newer_tables`.
 
 **Cost.** Each build reads its table once more. A copy of a server that crashed or was killed is sound, but rebuilds its indexes too. Each start of the relay syncs one more small file.

@@ -27,6 +27,8 @@ pub struct CatalogueRow {
     pub descriptor: Option<IndexDescriptor>,
     /// The generation that it names, even if that is of another release.
     pub generation: Option<Generation>,
+    /// The feed that the generation was built for.
+    pub feed_id: Option<FeedId>,
 }
 
 /// The generation that serves an index. Every release begins it with the same three members.
@@ -75,10 +77,11 @@ pub fn read(snapshot: &Snapshot) -> Vec<CatalogueRow> {
         // Restoring a dump can add rows beside the one that we wrote, which alone names this table.
         if entries.get(&table).is_none_or(|other| other.generation.is_none()) {
             let head = postcard::from_bytes::<(FeedId, TableId, Generation)>(&bytes).ok();
-            let generation = head.filter(|head| head.1 == table).map(|head| head.2);
+            let head = head.filter(|head| head.1 == table);
+            let (feed_id, generation) = head.map(|head| (head.0, head.2)).unzip();
             let descriptor =
                 descriptor.filter(|it| it.table == table && it.definition.mapping.is_current());
-            entries.insert(table, CatalogueRow { table, descriptor, generation });
+            entries.insert(table, CatalogueRow { table, descriptor, generation, feed_id });
         }
     }
     entries.into_values().collect()

@@ -22,6 +22,7 @@ use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
 use super::feed_log::DurableFeedLog;
+use super::recovery_check::RecoveryCheck;
 use super::wal_state::ClusterOwnership;
 use crate::epoch_obstacle::EpochObstacle;
 use crate::folder::{Attachment, Folder};
@@ -92,12 +93,16 @@ impl EpochKeeper {
     }
 
     /// Waits for the epoch, unless the feed can do without, and then begins an incarnation.
-    pub fn begin_incarnation(&mut self, log: &mut DurableFeedLog) -> io::Result<Option<Epoch>> {
+    pub fn begin_incarnation(
+        &mut self,
+        log: &mut DurableFeedLog,
+        recovery_check: Option<&RecoveryCheck>,
+    ) -> io::Result<Option<Epoch>> {
         let began = Instant::now();
         let epoch = loop {
             worker::handle_signals();
             log.read(|_, _| {});
-            log.maintain(&self.runtime, false);
+            log.maintain(&self.runtime, recovery_check.is_some_and(RecoveryCheck::keeps_wal));
             let obstacle = match self.step(log)? {
                 Ok(epoch) => break Some(epoch),
                 Err(obstacle) => obstacle,

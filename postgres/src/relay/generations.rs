@@ -122,8 +122,7 @@ impl GenerationRegistry {
         has_every_change: impl Fn(&IndexDescriptor) -> bool,
         lost: &mut BTreeMap<Generation, Capture>,
     ) {
-        let descriptors = entries.iter().filter_map(|entry| entry.descriptor.as_ref());
-        let earlier = descriptors.filter(|it| it.feed_id != feed_id);
+        let earlier = entries.iter().filter(|it| it.feed_id.is_some_and(|it| it != feed_id));
         self.of_earlier_feeds = earlier.map(|it| it.table).collect();
         (self.lost, *lost) = entries
             .iter()

@@ -150,9 +150,8 @@ impl MainThread {
                 worker::handle_signals();
                 memory.check();
                 keeper.maintain(&mut self.log, self.epoch);
-                let is_checking =
-                    self.recovery_check.as_ref().is_some_and(RecoveryCheck::has_begun);
-                self.log.maintain(&self.relay.runtime, is_checking);
+                let keeps_wal = self.recovery_check.as_ref().is_some_and(RecoveryCheck::keeps_wal);
+                self.log.maintain(&self.relay.runtime, keeps_wal);
                 next_signals = now + BUSY_POLL_INTERVAL;
             }
             if now >= next_maintenance {

@@ -222,7 +222,7 @@ fn serve(cluster: &Cluster) -> Result<std::convert::Infallible, Box<dyn Error>> 
     runtime.spawn(essential(serve_nodes(relay.clone(), member, &keeper)));
     shared.reset_starts();
 
-    let epoch = keeper.begin_incarnation(&mut log)?;
+    let epoch = keeper.begin_incarnation(&mut log, recovery_check.as_ref())?;
     let main_thread = MainThread::new(relay.clone(), log, recovery_check, epoch);
     runtime.spawn(essential(accept(relay.clone(), backends)));
     shared.set_incarnation(Some(relay.incarnation()));

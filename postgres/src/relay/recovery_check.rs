@@ -37,6 +37,7 @@ use crate::xid::Xid;
 
 /// It exists from the first relay after a recovery until the check is over.
 const FILE: &str = "snapdex/unchecked";
+const MAX_WAITING_WAL_BYTES: u64 = 1 << 30;
 const READ_BYTES: usize = 1 << 20;
 
 /// A check that is due or under way.
@@ -96,7 +97,15 @@ impl RecoveryCheck {
         Ok(recovery.map(|recovery| RecoveryCheck { recovery, reading: None }))
     }
 
-    /// Whether it has begun. The slot must then stay where it is.
+    /// Whether the slot should keep the WAL that it needs. Without that it can only cost rebuilds,
+    /// so neither a relay that waits long for the epoch nor a long check may fill the disk or lose the
+    /// slot.
+    pub fn keeps_wal(&self) -> bool {
+        let usual = if self.has_begun() { u64::MAX } else { MAX_WAITING_WAL_BYTES };
+        let limit = ReplicationSlot::max_kept_bytes().map_or(usual, |most| usual.min(most / 2));
+        wal::end().0.saturating_sub(self.recovery.end.0) < limit
+    }
+
     pub fn has_begun(&self) -> bool {
         self.reading.is_some()
     }
