@@ -19,6 +19,7 @@ use snapdex_protocol::status::{CleanupStatus, DiskReport, DiskState, ReplicaRepo
 use snapdex_protocol::{Network, RECEIVED};
 use snapdex_schema::Result;
 use snapdex_search::CacheStatistics;
+use snapdex_segment::{BlockCache, BlockCacheStats};
 
 type Labels = Vec<(&'static str, String)>;
 
@@ -206,6 +207,7 @@ impl Metrics {
         registry.register("busy_merge_slots", merging, self.busy_merge_slots.clone());
         register_cleanup(&mut registry, cleanup);
         register_caches(&mut registry, caches);
+        register_block_cache(&mut registry, BlockCache::global().stats());
         register_disk(&mut registry, disk);
         register_peers(&mut registry);
         let stages = CommitStageHistograms(vec![(None, CommitLatencies::of_this_process())]);
@@ -272,6 +274,26 @@ fn register_caches(registry: &mut Registry, caches: CacheStatistics) {
     registry.register("cache_bytes", "Size of the search caches", size(caches.entry_bytes));
     let ordinals = "Size of the global ordinals";
     registry.register("global_ordinal_bytes", ordinals, size(caches.ordinal_bytes));
+}
+
+fn register_block_cache(registry: &mut Registry, stats: BlockCacheStats) {
+    let registry = registry.sub_registry_with_prefix("block_cache");
+    let sizes = [
+        ("capacity_bytes", "What the rest of the node leaves to segments", stats.capacity_bytes),
+        ("bytes", "What segments take in memory", stats.used_bytes),
+        ("file_bytes", "What they would take if they were all in memory", stats.file_bytes),
+    ];
+    for (name, help, bytes) in sizes {
+        registry.register(name, help, ConstGauge::new(bytes as i64));
+    }
+    let counts = [
+        ("misses", "Reads that had to load blocks", stats.misses),
+        ("disk_waits", "Misses that the page cache could not serve", stats.disk_waits),
+        ("read_bytes", "Size of the blocks that were loaded", stats.read_bytes),
+    ];
+    for (name, help, count) in counts {
+        registry.register(name, help, ConstCounter::new(count));
+    }
 }
 
 fn register_peers(registry: &mut Registry) {

@@ -308,6 +308,12 @@ impl Replica {
         is_idle.then(|| self.received().0.saturating_sub(self.durable.outcomes.received().0))
     }
 
+    /// Frees the tables that compress its text, which take over 128 KiB for each field. The next
+    /// segment trains new ones, as it would after a restart.
+    pub fn forget_symbol_tables(&mut self) {
+        self.segment_writer = Arc::new(SegmentWriter::new(self.mapping.clone()));
+    }
+
     /// The last durable checkpoint. Its files exist until the next [`finish`](Self::finish).
     pub fn checkpoint(&self) -> Checkpoint {
         self.durable.checkpoint(&self.folder)

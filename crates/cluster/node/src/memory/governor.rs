@@ -49,12 +49,11 @@ struct Governor {
 
 /// Governs the process for as long as it lasts, if it has a limit.
 pub fn start(shares: MemoryShares, parts: ResizableMemory) -> io::Result<()> {
+    snapdex_segment::limit_term_tables(shares.term_table_bytes);
     let Some(limit_bytes) = shares.process_bytes else {
         BlockCache::global().set_capacity(shares.segment_bytes);
         return Ok(());
     };
-    // A segment that is in memory cannot be evicted, so the segments are measured with the rest.
-    BlockCache::global().set_capacity(shares.segment_bytes.min(limit_bytes / 2));
     let governor = Governor::new(shares, limit_bytes);
     governor.adjust(&parts)?;
     let governing = move || {
@@ -118,13 +117,14 @@ impl ResizableMemory {
         ResizableBytes {
             requests: self.requests.iter().map(MemoryBudget::reserved_bytes).sum(),
             caches: self.caches.report().entry_bytes as usize,
-            segments: 0,
+            segments: BlockCache::global().used_bytes(),
         }
     }
 
-    fn resize(&self, ResizableBytes { requests, caches, .. }: ResizableBytes) {
+    fn resize(&self, ResizableBytes { requests, caches, segments }: ResizableBytes) {
         self.requests.iter().for_each(|budget| budget.set_limit(requests / self.requests.len()));
         self.caches.set_entry_bytes(caches);
+        BlockCache::global().set_capacity(segments);
     }
 }
 

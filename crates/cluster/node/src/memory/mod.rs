@@ -37,6 +37,8 @@ pub struct MemoryShares {
     pub cache_bytes: usize,
     /// The global ordinals.
     pub ordinal_bytes: usize,
+    /// The hash tables of the segments' terms.
+    pub term_table_bytes: usize,
     /// What leaves keep between the rounds of searches.
     pub context_bytes: usize,
     /// Searches in progress, with their requests and unread responses.
@@ -60,7 +62,8 @@ impl MemoryShares {
             process_bytes: Some(limit_bytes),
             segment_bytes: limit_bytes,
             cache_bytes: (limit_bytes / 7).min(CACHE_BYTES_PER_CORE * cores),
-            ordinal_bytes: (limit_bytes / 16).min(256 << 20),
+            ordinal_bytes: (limit_bytes / 32).min(256 << 20),
+            term_table_bytes: limit_bytes / 32,
             context_bytes: (limit_bytes / 64).min(CONTEXT_BYTES_PER_CORE * cores),
             request_bytes: (limit_bytes / 7 * 2).min(4 << 30),
             change_bytes: limit_bytes / 7,
@@ -87,7 +90,8 @@ mod tests {
             let MemoryShares { change_bytes, tail_bytes, merge_bytes, log_bytes, .. } = shares;
             // A large commit takes three times its changes while it is applied.
             let writes = 3 * change_bytes + 5 * tail_bytes + merge_bytes + 2 * log_bytes;
-            assert!(writes + shares.ordinal_bytes + shares.context_bytes < limit_bytes / 8 * 7);
+            let tables = shares.ordinal_bytes + shares.term_table_bytes + shares.context_bytes;
+            assert!(writes + tables < limit_bytes / 8 * 7);
         }
     }
 }

@@ -265,6 +265,19 @@ impl<T> RunQueue<T> {
         Ok(TimeSliceOutcome::Wait(key))
     }
 
+    /// Frees the core of a running search that is about to wait for the disk.
+    pub fn leave_core(&mut self, now: Instant) {
+        self.load(now);
+        self.running -= 1;
+    }
+
+    /// Lets that search go on at once. If too many are running then, none starts until enough have
+    /// finished.
+    pub fn retake_core(&mut self, now: Instant) {
+        self.load(now);
+        self.running += 1;
+    }
+
     pub fn is_waiting(&self, key: QueueKey) -> bool {
         self.waiting.contains_key(&key) || self.long_queue.iter().any(|(other, _)| *other == key)
     }

@@ -5,6 +5,9 @@
 //! finishes a search takes the next itself, so a busy node wakes none. The [`RunQueue`] makes the
 //! decisions.
 //!
+//! A search also gives up its core while it waits for the disk. It may hold a lock then, so it does
+//! not queue to get the core back, and for a moment more searches may run than there are cores.
+//!
 //! Waking a thread costs more than a trivial search does. So a new search that a running thread
 //! should get to very soon waits for that thread, even though a core is free.
 //!
@@ -43,6 +46,11 @@ const MAX_EXPECTED_WAIT: Duration = Duration::from_micros(200);
 const MAX_NEEDLESS_WAIT: Duration = Duration::from_micros(500);
 /// How often a sleeping search checks whether it has been cancelled.
 const CANCEL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+
+thread_local! {
+    /// The search that this thread is running.
+    static RUNNING: RefCell<Option<Rc<CorePermitState>>> = const { RefCell::new(None) };
+}
 
 /// Shares a node's cores among searches.
 #[derive(Clone)]
@@ -226,6 +234,7 @@ impl Scheduler {
     /// memory.
     fn work(&self, first_job: SearchJob) {
         Priority::Search.adopt();
+        snapdex_segment::set_disk_wait_hook(wait_for_disk);
         let worker = Arc::new(SearchThread {
             thread: Mutex::new(ThreadAffinity::current()),
             job: Mutex::default(),
@@ -286,9 +295,19 @@ impl Scheduler {
             memory: RefCell::new(self.0.memory.empty_reservation()),
         });
         if !meter.is_cancelled.load(Relaxed) {
+            RUNNING.set(Some(meter.clone()));
             let _ = catch_unwind(AssertUnwindSafe(|| (job.work)(CorePermit(meter.clone()))));
+            RUNNING.take();
         }
         (meter.account.get(), meter.slice_began.get().elapsed())
+    }
+}
+
+/// Runs `wait`, and lets another search have this thread's core meanwhile.
+fn wait_for_disk(wait: &mut dyn FnMut()) {
+    match RUNNING.with_borrow(Clone::clone) {
+        Some(permit) => permit.without_core(wait),
+        None => wait(),
     }
 }
 
@@ -318,6 +337,27 @@ impl YieldCheck for CorePermit {
 }
 
 impl CorePermitState {
+    /// The search is not charged for the wait, unless so many are asleep that it keeps its core.
+    fn without_core(&self, wait: &mut dyn FnMut()) {
+        let began = Instant::now();
+        let mut state = self.scheduler.0.state.lock();
+        if state.asleep >= self.scheduler.0.max_asleep {
+            drop(state);
+            return wait();
+        }
+        state.asleep += 1;
+        state.queue.leave_core(began);
+        self.worker.thread.lock().stop();
+        self.scheduler.dispatch(&mut state);
+        MutexGuard::unlocked(&mut state, wait);
+        let now = Instant::now();
+        state.queue.retake_core(now);
+        state.asleep -= 1;
+        drop(state);
+        self.worker.thread.lock().start();
+        self.slice_began.set(self.slice_began.get() + (now - began));
+    }
+
     fn end_slice(&self) -> Result<()> {
         let now = Instant::now();
         let mut account = self.account.get();
@@ -416,6 +456,22 @@ mod tests {
         let releasing =
             scheduler.run(SearchPriority::default(), move |_| Ok(release.send(7).is_ok()));
         assert_eq!(tokio::join!(biased; stuck, releasing), (Ok(7), Ok(true)));
+    }
+
+    #[tokio::test]
+    async fn a_search_that_waits_for_the_disk_lets_another_have_its_core() {
+        let scheduler = Scheduler::new(1, usize::MAX).unwrap();
+        for _ in 0..2 {
+            let (release, released) = std::sync::mpsc::channel();
+            let reading = scheduler.run(SearchPriority::default(), move |_| {
+                let mut read = None;
+                wait_for_disk(&mut || read = released.recv_timeout(Duration::from_secs(60)).ok());
+                Ok(read)
+            });
+            let releasing =
+                scheduler.run(SearchPriority::default(), move |_| Ok(release.send(7).is_ok()));
+            assert_eq!(tokio::join!(biased; reading, releasing), (Ok(Some(7)), Ok(true)));
+        }
     }
 
     #[tokio::test]

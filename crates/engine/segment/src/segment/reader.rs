@@ -107,7 +107,7 @@ impl<'a> SegmentReader<'a> {
         };
         let DictionaryLayout { len, texts, .. } = terms.dictionary;
         let is_worthwhile = keywords.is_none() || len <= FEW_TERMS.max(self.segment.len() / 4);
-        is_worthwhile.then(|| TermHashTable::of(self.strings(texts), len)).transpose()
+        if is_worthwhile { TermHashTable::of(self.strings(texts), len) } else { Ok(None) }
     }
 
     pub fn lengths(&self, field: FieldId) -> LengthColumn<'_> {

@@ -3,9 +3,10 @@
 //! A search looks up each term in every part, and with many shards that is hundreds of lookups. A
 //! binary search of the sorted terms takes a dozen cache misses. This table takes three, or one if
 //! the part lacks the term. It is on the heap and not in the file, and takes about seven bytes per
-//! term.
+//! term. So the tables of a process have a limit, beyond which segments go without.
 
 use std::hash::BuildHasher;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
@@ -14,6 +15,15 @@ use crate::column::StringArray;
 use crate::error::ReadError;
 use crate::ids::Ordinal;
 
+static LIMIT_BYTES: AtomicUsize = AtomicUsize::new(usize::MAX);
+static USED_BYTES: AtomicUsize = AtomicUsize::new(0);
+
+/// Sets how much memory the hash tables of all segments' terms may take. There is no limit at first.
+/// It affects speed, and never an answer.
+pub fn limit_term_tables(max_bytes: usize) {
+    LIMIT_BYTES.store(max_bytes, Relaxed);
+}
+
 /// The ordinals of some terms, by the hash of their text.
 pub(crate) struct TermHashTable {
     ordinals: HashTable<Ordinal>,
@@ -21,15 +31,20 @@ pub(crate) struct TermHashTable {
 }
 
 impl TermHashTable {
-    /// A table of the first `len` texts, which are distinct.
-    pub fn of(texts: StringArray<'_>, len: u32) -> Result<Self, ReadError> {
-        let mut ordinals = HashTable::with_capacity(len as usize);
-        let hasher = RandomState::default();
+    /// A table of the first `len` texts, which are distinct, if the limit leaves room for it.
+    pub fn of(texts: StringArray<'_>, len: u32) -> Result<Option<Self>, ReadError> {
+        let ordinals = HashTable::with_capacity(len as usize);
+        let size_bytes = ordinals.allocation_size();
+        let mut table = TermHashTable { ordinals, hasher: RandomState::default() };
+        if USED_BYTES.fetch_add(size_bytes, Relaxed) + size_bytes > LIMIT_BYTES.load(Relaxed) {
+            return Ok(None);
+        }
+        let TermHashTable { ordinals, hasher } = &mut table;
         for ordinal in (0..len).map(Ordinal) {
             let hash = texts.with(ordinal.index(), |text| hasher.hash_one(text))?;
             ordinals.insert_unique(hash, ordinal, |_| unreachable!("the table never grows"));
         }
-        Ok(TermHashTable { ordinals, hasher })
+        Ok(Some(table))
     }
 
     #[inline]
@@ -46,5 +61,11 @@ impl TermHashTable {
     #[inline]
     pub fn guess(&self, term: &[u8]) -> Option<Ordinal> {
         self.ordinals.find(self.hasher.hash_one(term), |_| true).copied()
+    }
+}
+
+impl Drop for TermHashTable {
+    fn drop(&mut self) {
+        USED_BYTES.fetch_sub(self.ordinals.allocation_size(), Relaxed);
     }
 }

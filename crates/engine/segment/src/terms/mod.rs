@@ -13,6 +13,7 @@ mod range_postings;
 pub use column_sketch::ColumnSketch;
 pub use dictionary::TermDictionary;
 pub(crate) use hash_table::TermHashTable;
+pub use hash_table::limit_term_tables;
 pub(crate) use impact::Norms;
 pub use impact::{BlockMax, Impact};
 pub use positions::Positions;

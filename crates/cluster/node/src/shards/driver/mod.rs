@@ -204,7 +204,9 @@ impl ReplicaDriver {
                 Some(done) = self.jobs.join_next() => self.finish(done)?,
                 _ = checkpoints.tick() => {
                     self.pass(&mut empty_range);
-                    if !self.node.idle_checkpoints.skips(self.replica.idle_positions()) {
+                    if self.node.idle_checkpoints.skips(self.replica.idle_positions()) {
+                        self.replica.forget_symbol_tables();
+                    } else {
                         self.start_checkpoint();
                         self.start_merge();
                     }
