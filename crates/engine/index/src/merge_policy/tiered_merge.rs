@@ -7,9 +7,11 @@
 //!
 //! The *skew* of a run of adjacent segments is the largest segment's fraction of their total size.
 //! The policy merges the longest run whose skew is low enough, which saves the small segments a
-//! merge of their own. If there is none, and there are too many segments, it merges the run with
-//! the lowest skew.
+//! merge of their own. Of several as long it takes the smallest, so that a backlog is cleared one
+//! tier at a time. If there is none, and there are too many segments, it merges the run with the
+//! lowest skew.
 
+use std::cmp::Reverse;
 use std::ops::Range;
 
 /// The limits that decide when segments are merged.
@@ -68,7 +70,10 @@ pub fn choose_merge(
         sizes.iter().filter(|&&docs| docs <= segment_docs / 2).count() > thresholds.segments;
     let most_skew =
         |docs| if docs > LARGE_DOCS { thresholds.large_skew } else { thresholds.even_skew };
-    let even = runs.clone().filter(|run| skew(run) <= most_skew(total(run))).max_by_key(Range::len);
+    let even = runs
+        .clone()
+        .filter(|run| skew(run) <= most_skew(total(run)))
+        .max_by_key(|run| (run.len(), Reverse(total(run))));
     even.or_else(|| runs.filter(|_| crowded).min_by(|a, b| skew(a).total_cmp(&skew(b))))
 }
 
@@ -112,6 +117,19 @@ mod tests {
     fn a_large_build_is_rewritten_only_a_few_times() {
         let (most, rewrites) = simulate(std::iter::repeat_n(45_000, 733), BUILDING);
         assert!(most <= 30 && rewrites < 2.0, "{most} segments, {rewrites} rewrites");
+    }
+
+    #[test]
+    fn a_backlog_shrinks_to_a_tenth_by_rewriting_each_version_once() {
+        let mut sizes = vec![30_000; 400];
+        let mut rewritten = 0;
+        while sizes.len() > 40 {
+            let run = choose_merge(&sizes, CAP, IDLE, |_| true).unwrap();
+            let merged: u32 = sizes[run.clone()].iter().sum();
+            rewritten += merged;
+            sizes.splice(run, [merged]);
+        }
+        assert!(rewritten <= 400 * 30_000, "{rewritten}");
     }
 
     #[test]
