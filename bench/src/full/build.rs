@@ -9,7 +9,7 @@ use tokio::time::sleep;
 
 use super::stage_result_files::{IndexBuildRecord, StageResultsFolder};
 use crate::options::Options;
-use crate::scenarios::shards_for;
+use crate::scenarios::{shards_for, wait_for_merges};
 use crate::system::{ClusterTopology, IndexOptions, RemoteCluster, SystemUnderTest, Table};
 
 const COPIES: u16 = 3;
@@ -43,7 +43,8 @@ pub async fn run(
     let build_seconds = began.elapsed().as_secs_f64();
     println!("built the index in {build_seconds:.1} s");
 
-    let (merged, index_bytes) = wait_for_merges(hosts, options.hold() / 4).await?;
+    let (merged, index_bytes) =
+        wait_for_merges(async || hosts.read_counters().await, options.hold() / 4).await?;
     let built = IndexBuildRecord {
         nodes,
         shards: shape.shards,
@@ -82,20 +83,4 @@ async fn show_progress(hosts: &RemoteCluster, began: Instant) {
             println!("{:4} s: {millions:.1} M rows", began.elapsed().as_secs());
         }
     }
-}
-
-/// When the index was last being merged before it stayed the same for `quiet`, and its size.
-async fn wait_for_merges(hosts: &RemoteCluster, quiet: Duration) -> Result<(Instant, f64)> {
-    let mut changed = Instant::now();
-    let mut index_bytes = 0.0;
-    while changed.elapsed() < quiet {
-        let counters = hosts.read_counters().await?;
-        let now = counters.index_bytes;
-        // A large merge changes nothing until it ends. Manifests change by a few bytes all the time.
-        if counters.busy_merge_slots > 0.0 || (now - index_bytes).abs() > now / 1e5 {
-            (changed, index_bytes) = (Instant::now(), now);
-        }
-        sleep(quiet / 8).await;
-    }
-    Ok((changed, index_bytes))
 }

@@ -22,7 +22,7 @@ use crate::check::{self, CheckedAnswerKind, SampledAnswers};
 use crate::core_assignment::{self, CoreAssignment};
 use crate::options::Options;
 use crate::report::BenchmarkReport;
-use crate::scenarios::{WRITES_PER_SECOND, shards_for, wait_until_idle};
+use crate::scenarios::{WRITES_PER_SECOND, shards_for, wait_for_merges};
 use crate::system::{ClusterTopology, PinnedSnapshot, Snapdex, SystemUnderTest, Table};
 use crate::traffic::{ArrivalRates, LatencyGoal, Traffic};
 use crate::usage;
@@ -62,11 +62,11 @@ pub fn run(options: &Options, seed: u64, report: &mut BenchmarkReport) -> Result
         let began = Instant::now();
         system.index_generated(&Table::listings(&catalogue)).await?;
         report.add(json!({"build_seconds": began.elapsed().as_secs_f64()}));
-        wait_until_idle(&*system, hold).await?;
+        println!("built the index, and waiting for its merges");
+        let (_, index_bytes) = wait_for_merges(async || system.counters().await, hold / 4).await?;
 
         let traffic = Traffic::start(system.clone(), catalogue.clone(), seed, hold).await?;
         let run = MemoryRun { system: &system, traffic, cores: node_cores, hold };
-        let index_bytes = system.counters().await?.index_bytes;
         report.add(json!({"index_mib": index_bytes / MIB, "peak_mib_in_build": run.peak_mib()?}));
         let reference = run.take_reference(&catalogue, seed).await?;
         report.add(match options.node_memory {

@@ -9,7 +9,7 @@ mod slice;
 mod wide;
 mod writes;
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use async_trait::async_trait;
@@ -193,6 +193,25 @@ pub async fn wait_until_idle(system: &dyn SystemUnderTest, hold: Duration) -> Re
         }
     }
     Ok(())
+}
+
+/// When the index was last being merged before it stayed the same for `quiet`, and its size.
+pub async fn wait_for_merges(
+    read_counters: impl AsyncFn() -> Result<NodeCounters>,
+    quiet: Duration,
+) -> Result<(Instant, f64)> {
+    let mut changed = Instant::now();
+    let mut index_bytes = 0.0;
+    while changed.elapsed() < quiet {
+        let counters = read_counters().await?;
+        let now = counters.index_bytes;
+        // A large merge changes nothing until it ends. Manifests change by a few bytes all the time.
+        if counters.busy_merge_slots > 0.0 || (now - index_bytes).abs() > now / 1e5 {
+            (changed, index_bytes) = (Instant::now(), now);
+        }
+        tokio::time::sleep(quiet / 8).await;
+    }
+    Ok((changed, index_bytes))
 }
 
 /// Requests a second over a hold. A rate that was not held counts for nothing.
