@@ -50,6 +50,7 @@ in the history, at the commit that its page names. Many things have since been r
 - [Matching, and hits by bounds](matching-and-hits.md)
 - [One top-k for every sort](sorting.md)
 - [An index that is larger than memory](larger-than-memory.md)
+- [One memory budget, merges that fit the disk, and idle indexes](one-memory-budget.md)
 - [Verifying every read of a segment](verified-reads.md)
 - [Matching on bitmaps, and block-max MaxScore](bitmaps-and-max-score.md)
 - [Counting matches without finding them](counting-matches.md)
