@@ -43,6 +43,7 @@ Most of the rest were OpenSearch's, and took longer to tell apart:
   difference in `range` without bounds, and "fixed" ours, which the next run showed to be wrong. A `post_filter` avoids the shortcut,
   but then a sorted `match_all` gave too low a total with `"relation": "eq"` until `track_total_hits` was set.
 - Even with one shard, `terms` with `min_doc_count` loses buckets. `shard_min_doc_count` did not help, and `shard_size` did.
+- Its filter rewrite caused a new kind of wrong bucket every 30,000 requests or so. We excused two kinds, and then turned it off.
 - It ran out of a 2 GB heap on histograms that Snapdex refuses for their buckets, so those are not sent.
 
 Excusing a whole request whenever a known difference could apply would have left little to compare. So a difference is undone

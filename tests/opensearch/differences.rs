@@ -26,7 +26,7 @@ pub enum Difference {
     EpochWithTimeZone,
     EmptyBuckets,
     RoundedScores,
-    Positions,
+    SmallNumbersAsDates,
     ResponseMembers,
     FewerRefusals,
 }
@@ -42,7 +42,7 @@ impl Difference {
         Self::EpochWithTimeZone,
         Self::EmptyBuckets,
         Self::RoundedScores,
-        Self::Positions,
+        Self::SmallNumbersAsDates,
         Self::ResponseMembers,
         Self::FewerRefusals,
     ];
@@ -58,7 +58,8 @@ const ITS_OWN_REFUSALS: &[&str] = &[
     "[terms] unknown field [format]",
     "exceeds the maximum print width",
     "array_index_out_of_bounds_exception",
-    "null_pointer_exception",
+    // It counts the buckets inside terms that it then leaves out.
+    "too_many_buckets_exception",
     // The `missing` of a sort by a boolean or a date must be a number.
     "For input string",
 ];
@@ -86,8 +87,14 @@ pub fn for_opensearch(body: &Value, allowed: &mut BTreeSet<Difference>) -> Value
             // Or its shard could send only terms that are then left out.
             options["terms"]["shard_size"] = 2000.into();
         }
-        if options.get("time_zone").is_some() && write_epoch_bounds_as_dates(options) {
+        if options.get("time_zone").is_some() && write_epoch_bounds_as_dates(options, i64::MAX) {
             allowed.insert(Difference::EpochWithTimeZone);
+        }
+        if options["field"] == "listed"
+            && options["format"].as_str().is_some_and(|it| !it.starts_with("epoch"))
+            && write_epoch_bounds_as_dates(options, 9999)
+        {
+            allowed.insert(Difference::SmallNumbersAsDates);
         }
         if options.get_mut("listed").is_some_and(write_negative_epochs_as_dates) {
             allowed.insert(Difference::Dates);
@@ -99,7 +106,8 @@ pub fn for_opensearch(body: &Value, allowed: &mut BTreeSet<Difference>) -> Value
     body
 }
 
-fn write_epoch_bounds_as_dates(options: &mut Value) -> bool {
+/// Rewrites those that are at most `max_millis` from 1970.
+fn write_epoch_bounds_as_dates(options: &mut Value, max_millis: i64) -> bool {
     let is_in_seconds = options["format"].as_str().is_some_and(|it| it.starts_with("epoch_second"));
     let mut has_any = false;
     each_object(options, &mut |bounds| {
@@ -108,7 +116,7 @@ fn write_epoch_bounds_as_dates(options: &mut Value) -> bool {
             let rest = if matches!(name, "gt" | "lte") { 999 } else { 0 };
             let millis =
                 bounds[name].as_i64().map(|it| if is_in_seconds { it * 1000 + rest } else { it });
-            if let Some(millis) = millis {
+            if let Some(millis) = millis.filter(|it| it.abs() <= max_millis) {
                 bounds[name] = iso_8601(millis * 1000).into();
                 has_any = true;
             }
@@ -284,20 +292,12 @@ pub fn of_aggregation(pair: &AggregationPair, results: [&Value; 2]) -> Option<Di
     if histograms.any(has_decimal_interval) {
         return Some(Difference::Numbers);
     }
-    let is_of_integers = pair.options["field"] == "views" || pair.options["field"] == "stock";
-    let mut bounds = items(&pair.options["ranges"]).iter().flat_map(|it| [&it["from"], &it["to"]]);
-    if is_of_integers && bounds.any(|it| it.as_f64().is_some_and(|it| it.fract() != 0.0)) {
-        return Some(Difference::Numbers);
-    }
     if without_seconds_in_offsets(&pair.options["after"].to_string()).is_some() {
         return Some(Difference::Dates);
     }
-    let first_key = pair.heads[1]["buckets"][0]["key"]["y"].as_i64();
-    let is_descending = pair.options["sources"][0]["y"]["date_histogram"]["order"] == "desc";
-    if is_descending
-        && pair.options["after"]["y"].as_i64().is_some_and(|after| first_key > Some(after))
-    {
-        return Some(Difference::Positions);
+    let has_options = ["offset", "extended_bounds"].iter().all(|it| pair.options.get(it).is_some());
+    if pair.has_no_rows && pair.kind == "date_histogram" && has_options {
+        return Some(Difference::EmptyBuckets);
     }
     let has_negative_date = pair.heads[0].to_string().contains(r#"_as_string":"-"#);
     if pair.options["field"] == "listed" && has_negative_date {

@@ -44,6 +44,9 @@ struct Tally {
 #[test]
 fn random_searches_are_answered_as_opensearch_answers_them() -> Result<()> {
     let opensearch = OpenSearch::start()?;
+    // This shortcut through the index loses rows and ignores options, as the manual says.
+    let settings = r#"{"persistent": {"search.max_aggregation_rewrite_filters": 0}}"#;
+    opensearch.http().request("PUT", "/_cluster/settings", settings)?.ok()?;
     let cluster = Cluster::options().postgres().start()?;
     let requests =
         std::env::var("SNAPDEX_REQUESTS").map_or(Ok(REQUESTS_PER_SEED), |it| it.parse())?;
