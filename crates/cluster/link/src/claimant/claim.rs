@@ -88,6 +88,10 @@ impl Claimant {
         let held = nodes.map.get().id();
         let (terms, map) = nodes.call_map(&claimant).await?;
         nodes.map.offer_confirmed(&map, held, &nodes.network);
+        // An only voter that the others outnumber has no say in what this server lacks.
+        if nodes.map.get().conflicts_with(&map) {
+            return Err(Standing::Claiming);
+        }
         if let Some(floor) = terms.floor
             && !until_known(|| server.contains(floor)).await
         {

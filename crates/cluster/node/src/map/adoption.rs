@@ -43,8 +43,7 @@ impl MapGroupMember {
         if candidates.iter().any(|(_, it)| it.standing == Standing::Holds(map.record.epoch)) {
             return Ok(Ok(map.record.epoch));
         }
-        let is_witness =
-            map.record.holder_in(self.cluster_id()).is_some_and(|it| it.seats == seats);
+        let is_witness = map.record.holder_in(self.cluster).is_some_and(|it| it.seats == seats);
         let adoption = Adoption { seats, accepts_loss: adopt.accepts_loss, is_in_force: false };
         let ((), enrolled) = self.edit(|map| map.record.adoption = Some(adoption.clone())).await?;
 
@@ -72,7 +71,7 @@ impl MapGroupMember {
         map: &ClusterMap,
     ) -> Result<(Vec<Candidate>, Vec<Seat>)> {
         let cluster = self.network.cluster();
-        let holder = map.record.holder_in(self.cluster_id());
+        let holder = map.record.holder_in(self.cluster);
         let seat_of = |member| {
             let known = holder.into_iter().flat_map(|it| &it.seats).find(|it| it.member == member);
             let is_told = holder.is_none() && cluster.stores.contains(&member);
@@ -102,8 +101,7 @@ impl MapGroupMember {
             return Err(advice(standing, address));
         }
         // Its own nodes would lose it as soon as it took this cluster's id.
-        let is_stranger =
-            its_id.zip(self.cluster_id()).is_some_and(|(its, ours)| !its.continues(ours));
+        let is_stranger = its_id.zip(self.cluster).is_some_and(|(its, ours)| !its.continues(ours));
         if is_stranger && !accepts_loss && map.record.holder.is_some() {
             return Err(advice(Standing::LacksFloor, address));
         }
@@ -128,7 +126,7 @@ impl MapGroupMember {
 
     /// A server may have itself adopted only in the holder's place. A copy elsewhere must not.
     async fn check_is_at_holders_address(&self, process: &Process, map: &ClusterMap) -> Result<()> {
-        let refused = match map.record.holder_in(self.cluster_id()) {
+        let refused = match map.record.holder_in(self.cluster) {
             None => self.refusal_of_first_holder(process).await,
             Some(holder) => match holder.seats.iter().find(|seat| seat.member == process.member) {
                 Some(seat) => (!self.reaches(seat, process).await).then_some(Standing::Unreached),
@@ -145,7 +143,7 @@ impl MapGroupMember {
         candidates: &[Candidate],
     ) -> Result<Result<Epoch>, NotLeader> {
         let cluster = self.network.cluster();
-        let id = self.cluster_id().ok_or_else(NotLeader::default)?;
+        let id = self.cluster.ok_or_else(NotLeader::default)?;
         let in_force = Some(Adoption { is_in_force: true, ..adoption.clone() });
         let ((), before) = self.edit(|map| map.record.adoption = in_force).await?;
         for (address, Testimony { process, .. }) in candidates {

@@ -7,13 +7,13 @@
 use std::sync::Arc;
 
 use futures::future::join_all;
+use snapdex_protocol::Member;
 use snapdex_protocol::map::ClusterMap;
 use snapdex_protocol::record::{
     AskTerms, ChangeEnrolment, ClaimEpoch, DatabaseRecord, EnrolledServer, Epoch, Process,
     RaiseFloors, Seat, Standing, Terms, Testimony, testimony_at,
 };
 use snapdex_protocol::to_node::NotLeader;
-use snapdex_protocol::{ClusterId, Member};
 use snapdex_schema::{ErrorKind, Result};
 
 use super::MapGroupMember;
@@ -23,17 +23,13 @@ use super::witnesses::reach;
 const MAX_STANDBYS: usize = 64;
 
 impl MapGroupMember {
-    pub(super) fn cluster_id(&self) -> Option<ClusterId> {
-        self.network.cluster().identity.id()
-    }
-
     /// The terms on which a process can have the next epoch, or else why it cannot.
     pub async fn terms(
         &self,
         AskTerms { process, folder }: &AskTerms,
     ) -> Result<Result<(Terms, Arc<ClusterMap>), Standing>, NotLeader> {
         let map = self.confirm().await?;
-        let Some(terms) = map.record.terms(self.cluster_id(), &process.member, *folder) else {
+        let Some(terms) = map.record.terms(self.cluster, &process.member, *folder) else {
             return Ok(Err(Standing::NotEnrolled));
         };
         let refusal = match terms.seats.iter().find(|seat| seat.member == process.member) {
@@ -76,7 +72,7 @@ impl MapGroupMember {
         };
         let AskTerms { process: Process { member, .. }, folder } = claimant;
         let holder = EnrolledServer { seats, folder, floor: Some(floor) };
-        let cluster = self.cluster_id();
+        let cluster = self.cluster;
         let granting = self.edit(|ClusterMap { record, .. }| {
             let is_granted = holder.has(&member)
                 && record.terms(cluster, &member, folder).as_ref() == Some(&terms);
@@ -147,7 +143,7 @@ impl MapGroupMember {
                 self.edit(drop).await?
             }
             ChangeEnrolment::Move(process, peers) => {
-                let Some(holder) = before.record.holder_in(self.cluster_id()) else {
+                let Some(holder) = before.record.holder_in(self.cluster) else {
                     return Ok(Ok(before));
                 };
                 let seats = match self.seats_after_move(&holder.seats, &process, &peers).await {
@@ -182,7 +178,7 @@ impl MapGroupMember {
         }
         let is_occupied = async |seat: &Seat| {
             let is_ours =
-                |it: Testimony| it.cluster == self.cluster_id() && it.process.member == seat.member;
+                |it: Testimony| it.cluster == self.cluster && it.process.member == seat.member;
             reach(&self.network, seat).await.is_some_and(|(_, it)| is_ours(it))
         };
         let answers = join_all(seats.iter().map(is_occupied)).await;

@@ -38,7 +38,7 @@ use snapdex_protocol::map::{ClusterMap, ReplicaGroup};
 use snapdex_protocol::record::RaiseFloors;
 use snapdex_protocol::status::GroupReport;
 use snapdex_protocol::to_node::{MapAuthority, MapOffer, NotLeader, WatchMap};
-use snapdex_protocol::{CachedMap, MemberId, Network};
+use snapdex_protocol::{CachedMap, ClusterId, MemberId, Network};
 use tokio::sync::{Mutex, watch};
 use tokio::task::block_in_place;
 use tokio::time::{sleep, timeout};
@@ -81,6 +81,8 @@ pub struct MapVoter {
 
 /// A member of the map's group.
 pub struct MapGroupMember {
+    /// The cluster's id when this member began.
+    cluster: Option<ClusterId>,
     group: Group,
     network: Network,
     copy: CachedMap,
@@ -161,6 +163,9 @@ impl MapVoter {
     pub async fn follow(&self) -> Result<()> {
         let maps = &self.discovery.saved;
         let is_mine = |map: &ClusterMap| map.member_nodes(ReplicaGroup::Map).contains(&self.me);
+        let identity = &self.discovery.network.cluster().identity;
+        identity.changed_from(None).await;
+        let mut cluster = identity.id();
         self.check_map_if_alone(|group| group == ReplicaGroup::Map).await;
         let (mut map, _) = maps.wait_for(|map, is_confirmed| is_confirmed || is_mine(map)).await;
         loop {
@@ -170,17 +175,21 @@ impl MapVoter {
                 self.consensus.remove(group_id(old));
             }
             if is_mine(&map) {
-                self.keep(&map).await?;
+                self.keep(&map, cluster).await?;
             }
             self.consensus.remove(group_id(map.group_nonce));
             MapApplier::delete(&self.dir)?;
+            // The witnesses of the cluster that this node is in now have not been asked.
+            if std::mem::replace(&mut cluster, identity.id()) != cluster {
+                self.check_map_if_alone(|group| group == ReplicaGroup::Map).await;
+            }
             (map, _) = maps.wait_for(|map, _| is_mine(map)).await;
         }
     }
 
     /// Runs a member of the group, until the map removes this node, or its replica turns out to be
-    /// of an abandoned history.
-    async fn keep(&self, map: &ClusterMap) -> Result<()> {
+    /// of an abandoned history, or the node leaves `cluster`.
+    async fn keep(&self, map: &ClusterMap, cluster: Option<ClusterId>) -> Result<()> {
         let applier =
             MapApplier::open(&self.dir, map.group_nonce, &self.disk, self.discovery.map.clone())?;
         let applied = applier.subscribe();
@@ -204,6 +213,7 @@ impl MapVoter {
             joined => joined?,
         };
         let member = Arc::new(MapGroupMember {
+            cluster,
             group: group.clone(),
             network: self.discovery.network.clone(),
             copy: self.discovery.map.clone(),
@@ -243,6 +253,7 @@ impl MapVoter {
         let outcome = tokio::select! {
             biased;
             _ = abandoned => Ok(()),
+            () = self.discovery.network.cluster().identity.changed_from(cluster) => Ok(()),
             () = self.wait_to_give_up_log(&group) => {
                 tracing::warn!("this node's log of the map is of another history, so it starts anew");
                 Ok(())
@@ -396,7 +407,9 @@ impl MapGroupMember {
     /// disk does once it has heard of the live map, or by that of a refounded group.
     fn expect_live(&self, map: &ClusterMap) -> Result<(), NotLeader> {
         let held = self.copy.get();
-        let is_live = !held.conflicts_with(map) && held.group_nonce == map.group_nonce;
+        let is_live = !held.conflicts_with(map)
+            && held.group_nonce == map.group_nonce
+            && self.network.cluster().identity.id() == self.cluster;
         if is_live { Ok(()) } else { Err(NotLeader::default()) }
     }
 

@@ -99,6 +99,10 @@ impl MapVoter {
 
     async fn agrees_with_witnesses(&self) -> bool {
         let copy = &self.discovery.map;
+        // Without an id, every witness would pass for a stranger that knows nothing.
+        let identity = &self.discovery.network.cluster().identity;
+        identity.changed_from(None).await;
+        let id = identity.id();
         let Some(shown) = self.take_latest_copy(&[]).await else { return false };
         let own = copy.get();
         let mut rivals = Vec::new();
@@ -114,7 +118,7 @@ impl MapVoter {
             }
         }
         self.witnesses.note_awaited(rivals.clone());
-        rivals.is_empty() || self.witnesses.is_vouched()
+        identity.id() == id && (rivals.is_empty() || self.witnesses.is_vouched())
     }
 
     /// Takes a store's map whenever this node's own has long been outvoted. It never returns.

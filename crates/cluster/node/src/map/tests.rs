@@ -28,6 +28,7 @@ async fn only_voter(consensus: &Consensus, network: Network, me: MemberId) -> Ma
     let (applier, applied) = watch::channel(AppliedMap { index: 0, map: Arc::default() });
     tokio::spawn(apply(events, applier));
     let member = MapGroupMember {
+        cluster: None,
         group,
         network,
         copy: CachedMap::default(),
