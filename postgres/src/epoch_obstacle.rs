@@ -55,7 +55,10 @@ impl EpochObstacle {
             LacksFloor => Standing::LacksFloor,
             Detached => Standing::Detached,
         };
-        let advice = standing.advice(&settings::address()).expect("each of these has a remedy");
+        let mut advice = standing.advice(&settings::address()).expect("each of these has a remedy");
+        if self == LacksFloor {
+            advice += ", or with a superuser's snapdex.rebuild_index";
+        }
         ErrorKind::Unavailable.because(match self {
             Detached => advice,
             _ => format!(

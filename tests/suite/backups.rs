@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use snapdex_tests::{Cluster, Process, binary, sql_password, wait_for};
 
 use crate::command_line::printed;
-use crate::sample_table::{self, expect_prices, expect_stale, reprice};
+use crate::sample_table::{self, expect_prices, reprice};
 use crate::store_histories::expect_reported_loss;
 
 const PAGE: &str = include_str!("../../docs/failures.md");
@@ -56,7 +56,9 @@ fn postgres_is_backed_up_and_restored_as_documented() -> Result<()> {
     steps.next("Give it a copy of the backup")?.run(&cluster, server)?;
     steps.next("Start the server.")?;
     cluster.restart(&server.name)?;
-    expect_stale(&cluster, &["shop"])?;
+    let refusal = format!("{:?}", cluster.sql()?.search("shop", "{}").expect_err("it is stale"));
+    assert!(refusal.contains("is stale"), "{refusal}");
+    assert_eq!(cluster.http(0).get("/shop/_count?timeout=1s")?.status, 503);
     reprice(&cluster, 1)?;
     let rebuild = steps.next("Rebuild each index.")?;
     wait_for("a rebuild", || rebuild.run(&cluster, server))?;

@@ -8,6 +8,7 @@ use anyhow::{Result, ensure};
 use serde_json::json;
 use snapdex_tests::{Cluster, Sql, wait_for};
 
+use crate::command_line::printed;
 use crate::sample_table::{self, ROWS, total};
 use crate::store_histories::accept_reported_loss;
 
@@ -53,7 +54,11 @@ fn restored_database_uses_its_nodes(cluster: &Cluster) -> Result<()> {
     }
     wait_for("a rebuild", || cluster.sql()?.run("SELECT snapdex.rebuild_index('shop')"))?;
     while_down(cluster, &["store-1"], || put_back(cluster, "store-1", "backup"))?;
-    if !cluster.is_postgres() {
+    if cluster.is_postgres() {
+        let address = format!("127.0.0.1:{}", cluster.process("store-1")?.peer_port()?);
+        let adopt = || printed(cluster.command(&["adopt", &address, "--accept-loss"])?);
+        wait_for("an adoption", adopt)?;
+    } else {
         accept_reported_loss(cluster)?;
     }
     expect_usable(cluster)

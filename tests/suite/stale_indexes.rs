@@ -219,7 +219,7 @@ fn repeat_keys(cluster: &Cluster) -> Result<Sql> {
     sql.run("CREATE COLLATION words (provider = icu, locale = 'en')")?;
     sql.run("CREATE TABLE shop (id text COLLATE words PRIMARY KEY, title text, price bigint)")?;
     sql.run("INSERT INTO shop SELECT unnest('{aa, aal, b, c, d, e, f, g, h}'::text[]), 'old', 1")?;
-    let body = json!({"mappings": {"properties": sample_table::fields()}});
+    let body = json!({"mappings": {"collation": "C", "properties": sample_table::fields()}});
     sql.run(&format!("SELECT snapdex.create_index('shop', '{body}')"))?;
     // In Danish "aa" comes after "z", so a new session looks for these keys in the wrong place.
     sql.run("UPDATE pg_collation SET colliculocale = 'da' WHERE collname = 'words'")?;

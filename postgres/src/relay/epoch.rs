@@ -1,6 +1,6 @@
 //! Getting the cluster's epoch, and noticing its loss.
 //!
-//! A feed that has had an index is served only with the epoch. Until the map grants that, the relay
+//! A feed that has a live index is served only with the epoch. Until the map grants that, the relay
 //! begins no incarnation, so no indexed table can be written, and backends learn why from shared
 //! memory. An incarnation has one epoch or none, so the relay starts again whenever that changes.
 //!
@@ -23,7 +23,7 @@ use tokio::sync::oneshot;
 
 use super::feed_log::DurableFeedLog;
 use super::recovery_check::RecoveryCheck;
-use super::wal_state::ClusterOwnership;
+use super::wal_state::{ClusterOwnership, WalReplayState};
 use crate::epoch_obstacle::EpochObstacle;
 use crate::folder::{Attachment, Folder};
 use crate::pg::shared_memory::RelaySharedCounters;
@@ -107,7 +107,10 @@ impl EpochKeeper {
                 Ok(epoch) => break Some(epoch),
                 Err(obstacle) => obstacle,
             };
-            if log.wal_state.ownership != ClusterOwnership::Adopted {
+            // Backends give up when they see an obstacle, unless they can connect.
+            let can_serve = can_serve_despite(obstacle, &log.wal_state);
+            self.shared.set_obstacle((!can_serve).then_some(obstacle));
+            if can_serve {
                 if obstacle != EpochObstacle::Claiming || began.elapsed() >= OPTIONAL_GRANT_TIMEOUT
                 {
                     break None;
@@ -123,6 +126,10 @@ impl EpochKeeper {
             }
             std::thread::sleep(POLL_INTERVAL);
         };
+        self.shared.set_obstacle(None);
+        if self.role() == Role::Detached {
+            pgrx::warning!("{}", EpochObstacle::Detached.error().reason);
+        }
         log.begin_incarnation(epoch)?;
         let incarnation = log.wal_state.incarnation_start.incarnation;
         self.server.last_incarnation.store(incarnation.number(), SeqCst);
@@ -140,14 +147,19 @@ impl EpochKeeper {
     /// Serves the claimant, and ends the relay if `served` is no longer the server's epoch.
     pub fn maintain(&mut self, log: &mut DurableFeedLog, served: Option<Epoch>) {
         match self.step(log) {
-            Ok(held) if held.ok() == served => {}
+            Ok(Ok(held)) if Some(held) == served => {}
+            Ok(Err(obstacle))
+                if served.is_none() && can_serve_despite(obstacle, &log.wal_state) =>
+            {
+                self.shared.set_obstacle(Some(obstacle))
+            }
             Ok(Ok(_)) => pgrx::error!("the Snapdex relay starts again, under a new epoch"),
-            Ok(Err(_)) => pgrx::error!("the Snapdex relay starts again, having lost its epoch"),
+            Ok(Err(_)) => pgrx::error!("the Snapdex relay starts again, having no epoch"),
             Err(error) => pgrx::error!("the Snapdex relay cannot go on: {error}"),
         }
     }
 
-    /// Does what the claimant and the backends have asked, and publishes the server's standing.
+    /// Does what the claimant and the backends have asked, and returns the server's standing.
     fn step(&mut self, log: &mut DurableFeedLog) -> io::Result<Result<Epoch, EpochObstacle>> {
         while let Ok(request) = self.requests.try_recv() {
             self.serve(request, log)?;
@@ -167,13 +179,6 @@ impl EpochKeeper {
         }
         self.shared.last_nonce.store(log.floor.lock().map_or(0, |floor| floor.nonce), SeqCst);
         self.shared.set_epoch(outcome.ok());
-        if self.shared.obstacle() != outcome.err() {
-            self.shared.set_obstacle(outcome.err());
-            // The claimant and the listener log the others.
-            if outcome == Err(EpochObstacle::Detached) {
-                pgrx::warning!("{}", EpochObstacle::Detached.error().reason);
-            }
-        }
         let asked = self.shared.takeovers_asked.load(SeqCst);
         if std::mem::replace(&mut self.takeovers_begun, asked) < asked && outcome.is_err() {
             self.take_over(asked);
@@ -230,6 +235,14 @@ impl EpochKeeper {
             }
         });
     }
+}
+
+/// Whether tables can be written without the epoch. Stale indexes need no node, so a restarted server
+/// that has no others goes on until the map refuses it. A promoted standby must first depose its
+/// primary.
+fn can_serve_despite(obstacle: EpochObstacle, feed: &WalReplayState) -> bool {
+    feed.ownership != ClusterOwnership::Adopted
+        || (obstacle == EpochObstacle::Claiming && feed.has_begun() && feed.capturing.is_empty())
 }
 
 /// Ends the feed. The relay exits when it reads this, and in the next one every index is stale.
