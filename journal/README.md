@@ -96,3 +96,4 @@ in the history, at the commit that its page names. Many things have since been r
 - [The peers, and being fair to them](peers.md)
 - [Exact histograms, boolean scores, and the comparison with OpenSearch](comparing-with-opensearch.md)
 - [Names that a newcomer can guess](names.md)
+- [Analysers that give OpenSearch's terms](analysis.md)

@@ -10,6 +10,7 @@
 //! To cover a new feature, have `snapdex_tests::random` generate it. To compare something else,
 //! such as `_analyze`, add a module that starts its own [`OpenSearch`].
 
+mod analysis;
 mod compare;
 mod differences;
 mod manual;

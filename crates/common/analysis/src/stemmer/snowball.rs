@@ -16,7 +16,7 @@ pub fn filter(name: &str, given: &str) -> Result<Filter> {
         "basque" => snowball::basque,
         "catalan" => snowball::catalan,
         "danish" => snowball::danish,
-        "dutch" => snowball::dutch,
+        "dutch" => dutch,
         "english" => snowball::english_porter_2,
         "estonian" => snowball::estonian_freienthal,
         "finnish" => snowball::finnish,
@@ -48,3 +48,22 @@ pub fn filter(name: &str, given: &str) -> Result<Filter> {
 
 /// Lucene refuses a longer term.
 const MAX_STEMMED_BYTES: usize = 32_766;
+
+/// The algorithm keeps three letters of a word, but in Rust it counts bytes. So an ASCII letter of
+/// the same class stands in for a longer one among the first two.
+fn dutch(word: &str) -> Cow<'_, str> {
+    let head: Vec<char> = word.chars().take(2).collect();
+    if head.iter().all(char::is_ascii) {
+        return snowball::dutch(word);
+    }
+    // The algorithm itself takes the accents off these.
+    let stand_in = |c: char| match c {
+        'è' => Some('o'),
+        _ => (!c.is_ascii() && !"äëïöüáéíóú".contains(c)).then_some('Q'),
+    };
+    let masked = head.iter().map(|&c| stand_in(c).unwrap_or(c)).chain(word.chars().skip(2));
+    let masked: String = masked.collect();
+    let original =
+        |(place, c)| head.get(place).copied().filter(|&it| stand_in(it).is_some()).unwrap_or(c);
+    snowball::dutch(&masked).chars().enumerate().map(original).collect()
+}

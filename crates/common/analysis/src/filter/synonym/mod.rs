@@ -160,6 +160,6 @@ impl TokenFilter for Synonyms {
     }
 
     fn in_rules(&self) -> InRules {
-        InRules::Skipped
+        if self.is_graph { InRules::Same } else { InRules::Skipped }
     }
 }
