@@ -193,9 +193,10 @@ fn is_refused_by_both(ours: &Value, theirs: &Value) -> bool {
 }
 
 fn has_same_tokens(ours: &Value, theirs: &Value) -> bool {
-    // The manual has both: OpenSearch fails on offsets that go backwards, and we bound growth.
+    // The manual has these: OpenSearch fails on offsets that go backwards, and we bound costs.
     let mentions = |response: &Value, reason| response["error"].to_string().contains(reason);
-    ours == theirs || mentions(theirs, "startOffset must be") || mentions(ours, "times as long")
+    let is_too_costly = mentions(ours, "times as long") || mentions(ours, "pattern of its own");
+    ours == theirs || mentions(theirs, "startOffset must be") || is_too_costly
 }
 
 /// Hits that nearly tie can swap places, so they are compared by id.

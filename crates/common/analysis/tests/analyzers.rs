@@ -1,6 +1,8 @@
 //! What analysers make of texts, and what they refuse. `tests/opensearch` compares many more with a
 //! real OpenSearch.
 
+use proptest::prelude::*;
+use proptest::sample::select;
 use serde_json::{Value, json};
 use snapdex_analysis::{Analysis, Analyzer, TokenCounts, graph};
 
@@ -127,4 +129,64 @@ fn settings_are_stored_as_they_were_given() {
     let read: Analysis = serde_json::from_value(json!(analysis)).unwrap();
     assert_eq!(read, analysis);
     assert_eq!(placed(read.analyzer("default").unwrap(), &["boots"]), "boot@0");
+}
+
+/// Each would take hours if its time were quadratic.
+#[test]
+fn long_runs_of_broken_markup_are_stripped() {
+    let analyzer = custom(json!({"tokenizer": "letter", "char_filter": "html_strip"}));
+    for piece in ["<?&", r#"<a " x=""#] {
+        let text = format!("{}<><p>end", piece.repeat(300_000));
+        assert!(placed(&analyzer, &[&text]).rsplit(' ').next().unwrap().starts_with("end@"));
+    }
+}
+
+fn any_filter() -> impl Strategy<Value = Value> {
+    let named = "lowercase uppercase asciifolding cjk_width german_normalization apostrophe reverse \
+        trim elision stop unique keyword_repeat ngram edge_ngram shingle cjk_bigram word_delimiter \
+        word_delimiter_graph flatten_graph flatten_graph flatten_graph";
+    let stemmers = "arabic armenian basque catalan danish dutch english estonian finnish french \
+        german hungarian irish italian lithuanian norwegian portuguese romanian russian spanish \
+        swedish turkish porter2 minimal_english minimal_french light_french light_german \
+        light_italian light_portuguese light_spanish";
+    let rules = ["a, b c", "a b => e, d a e", "c a, b"];
+    let defined = vec![
+        json!({"type": "synonym", "synonyms": rules, "lenient": true}),
+        json!({"type": "synonym_graph", "synonyms": rules, "lenient": true}),
+        json!({"type": "word_delimiter", "catenate_all": true, "catenate_words": true}),
+        json!({"type": "word_delimiter_graph", "catenate_numbers": true, "preserve_original": true}),
+        json!({"type": "length", "min": 2}),
+        json!({"type": "truncate", "length": 1}),
+        json!({"type": "pattern_replace", "pattern": "a*", "replacement": ""}),
+    ];
+    prop_oneof![
+        3 => select(Vec::from_iter(named.split(' '))).prop_map(Value::from),
+        1 => select(Vec::from_iter(stemmers.split(' ')))
+            .prop_map(|language| json!({"type": "stemmer", "language": language})),
+        3 => select(defined),
+    ]
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 3000, ..ProptestConfig::default() })]
+
+    /// A panic would stop a shard at a row that has already committed.
+    #[test]
+    fn no_analyser_fails_on_any_text(
+        tokenizer in select(vec!["standard", "whitespace", "keyword", "ngram"]),
+        filters in proptest::collection::vec(any_filter(), 0..6),
+        text in "([abc] |the |[a-eA1'è<>&;-]{1,5}|[\\p{Greek}\\p{Han}\\p{Cyrillic}👍]|\\PC| ){0,16}",
+    ) {
+        let parts = json!({"char_filter": "html_strip", "tokenizer": tokenizer, "filter": filters});
+        let Ok(analyzer) = Analysis::default().custom(&parts) else { return Ok(()) };
+        let mut positions = Vec::new();
+        let counts = analyzer.each_term([text.as_str(); 2], 0, |_, at| positions.push(at));
+        prop_assert!(positions.is_sorted());
+        positions.dedup();
+        prop_assert_eq!(counts.length as usize, positions.len());
+        prop_assert!(analyzer.stacks() || counts.all == counts.length);
+        if let Ok(tokens) = analyzer.tokens(&[&text], 1000) {
+            let _ = graph::steps(&tokens, 1000);
+        }
+    }
 }

@@ -7,9 +7,10 @@ use snapdex_schema::analysis::{Analysis, Analyzer};
 use snapdex_schema::{FieldType, Mapping, Result};
 
 use crate::json::read_object;
-use crate::limits::MAX_ANALYZED_TOKENS;
+use crate::limits::{MAX_ANALYZED_TOKENS, MAX_PATTERN_INPUT_BYTES};
 use crate::options::{JsonOptions, list, text};
 
+const PARTS: [&str; 3] = ["tokenizer", "filter", "char_filter"];
 const MEMBERS: &str = "text analyzer normalizer field tokenizer filter char_filter explain";
 
 /// The response to a body. With a mapping, it can name that index's fields and analysers.
@@ -21,7 +22,15 @@ pub fn analyze(body: &str, mapping: Option<&Mapping>) -> Result<Value> {
     let texts = texts.collect::<Result<Vec<_>>>()?;
     let analysis = mapping.map(|mapping| mapping.analysis.clone()).unwrap_or_default();
 
-    let tokens = analyzer(options, &analysis, mapping)?.tokens(&texts, MAX_ANALYZED_TOKENS + 1)?;
+    let analyzer = analyzer(options, &analysis, mapping)?;
+    let mut parts = PARTS.iter().flat_map(|name| options.list(name));
+    let most = MAX_PATTERN_INPUT_BYTES / analyzer.growth();
+    if parts.any(|part| part.get("pattern").or(part.get("patterns")).is_some())
+        && texts.iter().map(|text| text.len()).sum::<usize>() > most
+    {
+        refuse!("with a pattern of its own, this [_analyze] takes at most {most} bytes of text");
+    }
+    let tokens = analyzer.tokens(&texts, MAX_ANALYZED_TOKENS + 1)?;
     if tokens.len() > MAX_ANALYZED_TOKENS {
         refuse!("the text has too many tokens: the limit is {MAX_ANALYZED_TOKENS}");
     }
@@ -48,7 +57,7 @@ fn analyzer<'a>(
     analysis: &'a Analysis,
     mapping: Option<&'a Mapping>,
 ) -> Result<Cow<'a, Analyzer>> {
-    let parts = ["tokenizer", "filter", "char_filter"].map(|name| options.get(name));
+    let parts = PARTS.map(|name| options.get(name));
     let has_parts = parts.iter().flatten().any(|part| **part != json!([]));
     let names = (options.read("analyzer", text)?, options.read("normalizer", text)?);
     Ok(Cow::Borrowed(match (names, options.read("field", text)?, has_parts) {

@@ -14,6 +14,9 @@ pub const MAX_DEPTH: usize = 64;
 pub const MAX_CLAUSES: usize = 1024;
 /// The texts of a request, each times the most that its analyser can lengthen it.
 pub const MAX_ANALYSED_BYTES: usize = 64 << 20;
+/// The text of an `_analyze` that brings its own patterns, times the most that its analyser can
+/// lengthen it. Finding all the matches of a pattern can take quadratic time.
+pub const MAX_PATTERN_INPUT_BYTES: usize = 32 << 10;
 /// The tokens in a response of `_analyze`.
 pub const MAX_ANALYZED_TOKENS: usize = 10_000;
 /// The values in one `terms` or `ids` query.

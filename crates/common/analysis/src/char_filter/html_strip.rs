@@ -15,6 +15,11 @@ use crate::options::{Options, data_lines};
 const INLINE_TAGS: &str = "a abbr acronym b basefont bdo big cite code dfn em font i img input kbd \
     label q s samp select small span strike strong sub sup textarea tt u var";
 
+/// A tag with quotes can be read to the end of the text, and then fail. After so many have failed,
+/// only short tags are recognised, or the time would be quadratic.
+const MAX_BROKEN_TAGS: usize = 64;
+const SHORT_TAG_BYTES: usize = 1024;
+
 const NAME: &str = r"[:_\p{ID_Start}][-.:_\p{ID_Continue}]*";
 
 fn regex(source: &str) -> Regex {
@@ -59,11 +64,15 @@ impl HtmlStrip {
     /// Visits the bytes of each piece of markup in order, with what replaces them.
     pub fn each_edit(&self, text: &str, mut edit: impl FnMut(Range<usize>, &str)) {
         let mut at = 0;
-        // No markup starts after the last `>`. Looking for its end again and again would be slow.
-        let markup_end = text.rfind('>').unwrap_or(0);
+        // The next `>`, which is looked for only once however many `<` come before it.
+        let mut close = text.find('>');
+        let mut broken_tags = 0;
         while let Some(skipped) = text[at..].find(['<', '&']) {
             at += skipped;
             let rest = &text[at..];
+            if close.is_some_and(|close| close < at) {
+                close = rest.find('>').map(|bytes| at + bytes);
+            }
             let mut buffer = [0; 4];
             let (bytes, with) = if rest.starts_with('&') {
                 let decoded = reference(rest);
@@ -76,8 +85,8 @@ impl HtmlStrip {
             } else if let Some(comment) = rest.strip_prefix("<!--") {
                 let after = comment.split_once("-->").map_or("", |(_, after)| after);
                 (rest.len() - after.len(), Some(""))
-            } else if at < markup_end {
-                self.tag(rest)
+            } else if let Some(close) = close {
+                self.tag(rest, close - at, &mut broken_tags)
             } else if let Some(found) = CUT_TAG.captures(rest) {
                 (rest.len(), (!self.escaped.contains(&found[1].to_lowercase())).then_some(""))
             } else {
@@ -90,15 +99,24 @@ impl HtmlStrip {
         }
     }
 
-    /// How many bytes to pass from a `<` on, and what replaces them, if anything does.
-    fn tag(&self, text: &str) -> (usize, Option<&'static str>) {
+    /// How many bytes to pass from a `<` on, and what replaces them, if anything does. The next `>`
+    /// is at `end`.
+    fn tag(
+        &self,
+        text: &str,
+        end: usize,
+        broken_tags: &mut usize,
+    ) -> (usize, Option<&'static str>) {
         if text.starts_with("<!") || text.starts_with("<?") {
-            let end = text.find('>').expect("the caller saw one");
             let is_closed = text.starts_with("<!") || text[2..end].ends_with(['?', '/']);
-            return if is_closed { (end + 1, Some("")) } else { (unclosed(text, end), None) };
+            return if is_closed { (end + 1, Some("")) } else { (1, None) };
         }
+        let most = if *broken_tags < MAX_BROKEN_TAGS { text.len() } else { SHORT_TAG_BYTES };
+        let window = &text[..text.floor_char_boundary(most)];
         let is_end = text.starts_with("</");
-        let Some(found) = if is_end { &END_TAG } else { &START_TAG }.captures(text) else {
+        let Some(found) = if is_end { &END_TAG } else { &START_TAG }.captures(window) else {
+            let own = text[1..].split('<').next().unwrap_or_default();
+            *broken_tags += usize::from(own.contains('=') && own.contains(['"', '\'']));
             return (1, None);
         };
         let bytes = found.get_match().end();
@@ -112,13 +130,6 @@ impl HtmlStrip {
         };
         content_end.find_at(text, bytes).map_or((text.len(), Some("")), |it| (it.end(), Some("\n")))
     }
-}
-
-/// How far to pass from a `<?` whose `>` is at `end` and does not close it. Any later `<?` before
-/// that `>` is not closed either, and a run of them must not each search for it.
-fn unclosed(text: &str, end: usize) -> usize {
-    let mut starts = text[..end].match_indices(['<', '&']).map(|(at, _)| at);
-    starts.find(|&at| !text[at..].starts_with("<?")).unwrap_or(end)
 }
 
 /// The length of the character reference that a text starts with, and its character.

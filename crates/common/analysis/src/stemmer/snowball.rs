@@ -49,21 +49,20 @@ pub fn filter(name: &str, given: &str) -> Result<Filter> {
 /// Lucene refuses a longer term.
 const MAX_STEMMED_BYTES: usize = 32_766;
 
-/// The algorithm keeps three letters of a word, but in Rust it counts bytes. So an ASCII letter of
-/// the same class stands in for a longer one among the first two.
+/// The algorithm keeps three letters of a word, but in Rust it counts bytes. That matters if a word
+/// starts with a vowel and a consonant, so an ASCII letter stands in for either.
 fn dutch(word: &str) -> Cow<'_, str> {
-    let head: Vec<char> = word.chars().take(2).collect();
-    if head.iter().all(char::is_ascii) {
+    // The algorithm itself takes the accents off the other vowels.
+    let stand_in = |(place, c): (usize, char)| match place {
+        0 if c == 'è' => Some('o'),
+        1 if !c.is_ascii() && !"äëïöüáéíóúè".contains(c) => Some('Q'),
+        _ => None,
+    };
+    let letters = || word.chars().enumerate();
+    if letters().take(2).all(|letter| stand_in(letter).is_none()) {
         return snowball::dutch(word);
     }
-    // The algorithm itself takes the accents off these.
-    let stand_in = |c: char| match c {
-        'è' => Some('o'),
-        _ => (!c.is_ascii() && !"äëïöüáéíóú".contains(c)).then_some('Q'),
-    };
-    let masked = head.iter().map(|&c| stand_in(c).unwrap_or(c)).chain(word.chars().skip(2));
-    let masked: String = masked.collect();
-    let original =
-        |(place, c)| head.get(place).copied().filter(|&it| stand_in(it).is_some()).unwrap_or(c);
-    snowball::dutch(&masked).chars().enumerate().map(original).collect()
+    let masked: String = letters().map(|letter| stand_in(letter).unwrap_or(letter.1)).collect();
+    let unmasked = |(c, letter): (char, (usize, char))| stand_in(letter).map_or(c, |_| letter.1);
+    snowball::dutch(&masked).chars().zip(letters()).map(unmasked).collect()
 }
