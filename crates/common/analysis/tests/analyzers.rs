@@ -190,3 +190,9 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn bigrams_reach_across_stacked_shingles() {
+    let analyzer = custom(json!({"tokenizer": "standard", "filter": ["shingle", "cjk_bigram"]}));
+    assert_eq!(placed(&analyzer, &["東京都"]), "東@0 東 京@0 京 都@0 京都@1");
+}

@@ -62,17 +62,21 @@ impl CjkBigram {
 impl TokenFilter for CjkBigram {
     fn apply<'a>(&'a self, input: Tokens<'a>, _: &'a StreamEnd) -> Tokens<'a> {
         let mut run: Option<RunEnd> = None;
+        let mut last_end = None;
         Box::new(input.map(Some).chain([None]).flat_map(move |token| {
             let mut out = Vec::new();
             let cjk = token.as_ref().filter(|token| self.kinds.contains(&token.kind));
-            let start = cjk.map(|token| token.offsets.start);
-            let ended = run.take_if(|run| Some(run.unigram.offsets.end) != start);
-            out.extend(
-                ended.filter(|run| run.is_alone || self.keeps_unigrams).map(|it| it.unigram),
-            );
-            match cjk {
-                Some(token) => self.extend(&mut run, token, &mut out),
-                None => out.extend(token),
+            // A run goes on past other tokens that are stacked on it, such as shingles.
+            let continues = cjk.is_some_and(|token| Some(token.offsets.start) == last_end);
+            let ended = run.take_if(|run| !continues && (run.is_alone || self.keeps_unigrams));
+            out.extend(ended.map(|run| run.unigram));
+            if let Some(token) = cjk {
+                run.take_if(|_| !continues);
+                self.extend(&mut run, token, &mut out);
+                run.iter_mut().for_each(|run| run.is_alone &= !continues);
+                last_end = Some(token.offsets.end);
+            } else {
+                out.extend(token);
             }
             out
         }))
