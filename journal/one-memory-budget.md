@@ -28,6 +28,12 @@ fixed third. So a small node overran its machine, and a large one paged an index
   went to the newest run, which took the last merge's output in again. In a model of 750 segments, getting down to 50 rewrote each version 3.5 to 4.3 times, and
   finishing 3.7 to 4.6 times. With ties to the smallest run it is 1.04, and 2.0 to 2.4. Searched before those merges, the node kept to 903 MiB, but answered under one search per second.
 
+## A node of 1 GiB
+
+`bench/run memory --node-memory 1024 --hold-seconds 40`, once: 50 million rows, 4,617 MiB after their merges. The resident size peaked at 901 MiB in the build, and 908 under
+1,875 transactions per second. No checked answer was wrong. But it answered only 47 searches per second, with a median of a second, and refused the rest of 192 clients, who
+tried again at once. How much of that is the cache, the refusals or the busy machine was not found out.
+
 ## Idle indexes
 
 600 indexes of 100 rows, three copies on three nodes; a node's share of one core, from one run of each at the same time:
