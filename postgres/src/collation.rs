@@ -14,7 +14,7 @@ pub fn conflict(table: &Table, mapping: &Mapping) -> Option<String> {
         return None;
     }
     table.attributes().into_iter().find_map(|attribute| {
-        let name = &attribute.name;
+        let name = &attribute.column.name;
         let collation = table.declared_collation(attribute.column_index)?;
         let readers = mapping.fields.iter().filter(|field| {
             field.origins.iter().any(|origin| mapping.column(origin.column).name == *name)

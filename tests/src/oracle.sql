@@ -17,13 +17,20 @@ BEGIN
         'to_scan', name,
         'body', body,
         'definition', definition,
-        'key', (SELECT attname FROM pg_index JOIN pg_attribute
-                ON attrelid = indrelid AND attnum = indkey[0]
-                WHERE indrelid = relation AND indisprimary),
-        'columns', (SELECT json_object_agg(attname, CASE typtype
-                        WHEN 'd' THEN format_type(typbasetype, typtypmod)
-                        ELSE format_type(atttypid, atttypmod) END)
-                    FROM pg_attribute JOIN pg_type ON pg_type.oid = atttypid
-                    WHERE attrelid = relation AND attnum > 0 AND NOT attisdropped),
+        'key', (SELECT json_agg(attname ORDER BY place)
+                FROM pg_index, unnest(indkey) WITH ORDINALITY k (number, place), pg_attribute
+                WHERE indrelid = relation AND indisprimary AND place <= indnkeyatts
+                    AND attrelid = relation AND attnum = number),
+        -- Each step goes from a domain to its base type, or from an array to its elements.
+        'columns', (WITH RECURSIVE steps (attname, id, modifier, brackets) AS (
+                        SELECT attname, atttypid, atttypmod, '' FROM pg_attribute
+                        WHERE attrelid = relation AND attnum > 0 AND NOT attisdropped
+                        UNION ALL
+                        SELECT attname, greatest(typbasetype, CASE typtype WHEN 'b' THEN typelem END),
+                            greatest(modifier, typtypmod), CASE typtype WHEN 'b' THEN '[]' ELSE brackets END
+                        FROM steps JOIN pg_type ON oid = id WHERE typtype = 'd' OR typcategory = 'A')
+                    SELECT json_object_agg(attname,
+                        CASE typtype WHEN 'e' THEN 'enum' ELSE format_type(id, modifier) END || brackets)
+                    FROM steps JOIN pg_type ON oid = id WHERE typtype <> 'd' AND typcategory <> 'A'),
         'rows', rows);
 END $$;

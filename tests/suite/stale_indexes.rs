@@ -152,7 +152,9 @@ fn refuses_a_large_row(cluster: Cluster) -> Result<()> {
     let hold = hold_rebuilds(&cluster, "shop")?;
     restart(&cluster, &["node-1"], |name| cluster.wipe(name))?;
     expect_stale(&cluster, &["shop"])?;
-    expect_state(sql.run("INSERT INTO shop VALUES (0, repeat('x', 5000000), 0)"), "22023")?;
+    // The stand-in itself takes this row, since it packs it more tightly than an index does.
+    let insert = format!("INSERT INTO shop VALUES (0, repeat('x', {}), 0)", (16 << 20) - 48);
+    expect_state(sql.run(&insert), "22023")?;
     reprice(&cluster, 1)?;
     drop(hold);
     expect_recovery(&cluster, 1)

@@ -22,7 +22,7 @@ use std::time::{Duration, Instant};
 
 use snapdex_link::RewindAllowance;
 use snapdex_mvcc::{self as mvcc, Generation};
-use snapdex_schema::{IndexDefinition, Result};
+use snapdex_schema::{IndexDefinition, PrimaryKey, Result};
 
 use super::connection::Connection;
 use super::index_changes::{BuiltGeneration, Rewind};
@@ -84,7 +84,14 @@ impl IndexBuild<'_> {
 
         let snapshot = Snapshot::latest();
         let connection = session.connection()?;
-        send_backfill(connection, table, &snapshot, &projection, &progress)?;
+        send_backfill(
+            connection,
+            table,
+            &snapshot,
+            &projection,
+            &definition.mapping.key,
+            &progress,
+        )?;
         let scanned = snapshot.to_pg_snapshot();
         let (backfill, allowance) = connection.call(Call::CompleteBackfill(scanned.clone()))?;
         let rebuilt_at = predecessor.map(|_| scanned.clone());
@@ -130,13 +137,14 @@ fn send_backfill(
     table: &Table,
     snapshot: &Snapshot,
     projection: &Projection,
+    primary_key: &PrimaryKey,
     progress: &BuildProgress,
 ) -> Result<()> {
     let mut scan = table.scan(snapshot);
     let pages = u64::from(table.pages());
     let mut rows = 0;
     let mut next_notice = Instant::now() + NOTICE_INTERVAL;
-    let mut keys = PrimaryKeyCheck::new(table, projection.key_kind());
+    let mut keys = PrimaryKeyCheck::new(table, projection.key_columns());
     while let Some(tuple) = scan.next() {
         let row = projection.row(&tuple)?;
         keys.add(&tuple, &row.key);
@@ -152,7 +160,7 @@ fn send_backfill(
             }
         }
     }
-    if let Some(damage) = keys.find_damage() {
+    if let Some(damage) = keys.find_damage(primary_key) {
         refuse!(
             INDEX_CORRUPTED,
             "cannot index \"{}\", because its primary key {damage}; the table or one of its SQL \

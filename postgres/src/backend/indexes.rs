@@ -9,6 +9,7 @@
 //! longer has the [`TableIdentity`] that its index recorded, and the index is stale.
 
 use snapdex_mvcc::Generation;
+use snapdex_query::InferredBody;
 use snapdex_schema::IndexDefinition;
 
 use super::build::IndexBuild;
@@ -22,15 +23,15 @@ use crate::pg::triggers::{self, TriggerState};
 use crate::pg::{
     self, ChangedRowCounts, LockMode, Snapshot, Table, TableId, TableIdentity, transaction,
 };
-use crate::projection::Projection;
+use crate::projection::{Projection, infer_mapping};
 
 pub fn create(name: &str, body: &str) {
     let id = find_own(name, "snapdex.create_index");
     let table = lock_for_build(id, name, |table| {
         expect_unique_name(table);
-        describe(table, body);
+        describe(table, &infer_mapping(table, body).or_raise().body);
     });
-    build(&table, body, None, None);
+    build(&table, &announce(infer_mapping(&table, body).or_raise()), None, None);
 }
 
 /// Builds a new generation beside the old one. Only the old one's body is needed, so it may be
@@ -39,15 +40,18 @@ pub fn rebuild(name: &str, body: Option<&str>) {
     let id = find_own(name, "snapdex.rebuild_index");
     let is_untouched = !id.is_locked(LockMode::Write) && !ChangedRowCounts::has_any(id);
     let entry = || catalogue::find(id).unwrap_or_else(|| raise(no_index(name)));
-    let body = |table: &Table| body.map_or_else(|| saved_body(table, &entry()), str::to_owned);
+    let body = |table: &Table| match body {
+        Some(body) => infer_mapping(table, body).or_raise(),
+        None => InferredBody { body: saved_body(table, &entry()), notices: Vec::new() },
+    };
     let table = lock_for_build(id, name, |table| {
         entry();
-        describe(table, &body(table));
+        describe(table, &body(table).body);
     });
     let old = entry();
     let retired = live_generation(&old);
     let predecessor = old.descriptor.as_ref().filter(|_| is_untouched && retired.is_some());
-    build(&table, &body(&table), retired, predecessor.map(|it| &*it.definition));
+    build(&table, &announce(body(&table)), retired, predecessor.map(|it| &*it.definition));
 }
 
 /// The body that an index was built from. If an earlier release built it, it may have been allowed
@@ -61,6 +65,12 @@ fn saved_body(table: &Table, entry: &CatalogueRow) -> String {
         return collation::accept_bytewise(&body);
     }
     body
+}
+
+/// Tells the caller what was inferred, and returns the body.
+fn announce(inferred: InferredBody) -> String {
+    inferred.notices.iter().for_each(|notice| pgrx::notice!("{notice}"));
+    inferred.body
 }
 
 /// This needs neither the relay nor the cluster, so it is always a way to make a table writable.
@@ -103,12 +113,37 @@ pub fn replaced(id: TableId) {
 /// Checks the indexed tables that a DDL command may just have changed.
 pub fn altered() {
     for entry in catalogue::read(&Snapshot::latest()) {
-        if entry.table.is_locked(LockMode::ShareUpdateExclusive) {
+        if pg::is_altering_an_enum() {
+            follow_enums(&entry);
+        } else if entry.table.is_locked(LockMode::ShareUpdateExclusive) {
             match Table::open(entry.table, LockMode::Held) {
                 Some(table) => review(&table, &entry),
                 None => forget(&entry),
             }
         }
+    }
+}
+
+/// Rebuilds an index if a label of an enum in it has been renamed. That changes the text of values
+/// without a write, and takes no lock on the table.
+fn follow_enums(entry: &CatalogueRow) {
+    let is_outdated = |entry: &CatalogueRow| {
+        let Some(old) = &entry.descriptor else { return false };
+        let found = old.identity_at(&Snapshot::latest());
+        found.is_some_and(|it| it.renamed_labels != old.identity.renamed_labels)
+    };
+    if is_outdated(entry)
+        && let Some(table) = Table::open(entry.table, LockMode::Exclusive)
+        && let Some(entry) = catalogue::find(entry.table).filter(is_outdated)
+    {
+        if table.is_in_use() {
+            refuse!(
+                NOT_SUPPORTED,
+                "cannot alter the enum while \"{}\", whose index holds it, is in use",
+                table.name()
+            );
+        }
+        renew(&table, &entry);
     }
 }
 

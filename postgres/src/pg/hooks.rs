@@ -136,6 +136,11 @@ pub fn is_altering_or_truncating() -> bool {
     COMMANDS.with_borrow(|all| all.iter().any(|it| kinds.contains(&it.kind)))
 }
 
+/// Whether the innermost command adds or renames a label of an enum.
+pub fn is_altering_an_enum() -> bool {
+    with_innermost(|it| it.kind == NodeTag::T_AlterEnumStmt) == Some(true)
+}
+
 /// Whether the innermost command was run by an `ALTER TABLE` that has yet to finish.
 pub fn is_nested_in_alteration() -> bool {
     COMMANDS

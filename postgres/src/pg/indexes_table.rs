@@ -17,7 +17,8 @@ use std::ptr::null_mut;
 use pgrx::pg_sys::{self, NodeTag, Oid};
 use pgrx::{IntoDatum, is_a, pg_guard};
 
-use super::tuple::{Tuple, bytes};
+use super::sql_type::bytes;
+use super::tuple::Tuple;
 use super::{
     LockMode, Snapshot, Table, TableId, elements, extension, is_in_extension, transaction,
 };

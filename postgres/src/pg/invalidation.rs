@@ -49,7 +49,18 @@ pub fn has_altered_a_table() -> bool {
 
 pub fn listen_for_invalidations() {
     // SAFETY: the library is being loaded, and is never unloaded.
-    unsafe { pg_sys::CacheRegisterRelcacheCallback(Some(on_invalidation), Datum::null()) }
+    unsafe {
+        pg_sys::CacheRegisterRelcacheCallback(Some(on_invalidation), Datum::null());
+        let labels = pg_sys::SysCacheIdentifier::ENUMOID as _;
+        pg_sys::CacheRegisterSyscacheCallback(labels, Some(on_enum_invalidation), Datum::null());
+    }
+}
+
+/// Renaming a label changes every table that has the enum, and invalidates none of them.
+#[pg_guard]
+extern "C-unwind" fn on_enum_invalidation(_argument: Datum, _cache: i32, _hash: u32) {
+    // The variable is gone only while the process exits.
+    let _ = PENDING.try_with(|pending| pending.replace(Some(InvalidatedTables::All)));
 }
 
 #[pg_guard]

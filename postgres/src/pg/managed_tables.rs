@@ -45,7 +45,7 @@ pub(super) fn is_hypertable(table: TableId) -> bool {
     let Some(list) = hypertable_list() else { return false };
     let attributes = list.attributes();
     let number = |name: &str| {
-        let column = attributes.iter().find(|it| it.name == name)?.column_index;
+        let column = attributes.iter().find(|it| it.column.name == name)?.column_index;
         (list.forms()[usize::from(column)].atttypid == pg_sys::NAMEOID)
             .then(|| i32::from(column) + 1)
     };

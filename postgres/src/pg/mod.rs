@@ -28,6 +28,7 @@ mod replication_slot;
 mod row_counts;
 pub mod shared_memory;
 mod snapshot;
+mod sql_type;
 mod system_catalogue;
 mod table;
 mod table_file;
@@ -48,8 +49,9 @@ pub use snapdex_relay::backend::{BackendProcess, BackendTransaction};
 pub use self::client_output::NonBlockingOutput;
 pub use self::future_changes::{RunningTransactions, updaters};
 pub use self::hooks::{
-    FunctionCall, Hooks, TransactionEvent, command_depth, install_hooks, is_altering_or_truncating,
-    is_moving_rows, is_nested_in_alteration, is_preloading, reserve_settings, rewritten_table,
+    FunctionCall, Hooks, TransactionEvent, command_depth, install_hooks, is_altering_an_enum,
+    is_altering_or_truncating, is_moving_rows, is_nested_in_alteration, is_preloading,
+    reserve_settings, rewritten_table,
 };
 pub use self::indexes_table::IndexesTable;
 pub use self::invalidation::{InvalidatedTables, has_altered_a_table, listen_for_invalidations};
@@ -64,13 +66,14 @@ pub use self::snapshot::{
     CommandId, ImportError, Snapshot, SnapshotGuard, current_backend, import_snapshot, is_running,
     processes,
 };
+pub use self::sql_type::SqlType;
 pub use self::table::{Attribute, LockMode, Table, TableId};
 pub use self::table_file::TableFile;
 pub use self::table_identity::{
     DatabaseId, TableIdentity, TableStorage, has_own_catalogue_rows, try_lock_system_catalogues,
 };
 pub use self::trigger_fast_path::{ChangedRow, install_trigger_fast_path};
-pub use self::tuple::{ColumnKind, MappedColumn, Tid, Tuple};
+pub use self::tuple::{MappedColumn, Tid, Tuple};
 
 /// Whether an object is a member of the extension. A name in its schema proves nothing, because
 /// the schema can be renamed, and any role that may create schemas can then make another.

@@ -10,17 +10,20 @@
 //!
 //! From then on, each write looks its own new row up in the B-tree: see [`is_only_row_with_key`].
 
+use std::cmp::Ordering;
 use std::hash::{BuildHasher, RandomState};
 
 use pgrx::itemptr::item_pointer_get_both;
 use pgrx::pg_sys;
-use snapdex_schema::{Key, Result};
+use snapdex_schema::{Key, PrimaryKey, Result};
 
-use super::tuple::bytes;
-use super::{ColumnKind, LockMode, MappedColumn, Table, TableId, Tuple};
+use super::{LockMode, MappedColumn, Table, TableId, Tuple};
 
 /// A page, and a line pointer in it.
 type TupleId = (u32, u16);
+
+/// The number of the support function that compares two values of a B-tree.
+const BTORDER_PROC: u16 = 1;
 
 /// No page has more line pointers than this.
 const MAX_ROWS_PER_PAGE: usize = pg_sys::BLCKSZ as usize / size_of::<pg_sys::HeapTupleHeaderData>();
@@ -28,13 +31,21 @@ const MAX_ROWS_PER_PAGE: usize = pg_sys::BLCKSZ as usize / size_of::<pg_sys::Hea
 /// The caller's lock keeps `VACUUM` off the table, so no TID is given to another row meanwhile.
 pub struct PrimaryKeyCheck<'a> {
     table: &'a Table,
-    kind: ColumnKind,
+    columns: &'a [MappedColumn],
     /// It has a random seed, so nobody can choose keys that cancel out.
     hasher: RandomState,
     sum: u64,
     tuple_ids: TupleIdBitmap,
     /// The last page that had a heap-only tuple, and the root of each HOT chain in that page.
     roots: Option<(u32, [u16; MAX_ROWS_PER_PAGE])>,
+}
+
+/// One entry of the primary key's B-tree.
+struct IndexEntry<'a> {
+    index: &'a Table,
+    key: Key,
+    /// Our own copy of the entry, unless the key is an integer, which orders as the B-tree does.
+    tuple: Option<pg_sys::IndexTuple>,
 }
 
 /// A bitmap of TIDs, which are added in the order of their pages.
@@ -46,12 +57,12 @@ struct TupleIdBitmap {
 }
 
 impl<'a> PrimaryKeyCheck<'a> {
-    /// `kind` is that of the table's key.
-    pub fn new(table: &'a Table, kind: ColumnKind) -> PrimaryKeyCheck<'a> {
+    /// `columns` are those of the table's key.
+    pub fn new(table: &'a Table, columns: &'a [MappedColumn]) -> PrimaryKeyCheck<'a> {
         let hasher = RandomState::new();
         PrimaryKeyCheck {
             table,
-            kind,
+            columns,
             hasher,
             sum: 0,
             tuple_ids: TupleIdBitmap::default(),
@@ -67,25 +78,24 @@ impl<'a> PrimaryKeyCheck<'a> {
     }
 
     /// What is wrong with the primary key, if anything is.
-    pub fn find_damage(self) -> Option<String> {
+    pub fn find_damage(self, primary: &PrimaryKey) -> Option<String> {
         // SAFETY: the table is open.
         let id = unsafe { pg_sys::RelationGetPrimaryKeyIndex(self.table.0) };
         let index = Table::open(TableId(id.to_u32()), LockMode::Read).expect("the table has a key");
         let mut sum = 0_u64;
-        let mut previous: Option<Key> = None;
+        let mut previous: Option<IndexEntry> = None;
         let mut damage = None;
-        self.for_each_marked_entry(&index, |key, tuple_id| {
-            sum = sum.wrapping_add(self.hasher.hash_one((&key, tuple_id)));
-            match &previous {
-                Some(previous) if *previous == key => {
-                    damage.get_or_insert_with(|| format!("has several rows for the key {key}"));
-                }
-                Some(previous) if !precedes(&index, previous, &key) => {
-                    damage.get_or_insert_with(|| format!("is out of order at the key {key}"));
-                }
-                _ => {}
+        self.for_each_marked_entry(&index, |entry, tuple_id| {
+            sum = sum.wrapping_add(self.hasher.hash_one((&entry.key, tuple_id)));
+            let problem = match previous.as_ref().map(|previous| previous.compare(&entry)) {
+                Some(Ordering::Equal) => Some("has several rows for"),
+                Some(Ordering::Greater) => Some("is out of order at"),
+                Some(Ordering::Less) | None => None,
+            };
+            if let (Some(problem), None) = (problem, &damage) {
+                damage = Some(format!("{problem} the key {}", primary.print(&entry.key)));
             }
-            previous = Some(key);
+            previous = Some(entry);
         });
         damage.or_else(|| (sum != self.sum).then(|| "does not match the rows".into()))
     }
@@ -111,9 +121,13 @@ impl<'a> PrimaryKeyCheck<'a> {
         (page, roots[usize::from(offset) - 1])
     }
 
-    fn for_each_marked_entry(&self, index: &Table, mut visit: impl FnMut(Key, TupleId)) {
+    fn for_each_marked_entry<'i>(
+        &self,
+        index: &'i Table,
+        mut visit: impl FnMut(IndexEntry<'i>, TupleId),
+    ) {
         // SAFETY: a primary key's index is a B-tree, which lends each entry until the next. Its
-        // first column is the key, whose kind we know, and there is room for all its columns.
+        // first columns are those of the key.
         unsafe {
             let scan = pg_sys::index_beginscan(
                 self.table.0,
@@ -124,8 +138,6 @@ impl<'a> PrimaryKeyCheck<'a> {
             );
             (*scan).xs_want_itup = true;
             pg_sys::index_rescan(scan, std::ptr::null_mut(), 0, std::ptr::null_mut(), 0);
-            let mut datums = [pg_sys::Datum::null(); pg_sys::INDEX_MAX_KEYS as usize];
-            let mut nulls = [false; pg_sys::INDEX_MAX_KEYS as usize];
             let forward = pg_sys::ScanDirection::ForwardScanDirection;
             while let Some(tid) = pg_sys::index_getnext_tid(scan, forward).as_ref() {
                 pgrx::check_for_interrupts!();
@@ -133,20 +145,10 @@ impl<'a> PrimaryKeyCheck<'a> {
                 if !self.tuple_ids.contains(tuple_id) {
                     continue;
                 }
-                let entry = (*scan).xs_itup;
-                let columns = (*scan).xs_itupdesc;
-                pg_sys::index_deform_tuple(entry, columns, datums.as_mut_ptr(), nulls.as_mut_ptr());
-                let key = match self.kind {
-                    _ if nulls[0] => continue,
-                    ColumnKind::BigInt => Key::Int(datums[0].value() as i64),
-                    ColumnKind::Integer => Key::Int((datums[0].value() as i32).into()),
-                    ColumnKind::SmallInt => Key::Int((datums[0].value() as i16).into()),
-                    ColumnKind::Text => {
-                        Key::Text(String::from_utf8_lossy(&bytes(datums[0])).into())
-                    }
-                    _ => unreachable!("a key is an integer or a text"),
-                };
-                visit(key, tuple_id);
+                // An entry that cannot be read is left out of the sum, and so shows as damage.
+                if let Some(entry) = IndexEntry::read(index, (*scan).xs_itup, self.columns) {
+                    visit(entry, tuple_id);
+                }
             }
             pg_sys::index_endscan(scan);
         }
@@ -155,30 +157,30 @@ impl<'a> PrimaryKeyCheck<'a> {
 
 /// Whether the primary key's B-tree leads from a new version's key to that version, and to no other
 /// live one. Since the build has checked the earlier rows, this keeps every key unique.
-pub fn is_only_row_with_key(table: &Table, row: &Tuple, key: MappedColumn) -> Result<bool> {
-    let Some(value) = row.datum(key)? else { return Ok(false) };
-    let equals = match key.kind {
-        ColumnKind::BigInt => pg_sys::F_INT8EQ,
-        ColumnKind::Integer => pg_sys::F_INT4EQ,
-        ColumnKind::SmallInt => pg_sys::F_INT2EQ,
-        ColumnKind::Text => pg_sys::F_TEXTEQ,
-        _ => unreachable!("a key is an integer or a text"),
-    };
-    // SAFETY: the table is open. The scan begins only if the index's first column is the key, whose
-    // type `datum` has checked, and a primary key always uses that type's default operators.
+pub fn is_only_row_with_key(table: &Table, row: &Tuple, key: &[MappedColumn]) -> Result<bool> {
+    if !key.iter().map(|column| column.column_index).eq(table.key_column_indexes()) {
+        return Ok(false);
+    }
+    // SAFETY: the table is open. The index's first columns are the key's, whose types `datum` checks,
+    // and each is compared by its own operator class.
     unsafe {
         let id = TableId(pg_sys::RelationGetPrimaryKeyIndex(table.0).to_u32());
-        if id.oid() == pg_sys::Oid::INVALID || table.key_column_index() != Some(key.column_index) {
-            return Ok(false);
-        }
         let index = Table::open(id, LockMode::Read).expect("the table has this key");
-        let mut condition = pg_sys::ScanKeyData::default();
-        let strategy = pg_sys::BTEqualStrategyNumber as _;
-        pg_sys::ScanKeyInit(&mut condition, 1, strategy, equals.into(), value);
-        condition.sk_collation = *index.relation().rd_indcollation;
+        let mut conditions = vec![pg_sys::ScanKeyData::default(); key.len()];
+        for (at, (condition, &column)) in conditions.iter_mut().zip(key).enumerate() {
+            let Some(value) = row.datum(column)? else { return Ok(false) };
+            let strategy = pg_sys::BTEqualStrategyNumber as _;
+            let family = *index.relation().rd_opfamily.add(at);
+            let kind = *index.relation().rd_opcintype.add(at);
+            let equals =
+                pg_sys::get_opcode(pg_sys::get_opfamily_member(family, kind, kind, strategy));
+            pg_sys::ScanKeyInit(condition, at as i16 + 1, strategy as _, equals, value);
+            condition.sk_collation = *index.relation().rd_indcollation.add(at);
+        }
         let live = &raw mut pg_sys::SnapshotSelfData;
-        let scan = pg_sys::index_beginscan(table.0, index.0, live, 1, 0);
-        pg_sys::index_rescan(scan, &mut condition, 1, std::ptr::null_mut(), 0);
+        let count = key.len() as _;
+        let scan = pg_sys::index_beginscan(table.0, index.0, live, count, 0);
+        pg_sys::index_rescan(scan, conditions.as_mut_ptr(), count, std::ptr::null_mut(), 0);
         let slot = pg_sys::table_slot_create(table.0, std::ptr::null_mut());
         let forward = pg_sys::ScanDirection::ForwardScanDirection;
         let is_only = pg_sys::index_getnext_slot(scan, forward, slot)
@@ -190,18 +192,72 @@ pub fn is_only_row_with_key(table: &Table, row: &Tuple, key: MappedColumn) -> Re
     }
 }
 
-/// Whether one key comes strictly before another in the index's order.
-fn precedes(index: &Table, first: &Key, second: &Key) -> bool {
-    let (Key::Text(first), Key::Text(second)) = (first, second) else { return first < second };
-    // SAFETY: the index has a collation for its first column, and each text has its length.
-    unsafe {
-        let collation = *index.relation().rd_indcollation;
-        let first_length = first.len() as _;
-        let second_length = second.len() as _;
-        let first = first.as_ptr().cast();
-        let second = second.as_ptr().cast();
-        pg_sys::varstr_cmp(first, first_length, second, second_length, collation) < 0
+impl<'a> IndexEntry<'a> {
+    /// # Safety
+    /// The tuple is one of the index's, whose first columns are `columns`.
+    unsafe fn read(
+        index: &'a Table,
+        tuple: pg_sys::IndexTuple,
+        columns: &[MappedColumn],
+    ) -> Option<Self> {
+        // SAFETY: the caller guarantees this.
+        unsafe {
+            let read = |(column, datum): (&MappedColumn, Option<pg_sys::Datum>)| {
+                Some((column.kind.element.key_type()?, column.kind.read(datum?).ok()?))
+            };
+            let values = columns.iter().zip(key_datums(index, tuple)).map(read);
+            let key = Key::of_columns(values.collect::<Option<Vec<_>>>()?)?;
+            let tuple = (!matches!(key, Key::Int(_))).then(|| pg_sys::CopyIndexTuple(tuple));
+            Some(IndexEntry { index, key, tuple })
+        }
     }
+
+    /// The B-tree's own order, which may depend on a collation or on an enum's declaration.
+    fn compare(&self, other: &IndexEntry) -> Ordering {
+        let Some((first, second)) = self.tuple.zip(other.tuple).filter(|_| self.key != other.key)
+        else {
+            return self.key.cmp(&other.key);
+        };
+        // SAFETY: both are entries of the index, and each column has its comparison and collation.
+        unsafe {
+            let compare = |(at, (first, second)): (usize, (Option<_>, Option<_>))| {
+                let function = pg_sys::index_getprocinfo(self.index.0, at as i16 + 1, BTORDER_PROC);
+                let collation = *self.index.relation().rd_indcollation.add(at);
+                let result = pg_sys::FunctionCall2Coll(function, collation, first?, second?);
+                Some((result.value() as i32).cmp(&0)).filter(|it| it.is_ne())
+            };
+            let pairs = key_datums(self.index, first).zip(key_datums(self.index, second));
+            pairs.enumerate().find_map(compare).unwrap_or(Ordering::Equal)
+        }
+    }
+}
+
+impl Drop for IndexEntry<'_> {
+    fn drop(&mut self) {
+        if let Some(tuple) = self.tuple.filter(|_| !std::thread::panicking()) {
+            // SAFETY: it was copied for us.
+            unsafe { pg_sys::pfree(tuple.cast()) }
+        }
+    }
+}
+
+/// The key's columns in one entry of its index.
+///
+/// # Safety
+/// The tuple is such an entry, and outlives the datums.
+unsafe fn key_datums(
+    index: &Table,
+    tuple: pg_sys::IndexTuple,
+) -> impl Iterator<Item = Option<pg_sys::Datum>> {
+    let mut datums = [pg_sys::Datum::null(); pg_sys::INDEX_MAX_KEYS as usize];
+    let mut nulls = [false; pg_sys::INDEX_MAX_KEYS as usize];
+    // SAFETY: the caller guarantees this, and there is room for all the columns of any index.
+    let count = unsafe {
+        let layout = index.relation().rd_att;
+        pg_sys::index_deform_tuple(tuple, layout, datums.as_mut_ptr(), nulls.as_mut_ptr());
+        (*index.relation().rd_index).indnkeyatts as usize
+    };
+    (0..count).map(move |at| (!nulls[at]).then_some(datums[at]))
 }
 
 impl TupleIdBitmap {

@@ -5,10 +5,12 @@ use std::ptr::null_mut;
 
 use pgrx::pg_sys::{self, Oid};
 use serde::{Deserialize, Serialize};
+use snapdex_schema::Column;
 
 use super::managed_tables::{is_hypertable, is_managed_by_extension};
+use super::sql_type::SqlType;
 use super::transaction::RoleId;
-use super::tuple::{ColumnKind, MappedColumn, Tid, Tuple};
+use super::tuple::{MappedColumn, Tid, Tuple};
 use super::{CommandId, Snapshot, c_string, elements, string, triggers};
 
 unsafe extern "C-unwind" {
@@ -42,9 +44,7 @@ pub struct Table(pub(super) pg_sys::Relation);
 pub struct Attribute {
     /// The column's index from 0, counting dropped columns.
     pub column_index: u16,
-    pub name: String,
-    /// If an index can read it.
-    pub kind: Option<ColumnKind>,
+    pub column: Column,
 }
 
 /// A sequential scan of the rows that a snapshot sees, in TID order.
@@ -243,8 +243,9 @@ fn is_qualified_or_quoted(name: &str) -> bool {
 }
 
 impl Attribute {
-    pub fn column(&self) -> Option<MappedColumn> {
-        Some(MappedColumn { column_index: self.column_index, kind: self.kind? })
+    pub fn mapped(&self) -> MappedColumn {
+        let kind = SqlType { element: self.column.kind, is_array: self.column.is_array };
+        MappedColumn { column_index: self.column_index, kind }
     }
 }
 
@@ -296,8 +297,8 @@ impl Table {
             Some("is unlogged or temporary")
         } else if self.is_taken_over() {
             Some("keeps its rows in other tables, as a hypertable or a table of Citus does")
-        } else if self.key_column_index().is_none() {
-            Some("has no primary key of one column that is not DEFERRABLE")
+        } else if self.key_column_indexes().is_empty() {
+            Some("has no primary key that is not DEFERRABLE")
         } else if class.relrowsecurity {
             Some("has row-level security, which a search would bypass")
         } else if triggers::has_earlier_condition(self) {
@@ -316,22 +317,34 @@ impl Table {
         let describe = |(column_index, it): (u16, &pg_sys::FormData_pg_attribute)| {
             // SAFETY: a name ends with a NUL.
             let name = unsafe { string(it.attname.data.as_ptr()) }?;
-            Some(Attribute { column_index, name, kind: ColumnKind::of(it) })
+            let SqlType { element, is_array } = SqlType::of(it);
+            Some(Attribute {
+                column_index,
+                column: Column { is_array, ..Column::new(name, element) },
+            })
         };
         // Looking a type up can rebuild the table's descriptor, so we work on a copy.
         let forms = self.forms().to_vec();
         (0..).zip(&forms).filter(|(_, it)| !it.attisdropped).filter_map(describe).collect()
     }
 
-    /// The index of the primary key's column, if the key has one column and is not deferrable.
-    pub fn key_column_index(&self) -> Option<u16> {
-        // SAFETY: the table is open, and the set is our own copy. It is empty for a deferrable key.
+    /// The indexes of the primary key's columns, in its order. There are none if it is deferrable.
+    pub fn key_column_indexes(&self) -> Vec<u16> {
+        // SAFETY: the table is open. The entry is a row of `pg_index`, whose `indkey` has at least
+        // `indnkeyatts` numbers, and it is read before it is released.
         unsafe {
-            let kind = pg_sys::IndexAttrBitmapKind::INDEX_ATTR_BITMAP_PRIMARY_KEY;
-            let columns = pg_sys::RelationGetIndexAttrBitmap(self.0, kind);
-            let mut only = 0;
-            pg_sys::bms_get_singleton_member(columns, &mut only)
-                .then(|| (only + pg_sys::FirstLowInvalidHeapAttributeNumber - 1) as u16)
+            let id = pg_sys::RelationGetPrimaryKeyIndex(self.0);
+            let entry =
+                pg_sys::SearchSysCache1(pg_sys::SysCacheIdentifier::INDEXRELID as _, id.into());
+            if entry.is_null() {
+                return Vec::new();
+            }
+            let index = pg_sys::GETSTRUCT(entry).cast::<pg_sys::FormData_pg_index>();
+            let numbers = (&raw const (*index).indkey.values).cast::<i16>();
+            let count = if (*index).indimmediate { (*index).indnkeyatts as usize } else { 0 };
+            let indexes = (0..count).map(|at| (*numbers.add(at) - 1) as u16).collect();
+            pg_sys::ReleaseSysCache(entry);
+            indexes
         }
     }
 

@@ -11,9 +11,9 @@ use pgrx::pg_sys::{self, HeapTuple, Oid};
 use serde::{Deserialize, Serialize};
 
 use super::managed_tables::is_managed_by_extension;
+use super::sql_type::bytes;
 use super::system_catalogue::{form, scan};
 use super::triggers::ARGUMENT;
-use super::tuple::bytes;
 use super::{LockMode, Snapshot, TableId, string};
 
 // PostgreSQL has fixed these OIDs, but pgrx has no names for them.
@@ -26,7 +26,7 @@ const PG_CONSTRAINT_TABLE_INDEX: u32 = 2665;
 const CONRELID_COLUMN: u32 = 8;
 
 /// The system catalogues and indexes that the relay reads, directly or to refill a cache.
-const RELAY_READS: [&[u32]; 12] = [
+const RELAY_READS: [&[u32]; 14] = [
     &[1259, 2662, 2663], // pg_class
     &[1249, 2659],       // pg_attribute
     &[2610, 2678, 2679], // pg_index
@@ -39,6 +39,8 @@ const RELAY_READS: [&[u32]; 12] = [
     &[2601, 2652], // pg_am
     &[2616, 2687], // pg_opclass
     &[2603, 2655], // pg_amproc
+    &[1247, 2703], // pg_type
+    &[3501, 3503], // pg_enum
 ];
 
 /// A database's OID.
@@ -70,6 +72,9 @@ pub struct TableIdentity {
     /// Each capturing trigger's OID, and the `xmin` of its row. The `xmin` gives away a trigger
     /// that was disabled and then enabled again.
     pub triggers: Vec<(u32, u32)>,
+    /// The OID and the `xmin` of each label of those columns' enums whose row has been updated. A new
+    /// label changes no value, and so is not among them.
+    pub renamed_labels: Vec<(u32, u32)>,
 }
 
 /// The file that has a table's rows.
@@ -110,10 +115,13 @@ impl TableIdentity {
             !scan(PG_INHERITS.into(), index, column, table.oid(), snapshot.0, |_| Some(()))
                 .is_empty()
         };
+        let columns = columns(table, column_indexes, snapshot);
+        let labels = columns.iter().flat_map(|it| renamed_labels(it.type_oid.into(), snapshot));
         Some(TableIdentity {
+            renamed_labels: labels.collect(),
             database: DatabaseId::current(),
             storage: TableStorage::of(&class),
-            columns: columns(table, column_indexes, snapshot),
+            columns,
             // SAFETY: a name ends with a NUL.
             name: unsafe { string(class.relname.data.as_ptr()) }?,
             kind: class.relkind as u8,
@@ -182,6 +190,34 @@ fn columns(table: TableId, column_indexes: &[u16], snapshot: &Snapshot) -> Vec<C
         scan(pg_sys::AttributeRelationId, index, column, table.oid(), snapshot.0, read);
     columns.sort_by_key(|column| column.number);
     columns
+}
+
+/// The updated labels of a type, if it is an enum, or a domain or an array over one.
+fn renamed_labels(kind: Oid, snapshot: &Snapshot) -> Vec<(u32, u32)> {
+    if kind.to_u32() < pg_sys::FirstNormalObjectId {
+        return Vec::new();
+    }
+    // SAFETY: the tuple is a row of `pg_type`.
+    let inner = |tuple| unsafe {
+        let kind = &*form::<pg_sys::FormData_pg_type>(tuple);
+        [kind.typbasetype, kind.typelem].into_iter().find(|&it| it != Oid::INVALID)
+    };
+    let index = pg_sys::TypeOidIndexId;
+    if let Some(inner) = scan(pg_sys::TypeRelationId, index, 1, kind, snapshot.0, inner).pop() {
+        return renamed_labels(inner, snapshot);
+    }
+    // SAFETY: the tuple is a row of `pg_enum`. Freezing or moving it keeps its flag and raw `xmin`.
+    let read = |tuple: HeapTuple| unsafe {
+        let header = (*tuple).t_data;
+        let label = (*form::<pg_sys::FormData_pg_enum>(tuple)).oid.to_u32();
+        let is_updated = u32::from((*header).t_infomask) & pg_sys::HEAP_UPDATED != 0;
+        is_updated.then(|| (label, pg_sys::HeapTupleHeaderGetRawXmin(header).into()))
+    };
+    let index = pg_sys::EnumTypIdLabelIndexId;
+    let column = pg_sys::Anum_pg_enum_enumtypid;
+    let mut labels = scan(pg_sys::EnumRelationId, index, column, kind, snapshot.0, read);
+    labels.sort_unstable();
+    labels
 }
 
 fn primary_key(table: TableId, snapshot: &Snapshot) -> Vec<i16> {

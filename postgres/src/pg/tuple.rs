@@ -5,48 +5,24 @@
 //! PostgreSQL's memory.
 
 use std::borrow::Cow;
-use std::ffi::CStr;
-use std::ptr::null_mut;
 
 use pgrx::pg_sys::{self, Datum, varlena};
 use serde::{Deserialize, Serialize};
-use snapdex_schema::{Error, ErrorKind, Result, Value, decimal_units};
+use snapdex_schema::{Error, ErrorKind, Result, Value};
 
 use super::Table;
+use super::sql_type::SqlType;
 use super::transaction::next_xid;
 use crate::xid::Xid;
 
-/// From 1970, where an index counts from, to 2000, where PostgreSQL does.
-const EPOCH_MICROS: i64 = 946_684_800_000_000;
-/// The years 1 to 9999, which ISO 8601 can spell.
-const DATES_MICROS: std::ops::Range<i64> = -62_135_596_800_000_000..253_402_300_800_000_000;
-
 /// Where a row is stored.
 pub type Tid = pg_sys::ItemPointerData;
-
-/// The types that an index can read, and domains over them.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum ColumnKind {
-    BigInt,
-    Integer,
-    SmallInt,
-    Double,
-    /// With a declared precision of at most 38.
-    Numeric {
-        scale: u8,
-    },
-    /// `varchar` too.
-    Text,
-    Boolean,
-    Timestamptz,
-    TextArray,
-}
 
 /// A column that an index reads.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MappedColumn {
     pub column_index: u16,
-    pub kind: ColumnKind,
+    pub kind: SqlType,
 }
 
 /// A row, whose page is pinned or whose slot is held.
@@ -57,32 +33,6 @@ pub struct Tuple<'a> {
     nulls: Cow<'a, [bool]>,
     /// The pin, if it is ours to release.
     buffer: Option<pg_sys::Buffer>,
-}
-
-impl ColumnKind {
-    pub(super) fn of(attribute: &pg_sys::FormData_pg_attribute) -> Option<ColumnKind> {
-        let mut id = attribute.atttypid;
-        let mut modifier = attribute.atttypmod;
-        if id.to_u32() >= pg_sys::FirstGenbkiObjectId {
-            // SAFETY: it only reads the catalogues.
-            id = unsafe { pg_sys::getBaseTypeAndTypmod(id, &mut modifier) };
-        }
-        Some(match id {
-            pg_sys::INT8OID => ColumnKind::BigInt,
-            pg_sys::INT4OID => ColumnKind::Integer,
-            pg_sys::INT2OID => ColumnKind::SmallInt,
-            pg_sys::FLOAT8OID => ColumnKind::Double,
-            pg_sys::TEXTOID | pg_sys::VARCHAROID => ColumnKind::Text,
-            pg_sys::BOOLOID => ColumnKind::Boolean,
-            pg_sys::TIMESTAMPTZOID => ColumnKind::Timestamptz,
-            pg_sys::TEXTARRAYOID | pg_sys::VARCHARARRAYOID => ColumnKind::TextArray,
-            pg_sys::NUMERICOID => match ((modifier - 4) >> 16, (modifier - 4) & 0xffff) {
-                (1..=38, scale @ 0..=38) => ColumnKind::Numeric { scale: scale as u8 },
-                _ => return None,
-            },
-            _ => return None,
-        })
-    }
 }
 
 impl<'a> Tuple<'a> {
@@ -192,24 +142,9 @@ impl<'a> Tuple<'a> {
 
     pub fn value(&self, column: MappedColumn) -> Result<Value> {
         let Some(datum) = self.datum(column)? else { return Ok(Value::Null) };
-        // SAFETY: the datum has the column's kind.
-        let value = unsafe {
-            match column.kind {
-                ColumnKind::BigInt => Some(Value::Int(datum.value() as i64)),
-                ColumnKind::Integer => Some(Value::Int((datum.value() as i32).into())),
-                ColumnKind::SmallInt => Some(Value::Int((datum.value() as i16).into())),
-                ColumnKind::Double => Some(Value::Double(f64::from_bits(datum.value() as u64))),
-                ColumnKind::Boolean => Some(Value::Bool(datum.value() as u8 != 0)),
-                ColumnKind::Timestamptz => (datum.value() as i64)
-                    .checked_add(EPOCH_MICROS)
-                    .filter(|micros| DATES_MICROS.contains(micros))
-                    .map(Value::Date),
-                ColumnKind::Numeric { scale } => decimal(datum, scale).map(Value::Decimal),
-                ColumnKind::Text => text(datum).map(Value::Text),
-                ColumnKind::TextArray => texts(datum).map(Value::Texts),
-            }
-        };
-        value.ok_or_else(|| self.unsupported_value(column))
+        // SAFETY: the datum has the column's type.
+        let value = unsafe { column.kind.read(datum) };
+        value.map_err(|what| self.unsupported_value(column, what))
     }
 
     /// Whether its table still has the column, with the same kind.
@@ -220,20 +155,22 @@ impl<'a> Tuple<'a> {
     /// Whether both rows have the very same bytes in a column. A large value that an update left
     /// alone is the same pointer in both, and is not read.
     pub fn has_same_bytes(&self, other: &Tuple, column: MappedColumn) -> bool {
-        match (self.datum(column), other.datum(column), column.kind) {
-            (
-                Ok(Some(a)),
-                Ok(Some(b)),
-                ColumnKind::Numeric { .. } | ColumnKind::Text | ColumnKind::TextArray,
-            ) => {
-                // SAFETY: these kinds are of varying length, and the pages are pinned.
+        match (self.datum(column), other.datum(column)) {
+            (Ok(Some(a)), Ok(Some(b))) => {
+                let form = &self.table.forms()[usize::from(column.column_index)];
+                if form.attbyval {
+                    return a == b;
+                }
+                // SAFETY: any other datum points to its bytes, and the pages are pinned.
                 let stored = |datum: Datum| unsafe {
                     let start = datum.cast_mut_ptr::<varlena>();
-                    std::slice::from_raw_parts(start.cast::<u8>(), pgrx::varsize_any(start))
+                    let length =
+                        usize::try_from(form.attlen).unwrap_or_else(|_| pgrx::varsize_any(start));
+                    std::slice::from_raw_parts(start.cast::<u8>(), length)
                 };
                 stored(a) == stored(b)
             }
-            (Ok(a), Ok(b), _) => a == b,
+            (Ok(a), Ok(b)) => a == b,
             _ => false,
         }
     }
@@ -255,7 +192,7 @@ impl<'a> Tuple<'a> {
         &self,
         MappedColumn { column_index, kind }: MappedColumn,
     ) -> Result<Option<Datum>> {
-        match self.table.forms().get(usize::from(column_index)).and_then(ColumnKind::of) {
+        match self.table.forms().get(usize::from(column_index)).map(SqlType::of) {
             Some(found) if found == kind => Ok(self.raw(column_index.into())),
             _ => Err(ErrorKind::Invalid.because(format!(
                 "table \"{}\" no longer has the columns of its index; call snapdex.rebuild_index",
@@ -264,18 +201,12 @@ impl<'a> Tuple<'a> {
         }
     }
 
-    fn unsupported_value(&self, column: MappedColumn) -> Error {
-        let what = match column.kind {
-            ColumnKind::Timestamptz => "a time outside the years 1 to 9999",
-            ColumnKind::Numeric { .. } => "NaN",
-            ColumnKind::TextArray => "an array of several dimensions, or text that is not UTF-8",
-            _ => "text that is not UTF-8",
-        };
+    fn unsupported_value(&self, column: MappedColumn, what: &str) -> Error {
         let attribute =
             self.table.attributes().into_iter().find(|it| it.column_index == column.column_index);
-        let name = attribute.map(|it| it.name).unwrap_or_default();
+        let name = attribute.map(|it| it.column.name).unwrap_or_default();
         let table = self.table.name();
-        ErrorKind::Invalid.because(format!("field [{name}] of index [{table}] cannot hold {what}"))
+        ErrorKind::Invalid.because(format!("column [{name}] of index [{table}] cannot hold {what}"))
     }
 }
 
@@ -285,90 +216,5 @@ impl Drop for Tuple<'_> {
             // SAFETY: we pinned it.
             unsafe { pg_sys::ReleaseBuffer(buffer) }
         }
-    }
-}
-
-/// Calls `read` with a varlena value, which `unpack` detoasts first.
-///
-/// # Safety
-/// The datum is such a value.
-unsafe fn unpacked<T>(
-    datum: Datum,
-    unpack: unsafe fn(*mut varlena) -> *mut varlena,
-    read: impl FnOnce(*mut varlena) -> T,
-) -> T {
-    // SAFETY: the caller guarantees this. What is not the datum itself is a copy made for us.
-    unsafe {
-        let whole = unpack(datum.cast_mut_ptr());
-        let value = read(whole);
-        if whole != datum.cast_mut_ptr() {
-            pg_sys::pfree(whole.cast());
-        }
-        value
-    }
-}
-
-/// # Safety
-/// The datum is a `text` or a `bytea`.
-pub(super) unsafe fn bytes(datum: Datum) -> Vec<u8> {
-    // SAFETY: the caller guarantees this.
-    unsafe {
-        unpacked(datum, pg_sys::pg_detoast_datum_packed, |it| {
-            pgrx::varlena_to_byte_slice(it).to_vec()
-        })
-    }
-}
-
-/// # Safety
-/// The datum is a `text`.
-unsafe fn text(datum: Datum) -> Option<String> {
-    // SAFETY: the caller guarantees this.
-    String::from_utf8(unsafe { bytes(datum) }).ok()
-}
-
-/// # Safety
-/// The datum is a `text[]`.
-unsafe fn texts(datum: Datum) -> Option<Vec<Option<String>>> {
-    // SAFETY: the caller guarantees this. The array is taken apart into `count` elements.
-    unsafe {
-        unpacked(datum, pg_sys::pg_detoast_datum, |array| {
-            let array = array.cast::<pg_sys::ArrayType>();
-            let mut datums = null_mut();
-            let mut nulls = null_mut();
-            let mut count = 0;
-            let kind = (*array).elemtype;
-            let align = pg_sys::TYPALIGN_INT as _;
-            pg_sys::deconstruct_array(
-                array,
-                kind,
-                -1,
-                false,
-                align,
-                &mut datums,
-                &mut nulls,
-                &mut count,
-            );
-            let element =
-                |at| if *nulls.add(at) { Some(None) } else { text(*datums.add(at)).map(Some) };
-            let texts: Option<_> = (0..count as usize).map(element).collect();
-            pg_sys::pfree(datums.cast());
-            pg_sys::pfree(nulls.cast());
-            texts.filter(|_| (*array).ndim <= 1)
-        })
-    }
-}
-
-/// # Safety
-/// The datum is a `numeric`.
-unsafe fn decimal(datum: Datum, scale: u8) -> Option<i128> {
-    // SAFETY: the caller guarantees this. Its digits are a string made for us.
-    unsafe {
-        unpacked(datum, pg_sys::pg_detoast_datum, |number| {
-            let digits = pg_sys::numeric_normalize(number.cast());
-            let units =
-                CStr::from_ptr(digits).to_str().ok().and_then(|it| decimal_units(it, scale));
-            pg_sys::pfree(digits.cast());
-            units
-        })
     }
 }

@@ -62,9 +62,7 @@ impl Random {
         match (self.key_type, n) {
             (KeyType::Int, 0) => Key::Int(i64::MAX),
             (KeyType::Int, _) => Key::Int(if n.is_multiple_of(3) { -(n as i64) } else { n as i64 }),
-            (KeyType::Text | KeyType::Uuid, _) => {
-                Key::Text(format!("{}{n}", ["", "k", "é\"'"][n % 3]))
-            }
+            (_, _) => Key::Text(format!("{}{n}", ["", "k", "é\"'"][n % 3])),
         }
     }
 

@@ -14,6 +14,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use serde_json::Value;
 use snapdex_protocol::status::ClusterStatus;
+use snapdex_schema::PrimaryKey;
 
 use self::readers::{Hit, TableAndIndex, TableRow};
 use crate::cluster_location::ClusterLocation;
@@ -86,6 +87,7 @@ async fn compare(sides: &TableAndIndex<'_>) -> Result<RowDifferences> {
         let ends = [rows.last().map(|row| &row.key), hits.last().map(|hit| &hit.key)];
         let Some(end) = ends.into_iter().flatten().min().cloned() else { break };
         findings.merge(
+            sides.key(),
             sides.columns(),
             rows.extract_if(.., |row| row.key <= end),
             hits.into_iter().filter(|hit| hit.key <= end).collect(),
@@ -104,30 +106,32 @@ impl RowDifferences {
     /// Compares the same range of keys on both sides.
     fn merge(
         &mut self,
+        key: &PrimaryKey,
         columns: &[String],
         rows: impl Iterator<Item = TableRow>,
         mut hits: VecDeque<Hit>,
     ) {
-        let surplus =
-            |hit: Hit| format!("key {}: the index has a row that the table has not", hit.key);
+        let surplus = |hit: Hit| {
+            format!("key {}: the index has a row that the table has not", key.print(&hit.key))
+        };
         for row in rows {
             self.table_rows += 1;
             while let Some(hit) = hits.pop_front_if(|hit| hit.key < row.key) {
                 self.note(surplus(hit));
             }
             match hits.pop_front_if(|hit| hit.key == row.key) {
-                Some(hit) => self.compare_values(columns, &row, &hit),
-                None => self.note(format!("key {}: the index lacks this row", row.key)),
+                Some(hit) => self.compare_values(key, columns, &row, &hit),
+                None => self.note(format!("key {}: the index lacks this row", key.print(&row.key))),
             }
         }
         hits.into_iter().for_each(|hit| self.note(surplus(hit)));
     }
 
-    fn compare_values(&mut self, columns: &[String], row: &TableRow, hit: &Hit) {
+    fn compare_values(&mut self, key: &PrimaryKey, columns: &[String], row: &TableRow, hit: &Hit) {
         for (column, cell) in columns.iter().zip(&row.cells) {
             let found = hit.source.get(column);
             if !found.is_some_and(|found| cell.equals(found)) {
-                let key = &row.key;
+                let key = key.print(&row.key);
                 let found = found.map_or("absent".into(), Value::to_string);
                 self.note(format!(
                     "key {key}: {column} is {cell} in the table, {found} in the index"
@@ -160,7 +164,7 @@ impl RowDifferences {
 #[cfg(test)]
 mod tests {
     use serde_json::json;
-    use snapdex_schema::Key;
+    use snapdex_schema::{Key, KeyType};
 
     use super::table_value::TableValue;
     use super::*;
@@ -177,7 +181,12 @@ mod tests {
         let hits = [(1, 10), (3, 30), (4, 41), (5, 50), (5, 50)].map(hit);
 
         let mut findings = RowDifferences::default();
-        findings.merge(&["price".into()], rows.into_iter(), hits.into());
+        findings.merge(
+            &PrimaryKey::single("id", KeyType::Int),
+            &["price".into()],
+            rows.into_iter(),
+            hits.into(),
+        );
         let expected = [
             "key 2: the index lacks this row",
             "key 3: the index has a row that the table has not",

@@ -1,11 +1,12 @@
 //! The table and the index, each read a page at a time at the same snapshot.
 
 use std::cell::Cell;
+use std::slice;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use serde_json::{Value, json};
 use snapdex_query::limits::MAX_RESULT_WINDOW as PAGE_ROWS;
-use snapdex_schema::{Key, KeyType};
+use snapdex_schema::{Key, KeyType, PrimaryKey};
 use tokio_postgres::types::Type;
 use tokio_postgres::{Column, Row, Statement};
 
@@ -18,7 +19,7 @@ pub struct TableAndIndex<'a> {
     index_path: String,
     has_source: bool,
     columns: Vec<String>,
-    key_type: KeyType,
+    key: PrimaryKey,
     /// Its transaction holds the snapshot, which keeps `token` valid.
     session: tokio_postgres::Client,
     token: String,
@@ -52,7 +53,12 @@ impl<'a> TableAndIndex<'a> {
         let index_path = format!("/{}", path_segment(table));
         let mapping = client.get(&format!("{index_path}/_mapping")).await?;
         let mapping = &mapping[table]["mappings"];
-        let key = mapping["_meta"]["key_column"].as_str().context("the mapping names no key")?;
+        let meta = &mapping["_meta"];
+        let key = meta["key_columns"]
+            .as_array()
+            .map_or(slice::from_ref(&meta["key_column"]), Vec::as_slice);
+        let key = key.iter().map(|name| name.as_str().context("the mapping names no key"));
+        let key = key.collect::<Result<Vec<_>>>()?;
         let has_source = mapping["_source"]["enabled"] != false;
         let properties = mapping["properties"].as_object().filter(|_| has_source);
         let columns: Vec<_> = properties.into_iter().flat_map(|all| all.keys().cloned()).collect();
@@ -68,30 +74,32 @@ impl<'a> TableAndIndex<'a> {
         } else {
             identifier(table)
         };
-        let key = identifier(key);
-        let others: String = columns.iter().map(|name| format!(", {}", identifier(name))).collect();
-        let select = format!("SELECT {key}{others} FROM {relation}");
-        let order = format!("ORDER BY {key} LIMIT {PAGE_ROWS}");
-        let first = session.prepare(&format!("{select} {order}")).await?;
-        let is_text = matches!(
-            first.columns().first().map(Column::type_),
-            Some(&Type::TEXT | &Type::VARCHAR)
-        );
+        let names = key.iter().copied().chain(columns.iter().map(String::as_str));
+        let names: Vec<_> = names.map(identifier).collect();
+        let select = format!("SELECT {} FROM {relation}", names.join(", "));
+        let described = session.prepare(&select).await?;
+        let typed: Vec<_> =
+            names.iter().zip(described.columns().iter().map(Column::type_)).collect();
+        let (key_columns, value_columns) = typed.split_at(key.len());
+        let key_types = key_columns.iter().map(|(_, kind)| key_type(kind));
+        let key =
+            PrimaryKey { columns: key.into_iter().map(String::from).zip(key_types).collect() };
         let pages = if is_postgres {
-            let bytewise = if is_text { r#"COLLATE "C""# } else { "" };
-            let cursor = format!("DECLARE pages CURSOR FOR {select} ORDER BY {key} {bytewise}");
-            session.batch_execute(&cursor).await.map(|()| TablePager::Cursor)?
+            session.batch_execute(&cursor(&relation, key_columns, value_columns)).await?;
+            TablePager::Cursor
         } else {
-            let later = session.prepare(&format!("{select} WHERE {key} > $1 {order}")).await?;
+            let order = format!("ORDER BY {} LIMIT {PAGE_ROWS}", names[0]);
+            let first = session.prepare(&format!("{select} {order}")).await?;
+            let later =
+                session.prepare(&format!("{select} WHERE {} > $1 {order}", names[0])).await?;
             TablePager::Keyed { first, later }
         };
-        let key_type = if is_text { KeyType::Text } else { KeyType::Int };
         Ok(TableAndIndex {
             client,
             index_path,
             has_source,
             columns,
-            key_type,
+            key,
             session,
             token,
             pages,
@@ -101,6 +109,10 @@ impl<'a> TableAndIndex<'a> {
 
     pub fn has_source(&self) -> bool {
         self.has_source
+    }
+
+    pub fn key(&self) -> &PrimaryKey {
+        &self.key
     }
 
     /// The columns whose values can be compared.
@@ -128,10 +140,8 @@ impl<'a> TableAndIndex<'a> {
 
     pub async fn index_page(&self, after: Option<&Key>) -> Result<Vec<Hit>> {
         let mut body = json!({"sort": ["_id"]});
-        match after {
-            None => {}
-            Some(Key::Int(key)) => body["search_after"] = json!([key]),
-            Some(Key::Text(key)) => body["search_after"] = json!([key]),
+        if let Some(key) = after {
+            body["search_after"] = json!([self.key.print(key)]);
         }
         let mut answer = loop {
             let rows = self.index_page_rows.get();
@@ -158,25 +168,56 @@ impl<'a> TableAndIndex<'a> {
     }
 
     fn table_row(&self, row: &Row) -> Result<TableRow> {
-        let key = match row.try_get(0)? {
-            TableValue::Plain(Value::String(key)) => Key::Text(key),
-            TableValue::Plain(key) => Key::Int(key.as_i64().context("a key is not an integer")?),
-            key => bail!("{key} is no key"),
+        let cells = (0..row.len()).map(|at| row.try_get(at));
+        let mut key = cells.collect::<Result<Vec<TableValue>, _>>()?;
+        let cells = key.split_off(self.key.columns.len());
+        let id = match key.as_slice() {
+            [TableValue::Plain(Value::String(text))] => text.clone(),
+            [only] => only.to_string(),
+            several => TableValue::list(several),
         };
-        let cells = (1..row.len()).map(|at| row.try_get(at)).collect::<Result<_, _>>()?;
+        let key = self.key.parse(&id).with_context(|| format!("{id} is no key"))?;
         Ok(TableRow { key, cells })
     }
 
     fn hit(&self, hit: &mut Value) -> Result<Hit> {
         let id = hit["_id"].as_str().context("a hit has no _id")?;
-        let key = match self.key_type {
-            KeyType::Int => {
-                Key::Int(id.parse().with_context(|| format!("a hit has the _id {id}"))?)
-            }
-            KeyType::Text | KeyType::Uuid => Key::Text(id.into()),
-        };
+        let key = self.key.parse(id).with_context(|| format!("a hit has the _id {id}"))?;
         Ok(Hit { key, source: hit["_source"].take() })
     }
+}
+
+fn key_type(kind: &Type) -> KeyType {
+    match *kind {
+        Type::INT2 | Type::INT4 | Type::INT8 => KeyType::Int,
+        Type::UUID => KeyType::Uuid,
+        Type::BOOL => KeyType::Boolean,
+        Type::TIMESTAMPTZ => KeyType::Timestamptz,
+        Type::TIMESTAMP => KeyType::Timestamp,
+        Type::DATE => KeyType::Date,
+        _ => KeyType::Text,
+    }
+}
+
+/// Declares a cursor over PostgreSQL's table in the index's order of keys.
+fn cursor(relation: &str, key: &[(&String, &Type)], values: &[(&String, &Type)]) -> String {
+    // A cast would give an `inet` another text than its own, and `format` would pad a `char(n)`.
+    let text = |&(name, kind): &(&String, &Type)| match *kind {
+        Type::INET => format!("format('%s', t.{name})"),
+        _ => format!("t.{name}::text"),
+    };
+    let ordered = |column @ &(name, kind): &(&String, &Type)| match key_type(kind) {
+        KeyType::Text => format!(r#"{} COLLATE "C""#, text(column)),
+        _ => format!("t.{name}"),
+    };
+    let values =
+        values.iter().map(|(name, kind)| TableValue::selection(&format!("t.{name}"), kind));
+    let selected = Vec::from_iter(key.iter().map(text).chain(values)).join(", ");
+    let order = Vec::from_iter(key.iter().map(ordered)).join(", ");
+    format!(
+        "SET LOCAL timezone = 'UTC'; SET LOCAL datestyle = 'ISO';
+         DECLARE pages CURSOR FOR SELECT {selected} FROM {relation} t ORDER BY {order}"
+    )
 }
 
 fn identifier(name: &str) -> String {

@@ -7,7 +7,7 @@ use std::error::Error;
 use std::fmt;
 
 use serde_json::Value;
-use tokio_postgres::types::{FromSql, Type};
+use tokio_postgres::types::{FromSql, Kind, Type};
 
 /// The time from 1970, the epoch of `_source`, to 2000, the epoch of PostgreSQL.
 const POSTGRES_EPOCH_MICROS: i64 = 946_684_800_000_000;
@@ -20,9 +20,40 @@ pub enum TableValue {
     Double(f64),
     /// Equal if it has the same digits, ignoring trailing zeros after the point.
     Decimal(String),
+    /// Like a double.
+    Real(f32),
+    /// Equal if each element is.
+    Array(Vec<TableValue>),
 }
 
 impl TableValue {
+    /// What to select from PostgreSQL for a column. Numbers and times are read as they are stored,
+    /// and for the others PostgreSQL's own JSON is what `_source` must have.
+    pub fn selection(column: &str, kind: &Type) -> String {
+        let is_array = matches!(kind.kind(), Kind::Array(_));
+        match *element_type(kind) {
+            Type::BOOL
+            | Type::INT2
+            | Type::INT4
+            | Type::INT8
+            | Type::FLOAT4
+            | Type::FLOAT8
+            | Type::NUMERIC
+            | Type::TIMESTAMPTZ
+            | Type::TIMESTAMP
+            | Type::DATE
+            | Type::TEXT
+            | Type::VARCHAR => column.into(),
+            Type::BPCHAR => format!("{column}::text{}", if is_array { "[]" } else { "" }),
+            _ => format!("to_json({column})"),
+        }
+    }
+
+    /// Several values, printed as an array.
+    pub fn list(values: &[TableValue]) -> String {
+        format!("[{}]", Vec::from_iter(values.iter().map(TableValue::to_string)).join(","))
+    }
+
     pub fn equals(&self, found: &Value) -> bool {
         match (self, found) {
             (TableValue::Plain(value), found) => value == found,
@@ -35,6 +66,13 @@ impl TableValue {
             (TableValue::Decimal(digits), Value::Number(found)) => {
                 trim(digits) == trim(found.as_str())
             }
+            (TableValue::Real(value), Value::Number(found)) => {
+                found.as_str().parse().is_ok_and(|found: f32| found.to_bits() == value.to_bits())
+            }
+            (TableValue::Real(value), found) => TableValue::Double((*value).into()).equals(found),
+            (TableValue::Array(values), Value::Array(found)) => {
+                values.len() == found.len() && values.iter().zip(found).all(|(a, b)| a.equals(b))
+            }
             _ => false,
         }
     }
@@ -46,6 +84,8 @@ impl fmt::Display for TableValue {
             TableValue::Plain(value) => value.fmt(f),
             TableValue::Double(value) => write!(f, "{value:?}"),
             TableValue::Decimal(digits) => trim(digits).fmt(f),
+            TableValue::Real(value) => write!(f, "{value:?}"),
+            TableValue::Array(values) => TableValue::list(values).fmt(f),
         }
     }
 }
@@ -58,15 +98,17 @@ impl FromSql<'_> for TableValue {
             Type::INT4 => TableValue::Plain(i32::from_sql(kind, raw)?.into()),
             Type::INT8 => TableValue::Plain(i64::from_sql(kind, raw)?.into()),
             Type::TEXT | Type::VARCHAR => TableValue::Plain(String::from_sql(kind, raw)?.into()),
-            Type::TEXT_ARRAY | Type::VARCHAR_ARRAY => {
-                TableValue::Plain(Vec::<Option<String>>::from_sql(kind, raw)?.into())
-            }
-            Type::TIMESTAMPTZ => TableValue::Plain(date(i64::from_sql(kind, raw)?).into()),
+            Type::TIMESTAMPTZ | Type::TIMESTAMP => date(i64::from_sql(kind, raw)?, i64::MAX, 1),
+            Type::DATE => date(i32::from_sql(kind, raw)?.into(), i32::MAX.into(), 86_400_000_000),
             Type::FLOAT8 => TableValue::Double(f64::from_sql(kind, raw)?),
-            Type::NUMERIC => {
-                TableValue::Decimal(decimal(raw).ok_or("a numeric is not a finite number")?)
-            }
-            _ => return Err(format!("values of type {kind} cannot be compared").into()),
+            Type::FLOAT4 => TableValue::Real(f32::from_sql(kind, raw)?),
+            Type::NUMERIC => numeric(raw).ok_or("a numeric is malformed")?,
+            Type::JSON => TableValue::Plain(serde_json::from_slice(raw)?),
+            _ => match kind.kind() {
+                Kind::Array(_) => TableValue::Array(Vec::from_sql(kind, raw)?),
+                Kind::Domain(base) => TableValue::from_sql(base, raw)?,
+                _ => return Err(format!("values of type {kind} cannot be compared").into()),
+            },
         })
     }
 
@@ -85,15 +127,35 @@ fn same_double(value: f64, text: &str) -> bool {
     })
 }
 
-fn date(postgres_micros: i64) -> String {
-    snapdex_query::iso_8601(postgres_micros.saturating_add(POSTGRES_EPOCH_MICROS))
+fn element_type(kind: &Type) -> &Type {
+    if let Kind::Array(inner) | Kind::Domain(inner) = kind.kind() {
+        element_type(inner)
+    } else {
+        kind
+    }
 }
 
-/// Formats a binary `numeric`. It has a header and then groups of four digits, the first of which
+/// A count of units since 2000, in a type whose two ends stand for the infinities.
+fn date(units: i64, greatest: i64, unit_micros: i64) -> TableValue {
+    let micros = units.saturating_mul(unit_micros).saturating_add(POSTGRES_EPOCH_MICROS);
+    TableValue::Plain(match units {
+        _ if units == greatest => "infinity".into(),
+        _ if units == !greatest => "-infinity".into(),
+        _ => snapdex_query::iso_8601(micros).into(),
+    })
+}
+
+/// Reads a binary `numeric`. It has a header and then groups of four digits, the first of which
 /// is `weight` groups before the point.
-fn decimal(raw: &[u8]) -> Option<String> {
+fn numeric(raw: &[u8]) -> Option<TableValue> {
     let words: Vec<_> = raw.as_chunks().0.iter().map(|&word| i16::from_be_bytes(word)).collect();
-    let [_, weight, sign @ (0 | 0x4000), _, ref groups @ ..] = words[..] else { return None };
+    let [_, weight, sign, _, ref groups @ ..] = words[..] else { return None };
+    match sign as u16 {
+        0xc000 => return Some(TableValue::Plain("NaN".into())),
+        0xd000 => return Some(TableValue::Plain("Infinity".into())),
+        0xf000 => return Some(TableValue::Plain("-Infinity".into())),
+        _ => {}
+    }
     let weight = i32::from(weight);
     let group = |at: i32| {
         let group = usize::try_from(at).ok().and_then(|at| groups.get(at));
@@ -103,7 +165,7 @@ fn decimal(raw: &[u8]) -> Option<String> {
     let whole =
         Some(whole.trim_start_matches('0')).filter(|whole| !whole.is_empty()).unwrap_or("0");
     let fraction: String = (weight + 1..groups.len() as i32).map(group).collect();
-    Some(format!("{}{whole}.{fraction}", if sign == 0 { "" } else { "-" }))
+    Some(TableValue::Decimal(format!("{}{whole}.{fraction}", if sign == 0 { "" } else { "-" })))
 }
 
 fn trim(digits: &str) -> &str {

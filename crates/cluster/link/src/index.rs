@@ -9,7 +9,7 @@ use snapdex_schema::{ErrorKind, IndexDefinition, Result, Row, Value};
 use crate::stream::ChangeStream;
 
 /// The most that the mapped columns of one row may hold.
-pub const MAX_ROW_BYTES: usize = 4 << 20;
+pub const MAX_ROW_BYTES: usize = 16 << 20;
 
 /// The total bytes that an index's streams may have in flight, unless it has very few or very many
 /// shards.

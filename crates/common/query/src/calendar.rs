@@ -8,9 +8,8 @@ use jiff::Timestamp;
 use jiff::civil::{Date, DateTime};
 use jiff::tz::{AmbiguousOffset, TimeZone};
 
-/// Instants are clamped to this distance from 1970: about 126,000 years, which leaves room to add
-/// steps.
-pub(crate) const MAX_MICROS: i64 = 4_000_000_000_000_000_000;
+/// Instants are clamped to this distance from 1970, which leaves room to add steps.
+pub(crate) const MAX_MICROS: i64 = snapdex_schema::MAX_DATE_MICROS;
 
 /// How a `date_histogram` cuts time into steps.
 #[derive(Clone, Debug)]

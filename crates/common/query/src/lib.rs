@@ -28,11 +28,15 @@ mod options;
 mod parse;
 mod parse_cache;
 mod request;
+mod source;
 
 pub use analyze::analyze;
 pub use body::{Body, PointInTime, parse_duration};
 pub use calendar::{CalendarUnit, DateBucketing, DateInterval};
-pub use definition::{check_definition, mapping_json, parse_definition};
+pub use definition::{
+    InferredBody, check_definition, infer_mapping, mapping_json, parse_definition,
+};
 pub use format::{Format, iso_8601};
 pub use parse_cache::AggregationParseCache;
 pub use request::*;
+pub use source::{SourceColumn, array_value, real_json};

@@ -35,17 +35,41 @@ pub enum ColumnType {
     SmallInt,
     /// `double precision`.
     Double,
+    /// `real`.
+    Real,
     /// A `numeric` whose values all fit 38 digits.
     Numeric {
         /// Digits after the point.
         scale: u8,
     },
+    /// A `numeric` of more digits, or of no declared precision.
+    WideNumeric,
     /// `text` and `varchar`.
     Text,
+    /// `char(n)`, without its padding.
+    Char,
+    /// `citext`.
+    Citext,
+    /// `uuid`.
+    Uuid,
+    /// Any enum, by its labels.
+    Enum,
+    /// `inet`.
+    Inet,
+    /// `cidr`.
+    Cidr,
     /// `boolean`.
     Boolean,
     /// `timestamptz`.
     Timestamptz,
+    /// `timestamp`, taken as UTC.
+    Timestamp,
+    /// `date`, taken as midnight in UTC.
+    Date,
+    /// `json`.
+    Json,
+    /// `jsonb`.
+    Jsonb,
 }
 
 impl ColumnId {
@@ -68,13 +92,7 @@ impl Column {
 
     /// How it is written in a key, if it can be part of one.
     pub fn key_type(&self) -> Option<KeyType> {
-        use ColumnType::*;
-        match self.kind {
-            _ if self.is_array => None,
-            BigInt | Integer | SmallInt => Some(KeyType::Int),
-            Text => Some(KeyType::Text),
-            Unsupported | Double | Numeric { .. } | Boolean | Timestamptz => None,
-        }
+        self.kind.key_type().filter(|_| !self.is_array)
     }
 
     /// Whether a row may have `value` in this column.
@@ -82,23 +100,24 @@ impl Column {
         use ColumnType::*;
         match (value, self.is_array) {
             (Value::Null, _) => true,
-            (Value::Texts(_), true) => self.kind == Text,
-            (Value::Json(_), true) => self.kind != Text,
-            (_, true) | (Value::Texts(_) | Value::Json(_), false) => false,
+            (Value::Texts(_), is_array) => is_array && self.kind.is_string(),
+            (Value::Json(_), true) => !self.kind.is_string(),
+            (_, true) => false,
+            (Value::Json(_), _) => matches!(self.kind, WideNumeric | Json | Jsonb),
             (Value::Bool(_), _) => self.kind == Boolean,
             (Value::Int(_), _) => matches!(self.kind, BigInt | Integer | SmallInt),
-            (Value::Double(_), _) => self.kind == Double,
+            (Value::Double(_), _) => matches!(self.kind, Double | Real),
             (Value::Decimal(_), _) => matches!(self.kind, Numeric { .. }),
-            (Value::Date(_), _) => self.kind == Timestamptz,
-            (Value::Text(_), _) => self.kind == Text,
+            (Value::Date(_), _) => matches!(self.kind, Timestamptz | Timestamp | Date),
+            (Value::Text(_), _) => self.kind.is_string(),
         }
     }
 
     /// Whether the column's values can be read back, unchanged, from a field of this type.
     pub(crate) fn is_recoverable_from(&self, field: FieldType) -> bool {
         match self.kind {
-            ColumnType::Text if self.is_array => field == FieldType::Keyword,
-            _ if self.is_array => false,
+            kind if self.is_array => kind.is_string() && field == FieldType::Keyword,
+            ColumnType::WideNumeric | ColumnType::Json | ColumnType::Jsonb => false,
             ColumnType::Numeric { scale } => {
                 matches!(field, FieldType::ScaledFloat { scale: same, .. } if same == scale)
             }
@@ -108,30 +127,90 @@ impl Column {
 }
 
 impl ColumnType {
-    /// The type of a `numeric(precision, scale)`.
-    pub fn numeric(precision: u32, scale: u32) -> ColumnType {
-        match (precision, scale) {
-            (..=38, ..=38) => ColumnType::Numeric { scale: scale as u8 },
-            _ => ColumnType::Unsupported,
+    /// The types that can be indexed, for messages.
+    pub const NAMES: &str = "text, varchar, char, citext, uuid, enums, inet, cidr, smallint, \
+        integer, bigint, real, double precision, numeric, boolean, timestamptz, timestamp, date, \
+        json and jsonb, with their arrays and domains";
+    /// The types that a primary key's columns can have, for messages.
+    pub const KEY_NAMES: &str = "smallint, integer, bigint, text, varchar, char, citext, uuid, an \
+        enum, inet, cidr, boolean, timestamptz, timestamp or date";
+
+    /// The type of a `numeric(precision, scale)`. A negative scale rounds to tens, hundreds and so on.
+    pub fn numeric(precision: i32, scale: i32) -> ColumnType {
+        match (precision - scale.min(0), scale.max(0)) {
+            (..=38, scale @ ..=38) => ColumnType::Numeric { scale: scale as u8 },
+            _ => ColumnType::WideNumeric,
         }
     }
 
-    /// The field types that can index it. `scaling_factor` is the mapping's, if it gives one.
+    /// Whether a [`Value::Text`] carries it.
+    pub fn is_string(self) -> bool {
+        use ColumnType::*;
+        matches!(self, Text | Char | Citext | Uuid | Enum | Inet | Cidr)
+    }
+
+    /// Whether fields can read paths into it.
+    pub fn is_json(self) -> bool {
+        matches!(self, ColumnType::Json | ColumnType::Jsonb)
+    }
+
+    /// How it is written in a key, if it can be part of one.
+    pub fn key_type(self) -> Option<KeyType> {
+        use ColumnType::*;
+        Some(match self {
+            BigInt | Integer | SmallInt => KeyType::Int,
+            Text | Char | Citext | Enum | Inet | Cidr => KeyType::Text,
+            Uuid => KeyType::Uuid,
+            Boolean => KeyType::Boolean,
+            Timestamptz => KeyType::Timestamptz,
+            Timestamp => KeyType::Timestamp,
+            Date => KeyType::Date,
+            Unsupported | Double | Real | Numeric { .. } | WideNumeric | Json | Jsonb => {
+                return None;
+            }
+        })
+    }
+
+    /// The field types that can index it, beginning with the one that is inferred. `scaling_factor`
+    /// is the mapping's, if it gives one.
     ///
-    /// An index that rounded could not give the database's answer, so these lose nothing.
+    /// An index that rounded could not give the database's answer, so these lose nothing, except
+    /// where a decimal becomes a `double`.
     pub fn field_types(self, scaling_factor: Option<f64>) -> Vec<FieldType> {
+        use FieldType::*;
+        let scaled = |scale: u8| ScaledFloat {
+            scale,
+            scaling_factor: scaling_factor.unwrap_or(10_f64.powi(scale.into())),
+        };
+        let by_factor = || scaled(digits_of(scaling_factor.unwrap_or(1.0)));
         match self {
             ColumnType::Unsupported => Vec::new(),
-            ColumnType::BigInt => vec![FieldType::Long],
-            ColumnType::Integer | ColumnType::SmallInt => vec![FieldType::Integer, FieldType::Long],
-            ColumnType::Double => vec![FieldType::Double],
-            ColumnType::Numeric { scale } => {
-                let scaling_factor = scaling_factor.unwrap_or(10_f64.powi(scale.into()));
-                vec![FieldType::ScaledFloat { scale, scaling_factor }]
+            ColumnType::BigInt => vec![Long],
+            ColumnType::Integer => vec![Integer, Long],
+            ColumnType::SmallInt => vec![Short, Integer, Long],
+            ColumnType::Double => vec![Double],
+            ColumnType::Real => vec![Float, Double],
+            ColumnType::Numeric { scale } => vec![scaled(scale), Double],
+            ColumnType::WideNumeric => vec![Double, by_factor()],
+            ColumnType::Text | ColumnType::Citext => vec![Text, Keyword],
+            ColumnType::Char => vec![Keyword, Text],
+            ColumnType::Uuid | ColumnType::Enum | ColumnType::Inet | ColumnType::Cidr => {
+                vec![Keyword]
             }
-            ColumnType::Text => vec![FieldType::Text, FieldType::Keyword],
-            ColumnType::Boolean => vec![FieldType::Boolean],
-            ColumnType::Timestamptz => vec![FieldType::Date],
+            ColumnType::Boolean => vec![Boolean],
+            ColumnType::Timestamptz | ColumnType::Timestamp | ColumnType::Date => vec![Date],
+            ColumnType::Json | ColumnType::Jsonb => {
+                vec![Keyword, Text, Long, Integer, Short, Double, Float, by_factor(), Boolean, Date]
+            }
+        }
+    }
+
+    /// A text that SQL takes as equal to one of the type's values, spelt as that value is.
+    pub fn canonical(self, text: String) -> String {
+        match self {
+            ColumnType::Char => text.trim_end_matches(' ').to_owned(),
+            ColumnType::Uuid | ColumnType::Inet | ColumnType::Cidr => text.to_ascii_lowercase(),
+            _ => text,
         }
     }
 
@@ -141,10 +220,18 @@ impl ColumnType {
             FieldType::Text | FieldType::Keyword | FieldType::Source => ColumnType::Text,
             FieldType::Long => ColumnType::BigInt,
             FieldType::Integer => ColumnType::Integer,
+            FieldType::Short => ColumnType::SmallInt,
             FieldType::Double => ColumnType::Double,
+            FieldType::Float => ColumnType::Real,
             FieldType::ScaledFloat { scale, .. } => ColumnType::Numeric { scale },
             FieldType::Boolean => ColumnType::Boolean,
             FieldType::Date => ColumnType::Timestamptz,
         }
     }
+}
+
+/// How many digits after the point the multiples of `1 / scaling_factor` need.
+fn digits_of(scaling_factor: f64) -> u8 {
+    let exact = (0..=15).find(|&digits| 10_f64.powi(digits.into()) % scaling_factor == 0.0);
+    exact.unwrap_or(scaling_factor.log10().ceil().clamp(0.0, 38.0) as u8)
 }

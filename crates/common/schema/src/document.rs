@@ -5,7 +5,9 @@ use std::cell::OnceCell;
 
 use crate::json::{self, Members};
 use crate::scalar_text::{print_decimal, read_number};
-use crate::{ColumnType, Field, FieldId, FieldType, Mapping, Origin, Row, Value};
+use crate::{
+    ColumnType, ErrorKind, Field, FieldId, FieldType, Mapping, Origin, Result, Row, Value,
+};
 
 /// A row, with its mapping.
 pub struct Document<'a> {
@@ -72,6 +74,27 @@ impl<'a> Document<'a> {
         }
     }
 
+    /// Fails if a `scaled_float` would have to round one of the row's numbers.
+    pub fn expect_exact(&self) -> Result<()> {
+        for field in self.mapping.inexact_fields() {
+            let mut texts = Vec::new();
+            field.origins.iter().for_each(|origin| self.add_texts(origin, &mut texts));
+            let is_lost = |text: &&Cow<str>| {
+                text.parse::<f64>().is_ok() && read_number(text, field.kind).is_none()
+            };
+            if let Some(text) = texts.iter().find(is_lost) {
+                return Err(ErrorKind::Invalid.because(format!(
+                    "the scaled_float [{}] cannot hold {text:.50}: it has 38 digits, {} of them after \
+                     the point; round the value, or rebuild the index with another scaling_factor \
+                     or with the type double",
+                    field.name,
+                    field.kind.printed_scale()
+                )));
+            }
+        }
+        Ok(())
+    }
+
     fn converted(&self, field: &Field) -> FieldValues<'a> {
         if field.kind == FieldType::Source {
             let json = field.origins.first().and_then(|origin| self.source_json(origin));
@@ -124,6 +147,7 @@ impl<'a> Document<'a> {
             Value::Json(json) => json.into(),
             Value::Text(text) => serde_json::json!(text).to_string().into(),
             Value::Texts(texts) => serde_json::json!(texts).to_string().into(),
+            Value::Decimal(Value::DECIMAL_NAN) => r#""NaN""#.into(),
             Value::Decimal(units) => self.decimal(origin, *units).into(),
             // Any field of such a column holds it unchanged.
             Value::Bool(_) | Value::Int(_) | Value::Double(_) | Value::Date(_) => return None,
@@ -150,10 +174,12 @@ fn as_it_is<'a>(field: &Field, value: &'a Value) -> Option<FieldValues<'a>> {
         (Value::Text(text), Text | Keyword, false) => FieldValues::Text(text.into()),
         (Value::Texts(texts), Text | Keyword, true) => FieldValues::Texts(texts.into()),
         (&Value::Bool(flag), Boolean, false) => exact(flag.into()),
-        (&Value::Int(number), Long | Integer, false) => exact(number.into()),
+        (&Value::Int(number), Long | Integer | Short, false) => exact(number.into()),
         (&Value::Date(micros), Date, false) => exact(micros.into()),
         (&Value::Decimal(units), ScaledFloat { .. }, false) => exact(units),
-        (&Value::Double(number), Double, false) => FieldValues::Number(Number::Double(number)),
+        (&Value::Double(number), Double | Float, false) => {
+            FieldValues::Number(Number::Double(number))
+        }
         _ => return None,
     })
 }
@@ -186,11 +212,11 @@ mod tests {
     use super::*;
     use crate::{Column, ColumnId, Key, KeyType, PrimaryKey};
 
-    /// The values of a field at a path in one JSON value, and what `_source` would show.
+    /// The values of a field at a path in one JSON value.
     fn at(path: &str, kind: FieldType, json: &str) -> (Vec<String>, Vec<Number>) {
         let origins = vec![Origin { column: ColumnId(0), path: path.into() }];
         let fields = vec![Field { origins, ..Field::new("f", kind).multi_valued() }];
-        let columns = vec![Column::array("c", ColumnType::BigInt)];
+        let columns = vec![Column::new("c", ColumnType::Jsonb)];
         let mapping = Mapping::new(PrimaryKey::single("id", KeyType::Int), columns, fields, true);
         let row = Row { key: Key::Int(1), values: vec![Value::Json(json.into())] };
         let document = Document::new(&mapping, &row);

@@ -46,13 +46,17 @@ pub enum FieldType {
     Long,
     /// A 32-bit integer.
     Integer,
+    /// A 16-bit integer.
+    Short,
     /// A 64-bit float.
     Double,
+    /// A 32-bit float. It is stored and printed as the double that equals it.
+    Float,
     /// An exact decimal of up to 38 digits.
     ScaledFloat {
         /// The digits after the point.
         scale: u8,
-        /// As the mapping gave it. It rounds nothing: the column's own digits are indexed.
+        /// As the mapping gave it. It rounds nothing. If the column declares its digits, those are indexed.
         scaling_factor: f64,
     },
     /// True or false.
@@ -173,9 +177,10 @@ impl Field {
         match self.kind {
             FieldType::Text | FieldType::Source => FieldStorage::Text,
             FieldType::Keyword => FieldStorage::Keyword { array: self.is_multi_valued },
-            FieldType::Double => FieldStorage::Double,
+            FieldType::Double | FieldType::Float => FieldStorage::Double,
             FieldType::Long
             | FieldType::Integer
+            | FieldType::Short
             | FieldType::ScaledFloat { .. }
             | FieldType::Boolean
             | FieldType::Date => FieldStorage::Integer,
@@ -214,7 +219,9 @@ impl FieldType {
             FieldType::Keyword => "keyword",
             FieldType::Long => "long",
             FieldType::Integer => "integer",
+            FieldType::Short => "short",
             FieldType::Double => "double",
+            FieldType::Float => "float",
             FieldType::ScaledFloat { .. } => "scaled_float",
             FieldType::Boolean => "boolean",
             FieldType::Date => "date",
@@ -231,7 +238,13 @@ impl FieldType {
     /// Whether the type's values are doubles. All other numbers are exact.
     #[inline]
     pub fn is_double(self) -> bool {
-        self == FieldType::Double
+        matches!(self, FieldType::Double | FieldType::Float)
+    }
+
+    /// Whether the type's values are whole numbers.
+    #[inline]
+    pub fn is_integer(self) -> bool {
+        matches!(self, FieldType::Long | FieldType::Integer | FieldType::Short)
     }
 
     /// How many digits of the stored integer a response prints after the decimal point. A date is
@@ -245,7 +258,9 @@ impl FieldType {
             | FieldType::Keyword
             | FieldType::Long
             | FieldType::Integer
+            | FieldType::Short
             | FieldType::Double
+            | FieldType::Float
             | FieldType::Boolean
             | FieldType::Source => 0,
         }

@@ -5,7 +5,7 @@
 //!
 //! | column | bytes |
 //! |---|---|
-//! | integer, time | its sign and length, and then as few digits as it needs, the highest first |
+//! | integer, boolean, time | its sign and length, and then as few digits as it needs, the highest first |
 //! | uuid | 19 digits |
 //! | text | itself, and a zero |
 //!
@@ -17,6 +17,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use crate::Value;
+use crate::scalar_text::{civil_time, print_infinite_date, print_uuid, read_date};
 
 const DIGIT_BITS: u32 = 7;
 const UUID_DIGITS: u32 = u128::BITS.div_ceil(DIGIT_BITS);
@@ -48,9 +49,33 @@ pub enum KeyType {
     Text,
     /// A `uuid`.
     Uuid,
+    /// A `boolean`.
+    Boolean,
+    /// A `timestamptz`, whose text is that in UTC.
+    Timestamptz,
+    /// A `timestamp`.
+    Timestamp,
+    /// A `date`.
+    Date,
 }
 
 impl Key {
+    /// The key of a row with these values in the key's columns. There is none if one is NULL, is of
+    /// the wrong type, or is a time outside the years 1 to 9999.
+    pub fn of_columns(columns: impl IntoIterator<Item = (KeyType, Value)>) -> Option<Key> {
+        let mut columns = columns.into_iter().peekable();
+        match (columns.next()?, columns.peek().is_none()) {
+            ((KeyType::Int, Value::Int(key)), true) => Some(Key::Int(key)),
+            ((KeyType::Text, Value::Text(key)), true) => Some(Key::Text(key)),
+            (first, _) => {
+                let mut packed = String::new();
+                let mut columns = [first].into_iter().chain(columns);
+                columns.try_for_each(|(kind, value)| kind.pack(&value, &mut packed))?;
+                Some(Key::Text(packed))
+            }
+        }
+    }
+
     /// About how much memory the key takes, for bounding queues.
     pub fn size_bytes(&self) -> usize {
         size_of::<Key>() + if let Key::Text(text) = self { text.len() } else { 0 }
@@ -63,6 +88,16 @@ impl fmt::Display for Key {
         match self {
             Key::Int(key) => key.fmt(f),
             Key::Text(key) => key.fmt(f),
+        }
+    }
+}
+
+/// The key as it is stored.
+impl From<Key> for Value {
+    fn from(key: Key) -> Value {
+        match key {
+            Key::Int(key) => Value::Int(key),
+            Key::Text(key) => Value::Text(key),
         }
     }
 }
@@ -89,23 +124,6 @@ impl PrimaryKey {
         !matches!(self.columns.as_slice(), [(_, KeyType::Int | KeyType::Text)])
     }
 
-    /// The key of a row with these values in its columns, unless one is NULL or of the wrong type.
-    pub fn encode(&self, values: impl IntoIterator<Item = Value>) -> Option<Key> {
-        let mut values = values.into_iter();
-        if !self.is_packed() {
-            return match (values.next()?, self.is_integer()) {
-                (Value::Int(key), true) => Some(Key::Int(key)),
-                (Value::Text(key), false) => Some(Key::Text(key)),
-                _ => None,
-            };
-        }
-        let mut packed = String::new();
-        for (_, kind) in &self.columns {
-            kind.pack(&values.next()?, &mut packed)?;
-        }
-        Some(Key::Text(packed))
-    }
-
     /// The key's `_id`: its column's text, or a JSON array of its columns' texts.
     pub fn print(&self, key: &Key) -> String {
         let (Key::Text(packed), true) = (key, self.is_packed()) else { return key.to_string() };
@@ -121,24 +139,25 @@ impl PrimaryKey {
     /// capitals, and an array may have spaces or bare numbers, as JSON encoders write it.
     pub fn parse(&self, id: &str) -> Option<Key> {
         if let [(_, kind)] = self.columns.as_slice() {
-            return self.encode([kind.read(id)?]);
+            return Key::of_columns([(*kind, kind.read(id)?)]);
         }
         let parts: Vec<serde_json::Value> = serde_json::from_str(id).ok()?;
         if parts.len() != self.columns.len() {
             return None;
         }
-        self.encode(self.columns.iter().zip(&parts).map_while(|((_, kind), part)| {
-            kind.read(part.as_str().or(part.as_number().map(|number| number.as_str()))?)
-        }))
+        let read = |(&(_, kind), part): (&(String, KeyType), &serde_json::Value)| {
+            let text = part.as_str().or(part.as_number().map(|number| number.as_str()))?;
+            Some((kind, kind.read(text)?))
+        };
+        Key::of_columns(self.columns.iter().zip(&parts).map(read).collect::<Option<Vec<_>>>()?)
     }
 
     /// What picks a row's shard if no other column does. For a key of one column it is that column's
     /// value, so that a filter on the column prunes shards too.
     pub fn routing_value(&self, key: &Key) -> Value {
-        match (self.columns.as_slice(), key) {
-            (_, Key::Int(key)) => Value::Int(*key),
-            ([(_, kind)], _) => kind.read(&self.print(key)).unwrap_or(Value::Null),
-            (_, Key::Text(packed)) => Value::Text(packed.clone()),
+        match self.columns.as_slice() {
+            [(_, kind)] => kind.read(&self.print(key)).unwrap_or(Value::Null),
+            _ => key.clone().into(),
         }
     }
 }
@@ -147,6 +166,12 @@ impl KeyType {
     fn pack(self, value: &Value, packed: &mut String) -> Option<()> {
         match (self, value) {
             (KeyType::Int, Value::Int(number)) => pack_integer(*number, packed),
+            (KeyType::Boolean, &Value::Bool(flag)) => pack_integer(flag.into(), packed),
+            (KeyType::Timestamptz | KeyType::Timestamp | KeyType::Date, &Value::Date(micros))
+                if !Value::is_finite_date(micros) || civil_time(micros).is_some() =>
+            {
+                pack_integer(micros, packed)
+            }
             (KeyType::Uuid, Value::Text(text)) => {
                 push_digits(read_uuid(text)?, UUID_DIGITS, packed)
             }
@@ -162,13 +187,28 @@ impl KeyType {
     fn unpack(self, rest: &mut &str) -> Option<String> {
         Some(match self {
             KeyType::Int => unpack_integer(rest)?.to_string(),
-            KeyType::Uuid => crate::scalar_text::print_uuid(take_digits(rest, 0, UUID_DIGITS)?),
+            KeyType::Boolean => (unpack_integer(rest)? != 0).to_string(),
+            KeyType::Timestamptz | KeyType::Timestamp | KeyType::Date => {
+                self.print_time(unpack_integer(rest)?)?
+            }
+            KeyType::Uuid => print_uuid(take_digits(rest, 0, UUID_DIGITS)?),
             KeyType::Text => {
                 let text;
                 (text, *rest) = rest.split_once('\0')?;
                 text.to_owned()
             }
         })
+    }
+
+    /// As PostgreSQL prints it in the ISO style and in UTC.
+    fn print_time(self, micros: i64) -> Option<String> {
+        let layout = match self {
+            KeyType::Date => "%F",
+            KeyType::Timestamp => "%F %T%.f",
+            _ => "%F %T%.f+00",
+        };
+        let finite = civil_time(micros).map(|time| time.strftime(layout).to_string());
+        finite.or_else(|| print_infinite_date(micros).map(String::from))
     }
 
     /// The column's value that has this text.
@@ -179,6 +219,10 @@ impl KeyType {
             }
             KeyType::Text => Some(Value::Text(text.to_owned())),
             KeyType::Uuid => Some(Value::Text(text.to_ascii_lowercase())),
+            KeyType::Boolean => text.parse().ok().map(Value::Bool),
+            KeyType::Timestamptz | KeyType::Timestamp | KeyType::Date => {
+                read_date(text).map(Value::Date)
+            }
         }
     }
 }
@@ -219,7 +263,6 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::scalar_text::print_uuid;
 
     fn key_of(kinds: &[KeyType]) -> PrimaryKey {
         PrimaryKey { columns: kinds.iter().map(|&kind| (String::new(), kind)).collect() }
@@ -233,12 +276,13 @@ mod tests {
     proptest! {
         #[test]
         fn packed_keys_order_as_their_columns_and_read_back(rows in [columns(), columns()]) {
-            let primary = key_of(&[KeyType::Text, KeyType::Int, KeyType::Uuid]);
+            let kinds = [KeyType::Text, KeyType::Int, KeyType::Uuid];
+            let primary = key_of(&kinds);
             let [a, b] = rows.clone().map(|(text, number, uuid)| {
                 let uuid = print_uuid(uuid);
                 let id = serde_json::json!([text, number.to_string(), uuid]).to_string();
                 let values = [Value::Text(text), Value::Int(number), Value::Text(uuid)];
-                let key = primary.encode(values).unwrap();
+                let key = Key::of_columns(kinds.into_iter().zip(values)).unwrap();
                 assert_eq!(primary.print(&key), id);
                 assert_eq!(primary.parse(&id).as_ref(), Some(&key));
                 key
@@ -250,6 +294,17 @@ mod tests {
         fn any_stored_key_can_be_printed(stored: String) {
             let id = key_of(&[KeyType::Int, KeyType::Uuid]).print(&Key::Text(stored));
             prop_assert!(id.starts_with('['));
+        }
+    }
+
+    #[test]
+    fn times_are_written_as_postgresql_writes_them() {
+        let times = key_of(&[KeyType::Date, KeyType::Timestamp, KeyType::Timestamptz]);
+        for id in [
+            r#"["2024-05-15","0001-01-01 10:30:00.25","9999-12-31 23:59:59+00"]"#,
+            r#"["infinity","-infinity","1969-12-31 23:59:59.999999+00"]"#,
+        ] {
+            assert_eq!(times.print(&times.parse(id).unwrap()), id);
         }
     }
 

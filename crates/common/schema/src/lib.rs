@@ -34,6 +34,8 @@ pub use field::{Bm25Parameters, Field, FieldId, FieldOptions, FieldStorage, Fiel
 pub use key::{Key, KeyType, PrimaryKey};
 pub use mapping::{IndexSort, Mapping};
 pub use row::{Row, Value};
-pub use scalar_text::decimal_units;
+pub use scalar_text::{
+    MAX_DATE_MICROS, decimal_units, print_decimal, print_infinite_date, read_infinite_date,
+};
 pub use snapdex_analysis as analysis;
 pub use versions::IndexVersions;

@@ -138,6 +138,16 @@ impl Mapping {
         Some(self.column(id)).filter(|column| holds_unchanged(field, id, column))
     }
 
+    /// The `scaled_float`s whose columns do not limit their digits, so that they may refuse a row.
+    pub fn inexact_fields(&self) -> impl Iterator<Item = &Field> {
+        let is_unlimited = |origin: &Origin| {
+            !matches!(self.column(origin.column).kind, ColumnType::Numeric { .. })
+        };
+        let scaled =
+            self.fields.iter().filter(|it| matches!(it.kind, FieldType::ScaledFloat { .. }));
+        scaled.filter(move |field| field.origins.iter().any(is_unlimited))
+    }
+
     /// Whether `row` has this mapping's type of key and a value of the right type for each column.
     pub fn fits(&self, row: &Row) -> bool {
         self.key.is_integer() == matches!(row.key, Key::Int(_))

@@ -37,6 +37,19 @@ pub struct Row {
 }
 
 impl Value {
+    /// The units that stand for a `numeric`'s NaN. As in PostgreSQL, it lies above every number.
+    pub const DECIMAL_NAN: i128 = i128::MAX - 1;
+    /// The microseconds that stand for `infinity`.
+    pub const DATE_INFINITY: i64 = i64::MAX;
+    /// The microseconds that stand for `-infinity`.
+    pub const DATE_NEG_INFINITY: i64 = i64::MIN;
+
+    /// Whether these microseconds are an instant, and not one of the infinities.
+    #[inline]
+    pub fn is_finite_date(micros: i64) -> bool {
+        micros != Value::DATE_INFINITY && micros != Value::DATE_NEG_INFINITY
+    }
+
     /// About how much memory the value takes.
     pub fn size_bytes(&self) -> usize {
         size_of::<Value>()

@@ -3,10 +3,14 @@
 use jiff::civil::Time;
 use jiff::fmt::temporal::Pieces;
 use jiff::tz::Offset;
-use jiff::{SignedDuration, Timestamp, civil};
+use jiff::{SignedDuration, civil};
 
-use crate::{FieldType, Number};
+use crate::{FieldType, Number, Value};
 
+/// How far from 1970 a finite date may be: about 126,000 years, which leaves room to add to it.
+pub const MAX_DATE_MICROS: i64 = 4_000_000_000_000_000_000;
+/// 400 years.
+const CYCLE_MICROS: i128 = 146_097 * 86_400_000_000;
 const EPOCH: civil::DateTime = civil::datetime(1970, 1, 1, 0, 0, 0, 0);
 
 /// The value of a numeric field that a text stands for, if the field can hold it.
@@ -15,6 +19,8 @@ pub(crate) fn read_number(text: &str, kind: FieldType) -> Option<Number> {
         |most: i64| decimal_units(text, 0).filter(|it| ((!most).into()..=most.into()).contains(it));
     let exact = match kind {
         FieldType::Double => return text.parse().ok().map(Number::Double),
+        FieldType::Float => return text.parse().ok().map(|it: f32| Number::Double(it.into())),
+        FieldType::Short => integer(i16::MAX.into()),
         FieldType::Long => integer(i64::MAX),
         FieldType::Integer => integer(i32::MAX.into()),
         FieldType::ScaledFloat { scale, .. } => decimal_units(text, scale),
@@ -26,8 +32,11 @@ pub(crate) fn read_number(text: &str, kind: FieldType) -> Option<Number> {
 }
 
 /// A number such as `-12.5e3` in units of its `scale`th digit after the point, if it is a whole
-/// number of those, of at most 38 digits.
+/// number of those, of at most 38 digits, or if it is NaN.
 pub fn decimal_units(text: &str, scale: u8) -> Option<i128> {
+    if text == "NaN" {
+        return Some(Value::DECIMAL_NAN);
+    }
     let (mantissa, exponent) = text.split_once(['e', 'E']).unwrap_or((text, "0"));
     let unsigned = mantissa.strip_prefix(['-', '+']).unwrap_or(mantissa);
     let (whole, fraction) = unsigned.split_once('.').unwrap_or((unsigned, ""));
@@ -46,22 +55,51 @@ pub fn decimal_units(text: &str, scale: u8) -> Option<i128> {
     (size < 10_i128.pow(38)).then_some(if mantissa.starts_with('-') { -size } else { size })
 }
 
+/// The date that `infinity` or `-infinity` stands for.
+pub fn read_infinite_date(text: &str) -> Option<i64> {
+    let dates = [Value::DATE_INFINITY, Value::DATE_NEG_INFINITY];
+    dates
+        .into_iter()
+        .find(|&it| print_infinite_date(it).is_some_and(|it| it.eq_ignore_ascii_case(text)))
+}
+
+/// The name of a date that is not finite.
+#[inline]
+pub fn print_infinite_date(micros: i64) -> Option<&'static str> {
+    (!Value::is_finite_date(micros)).then_some(if micros > 0 { "infinity" } else { "-infinity" })
+}
+
 /// ISO 8601, in UTC unless it has an offset, or else milliseconds since 1970.
-fn read_date(text: &str) -> Option<i64> {
-    if let Some(micros) = decimal_units(text, 3) {
-        return Timestamp::from_microsecond(micros.try_into().ok()?)
-            .ok()
-            .map(|it| it.as_microsecond());
-    }
-    let pieces = Pieces::parse(text).ok()?;
+pub(crate) fn read_date(text: &str) -> Option<i64> {
+    let micros = decimal_units(text, 3).or_else(|| read_iso_8601(text));
+    let micros = micros.and_then(|it| i64::try_from(it).ok());
+    micros
+        .filter(|it| it.unsigned_abs() <= MAX_DATE_MICROS as u64)
+        .or_else(|| read_infinite_date(text))
+}
+
+fn read_iso_8601(text: &str) -> Option<i128> {
+    // The database knows more years than `jiff` does, but the calendar repeats every 400.
+    let (year, rest) = text.split_at(1 + text.get(1..)?.find('-')?);
+    let year: i32 = year.parse().ok().filter(|_| year.len() >= 4)?;
+    let near = format!("{:04}{rest}", year.rem_euclid(400));
+    let pieces = Pieces::parse(&near).ok()?;
     let local = pieces.date().to_datetime(pieces.time().unwrap_or(Time::midnight()));
     let offset = pieces.to_numeric_offset().unwrap_or(Offset::UTC);
     let since = local.duration_since(EPOCH) - SignedDuration::from_secs(offset.seconds().into());
-    since.as_nanos().div_euclid(1000).try_into().ok()
+    Some(since.as_nanos().div_euclid(1000) + i128::from(year.div_euclid(400)) * CYCLE_MICROS)
+}
+
+/// The date and time in UTC, if the year is from 1 to 9999.
+pub(crate) fn civil_time(micros: i64) -> Option<civil::DateTime> {
+    EPOCH.checked_add(SignedDuration::from_micros(micros)).ok().filter(|it| it.year() > 0)
 }
 
 /// A number of units, with all its `scale` digits after the point.
-pub(crate) fn print_decimal(units: i128, scale: u8) -> String {
+pub fn print_decimal(units: i128, scale: u8) -> String {
+    if units == Value::DECIMAL_NAN {
+        return "NaN".into();
+    }
     let scale = usize::from(scale);
     let digits = format!("{:01$}", units.unsigned_abs(), scale + 1);
     let (whole, fraction) = digits.split_at(digits.len() - scale);
@@ -90,7 +128,8 @@ mod tests {
             ("0.125", 2, None),
             ("1e38", 0, None),
             ("1e-400", 2, None),
-            ("NaN", 2, None),
+            ("NaN", 2, Some(Value::DECIMAL_NAN)),
+            ("Infinity", 2, None),
             ("", 2, None),
         ] {
             assert_eq!(decimal_units(text, scale), units, "{text}");
@@ -103,6 +142,9 @@ mod tests {
         for text in ["1970-01-02", "1970-01-02 00:00", "1970-01-02T01:00:00+01:00", "86400000"] {
             assert_eq!(read_date(text), Some(86_400_000_000), "{text}");
         }
+        assert_eq!(read_date("+10000-01-01T00:00:00.000Z"), Some(253_402_300_800_000_000));
+        assert_eq!(read_date("-0001-12-31T00:00:00.000Z"), Some(-62_167_305_600_000_000));
+        assert_eq!(read_date("-infinity"), Some(Value::DATE_NEG_INFINITY));
         assert_eq!(read_date("tomorrow"), None);
     }
 }

@@ -9,6 +9,7 @@
 
 use num_bigint::{BigInt, Sign};
 use serde::{Deserialize, Serialize};
+use snapdex_schema::Value;
 use snapdex_segment::{number_to_double, vectorised};
 
 use crate::ordered_key::number_of_double;
@@ -20,7 +21,7 @@ const FRACTION_BITS: u32 = 52;
 /// The smallest double is 2 to the minus this.
 pub(crate) const DOUBLE_SHIFT: u64 = 1074;
 
-/// The limbs after those of finite numbers count the −∞s, the +∞s and the NaNs.
+/// The limbs after those of finite numbers count the −∞s, the +∞s, the NaNs, and the NaNs of decimals.
 const FINITE_LIMBS: usize = 128;
 
 /// A sum in progress for each of many buckets, of integers or else of doubles.
@@ -34,6 +35,9 @@ impl ExactSums {
     /// Adds any integer if `sign` is 1, and takes it away if that is −1.
     #[inline]
     pub fn add_wide_integer(&mut self, bucket: usize, integer: i128, sign: i64) {
+        if integer == Value::DECIMAL_NAN {
+            return self.add(FINITE_LIMBS + 3, bucket, 1, sign);
+        }
         self.add(0, bucket, i128::from(integer as u64), sign);
         self.add(64 / LIMB_BITS, bucket, integer >> 64, sign);
     }
@@ -92,13 +96,14 @@ impl ExactSums {
         }
     }
 
-    /// The least and the greatest of a bucket's doubles that are not finite, as a column's numbers.
+    /// The least and the greatest of a bucket's numbers that are not finite, as a column's numbers.
     pub fn non_finite_extremes(&self, bucket: usize) -> Option<(i128, i128)> {
-        let kinds = [f64::NEG_INFINITY, f64::INFINITY, f64::NAN]
+        let kinds = [f64::NEG_INFINITY, f64::INFINITY, f64::NAN].map(number_of_double);
+        let kinds = [kinds[0], kinds[1], kinds[2], Value::DECIMAL_NAN]
             .into_iter()
-            .zip(FINITE_LIMBS..FINITE_LIMBS + 3);
+            .zip(FINITE_LIMBS..FINITE_LIMBS + 4);
         let present = kinds.filter(|&(_, limb)| self.limbs(bucket).any(|it| it.0 == limb));
-        let mut numbers = present.map(|(double, _)| number_of_double(double));
+        let mut numbers = present.map(|(number, _)| number);
         let least = numbers.next()?;
         Some((least, numbers.next_back().unwrap_or(least)))
     }

@@ -11,7 +11,7 @@ use snapdex_query::limits::histogram_key_too_long;
 use snapdex_query::{
     AggregationKind, DateBucketing, ExactSteps, Histogram, HistogramInterval, Scalar,
 };
-use snapdex_schema::{FieldType, Result};
+use snapdex_schema::{FieldType, Result, Value};
 use snapdex_segment::number_to_double;
 
 use crate::aggregation_shape::key_fields;
@@ -22,9 +22,11 @@ use crate::ordered_key::{DecodedValue, OrderedKey, number_of, number_of_double};
 /// [`check_keys`] refuses them.
 const TOO_LONG: i128 = i128::MAX;
 
-/// The step of a number of a field's column, if it is in one.
+/// The step of a number of a field's column, unless it is infinite or NaN.
 pub(crate) fn step_of(steps: &HistogramInterval, number: i128) -> Option<i128> {
     match *steps {
+        HistogramInterval::Dates(_) if !Value::is_finite_date(as_micros(number)) => None,
+        HistogramInterval::Exact(_) if number == Value::DECIMAL_NAN => None,
         HistogramInterval::Dates(ref dates) => Some(dates.floor(as_micros(number)).into()),
         HistogramInterval::Exact(ref steps) => {
             Some(exact_step(steps, number.saturating_mul(steps.units_per_field_unit)))

@@ -5,7 +5,7 @@
 
 use std::fmt::{Debug, Display, Write};
 
-use snapdex_schema::FieldType;
+use snapdex_schema::{FieldType, Value};
 use snapdex_segment::number_to_double;
 
 use crate::metric_state::MetricValue;
@@ -134,6 +134,7 @@ pub(crate) fn is_plain(text: &str) -> bool {
 pub(crate) fn number_text(number: i128, field: FieldType) -> String {
     match field.is_double() {
         true => double_text(number_to_double(number as i64)),
+        false if number == Value::DECIMAL_NAN => "NaN".into(),
         false => exact_text(itoa::Buffer::new().format(number), field),
     }
 }
@@ -143,6 +144,7 @@ pub(crate) fn metric_value_text(metric_value: &MetricValue, field: FieldType) ->
         MetricValue::Count(count) => count.to_string(),
         MetricValue::Exact(units) => match i64::try_from(units) {
             Ok(units) => exact_text(itoa::Buffer::new().format(units), field),
+            Err(_) if *units == Value::DECIMAL_NAN.into() => "NaN".into(),
             Err(_) => exact_text(&units.to_string(), field),
         },
         MetricValue::Double(number) => number_text(*number, FieldType::Double),

@@ -6,7 +6,7 @@
 use num_bigint::BigInt;
 use serde::{Deserialize, Serialize};
 use snapdex_query::MetricKind;
-use snapdex_schema::FieldType;
+use snapdex_schema::{FieldType, Value};
 use snapdex_segment::number_to_double;
 
 use crate::exact_sum::{DOUBLE_SHIFT, nearest_double};
@@ -24,8 +24,8 @@ pub(crate) struct MetricState {
     pub sum: BigInt,
 }
 
-/// One result of a metric. All the results of one metric have the same variant, and compare as
-/// their values do.
+/// One result of a metric. All the results of one metric compare as their values do. They
+/// have the same variant, except that a sum of decimals is a double if it is NaN.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum MetricValue {
     Count(u64),
@@ -45,12 +45,14 @@ impl MetricState {
 
     /// Computes one metric for a field of this type. `None` is `null`.
     pub fn get(&self, metric_value: MetricKind, field: FieldType) -> Option<MetricValue> {
-        let is_double = field == FieldType::Double;
+        let is_double = field.is_double();
         let value = |number| {
             if is_double { MetricValue::Double(number) } else { MetricValue::Exact(number.into()) }
         };
         let double = |double| MetricValue::Double(number_of_double(double));
+        let has_nan = self.extremes.is_some_and(|(_, most)| most == Value::DECIMAL_NAN);
         match metric_value {
+            MetricKind::Sum | MetricKind::Avg if has_nan => Some(double(f64::NAN)),
             MetricKind::Min => self.extremes.map(|(least, _)| value(least)),
             MetricKind::Max => self.extremes.map(|(_, most)| value(most)),
             MetricKind::Sum if is_double => Some(double(self.sum_of_doubles())),

@@ -6,7 +6,7 @@ use snapdex_query::{
     AggregationKind, Composite, CompositeSource, ExactSteps, HistogramInterval, Nulls, Scalar,
     ValuesSource,
 };
-use snapdex_schema::{Document, Error, ErrorKind, Result};
+use snapdex_schema::{Document, Error, ErrorKind, Result, Value};
 
 use crate::calendar::step_start;
 use crate::matching::RowMatcher;
@@ -101,6 +101,7 @@ fn steps_of(
     steps: &HistogramInterval,
 ) -> impl Iterator<Item = Scalar> {
     values::of(row, values).into_iter().filter_map(move |value| match (steps, value) {
+        (HistogramInterval::Exact(_), Scalar::Int(Value::DECIMAL_NAN)) => None,
         (HistogramInterval::Exact(steps), Scalar::Int(units)) => {
             Some(exact_start(steps, BigInt::from(units) * steps.units_per_field_unit))
         }
@@ -113,7 +114,7 @@ fn steps_of(
 pub fn step(steps: &HistogramInterval, value: &Scalar) -> Option<Scalar> {
     match (steps, value) {
         (HistogramInterval::Dates(steps), &Scalar::Int(micros)) => {
-            Some(Scalar::Int(step_start(steps, micros)))
+            Value::is_finite_date(micros as i64).then(|| Scalar::Int(step_start(steps, micros)))
         }
         (HistogramInterval::Exact(steps), &Scalar::Int(units)) => {
             Some(exact_start(steps, units.into()))

@@ -83,9 +83,10 @@ impl<'a> HitCollector<'a> {
 impl Hit {
     fn source(&self, request: &Request, mapping: &Mapping) -> Option<JsonObject> {
         request.source.as_ref().map(|columns| {
-            columns.iter().fold(JsonObject::default(), |source, &id| {
-                let column = mapping.column(id);
-                source.with(&column.name, print_stored(&self.row.values[id.index()], column.kind))
+            columns.iter().fold(JsonObject::default(), |source, wanted| {
+                let column = mapping.column(wanted.id);
+                let whole = print_stored(&self.row.values[wanted.id.index()], column.kind);
+                source.with_some(&column.name, wanted.wanted(&column.name, &whole))
             })
         })
     }
@@ -135,6 +136,10 @@ fn print_stored(value: &Value, kind: ColumnType) -> String {
         Value::Null => NULL.to_owned(),
         Value::Bool(value) => value.to_string(),
         Value::Int(value) => value.to_string(),
+        Value::Double(value) if kind == ColumnType::Real && value.is_finite() => {
+            format!("{:?}", *value as f32)
+        }
+        Value::Decimal(Value::DECIMAL_NAN) => json::string("NaN"),
         Value::Double(value) => json::double(*value),
         Value::Decimal(units) => {
             let scale = if let ColumnType::Numeric { scale } = kind { scale } else { 0 };

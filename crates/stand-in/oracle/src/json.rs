@@ -3,7 +3,7 @@
 use std::fmt::{self, Display};
 
 use snapdex_query::{Format, HistogramInterval, Scalar};
-use snapdex_schema::FieldType;
+use snapdex_schema::{FieldType, Value};
 
 pub const NULL: &str = "null";
 
@@ -63,6 +63,7 @@ pub fn exact(units: impl Display, kind: FieldType) -> String {
 /// A sort value or a bucket's key.
 pub fn scalar(value: &Scalar, kind: FieldType) -> String {
     match value {
+        Scalar::Int(Value::DECIMAL_NAN) => string("NaN"),
         Scalar::Int(units) => exact(units, kind),
         Scalar::Double(value) => double(*value),
         Scalar::Text(text) => string(text),

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use num_bigint::BigInt;
 use snapdex_query::{MetricKind, Scalar};
-use snapdex_schema::FieldType;
+use snapdex_schema::{FieldType, Value};
 
 use crate::json;
 
@@ -29,19 +29,22 @@ pub struct MetricState {
     distinct: BTreeSet<Scalar>,
 }
 
-/// One result of a metric. All the results for one kind of metric and one field have the same
-/// variant.
+/// One result of a metric. All the results for one kind of metric and one field compare as their
+/// values do.
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum MetricValue {
     Count(u64),
     Value(Scalar),
     Units(BigInt),
+    /// A sum of doubles, or a NaN that lies above all sums of decimals.
+    Double(Scalar),
 }
 
 impl MetricState {
     pub fn add(&mut self, kind: MetricKind, value: Scalar) {
         self.count += 1;
         match value {
+            Scalar::Int(Value::DECIMAL_NAN) => self.not_finite = f64::NAN,
             Scalar::Int(units) => self.sum += units,
             Scalar::Double(value) if value.is_finite() => self.sum += double_units(value),
             Scalar::Double(value) => self.not_finite += value,
@@ -76,7 +79,9 @@ impl MetricState {
             MetricKind::Cardinality => Some(MetricValue::Count(self.distinct.len() as u64)),
             MetricKind::Min => self.min.clone().map(MetricValue::Value),
             MetricKind::Max => self.max.clone().map(MetricValue::Value),
-            MetricKind::Sum if kind == FieldType::Double => Some(double(self.sum_as_double(kind))),
+            MetricKind::Sum if kind.is_double() || self.not_finite.is_nan() => {
+                Some(MetricValue::Double(Scalar::double(self.sum_as_double(kind))))
+            }
             MetricKind::Sum => Some(MetricValue::Units(self.sum.clone())),
             MetricKind::Avg => {
                 let units_in_one = 10_u128.pow(kind.printed_scale().into()) as f64;
@@ -91,7 +96,7 @@ impl MetricState {
     fn sum_as_double(&self, kind: FieldType) -> f64 {
         let nearest = |decimal: String| decimal.parse::<f64>().expect("digits are a number");
         match kind.is_double() {
-            true if !self.not_finite.is_finite() => self.not_finite,
+            _ if !self.not_finite.is_finite() => self.not_finite,
             true => {
                 let digits = &self.sum * BigInt::from(5).pow(DOUBLE_SCALE_BITS);
                 nearest(format!("{digits}e-{DOUBLE_SCALE_BITS}"))
@@ -105,7 +110,7 @@ impl MetricValue {
     pub fn print(&self, kind: FieldType) -> String {
         match self {
             MetricValue::Count(count) => count.to_string(),
-            MetricValue::Value(value) => json::scalar(value, kind),
+            MetricValue::Value(value) | MetricValue::Double(value) => json::scalar(value, kind),
             MetricValue::Units(units) => json::exact(units, kind),
         }
     }

@@ -121,7 +121,8 @@ pub fn parse_definition(schema: &Schema, body: &str) -> Result<IndexDefinition> 
         is_array: column.kind == rows::ColumnType::TextArray,
     };
     let columns: Vec<_> = schema.columns.iter().map(describe).collect();
-    Ok(query::parse_definition(&schema.name, &[&columns[schema.key].name], &columns, body)?)
+    let body = query::infer_mapping(&columns, body)?.body;
+    Ok(query::parse_definition(&schema.name, &[&columns[schema.key].name], &columns, &body)?)
 }
 
 fn column_type(kind: rows::ColumnType) -> ColumnType {
@@ -130,8 +131,10 @@ fn column_type(kind: rows::ColumnType) -> ColumnType {
         BigInt => ColumnType::BigInt,
         Integer => ColumnType::Integer,
         Double => ColumnType::Double,
-        Numeric(Some(digits)) => ColumnType::numeric(digits.precision.into(), digits.scale.into()),
-        Numeric(None) => ColumnType::Unsupported,
+        Numeric(Some(digits)) if digits.precision.max(digits.scale) <= 38 => {
+            ColumnType::Numeric { scale: digits.scale as u8 }
+        }
+        Numeric(_) => ColumnType::Unsupported,
         Text | TextArray => ColumnType::Text,
         Boolean => ColumnType::Boolean,
         Timestamptz => ColumnType::Timestamptz,

@@ -55,7 +55,7 @@ fn shards_with_matches(query: &Query, index: &IndexDefinition) -> Option<BTreeSe
 /// any of its words, nor for a `double`, since 0 and -0 are equal but are routed apart.
 fn routing_value(field: FieldType, scalar: &Scalar) -> Option<Value> {
     match (field, scalar) {
-        (FieldType::Long | FieldType::Integer, &Scalar::Int(value)) => {
+        (FieldType::Long | FieldType::Integer | FieldType::Short, &Scalar::Int(value)) => {
             value.try_into().ok().map(Value::Int)
         }
         (FieldType::Date, &Scalar::Int(micros)) => micros.try_into().ok().map(Value::Date),

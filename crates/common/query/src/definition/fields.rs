@@ -2,14 +2,17 @@
 
 use serde_json::Value;
 use snapdex_schema::{
-    Column, ColumnId, ColumnType, Field, FieldOptions, FieldType, Mapping, Origin, PrimaryKey,
-    Result,
+    Column, ColumnId, ColumnType, Field, FieldType, Mapping, Origin, PrimaryKey, Result,
 };
 
 use super::{analysis_options, column};
 use crate::limits::MAX_FIELDS;
 use crate::options::{JsonOptions, choice, finite, flag, object, text};
+use crate::source::leads_into;
 
+pub const RESERVED_NAMES: [&str; 3] = ["_id", "_score", "_doc"];
+/// As OpenSearch's `index.mapping.depth.limit`.
+const MAX_OBJECT_DEPTH: usize = 20;
 const FIELD_OPTIONS: &str =
     "type fields scaling_factor doc_values store eager_global_ordinals collation";
 
@@ -47,17 +50,67 @@ fn is_bytewise(options: JsonOptions) -> Result<bool> {
 }
 
 impl MappingReader<'_> {
+    /// Reads one of the mapping's own `properties`.
     fn property(&mut self, name: &str, property: &Value) -> Result<()> {
-        if matches!(name, "_id" | "_score" | "_doc") {
+        if RESERVED_NAMES.contains(&name) {
             refuse!("[{name}] is a reserved name, and cannot be a field");
         }
+        // A column's own name may have dots too, and then that column is meant.
+        let has_name = |column: &Column| column.name == name;
+        let is_parent = |column: &&Column| column.kind.is_json() && leads_into(name, &column.name);
+        let parent = self.table.iter().find(is_parent).filter(|_| !self.table.iter().any(has_name));
+        let (column, path) = parent.map_or((name, ""), |it| (&it.name, &name[it.name.len() + 1..]));
+        let is_string = property["type"] == "text" || property["type"] == "keyword";
+        if is_string && !name.contains('.') && !self.table.iter().any(has_name) {
+            // It may be the target of a `copy_to`.
+            return self.field_with_multi_fields(name, property, None);
+        }
+        let origin = Origin { column: self.column_id(column)?, path: path.to_owned() };
+        self.field_or_object(name, property, &origin)
+    }
+
+    fn field_or_object(&mut self, name: &str, property: &Value, origin: &Origin) -> Result<()> {
+        let dots = origin.path.matches('.').count();
+        if dots >= MAX_OBJECT_DEPTH || (dots > 0 && origin.path.split('.').any(str::is_empty)) {
+            refuse!(
+                "[{name}] must lie at most {MAX_OBJECT_DEPTH} deep, and each part needs a name"
+            );
+        }
+        let is_json = self.columns[origin.column.index()].kind.is_json();
+        match object(name, property)?.get("type").map(|it| text("type", it)).transpose()? {
+            Some(kind @ ("nested" | "knn_vector")) => {
+                refuse!("the type [{kind}] of [{name}] is not supported")
+            }
+            None | Some("object") if is_json => self.object(name, property, origin),
+            _ => self.field_with_multi_fields(name, property, Some(origin)),
+        }
+    }
+
+    fn object(&mut self, name: &str, property: &Value, origin: &Origin) -> Result<()> {
+        let options = JsonOptions::new(name, property, "type properties dynamic enabled")?;
+        // Members that are not mapped are only in `_source`. To refuse them would fail the INSERT.
+        options.only("dynamic", "false")?;
+        let members = options.read("properties", object)?.into_iter().flatten();
+        let is_enabled = options.read("enabled", flag)?.unwrap_or(true);
+        for (member, property) in members.filter(|_| is_enabled) {
+            if member.is_empty() {
+                refuse!("a member of [{name}] has no name");
+            }
+            let dot = if origin.path.is_empty() { "" } else { "." };
+            let origin = Origin { path: format!("{}{dot}{member}", origin.path), ..*origin };
+            self.field_or_object(&format!("{name}.{member}"), property, &origin)?;
+        }
+        Ok(())
+    }
+
+    fn field_with_multi_fields(
+        &mut self,
+        name: &str,
+        property: &Value,
+        origin: Option<&Origin>,
+    ) -> Result<()> {
         let options = field_options(name, property)?;
-        let is_string = options.get("type").is_some_and(|it| it == "text" || it == "keyword");
-        let origin = match column(self.table, name) {
-            Err(_) if is_string && !name.contains('.') => None,
-            _ => Some(Origin::of(self.column_id(name)?)),
-        };
-        self.field(name, options, origin.as_ref())?;
+        self.field(name, options, origin)?;
         for (suffix, property) in options.read("fields", object)?.into_iter().flatten() {
             let name = format!("{name}.{suffix}");
             let options = field_options(&name, property)?;
@@ -69,7 +122,7 @@ impl MappingReader<'_> {
             if options.get("copy_to").is_some() {
                 refuse!("the multi-field [{name}] takes no [copy_to]");
             }
-            self.field(&name, options, origin.as_ref())?;
+            self.field(&name, options, origin)?;
         }
         Ok(())
     }
@@ -81,19 +134,31 @@ impl MappingReader<'_> {
         if self.fields.iter().any(|field| field.name == name) {
             refuse!("the field [{name}] is mapped twice");
         }
+        let encloses = |outer: &Origin, inner: &Origin| {
+            outer.column == inner.column
+                && outer.path != inner.path
+                && (outer.path.is_empty() || leads_into(&inner.path, &outer.path))
+        };
+        let mut others = self.fields.iter().filter_map(|it| it.origins.first().zip(origin));
+        if others.any(|(other, own)| encloses(other, own) || encloses(own, other)) {
+            refuse!("[{name}] makes one JSON value both a field and an object");
+        }
         let copied = Column::new(name, ColumnType::Text);
         let column = origin.map_or(&copied, |origin| &self.columns[origin.column.index()]);
         let kind = field_type(name, options, column)?;
-        if column.is_array && !kind.is_string() {
-            refuse!("the array [{name}] cannot be indexed: only arrays of text can");
+        let is_multi_valued = column.is_array || column.kind.is_json();
+        if is_multi_valued && !kind.is_string() {
+            refuse!("[{name}] cannot be indexed: only a text or a keyword can have several values");
+        }
+        let mut field_options = analysis_options::read(name, kind, options)?;
+        field_options.is_bytewise = is_bytewise(options)?;
+        if column.kind == ColumnType::Citext && kind == FieldType::Keyword {
+            field_options.normalizer.get_or_insert_with(|| "lowercase".into());
         }
         self.fields.push(Field {
             origins: Vec::from_iter(origin.cloned()),
-            is_multi_valued: column.is_array,
-            options: FieldOptions {
-                is_bytewise: is_bytewise(options)?,
-                ..analysis_options::read(name, kind, options)?
-            },
+            is_multi_valued,
+            options: field_options,
             ..Field::new(name, kind)
         });
         Ok(())
@@ -103,6 +168,9 @@ impl MappingReader<'_> {
     fn column_id(&mut self, name: &str) -> Result<ColumnId> {
         let place = self.columns.iter().position(|column| column.name == name);
         if place.is_none() {
+            if self.columns.len() == MAX_FIELDS {
+                refuse!("the mapping has too many fields: the limit is {MAX_FIELDS}");
+            }
             self.columns.push(column(self.table, name)?.clone());
         }
         Ok(ColumnId(place.unwrap_or(self.columns.len() - 1) as u16))
@@ -115,11 +183,17 @@ fn field_type(name: &str, options: JsonOptions, column: &Column) -> Result<Field
     let possible = column.kind.field_types(scaling_factor);
     let Some(&kind) = possible.iter().find(|&&kind| kind.name() == wanted) else {
         let names: Vec<_> = possible.into_iter().map(FieldType::name).collect();
-        let names = if names.is_empty() { "none".to_owned() } else { names.join(", ") };
-        refuse!("the column [{name}] cannot be a [{wanted}] field; its type allows: {names}");
+        refuse!(
+            "[{name}] cannot be a [{wanted}] field; its column's type allows: {}",
+            names.join(", ")
+        );
     };
     if scaling_factor.is_some_and(|factor| factor <= 0.0 || wanted != "scaled_float") {
         refuse!("[scaling_factor] of [{name}] must be positive, and is only for a scaled_float");
+    }
+    let has_scale = matches!(column.kind, ColumnType::Numeric { .. });
+    if wanted == "scaled_float" && scaling_factor.is_none() && !has_scale {
+        refuse!("[{name}] needs a [scaling_factor], since its column does not limit its digits");
     }
     Ok(kind)
 }

@@ -3,6 +3,8 @@
 use serde_json::{Value, json};
 use snapdex_schema::{Field, FieldType, IndexDefinition};
 
+use crate::source::leads_into;
+
 /// The value of `mappings` in the response to `GET /{index}/_mapping`.
 pub fn mapping_json(definition: &IndexDefinition) -> Value {
     let mapping = &definition.mapping;
@@ -19,17 +21,23 @@ pub fn mapping_json(definition: &IndexDefinition) -> Value {
     if mapping.is_bytewise {
         json["collation"] = "C".into();
     }
-    json["properties"] = json!({});
+    // A column that no field reads is a JSON value that is only in `_source`.
+    let columns =
+        mapping.columns.iter().map(|column| (column.name.clone(), json!({"type": "object"})));
+    json["properties"] = columns.collect();
     for (_, field) in mapping.searchable() {
-        // The target of a `copy_to` may have no column of its own.
-        let column = field.origins.first().map_or("", |it| &mapping.column(it.column).name);
-        let is_own =
-            field.name.strip_prefix(column).is_some_and(|it| it.is_empty() || it.starts_with('.'));
-        let column = if is_own { column } else { field.name.split('.').next().unwrap_or_default() };
-        let mut place = &mut json["properties"][column];
-        // A multi-field's name goes on from its parent's, which has been printed already.
-        if let Some(suffix) = field.name.strip_prefix(column).and_then(|it| it.strip_prefix('.')) {
-            place = &mut place["fields"][suffix];
+        // A column's name may have dots, and the target of a `copy_to` may have no column.
+        let column = field.origins.first().map(|it| mapping.column(it.column).name.as_str());
+        let own = column.filter(|&it| field.name == it || leads_into(&field.name, it));
+        let first = own.or(field.name.split('.').next()).unwrap_or_default();
+        let mut place = &mut json["properties"][first];
+        for part in field.name[first.len()..].split('.').skip(1) {
+            if place.get("type").is_some_and(|it| it == "object") {
+                *place = json!({});
+            }
+            // A multi-field comes after its parent, which therefore has its type by now.
+            let members = if place.get("type").is_some() { "fields" } else { "properties" };
+            place = &mut place[members][part];
         }
         *place = property(field);
     }

@@ -2,14 +2,16 @@
 
 mod analysis_options;
 mod fields;
+mod inference;
 mod mapping_json;
 mod similarity;
 
 use serde_json::{Map, Value, json};
 use snapdex_schema::{
-    Column, Field, FieldType, IndexDefinition, IndexSort, Mapping, PrimaryKey, Result,
+    Column, ColumnType, Field, FieldType, IndexDefinition, IndexSort, Mapping, PrimaryKey, Result,
 };
 
+pub use self::inference::{InferredBody, infer_mapping};
 pub use self::mapping_json::mapping_json;
 use crate::json::read_object;
 use crate::limits::{MAX_FIELDS, MAX_KEYS, MAX_SHARDS};
@@ -108,7 +110,7 @@ fn is_sortable(field: &Field) -> bool {
 fn primary_key(names: &[&str], columns: &[Column]) -> Result<PrimaryKey> {
     let with_type = |&name: &&str| match column(columns, name)?.key_type() {
         Some(kind) => Ok((name.to_owned(), kind)),
-        None => refuse!("the primary key [{name}] must be a bigint or a text"),
+        None => refuse!("the primary key's column [{name}] must be {}", ColumnType::KEY_NAMES),
     };
     Ok(PrimaryKey { columns: names.iter().map(with_type).collect::<Result<_>>()? })
 }
@@ -143,7 +145,9 @@ fn index_sort(settings: JsonOptions, mapping: &Mapping) -> Result<Vec<IndexSort>
             refuse!("[sort.field] [{name}] is not mapped")
         };
         if !is_sortable(mapping.field(field)) {
-            refuse!("[sort.field] [{name}] must not be a text field or an array");
+            refuse!(
+                "[sort.field] [{name}] must not be a text field, an array or a part of a JSON value"
+            );
         }
         let order = orders.get(place).map(|order| descending("sort.order", order));
         Ok(IndexSort { field, descending: order.transpose()?.unwrap_or(false) })
@@ -153,6 +157,12 @@ fn index_sort(settings: JsonOptions, mapping: &Mapping) -> Result<Vec<IndexSort>
 
 fn column<'a>(columns: &'a [Column], name: &str) -> Result<&'a Column> {
     match columns.iter().find(|column| column.name == name) {
+        Some(column) if column.kind == ColumnType::Unsupported => {
+            refuse!(
+                "the column [{name}] cannot be indexed; the types that can are {}",
+                ColumnType::NAMES
+            )
+        }
         Some(column) => Ok(column),
         None => refuse!("the table has no column [{name}]"),
     }

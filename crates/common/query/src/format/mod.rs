@@ -9,6 +9,7 @@ use jiff::tz::TimeZone;
 pub(crate) use layout::DateFormat;
 pub(crate) use number::{NumberFormat, java_number};
 pub(crate) use read::{Rounding, time_zone};
+use snapdex_schema::print_infinite_date;
 
 use crate::decimal::FlooredDecimal;
 
@@ -55,5 +56,6 @@ fn micros_of(millis: &str) -> Option<i64> {
 
 /// An instant as `_source` shows it: `2027-01-04T10:30:00.000Z`, with six decimals if need be.
 pub fn iso_8601(micros: i64) -> String {
-    print::usual_iso(micros).unwrap_or_else(|| print::iso(micros, &TimeZone::UTC))
+    let unusual = || print_infinite_date(micros).map(String::from);
+    print::usual_iso(micros).or_else(unusual).unwrap_or_else(|| print::iso(micros, &TimeZone::UTC))
 }

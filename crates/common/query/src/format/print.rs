@@ -6,6 +6,7 @@ use std::ops::Range;
 use jiff::Timestamp;
 use jiff::civil::DateTime;
 use jiff::tz::{Offset, TimeZone};
+use snapdex_schema::print_infinite_date;
 
 use super::layout::{DateFormat, DateLayout, MONTHS, PatternToken, WEEKDAYS};
 use crate::calendar::bring_near;
@@ -13,6 +14,9 @@ use crate::decimal::print_trimmed;
 
 impl DateFormat {
     pub fn print(&self, micros: i64) -> String {
+        if let Some(name) = print_infinite_date(micros) {
+            return name.into();
+        }
         match &self.layouts[0] {
             DateLayout::Iso => iso(micros, &self.zone),
             DateLayout::Epoch { digits } => print_trimmed(micros.into(), u32::from(*digits)),

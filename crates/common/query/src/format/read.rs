@@ -6,7 +6,7 @@
 use jiff::civil::DateTime;
 use jiff::tz::{Offset, TimeZone};
 use jiff::{Span, Timestamp};
-use snapdex_schema::Result;
+use snapdex_schema::{Result, read_infinite_date};
 
 use super::iso_8601;
 use super::layout::{DateFormat, DateLayout, MONTHS, PatternToken, WEEKDAYS};
@@ -77,7 +77,8 @@ impl DateFormat {
     }
 
     fn read_plain(&self, text: &str, rounding: Rounding) -> Option<FlooredDecimal> {
-        self.layouts.iter().find_map(|layout| layout.read(text, &self.zone, rounding))
+        let finite = self.layouts.iter().find_map(|layout| layout.read(text, &self.zone, rounding));
+        finite.or_else(|| read_infinite_date(text).map(FlooredDecimal::exactly))
     }
 
     /// Applies steps such as `-1M+2d/w`.

@@ -87,7 +87,9 @@ fn aggregation(context: &ParseContext, name: &str, value: &Value) -> Result<Aggr
         _ if !context.typed_keys => name.to_owned(),
         AggregationKind::Terms(terms) => match context.mapping.field(terms.values.field).kind {
             FieldType::Keyword => format!("sterms#{name}"),
-            FieldType::Double | FieldType::ScaledFloat { .. } => format!("dterms#{name}"),
+            FieldType::Double | FieldType::Float | FieldType::ScaledFloat { .. } => {
+                format!("dterms#{name}")
+            }
             _ => format!("lterms#{name}"),
         },
         _ => format!("{kind_name}#{name}"),

@@ -5,12 +5,13 @@ use std::cell::Cell;
 use jiff::tz::TimeZone;
 use serde_json::Value;
 use snapdex_schema::analysis::Analyzer;
-use snapdex_schema::{FieldId, FieldType, Mapping, Result};
+use snapdex_schema::{ColumnType, FieldId, FieldType, Mapping, Result};
 
 use crate::decimal::FlooredDecimal;
 use crate::format::{DateFormat, FormatKind, NumberFormat, Rounding, time_zone};
 use crate::limits::{MAX_AGGREGATIONS, MAX_ANALYSED_BYTES, MAX_BODY_BYTES, MAX_CLAUSES};
 use crate::options::{JsonOptions, check_pattern, fits, flag, repeated, text};
+use crate::source::leads_into;
 use crate::{Format, Scalar, ValuesSource};
 
 /// The mapping and the limits with which one request is parsed.
@@ -37,6 +38,8 @@ pub struct ResolvedField<'a> {
     pub id: FieldId,
     pub name: &'a str,
     pub kind: FieldType,
+    /// The type of its column, if it is a keyword that reads one.
+    column_type: Option<ColumnType>,
     /// How its values are written as strings. Dates and booleans always have one.
     pub format: Option<Format>,
     /// It applies to the values of queries, but not to those that stand for a row's own.
@@ -114,13 +117,19 @@ impl<'a> ParseContext<'a> {
         Ok(fitting.map(|(id, _)| id).collect())
     }
 
+    /// The fields inside the JSON object with this name, unless that is a field itself.
+    pub fn members(&self, name: &str) -> Vec<FieldId> {
+        let inside = self.mapping.searchable().filter(|(_, field)| leads_into(&field.name, name));
+        if self.mapping.find(name).is_some() { Vec::new() } else { inside.map(|it| it.0).collect() }
+    }
+
     fn find(&self, name: &str, format: Option<&str>, zone: TimeZone) -> Result<ResolvedField<'a>> {
         let Some(id) = self.mapping.find(name) else {
             refuse!(
                 "the field [{name}] is not mapped; GET /{{index}}/_mapping lists those that are"
             );
         };
-        let snapdex_schema::Field { name, kind, options, .. } = self.mapping.field(id);
+        let field @ snapdex_schema::Field { name, kind, options, .. } = self.mapping.field(id);
         let style = match (kind, format) {
             (FieldType::Date, _) => Some(FormatKind::Date(DateFormat::new(format, zone)?)),
             (FieldType::Boolean, None) => Some(FormatKind::Boolean),
@@ -130,10 +139,12 @@ impl<'a> ParseContext<'a> {
             }
             (_, Some(format)) => Some(FormatKind::Number(NumberFormat::new(format)?)),
         };
+        let column = field.whole_column().filter(|_| *kind == FieldType::Keyword);
         Ok(ResolvedField {
             id,
             name,
             kind: *kind,
+            column_type: column.map(|column| self.mapping.column(column).kind),
             format: style.map(Format),
             normalizer: self.mapping.normalizer(id),
             is_unindexed: options.is_unindexed,
@@ -240,11 +251,15 @@ impl ResolvedField<'_> {
         Ok(match self.point(value, Rounding::Down)? {
             ParsedValue::Units(FlooredDecimal { floor, exact }) => {
                 let wide = matches!(self.kind, FieldType::ScaledFloat { .. })
-                    && floor.abs() < 10_i128.pow(38);
+                    && (floor.abs() < 10_i128.pow(38)
+                        || floor == snapdex_schema::Value::DECIMAL_NAN);
                 (exact && (wide || i64::try_from(floor).is_ok())).then_some(Scalar::Int(floor))
             }
             ParsedValue::Double(number) => Some(Scalar::double(number)),
-            ParsedValue::Text(text) => Some(Scalar::Text(text)),
+            ParsedValue::Text(text) => match self.column_type {
+                Some(kind) => Some(Scalar::Text(kind.canonical(text))),
+                None => Some(Scalar::Text(text)),
+            },
         })
     }
 
@@ -274,9 +289,13 @@ impl ResolvedField<'_> {
             FieldType::Text | FieldType::Keyword | FieldType::Source => {
                 Some(ParsedValue::Text(self.term(given)?))
             }
-            FieldType::Long | FieldType::Integer => {
+            FieldType::Long | FieldType::Integer | FieldType::Short => {
                 FlooredDecimal::read(given, 0).map(ParsedValue::Units)
             }
+            FieldType::ScaledFloat { .. } if given == "NaN" => Some(ParsedValue::Units(
+                FlooredDecimal::exactly(snapdex_schema::Value::DECIMAL_NAN),
+            )),
+            FieldType::Float => given.parse().ok().map(|it: f32| ParsedValue::Double(it.into())),
             FieldType::ScaledFloat { scale, .. } => {
                 FlooredDecimal::read(given, scale).map(ParsedValue::Units)
             }

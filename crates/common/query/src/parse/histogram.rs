@@ -1,7 +1,7 @@
 //! The `histogram` and `date_histogram` aggregations, and their intervals.
 
 use serde_json::Value;
-use snapdex_schema::{FieldType, Result};
+use snapdex_schema::Result;
 
 use super::field::{ParseContext, ResolvedField};
 use super::order;
@@ -88,7 +88,7 @@ pub fn steps(
         refuse!("[interval] must be above 0, not {interval}");
     }
     let offset = options.read("offset", finite)?.unwrap_or(0.0);
-    if field.kind == FieldType::Double {
+    if field.kind.is_double() {
         return Ok(HistogramInterval::Doubles { interval, offset });
     }
     exact_steps(field, options, after).map(HistogramInterval::Exact)

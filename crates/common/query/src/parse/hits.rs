@@ -1,14 +1,15 @@
 //! The order of hits, and what each one shows.
 
+use std::sync::Arc;
+
 use serde_json::{Value, json};
 use snapdex_schema::{ColumnId, FieldType, Result};
 
 use super::field::{ParseContext, ResolvedField};
 use super::full_text_queries::field_options;
 use crate::limits::{MAX_KEYS, MAX_SOURCE_NAMES};
-use crate::options::{
-    JsonOptions, array, check_pattern, choice, descending, fits, list, object, text,
-};
+use crate::options::{JsonOptions, array, check_pattern, choice, descending, list, object, text};
+use crate::source::{SourceColumn, SourceFilter, leads_into};
 use crate::{Nulls, Scalar, SortBy, SortKey};
 
 /// `sort` and `search_after`.
@@ -112,7 +113,7 @@ fn search_after(
 }
 
 /// The columns that `_source` asks for, or `None` if hits are to have no `_source`.
-pub fn source(context: &ParseContext, source: Option<&Value>) -> Result<Option<Vec<ColumnId>>> {
+pub fn source(context: &ParseContext, source: Option<&Value>) -> Result<Option<Vec<SourceColumn>>> {
     let (includes, excludes): (&[Value], &[Value]) = match source {
         Some(Value::Bool(false)) => return Ok(None),
         Some(Value::Bool(true)) | None => (&[], &[]),
@@ -132,15 +133,20 @@ pub fn source(context: &ParseContext, source: Option<&Value>) -> Result<Option<V
     let includes = patterns(includes)?;
     let excludes = patterns(excludes)?;
     excludes.iter().try_for_each(|pattern| check_pattern(pattern))?;
+    let columns = &context.mapping.columns;
+    let json_columns = || columns.iter().filter(|column| column.kind.is_json());
     for pattern in &includes {
-        context.fitting(pattern)?;
+        // A JSON column may have any members, whether or not they are mapped.
+        if !json_columns()
+            .any(|column| *pattern == column.name || leads_into(pattern, &column.name))
+        {
+            context.fitting(pattern)?;
+        }
+        check_pattern(pattern)?;
     }
-    let any_fits = |patterns: &[&str], name| patterns.iter().any(|pattern| fits(pattern, name));
-    let chosen = (0..).map(ColumnId).zip(&context.mapping.columns).filter(|(_, column)| {
-        (includes.is_empty() || any_fits(&includes, &column.name))
-            && !any_fits(&excludes, &column.name)
-    });
-    Ok(Some(chosen.map(|(id, _)| id).collect()))
+    let filter = Arc::new(SourceFilter::new(&includes, &excludes));
+    let chosen = (0..).map(ColumnId).zip(columns).filter_map(|(id, it)| filter.choose(id, it));
+    Ok(Some(chosen.collect()))
 }
 
 fn patterns(values: &[Value]) -> Result<Vec<&str>> {

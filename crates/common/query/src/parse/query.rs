@@ -30,7 +30,14 @@ pub fn parse(context: &ParseContext, query: &Value, boost: f32) -> Result<Query>
             let options = JsonOptions::new(kind, body, "field boost")?;
             let exists = match text("field", options.require("field")?)? {
                 "_id" => Query::All,
-                name => Query::Exists(context.field(name)?.id),
+                name => match context.members(name) {
+                    members if members.is_empty() => Query::Exists(context.field(name)?.id),
+                    members => {
+                        context.clauses.spend(members.len())?;
+                        let should = members.into_iter().map(Query::Exists).collect();
+                        full_text_queries::with_minimum(Bool { should, ..Bool::default() }, None)?
+                    }
+                },
             };
             Ok(constant(exists, boosted(options, boost)?))
         }

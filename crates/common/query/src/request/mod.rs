@@ -9,9 +9,9 @@ pub use query::{Bool, ConstantScore, Query, SpanPath, Spans, SpansKind};
 pub use scalar::{Range, Scalar};
 use std::sync::Arc;
 
-use snapdex_schema::{Bm25Parameters, ColumnId, FieldId, FieldType};
+use snapdex_schema::{Bm25Parameters, FieldId, FieldType};
 
-use crate::Format;
+use crate::{Format, SourceColumn};
 
 /// One search.
 #[derive(Clone, Debug)]
@@ -38,7 +38,7 @@ pub struct Request {
     /// on those keys are hits. It changes neither the total nor `max_score`.
     pub search_after: Option<Vec<Option<Scalar>>>,
     /// The columns of each hit's `_source`, in the mapping's order. `None` leaves `_source` out.
-    pub source: Option<Vec<ColumnId>>,
+    pub source: Option<Vec<SourceColumn>>,
     /// The top-level aggregations, in the order asked.
     pub aggregations: Arc<[Aggregation]>,
     /// Whether counts may be taken from a cache, and kept there. It changes no answer.

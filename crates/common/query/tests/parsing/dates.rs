@@ -186,7 +186,8 @@ fn formats_print() {
     }
     assert_eq!(printed(json!({"field": "sold"}), "0.5"), "true");
     assert_eq!(iso_8601(-1), "1969-12-31T23:59:59.999999Z");
-    assert_eq!(iso_8601(i64::MAX), "+294247-01-10T04:00:54.775807Z");
+    assert_eq!(iso_8601(i64::MAX - 1), "+294247-01-10T04:00:54.775806Z");
+    assert_eq!([i64::MIN, i64::MAX].map(iso_8601), ["-infinity", "infinity"]);
 }
 
 #[test]

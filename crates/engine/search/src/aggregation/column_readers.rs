@@ -4,7 +4,7 @@
 //! has a `missing` value for it. A row with several values is repeated.
 
 use bytemuck::cast_slice;
-use snapdex_schema::{FieldId, FieldType, Result};
+use snapdex_schema::{FieldId, Result};
 use snapdex_segment::{Doc, NumericColumn, Ordinal, count_where, look_up, vectorised};
 
 use super::part_scan::PartScanInfo;
@@ -57,7 +57,7 @@ impl ZoneMapBounds {
         let map = scan.reader.numbers(field).zone_map();
         map.gather_least(&self.zones, &mut self.least)?;
         map.gather_greatest(&self.zones, &mut self.greatest)?;
-        if scan.context.mapping.field(field).kind == FieldType::Double {
+        if scan.context.mapping.field(field).kind.is_double() {
             self.greatest.iter_mut().for_each(|it| *it += i64::from(*it == NEGATIVE_ZERO));
         }
         Ok(true)
@@ -111,7 +111,7 @@ impl NumberColumnReader {
             }
         }
         column.gather(block.docs, &mut values.narrow)?;
-        let is_double = scan.context.mapping.field(field).kind == FieldType::Double;
+        let is_double = scan.context.mapping.field(field).kind.is_double();
         vectorised(
             #[inline(always)]
             || {

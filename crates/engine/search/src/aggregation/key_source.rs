@@ -13,10 +13,11 @@
 use std::cmp::Ordering;
 use std::hash::Hash;
 use std::hint::black_box;
+use std::ops::RangeInclusive;
 
 use foldhash::HashMap;
 use snapdex_query::{AggregationKind, ExactSteps, HistogramInterval, Nulls, Scalar, ValuesSource};
-use snapdex_schema::{FieldType, Result};
+use snapdex_schema::{FieldType, Result, Value};
 use snapdex_segment::{Doc, Ordinal, count_where, double_to_number, number_to_double};
 
 use super::column_readers::{BlockNumericValues, NumberColumnReader};
@@ -346,7 +347,9 @@ impl NumberKeyEncoder<'_> {
         scan: &PartScanInfo,
     ) -> Result<(RowBlock<'b>, Option<Vec<u32>>)> {
         let NumberKeyBuffers { numbers, with_keys } = reader;
-        if let (Some(dates), None) = (&mut self.dates, missing) {
+        if let (Some(dates), None) = (&mut self.dates, missing)
+            && are_all_finite(scan.reader.numbers(values.field).bounds())
+        {
             let block = numbers.present(values.field, block, scan)?;
             let key_of = |start: i64| self.dictionary.key_of(start.into());
             let mut lengths = dates.read(values.field, block.docs, keys, key_of, scan)?;
@@ -375,7 +378,15 @@ impl NumberKeyEncoder<'_> {
         let BlockNumericValues { narrow, wide } = values;
         let mut are_usual = wide.is_empty();
         match (self.steps, &mut self.dates) {
-            (_, Some(dates)) => dates.round(narrow, keys, |it| self.dictionary.key_of(it.into())),
+            (_, Some(dates)) => {
+                dates.round(narrow, keys, |it| self.dictionary.key_of(it.into()));
+                if count_where(narrow, |date| !Value::is_finite_date(date)) > 0 {
+                    are_usual = false;
+                    let infinite =
+                        keys.iter_mut().zip(&*narrow).filter(|it| !Value::is_finite_date(*it.1));
+                    infinite.for_each(|(key, _)| *key = NO_KEY);
+                }
+            }
             (Some(steps), _) => {
                 // Steps that are too large or not finite are rare, and are left for the slow way.
                 match *steps {
@@ -473,6 +484,11 @@ impl NumberKeyEncoder<'_> {
             _ => self.dictionary.numbers[key.abs_diff(NO_KEY + 1) as usize],
         }
     }
+}
+
+/// Whether no date within these bounds is infinite.
+fn are_all_finite(bounds: RangeInclusive<i128>) -> bool {
+    *bounds.start() > Value::DATE_NEG_INFINITY.into() && *bounds.end() < Value::DATE_INFINITY.into()
 }
 
 /// A cast would check for overflow, which keeps it from being vectorised.

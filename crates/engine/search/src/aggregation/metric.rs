@@ -90,7 +90,7 @@ impl MetricAccumulator {
             count_rows(counts, block, scan.sign);
         }
         if let Some(sums) = &mut self.sums {
-            match self.field_type == FieldType::Double {
+            match self.field_type.is_double() {
                 true => add_doubles(sums, len, block, &values.narrow, &mut self.digits, scan.sign),
                 false => add_integers(sums, len, block, values, &mut self.digits, scan.sign),
             }
@@ -139,7 +139,7 @@ impl MetricAccumulator {
     #[inline]
     pub fn rank(&self, bucket: BucketOrdinal, metric_value: MetricKind) -> Option<Option<i128>> {
         let at = bucket as usize;
-        let is_double = self.field_type == FieldType::Double;
+        let is_double = self.field_type.is_double();
         let sum = || self.sums.as_ref().filter(|_| !is_double)?.narrow_total(at);
         // The common cases avoid building a big integer.
         let quick = match metric_value {
@@ -159,6 +159,10 @@ impl MetricAccumulator {
             None => Some(None),
             Some(MetricValue::Count(count)) => Some(Some(count.into())),
             Some(MetricValue::Exact(units)) => i128::try_from(units).ok().map(Some),
+            // A sum of decimals that is NaN.
+            Some(MetricValue::Double(_)) if !is_double && metric_value == MetricKind::Sum => {
+                Some(Some(i128::MAX))
+            }
             Some(MetricValue::Double(number)) => Some(Some(number)),
         })
     }

@@ -147,7 +147,7 @@ impl<'a> SortColumn<'a> {
                     (source, reader.ordinal_zone_map(values.field))
                 } else {
                     let numbers = reader.numbers(values.field);
-                    let is_double = kind == FieldType::Double;
+                    let is_double = kind.is_double();
                     (SortValueSource::Numbers { numbers, is_double }, Some(numbers.zone_map()))
                 }
             }

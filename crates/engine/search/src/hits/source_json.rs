@@ -1,7 +1,7 @@
 //! The `_source` of hits, put together from the columns.
 
-use snapdex_query::iso_8601;
-use snapdex_schema::{ColumnId, FieldType, Mapping, Result, Value};
+use snapdex_query::{SourceColumn, iso_8601, real_json};
+use snapdex_schema::{ColumnType, FieldType, Mapping, Result, Value};
 use snapdex_segment::{BorrowedValue, Doc, PartReader, ReadError};
 
 use crate::deadline::Deadline;
@@ -12,20 +12,20 @@ use crate::messages::Hit;
 const ROWS_PER_PREFETCH: usize = 64;
 
 /// Writes the requested `_source` columns into each of some hits, which are all in one part.
-pub(super) fn write_sources(
-    columns: &[ColumnId],
+pub(super) fn write_sources<'a>(
+    columns: &'a [SourceColumn],
     mapping: &Mapping,
     reader: &PartReader,
     docs: &[Doc],
     hits: &mut [Hit],
     deadline: &Deadline,
 ) -> Result<()> {
-    let open = |&id: &ColumnId| {
-        let field = mapping.source_field(id)?;
-        Some((&mapping.column(id).name, mapping.field(field).kind, reader.cells(field)))
+    let open = |wanted: &'a SourceColumn| {
+        let field = mapping.source_field(wanted.id)?;
+        Some((wanted, mapping.column(wanted.id), mapping.field(field).kind, reader.cells(field)))
     };
     let columns: Vec<_> = columns.iter().filter_map(open).collect();
-    let are_names_plain = columns.iter().all(|(name, ..)| is_plain(name));
+    let are_names_plain = columns.iter().all(|(_, column, ..)| is_plain(&column.name));
     let mut buffer = Vec::new();
     let mut size_bytes = 32 * columns.len();
     for (docs, hits) in docs.chunks(ROWS_PER_PREFETCH).zip(hits.chunks_mut(ROWS_PER_PREFETCH)) {
@@ -34,12 +34,21 @@ pub(super) fn write_sources(
         for (&doc, hit) in docs.iter().zip(hits) {
             let mut json = JsonWriter::with_capacity(size_bytes);
             json.object(|json| {
-                for (name, kind, cells) in &columns {
+                for (wanted, column, kind, cells) in &columns {
+                    let cell = cells.get(doc, &mut buffer)?;
+                    if *kind == FieldType::Source {
+                        let whole =
+                            if let BorrowedValue::Text(text) = &cell { text } else { "null" };
+                        if let Some(text) = wanted.wanted(&column.name, whole) {
+                            json.name(&column.name).text(&text);
+                        }
+                        continue;
+                    }
                     let json = match are_names_plain {
-                        true => json.plain_name(name),
-                        false => json.name(name),
+                        true => json.plain_name(&column.name),
+                        false => json.name(&column.name),
                     };
-                    write_cell(json, cells.get(doc, &mut buffer)?, *kind)?;
+                    write_cell(json, cell, column.kind, *kind)?;
                 }
                 Ok::<_, ReadError>(())
             })?;
@@ -54,10 +63,10 @@ pub(super) fn write_sources(
 fn write_cell(
     json: &mut JsonWriter,
     cell: BorrowedValue<impl Iterator<Item = Result<Option<impl AsRef<str>>, ReadError>>>,
+    column: ColumnType,
     field: FieldType,
 ) -> Result<(), ReadError> {
     match cell {
-        BorrowedValue::Text(text) if field == FieldType::Source => json.text(&text),
         BorrowedValue::Text(text) => json.string(&text),
         BorrowedValue::Array(texts) => json.array(|json| {
             for text in texts {
@@ -70,8 +79,11 @@ fn write_cell(
         })?,
         BorrowedValue::Plain(Value::Bool(flag)) => json.text(if flag { "true" } else { "false" }),
         BorrowedValue::Plain(Value::Int(number)) => json.integer(number),
+        BorrowedValue::Plain(Value::Double(real)) if column == ColumnType::Real => {
+            json.text(&real_json(real))
+        }
         BorrowedValue::Plain(Value::Double(double)) => json.number(&double_text(double)),
-        BorrowedValue::Plain(Value::Decimal(units)) => json.text(&number_text(units, field)),
+        BorrowedValue::Plain(Value::Decimal(units)) => json.number(&number_text(units, field)),
         BorrowedValue::Plain(Value::Date(micros)) => json.string(&iso_8601(micros)),
         BorrowedValue::Plain(_) => json.text("null"),
     }

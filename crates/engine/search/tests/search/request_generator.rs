@@ -246,6 +246,8 @@ impl RequestGenerator {
         match field {
             "count" if is_extreme => (edge(64, &mut self.random) as i64).into(),
             "small" if is_extreme => (edge(32, &mut self.random) as i64).into(),
+            "price" if is_extreme && around_zero > 5 => "NaN".into(),
+            "at" if is_extreme => self.pick(&["infinity", "-infinity"]).into(),
             "price" if is_extreme => {
                 serde_json::from_str(&format!("{}e-2", edge(128, &mut self.random))).unwrap()
             }

@@ -64,7 +64,7 @@ impl RowGenerator {
     pub fn row(&self, id: i64, random: &mut Random) -> Row {
         let key = match self.key_type {
             KeyType::Int => Key::Int(id - 20),
-            KeyType::Text | KeyType::Uuid => Key::Text(id.to_string()),
+            _ => Key::Text(id.to_string()),
         };
         Row { key, values: FIELDS.map(|(name, _)| self.value(name, random)).into() }
     }
@@ -92,6 +92,7 @@ impl RowGenerator {
                 &[f64::NAN, f64::INFINITY, f64::NEG_INFINITY, f64::MAX, 1e18, -1e18, 5e-324],
             )),
             "ratio" => Value::Double(around_zero as f64 * pick(random, &[0.1, -0.5])),
+            "price" if is_extreme && around_zero > 10 => Value::Decimal(Value::DECIMAL_NAN),
             "price" if is_extreme => Value::Decimal(edge(128, random)),
             "price" => Value::Decimal((around_zero * 25).into()),
             "sold" => Value::Bool(random.percent(30)),

@@ -6,7 +6,7 @@
 use std::hint::select_unpredictable;
 use std::io;
 
-use snapdex_schema::{FieldId, FieldType};
+use snapdex_schema::FieldId;
 
 use super::SegmentMergeInputs;
 use super::delta_varint_list::DeltaVarintList;
@@ -54,8 +54,7 @@ impl<'a> SegmentMergeInputs<'a> {
         zones: &ZoneMapBuilder,
     ) -> io::Result<Option<RangePostingsLayout>> {
         let (least, most) = zones.extremes;
-        let is_integer =
-            matches!(self.mapping.field(field).kind, FieldType::Long | FieldType::Integer);
+        let is_integer = self.mapping.field(field).kind.is_integer();
         let needs_lookups = is_integer && least.saturating_add(MIN_LOOKUP_SPREAD) <= most;
         // A column of one bit is a bitmap already.
         let needs_sketch = least.saturating_add(1) < most

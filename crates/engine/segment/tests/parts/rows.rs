@@ -71,8 +71,10 @@ fn value(field: &Field, variety: RandomRowVariety) -> BoxedStrategy<Value> {
             vec(prop::option::weighted(0.8, keyword()), 0..5).prop_map(Value::Texts).boxed()
         }
         FieldType::Long => integer(variety).prop_map(Value::Int).boxed(),
-        FieldType::Integer => any::<i32>().prop_map(|number| Value::Int(number.into())).boxed(),
-        FieldType::Double => double().prop_map(Value::Double).boxed(),
+        FieldType::Integer | FieldType::Short => {
+            any::<i32>().prop_map(|number| Value::Int(number.into())).boxed()
+        }
+        FieldType::Double | FieldType::Float => double().prop_map(Value::Double).boxed(),
         FieldType::ScaledFloat { .. } => decimal(variety).prop_map(Value::Decimal).boxed(),
         FieldType::Boolean => any::<bool>().prop_map(Value::Bool).boxed(),
         FieldType::Date => (-50..50i64).prop_map(|n| Value::Date(n * 1_000_000 + 7)).boxed(),

@@ -1,0 +1,128 @@
+//! `_source`: which columns and which members of JSON columns a request asks for, and the JSON text
+//! of the values that a row carries in that form.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use serde_json::Value as Json;
+use snapdex_schema::{Column, ColumnId, ColumnType, Value, print_decimal};
+
+use crate::iso_8601;
+use crate::options::fits;
+
+/// One column of a hit's `_source`.
+#[derive(Clone, Debug)]
+pub struct SourceColumn {
+    /// The column.
+    pub id: ColumnId,
+    /// Set if the column is JSON, and only some of its members may be wanted.
+    filter: Option<Arc<SourceFilter>>,
+}
+
+/// The patterns of `_source`.
+#[derive(Debug)]
+pub(crate) struct SourceFilter {
+    includes: Vec<String>,
+    excludes: Vec<String>,
+}
+
+/// Whether `path` names something inside the object called `name`.
+pub(crate) fn leads_into(path: &str, name: &str) -> bool {
+    path.strip_prefix(name).is_some_and(|rest| rest.starts_with('.'))
+}
+
+impl SourceColumn {
+    /// What is wanted of the column's JSON text, if anything is. That of NULL is `null`.
+    pub fn wanted<'a>(&self, name: &str, json: &'a str) -> Option<Cow<'a, str>> {
+        let Some(filter) = &self.filter else { return Some(json.into()) };
+        // What is nested too deeply to be taken apart is shown whole.
+        let Ok(mut value) = serde_json::from_str::<Json>(json) else { return Some(json.into()) };
+        filter.retain(name, &mut value, false).then(|| value.to_string().into())
+    }
+}
+
+impl SourceFilter {
+    pub fn new(includes: &[&str], excludes: &[&str]) -> Self {
+        let owned = |patterns: &[&str]| patterns.iter().map(|&it| it.to_owned()).collect();
+        SourceFilter { includes: owned(includes), excludes: owned(excludes) }
+    }
+
+    /// The column, if any of it may be wanted.
+    pub fn choose(self: &Arc<Self>, id: ColumnId, column: &Column) -> Option<SourceColumn> {
+        let name = &column.name;
+        let may_fit_inside = |pattern: &String| {
+            let has_same_start = |(head, _): (&str, &str)| name.starts_with(head);
+            leads_into(pattern, name) || pattern.split_once('*').is_some_and(has_same_start)
+        };
+        let reach_inside =
+            |patterns: &[String]| column.kind.is_json() && patterns.iter().any(may_fit_inside);
+        let is_filtered = match self.includes(name) {
+            _ if self.excludes(name) => return None,
+            true => reach_inside(&self.excludes),
+            false => reach_inside(&self.includes).then_some(true)?,
+        };
+        Some(SourceColumn { id, filter: is_filtered.then(|| self.clone()) })
+    }
+
+    fn includes(&self, path: &str) -> bool {
+        self.includes.is_empty() || self.includes.iter().any(|pattern| fits(pattern, path))
+    }
+
+    fn excludes(&self, path: &str) -> bool {
+        self.excludes.iter().any(|pattern| fits(pattern, path))
+    }
+
+    /// Removes what is not wanted from the value at `path`, and says whether the value is wanted.
+    fn retain(&self, path: &str, value: &mut Json, is_inside_included: bool) -> bool {
+        if self.excludes(path) {
+            return false;
+        }
+        let is_included = is_inside_included || self.includes(path);
+        match value {
+            Json::Object(members) => {
+                members.retain(|name, it| self.retain(&format!("{path}.{name}"), it, is_included));
+                is_included || !members.is_empty()
+            }
+            Json::Array(elements) => {
+                elements.retain_mut(|it| self.retain(path, it, is_included));
+                is_included || !elements.is_empty()
+            }
+            _ => is_included,
+        }
+    }
+}
+
+/// How a row carries an array with these elements.
+pub fn array_value(kind: ColumnType, elements: impl IntoIterator<Item = Value>) -> Value {
+    let elements = elements.into_iter();
+    if kind.is_string() {
+        let text = |element| if let Value::Text(text) = element { Some(text) } else { None };
+        return Value::Texts(elements.map(text).collect());
+    }
+    let json = |element| match (element, kind) {
+        (Value::Json(json), _) => json,
+        (Value::Bool(flag), _) => flag.to_string(),
+        (Value::Int(number), _) => number.to_string(),
+        (Value::Double(number), ColumnType::Real) => real_json(number),
+        (Value::Double(number), _) if number.is_finite() => format!("{number:?}"),
+        (Value::Double(number), _) => not_finite_json(number),
+        (Value::Decimal(Value::DECIMAL_NAN), _) => not_finite_json(f64::NAN),
+        (Value::Decimal(units), ColumnType::Numeric { scale }) => print_decimal(units, scale),
+        (Value::Date(micros), _) => format!(r#""{}""#, iso_8601(micros)),
+        (Value::Null | Value::Decimal(_) | Value::Text(_) | Value::Texts(_), _) => "null".into(),
+    };
+    Value::Json(format!("[{}]", elements.map(json).collect::<Vec<_>>().join(",")))
+}
+
+/// A `real` with no more digits than it has.
+pub fn real_json(number: f64) -> String {
+    if number.is_finite() { format!("{:?}", number as f32) } else { not_finite_json(number) }
+}
+
+fn not_finite_json(number: f64) -> String {
+    match number {
+        f64::INFINITY => r#""Infinity""#.into(),
+        f64::NEG_INFINITY => r#""-Infinity""#.into(),
+        _ => r#""NaN""#.into(),
+    }
+}

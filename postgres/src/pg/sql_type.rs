@@ -1,0 +1,239 @@
+//! PostgreSQL's types: which [`ColumnType`] each is, and how its values are read.
+//!
+//! No value depends on a setting such as `TimeZone` or `DateStyle`, so every session reads the same.
+
+use std::ffi::CStr;
+use std::ptr::null_mut;
+
+use pgrx::PgMemoryContexts;
+use pgrx::pg_sys::{self, Datum, Oid};
+use serde::{Deserialize, Serialize};
+use snapdex_schema::{ColumnType, MAX_DATE_MICROS, Value, decimal_units};
+
+/// From 1970, where an index counts from, to 2000, where PostgreSQL does.
+const EPOCH_MICROS: i64 = 946_684_800_000_000;
+const DAY_MICROS: i64 = 86_400_000_000;
+
+/// A column's type, with any domains resolved.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SqlType {
+    /// Its type, or that of its elements.
+    pub element: ColumnType,
+    pub is_array: bool,
+}
+
+/// The error describes a value that an index cannot hold.
+type ReadResult<T = Value> = Result<T, &'static str>;
+
+impl SqlType {
+    pub(super) fn of(attribute: &pg_sys::FormData_pg_attribute) -> SqlType {
+        let (id, modifier) = base_type(attribute.atttypid, attribute.atttypmod);
+        if let Some(element) = built_in(id, modifier) {
+            return SqlType { element, is_array: false };
+        }
+        // SAFETY: it only reads the catalogues.
+        let element = unsafe { pg_sys::get_element_type(id) };
+        let is_array = element != Oid::INVALID;
+        // An array's modifier is that of its elements.
+        let (id, modifier) = if is_array { base_type(element, modifier) } else { (id, modifier) };
+        SqlType { element: built_in(id, modifier).unwrap_or_else(|| user_defined(id)), is_array }
+    }
+
+    /// Reads a value, and leaves nothing allocated in PostgreSQL's memory.
+    ///
+    /// # Safety
+    /// The datum has this type.
+    pub(super) unsafe fn read(self, datum: Datum) -> ReadResult {
+        // SAFETY: the caller guarantees this.
+        unsafe {
+            if self.is_array { read_array(self.element, datum) } else { read(self.element, datum) }
+        }
+    }
+}
+
+fn base_type(id: Oid, mut modifier: i32) -> (Oid, i32) {
+    if id.to_u32() < pg_sys::FirstGenbkiObjectId {
+        return (id, modifier);
+    }
+    // SAFETY: it only reads the catalogues.
+    (unsafe { pg_sys::getBaseTypeAndTypmod(id, &mut modifier) }, modifier)
+}
+
+fn built_in(id: Oid, modifier: i32) -> Option<ColumnType> {
+    Some(match id {
+        pg_sys::INT8OID => ColumnType::BigInt,
+        pg_sys::INT4OID => ColumnType::Integer,
+        pg_sys::INT2OID => ColumnType::SmallInt,
+        pg_sys::FLOAT8OID => ColumnType::Double,
+        pg_sys::FLOAT4OID => ColumnType::Real,
+        pg_sys::NUMERICOID if modifier < 0 => ColumnType::WideNumeric,
+        pg_sys::NUMERICOID => {
+            // The precision is in the high half, and the scale in the low 11 bits, with a sign.
+            let bits = modifier - pg_sys::VARHDRSZ as i32;
+            ColumnType::numeric(bits >> 16, bits << 21 >> 21)
+        }
+        pg_sys::TEXTOID | pg_sys::VARCHAROID => ColumnType::Text,
+        pg_sys::BPCHAROID => ColumnType::Char,
+        pg_sys::UUIDOID => ColumnType::Uuid,
+        pg_sys::INETOID => ColumnType::Inet,
+        pg_sys::CIDROID => ColumnType::Cidr,
+        pg_sys::BOOLOID => ColumnType::Boolean,
+        pg_sys::TIMESTAMPTZOID => ColumnType::Timestamptz,
+        pg_sys::TIMESTAMPOID => ColumnType::Timestamp,
+        pg_sys::DATEOID => ColumnType::Date,
+        pg_sys::JSONOID => ColumnType::Json,
+        pg_sys::JSONBOID => ColumnType::Jsonb,
+        // A column that has been dropped has no type.
+        Oid::INVALID => ColumnType::Unsupported,
+        _ => return None,
+    })
+}
+
+fn user_defined(id: Oid) -> ColumnType {
+    // SAFETY: the entry is a row of `pg_type`, which is read before it is released.
+    unsafe {
+        let entry = pg_sys::SearchSysCache1(pg_sys::SysCacheIdentifier::TYPEOID as _, id.into());
+        if entry.is_null() {
+            return ColumnType::Unsupported;
+        }
+        let form = &*pg_sys::GETSTRUCT(entry).cast::<pg_sys::FormData_pg_type>();
+        // Anybody can call a type `citext`, but only a superuser can make a base type.
+        let is_citext =
+            form.typlen == -1 && CStr::from_ptr(form.typname.data.as_ptr()) == c"citext";
+        let kind = match form.typtype as u8 {
+            pg_sys::TYPTYPE_ENUM => ColumnType::Enum,
+            pg_sys::TYPTYPE_BASE if is_citext => ColumnType::Citext,
+            _ => ColumnType::Unsupported,
+        };
+        pg_sys::ReleaseSysCache(entry);
+        kind
+    }
+}
+
+/// # Safety
+/// The datum has this type.
+unsafe fn read(kind: ColumnType, datum: Datum) -> ReadResult {
+    let bits = datum.value();
+    // SAFETY: the caller guarantees this, and each arm reads the datum as its own type.
+    let stored = || utf8(unsafe { bytes(datum) });
+    // SAFETY: the same holds.
+    let printed = |function| utf8(unsafe { output(function, datum) });
+    Ok(match kind {
+        ColumnType::BigInt => Value::Int(bits as i64),
+        ColumnType::Integer => Value::Int((bits as i32).into()),
+        ColumnType::SmallInt => Value::Int((bits as i16).into()),
+        ColumnType::Double => Value::Double(f64::from_bits(bits as u64)),
+        ColumnType::Real => Value::Double(f32::from_bits(bits as u32).into()),
+        ColumnType::Boolean => Value::Bool(bits as u8 != 0),
+        ColumnType::Numeric { scale } => {
+            let units = decimal_units(&printed(pg_sys::F_NUMERIC_OUT)?, scale);
+            Value::Decimal(units.ok_or("a number with more digits than its type allows")?)
+        }
+        ColumnType::WideNumeric => Value::Json(match printed(pg_sys::F_NUMERIC_OUT)? {
+            digits if digits.ends_with(|last: char| last.is_ascii_digit()) => digits,
+            not_finite => format!("\"{not_finite}\""),
+        }),
+        ColumnType::Text | ColumnType::Citext => Value::Text(stored()?),
+        ColumnType::Char => Value::Text(kind.canonical(stored()?)),
+        ColumnType::Uuid => Value::Text(printed(pg_sys::F_UUID_OUT)?),
+        ColumnType::Enum => Value::Text(printed(pg_sys::F_ENUM_OUT)?),
+        ColumnType::Inet => Value::Text(printed(pg_sys::F_INET_OUT)?),
+        ColumnType::Cidr => Value::Text(printed(pg_sys::F_CIDR_OUT)?),
+        ColumnType::Timestamptz | ColumnType::Timestamp => date(bits as i64, i64::MAX, 1)?,
+        ColumnType::Date => date((bits as i32).into(), i32::MAX.into(), DAY_MICROS)?,
+        ColumnType::Json => Value::Json(stored()?),
+        ColumnType::Jsonb => Value::Json(printed(pg_sys::F_JSONB_OUT)?),
+        ColumnType::Unsupported => return Err("a value of this type"),
+    })
+}
+
+/// A count of units since 2000, in a type whose two ends stand for the infinities.
+fn date(units: i64, greatest: i64, unit_micros: i64) -> ReadResult {
+    let micros = units.saturating_mul(unit_micros).saturating_add(EPOCH_MICROS);
+    match units {
+        _ if units == greatest => Ok(Value::Date(Value::DATE_INFINITY)),
+        _ if units == !greatest => Ok(Value::Date(Value::DATE_NEG_INFINITY)),
+        _ if micros.unsigned_abs() <= MAX_DATE_MICROS as u64 => Ok(Value::Date(micros)),
+        _ => Err("a time that is over 126,000 years away; write 'infinity' instead"),
+    }
+}
+
+/// # Safety
+/// The datum is an array of this type.
+unsafe fn read_array(kind: ColumnType, datum: Datum) -> ReadResult {
+    // SAFETY: the caller guarantees this. The array is taken apart into `count` elements, with the
+    // layout that the catalogue gives for their type.
+    in_own_memory(|| unsafe {
+        let array = pg_sys::pg_detoast_datum(datum.cast_mut_ptr()).cast::<pg_sys::ArrayType>();
+        if (*array).ndim > 1 {
+            return Err("an array of several dimensions");
+        }
+        let id = (*array).elemtype;
+        let mut length = 0;
+        let mut is_by_value = false;
+        let mut align = 0;
+        pg_sys::get_typlenbyvalalign(id, &mut length, &mut is_by_value, &mut align);
+        let mut datums = null_mut();
+        let mut nulls = null_mut();
+        let mut count = 0;
+        pg_sys::deconstruct_array(
+            array,
+            id,
+            length.into(),
+            is_by_value,
+            align,
+            &mut datums,
+            &mut nulls,
+            &mut count,
+        );
+        let element =
+            |at| if *nulls.add(at) { Ok(Value::Null) } else { read(kind, *datums.add(at)) };
+        let elements = (0..count as usize).map(element).collect::<ReadResult<Vec<_>>>()?;
+        Ok(snapdex_query::array_value(kind, elements))
+    })
+}
+
+/// # Safety
+/// The datum is a `text`, a `bytea`, or is stored like them.
+pub(super) unsafe fn bytes(datum: Datum) -> Vec<u8> {
+    // SAFETY: the caller guarantees this. What is not the datum itself is a copy made for us.
+    unsafe {
+        let whole = pg_sys::pg_detoast_datum_packed(datum.cast_mut_ptr());
+        let bytes = pgrx::varlena_to_byte_slice(whole).to_vec();
+        if whole != datum.cast_mut_ptr() {
+            pg_sys::pfree(whole.cast());
+        }
+        bytes
+    }
+}
+
+/// # Safety
+/// `function` is the output function of the datum's type.
+unsafe fn output(function: u32, datum: Datum) -> Vec<u8> {
+    // SAFETY: the caller guarantees this, and such a function returns a string.
+    in_own_memory(|| unsafe {
+        CStr::from_ptr(pg_sys::OidOutputFunctionCall(function.into(), datum)).to_bytes().to_vec()
+    })
+}
+
+/// Frees all that `work` allocates in PostgreSQL's memory. A build reads a whole table in one call.
+fn in_own_memory<T>(work: impl FnOnce() -> T) -> T {
+    // SAFETY: the callers return nothing that points into the context. After an error, it is freed
+    // with its parent.
+    unsafe {
+        let context = pg_sys::AllocSetContextCreateInternal(
+            pg_sys::CurrentMemoryContext,
+            c"Snapdex value".as_ptr(),
+            pg_sys::ALLOCSET_DEFAULT_MINSIZE as _,
+            pg_sys::ALLOCSET_DEFAULT_INITSIZE as _,
+            pg_sys::ALLOCSET_DEFAULT_MAXSIZE as _,
+        );
+        let result = PgMemoryContexts::For(context).switch_to(|_| work());
+        pg_sys::MemoryContextDelete(context);
+        result
+    }
+}
+
+fn utf8(bytes: Vec<u8>) -> ReadResult<String> {
+    String::from_utf8(bytes).map_err(|_| "text that is not UTF-8")
+}

@@ -1,0 +1,143 @@
+//! Where an index's values are in its table's rows.
+
+mod format7;
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use snapdex_link::MAX_ROW_BYTES;
+use snapdex_query::{self as query, InferredBody};
+use snapdex_schema::{
+    Column, Document, ErrorKind, IndexDefinition, Key, Mapping, Result, Row, Value,
+};
+
+use crate::pg::{self, Attribute, MappedColumn, Table, Tuple};
+
+/// The column need not be mapped, and then the limit on a row does not cover it.
+const MAX_ROUTING_BYTES: usize = 4 << 20;
+
+/// The columns that an index reads.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
+pub struct Projection {
+    key: Vec<MappedColumn>,
+    /// It is `None` if a key of several columns picks the shard.
+    routing: Option<MappedColumn>,
+    columns: Vec<MappedColumn>,
+    /// The mapping, if it has a field that may refuse a value.
+    strict_mapping: Option<Arc<Mapping>>,
+}
+
+/// Adds a mapping to a body of `create_index` that has none.
+pub fn infer_mapping(table: &Table, body: &str) -> Result<InferredBody> {
+    query::infer_mapping(&columns_of(&table.attributes()), body)
+}
+
+fn columns_of(attributes: &[Attribute]) -> Vec<Column> {
+    attributes.iter().map(|attribute| attribute.column.clone()).collect()
+}
+
+impl Projection {
+    /// Reads the body of `create_index`.
+    pub fn parse(table: &Table, body: &str) -> Result<(IndexDefinition, Projection)> {
+        let attributes = table.attributes();
+        let with_index = |&index: &u16| attributes.iter().find(|it| it.column_index == index);
+        let key: Vec<_> = table.key_column_indexes().iter().filter_map(with_index).collect();
+        if key.is_empty() {
+            return Err(ErrorKind::Invalid.because("the table has no key"));
+        }
+        let key_names: Vec<_> = key.iter().map(|it| it.column.name.as_str()).collect();
+        let definition =
+            query::parse_definition(&table.name(), &key_names, &columns_of(&attributes), body)?;
+
+        let find = |name: &str| {
+            let attribute = attributes.iter().find(|it| it.column.name == name);
+            attribute.expect("a definition names only the table's columns").mapped()
+        };
+        let mapping = &definition.mapping;
+        let projection = Projection {
+            key: key.into_iter().map(Attribute::mapped).collect(),
+            routing: definition.routed_by().map(find),
+            columns: mapping.columns.iter().map(|column| find(&column.name)).collect(),
+            strict_mapping: mapping.inexact_fields().next().map(|_| mapping.clone().into()),
+        };
+        Ok((definition, projection))
+    }
+
+    pub fn key_columns(&self) -> &[MappedColumn] {
+        &self.key
+    }
+
+    /// Whether the table's primary key has a new version, and no other live row with its key.
+    pub fn has_unique_key(&self, table: &Table, old: Option<&Tuple>, new: &Tuple) -> Result<bool> {
+        // A HOT update that keeps the key inherits the old version's entry in the B-tree.
+        let has_same_key = |old: &Tuple| self.key.iter().all(|&it| old.has_same_bytes(new, it));
+        if new.is_heap_only() && old.is_some_and(has_same_key) {
+            return Ok(true);
+        }
+        pg::is_only_row_with_key(table, new, &self.key)
+    }
+
+    /// The indexes of the columns that it reads.
+    pub fn column_indexes(&self) -> Vec<u16> {
+        self.all_columns().map(|column| column.column_index).collect()
+    }
+
+    fn all_columns(&self) -> impl Iterator<Item = &MappedColumn> {
+        self.key.iter().chain(&self.routing).chain(&self.columns)
+    }
+
+    /// Whether an update left all that the index reads as it was.
+    pub fn is_unchanged(&self, old: &Tuple, new: &Tuple) -> bool {
+        self.all_columns().all(|&column| old.has_same_bytes(new, column))
+    }
+
+    /// Fails if the index could not hold the row, unless the table no longer has the index's columns.
+    pub fn check(&self, tuple: &Tuple) -> Result<()> {
+        if self.all_columns().all(|&column| tuple.has_column(column)) {
+            self.routing(tuple)?;
+            self.row(tuple)?;
+        }
+        Ok(())
+    }
+
+    pub fn key(&self, tuple: &Tuple) -> Result<Key> {
+        let read = |column: &MappedColumn| {
+            let kind = column.kind.element.key_type().expect("a definition has only such keys");
+            Ok((kind, tuple.value(*column)?))
+        };
+        Key::of_columns(self.key.iter().map(read).collect::<Result<Vec<_>>>()?).ok_or_else(|| {
+            ErrorKind::Invalid.because(
+                "the key of an indexed row must not be NULL, or a time outside the years 1 to 9999",
+            )
+        })
+    }
+
+    pub fn routing(&self, tuple: &Tuple) -> Result<Value> {
+        let Some(column) = self.routing else { return Ok(self.key(tuple)?.into()) };
+        let value = tuple.value(column)?;
+        if value.size_bytes() > MAX_ROUTING_BYTES {
+            let reason = format!("a routing value has more than {MAX_ROUTING_BYTES} bytes");
+            return Err(ErrorKind::Invalid.because(reason));
+        }
+        Ok(value)
+    }
+
+    pub fn row(&self, tuple: &Tuple) -> Result<Row> {
+        let mut values = Vec::with_capacity(self.columns.len());
+        for &column in &self.columns {
+            values.push(tuple.value(column)?);
+        }
+        let row = Row { key: self.key(tuple)?, values };
+        if row.size_bytes() > MAX_ROW_BYTES {
+            let (page, offset) = tuple.tuple_id();
+            return Err(ErrorKind::Invalid.because(format!(
+                "the row with the ctid ({page},{offset}) has more than {MAX_ROW_BYTES} bytes in its mapped columns"
+            )));
+        }
+        if let Some(mapping) = &self.strict_mapping {
+            Document::new(mapping, &row).expect_exact()?;
+        }
+        Ok(row)
+    }
+}
