@@ -44,7 +44,7 @@ CREATE TABLE snapdex.indexes (
 GRANT SELECT ON snapdex.indexes TO PUBLIC;
 SELECT pg_catalog.pg_extension_config_dump('snapdex.indexes', '');
 
-CREATE FUNCTION snapdex.create_index("table" text, body text DEFAULT '{}') RETURNS void
+CREATE FUNCTION snapdex.create_index("table" text, body text) RETURNS void
     STRICT LANGUAGE c AS 'MODULE_PATHNAME', 'create_index_wrapper';
 
 CREATE FUNCTION snapdex.rebuild_index("table" text) RETURNS void

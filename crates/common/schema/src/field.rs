@@ -128,7 +128,8 @@ impl Bm25Parameters {
 pub enum FieldStorage {
     /// Postings of the analysed terms, with frequencies and positions.
     Text,
-    /// Postings of whole values, and a column of their ordinals.
+    /// Postings of whole values, and a column of their ordinals. A row's several numbers are stored
+    /// so too, each as a [packed](crate::packing) term.
     Keyword {
         /// Whether a row can have several values.
         array: bool,
@@ -176,7 +177,8 @@ impl Field {
     pub fn storage(&self) -> FieldStorage {
         match self.kind {
             FieldType::Text | FieldType::Source => FieldStorage::Text,
-            FieldType::Keyword => FieldStorage::Keyword { array: self.is_multi_valued },
+            _ if self.is_multi_valued => FieldStorage::Keyword { array: true },
+            FieldType::Keyword => FieldStorage::Keyword { array: false },
             FieldType::Double | FieldType::Float => FieldStorage::Double,
             FieldType::Long
             | FieldType::Integer
@@ -191,6 +193,12 @@ impl Field {
     #[inline]
     pub fn is_token_counter(&self) -> bool {
         self.kind == FieldType::Source && self.origins.is_empty()
+    }
+
+    /// Whether a row can have several numbers in it.
+    #[inline]
+    pub fn is_number_list(&self) -> bool {
+        self.is_multi_valued && !self.kind.is_string()
     }
 
     /// The column that it reads, if it reads the whole of one and nothing else.

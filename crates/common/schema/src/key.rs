@@ -5,24 +5,21 @@
 //!
 //! | column | bytes |
 //! |---|---|
-//! | integer, boolean, time | its sign and length, and then as few digits as it needs, the highest first |
-//! | uuid | 19 digits |
+//! | integer, boolean, time | a [packed](crate::packing) integer |
+//! | uuid | 19 digits of seven bits |
 //! | text | itself, and a zero |
 //!
-//! A digit has seven bits. That keeps the bytes valid UTF-8, so segments and searches treat a packed
-//! key as they do a text.
+//! The bytes are valid UTF-8, so segments and searches treat a packed key as they do a text.
 
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
 use crate::Value;
+use crate::packing::{DIGIT_BITS, pack_integer, push_digits, take_digits, unpack_integer};
 use crate::scalar_text::{civil_time, print_infinite_date, print_uuid, read_date};
 
-const DIGIT_BITS: u32 = 7;
 const UUID_DIGITS: u32 = u128::BITS.div_ceil(DIGIT_BITS);
-/// The first byte of 0. Longer numbers count up from it, and negative ones down from just below.
-const ZERO: u32 = 0x20;
 
 /// One row's primary key. Keys order in their own type: numbers by value, text bytewise.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -127,7 +124,7 @@ impl PrimaryKey {
     /// The key's `_id`: its column's text, or a JSON array of its columns' texts.
     pub fn print(&self, key: &Key) -> String {
         let (Key::Text(packed), true) = (key, self.is_packed()) else { return key.to_string() };
-        let mut rest = packed.as_str();
+        let mut rest = packed.as_bytes();
         let texts = self.columns.iter().map_while(|(_, kind)| kind.unpack(&mut rest));
         match self.only_column() {
             Some(_) => texts.collect(),
@@ -165,12 +162,12 @@ impl PrimaryKey {
 impl KeyType {
     fn pack(self, value: &Value, packed: &mut String) -> Option<()> {
         match (self, value) {
-            (KeyType::Int, Value::Int(number)) => pack_integer(*number, packed),
+            (KeyType::Int, &Value::Int(number)) => pack_integer(number.into(), packed),
             (KeyType::Boolean, &Value::Bool(flag)) => pack_integer(flag.into(), packed),
             (KeyType::Timestamptz | KeyType::Timestamp | KeyType::Date, &Value::Date(micros))
                 if !Value::is_finite_date(micros) || civil_time(micros).is_some() =>
             {
-                pack_integer(micros, packed)
+                pack_integer(micros.into(), packed)
             }
             (KeyType::Uuid, Value::Text(text)) => {
                 push_digits(read_uuid(text)?, UUID_DIGITS, packed)
@@ -184,18 +181,17 @@ impl KeyType {
     }
 
     /// The text of the column that `rest` begins with.
-    fn unpack(self, rest: &mut &str) -> Option<String> {
+    fn unpack(self, rest: &mut &[u8]) -> Option<String> {
         Some(match self {
             KeyType::Int => unpack_integer(rest)?.to_string(),
             KeyType::Boolean => (unpack_integer(rest)? != 0).to_string(),
             KeyType::Timestamptz | KeyType::Timestamp | KeyType::Date => {
-                self.print_time(unpack_integer(rest)?)?
+                self.print_time(unpack_integer(rest)?.try_into().ok()?)?
             }
             KeyType::Uuid => print_uuid(take_digits(rest, 0, UUID_DIGITS)?),
             KeyType::Text => {
-                let text;
-                (text, *rest) = rest.split_once('\0')?;
-                text.to_owned()
+                let text = rest.split_off(..=rest.iter().position(|&byte| byte == 0)?)?;
+                String::from_utf8_lossy(&text[..text.len() - 1]).into_owned()
             }
         })
     }
@@ -231,31 +227,6 @@ fn read_uuid(text: &str) -> Option<u128> {
     let has_groups = text.split('-').map(str::len).eq([8, 4, 4, 4, 12]);
     let mut digits = text.chars().filter(|&it| it != '-').map(|it| it.to_digit(16));
     digits.try_fold(0_u128, |all, digit| Some(all << 4 | u128::from(digit?))).filter(|_| has_groups)
-}
-
-fn pack_integer(number: i64, packed: &mut String) {
-    let magnitude = if number < 0 { !number } else { number };
-    let digits = (i64::BITS - magnitude.leading_zeros()).div_ceil(DIGIT_BITS);
-    push_digits((if number < 0 { ZERO - 1 - digits } else { ZERO + digits }).into(), 1, packed);
-    push_digits(number as u128, digits, packed);
-}
-
-fn unpack_integer(rest: &mut &str) -> Option<i64> {
-    let tag = take_digits(rest, 0, 1)? as u32;
-    let (sign, digits) = if tag < ZERO { (u128::MAX, ZERO - 1 - tag) } else { (0, tag - ZERO) };
-    Some(take_digits(rest, sign, digits)? as i64)
-}
-
-fn push_digits(number: u128, digits: u32, packed: &mut String) {
-    let digit = |place: u32| char::from((number >> (place * DIGIT_BITS)) as u8 & 0x7f);
-    packed.extend((0..digits).rev().map(digit));
-}
-
-/// Shifts the next digits into `start`.
-fn take_digits(rest: &mut &str, start: u128, digits: u32) -> Option<u128> {
-    let taken;
-    (taken, *rest) = rest.split_at_checked(digits as usize)?;
-    Some(taken.bytes().fold(start, |number, digit| number << DIGIT_BITS | u128::from(digit)))
 }
 
 #[cfg(test)]

@@ -22,6 +22,7 @@ pub mod format7;
 mod json;
 mod key;
 mod mapping;
+pub mod packing;
 mod row;
 mod scalar_text;
 mod versions;

@@ -144,7 +144,6 @@ pub(crate) fn metric_value_text(metric_value: &MetricValue, field: FieldType) ->
         MetricValue::Count(count) => count.to_string(),
         MetricValue::Exact(units) => match i64::try_from(units) {
             Ok(units) => exact_text(itoa::Buffer::new().format(units), field),
-            Err(_) if *units == Value::DECIMAL_NAN.into() => "NaN".into(),
             Err(_) => exact_text(&units.to_string(), field),
         },
         MetricValue::Double(number) => number_text(*number, FieldType::Double),

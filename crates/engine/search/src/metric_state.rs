@@ -25,7 +25,7 @@ pub(crate) struct MetricState {
 }
 
 /// One result of a metric. All the results of one metric compare as their values do. They
-/// have the same variant, except that a sum of decimals is a double if it is NaN.
+/// have the same variant, except that a result of decimals is a double if it is NaN.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum MetricValue {
     Count(u64),
@@ -46,10 +46,12 @@ impl MetricState {
     /// Computes one metric for a field of this type. `None` is `null`.
     pub fn get(&self, metric_value: MetricKind, field: FieldType) -> Option<MetricValue> {
         let is_double = field.is_double();
-        let value = |number| {
-            if is_double { MetricValue::Double(number) } else { MetricValue::Exact(number.into()) }
-        };
         let double = |double| MetricValue::Double(number_of_double(double));
+        let value = |number| match number {
+            Value::DECIMAL_NAN => double(f64::NAN),
+            _ if is_double => MetricValue::Double(number),
+            _ => MetricValue::Exact(number.into()),
+        };
         let has_nan = self.extremes.is_some_and(|(_, most)| most == Value::DECIMAL_NAN);
         match metric_value {
             MetricKind::Sum | MetricKind::Avg if has_nan => Some(double(f64::NAN)),

@@ -11,7 +11,9 @@
 use snapdex_schema::{ColumnId, FieldId, FieldStorage, FieldType, Key, Mapping, Row, Value};
 
 use crate::block_cache::{BlockSet, Priority};
-use crate::column::{KeyColumn, KeywordColumn, LengthColumn, NumericColumn, StoredText, ZoneMap};
+use crate::column::{
+    KeyColumn, KeywordColumn, LengthColumn, NumberLists, NumericColumn, StoredText, ZoneMap,
+};
 use crate::error::ReadError;
 use crate::field_values::{FieldValueReader, ValueStorage};
 use crate::ids::Doc;
@@ -64,7 +66,7 @@ impl<'a> PartReader<'a> {
     /// The terms and postings of a text or keyword field.
     pub fn terms(&self, field: FieldId) -> TermDictionary<'_> {
         match &self.source {
-            _ if !self.kind(field).is_string() => TermDictionary::none(),
+            _ if !self.has_terms(field) => TermDictionary::none(),
             PartRef::Tail(tail) => TermDictionary::growing(tail.field(field).terms()),
             PartRef::Segment(segment) => segment.terms(field),
         }
@@ -73,7 +75,7 @@ impl<'a> PartReader<'a> {
     /// The lengths of a text or keyword field.
     pub fn lengths(&self, field: FieldId) -> LengthColumn<'_> {
         match &self.source {
-            _ if !self.kind(field).is_string() => LengthColumn::default(),
+            _ if !self.has_terms(field) => LengthColumn::default(),
             PartRef::Tail(tail) => tail.field(field).lengths(),
             PartRef::Segment(segment) => segment.lengths(field),
         }
@@ -82,7 +84,9 @@ impl<'a> PartReader<'a> {
     /// The values of a keyword field.
     pub fn keywords(&self, field: FieldId) -> KeywordColumn<'_> {
         match &self.source {
-            _ if !matches!(self.kind(field), FieldType::Keyword) => KeywordColumn::none(),
+            _ if !matches!(self.mapping.field(field).storage(), FieldStorage::Keyword { .. }) => {
+                KeywordColumn::none()
+            }
             PartRef::Tail(tail) => tail.field(field).keywords(),
             PartRef::Segment(segment) => segment.keywords(field),
         }
@@ -93,10 +97,16 @@ impl<'a> PartReader<'a> {
         if let PartRef::Segment(it) = &self.source { it.ordinal_zone_map(field) } else { None }
     }
 
+    /// The values of a field in which a row can have several numbers, if it is one.
+    pub fn number_lists(&self, field: FieldId) -> Option<NumberLists<'_>> {
+        let open = || NumberLists { keywords: self.keywords(field), terms: self.terms(field) };
+        self.mapping.field(field).is_number_list().then(open)
+    }
+
     /// The values of any other field.
     pub fn numbers(&self, field: FieldId) -> NumericColumn<'_> {
         match &self.source {
-            _ if self.kind(field).is_string() => NumericColumn::default(),
+            _ if self.has_terms(field) => NumericColumn::default(),
             PartRef::Tail(tail) => tail.field(field).numbers(),
             PartRef::Segment(segment) => segment.numbers(field),
         }
@@ -200,7 +210,12 @@ impl<'a> PartReader<'a> {
 
     /// The fields that have terms.
     pub(crate) fn term_fields(&self) -> impl Iterator<Item = FieldId> {
-        self.mapping.iter().filter(|(_, field)| field.kind.is_string()).map(|(id, _)| id)
+        self.mapping.iter().map(|(id, _)| id).filter(|&id| self.has_terms(id))
+    }
+
+    fn has_terms(&self, field: FieldId) -> bool {
+        let field = self.mapping.field(field);
+        field.kind.is_string() || field.is_multi_valued
     }
 
     fn kind(&self, field: FieldId) -> FieldType {

@@ -51,13 +51,17 @@ pub fn of(matcher: &RowMatcher, kind: &AggregationKind) -> Vec<BucketKey> {
             let holds_any = |range| values.iter().any(|value| is_within(value, range));
             places(ranges.buckets.iter().map(|bucket| holds_any(&bucket.range)))
         }
-        AggregationKind::Terms(terms) => {
-            values::of(row, &terms.values).into_iter().map(BucketKey::Value).collect()
-        }
-        AggregationKind::Histogram(histogram) => steps_of(row, &histogram.values, &histogram.steps)
-            .filter(|step| is_within(&key(&histogram.steps, step), &histogram.hard_bounds))
+        AggregationKind::Terms(terms) => distinct(values::of(row, &terms.values).into_iter())
+            .into_iter()
             .map(BucketKey::Value)
             .collect(),
+        AggregationKind::Histogram(histogram) => {
+            distinct(steps_of(row, &histogram.values, &histogram.steps))
+                .into_iter()
+                .filter(|step| is_within(&key(&histogram.steps, step), &histogram.hard_bounds))
+                .map(BucketKey::Value)
+                .collect()
+        }
         AggregationKind::Composite(composite) => combinations(row, composite),
     }
 }
@@ -81,7 +85,7 @@ fn combinations(row: &Document, composite: &Composite) -> Vec<BucketKey> {
 }
 
 fn parts(row: &Document, source: &CompositeSource) -> Vec<OrderedValue> {
-    let values = values::of(row, &source.values);
+    let values = distinct(values::of(row, &source.values).into_iter());
     if values.is_empty() && source.missing_bucket.is_some() {
         return vec![ranked(source, None)];
     }

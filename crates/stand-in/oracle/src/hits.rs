@@ -1,6 +1,6 @@
 //! The total, and the page of hits.
 
-use snapdex_query::{Request, Scalar, SortBy, SortKey, iso_8601};
+use snapdex_query::{Request, Scalar, SortBy, SortKey, SortMode, iso_8601};
 use snapdex_schema::{ColumnType, Document, FieldType, Key, Mapping, Row, Value};
 
 use crate::json::{self, JsonObject, NULL};
@@ -117,9 +117,35 @@ fn sort_value(key: &SortKey, row: &Document, score: f32) -> Option<Scalar> {
         (SortBy::Score, _) => Some(Scalar::double(score.into())),
         (SortBy::Id, Key::Int(id)) => Some(Scalar::Int((*id).into())),
         (SortBy::Id, Key::Text(id)) => Some(Scalar::Text(id.clone())),
-        (SortBy::Field { values, largest: true }, _) => values::of(row, values).into_iter().max(),
-        (SortBy::Field { values, largest: false }, _) => values::of(row, values).into_iter().min(),
+        (SortBy::Field { values, mode }, _) => reduce(&values::of(row, values), *mode),
     }
+}
+
+/// The one value that stands for some ascending ones.
+fn reduce(values: &[Scalar], mode: SortMode) -> Option<Scalar> {
+    let count = values.len();
+    let (added, divisor) = match mode {
+        _ if count < 2 => return values.first().cloned(),
+        SortMode::Min => return values.first().cloned(),
+        SortMode::Max => return values.last().cloned(),
+        SortMode::Median if count % 2 == 1 => return Some(values[count / 2].clone()),
+        SortMode::Median => (&values[count / 2 - 1..=count / 2], 2),
+        SortMode::Sum => (values, 1),
+        SortMode::Avg => (values, count as i128),
+    };
+    let add = |a, b| match (a, b) {
+        (Scalar::Int(a), Scalar::Int(b)) => Scalar::Int(a + b),
+        (Scalar::Double(a), Scalar::Double(b)) => Scalar::double(a + b),
+        _ => unreachable!("only numbers are added"),
+    };
+    added.iter().cloned().reduce(add).map(|sum| match sum {
+        Scalar::Int(sum) => {
+            let is_half_or_more = 2 * sum.rem_euclid(divisor) >= divisor;
+            Scalar::Int(sum.div_euclid(divisor) + i128::from(is_half_or_more))
+        }
+        Scalar::Double(sum) => Scalar::double(sum / divisor as f64),
+        Scalar::Text(_) => sum,
+    })
 }
 
 fn ranked(key: &SortKey, value: Option<Scalar>) -> OrderedValue {

@@ -5,14 +5,17 @@ use std::cmp::Reverse;
 use snapdex_query::{Nulls, Range, Scalar, ValuesSource};
 use snapdex_schema::{Document, FieldId, Number};
 
-/// The distinct values of a field that is not `text`, ascending.
+/// The values of a field that is not `text`, ascending. Only numbers keep their repeats.
 pub fn of_field(row: &Document, field: FieldId) -> Vec<Scalar> {
     let values = row.values(field);
     let numbers = values.numbers().iter().map(|number| match *number {
         Number::Exact(value) => Scalar::Int(value),
         Number::Double(value) => Scalar::double(value),
     });
-    distinct(numbers.chain(values.texts().map(|text| Scalar::Text(text.to_owned()))))
+    let mut all = distinct(values.texts().map(|text| Scalar::Text(text.to_owned())));
+    all.extend(numbers);
+    all.sort();
+    all
 }
 
 /// As [`of_field`], with `missing` in place of none.

@@ -9,7 +9,11 @@ pub struct Words(Vec<(u64, String)>);
 impl Words {
     pub fn of(row: &Document, field: FieldId) -> Words {
         let values = row.values(field);
-        let flags = values.numbers().iter().map(|&it| (0, (it == Number::Exact(1)).to_string()));
+        // A boolean is one word, however often a row repeats it.
+        let flags = [false, true]
+            .into_iter()
+            .filter(|&it| values.numbers().contains(&Number::Exact(it.into())));
+        let flags = flags.map(|flag| (0, flag.to_string()));
         let mut words: Vec<_> = flags.collect();
         if let Some(analyzer) = row.mapping.analyzer(field) {
             analyzer.each_term(

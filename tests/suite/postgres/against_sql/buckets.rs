@@ -100,7 +100,10 @@ impl Grouping {
     }
 
     fn date_histogram(has_missing: bool, random: &mut StdRng) -> Grouping {
-        let column = Column::draw_such_that(random, |it| it.kind == Kind::Date);
+        // SQL would give the infinities buckets of their own.
+        let is_finite_date =
+            |it: &Column| it.kind == Kind::Date && !it.values.contains(&"infinity");
+        let column = Column::draw_such_that(random, is_finite_date);
         let source = ValueSource::draw(column, has_missing, random);
         if random.random_bool(0.3) {
             let intervals = [("1ms", 1), ("7s", 7_000), ("90m", 5_400_000), ("10d", 864_000_000)];

@@ -8,10 +8,14 @@ use serde_json::{Value, json};
 use super::values::{Kind, Literal, quoted};
 
 /// The types that the columns need.
-pub const TYPES: &str = "CREATE DOMAIN cents AS numeric(9,2)";
+pub const TYPES: &str = "CREATE DOMAIN cents AS numeric(9,2); CREATE EXTENSION citext;
+    CREATE TYPE size AS ENUM ('small', 'medium', 'Large', '')";
 
 pub struct Column {
+    /// The field's name. With a dot, it is a member of a `jsonb` column.
     pub name: &'static str,
+    /// The function that gives a value as the field holds it, if one is needed.
+    pub function: &'static str,
     /// The SQL type of one value.
     pub sql_type: &'static str,
     /// The field's mapping.
@@ -53,6 +57,27 @@ pub const KEYS: &[Key] = &[
         values: "(ARRAY['a', 'B', 'é', '', '-'])[{n} % 5 + 1] || {n}",
         id: "id",
         order: "id COLLATE \"C\"",
+    },
+    Key {
+        definition: "id uuid PRIMARY KEY",
+        columns: "id",
+        values: "md5('{n}')::uuid",
+        id: "id::text",
+        order: "id",
+    },
+    Key {
+        definition: "id smallint PRIMARY KEY",
+        columns: "id",
+        values: "({n} - 60) * 500",
+        id: "id::text",
+        order: "id",
+    },
+    Key {
+        definition: "id integer, region text, since date, PRIMARY KEY (region, since, id)",
+        columns: "region, since, id",
+        values: "(ARRAY['a', 'a b', 'B', '\"', ''])[{n} % 5 + 1], '1969-12-31'::date + {n} % 3, ({n} - 60) * 129",
+        id: "array_to_json(ARRAY[region, since::text, id::text])::text",
+        order: "region COLLATE \"C\", since, id",
     },
 ];
 
@@ -127,6 +152,7 @@ const RECENT_INSTANTS: &[&str] = &[
 
 const KEYWORD: Column = Column {
     name: "word",
+    function: "",
     sql_type: "text",
     mapping: r#"{"type": "keyword"}"#,
     kind: Kind::Keyword,
@@ -172,6 +198,27 @@ const INSTANT: Column = Column {
     mapping: r#"{"type": "date"}"#,
     kind: Kind::Date,
     values: RECENT_INSTANTS,
+    ..KEYWORD
+};
+
+const BOOLEAN: Column = Column {
+    name: "flag",
+    sql_type: "boolean",
+    mapping: r#"{"type": "boolean"}"#,
+    kind: Kind::Boolean,
+    values: &["true", "false"],
+    ..KEYWORD
+};
+
+const UUID: Column = Column {
+    name: "owner",
+    sql_type: "uuid",
+    values: &[
+        "00000000-0000-0000-0000-000000000000",
+        "00000000-0000-4000-8000-00000000000a",
+        "7fffffff-0000-4000-8000-000000000009",
+        "ffffffff-ffff-ffff-ffff-ffffffffffff",
+    ],
     ..KEYWORD
 };
 
@@ -262,16 +309,96 @@ pub const COLUMNS: &[Column] = &[
         intervals: &[],
         ..DOUBLE
     },
-    Column {
-        name: "flag",
-        sql_type: "boolean",
-        mapping: r#"{"type": "boolean"}"#,
-        kind: Kind::Boolean,
-        values: &["true", "false"],
-        ..KEYWORD
-    },
+    BOOLEAN,
     Column { is_narrow: true, ..INSTANT },
     Column { name: "born_at", values: INSTANTS, ..INSTANT },
+    UUID,
+    Column { name: "size", sql_type: "size", values: &["small", "medium", "Large", ""], ..KEYWORD },
+    Column {
+        name: "country",
+        sql_type: "char(3)",
+        values: &["", "a", "ab", " ab", "éé", "B"],
+        ..KEYWORD
+    },
+    Column {
+        name: "address",
+        sql_type: "inet",
+        function: "abbrev",
+        values: &["10.0.0.1", "9.0.0.1", "10.0.0.1/8", "::1", "2001:db8::ff/64"],
+        ..KEYWORD
+    },
+    Column {
+        name: "email",
+        sql_type: "citext",
+        function: "lower",
+        values: &["a", "A", "aB", "Ab", "B", "z", "_"],
+        ..KEYWORD
+    },
+    Column { name: "floor", sql_type: "smallint", mapping: r#"{"type": "short"}"#, ..INTEGER },
+    Column { name: "ratio", sql_type: "real", mapping: r#"{"type": "float"}"#, ..DOUBLE },
+    Column { name: "half", sql_type: "real", values: &["-2.5", "0", "0.5", "1.25", "8"], ..DOUBLE },
+    Column {
+        name: "amount",
+        sql_type: "numeric",
+        mapping: r#"{"type": "scaled_float", "scaling_factor": 100}"#,
+        ..DECIMAL
+    },
+    Column {
+        name: "rounded",
+        sql_type: "numeric(9,2)",
+        values: &["-0.01", "0", "0.07", "0.3", "NaN"],
+        intervals: &[],
+        ..DOUBLE
+    },
+    Column {
+        name: "huge",
+        sql_type: "numeric",
+        values: &["-Infinity", "0.1", "0.10000000000000000000001", "1e60", "NaN"],
+        intervals: &[],
+        ..DOUBLE
+    },
+    Column {
+        name: "unknown",
+        values: &["-4.1", "0", "0.1", "9.9", "NaN"],
+        intervals: &[],
+        is_narrow: false,
+        ..DECIMAL
+    },
+    Column { name: "seen_at", sql_type: "timestamp", ..INSTANT },
+    Column {
+        name: "day",
+        sql_type: "date",
+        values: &[
+            "1969-12-31T00:00:00.000Z",
+            "2024-02-29T00:00:00.000Z",
+            "2024-03-10T00:00:00.000Z",
+        ],
+        ..INSTANT
+    },
+    Column {
+        name: "ends_at",
+        values: &[
+            "-infinity",
+            "0001-01-01T00:00:00.000000+01:00",
+            "2024-05-15T10:30:00.000000Z",
+            "9999-12-31T23:59:59.000000-05:00",
+            "infinity",
+        ],
+        ..INSTANT
+    },
+    Column { name: "owners", is_array: true, ..UUID },
+    Column { name: "counts", is_array: true, ..INTEGER },
+    Column { name: "ratings", is_array: true, ..DECIMAL },
+    Column { name: "weights", is_array: true, ..DOUBLE },
+    Column { name: "flags", is_array: true, ..BOOLEAN },
+    Column { name: "visits", is_array: true, ..INSTANT },
+    Column { name: "look.colour", ..KEYWORD },
+    Column { name: "labels.names", is_array: true, ..KEYWORD },
+    Column { name: "box.depth", ..INTEGER },
+    Column { name: "offers.prices", is_array: true, ..DECIMAL },
+    Column { name: "parcel.weight", ..DOUBLE },
+    Column { name: "state.is_new", ..BOOLEAN },
+    Column { name: "history.times", is_array: true, ..INSTANT },
 ];
 
 /// Numbers that an exact column may not be able to hold, and that a double would round.
@@ -303,12 +430,26 @@ impl Column {
         columns.choose(random).expect("there is such a column")
     }
 
+    pub fn column_name(&self) -> &'static str {
+        self.name.split_once('.').map_or(self.name, |(column, _)| column)
+    }
+
     pub fn definition(&self) -> String {
+        if self.name.contains('.') {
+            return format!("{} jsonb", self.column_name());
+        }
         format!("{} {}{}", self.name, self.sql_type, if self.is_array { "[]" } else { "" })
     }
 
     /// SQL for what a row has in this column.
     pub fn draw_cell(&self, random: &mut StdRng) -> String {
+        let values = self.draw_values(random);
+        let Some((_, member)) = self.name.split_once('.') else { return values };
+        let brackets = if self.is_array { "[]" } else { "" };
+        format!("jsonb_build_object('{member}', {values}::{}{brackets}, 'other', 1)", self.sql_type)
+    }
+
+    fn draw_values(&self, random: &mut StdRng) -> String {
         let element = |random: &mut StdRng| match random.random_bool(0.15) {
             true => "NULL".to_owned(),
             false => quoted(self.values.choose(random).expect("it has values")),
@@ -325,7 +466,11 @@ impl Column {
 
     /// A value that the column can hold.
     pub fn draw_value(&self, random: &mut StdRng) -> Literal {
-        self.literal(self.values.choose(random).expect("it has values"), random)
+        let text = *self.values.choose(random).expect("it has values");
+        self.literal(
+            &if self.function == "lower" { text.to_lowercase() } else { text.into() },
+            random,
+        )
     }
 
     /// A value to compare the column with.
@@ -334,17 +479,24 @@ impl Column {
             Kind::Exact if random.random_bool(0.3) => {
                 self.literal(OTHER_NUMBERS.choose(random).expect("there are some"), random)
             }
-            _ => self.draw_value(random),
+            _ => self.literal(self.values.choose(random).expect("it has values"), random),
         }
     }
 
     /// A query for the values that row `t` has, as the column `v`, in the type that they compare in.
     pub fn values_sql(&self) -> String {
         let name = self.name;
-        let element = if self.is_array { format!("unnest(t.{name})") } else { format!("t.{name}") };
+        let element = match name.split_once('.') {
+            Some((column, member)) => format!(
+                "(jsonb_path_query(t.{column}, '$.{member}[*]') #>> '{{}}')::{}",
+                self.sql_type
+            ),
+            None if self.is_array => format!("unnest(t.{name})"),
+            None => format!("t.{name}"),
+        };
         format!(
             "SELECT {} AS v FROM (SELECT {element}) e (e) WHERE e IS NOT NULL",
-            self.kind.cast("e")
+            self.kind.cast(&format!("{}(e)", self.function))
         )
     }
 
@@ -355,7 +507,7 @@ impl Column {
             (is_bare && random.random_bool(0.8)).then(|| serde_json::from_str::<Value>(text));
         Literal {
             json: bare.and_then(Result::ok).unwrap_or_else(|| json!(text)),
-            sql: self.kind.cast(&format!("{}::{sql_type}", quoted(text))),
+            sql: self.kind.cast(&format!("{}({}::{sql_type})", self.function, quoted(text))),
         }
     }
 }

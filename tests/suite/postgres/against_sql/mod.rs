@@ -35,7 +35,7 @@ const SEEDS_AT_ONCE: usize = 4;
 fn random_requests_get_the_answers_of_sql() -> Result<()> {
     let cluster = Cluster::options().postgres().start()?;
     cluster.sql()?.run(columns::TYPES)?;
-    let seeds = Vec::from_iter(seeds(0..4));
+    let seeds = Vec::from_iter(seeds(0..columns::KEYS.len() as u64));
     rayon::ThreadPoolBuilder::new().num_threads(SEEDS_AT_ONCE).build()?.install(|| {
         seeds.par_iter().try_for_each(|&seed| {
             compare(&cluster, seed).with_context(|| format!("SNAPDEX_SEEDS={seed}..{}", seed + 1))

@@ -56,7 +56,7 @@ impl Table {
                 1 | 2 => format!("{delete}; {}", self.insert(n..n + 1, random)),
                 _ => {
                     let cell = column.draw_cell(random);
-                    format!("UPDATE {name} SET {} = {cell} WHERE n = {n}", column.name)
+                    format!("UPDATE {name} SET {} = {cell} WHERE n = {n}", column.column_name())
                 }
             })?;
         }
@@ -64,7 +64,7 @@ impl Table {
     }
 
     fn insert(&self, numbers: std::ops::Range<u32>, random: &mut StdRng) -> String {
-        let names = Vec::from_iter(COLUMNS.iter().map(|column| column.name)).join(", ");
+        let names = Vec::from_iter(COLUMNS.iter().map(Column::column_name)).join(", ");
         let rows = Vec::from_iter(numbers.map(|n| {
             let cells = Vec::from_iter(COLUMNS.iter().map(|column| column.draw_cell(random)));
             let key = self.key.values.replace("{n}", &n.to_string());

@@ -11,7 +11,7 @@ pub enum Kind {
     Double,
     /// As 0 and 1.
     Boolean,
-    /// As `numeric` milliseconds.
+    /// As `numeric` milliseconds, with the infinities at the ends of 64 bits of microseconds.
     Date,
     /// As text in the order of its bytes.
     Keyword,
@@ -30,7 +30,10 @@ impl Kind {
             Kind::Exact => format!("({value})::numeric"),
             Kind::Double => format!("({value})::float8"),
             Kind::Boolean => format!("({value})::integer::numeric"),
-            Kind::Date => format!("(extract(epoch FROM {value}) * 1000)"),
+            Kind::Date => format!(
+                "(CASE {value} WHEN 'infinity' THEN 9223372036854775.807 WHEN '-infinity' THEN -9223372036854775.808 \
+                 ELSE extract(epoch FROM {value}) * 1000 END)"
+            ),
             Kind::Keyword => format!("(({value})::text COLLATE \"C\")"),
         }
     }

@@ -147,9 +147,6 @@ impl MappingReader<'_> {
         let column = origin.map_or(&copied, |origin| &self.columns[origin.column.index()]);
         let kind = field_type(name, options, column)?;
         let is_multi_valued = column.is_array || column.kind.is_json();
-        if is_multi_valued && !kind.is_string() {
-            refuse!("[{name}] cannot be indexed: only a text or a keyword can have several values");
-        }
         let mut field_options = analysis_options::read(name, kind, options)?;
         field_options.is_bytewise = is_bytewise(options)?;
         if column.kind == ColumnType::Citext && kind == FieldType::Keyword {

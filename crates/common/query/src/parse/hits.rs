@@ -10,7 +10,7 @@ use super::full_text_queries::field_options;
 use crate::limits::{MAX_KEYS, MAX_SOURCE_NAMES};
 use crate::options::{JsonOptions, array, check_pattern, choice, descending, list, object, text};
 use crate::source::{SourceColumn, SourceFilter, leads_into};
-use crate::{Nulls, Scalar, SortBy, SortKey};
+use crate::{Nulls, Scalar, SortBy, SortKey, SortMode};
 
 /// `sort` and `search_after`.
 pub struct ParsedSort {
@@ -62,10 +62,8 @@ fn sort_key<'a>(
     let options = JsonOptions::new("sort", &options, "order missing mode format unmapped_type")?;
     let field = context.formatted(name, options)?;
     let descending = options.read("order", descending)?.unwrap_or(false);
-    // Only keywords can be arrays, and one number is its own sum, mean and median.
-    let modes = [("min", false), ("max", true), ("sum", true), ("avg", true), ("median", true)];
-    let modes = if field.is_string() { &modes[..2] } else { &modes };
-    let largest = options.read("mode", |name, mode| choice(name, mode, modes))?;
+    let mode = sort_mode(context, &field, options)?;
+    let mode = mode.unwrap_or(if descending { SortMode::Max } else { SortMode::Min });
     let (nulls, missing) = match options.get("missing") {
         Some(missing) if missing == "_first" => (Nulls::First, None),
         Some(missing) if missing == "_last" => (Nulls::Last, None),
@@ -73,10 +71,24 @@ fn sort_key<'a>(
     };
     let formatted = options.get("format").is_some();
     field.must_be(!formatted || field.kind == FieldType::Date, "format")?;
-    let by =
-        SortBy::Field { values: field.values(missing)?, largest: largest.unwrap_or(descending) };
+    let by = SortBy::Field { values: field.values(missing)?, mode };
     let format = field.format.clone().filter(|_| formatted);
     Ok((SortKey { by, descending, nulls, format }, Some(field)))
+}
+
+fn sort_mode(
+    context: &ParseContext,
+    field: &ResolvedField,
+    options: JsonOptions,
+) -> Result<Option<SortMode>> {
+    use SortMode::*;
+    let modes = [("min", Min), ("max", Max), ("sum", Sum), ("avg", Avg), ("median", Median)];
+    // One number is its own sum, mean and median.
+    let is_one_number = !field.is_string() && !context.mapping.field(field.id).is_multi_valued;
+    let has_sums = is_one_number || field.kind.is_integer() || field.kind.is_double();
+    let modes = if has_sums { &modes[..] } else { &modes[..2] };
+    let mode = options.read("mode", |name, mode| choice(name, mode, modes))?;
+    Ok(mode.filter(|_| !is_one_number))
 }
 
 fn search_after(

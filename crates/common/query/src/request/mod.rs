@@ -93,9 +93,24 @@ pub enum SortBy {
     Field {
         /// The row's values.
         values: ValuesSource,
-        /// Whether a row with several values sorts by its largest, or by its smallest.
-        largest: bool,
+        /// What a row with several values sorts by.
+        mode: SortMode,
     },
+}
+
+/// How several values become one. Only integers and floats have the last three.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum SortMode {
+    /// The smallest.
+    Min,
+    /// The largest.
+    Max,
+    /// Their sum. Floats are added in ascending order.
+    Sum,
+    /// Their mean. That of integers is rounded, with a half going up.
+    Avg,
+    /// The middle one, or the mean of the middle two.
+    Median,
 }
 
 /// Where a missing value sorts.
@@ -107,8 +122,8 @@ pub enum Nulls {
     Last,
 }
 
-/// The distinct values that a row has in a field that is not `text`: none for NULL, and for an
-/// array its elements without NULLs or repeats.
+/// The values that a row has in a field that is not `text`: none for NULL, and for an array its
+/// elements without NULLs. A repeated keyword counts once, and a repeated number each time.
 #[derive(Clone, Debug)]
 pub struct ValuesSource {
     /// The field.

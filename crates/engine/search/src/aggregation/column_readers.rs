@@ -5,10 +5,10 @@
 
 use bytemuck::cast_slice;
 use snapdex_schema::{FieldId, Result};
-use snapdex_segment::{Doc, NumericColumn, Ordinal, count_where, look_up, vectorised};
+use snapdex_segment::{Doc, NumberLists, NumericColumn, Ordinal, count_where, look_up, vectorised};
 
 use super::part_scan::PartScanInfo;
-use super::row_block::{BucketOrdinal, RowBlock, RowSelection};
+use super::row_block::{BucketOrdinal, MAX_BLOCK_ELEMENTS, RowBlock, RowSelection};
 
 /// What a column holds for −0.
 const NEGATIVE_ZERO: i64 = -1;
@@ -21,6 +21,9 @@ pub(super) struct BlockNumericValues {
     /// The rows whose numbers do not fit 64 bits, in order. Only decimals and `missing` values can
     /// be that large.
     pub wide: Vec<(usize, i128)>,
+    /// In a field with several numbers in a row, how many of these rows each of the block's became,
+    /// if it became any. Their numbers ascend. It is empty for any other field.
+    pub list_lengths: Vec<u32>,
 }
 
 impl BlockNumericValues {
@@ -71,6 +74,55 @@ pub(super) struct NumberColumnReader {
     selection: RowSelection,
     present: Vec<u32>,
     highs: Vec<i64>,
+    lists: NumberListReader,
+}
+
+/// Reads a field with several numbers in a row.
+#[derive(Default)]
+struct NumberListReader {
+    numbers: Vec<i128>,
+    docs: Vec<Doc>,
+    buckets: Vec<BucketOrdinal>,
+}
+
+impl NumberListReader {
+    fn read(
+        &mut self,
+        lists: NumberLists,
+        missing: Option<i128>,
+        block: RowBlock,
+        values: &mut BlockNumericValues,
+    ) -> Result<RowBlock<'_>> {
+        let BlockNumericValues { narrow, wide, list_lengths } = values;
+        narrow.clear();
+        wide.clear();
+        list_lengths.clear();
+        self.docs.clear();
+        self.buckets.clear();
+        for (row, &doc) in block.docs.iter().enumerate() {
+            lists.read(doc, &mut self.numbers)?;
+            self.numbers.extend(missing.filter(|_| self.numbers.is_empty()));
+            for &number in &self.numbers {
+                wide.extend(i64::try_from(number).is_err().then_some((narrow.len(), number)));
+                narrow.push(number as i64);
+            }
+            list_lengths.extend(Some(self.numbers.len() as u32).filter(|&length| length > 0));
+            self.docs.resize(narrow.len(), doc);
+            self.buckets.resize(narrow.len(), block.bucket(row));
+        }
+        Ok(RowBlock { docs: &self.docs, buckets: block.buckets.and(Some(&self.buckets)) })
+    }
+}
+
+/// Cuts a block into pieces that have few enough numbers in a field of lists to be read at once.
+/// Each comes with that count.
+pub(super) fn pieces<'a>(
+    field: FieldId,
+    block: RowBlock<'a>,
+    scan: &PartScanInfo,
+) -> Result<Vec<(RowBlock<'a>, usize)>> {
+    let lengths = scan.reader.keywords(field).array_lengths(block.docs)?.unwrap_or_default();
+    Ok(block.chunks_by_weight(&lengths, MAX_BLOCK_ELEMENTS).collect())
 }
 
 impl NumberColumnReader {
@@ -98,7 +150,10 @@ impl NumberColumnReader {
         mut block: RowBlock<'a>,
         scan: &PartScanInfo,
     ) -> Result<(RowBlock<'a>, &'a mut BlockNumericValues)> {
-        let NumberColumnReader { values, selection, present, highs } = self;
+        let NumberColumnReader { values, selection, present, highs, lists } = self;
+        if let Some(column) = scan.reader.number_lists(field) {
+            return Ok((lists.read(column, missing, block, values)?, values));
+        }
         let column = scan.reader.numbers(field);
         let mut stand_in = None;
         if !column.is_full() {

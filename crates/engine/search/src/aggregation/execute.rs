@@ -25,6 +25,7 @@ use super::group_pages::GroupPageCollector;
 use super::metric::MetricCollector;
 use super::part_scan::AggregationContext;
 use super::range_buckets::RangeBucketsCollector;
+use super::range_buckets_of_lists::ListRangeCollector;
 use super::saved_state::{CollectorStateReader, CollectorStateWriter};
 use super::selected_groups::SelectedGroupsCollector;
 use super::top_groups::TopGroupsCollector;
@@ -175,6 +176,11 @@ fn new_collector<'a>(
         }
         (AggregationRequest::EnterGroups(_) | AggregationRequest::CountGroups(_), _) => {
             Box::new(SelectedGroupsCollector::new(of, context)?)
+        }
+        (AggregationRequest::FixedBuckets, Ranges(ranges))
+            if context.mapping.field(ranges.values.field).is_multi_valued =>
+        {
+            Box::new(ListRangeCollector::new(of, ranges))
         }
         (AggregationRequest::FixedBuckets, Ranges(ranges)) => {
             Box::new(RangeBucketsCollector::new(of, ranges))

@@ -11,6 +11,7 @@
 //! | a step of dates, a number too large for a key, or NULL | its place in a [`NumberDictionary`] |
 
 use std::cmp::Ordering;
+use std::collections::BTreeSet;
 use std::hash::Hash;
 use std::hint::black_box;
 use std::ops::RangeInclusive;
@@ -119,9 +120,13 @@ impl<'a> GroupKeySource<'a> {
                 without_value.max(scan.reader.lengths(field).get(doc)? as usize)
             }
             KeyEncoder::Numbers(keys) => {
-                scan.reader.numbers(field).get(doc)?.map_or(without_value, |it| {
-                    keys.steps.is_none_or(|steps| step_of(steps, it).is_some()).into()
-                })
+                let mut numbers = Vec::from_iter(scan.reader.numbers(field).get(doc)?);
+                scan.reader.number_lists(field).map(|it| it.read(doc, &mut numbers)).transpose()?;
+                let key = |&number: &i128| {
+                    keys.steps.map_or(Some(number), |it| Some(key_of(it, step_of(it, number)?)))
+                };
+                let keys: BTreeSet<_> = numbers.iter().filter_map(key).collect();
+                if numbers.is_empty() { without_value } else { keys.len() }
             }
         })
     }
@@ -348,6 +353,7 @@ impl NumberKeyEncoder<'_> {
     ) -> Result<(RowBlock<'b>, Option<Vec<u32>>)> {
         let NumberKeyBuffers { numbers, with_keys } = reader;
         if let (Some(dates), None) = (&mut self.dates, missing)
+            && !scan.context.mapping.field(values.field).is_multi_valued
             && are_all_finite(scan.reader.numbers(values.field).bounds())
         {
             let block = numbers.present(values.field, block, scan)?;
@@ -359,9 +365,10 @@ impl NumberKeyEncoder<'_> {
             return Ok((block, lengths));
         }
         let (block, numbers) = numbers.read(values.field, missing, block, scan)?;
-        if self.encode(numbers, values.missing.is_none(), keys) {
+        if self.encode(numbers, values.missing.is_none(), keys) && numbers.list_lengths.is_empty() {
             return Ok((block, None));
         }
+        drop_repeats(keys, &numbers.list_lengths);
         with_keys.select(keys, |key| key != NO_KEY);
         with_keys.compact(keys);
         Ok((with_keys.rows(block), None))
@@ -375,7 +382,7 @@ impl NumberKeyEncoder<'_> {
         has_null_group: bool,
         keys: &mut Vec<i64>,
     ) -> bool {
-        let BlockNumericValues { narrow, wide } = values;
+        let BlockNumericValues { narrow, wide, .. } = values;
         let mut are_usual = wide.is_empty();
         match (self.steps, &mut self.dates) {
             (_, Some(dates)) => {
@@ -483,6 +490,16 @@ impl NumberKeyEncoder<'_> {
             FIRST_PLAIN_KEY.. => number_of_double(key as f64),
             _ => self.dictionary.numbers[key.abs_diff(NO_KEY + 1) as usize],
         }
+    }
+}
+
+/// Replaces the repeats among each row's keys by [`NO_KEY`], since a row is in a group only once.
+fn drop_repeats(mut keys: &mut [i64], list_lengths: &[u32]) {
+    for &length in list_lengths {
+        let own = keys.split_off_mut(..length as usize).expect("each number has a key");
+        // Where a clock goes back, later dates may be in an earlier step.
+        own.sort_unstable();
+        own.chunk_by_mut(|a, b| a == b).for_each(|equal| equal[1..].fill(NO_KEY));
     }
 }
 

@@ -7,7 +7,7 @@ use snapdex_schema::{FieldId, FieldType, Result};
 use snapdex_segment::{bounds_of, number_to_double, vectorised};
 
 use super::collector::{AggregationCollector, CollectorPlanner, ReplyBuilder, ReplyIndex};
-use super::column_readers::{BlockNumericValues, NumberColumnReader, ZoneMapBounds};
+use super::column_readers::{BlockNumericValues, NumberColumnReader, ZoneMapBounds, pieces};
 use super::min_max::MinMaxByBucket;
 use super::part_scan::{AggregationContext, PartScanInfo};
 use super::row_block::{BucketOrdinal, RowBlock, RowSelection, count_rows};
@@ -74,16 +74,28 @@ impl MetricAccumulator {
         }
         let mut block = block;
         self.least.iter_mut().chain(&mut self.greatest).for_each(|extremes| extremes.resize(len));
+        if scan.context.mapping.field(self.field).is_multi_valued {
+            return pieces(self.field, block, scan)?.into_iter().try_for_each(
+                |(piece, numbers)| {
+                    scan.context.deadline.spend(numbers)?;
+                    self.add_numbers(piece, len, scan)
+                },
+            );
+        }
+        let mut selection = std::mem::take(&mut self.selection);
         if let (Some(only), None) | (None, Some(only)) = (&mut self.least, &mut self.greatest)
             && self.missing.is_none()
             && let Some(threshold) = only.threshold(block.bucket_bounds(), scan)
             && self.zones.read(self.field, block.docs, scan)?
         {
-            block = only.competitive_rows(block, threshold, &self.zones, &mut self.selection);
+            block = only.competitive_rows(block, threshold, &self.zones, &mut selection);
         }
-        if block.docs.is_empty() {
-            return Ok(());
-        }
+        let added = if block.docs.is_empty() { Ok(()) } else { self.add_numbers(block, len, scan) };
+        self.selection = selection;
+        added
+    }
+
+    fn add_numbers(&mut self, block: RowBlock, len: usize, scan: &PartScanInfo) -> Result<()> {
         let (block, values) = self.numbers.read(self.field, self.missing, block, scan)?;
         if let Some(counts) = &mut self.counts {
             counts.resize(len, 0);
@@ -135,7 +147,7 @@ impl MetricAccumulator {
     }
 
     /// A number that orders buckets as the given metric does, or `Some(None)` for `null`. It is
-    /// `None` if the value is unknown, or is a sum that does not fit 128 bits.
+    /// `None` if the value is unknown, or is an exact sum that is NaN or does not fit 128 bits.
     #[inline]
     pub fn rank(&self, bucket: BucketOrdinal, metric_value: MetricKind) -> Option<Option<i128>> {
         let at = bucket as usize;
@@ -159,10 +171,7 @@ impl MetricAccumulator {
             None => Some(None),
             Some(MetricValue::Count(count)) => Some(Some(count.into())),
             Some(MetricValue::Exact(units)) => i128::try_from(units).ok().map(Some),
-            // A sum of decimals that is NaN.
-            Some(MetricValue::Double(_)) if !is_double && metric_value == MetricKind::Sum => {
-                Some(Some(i128::MAX))
-            }
+            Some(MetricValue::Double(_)) if !is_double && metric_value == MetricKind::Sum => None,
             Some(MetricValue::Double(number)) => Some(Some(number)),
         })
     }

@@ -51,6 +51,7 @@ mod page_key_range;
 mod part_scan;
 mod partitioned_counts;
 mod range_buckets;
+mod range_buckets_of_lists;
 mod row_block;
 mod saved_state;
 mod selected_groups;

@@ -2,7 +2,7 @@
 //! groups.
 
 use snapdex_query::{Aggregation, AggregationKind, Terms, ValuesSource};
-use snapdex_schema::{FieldStorage, Result};
+use snapdex_schema::{Field, FieldType, Result};
 
 use super::collector::{AggregationCollector, CollectorPlanner, PredefinedBuckets, ReplyBuilder};
 use super::group_by::GroupBy;
@@ -55,7 +55,9 @@ impl<'a> SelectedGroupsCollector<'a> {
             return Ok(None);
         };
         let ordered_keys = self.ordered_keys.iter().copied().flatten();
-        let FieldStorage::Keyword { array } = scan.context.mapping.field(field).storage() else {
+        let Field { kind: FieldType::Keyword, is_multi_valued: array, .. } =
+            *scan.context.mapping.field(field)
+        else {
             return Ok(None);
         };
         if scan.part_rows

@@ -122,8 +122,8 @@ impl CacheKey {
         sort.len().hash(self);
         for SortKey { by, descending, nulls, format: _ } in sort {
             (std::mem::discriminant(by), descending, *nulls == Nulls::First).hash(self);
-            if let SortBy::Field { values: ValuesSource { field, missing }, largest } = by {
-                (field, missing, largest).hash(self);
+            if let SortBy::Field { values: ValuesSource { field, missing }, mode } = by {
+                (field, missing, mode).hash(self);
             }
         }
     }

@@ -21,6 +21,7 @@ mod local_scoring;
 mod pruning;
 mod reducer;
 mod sort_column;
+mod sort_mode;
 mod sorted_docs_cache;
 mod source_json;
 mod top_k;

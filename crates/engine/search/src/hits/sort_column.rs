@@ -17,13 +17,14 @@ use std::borrow::Cow;
 use std::cmp::Ordering;
 use std::ops::{Range, RangeInclusive};
 
-use snapdex_query::{Nulls, Query, Scalar, SortBy, SortKey};
+use snapdex_query::{Nulls, Query, Scalar, SortBy, SortKey, SortMode};
 use snapdex_schema::{FieldId, FieldType, Result};
 use snapdex_segment::{
     Doc, KeyColumn, KeyRef, KeywordColumn, NumericColumn, Ordinal, RangePostings, TermDictionary,
     ZoneMap, abbreviate, is_whole_text, number_to_double, vectorised,
 };
 
+use super::sort_mode::ReducedNumbers;
 use crate::column_encoding::numbers_in;
 use crate::deadline::Deadline;
 use crate::doc_set::DocSet;
@@ -79,13 +80,13 @@ enum PostingLists<'a> {
     Bands(RangePostings<'a>),
 }
 
-#[expect(clippy::large_enum_variant, reason = "opening a column must be cheap")]
 enum SortValueSource<'a> {
     Scores(LazyScores<'a>),
     Numbers {
         numbers: NumericColumn<'a>,
         is_double: bool,
     },
+    NumberLists(ReducedNumbers<'a>),
     /// A doc with several keywords is sorted by its largest or by its smallest.
     Keywords {
         keywords: KeywordColumn<'a>,
@@ -134,14 +135,19 @@ impl<'a> SortColumn<'a> {
         let (source, zone_map) = match &sort_key.by {
             SortBy::Score => return Ok(None),
             SortBy::Id => (SortValueSource::PrimaryKeys(reader.keys()), reader.keys().zone_map()),
-            SortBy::Field { values, largest } => {
+            SortBy::Field { values, mode } => {
                 missing = SortValue::of_scalar(values.missing.as_ref());
                 let kind = part.mapping.field(values.field).kind;
-                if let FieldType::Keyword = kind {
+                if let Some(lists) = reader.number_lists(values.field) {
+                    let is_double = kind.is_double();
+                    let lists =
+                        ReducedNumbers { lists, mode: *mode, is_double, deadline: part.deadline };
+                    (SortValueSource::NumberLists(lists), None)
+                } else if let FieldType::Keyword = kind {
                     let source = SortValueSource::Keywords {
                         keywords: reader.keywords(values.field),
                         terms: reader.terms(values.field),
-                        by_largest: *largest,
+                        by_largest: *mode == SortMode::Max,
                         deadline: part.deadline,
                     };
                     (source, reader.ordinal_zone_map(values.field))
@@ -222,6 +228,14 @@ impl<'a> SortColumn<'a> {
                     for (key, &doc) in keys.iter_mut().zip(docs) {
                         *key = if numbers.has(doc)? { *key } else { missing_key };
                     }
+                }
+            }
+            SortValueSource::NumberLists(lists) => {
+                keys.clear();
+                let mut buffer = Vec::new();
+                for &doc in docs {
+                    let number = lists.get(doc, &mut buffer)?;
+                    keys.push(number.map_or(missing_key, |it| encoding.key(saturate(it))));
                 }
             }
             SortValueSource::Keywords { keywords, terms, by_largest, deadline } => {
@@ -325,6 +339,7 @@ impl<'a> SortColumn<'a> {
                 part.reader.bands(values.field).filter(|it| it.sketch().is_some())?,
             ),
             SortValueSource::Keywords { .. }
+            | SortValueSource::NumberLists(_)
             | SortValueSource::Scores(_)
             | SortValueSource::PrimaryKeys(_) => return None,
         };
@@ -420,7 +435,9 @@ impl<'a> SortColumn<'a> {
         let is_abbreviated = match &self.source {
             SortValueSource::Keywords { terms, .. } => !terms.is_sorted(),
             SortValueSource::PrimaryKeys(keys) => keys.are_texts(),
-            SortValueSource::Scores(_) | SortValueSource::Numbers { .. } => false,
+            SortValueSource::Scores(_)
+            | SortValueSource::Numbers { .. }
+            | SortValueSource::NumberLists(_) => false,
         };
         match key {
             i64::MIN | i64::MAX => true,
@@ -440,6 +457,9 @@ impl<'a> SortColumn<'a> {
                     number
                 })
             }),
+            SortValueSource::NumberLists(lists) => {
+                lists.get(doc, &mut Vec::new())?.map(SortValue::Number)
+            }
             SortValueSource::Keywords { keywords, terms, by_largest, .. } => {
                 let ordinal = choose(keywords, terms, *by_largest, doc)?;
                 let text = (ordinal != Ordinal::NULL).then(|| terms.bytes(ordinal)).transpose()?;

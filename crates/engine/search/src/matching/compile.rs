@@ -3,11 +3,12 @@
 //! Clauses that cannot match in the part are simplified away here, so a small part costs only a
 //! lookup or two.
 
+use std::borrow::Cow;
 use std::ops::{Bound, RangeInclusive};
 
 use snapdex_query::{Bool, Query, Range, Scalar};
 use snapdex_schema::{FieldId, FieldStorage, FieldType, Key, Mapping, Result};
-use snapdex_segment::{Ordinal, PartReader, Postings, RangeFilter};
+use snapdex_segment::{NumberLists, Ordinal, PartReader, Postings, RangeFilter};
 
 use super::filter::Filter;
 use super::phrase::PhraseMatcher;
@@ -18,6 +19,7 @@ use super::value_filters::{KeywordSetFilter, NumberRangeFilter, NumberSetFilter,
 use crate::column_encoding::{numbers_equal_to, numbers_in};
 use crate::deadline::Deadline;
 use crate::doc_set::DocSet;
+use crate::ordered_key::number_of;
 
 /// Looking up a term or a key costs about as much as testing this many docs.
 const LOOKUP_WORK: usize = 8;
@@ -126,9 +128,9 @@ impl<'a> QueryCompiler<'a> {
         }
         let terms = self.reader.terms(field);
         let mut found = Vec::new();
-        for text in values.iter().filter_map(text_of) {
+        for value in values {
             self.deadline.spend(LOOKUP_WORK)?;
-            found.extend(terms.find(text)?);
+            found.extend(terms.find(&term_of(value))?);
         }
         self.ordinals(field, found)
     }
@@ -137,8 +139,9 @@ impl<'a> QueryCompiler<'a> {
         if !self.has_terms(field) {
             return Ok(self.numbers(field, vec![numbers_in(range)]));
         }
-        let from = range.from.as_ref().and_then(text_of).map_or(Bound::Unbounded, Bound::Included);
-        let to = range.to.as_ref().and_then(text_of).map_or(Bound::Unbounded, Bound::Excluded);
+        let [from, to] = [&range.from, &range.to].map(|end| end.as_ref().map(term_of));
+        let from = from.as_deref().map_or(Bound::Unbounded, Bound::Included);
+        let to = to.as_deref().map_or(Bound::Unbounded, Bound::Excluded);
         let mut found = Vec::new();
         self.reader.terms(field).between(from, to, |read, ordinals| {
             found.extend_from_slice(ordinals);
@@ -222,7 +225,10 @@ impl<'a> QueryCompiler<'a> {
     }
 
     fn has_terms(self, field: FieldId) -> bool {
-        matches!(self.mapping.field(field).kind, FieldType::Text | FieldType::Keyword)
+        matches!(
+            self.mapping.field(field).storage(),
+            FieldStorage::Text | FieldStorage::Keyword { .. }
+        )
     }
 }
 
@@ -230,6 +236,9 @@ fn covers(outer: &RangeInclusive<i128>, inner: &RangeInclusive<i128>) -> bool {
     outer.contains(inner.start()) && outer.contains(inner.end())
 }
 
-fn text_of(scalar: &Scalar) -> Option<&str> {
-    if let Scalar::Text(text) = scalar { Some(text) } else { None }
+fn term_of(scalar: &Scalar) -> Cow<'_, str> {
+    match scalar {
+        Scalar::Text(text) => text.into(),
+        Scalar::Int(_) | Scalar::Double(_) => NumberLists::term_of(number_of(scalar)).into(),
+    }
 }

@@ -115,9 +115,13 @@ impl<'a> ScoredTerms<'a> {
             };
             let docs = count(Query::Exists(field))?;
             sum.field_docs += docs;
-            sum.field_length += docs;
-            sum.term_docs +=
-                count(Query::Terms { field, values: vec![Scalar::Int(value.into())] })?;
+            let with =
+                |flag: bool| count(Query::Terms { field, values: vec![Scalar::Int(flag.into())] });
+            let term_docs = with(value)?;
+            sum.term_docs += term_docs;
+            // An array may have both values.
+            let is_array = part.mapping.field(field).is_multi_valued;
+            sum.field_length += if is_array { term_docs + with(!value)? } else { docs };
         }
         for (&(field, term), sum) in self.words.iter().zip(of_words) {
             part.deadline.spend(64)?;

@@ -5,11 +5,13 @@ use std::sync::Arc;
 use proptest::prelude::*;
 use snapdex_larkspur::Random;
 use snapdex_query::Request;
-use snapdex_schema::{KeyType, Row, Value};
+use snapdex_schema::{KeyType, Mapping, Row, Value};
 use snapdex_search::SearchCaches;
 
 use crate::request_generator::RequestGenerator;
-use crate::row_generator::{RowGenerator, edge, long_text, mapping, pick, words};
+use crate::row_generator::{
+    RowGenerator, edge, into_lists, long_text, mapping, mapping_of_lists, pick, words,
+};
 use crate::test_index::{NO_CACHES, TestIndex};
 
 const REQUESTS: usize = 40;
@@ -30,6 +32,16 @@ impl EquivalentIndexes {
     fn with(
         size: u64,
         random: &mut Random,
+        change: impl Fn(&mut [Row], &mut Random),
+    ) -> EquivalentIndexes {
+        EquivalentIndexes::of(size, random, mapping, change)
+    }
+
+    /// The same with another mapping, which is made from a type of key and a field to sort by.
+    fn of(
+        size: u64,
+        random: &mut Random,
+        mapping: fn(KeyType, Option<u16>) -> Mapping,
         change: impl Fn(&mut [Row], &mut Random),
     ) -> EquivalentIndexes {
         let table = RowGenerator {
@@ -122,6 +134,12 @@ proptest! {
             }
         });
         world.check(random);
+    }
+
+    #[test]
+    fn several_numbers_in_a_row_give_one_answer(seed: u64, size in 1..300u64) {
+        let mut random = Random::new(seed);
+        EquivalentIndexes::of(size, &mut random, mapping_of_lists, into_lists).check(random);
     }
 
     #[test]

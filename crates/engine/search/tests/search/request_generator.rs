@@ -106,7 +106,9 @@ impl RequestGenerator {
                 let field = self.field(&SORTABLE);
                 self.maybe(&mut options, 20, "missing", |_| json!("_first"));
                 self.maybe(&mut options, 15, "missing", |it| it.value(field));
-                self.maybe(&mut options, 20, "mode", |it| it.pick(&["min", "max"]).into());
+                let modes = ["min", "max", "sum", "avg", "median"];
+                let modes = if NUMBERS[..3].contains(&field) { &modes[..] } else { &modes[..2] };
+                self.maybe(&mut options, 30, "mode", |it| it.pick(modes).into());
                 let after = if self.random.percent(15) { Value::Null } else { self.value(field) };
                 (json!({field: options}), after)
             }

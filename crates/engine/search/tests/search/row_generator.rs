@@ -47,6 +47,26 @@ pub fn mapping(key_type: KeyType, sort: Option<u16>) -> Mapping {
     }
 }
 
+/// The same fields, but each that is not a string is an array.
+pub fn mapping_of_lists(key_type: KeyType, sort: Option<u16>) -> Mapping {
+    let Mapping { key, fields, sort, .. } = mapping(key_type, sort.filter(|&field| field < 4));
+    let fields =
+        fields.into_iter().map(|it| if it.kind.is_string() { it } else { it.multi_valued() });
+    Mapping { sort, ..Mapping::plain(key, fields) }
+}
+
+/// Makes rows fit [`mapping_of_lists`]. Each array has up to four values of any of the rows.
+pub fn into_lists(rows: &mut [Row], random: &mut Random) {
+    let columns = mapping_of_lists(KeyType::Int, None).columns;
+    for (place, column) in columns.iter().enumerate().filter(|(_, it)| !it.kind.is_string()) {
+        let values = Vec::from_iter(rows.iter().map(|row| row.values[place].clone()));
+        for row in rows.iter_mut().filter(|row| row.values[place] != Value::Null) {
+            let elements = (0..random.below(5)).map(|_| pick(random, &values));
+            row.values[place] = snapdex_query::array_value(column.kind, elements);
+        }
+    }
+}
+
 /// A row with only one field that is not NULL.
 pub fn row_with(id: i64, name: &str, value: Value) -> Row {
     let values = FIELDS.map(|(field, _)| if field == name { value.clone() } else { Value::Null });

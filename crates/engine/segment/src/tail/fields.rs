@@ -11,8 +11,8 @@ use super::append_vec::{Appender, ReclamationEpoch};
 use super::columns::{GrowingInts, GrowingStringArray};
 use super::terms::{GrowingTerms, TailTerms, TailTermsState, TermPrefetch};
 use crate::column::{
-    ArrayElement, KeywordColumn, LengthColumn, MinMax, NumericColumn, OffsetTable, PackedInts,
-    StoredText, number_of, split,
+    ArrayElement, KeywordColumn, LengthColumn, MinMax, NumberLists, NumericColumn, OffsetTable,
+    PackedInts, StoredText, number_of, split,
 };
 use crate::ids::{Doc, Ordinal};
 use crate::occurrence::Occurrence;
@@ -109,6 +109,8 @@ impl GrowingField {
                 values.texts().next().is_some()
             }
             FieldStorage::Keyword { array: false } => self.push_keyword(terms, doc, text, appender),
+            FieldStorage::Keyword { array: true } if !values.numbers().is_empty() => self
+                .push_array(terms, doc, Some(&NumberLists::terms_of(values.numbers())), appender),
             FieldStorage::Keyword { array: true } => self.push_array(terms, doc, texts, appender),
             FieldStorage::Integer | FieldStorage::Double => self.push_number(
                 state,
