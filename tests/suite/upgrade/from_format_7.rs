@@ -89,5 +89,8 @@ fn postgres_keeps_a_prepared_transaction_and_an_index_that_ignores_a_collation()
     let mapping = cluster.http(0).get("/towns/_mapping")?.ok()?;
     assert_eq!(mapping["towns"]["mappings"]["collation"], "C");
     cluster.sql()?.run("ALTER EXTENSION snapdex UPDATE")?;
+    cluster
+        .sql()?
+        .run("CREATE TABLE newer (id uuid PRIMARY KEY); SELECT snapdex.create_index('newer')")?;
     expect_whole(&cluster)
 }

@@ -1,0 +1,7 @@
+\echo Use "ALTER EXTENSION snapdex UPDATE" to load this file. \quit
+
+SET LOCAL search_path = pg_catalog, pg_temp;
+
+-- Without a body, the mapping is inferred.
+CREATE OR REPLACE FUNCTION snapdex.create_index("table" text, body text DEFAULT '{}') RETURNS void
+    STRICT LANGUAGE c AS 'MODULE_PATHNAME', 'create_index_wrapper';
