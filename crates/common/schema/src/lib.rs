@@ -22,6 +22,7 @@ pub mod format7;
 mod json;
 mod key;
 mod mapping;
+pub mod packing;
 mod row;
 mod scalar_text;
 mod versions;
@@ -34,6 +35,8 @@ pub use field::{Bm25Parameters, Field, FieldId, FieldOptions, FieldStorage, Fiel
 pub use key::{Key, KeyType, PrimaryKey};
 pub use mapping::{IndexSort, Mapping};
 pub use row::{Row, Value};
-pub use scalar_text::decimal_units;
+pub use scalar_text::{
+    MAX_DATE_MICROS, decimal_units, print_decimal, print_infinite_date, read_infinite_date,
+};
 pub use snapdex_analysis as analysis;
 pub use versions::IndexVersions;

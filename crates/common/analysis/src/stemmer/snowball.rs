@@ -16,7 +16,7 @@ pub fn filter(name: &str, given: &str) -> Result<Filter> {
         "basque" => snowball::basque,
         "catalan" => snowball::catalan,
         "danish" => snowball::danish,
-        "dutch" => snowball::dutch,
+        "dutch" => dutch,
         "english" => snowball::english_porter_2,
         "estonian" => snowball::estonian_freienthal,
         "finnish" => snowball::finnish,
@@ -48,3 +48,21 @@ pub fn filter(name: &str, given: &str) -> Result<Filter> {
 
 /// Lucene refuses a longer term.
 const MAX_STEMMED_BYTES: usize = 32_766;
+
+/// The algorithm keeps three letters of a word, but in Rust it counts bytes. That matters if a word
+/// starts with a vowel and a consonant, so an ASCII letter stands in for either.
+fn dutch(word: &str) -> Cow<'_, str> {
+    // The algorithm itself takes the accents off the other vowels.
+    let stand_in = |(place, c): (usize, char)| match place {
+        0 if c == 'è' => Some('o'),
+        1 if !c.is_ascii() && !"äëïöüáéíóúè".contains(c) => Some('Q'),
+        _ => None,
+    };
+    let letters = || word.chars().enumerate();
+    if letters().take(2).all(|letter| stand_in(letter).is_none()) {
+        return snowball::dutch(word);
+    }
+    let masked: String = letters().map(|letter| stand_in(letter).unwrap_or(letter.1)).collect();
+    let unmasked = |(c, letter): (char, (usize, char))| stand_in(letter).map_or(c, |_| letter.1);
+    snowball::dutch(&masked).chars().zip(letters()).map(unmasked).collect()
+}

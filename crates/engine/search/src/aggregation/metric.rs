@@ -7,7 +7,7 @@ use snapdex_schema::{FieldId, FieldType, Result};
 use snapdex_segment::{bounds_of, number_to_double, vectorised};
 
 use super::collector::{AggregationCollector, CollectorPlanner, ReplyBuilder, ReplyIndex};
-use super::column_readers::{BlockNumericValues, NumberColumnReader, ZoneMapBounds};
+use super::column_readers::{BlockNumericValues, NumberColumnReader, ZoneMapBounds, pieces};
 use super::min_max::MinMaxByBucket;
 use super::part_scan::{AggregationContext, PartScanInfo};
 use super::row_block::{BucketOrdinal, RowBlock, RowSelection, count_rows};
@@ -74,23 +74,35 @@ impl MetricAccumulator {
         }
         let mut block = block;
         self.least.iter_mut().chain(&mut self.greatest).for_each(|extremes| extremes.resize(len));
+        if scan.context.mapping.field(self.field).is_multi_valued {
+            return pieces(self.field, block, scan)?.into_iter().try_for_each(
+                |(piece, numbers)| {
+                    scan.context.deadline.spend(numbers)?;
+                    self.add_numbers(piece, len, scan)
+                },
+            );
+        }
+        let mut selection = std::mem::take(&mut self.selection);
         if let (Some(only), None) | (None, Some(only)) = (&mut self.least, &mut self.greatest)
             && self.missing.is_none()
             && let Some(threshold) = only.threshold(block.bucket_bounds(), scan)
             && self.zones.read(self.field, block.docs, scan)?
         {
-            block = only.competitive_rows(block, threshold, &self.zones, &mut self.selection);
+            block = only.competitive_rows(block, threshold, &self.zones, &mut selection);
         }
-        if block.docs.is_empty() {
-            return Ok(());
-        }
+        let added = if block.docs.is_empty() { Ok(()) } else { self.add_numbers(block, len, scan) };
+        self.selection = selection;
+        added
+    }
+
+    fn add_numbers(&mut self, block: RowBlock, len: usize, scan: &PartScanInfo) -> Result<()> {
         let (block, values) = self.numbers.read(self.field, self.missing, block, scan)?;
         if let Some(counts) = &mut self.counts {
             counts.resize(len, 0);
             count_rows(counts, block, scan.sign);
         }
         if let Some(sums) = &mut self.sums {
-            match self.field_type == FieldType::Double {
+            match self.field_type.is_double() {
                 true => add_doubles(sums, len, block, &values.narrow, &mut self.digits, scan.sign),
                 false => add_integers(sums, len, block, values, &mut self.digits, scan.sign),
             }
@@ -135,11 +147,11 @@ impl MetricAccumulator {
     }
 
     /// A number that orders buckets as the given metric does, or `Some(None)` for `null`. It is
-    /// `None` if the value is unknown, or is a sum that does not fit 128 bits.
+    /// `None` if the value is unknown, or is an exact sum that is NaN or does not fit 128 bits.
     #[inline]
     pub fn rank(&self, bucket: BucketOrdinal, metric_value: MetricKind) -> Option<Option<i128>> {
         let at = bucket as usize;
-        let is_double = self.field_type == FieldType::Double;
+        let is_double = self.field_type.is_double();
         let sum = || self.sums.as_ref().filter(|_| !is_double)?.narrow_total(at);
         // The common cases avoid building a big integer.
         let quick = match metric_value {
@@ -159,6 +171,7 @@ impl MetricAccumulator {
             None => Some(None),
             Some(MetricValue::Count(count)) => Some(Some(count.into())),
             Some(MetricValue::Exact(units)) => i128::try_from(units).ok().map(Some),
+            Some(MetricValue::Double(_)) if !is_double && metric_value == MetricKind::Sum => None,
             Some(MetricValue::Double(number)) => Some(Some(number)),
         })
     }

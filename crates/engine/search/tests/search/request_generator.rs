@@ -106,7 +106,9 @@ impl RequestGenerator {
                 let field = self.field(&SORTABLE);
                 self.maybe(&mut options, 20, "missing", |_| json!("_first"));
                 self.maybe(&mut options, 15, "missing", |it| it.value(field));
-                self.maybe(&mut options, 20, "mode", |it| it.pick(&["min", "max"]).into());
+                let modes = ["min", "max", "sum", "avg", "median"];
+                let modes = if NUMBERS[..3].contains(&field) { &modes[..] } else { &modes[..2] };
+                self.maybe(&mut options, 30, "mode", |it| it.pick(modes).into());
                 let after = if self.random.percent(15) { Value::Null } else { self.value(field) };
                 (json!({field: options}), after)
             }
@@ -246,6 +248,8 @@ impl RequestGenerator {
         match field {
             "count" if is_extreme => (edge(64, &mut self.random) as i64).into(),
             "small" if is_extreme => (edge(32, &mut self.random) as i64).into(),
+            "price" if is_extreme && around_zero > 5 => "NaN".into(),
+            "at" if is_extreme => self.pick(&["infinity", "-infinity"]).into(),
             "price" if is_extreme => {
                 serde_json::from_str(&format!("{}e-2", edge(128, &mut self.random))).unwrap()
             }

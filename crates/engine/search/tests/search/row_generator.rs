@@ -47,6 +47,26 @@ pub fn mapping(key_type: KeyType, sort: Option<u16>) -> Mapping {
     }
 }
 
+/// The same fields, but each that is not a string is an array.
+pub fn mapping_of_lists(key_type: KeyType, sort: Option<u16>) -> Mapping {
+    let Mapping { key, fields, sort, .. } = mapping(key_type, sort.filter(|&field| field < 4));
+    let fields =
+        fields.into_iter().map(|it| if it.kind.is_string() { it } else { it.multi_valued() });
+    Mapping { sort, ..Mapping::plain(key, fields) }
+}
+
+/// Makes rows fit [`mapping_of_lists`]. Each array has up to four values of any of the rows.
+pub fn into_lists(rows: &mut [Row], random: &mut Random) {
+    let columns = mapping_of_lists(KeyType::Int, None).columns;
+    for (place, column) in columns.iter().enumerate().filter(|(_, it)| !it.kind.is_string()) {
+        let values = Vec::from_iter(rows.iter().map(|row| row.values[place].clone()));
+        for row in rows.iter_mut().filter(|row| row.values[place] != Value::Null) {
+            let elements = (0..random.below(5)).map(|_| pick(random, &values));
+            row.values[place] = snapdex_query::array_value(column.kind, elements);
+        }
+    }
+}
+
 /// A row with only one field that is not NULL.
 pub fn row_with(id: i64, name: &str, value: Value) -> Row {
     let values = FIELDS.map(|(field, _)| if field == name { value.clone() } else { Value::Null });
@@ -64,7 +84,7 @@ impl RowGenerator {
     pub fn row(&self, id: i64, random: &mut Random) -> Row {
         let key = match self.key_type {
             KeyType::Int => Key::Int(id - 20),
-            KeyType::Text | KeyType::Uuid => Key::Text(id.to_string()),
+            _ => Key::Text(id.to_string()),
         };
         Row { key, values: FIELDS.map(|(name, _)| self.value(name, random)).into() }
     }
@@ -92,6 +112,7 @@ impl RowGenerator {
                 &[f64::NAN, f64::INFINITY, f64::NEG_INFINITY, f64::MAX, 1e18, -1e18, 5e-324],
             )),
             "ratio" => Value::Double(around_zero as f64 * pick(random, &[0.1, -0.5])),
+            "price" if is_extreme && around_zero > 10 => Value::Decimal(Value::DECIMAL_NAN),
             "price" if is_extreme => Value::Decimal(edge(128, random)),
             "price" => Value::Decimal((around_zero * 25).into()),
             "sold" => Value::Bool(random.percent(30)),
