@@ -61,8 +61,12 @@ fn describe(status: &ClusterStatus) -> String {
     sections.join("\n\n")
 }
 
-fn database(DatabaseStatus { epoch, holder, standbys }: &DatabaseStatus) -> Option<String> {
+fn database(status: &DatabaseStatus) -> Option<String> {
+    let DatabaseStatus { epoch, holder, has_lost_commits, standbys } = status;
     let mut text = format!("Epoch {epoch} was granted to the database at {}.", holder.join(", "));
+    if *has_lost_commits {
+        text += " Its log ended before its predecessor's, so that one's last commits may be lost.";
+    }
     if !standbys.is_empty() {
         text += &format!(" Enrolled standbys: {}.", standbys.join(", "));
     }

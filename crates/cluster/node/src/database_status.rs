@@ -45,6 +45,7 @@ pub fn describe(map: &ClusterMap) -> DatabaseStatus {
     DatabaseStatus {
         epoch: map.record.epoch.number,
         holder: map.record.holder.iter().flat_map(addresses).collect(),
+        has_lost_commits: map.record.has_lost_commits,
         standbys: standbys.flat_map(addresses).collect(),
     }
 }

@@ -121,6 +121,8 @@ pub struct ClaimEpoch {
     pub members: Vec<Member>,
     /// A nonce that it has just logged.
     pub floor: Floor,
+    /// Whether its log lacks the floor of the holder that it succeeds.
+    pub has_lost_commits: bool,
     /// The epoch's number must be higher than this.
     pub above: u64,
     /// The epoch's nonce.

@@ -84,6 +84,8 @@ pub struct DatabaseStatus {
     pub epoch: u64,
     /// The addresses of the server that it was granted to.
     pub holder: Vec<String>,
+    /// Whether that server's log ended before the last holder's, as after a failover to a standby that lagged.
+    pub has_lost_commits: bool,
     /// The addresses of the standbys that get the next epoch if they are promoted.
     pub standbys: Vec<String>,
 }

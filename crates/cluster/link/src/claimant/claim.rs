@@ -100,17 +100,29 @@ impl Claimant {
         self.stand(tenure, Standing::Claiming);
         self.witness(&map).await;
 
+        let has_lost_commits = match map.record.holder.as_ref().and_then(|holder| holder.floor) {
+            Some(floor) if terms.floor != Some(floor) => {
+                !until_known(|| server.contains(floor)).await
+            }
+            _ => false,
+        };
         let members = if terms.seats.is_empty() { self.members().await } else { Vec::new() };
         let floor = until_known(|| server.mark()).await;
         let above = server.last_incarnation().epoch().max(self.0.highest_in_shards.load(Relaxed));
         let nonce = getrandom::u64().map_err(|_| Standing::Claiming)?;
         let held = nodes.map.get().id();
-        let claim = ClaimEpoch { claimant, terms, members, floor, above, nonce };
+        let claim = ClaimEpoch { claimant, terms, members, floor, has_lost_commits, above, nonce };
         let map = nodes.call_map(&claim).await;
         nodes.map.offer_confirmed(&map, held, &nodes.network);
         let epoch = map.record.epoch;
         if epoch.nonce != nonce {
             return Err(Standing::Claiming);
+        }
+        if has_lost_commits {
+            tracing::error!(
+                "this database takes over although its log ends before that of the last one to hold the \
+                 epoch: ANY COMMITS THAT ONLY THAT ONE HAS ARE LOST"
+            );
         }
         self.witness(&map).await;
         let current = nodes.call_map(&RaiseFloors { epoch, floors: Vec::new() }).await;

@@ -4,18 +4,19 @@
 //! request for one, a node asks the map's voters for the latest epoch in their logs, committed or not.
 //! A grant is in the logs of a majority before it is used, so it is enough to hear from so many voters
 //! that every majority has one of them. That needs no leader, no disk and no clock. The search runs
-//! meanwhile, and all the searches that are waiting share one round.
+//! meanwhile, and all the searches that are waiting share one round. While there are more searches at
+//! work than cores, a round is held back briefly: no core falls idle for that, and far more share it.
 //!
 //! A voter answers only once it has rejoined, since its disk may be old. The voters may also have changed
 //! without this node's knowledge. The map lists such a move before it begins, so each voter also says
 //! since when its latest map has had its voters. During a move, or if they disagree, the leader is asked.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use serde::{Deserialize, Serialize};
 use snapdex_protocol::map::{ClusterMap, ReplicaGroup};
 use snapdex_protocol::record::Epoch;
@@ -23,7 +24,7 @@ use snapdex_protocol::to_node::NotLeader;
 use snapdex_protocol::{Channel, LeaderLookup, MemberId, Network, Router, essential, requests};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::{MapGroupMember, MapVoter};
 
@@ -31,6 +32,8 @@ use super::{MapGroupMember, MapVoter};
 const HEDGE_AFTER: Duration = Duration::from_millis(5);
 /// How long all the voters are given, before the leader is asked too.
 const LEADER_AFTER: Duration = Duration::from_millis(50);
+/// The longest that a busy node holds a round back.
+const BUSY_DELAY: Duration = Duration::from_millis(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
 /// Asks a voter about the latest map in its log.
@@ -95,26 +98,47 @@ struct Rounds {
     /// The number of the last round that has begun.
     begun: AtomicU64,
     is_wanted: Notify,
+    cores: usize,
+    /// How many callers have other work to do before they need their round.
+    working: AtomicUsize,
+    has_idle_core: Notify,
     /// The last round that has ended, and what it found.
     ended: watch::Sender<(u64, Epoch)>,
 }
 
 /// A round that began after this was made.
 pub struct PendingEpoch<'a> {
-    rounds: &'a Rounds,
+    worker: Worker<'a>,
     round: u64,
+}
+
+/// One of [`Rounds::working`].
+struct Worker<'a>(&'a Rounds);
+
+impl Drop for Worker<'_> {
+    fn drop(&mut self) {
+        if self.0.working.fetch_sub(1, SeqCst) == self.0.cores + 1 {
+            self.0.has_idle_core.notify_waiters();
+        }
+    }
 }
 
 impl EpochCheck {
     /// Its rounds run on `requests`, as the searches that wait for them do.
-    pub fn start(voter: Arc<MapVoter>, requests: &Handle) -> EpochCheck {
-        let rounds = Arc::<Rounds>::default();
+    pub fn start(voter: Arc<MapVoter>, cores: usize, requests: &Handle) -> EpochCheck {
+        let rounds = Arc::new(Rounds { cores, ..Rounds::default() });
         let network = voter.discovery.network.on(Channel::Search);
         let mut poll = VoterPoll { voter, network, quickest: Vec::new() };
         let shared = rounds.clone();
         requests.spawn(essential(async move {
             loop {
                 shared.is_wanted.notified().await;
+                let has_idle_core = shared.has_idle_core.notified();
+                if shared.working.load(SeqCst) > cores {
+                    let _ = timeout(BUSY_DELAY, has_idle_core).await;
+                }
+                // This round serves all who have asked so far, so their request for another is dropped.
+                let _ = shared.is_wanted.notified().now_or_never();
                 let round = shared.begun.fetch_add(1, SeqCst) + 1;
                 shared.ended.send_replace((round, poll.run().await));
             }
@@ -124,9 +148,10 @@ impl EpochCheck {
 
     /// Has a round begin, at once or when the present one has ended.
     pub fn begin(&self) -> PendingEpoch<'_> {
+        self.0.working.fetch_add(1, SeqCst);
         let round = self.0.begun.load(SeqCst) + 1;
         self.0.is_wanted.notify_one();
-        PendingEpoch { rounds: &self.0, round }
+        PendingEpoch { worker: Worker(&self.0), round }
     }
 
     /// Adds the answers to other nodes' rounds.
@@ -145,7 +170,8 @@ impl PendingEpoch<'_> {
     /// Whether no grant after `epoch` had been used when this was made. It waits while the voters
     /// cannot say.
     pub async fn confirms(self, epoch: Epoch) -> bool {
-        let mut ended = self.rounds.ended.subscribe();
+        let mut ended = self.worker.0.ended.subscribe();
+        drop(self.worker);
         let found = ended.wait_for(|&(round, _)| round >= self.round).await;
         found.is_ok_and(|found| found.1 == epoch)
     }

@@ -62,7 +62,7 @@ impl MapGroupMember {
 
     /// Grants the next epoch, if the claim's terms still hold. Returns the map either way.
     pub async fn grant(&self, claim: ClaimEpoch) -> Result<Arc<ClusterMap>, NotLeader> {
-        let ClaimEpoch { claimant, terms, members, floor, above, nonce } = claim;
+        let ClaimEpoch { claimant, terms, members, floor, has_lost_commits, above, nonce } = claim;
         if self.terms(&claimant).await?.is_err() {
             return self.confirm().await;
         }
@@ -78,7 +78,7 @@ impl MapGroupMember {
                 && record.terms(cluster, &member, folder).as_ref() == Some(&terms);
             if is_granted {
                 let epoch = Epoch { number: record.epoch.number.max(above) + 1, nonce };
-                record.grant(cluster, &terms, epoch, holder);
+                record.grant(cluster, &terms, epoch, holder, has_lost_commits);
             }
             is_granted
         });

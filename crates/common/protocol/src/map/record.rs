@@ -76,6 +76,8 @@ pub struct DatabaseRecord {
     pub epoch: Epoch,
     /// The server that it was granted to.
     pub holder: Option<EnrolledServer>,
+    /// Whether it lacked the floor of the holder before it, so that commits were given up.
+    pub has_lost_commits: bool,
     /// The holder's standbys.
     pub standbys: Vec<EnrolledServer>,
     /// An adoption that is under way. The next grant ends it.
@@ -157,11 +159,19 @@ impl DatabaseRecord {
         terms: &Terms,
         epoch: Epoch,
         holder: EnrolledServer,
+        has_lost_commits: bool,
     ) {
         assert_eq!(terms.succeeds, self.epoch, "an epoch is granted by compare-and-swap");
         assert!(epoch.number > self.epoch.number && holder.floor.is_some());
         let standbys = if terms.is_holder { std::mem::take(&mut self.standbys) } else { vec![] };
-        *self = DatabaseRecord { cluster, epoch, holder: Some(holder), standbys, adoption: None };
+        *self = DatabaseRecord {
+            cluster,
+            epoch,
+            holder: Some(holder),
+            has_lost_commits,
+            standbys,
+            adoption: None,
+        };
     }
 
     /// Raises the floors of the servers that have these members, if `epoch` is the current one.
@@ -211,14 +221,14 @@ mod tests {
             epoch: Epoch { number: 1, nonce: 7 },
             holder: Some(server("primary", 1, Some(floor(10)))),
             standbys: vec![server("standby", 2, Some(floor(8))), server("new", 3, None)],
-            adoption: None,
+            ..DatabaseRecord::default()
         }
     }
 
     fn grant(record: &mut DatabaseRecord, address: &str, folder: u64) {
         let terms = record.terms(CLUSTER, &member(address), FolderId(folder)).unwrap();
         let epoch = Epoch { number: record.epoch.number + 1, nonce: 0 };
-        record.grant(CLUSTER, &terms, epoch, server(address, folder, Some(floor(20))));
+        record.grant(CLUSTER, &terms, epoch, server(address, folder, Some(floor(20))), false);
     }
 
     #[test]
