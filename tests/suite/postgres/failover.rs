@@ -224,3 +224,23 @@ fn a_standby_that_is_not_enrolled_is_named_and_needs_adopting_after_its_promotio
     printed(cluster.command(&["adopt", &own, "--accept-loss"])?)?;
     expect_only_count(&cluster, 60)
 }
+
+#[test]
+fn a_standby_that_takes_over_without_the_last_commits_says_so() -> Result<()> {
+    let (cluster, mut sql) = with_standbys(1)?;
+    wait_for_record(&cluster, &address(&cluster, "store-1")?, &[&address(&cluster, "store-2")?])?;
+    assert_eq!(cluster.status()?["database"]["has_lost_commits"], false);
+    cluster.kill("store-2")?;
+    sql.run("DELETE FROM items WHERE id <= 40")?;
+    // A restart makes a floor that comes after that commit.
+    cluster.kill("store-1").and_then(|()| cluster.restart("store-1"))?;
+    expect_only_count(&cluster, 60)?;
+    cluster.kill("store-1")?;
+
+    cluster.restart("store-2")?;
+    promote(&cluster, "store-2")?;
+    expect_only_count(&cluster, 100)?;
+    assert_eq!(cluster.status()?["database"]["has_lost_commits"], true);
+    ensure!(cluster.log("store-2")?.contains("ANY COMMITS THAT ONLY THAT ONE HAS ARE LOST"));
+    Ok(())
+}
