@@ -7,6 +7,7 @@
 
 use std::error::Error;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -15,11 +16,12 @@ use snapdex_link::{Role, Server};
 use snapdex_mvcc::Incarnation;
 use snapdex_protocol::record::{Floor, FolderId, Standing};
 use snapdex_protocol::{Cluster, Router, essential};
+use snapdex_schema::ErrorKind;
 
 use crate::folder::{Attachment, Folder};
 use crate::membership::{self, Membership};
 use crate::pg::wal::{self, DecodedRecord, WalReader};
-use crate::pg::{ReplicationSlot, replication, transaction, worker};
+use crate::pg::{ReplicationSlot, replication, shared_memory, transaction, worker};
 use crate::settings;
 use crate::wal_record::WalRecord;
 
@@ -56,6 +58,8 @@ fn serve() -> Result<(), Box<dyn Error>> {
     let Some(cluster) = await_settings() else { return Ok(()) };
 
     let mut folder = Folder::open(&cluster.stores[0].address)?;
+    let shared = shared_memory::get().expect("the library was preloaded");
+    shared.must_depose_primary.store(folder.attachment != Attachment::Detached, SeqCst);
     let server = Arc::new(StandbyServer { folder: folder.id, floor: Mutex::new(None) });
     let member = Membership::open(&cluster, runtime.clone(), None);
     let claimant = member.claimant.clone();
@@ -101,6 +105,7 @@ fn serve() -> Result<(), Box<dyn Error>> {
         if history != folder.history || attachment != folder.attachment {
             folder.update(|it| (it.history, it.attachment) = (history, attachment))?;
         }
+        shared.must_depose_primary.store(attachment != Attachment::Detached, SeqCst);
         *server.floor.lock() = floor;
         let is_streaming = replication::is_streaming();
         if std::mem::replace(&mut was_streaming, is_streaming) != is_streaming {
@@ -153,5 +158,9 @@ impl Server for StandbyServer {
 
     fn last_incarnation(&self) -> Incarnation {
         Incarnation::default()
+    }
+
+    async fn detach(&self) -> snapdex_schema::Result<()> {
+        Err(ErrorKind::Invalid.because("this server is a standby; promote it, and then detach it"))
     }
 }

@@ -84,14 +84,7 @@ pub fn lost() -> Error {
 impl Connection {
     /// Connects, waiting for a relay that is starting.
     pub fn open() -> Result<Connection> {
-        let began = Instant::now();
-        await_relay(|shared| {
-            let connection = shared.incarnation().and_then(Connection::to);
-            let refusal = shared.obstacle().filter(|it| it.needs_operator());
-            // An operator may just have removed the obstacle.
-            let refusal = refusal.filter(|_| began.elapsed() >= WAKE_INTERVAL);
-            connection.map(Ok).or(refusal.map(|it| Err(it.error())))
-        })
+        await_unless_refused(|shared| shared.incarnation().and_then(Connection::to))
     }
 
     /// Connects to one incarnation, if that can be done at once.
@@ -259,6 +252,32 @@ pub fn await_epoch() -> Result<()> {
         let request =
             request.get_or_insert_with(|| shared.takeovers_asked.fetch_add(1, SeqCst) + 1);
         (shared.takeovers_refused.load(SeqCst) >= *request).then(|| Err(obstacle.error()))
+    })
+}
+
+/// Waits while this is a promoted standby whose old primary may still answer searches. That is for
+/// commits which change an indexed table, or may, and need no relay otherwise.
+pub fn await_deposition() -> Result<()> {
+    let is_over = |shared: &RelaySharedCounters| !shared.must_depose_primary.load(SeqCst);
+    if shared_memory::get().is_none_or(is_over)
+        || transaction::is_standby()
+        || transaction::database_name() != settings::database()
+    {
+        return Ok(());
+    }
+    await_unless_refused(|shared| is_over(shared).then_some(()))
+}
+
+/// As [`await_relay`], but it gives up soon if the relay waits for an operator.
+fn await_unless_refused<T>(
+    mut attempt: impl FnMut(&RelaySharedCounters) -> Option<T>,
+) -> Result<T> {
+    let began = Instant::now();
+    await_relay(|shared| {
+        let outcome = attempt(shared);
+        // An operator may just have removed the obstacle.
+        let is_final = |it: &EpochObstacle| it.needs_operator() && began.elapsed() >= WAKE_INTERVAL;
+        outcome.map(Ok).or(shared.obstacle().filter(is_final).map(|it| Err(it.error())))
     })
 }
 

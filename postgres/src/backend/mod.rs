@@ -83,6 +83,9 @@ pub fn ending(ending: TransactionEvent) {
                  TRUNCATE and some forms of ALTER TABLE do; commit that by itself"
             );
         }
+        if has_index_changes {
+            connection::await_deposition().or_raise();
+        }
         let fence = session.prepare(ending).or_raise();
         if fence.is_some() || has_index_changes {
             transaction::commit_synchronously();
@@ -100,6 +103,8 @@ pub fn rolled_back(subtransaction: Subtransaction) {
 
 /// Makes sure that the shards have the transaction's changes, and keep them until it has committed.
 pub fn committing_prepared(name: &str) {
+    // A standby has no spool, so it cannot tell which transactions have written indexed tables.
+    connection::await_deposition().or_raise();
     // PostgreSQL refuses it in a subtransaction, whose abort would not release the fence.
     if transaction::can_prepare()
         && !transaction::is_in_subtransaction()

@@ -31,6 +31,9 @@ pub struct RelaySharedCounters {
     /// Whether a relay has durably noted the recovery with which this memory began.
     pub has_noted_recovery: AtomicBool,
     pub has_standby_worker: AtomicBool,
+    /// Whether this is a standby that may be enrolled, or was promoted from one and has since neither
+    /// got the epoch nor detached. The old primary may still be answering searches.
+    pub must_depose_primary: AtomicBool,
     /// The number of the last incarnation that was served.
     last_incarnation: AtomicU64,
     /// The number and the nonce of the epoch that this server has been granted, or zeros. It is

@@ -99,6 +99,9 @@ impl EpochKeeper {
         recovery_check: Option<&RecoveryCheck>,
     ) -> io::Result<Option<Epoch>> {
         let began = Instant::now();
+        let is_successor =
+            log.wal_state.ownership == ClusterOwnership::Adopted && !log.wal_state.has_begun();
+        self.shared.must_depose_primary.store(is_successor, SeqCst);
         let epoch = loop {
             worker::handle_signals();
             log.read(|_, _| {});
@@ -115,7 +118,7 @@ impl EpochKeeper {
                 {
                     break None;
                 }
-            } else if !log.wal_state.has_begun()
+            } else if is_successor
                 && !obstacle.needs_operator()
                 && settings::takeover_wait().is_some_and(|wait| began.elapsed() >= wait)
             {
@@ -131,6 +134,7 @@ impl EpochKeeper {
             pgrx::warning!("{}", EpochObstacle::Detached.error().reason);
         }
         log.begin_incarnation(epoch)?;
+        self.shared.must_depose_primary.store(false, SeqCst);
         let incarnation = log.wal_state.incarnation_start.incarnation;
         self.server.last_incarnation.store(incarnation.number(), SeqCst);
         if epoch.is_some() {

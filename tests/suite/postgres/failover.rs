@@ -9,7 +9,7 @@ use nix::unistd::Pid;
 use serde_json::json;
 use snapdex_tests::{Cluster, Sql, TWIN_PORTS, sql_password, wait_for};
 
-use super::{assert_fails, create_index, wait_until};
+use super::{BODY, assert_fails, create_index, wait_until};
 use crate::command_line::printed;
 
 const PROMOTE: &str = "SELECT pg_promote(wait_seconds => 120)";
@@ -141,7 +141,17 @@ fn a_crashed_primary_comes_back_deposed_and_the_other_standby_can_take_over_next
 
 #[test]
 fn a_promoted_standby_waits_for_the_map_unless_it_is_told_not_to() -> Result<()> {
-    let (cluster, _) = with_standbys(1)?;
+    let (cluster, mut old) = with_standbys(1)?;
+    old.run("CREATE TABLE spare (LIKE items INCLUDING ALL)")?;
+    old.run(&format!("SELECT snapdex.create_index('spare', '{BODY}')"))?;
+    old.run("BEGIN; DELETE FROM items WHERE id = 40; PREPARE TRANSACTION 'doubt'")?;
+    wait_until(
+        &mut cluster.sql_on("store-2")?,
+        &format!(
+            "SELECT pg_last_wal_replay_lsn() >= '{}'",
+            old.value("SELECT pg_current_wal_flush_lsn()")?
+        ),
+    )?;
     cluster.nodes().iter().try_for_each(|node| cluster.pause(&node.name))?;
     cluster.kill("store-1")?;
     let mut new = promote(&cluster, "store-2")?;
@@ -154,8 +164,17 @@ fn a_promoted_standby_waits_for_the_map_unless_it_is_told_not_to() -> Result<()>
         Ok(())
     })?;
 
+    // These need no relay, but the old primary could go on answering without them too.
+    new.run("SET snapdex.timeout = '300ms'")?;
+    assert_fails(new.run("COMMIT PREPARED 'doubt'"), "57014", "grant it the epoch");
+    for statement in ["DROP TABLE spare", "SELECT snapdex.drop_index('spare')"] {
+        assert_fails(new.run(statement), "57014", "grant it the epoch");
+    }
+    new.run("SET snapdex.timeout = '100s'")?;
+
     new.run("ALTER SYSTEM SET snapdex.takeover_wait = '1s'")?;
     new.run("SELECT pg_reload_conf()")?;
+    new.run("COMMIT PREPARED 'doubt'")?;
     new.run("DELETE FROM items WHERE id <= 40")?;
     assert_fails(new.search("items", "{}"), "57014", "stale");
     cluster.nodes().iter().try_for_each(|node| cluster.resume(&node.name))?;
