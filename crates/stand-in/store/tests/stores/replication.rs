@@ -58,7 +58,7 @@ async fn an_emptied_store_copies_a_checkpoint_and_pins_outlive_everything() {
     session.run(INDEX).await;
     let pin =
         PinSnapshot { index: "t".into(), client: None, keep_alive: Duration::from_secs(3600) };
-    let token = rig.ask(pin).await.unwrap();
+    let (_, token) = rig.ask(pin).await.unwrap();
     let emptied = (rig.leader().await.0 + 1) % STORES;
     rig.stores[emptied] = None;
     std::fs::remove_dir_all(rig.store_dir(emptied)).unwrap();

@@ -47,7 +47,7 @@ async fn a_pin_needs_an_index_and_expires() {
         || PinSnapshot { index: "t".into(), client: None, keep_alive: Duration::from_millis(100) };
     assert_eq!(rig.ask(pin()).await, Err("42P01"));
     session.run(INDEX).await;
-    let token = rig.ask(pin()).await.unwrap();
+    let (_, token) = rig.ask(pin()).await.unwrap();
     eventually("expiry", async || (!is_open(&rig, &token).await).then_some(())).await;
     let revival = ResolveToken { token, keep_alive: Some(Duration::from_secs(60)) };
     assert_eq!(rig.ask(revival).await.unwrap_err(), "72000");
