@@ -24,6 +24,7 @@ use snapdex_protocol::{Channel, LeaderLookup, MemberId, Network, Router, essenti
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
 use tokio::time::sleep;
+use tokio_util::task::AbortOnDropHandle;
 
 use super::{MapGroupMember, MapVoter};
 
@@ -106,20 +107,21 @@ pub struct PendingEpoch<'a> {
 }
 
 impl EpochCheck {
-    /// Its rounds run on `requests`, as the searches that wait for them do.
-    pub fn start(voter: Arc<MapVoter>, requests: &Handle) -> EpochCheck {
+    /// Its rounds run on `requests`, as the searches that wait for them do. They keep the log
+    /// open until the handle is dropped.
+    pub fn start(voter: Arc<MapVoter>, requests: &Handle) -> (EpochCheck, AbortOnDropHandle<()>) {
         let rounds = Arc::<Rounds>::default();
         let network = voter.discovery.network.on(Channel::Search);
         let mut poll = VoterPoll { voter, network, quickest: Vec::new() };
         let shared = rounds.clone();
-        requests.spawn(essential(async move {
+        let task = requests.spawn(essential(async move {
             loop {
                 shared.is_wanted.notified().await;
                 let round = shared.begun.fetch_add(1, SeqCst) + 1;
                 shared.ended.send_replace((round, poll.run().await));
             }
         }));
-        EpochCheck(rounds)
+        (EpochCheck(rounds), AbortOnDropHandle::new(task))
     }
 
     /// Has a round begin, at once or when the present one has ended.
