@@ -152,7 +152,9 @@ fn refuses_a_large_row(cluster: Cluster) -> Result<()> {
     let hold = hold_rebuilds(&cluster, "shop")?;
     restart(&cluster, &["node-1"], |name| cluster.wipe(name))?;
     expect_stale(&cluster, &["shop"])?;
-    expect_state(sql.run("INSERT INTO shop VALUES (0, repeat('x', 5000000), 0)"), "22023")?;
+    // The stand-in itself takes this row, since it packs it more tightly than an index does.
+    let insert = format!("INSERT INTO shop VALUES (0, repeat('x', {}), 0)", (16 << 20) - 48);
+    expect_state(sql.run(&insert), "22023")?;
     reprice(&cluster, 1)?;
     drop(hold);
     expect_recovery(&cluster, 1)
@@ -219,7 +221,7 @@ fn repeat_keys(cluster: &Cluster) -> Result<Sql> {
     sql.run("CREATE COLLATION words (provider = icu, locale = 'en')")?;
     sql.run("CREATE TABLE shop (id text COLLATE words PRIMARY KEY, title text, price bigint)")?;
     sql.run("INSERT INTO shop SELECT unnest('{aa, aal, b, c, d, e, f, g, h}'::text[]), 'old', 1")?;
-    let body = json!({"mappings": {"properties": sample_table::fields()}});
+    let body = json!({"mappings": {"collation": "C", "properties": sample_table::fields()}});
     sql.run(&format!("SELECT snapdex.create_index('shop', '{body}')"))?;
     // In Danish "aa" comes after "z", so a new session looks for these keys in the wrong place.
     sql.run("UPDATE pg_collation SET colliculocale = 'da' WHERE collname = 'words'")?;

@@ -46,13 +46,17 @@ pub enum FieldType {
     Long,
     /// A 32-bit integer.
     Integer,
+    /// A 16-bit integer.
+    Short,
     /// A 64-bit float.
     Double,
+    /// A 32-bit float. It is stored and printed as the double that equals it.
+    Float,
     /// An exact decimal of up to 38 digits.
     ScaledFloat {
         /// The digits after the point.
         scale: u8,
-        /// As the mapping gave it. It rounds nothing: the column's own digits are indexed.
+        /// As the mapping gave it. It rounds nothing. If the column declares its digits, those are indexed.
         scaling_factor: f64,
     },
     /// True or false.
@@ -124,7 +128,8 @@ impl Bm25Parameters {
 pub enum FieldStorage {
     /// Postings of the analysed terms, with frequencies and positions.
     Text,
-    /// Postings of whole values, and a column of their ordinals.
+    /// Postings of whole values, and a column of their ordinals. A row's several numbers are stored
+    /// so too, each as a [packed](crate::packing) term.
     Keyword {
         /// Whether a row can have several values.
         array: bool,
@@ -172,10 +177,12 @@ impl Field {
     pub fn storage(&self) -> FieldStorage {
         match self.kind {
             FieldType::Text | FieldType::Source => FieldStorage::Text,
-            FieldType::Keyword => FieldStorage::Keyword { array: self.is_multi_valued },
-            FieldType::Double => FieldStorage::Double,
+            _ if self.is_multi_valued => FieldStorage::Keyword { array: true },
+            FieldType::Keyword => FieldStorage::Keyword { array: false },
+            FieldType::Double | FieldType::Float => FieldStorage::Double,
             FieldType::Long
             | FieldType::Integer
+            | FieldType::Short
             | FieldType::ScaledFloat { .. }
             | FieldType::Boolean
             | FieldType::Date => FieldStorage::Integer,
@@ -186,6 +193,12 @@ impl Field {
     #[inline]
     pub fn is_token_counter(&self) -> bool {
         self.kind == FieldType::Source && self.origins.is_empty()
+    }
+
+    /// Whether a row can have several numbers in it.
+    #[inline]
+    pub fn is_number_list(&self) -> bool {
+        self.is_multi_valued && !self.kind.is_string()
     }
 
     /// The column that it reads, if it reads the whole of one and nothing else.
@@ -214,7 +227,9 @@ impl FieldType {
             FieldType::Keyword => "keyword",
             FieldType::Long => "long",
             FieldType::Integer => "integer",
+            FieldType::Short => "short",
             FieldType::Double => "double",
+            FieldType::Float => "float",
             FieldType::ScaledFloat { .. } => "scaled_float",
             FieldType::Boolean => "boolean",
             FieldType::Date => "date",
@@ -231,7 +246,13 @@ impl FieldType {
     /// Whether the type's values are doubles. All other numbers are exact.
     #[inline]
     pub fn is_double(self) -> bool {
-        self == FieldType::Double
+        matches!(self, FieldType::Double | FieldType::Float)
+    }
+
+    /// Whether the type's values are whole numbers.
+    #[inline]
+    pub fn is_integer(self) -> bool {
+        matches!(self, FieldType::Long | FieldType::Integer | FieldType::Short)
     }
 
     /// How many digits of the stored integer a response prints after the decimal point. A date is
@@ -245,7 +266,9 @@ impl FieldType {
             | FieldType::Keyword
             | FieldType::Long
             | FieldType::Integer
+            | FieldType::Short
             | FieldType::Double
+            | FieldType::Float
             | FieldType::Boolean
             | FieldType::Source => 0,
         }

@@ -43,8 +43,8 @@ mod write;
 pub use bitmap::{push_bits, set_bits};
 pub use block_cache::{BlockCache, BlockCacheStats, set_disk_wait_hook};
 pub use column::{
-    KeyColumn, KeyRef, KeywordColumn, LengthColumn, NumericColumn, RangeFilter, ZoneMap,
-    abbreviate, double_to_number, is_whole_text, number_to_double,
+    KeyColumn, KeyRef, KeywordColumn, LengthColumn, NumberLists, NumericColumn, RangeFilter,
+    ZoneMap, abbreviate, double_to_number, is_whole_text, number_to_double,
 };
 pub use doc_bitmap::{DocBitmap, and, and_not, count_bits};
 pub use error::{ReadError, SegmentError};
@@ -58,7 +58,7 @@ pub use simd_kernels::{bits_where, bounds_of, compact, count_where, look_up};
 pub use tail::Tail;
 pub use terms::{
     BlockMax, ColumnSketch, Impact, Positions, Postings, PostingsChunk, RangePostings,
-    TermDictionary, count_through,
+    TermDictionary, count_through, limit_term_tables,
 };
 pub use view::{FieldTotals, View};
 pub use view_diff_log::ViewId;

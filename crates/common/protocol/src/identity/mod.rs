@@ -196,6 +196,12 @@ impl ClusterIdentity {
         self.0.as_ref()?.allegiance.borrow().id
     }
 
+    /// Waits until this member's id is not `id`.
+    pub async fn changed_from(&self, id: Option<ClusterId>) {
+        let Some(member) = &self.0 else { return std::future::pending().await };
+        let _ = member.allegiance.subscribe().wait_for(|now| now.id != id).await;
+    }
+
     /// Lets an only store draw an id, if no member has one.
     pub fn allow_founding(&self) {
         self.0.iter().for_each(|member| member.may_found.store(true, Relaxed));
