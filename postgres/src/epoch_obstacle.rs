@@ -63,7 +63,7 @@ impl EpochObstacle {
             Detached => advice,
             _ => format!(
                 "{advice}. To write this server's tables without the cluster, with their indexes \
-                 stale, run `snapdex detach {}`",
+                 stale, run `snapdex detach {}`, or call snapdex.start_over(), which needs no node",
                 settings::address()
             ),
         })

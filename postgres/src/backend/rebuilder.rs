@@ -11,15 +11,13 @@ use crate::pg::{LockMode, Table, worker};
 
 /// This is longer than the default `deadlock_timeout`, after which an autovacuum makes way.
 const TABLE_LOCK_TIMEOUT: Duration = Duration::from_secs(3);
-/// How long the build waits for each transaction that wrote the table before it began.
-const WRITER_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The worker's entry point.
 pub fn run() {
-    worker::rebuilder_main(|id| {
+    worker::rebuilder_main(|id, writer_timeout| {
         worker::set_lock_timeout(TABLE_LOCK_TIMEOUT);
         let Some(_table) = Table::open(id, LockMode::ShareUpdateExclusive) else { return };
-        worker::set_lock_timeout(WRITER_TIMEOUT);
+        worker::set_lock_timeout(writer_timeout);
         // Somebody may have rebuilt or dropped the index meanwhile.
         if catalogue::find(id).is_some_and(|row| indexes::live_generation(&row).is_none()) {
             indexes::rebuild(&id.qualified_name(), None);

@@ -151,10 +151,11 @@ pub fn trigger_installer_main(work: fn(TableId)) {
 pub struct Rebuilder(DynamicBackgroundWorker);
 
 impl Rebuilder {
-    pub fn start(table: TableId) -> Result<Rebuilder, String> {
+    /// It waits this long for each transaction that wrote the table before the build began.
+    pub fn start(table: TableId, writer_timeout: Duration) -> Result<Rebuilder, String> {
         // SAFETY: it is set when the relay connects.
         let database = unsafe { pg_sys::MyDatabaseId.to_u32() };
-        let task = format!("{database} {}", table.0);
+        let task = format!("{database} {} {}", table.0, writer_timeout.as_millis());
         let builder = builder("snapdex rebuilder", "snapdex_rebuilder").set_extra(&task);
         // SAFETY: the handle is allocated in this context, so it outlives the transaction.
         let worker =
@@ -168,16 +169,18 @@ impl Rebuilder {
 }
 
 /// The rebuilder's main function. It runs one transaction, and logs the error if that fails.
-pub fn rebuilder_main(work: fn(TableId)) {
+pub fn rebuilder_main(work: fn(TableId, Duration)) {
     let task: Vec<u32> = BackgroundWorker::get_extra().split(' ').flat_map(str::parse).collect();
-    let [database, table] = task[..] else { unreachable!("Rebuilder::start wrote those") };
+    let [database, table, timeout_ms] = task[..] else {
+        unreachable!("Rebuilder::start wrote those")
+    };
     install_signal_handlers();
     // SAFETY: this is a worker that has not connected yet.
     unsafe { pg_sys::BackgroundWorkerInitializeConnectionByOid(database.into(), Oid::INVALID, 0) };
     set(c"search_path", c"pg_catalog");
     set(c"default_transaction_isolation", c"read committed");
     set(c"default_transaction_read_only", c"off");
-    in_transaction(|| work(TableId(table)));
+    in_transaction(|| work(TableId(table), Duration::from_millis(timeout_ms.into())));
 }
 
 /// Limits each of this worker's later waits for a lock.

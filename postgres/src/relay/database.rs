@@ -1,6 +1,6 @@
 //! PostgreSQL, as the search nodes see it: a database of one store, which leads if it has the epoch.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
@@ -21,6 +21,10 @@ use crate::wal_record::WalRecord;
 /// A report lists no more snapshots than this, oldest first.
 const MAX_REPORTED_SNAPSHOTS: usize = 1000;
 
+/// How long a rebuild waits for each earlier writer of its table. Rebuilds run one at a time, so it is
+/// brief until every stale index has had a turn.
+const WRITER_TIMEOUT: Duration = Duration::from_secs(60);
+const FIRST_WRITER_TIMEOUT: Duration = Duration::from_secs(2);
 const REBUILDER_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[async_trait]
@@ -148,7 +152,12 @@ impl Database for Relay {
         let index = index.to_owned();
         let start = move |main_thread: &mut MainThread| {
             let table = main_thread.generations.lost().find(|it| it.1 == index).map(|it| it.0);
-            main_thread.rebuilder = table.map(Rebuilder::start).transpose()?;
+            let lost: BTreeSet<_> = main_thread.generations.lost().map(|it| it.0).collect();
+            let tried = &mut main_thread.tried_rebuilds;
+            tried.retain(|table| lost.contains(table));
+            tried.extend(table);
+            let timeout = if lost.is_subset(tried) { WRITER_TIMEOUT } else { FIRST_WRITER_TIMEOUT };
+            main_thread.rebuilder = table.map(|it| Rebuilder::start(it, timeout)).transpose()?;
             Ok::<_, String>(table)
         };
         let Some(table) = self.ask(start).await? else { return Ok(()) };

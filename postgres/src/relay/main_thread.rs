@@ -15,6 +15,7 @@
 //! be out of date do searches wait, and commits go on even then. A new relay has read nothing, so it
 //! goes on with the captures that the WAL lists.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
@@ -39,7 +40,7 @@ use super::wal_state::{ClusterOwnership, WalReplayState};
 use crate::catalogue::IndexDescriptor;
 use crate::epoch_obstacle::EpochObstacle;
 use crate::pg::{
-    self, BackendTransaction, IndexesTable, InvalidatedTables, transaction, wal, worker,
+    self, BackendTransaction, IndexesTable, InvalidatedTables, TableId, transaction, wal, worker,
 };
 use crate::wal_record::WalRecord;
 use crate::xid::{PgSnapshot, Xid};
@@ -81,6 +82,8 @@ pub struct MainThread {
     recovery_check: Option<RecoveryCheck>,
     /// The worker of the last automatic rebuild.
     pub rebuilder: Option<worker::Rebuilder>,
+    /// The tables whose automatic rebuilds have been tried, and have not succeeded.
+    pub tried_rebuilds: BTreeSet<TableId>,
 }
 
 impl MainThread {
@@ -118,6 +121,7 @@ impl MainThread {
             is_current: false,
             has_lock_reserve: false,
             rebuilder: None,
+            tried_rebuilds: BTreeSet::new(),
         };
         main_thread.drop_unwanted_generations();
         main_thread.mark_outdated_stale();

@@ -181,6 +181,22 @@ fn a_promoted_standby_waits_for_the_map_unless_it_is_told_not_to() -> Result<()>
     expect_only_count(&cluster, 60)
 }
 
+#[test]
+fn a_prepared_writer_holds_back_only_its_own_tables_rebuild() -> Result<()> {
+    let (cluster, mut sql) = with_standbys(0)?;
+    // It is rebuilt first.
+    sql.run("CREATE TABLE busy (LIKE items INCLUDING ALL)")?;
+    sql.run(&format!("SELECT snapdex.create_index('busy', '{BODY}')"))?;
+    sql.run("BEGIN; INSERT INTO busy VALUES (1); PREPARE TRANSACTION 'doubt'")?;
+    sql.run("SET snapdex.timeout = '100s'")?;
+    sql.run("SELECT snapdex.start_over()")?;
+    expect_only_count(&cluster, 100)?;
+    sql.run("COMMIT PREPARED 'doubt'")?;
+    let count = wait_for("an answer", || cluster.http(0).get("/busy/_count?timeout=1s")?.ok())?;
+    assert_eq!(count["count"], 1);
+    Ok(())
+}
+
 /// That is how Patroni restarts its leader.
 #[test]
 fn a_primary_that_is_restarted_as_a_standby_and_promoted_gets_its_indexes_back() -> Result<()> {
@@ -193,6 +209,24 @@ fn a_primary_that_is_restarted_as_a_standby_and_promoted_gets_its_indexes_back()
     cluster.restart("store-1")?;
     wait_until(&mut cluster.sql()?, "SELECT count(*) = 0 FROM pg_replication_slots")?;
     promote(&cluster, "store-1")?;
+    expect_only_count(&cluster, 60)
+}
+
+#[test]
+fn a_restarted_primary_needs_no_node_to_give_its_indexes_up() -> Result<()> {
+    let (cluster, _) = with_standbys(0)?;
+    cluster.processes().iter().try_for_each(|process| cluster.kill(&process.name))?;
+    cluster.restart("store-1")?;
+    let mut sql = cluster.sql()?;
+    wait_for("a refusal that says what to do", || {
+        let write = sql.run("SET LOCAL snapdex.timeout = '1s'; DELETE FROM items");
+        ensure!(format!("{:?}", write.expect_err("it has committed")).contains("start_over"));
+        Ok(())
+    })?;
+    sql.run("SET snapdex.timeout = '100s'")?;
+    sql.run("SELECT snapdex.start_over()")?;
+    sql.run("DELETE FROM items WHERE id <= 40")?;
+    cluster.nodes().iter().try_for_each(|node| cluster.restart(&node.name))?;
     expect_only_count(&cluster, 60)
 }
 
