@@ -106,6 +106,38 @@ fn an_adoption_waits_for_every_voter() -> Result<()> {
     expect_service(&cluster, 2)
 }
 
+#[test]
+fn an_adoption_ends_with_the_leader_that_began_it() -> Result<()> {
+    let mut cluster = Cluster::options().stores(1).start()?;
+    sample_table::create(&cluster, 2)?;
+    let stale = back_up(&cluster, "store-1")?;
+    expect_service(&cluster, 1)?;
+    wait_for_floor(&cluster)?;
+    move_store(&mut cluster, "store-1", |name| name == "store-1")?;
+    restart(&cluster, &["store-1"], |name| restore(&cluster, name, &stale))?;
+    wait_for_problem(&cluster, 0, "snapdex adopt ")?;
+
+    // It lacks the floor, so the adoption stays in force until its verdict is due.
+    let adoption = || NodeDiscovery::known_map(&cluster.nodes()[0].dir).record.adoption;
+    let body = format!(r#"{{"address": "{}"}}"#, peer_address(&cluster, "store-1")?);
+    std::thread::scope(|scope| {
+        let asking =
+            scope.spawn(|| while cluster.http(0).post("/_database/adopt", &body).is_ok() {});
+        let begun = wait_for("an adoption", || {
+            ensure!(adoption().is_some_and(|it| it.is_in_force));
+            Ok(())
+        });
+        NODES.iter().try_for_each(|node| cluster.kill(node))?;
+        ensure!(asking.join().is_ok());
+        begun
+    })?;
+    NODES.iter().try_for_each(|node| cluster.restart(node))?;
+    wait_for("the adoption to end", || {
+        ensure!(adoption().is_none());
+        Ok(())
+    })
+}
+
 /// Its replicas could prove the snapshot, but the others may have granted the epoch to another server.
 #[test]
 fn a_node_that_reaches_no_other_voter_refuses_fresh_searches_but_serves_pins() -> Result<()> {

@@ -9,7 +9,7 @@ use nix::unistd::Pid;
 use serde_json::json;
 use snapdex_tests::{Cluster, Sql, TWIN_PORTS, sql_password, wait_for};
 
-use super::{assert_fails, create_index, wait_until};
+use super::{BODY, assert_fails, create_index, wait_until};
 use crate::command_line::printed;
 
 const PROMOTE: &str = "SELECT pg_promote(wait_seconds => 120)";
@@ -141,7 +141,17 @@ fn a_crashed_primary_comes_back_deposed_and_the_other_standby_can_take_over_next
 
 #[test]
 fn a_promoted_standby_waits_for_the_map_unless_it_is_told_not_to() -> Result<()> {
-    let (cluster, _) = with_standbys(1)?;
+    let (cluster, mut old) = with_standbys(1)?;
+    old.run("CREATE TABLE spare (LIKE items INCLUDING ALL)")?;
+    old.run(&format!("SELECT snapdex.create_index('spare', '{BODY}')"))?;
+    old.run("BEGIN; DELETE FROM items WHERE id = 40; PREPARE TRANSACTION 'doubt'")?;
+    wait_until(
+        &mut cluster.sql_on("store-2")?,
+        &format!(
+            "SELECT pg_last_wal_replay_lsn() >= '{}'",
+            old.value("SELECT pg_current_wal_flush_lsn()")?
+        ),
+    )?;
     cluster.nodes().iter().try_for_each(|node| cluster.pause(&node.name))?;
     cluster.kill("store-1")?;
     let mut new = promote(&cluster, "store-2")?;
@@ -154,12 +164,37 @@ fn a_promoted_standby_waits_for_the_map_unless_it_is_told_not_to() -> Result<()>
         Ok(())
     })?;
 
+    // These need no relay, but the old primary could go on answering without them too.
+    new.run("SET snapdex.timeout = '300ms'")?;
+    assert_fails(new.run("COMMIT PREPARED 'doubt'"), "57014", "grant it the epoch");
+    for statement in ["DROP TABLE spare", "SELECT snapdex.drop_index('spare')"] {
+        assert_fails(new.run(statement), "57014", "grant it the epoch");
+    }
+    new.run("SET snapdex.timeout = '100s'")?;
+
     new.run("ALTER SYSTEM SET snapdex.takeover_wait = '1s'")?;
     new.run("SELECT pg_reload_conf()")?;
+    new.run("COMMIT PREPARED 'doubt'")?;
     new.run("DELETE FROM items WHERE id <= 40")?;
     assert_fails(new.search("items", "{}"), "57014", "stale");
     cluster.nodes().iter().try_for_each(|node| cluster.resume(&node.name))?;
     expect_only_count(&cluster, 60)
+}
+
+#[test]
+fn a_prepared_writer_holds_back_only_its_own_tables_rebuild() -> Result<()> {
+    let (cluster, mut sql) = with_standbys(0)?;
+    // It is rebuilt first.
+    sql.run("CREATE TABLE busy (LIKE items INCLUDING ALL)")?;
+    sql.run(&format!("SELECT snapdex.create_index('busy', '{BODY}')"))?;
+    sql.run("BEGIN; INSERT INTO busy VALUES (1); PREPARE TRANSACTION 'doubt'")?;
+    sql.run("SET snapdex.timeout = '100s'")?;
+    sql.run("SELECT snapdex.start_over()")?;
+    expect_only_count(&cluster, 100)?;
+    sql.run("COMMIT PREPARED 'doubt'")?;
+    let count = wait_for("an answer", || cluster.http(0).get("/busy/_count?timeout=1s")?.ok())?;
+    assert_eq!(count["count"], 1);
+    Ok(())
 }
 
 /// That is how Patroni restarts its leader.
@@ -174,6 +209,24 @@ fn a_primary_that_is_restarted_as_a_standby_and_promoted_gets_its_indexes_back()
     cluster.restart("store-1")?;
     wait_until(&mut cluster.sql()?, "SELECT count(*) = 0 FROM pg_replication_slots")?;
     promote(&cluster, "store-1")?;
+    expect_only_count(&cluster, 60)
+}
+
+#[test]
+fn a_restarted_primary_needs_no_node_to_give_its_indexes_up() -> Result<()> {
+    let (cluster, _) = with_standbys(0)?;
+    cluster.processes().iter().try_for_each(|process| cluster.kill(&process.name))?;
+    cluster.restart("store-1")?;
+    let mut sql = cluster.sql()?;
+    wait_for("a refusal that says what to do", || {
+        let write = sql.run("SET LOCAL snapdex.timeout = '1s'; DELETE FROM items");
+        ensure!(format!("{:?}", write.expect_err("it has committed")).contains("start_over"));
+        Ok(())
+    })?;
+    sql.run("SET snapdex.timeout = '100s'")?;
+    sql.run("SELECT snapdex.start_over()")?;
+    sql.run("DELETE FROM items WHERE id <= 40")?;
+    cluster.nodes().iter().try_for_each(|node| cluster.restart(&node.name))?;
     expect_only_count(&cluster, 60)
 }
 

@@ -72,15 +72,20 @@ pub async fn epoch_problem(
         }
         // The stores' own report says why they have no leader.
         None if 2 * testimonies.len() > stores.len() => return None,
-        None => {
-            let mut addresses = stranded.addresses();
-            let address = addresses.pop()?;
-            format!(
+        None => match (stranded.addresses().pop(), describe(map).standbys) {
+            (Some(address), _) => format!(
                 "The database that the cluster follows does not answer, and one that is not enrolled \
                  runs at {address}. It may be a copy, so the nodes do not follow it. If they should, \
                  run `snapdex adopt {address}`."
-            )
-        }
+            ),
+            (None, standbys) if standbys.is_empty() => return None,
+            (None, standbys) => format!(
+                "The database that the cluster follows does not answer. Start it, or promote an \
+                 enrolled standby: {}. If one has been promoted and detached, run `snapdex adopt` \
+                 with its address.",
+                standbys.join(", ")
+            ),
+        },
     };
     let members = claimant.map_or(&stores[..], std::slice::from_ref).iter();
     Some(problem(members.map(|store| store.name.clone()).collect(), Health::Red, message))

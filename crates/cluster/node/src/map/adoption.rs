@@ -34,6 +34,8 @@ type Candidate = (String, Testimony);
 impl MapGroupMember {
     /// Has the next epoch granted to the server that `adopt` names, and waits until it holds that.
     pub async fn adopt(&self, adopt: Adopt) -> Result<Result<Epoch>, NotLeader> {
+        // This ends any adoption that an earlier leader has left.
+        self.edit(|_| ()).await?;
         let _turn = self.adopting.lock().await;
         let map = self.confirm().await?;
         let (candidates, seats) = match self.find_server(&adopt, &map).await {

@@ -296,6 +296,11 @@ impl MapGroupMember {
         if self.begun_term.load(Relaxed) != term {
             map.begin_term(rand::random());
         }
+        // An adoption lasts only while an operator waits for it. One that an earlier leader left would
+        // hand the cluster to whatever came to run at that address.
+        if self.adopting.try_lock().is_ok() {
+            map.record.adoption = None;
+        }
         let outcome = block_in_place(|| change(&mut map));
         let voters =
             |it: &ClusterMap| (it.member_nodes(ReplicaGroup::Map), it.stage(ReplicaGroup::Map));
