@@ -226,7 +226,7 @@ impl MapVoter {
         });
         // An only voter is a majority however old its log is, so it would undo what `map` has gained from
         // the witnesses. It goes on from that map instead.
-        if map.member_nodes(ReplicaGroup::Map) == [self.me]
+        if map.memberships.get(&ReplicaGroup::Map).is_some_and(|it| it.voters == [self.me])
             && let Some(last) = member.logged_maps().await.and_then(|mut maps| maps.pop())
             && !last.descends_from(map.id())
         {
