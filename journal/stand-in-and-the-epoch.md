@@ -32,3 +32,6 @@ moved with a damaged log waited for its peers, which refused it until it had ask
 - It did not wait for the adopted stores if they were still starting, although they were new in `--stores`. A node now saves the addresses with which its map was last confirmed.
 
 The model had three voters, and treated a witness as something that cannot forget.
+
+One stall is left. If a store moves while the whole map is lost, the nodes wait for it at its old address before they found the map again, and its peers refuse it until a map has recorded the move.
+Restarting the nodes with its new address should end that. The manual says to move stores from green, and with fewer than three nodes the simulation now does.

@@ -26,6 +26,9 @@ fn the_stand_in_is_backed_up_and_restored_as_documented() -> Result<()> {
         steps.last("Start the store again.")?;
         start_again(&cluster, store)?;
     }
+    // The floor lags the commits, but the claim after a restart raises it before anything is served.
+    stores.iter().try_for_each(|store| cluster.kill(&store.name))?;
+    stores.iter().try_for_each(|store| cluster.restart(&store.name))?;
     go_on(&cluster)?;
 
     let mut steps = Steps::under("Restoring the stand-in")?;
