@@ -168,11 +168,7 @@ async fn serve(
     let map_voter =
         MapVoter::new(folder.path(), me, disk.clone(), consensus.clone(), discovery.clone());
     let map_voter = Arc::new(map_voter);
-<<<<<<< HEAD
-    let epochs = EpochCheck::start(map_voter.clone(), cores, requests);
-=======
-    let (epochs, _rounds) = EpochCheck::start(map_voter.clone(), requests);
->>>>>>> epochs
+    let (epochs, _rounds) = EpochCheck::start(map_voter.clone(), cores, requests);
     let database = DatabaseClient::new(me, network.clone(), epochs, requests);
     let witness = witness::Witness::start(database.clone(), network.clone());
 

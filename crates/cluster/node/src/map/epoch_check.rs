@@ -24,12 +24,8 @@ use snapdex_protocol::to_node::NotLeader;
 use snapdex_protocol::{Channel, LeaderLookup, MemberId, Network, Router, essential, requests};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
-<<<<<<< HEAD
 use tokio::time::{sleep, timeout};
-=======
-use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
->>>>>>> epochs
 
 use super::{MapGroupMember, MapVoter};
 
@@ -129,16 +125,14 @@ impl Drop for Worker<'_> {
 }
 
 impl EpochCheck {
-<<<<<<< HEAD
-    /// Its rounds run on `requests`, as the searches that wait for them do.
-    pub fn start(voter: Arc<MapVoter>, cores: usize, requests: &Handle) -> EpochCheck {
-        let rounds = Arc::new(Rounds { cores, ..Rounds::default() });
-=======
     /// Its rounds run on `requests`, as the searches that wait for them do. They keep the log
     /// open until the handle is dropped.
-    pub fn start(voter: Arc<MapVoter>, requests: &Handle) -> (EpochCheck, AbortOnDropHandle<()>) {
-        let rounds = Arc::<Rounds>::default();
->>>>>>> epochs
+    pub fn start(
+        voter: Arc<MapVoter>,
+        cores: usize,
+        requests: &Handle,
+    ) -> (EpochCheck, AbortOnDropHandle<()>) {
+        let rounds = Arc::new(Rounds { cores, ..Rounds::default() });
         let network = voter.discovery.network.on(Channel::Search);
         let mut poll = VoterPoll { voter, network, quickest: Vec::new() };
         let shared = rounds.clone();
