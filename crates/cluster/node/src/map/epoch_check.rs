@@ -125,8 +125,8 @@ impl Drop for Worker<'_> {
 }
 
 impl EpochCheck {
-    /// Its rounds run on `requests`, as the searches that wait for them do. They keep the log
-    /// open until the handle is dropped.
+    /// Its rounds run on `requests`, as the searches that wait for them do.
+    /// They keep the log open until the handle is dropped.
     pub fn start(
         voter: Arc<MapVoter>,
         cores: usize,
