@@ -34,8 +34,11 @@ pub struct Witnesses {
     is_vouched: Arc<AtomicBool>,
     told_path: PathBuf,
     are_told_stores_new: Arc<AtomicBool>,
-    awaited: Arc<Mutex<Option<(Instant, Vec<String>)>>>,
+    awaited: Arc<Mutex<Option<Awaited>>>,
 }
+
+/// When the witnesses were last asked, and the addresses that were silent.
+type Awaited = (Instant, Vec<String>);
 
 /// What the witnesses said in one round.
 pub struct Hearing {
