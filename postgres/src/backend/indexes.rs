@@ -133,6 +133,7 @@ fn follow_enums(entry: &CatalogueRow) {
         found.is_some_and(|it| it.renamed_labels != old.identity.renamed_labels)
     };
     if is_outdated(entry)
+        && live_generation(entry).is_some()
         && let Some(table) = Table::open(entry.table, LockMode::Exclusive)
         && let Some(entry) = catalogue::find(entry.table).filter(is_outdated)
     {

@@ -31,8 +31,12 @@ impl SqlType {
         if let Some(element) = built_in(id, modifier) {
             return SqlType { element, is_array: false };
         }
-        // SAFETY: it only reads the catalogues.
-        let element = unsafe { pg_sys::get_element_type(id) };
+        let element = match id {
+            // This is asked for each value, so the usual array is not looked up.
+            pg_sys::TEXTARRAYOID => pg_sys::TEXTOID,
+            // SAFETY: it only reads the catalogues.
+            _ => unsafe { pg_sys::get_element_type(id) },
+        };
         let is_array = element != Oid::INVALID;
         // An array's modifier is that of its elements.
         let (id, modifier) = if is_array { base_type(element, modifier) } else { (id, modifier) };
@@ -126,7 +130,8 @@ unsafe fn read(kind: ColumnType, datum: Datum) -> ReadResult {
         ColumnType::Real => Value::Double(f32::from_bits(bits as u32).into()),
         ColumnType::Boolean => Value::Bool(bits as u8 != 0),
         ColumnType::Numeric { scale } => {
-            let units = decimal_units(&printed(pg_sys::F_NUMERIC_OUT)?, scale);
+            // SAFETY: it is a `numeric`.
+            let units = unsafe { decimal(datum, scale) };
             Value::Decimal(units.ok_or("a number with more digits than its type allows")?)
         }
         ColumnType::WideNumeric => Value::Json(match printed(pg_sys::F_NUMERIC_OUT)? {
@@ -145,6 +150,23 @@ unsafe fn read(kind: ColumnType, datum: Datum) -> ReadResult {
         ColumnType::Jsonb => Value::Json(printed(pg_sys::F_JSONB_OUT)?),
         ColumnType::Unsupported => return Err("a value of this type"),
     })
+}
+
+/// # Safety
+/// The datum is a `numeric`.
+unsafe fn decimal(datum: Datum, scale: u8) -> Option<i128> {
+    // SAFETY: the caller guarantees this. Its digits are a string made for us, and what is not the
+    // datum itself is a copy.
+    unsafe {
+        let number = pg_sys::pg_detoast_datum(datum.cast_mut_ptr());
+        let digits = pg_sys::numeric_normalize(number.cast());
+        let units = CStr::from_ptr(digits).to_str().ok().and_then(|it| decimal_units(it, scale));
+        pg_sys::pfree(digits.cast());
+        if number != datum.cast_mut_ptr() {
+            pg_sys::pfree(number.cast());
+        }
+        units
+    }
 }
 
 /// A count of units since 2000, in a type whose two ends stand for the infinities.

@@ -106,7 +106,11 @@ impl Projection {
             let kind = column.kind.element.key_type().expect("a definition has only such keys");
             Ok((kind, tuple.value(*column)?))
         };
-        Key::of_columns(self.key.iter().map(read).collect::<Result<Vec<_>>>()?).ok_or_else(|| {
+        let key = match self.key.as_slice() {
+            [only] => Key::of_columns([read(only)?]),
+            several => Key::of_columns(several.iter().map(read).collect::<Result<Vec<_>>>()?),
+        };
+        key.ok_or_else(|| {
             ErrorKind::Invalid.because(
                 "the key of an indexed row must not be NULL, or a time outside the years 1 to 9999",
             )

@@ -38,6 +38,29 @@ fn multi_fields_read_one_column() {
 }
 
 #[test]
+fn members_of_json_may_be_nested_or_dotted() {
+    let name = json!({"type": "text", "fields": {"raw": {"type": "keyword"}}});
+    let size = json!({"type": "long"});
+    let nested =
+        json!({"attrs": {"properties": {"maker": {"properties": {"name": name}}, "size": size}}});
+    let dotted = json!({"attrs.maker.name": name, "attrs": {"type": "object", "properties": {"size": size}}});
+    let [first, second] = [&nested, &dotted]
+        .map(|it| define(&json!({"mappings": {"properties": it}}).to_string()).unwrap());
+    assert_eq!(first, second);
+    assert_eq!(mapping_json(&first)["properties"], nested);
+    for (properties, named) in [
+        (json!({"attrs.a": size, "attrs.a.b": size}), "both a field and an object"),
+        (json!({"attrs.a": {"type": "scaled_float"}}), "[scaling_factor]"),
+        (json!({"attrs": {"type": "nested"}}), "[nested]"),
+        (json!({"attrs": {"dynamic": true}}), "[dynamic]"),
+        (json!({"attrs..a": size}), "needs a name"),
+        (json!({"title.a": size}), "[title.a]"),
+    ] {
+        assert_refused(define(&json!({"mappings": {"properties": properties}}).to_string()), named);
+    }
+}
+
+#[test]
 fn refusals_name_their_cause() {
     for (body, named) in [
         (json!({"aliases": {}}), "[aliases]"),

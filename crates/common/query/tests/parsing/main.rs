@@ -24,6 +24,7 @@ fn define(body: &str) -> Result<IndexDefinition> {
         ("listed", ColumnType::Timestamptz),
         ("sold", ColumnType::Boolean),
         ("tags", ColumnType::Text),
+        ("attrs", ColumnType::Jsonb),
     ];
     parse_definition(
         "t",

@@ -80,7 +80,10 @@ pub(super) struct NumberColumnReader {
 /// Reads a field with several numbers in a row.
 #[derive(Default)]
 struct NumberListReader {
-    numbers: Vec<i128>,
+    ordinals: Vec<Ordinal>,
+    /// A direct-mapped cache of the numbers that ordinals stand for, and the scan that it is of.
+    decoded: Vec<(Ordinal, i128)>,
+    scan: Option<usize>,
     docs: Vec<Doc>,
     buckets: Vec<BucketOrdinal>,
 }
@@ -92,21 +95,38 @@ impl NumberListReader {
         missing: Option<i128>,
         block: RowBlock,
         values: &mut BlockNumericValues,
+        scan: &PartScanInfo,
     ) -> Result<RowBlock<'_>> {
+        const MAX_DECODED: u64 = 4096;
+        if self.scan.replace(scan.id) != Some(scan.id) {
+            self.decoded.clear();
+            let entries = scan.part_rows.min(MAX_DECODED).next_power_of_two();
+            self.decoded.resize(entries as usize, (Ordinal::NULL, 0));
+        }
         let BlockNumericValues { narrow, wide, list_lengths } = values;
         narrow.clear();
         wide.clear();
         list_lengths.clear();
         self.docs.clear();
         self.buckets.clear();
-        for (row, &doc) in block.docs.iter().enumerate() {
-            lists.read(doc, &mut self.numbers)?;
-            self.numbers.extend(missing.filter(|_| self.numbers.is_empty()));
-            for &number in &self.numbers {
+        let lengths = lists.gather(block.docs, &mut self.ordinals)?;
+        let mut ordinals = self.ordinals.iter();
+        let mask = self.decoded.len() - 1;
+        for (row, (&doc, length)) in block.docs.iter().zip(lengths).enumerate() {
+            let first = narrow.len();
+            let mut push = |number: i128| {
                 wide.extend(i64::try_from(number).is_err().then_some((narrow.len(), number)));
                 narrow.push(number as i64);
+            };
+            for &ordinal in ordinals.by_ref().take(length as usize) {
+                let entry = &mut self.decoded[ordinal.index() & mask];
+                if entry.0 != ordinal {
+                    *entry = (ordinal, lists.number(ordinal)?);
+                }
+                push(entry.1);
             }
-            list_lengths.extend(Some(self.numbers.len() as u32).filter(|&length| length > 0));
+            missing.filter(|_| length == 0).into_iter().for_each(push);
+            list_lengths.extend(Some((narrow.len() - first) as u32).filter(|&length| length > 0));
             self.docs.resize(narrow.len(), doc);
             self.buckets.resize(narrow.len(), block.bucket(row));
         }
@@ -152,7 +172,7 @@ impl NumberColumnReader {
     ) -> Result<(RowBlock<'a>, &'a mut BlockNumericValues)> {
         let NumberColumnReader { values, selection, present, highs, lists } = self;
         if let Some(column) = scan.reader.number_lists(field) {
-            return Ok((lists.read(column, missing, block, values)?, values));
+            return Ok((lists.read(column, missing, block, values, scan)?, values));
         }
         let column = scan.reader.numbers(field);
         let mut stand_in = None;
