@@ -154,7 +154,7 @@ fn statements_beyond_the_limits() -> Result<()> {
             ("INSERT INTO shop VALUES (500, 'a', 'dear')".into(), "22P02"),
             ("UPDATE shop SET price = price * 9223372036854775807".into(), "22003"),
             ("SELECT 1e999999999999".into(), "22003"),
-            (format!("INSERT INTO shop VALUES (500, '{}')", "a".repeat(5 << 20)), "22023"),
+            (format!("INSERT INTO shop VALUES (500, repeat('a', {}))", (16 << 20) - 48), "22023"),
             (format!("SELECT '{}'", "a".repeat(20 << 20)), "54000"),
             (format!("SELECT '{}'", "a".repeat(80 << 20)), "54000"),
         ] {
