@@ -3,6 +3,8 @@
 //! The result has one row for each value. A row with no value is left out, unless the aggregation
 //! has a `missing` value for it. A row with several values is repeated.
 
+use std::iter::repeat_n;
+
 use bytemuck::cast_slice;
 use snapdex_schema::{FieldId, Result};
 use snapdex_segment::{Doc, NumberLists, NumericColumn, Ordinal, count_where, look_up, vectorised};
@@ -104,31 +106,44 @@ impl NumberListReader {
             self.decoded.resize(entries as usize, (Ordinal::NULL, 0));
         }
         let BlockNumericValues { narrow, wide, list_lengths } = values;
-        narrow.clear();
+        *list_lengths = lists.gather(block.docs, &mut self.ordinals)?;
+        if missing.is_some() && list_lengths.contains(&0) {
+            let mut found = std::mem::take(&mut self.ordinals).into_iter();
+            for length in list_lengths.iter_mut() {
+                self.ordinals.extend(found.by_ref().take(*length as usize));
+                self.ordinals.extend((*length == 0).then_some(Ordinal::NULL));
+                *length = (*length).max(1);
+            }
+        }
+
         wide.clear();
-        list_lengths.clear();
+        narrow.resize(self.ordinals.len(), 0);
+        let mask = self.decoded.len() - 1;
+        for (row, (&ordinal, narrow)) in self.ordinals.iter().zip(narrow).enumerate() {
+            let entry = &mut self.decoded[ordinal.index() & mask];
+            if ordinal == Ordinal::NULL {
+                *entry = (ordinal, missing.unwrap_or_default());
+            } else if entry.0 != ordinal {
+                *entry = (ordinal, lists.number(ordinal)?);
+            }
+            *narrow = entry.1 as i64;
+            if i128::from(*narrow) != entry.1 {
+                wide.push((row, entry.1));
+            }
+        }
+
         self.docs.clear();
         self.buckets.clear();
-        let lengths = lists.gather(block.docs, &mut self.ordinals)?;
-        let mut ordinals = self.ordinals.iter();
-        let mask = self.decoded.len() - 1;
-        for (row, (&doc, length)) in block.docs.iter().zip(lengths).enumerate() {
-            let first = narrow.len();
-            let mut push = |number: i128| {
-                wide.extend(i64::try_from(number).is_err().then_some((narrow.len(), number)));
-                narrow.push(number as i64);
-            };
-            for &ordinal in ordinals.by_ref().take(length as usize) {
-                let entry = &mut self.decoded[ordinal.index() & mask];
-                if entry.0 != ordinal {
-                    *entry = (ordinal, lists.number(ordinal)?);
-                }
-                push(entry.1);
+        // Members of JSON objects mostly have just one number.
+        if count_where(list_lengths, |length| length != 1) == 0 {
+            self.docs.extend_from_slice(block.docs);
+            self.buckets.extend_from_slice(block.buckets.unwrap_or_default());
+        } else {
+            for (row, &length) in list_lengths.iter().enumerate() {
+                self.docs.extend(repeat_n(block.docs[row], length as usize));
+                self.buckets.extend(repeat_n(block.bucket(row), length as usize));
             }
-            missing.filter(|_| length == 0).into_iter().for_each(push);
-            list_lengths.extend(Some((narrow.len() - first) as u32).filter(|&length| length > 0));
-            self.docs.resize(narrow.len(), doc);
-            self.buckets.resize(narrow.len(), block.bucket(row));
+            list_lengths.retain(|&length| length > 0);
         }
         Ok(RowBlock { docs: &self.docs, buckets: block.buckets.and(Some(&self.buckets)) })
     }
