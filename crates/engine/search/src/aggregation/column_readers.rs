@@ -3,8 +3,6 @@
 //! The result has one row for each value. A row with no value is left out, unless the aggregation
 //! has a `missing` value for it. A row with several values is repeated.
 
-use std::iter::repeat_n;
-
 use bytemuck::cast_slice;
 use snapdex_schema::{FieldId, Result};
 use snapdex_segment::{Doc, NumberLists, NumericColumn, Ordinal, count_where, look_up, vectorised};
@@ -82,10 +80,7 @@ pub(super) struct NumberColumnReader {
 /// Reads a field with several numbers in a row.
 #[derive(Default)]
 struct NumberListReader {
-    ordinals: Vec<Ordinal>,
-    /// A direct-mapped cache of the numbers that ordinals stand for, and the scan that it is of.
-    decoded: Vec<(Ordinal, i128)>,
-    scan: Option<usize>,
+    numbers: Vec<i128>,
     docs: Vec<Doc>,
     buckets: Vec<BucketOrdinal>,
 }
@@ -97,53 +92,23 @@ impl NumberListReader {
         missing: Option<i128>,
         block: RowBlock,
         values: &mut BlockNumericValues,
-        scan: &PartScanInfo,
     ) -> Result<RowBlock<'_>> {
-        const MAX_DECODED: u64 = 4096;
-        if self.scan.replace(scan.id) != Some(scan.id) {
-            self.decoded.clear();
-            let entries = scan.part_rows.min(MAX_DECODED).next_power_of_two();
-            self.decoded.resize(entries as usize, (Ordinal::NULL, 0));
-        }
         let BlockNumericValues { narrow, wide, list_lengths } = values;
-        *list_lengths = lists.gather(block.docs, &mut self.ordinals)?;
-        if missing.is_some() && list_lengths.contains(&0) {
-            let mut found = std::mem::take(&mut self.ordinals).into_iter();
-            for length in list_lengths.iter_mut() {
-                self.ordinals.extend(found.by_ref().take(*length as usize));
-                self.ordinals.extend((*length == 0).then_some(Ordinal::NULL));
-                *length = (*length).max(1);
-            }
-        }
-
+        narrow.clear();
         wide.clear();
-        narrow.resize(self.ordinals.len(), 0);
-        let mask = self.decoded.len() - 1;
-        for (row, (&ordinal, narrow)) in self.ordinals.iter().zip(narrow).enumerate() {
-            let entry = &mut self.decoded[ordinal.index() & mask];
-            if ordinal == Ordinal::NULL {
-                *entry = (ordinal, missing.unwrap_or_default());
-            } else if entry.0 != ordinal {
-                *entry = (ordinal, lists.number(ordinal)?);
-            }
-            *narrow = entry.1 as i64;
-            if i128::from(*narrow) != entry.1 {
-                wide.push((row, entry.1));
-            }
-        }
-
+        list_lengths.clear();
         self.docs.clear();
         self.buckets.clear();
-        // Members of JSON objects mostly have just one number.
-        if count_where(list_lengths, |length| length != 1) == 0 {
-            self.docs.extend_from_slice(block.docs);
-            self.buckets.extend_from_slice(block.buckets.unwrap_or_default());
-        } else {
-            for (row, &length) in list_lengths.iter().enumerate() {
-                self.docs.extend(repeat_n(block.docs[row], length as usize));
-                self.buckets.extend(repeat_n(block.bucket(row), length as usize));
+        for (row, &doc) in block.docs.iter().enumerate() {
+            lists.read(doc, &mut self.numbers)?;
+            self.numbers.extend(missing.filter(|_| self.numbers.is_empty()));
+            for &number in &self.numbers {
+                wide.extend(i64::try_from(number).is_err().then_some((narrow.len(), number)));
+                narrow.push(number as i64);
             }
-            list_lengths.retain(|&length| length > 0);
+            list_lengths.extend(Some(self.numbers.len() as u32).filter(|&length| length > 0));
+            self.docs.resize(narrow.len(), doc);
+            self.buckets.resize(narrow.len(), block.bucket(row));
         }
         Ok(RowBlock { docs: &self.docs, buckets: block.buckets.and(Some(&self.buckets)) })
     }
@@ -187,7 +152,7 @@ impl NumberColumnReader {
     ) -> Result<(RowBlock<'a>, &'a mut BlockNumericValues)> {
         let NumberColumnReader { values, selection, present, highs, lists } = self;
         if let Some(column) = scan.reader.number_lists(field) {
-            return Ok((lists.read(column, missing, block, values, scan)?, values));
+            return Ok((lists.read(column, missing, block, values)?, values));
         }
         let column = scan.reader.numbers(field);
         let mut stand_in = None;

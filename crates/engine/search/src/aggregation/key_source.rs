@@ -365,12 +365,10 @@ impl NumberKeyEncoder<'_> {
             return Ok((block, lengths));
         }
         let (block, numbers) = numbers.read(values.field, missing, block, scan)?;
-        let are_usual = self.encode(numbers, values.missing.is_none(), keys);
-        if count_where(&numbers.list_lengths, |length| length > 1) > 0 {
-            drop_repeats(keys, &numbers.list_lengths);
-        } else if are_usual {
+        if self.encode(numbers, values.missing.is_none(), keys) && numbers.list_lengths.is_empty() {
             return Ok((block, None));
         }
+        drop_repeats(keys, &numbers.list_lengths);
         with_keys.select(keys, |key| key != NO_KEY);
         with_keys.compact(keys);
         Ok((with_keys.rows(block), None))

@@ -4,14 +4,13 @@
 //! So a `term` or a `range` reads postings, and segments need no structure of their own for them. A
 //! row's numbers are in ascending order, with their repeats.
 
-use bytemuck::{cast_slice, cast_slice_mut};
 use snapdex_schema::Number;
 use snapdex_schema::packing::{pack_integer, unpack_integer};
 
-use super::keywords::{ArrayElement, KeywordColumn};
+use super::keywords::KeywordColumn;
 use super::numbers::number_of;
 use crate::error::ReadError;
-use crate::ids::{Doc, Ordinal};
+use crate::ids::Doc;
 use crate::terms::TermDictionary;
 
 /// One such field of one part. Its numbers are those of a [`NumericColumn`](super::NumericColumn),
@@ -46,32 +45,9 @@ impl NumberLists<'_> {
     pub fn read(&self, doc: Doc, numbers: &mut Vec<i128>) -> Result<(), ReadError> {
         numbers.clear();
         for element in self.keywords.elements(doc)? {
-            numbers.push(self.number(element?.ordinal)?);
+            numbers
+                .extend(self.terms.with_bytes(element?.ordinal, |mut it| unpack_integer(&mut it))?);
         }
         Ok(())
-    }
-
-    /// Replaces `ordinals` with those of each doc's numbers in turn, and returns how many each has.
-    pub fn gather(&self, docs: &[Doc], ordinals: &mut Vec<Ordinal>) -> Result<Vec<u32>, ReadError> {
-        let places = self.keywords.spans.map(|spans| spans.places(cast_slice(docs), None));
-        ordinals.clear();
-        if let Some(places) = places.transpose()?.flatten() {
-            ordinals.resize(places.len(), Ordinal::NULL);
-            self.keywords.codes.gather::<u32>(&places, cast_slice_mut(ordinals))?;
-            ordinals.iter_mut().for_each(|it| *it = ArrayElement::from_code(it.0.into()).ordinal);
-        } else {
-            for &doc in docs {
-                self.keywords
-                    .elements(doc)?
-                    .try_for_each(|it| it.map(|it| ordinals.push(it.ordinal)))?;
-            }
-        }
-        Ok(self.keywords.array_lengths(docs)?.unwrap_or_default())
-    }
-
-    /// The number that an ordinal stands for.
-    #[inline]
-    pub fn number(&self, ordinal: Ordinal) -> Result<i128, ReadError> {
-        self.terms.with_bytes(ordinal, |mut term| unpack_integer(&mut term).unwrap_or_default())
     }
 }
