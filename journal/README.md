@@ -25,6 +25,7 @@ in the history, at the commit that its page names. Many things have since been r
 - [The rejoin rule](rejoin-rule.md)
 - [Migrating a store's log of format 6](migrating-format-6.md)
 - [Upgrading an index: convert or rebuild](upgrading-an-index.md)
+- [Columns, fields and keys](columns-fields-and-keys.md)
 - [Which replica to move, and where](placement.md)
 - [A roster that changes, and commands that do not](roster.md)
 - [Changing a group's members](changing-members.md)
