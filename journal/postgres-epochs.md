@@ -53,5 +53,6 @@ It reads the files and not the buffers. That needs no lock and no worker, and mo
 A floor in the map cannot be the proof that spares large tables. It would have to be raised before a page can be written, and PostgreSQL has no hook there.
 Files' change times can, since no copying tool can set them. A first rule, that a file is spared if it changed before the WAL's last heartbeat, fails for a large table under random writes, all of whose files
 change every second. The second rule covers that on one file system: if nothing changed after the WAL's end, nothing was put back. Both trust the clock, so files under 256 MiB are always read.
+After a crash under updates of a table of 1.3 GB, in memory, the relay read 0.4 GB and the first search took 0.13 s. With the WAL's files touched, so that the proof failed, it read 1.5 GB and took 0.31 s. Each was one run, on a busy machine.
 
 Still unnoticed, in snapshots of different moments that contain the floor: a commit that is only in `pg_xact`, and a page whose only trace was its LSN, if it is written to its file again before the check reads it.
