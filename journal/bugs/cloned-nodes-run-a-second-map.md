@@ -1,0 +1,22 @@
+# Cloned nodes that name the original database run a second map
+
+Harm: hang; with a failover, wrong answers from the clones
+State: open
+Found by: an independent tester of the epochs
+
+`tests/known-issues/histories/cloned_nodes_that_name_the_original_database_run_a_second_map.py` shows it.
+
+Every node's folder is copied and started at another address, as for a staging cluster, but `--stores` still names the original database. A folder that has moved takes the id of
+the members on its command line, so the clones take the original's id. They have a majority among themselves, and go on with their own copy of the map.
+
+Nothing happens while the original nodes run. But a node may change its address, so the database has learnt the clones' addresses as other places to look. When an original node restarts:
+
+- The database and the other nodes reach its clone in its place, within 50 ms.
+- The database takes the clones' map, and is granted an epoch there.
+- The original nodes refuse searches, and the index is rebuilt. They recover within a second once the clones have stopped.
+
+`86db9f1a` has the same outage. With epochs there is one more effect. If a standby is promoted while the old primary reaches only the clones, each map has a holder. The old primary then
+goes on committing to indexed tables, and the clones answer fresh searches from it. The original nodes gave no wrong answer in any run.
+
+To the rule, this is a move of all the nodes whose old machines have come back. A fix that has not been tried: the database refuses a node at a new address while one of that name answers at the recorded one,
+as the map does for a store. That would not cover clones that start while the originals are down.

@@ -1,0 +1,44 @@
+#!/usr/bin/python3
+"""Every node is cloned and started at another address, but the clones' --stores still names the original database. They take its cluster's id
+and run a second map. When an original node then restarts, its peers and the database take its clone for it."""
+import time
+
+from harness import copy_folder, run
+
+ROWS = 100
+
+
+def clone(node):
+    def edit(word):
+        return word.replace(node["dir"], node["dir"] + "-clone").replace(":1900", ":2900").replace(":1920", ":2920")
+
+    return {"name": node["name"] + "-clone", "dir": edit(node["dir"]), "command": [edit(word) for word in node["command"]]}
+
+
+def check(c):
+    def expect_answers(nodes):
+        for node in nodes:
+            status, reply = c.http("GET", "/t/_count?timeout=10s", node=node)
+            assert status == 200, f"{c.nodes[node]['name']} of the original cluster answers {status}"
+            assert reply["count"] == ROWS, f"{c.nodes[node]['name']} counts {reply['count']} of {ROWS} rows"
+
+    c.create_indexed_table(replicas=2)
+    clones = [clone(node) for node in c.nodes]
+    for node, its_clone in zip(c.nodes, clones):
+        c.wait_green()
+        with c.stopped(node):
+            copy_folder(node["dir"], its_clone["dir"])
+    c.execute(f"INSERT INTO t SELECT generate_series(1, {ROWS}) ON CONFLICT DO NOTHING")
+    for its_clone in clones:
+        c.start(its_clone)
+    time.sleep(6)  # The clones elect their leaders.
+    expect_answers(range(3))
+
+    for node in c.nodes:
+        with c.stopped(node):
+            time.sleep(3)  # The others look for it at its clone's address.
+        time.sleep(3)
+        expect_answers(range(3))
+
+
+run(check, "--postgres", "--port", "19000")
