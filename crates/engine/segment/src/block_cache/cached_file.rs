@@ -5,12 +5,13 @@ use std::io;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU16, AtomicU64, AtomicUsize};
 
 use smallvec::SmallVec;
 
 use super::disk::{BlockFile, wait_for_disk};
 use super::pins::STRIPES;
+use super::preloader;
 use super::slots::{CHUNK_BLOCKS, Slots};
 use super::state::{ABSENT, BUSY, INDEX_TIER, Priority, is_present};
 use super::{BLOCK_BYTES, BlockCache};
@@ -18,6 +19,11 @@ use crate::error::ReadError;
 
 /// The most that one system call reads. It stays in the CPU's cache while it is verified and copied.
 pub(super) const MAX_READ_BLOCKS: usize = (256 << 10) / BLOCK_BYTES;
+
+/// A chunk is completed once this many of its blocks are in the index's tier.
+const HOT_CHUNK_BLOCKS: usize = CHUNK_BLOCKS * 3 / 4;
+/// After a wait for the disk, this many misses are expected to need the disk too.
+const DISK_BOUND_MISSES: u32 = 32;
 
 thread_local! {
     /// Bytes wait here until they are verified.
@@ -34,8 +40,7 @@ pub(crate) struct CachedFile {
     pub(super) disk: BlockFile,
     pub(super) slots: Slots,
     pub(super) states: Box<[AtomicU8]>,
-    /// For each chunk, whether it may be in a huge page.
-    pub(super) is_huge: Box<[AtomicBool]>,
+    pub(super) chunks: Box<[Chunk]>,
     /// A stripe has two to the power of this many blocks.
     pub(super) stripe_shift: u32,
     /// Its shares of the cache's counts.
@@ -47,6 +52,13 @@ pub(crate) struct CachedFile {
     /// Whether it is waiting to be [preloaded](super::preloader).
     pub(super) is_queued: AtomicBool,
     has_failed: AtomicBool,
+}
+
+#[derive(Default)]
+pub(super) struct Chunk {
+    /// Whether it may be in a huge page.
+    pub is_huge: AtomicBool,
+    pub index_blocks: AtomicU16,
 }
 
 impl CachedFile {
@@ -63,7 +75,7 @@ impl CachedFile {
             disk,
             slots: Slots::reserve(blocks)?,
             states: (0..blocks).map(|_| AtomicU8::new(ABSENT)).collect(),
-            is_huge: (0..blocks.div_ceil(CHUNK_BLOCKS)).map(|_| false.into()).collect(),
+            chunks: (0..blocks.div_ceil(CHUNK_BLOCKS)).map(|_| Chunk::default()).collect(),
             stripe_shift: blocks.div_ceil(STRIPES).next_power_of_two().ilog2(),
             used_blocks: 0.into(),
             index_blocks: 0.into(),
@@ -83,7 +95,7 @@ impl CachedFile {
 
     /// Loads all of the file, for as long as there is room for all of every file.
     pub fn preload(&self) -> Result<(), ReadError> {
-        let chunks = (0..self.is_huge.len()).take_while(|_| self.cache.fits_everything());
+        let chunks = (0..self.chunks.len()).take_while(|_| self.cache.fits_everything());
         chunks.into_iter().try_for_each(|chunk| self.load_chunk(chunk))?;
         // While memory is short readers must go on checking blocks, since that is how the cache
         // learns which are hot.
@@ -101,7 +113,7 @@ impl CachedFile {
     }
 
     /// Whether a block is present. If so, its state is raised to at least `least`.
-    pub(super) fn raise(&self, block: usize, least: u8) -> bool {
+    pub(super) fn raise(self: &Arc<Self>, block: usize, least: u8) -> bool {
         let raised = |state| (is_present(state) && state < least).then_some(least);
         let old = match self.states[block].fetch_update(SeqCst, SeqCst, raised) {
             Ok(old) => old,
@@ -110,6 +122,11 @@ impl CachedFile {
         if INDEX_TIER.contains(&least) && !INDEX_TIER.contains(&old) {
             self.index_blocks.fetch_add(1, Relaxed);
             self.cache.index_blocks.fetch_add(1, Relaxed);
+            let chunk = &self.chunks[block / CHUNK_BLOCKS];
+            let hot_blocks = usize::from(chunk.index_blocks.fetch_add(1, Relaxed)) + 1;
+            if super::X[0] && hot_blocks == HOT_CHUNK_BLOCKS && !chunk.is_huge.load(Relaxed) {
+                preloader::request_chunk(self, block / CHUNK_BLOCKS);
+            }
         }
         true
     }
@@ -132,13 +149,50 @@ impl CachedFile {
     }
 
     fn load_chunk(&self, chunk: usize) -> Result<(), ReadError> {
-        let blocks = chunk * CHUNK_BLOCKS..self.states.len().min((chunk + 1) * CHUNK_BLOCKS);
-        let runs = self.absent_runs(blocks.clone());
-        if runs.is_empty() {
+        let runs = self.absent_runs(self.blocks_of(chunk));
+        if runs.is_empty() && self.chunks[chunk].is_huge.load(Relaxed) {
             return Ok(());
         }
-        let result = self.slots.in_huge_page(blocks, || self.read(&runs));
-        self.is_huge[chunk].store(true, Relaxed);
+        let result = self.slots.in_huge_page(self.blocks_of(chunk), || self.read(&runs));
+        self.chunks[chunk].is_huge.store(true, Relaxed);
+        result
+    }
+
+    /// Loads the rest of a chunk that is mostly hot, and keeps it with the others.
+    pub(super) fn complete_hot_chunk(self: &Arc<Self>, chunk: usize) -> Result<(), ReadError> {
+        let raise = || {
+            self.blocks_of(chunk).for_each(|it| _ = self.raise(it, Priority::Index.first_state()))
+        };
+        raise();
+        self.load_chunk(chunk).map(|()| raise())
+    }
+
+    pub(super) fn blocks_of(&self, chunk: usize) -> Range<usize> {
+        chunk * CHUNK_BLOCKS..self.states.len().min((chunk + 1) * CHUNK_BLOCKS)
+    }
+
+    /// Lends the verified bytes of some blocks to `read` without keeping them, if the page cache has
+    /// them.
+    pub(super) fn read_through<T, F: FnOnce(&[u8]) -> T>(
+        &self,
+        blocks: &Range<usize>,
+        read: F,
+    ) -> Result<T, F> {
+        let bytes = self.disk.bytes_of(blocks);
+        let mut buffer = BUFFER.take();
+        buffer.resize(buffer.len().max(bytes.len()), 0);
+        let result = match self.disk.read_without_waiting(bytes.start, &mut buffer[..bytes.len()]) {
+            true => {
+                self.cache.misses.fetch_add(1, Relaxed);
+                self.cache.read_bytes.fetch_add(bytes.len() as u64, Relaxed);
+                Ok(read(&buffer[..bytes.len()]))
+            }
+            false => {
+                self.cache.disk_bound_misses.store(DISK_BOUND_MISSES, Relaxed);
+                Err(read)
+            }
+        };
+        BUFFER.set(buffer);
         result
     }
 
@@ -175,8 +229,13 @@ impl CachedFile {
                 }
             }
             if waiting.is_empty() {
+                let _ = self
+                    .cache
+                    .disk_bound_misses
+                    .fetch_update(Relaxed, Relaxed, |it| it.checked_sub(1));
                 return Ok(());
             }
+            self.cache.disk_bound_misses.store(DISK_BOUND_MISSES, Relaxed);
             self.cache.disk_waits.fetch_add(1, Relaxed);
             let read = |run| {
                 let bytes = self.disk.bytes_of(run);

@@ -6,6 +6,7 @@
 //! take more than that share from it, and do not even make its blocks older.
 
 use std::ops::{Range, RangeInclusive};
+use std::sync::atomic::AtomicU8;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::{Arc, Weak};
 
@@ -142,6 +143,7 @@ impl CachedFile {
         let no_credit = *states.start();
         let mut pinned = None;
         let mut victims = Vec::new();
+        let mut last_chunk = None;
         let mut end = first;
         while end < self.states.len().min(first + STEP_BLOCKS) && victims.len() < wanted {
             let (block, state) = (end, &self.states[end]);
@@ -152,6 +154,11 @@ impl CachedFile {
             }
             if old > no_credit {
                 let _ = state.compare_exchange(old, old - 1, SeqCst, Relaxed);
+            } else if tier == Tier::Index && {
+                let chunk = block / CHUNK_BLOCKS;
+                last_chunk.take_if(|(last, _)| *last != chunk);
+                last_chunk.get_or_insert_with(|| (chunk, self.is_worth_its_huge_page(chunk))).1
+            } {
             } else if !self.is_in(block, pinned.get_or_insert_with(|| PinnedStripes::of(self.id)))
                 && state.compare_exchange(old, BUSY, SeqCst, Relaxed).is_ok()
             {
@@ -162,6 +169,15 @@ impl CachedFile {
             self.evict(victims, tier);
         }
         end
+    }
+
+    /// Whether a chunk's cold blocks should stay, for the sake of its hot ones.
+    fn is_worth_its_huge_page(&self, chunk: usize) -> bool {
+        let has_credit = |state: &&AtomicU8| state.load(Relaxed) > *INDEX_TIER.start();
+        super::X[0]
+            && self.chunks[chunk].is_huge.load(Relaxed)
+            && self.states[self.blocks_of(chunk)].iter().filter(has_credit).count()
+                > CHUNK_BLOCKS / 2
     }
 
     /// Frees those of some busy blocks that no reader has pinned, and gives the others back.
@@ -177,22 +193,27 @@ impl CachedFile {
         if tier == Tier::Index {
             self.index_blocks.fetch_sub(victims.len(), Relaxed);
             self.cache.index_blocks.fetch_sub(victims.len(), Relaxed);
+            for block in &victims {
+                self.chunks[block / CHUNK_BLOCKS].index_blocks.fetch_sub(1, Relaxed);
+            }
         }
 
         // Each system call interrupts the other cores, so one frees all the victims that have only
         // empty slots between them.
-        let mut run = 0..0;
+        let mut runs: Vec<Range<usize>> = Vec::new();
         for block in victims {
-            if self.is_huge[block / CHUNK_BLOCKS].swap(false, Relaxed) {
+            if self.chunks[block / CHUNK_BLOCKS].is_huge.swap(false, Relaxed) {
                 self.slots.split_huge_page(block);
             }
-            if run.is_empty() || !self.claim_absent(run.end..block) {
-                self.free(run);
-                run = block..block;
+            match runs.last_mut() {
+                Some(run) if self.claim_absent(run.end..block) => run.end = block + 1,
+                _ => runs.push(block..block + 1),
             }
-            run.end = block + 1;
         }
-        self.free(run);
+        // SAFETY: each block was absent, or was not pinned after it became busy. So no slice covers
+        // it, and none will until it has been filled again.
+        unsafe { self.slots.free(&runs) };
+        runs.into_iter().flatten().for_each(|block| self.states[block].store(ABSENT, SeqCst));
     }
 
     /// Makes some blocks busy if they are all absent.
@@ -207,16 +228,6 @@ impl CachedFile {
             states[..claimed].iter().for_each(|state| state.store(ABSENT, SeqCst));
         }
         claimed == states.len()
-    }
-
-    /// Frees blocks that this thread has made busy.
-    fn free(&self, blocks: Range<usize>) {
-        if !blocks.is_empty() {
-            // SAFETY: each block was absent, or was not pinned after it became busy. So no slice
-            // covers it, and none will until it has been filled again.
-            unsafe { self.slots.free(blocks.clone()) };
-            self.states[blocks].iter().for_each(|state| state.store(ABSENT, SeqCst));
-        }
     }
 
     fn is_in(&self, block: usize, stripes: &PinnedStripes) -> bool {

@@ -31,7 +31,7 @@ mod tests;
 
 use std::collections::BTreeMap;
 use std::sync::Weak;
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 
@@ -57,6 +57,8 @@ pub struct BlockCache {
     /// Whoever evicts holds this.
     clock: Mutex<Clock>,
     bypasses_page_cache: AtomicBool,
+    /// How many more misses the page cache must serve before it is expected to serve the next.
+    disk_bound_misses: AtomicU32,
     misses: AtomicU64,
     read_bytes: AtomicU64,
     evicted_blocks: AtomicU64,
@@ -94,6 +96,7 @@ impl BlockCache {
             files: Mutex::new(BTreeMap::new()),
             clock: Mutex::new(Clock::new()),
             bypasses_page_cache: AtomicBool::new(false),
+            disk_bound_misses: AtomicU32::new(0),
             misses: AtomicU64::new(0),
             read_bytes: AtomicU64::new(0),
             evicted_blocks: AtomicU64::new(0),
@@ -144,8 +147,22 @@ impl BlockCache {
         self.capacity_bytes.load(Relaxed) / BLOCK_BYTES
     }
 
+    /// Whether stored text should be read without being kept. The cache is full, so that a block would
+    /// cost a page fault and an eviction, which together take twice as long as it takes the page cache
+    /// to serve it again.
+    fn is_text_cheap_to_reread(&self) -> bool {
+        let capacity = self.capacity_blocks();
+        X[2] && self.used_blocks.load(Relaxed) >= capacity - capacity / 16
+            && self.disk_bound_misses.load(Relaxed) == 0
+            && !self.fits_everything()
+    }
+
     /// Whether there is room for all of every open file.
     pub(crate) fn fits_everything(&self) -> bool {
         self.file_blocks.load(Relaxed) <= self.capacity_blocks()
     }
 }
+
+pub(crate) static X: std::sync::LazyLock<[bool; 3]> = std::sync::LazyLock::new(|| {
+    ["H", "V", "T"].map(|it| std::env::var("X").unwrap_or_default().contains(it))
+});

@@ -27,7 +27,7 @@ const MISSED_WORDS: usize = 16;
 
 /// One thread's access to a file. Keep it only for one piece of work, because of its pins.
 pub(crate) struct FileReader<'a> {
-    file: &'a CachedFile,
+    file: &'a Arc<CachedFile>,
     pins: Pins,
     /// All the bytes, if the file is whole.
     whole: Option<&'a [u8]>,
@@ -80,7 +80,7 @@ impl<'a> FileReader<'a> {
         } else {
             pins.give_up_whole();
             if max_priority > Priority::Once {
-                preloader::request(file);
+                preloader::request_file(file);
             }
             None
         };
@@ -189,6 +189,18 @@ impl<'a> FileReader<'a> {
         }
     }
 
+    /// Whether some blocks of stored text should be read without being kept. One miss in a few is kept,
+    /// so hot blocks still get in.
+    fn may_read_through(&self, blocks: &Range<usize>) -> bool {
+        thread_local! {
+            static MISSES: Cell<u32> = const { Cell::new(0) };
+        }
+        blocks.len() <= MAX_READ_BLOCKS
+            && !blocks.clone().all(|block| self.touch(block, Priority::Text))
+            && self.file.cache.is_text_cheap_to_reread()
+            && !MISSES.replace(MISSES.get().wrapping_add(1)).is_multiple_of(11)
+    }
+
     fn release(&self) {
         if self.loans.get() == 0 {
             self.pins.release();
@@ -243,6 +255,15 @@ impl<'a> PagedBytes<'a> {
     #[inline]
     fn with<T>(&self, range: Range<usize>, read: impl FnOnce(&[u8]) -> T) -> Result<T, ReadError> {
         let Some((bytes, blocks)) = self.locate(range) else { return Ok(read(&[])) };
+        let mut read = Some(read);
+        if self.priority == Priority::Text && self.reader.may_read_through(&blocks) {
+            let inside = bytes.start % BLOCK_BYTES..bytes.end - blocks.start * BLOCK_BYTES;
+            let lend = |all: &[u8]| read.take().map(|read| read(&all[inside]));
+            if let Ok(Some(result)) = self.reader.file.read_through(&blocks, lend) {
+                return Ok(result);
+            }
+        }
+        let read = read.expect("it has not been called");
         self.reader.acquire(blocks, self.priority)?;
         let loans = &self.reader.loans;
         loans.set(loans.get() + 1);
@@ -387,7 +408,7 @@ impl<'a> BlockSet<'a> {
         prefetch_address(file.slots.address(bytes.start));
         for block in blocks.filter(|&block| !paged.reader.touch(block, paged.priority)) {
             let reader = *self.reader.get_or_insert(paged.reader);
-            assert!(std::ptr::eq(reader.file, file), "a set has the blocks of one file");
+            assert!(reader.file.id == file.id, "a set has the blocks of one file");
             self.absent.push((block, paged.priority));
         }
     }
@@ -400,6 +421,9 @@ impl<'a> BlockSet<'a> {
 
     fn load_absent(&mut self, reader: &FileReader) -> Result<(), ReadError> {
         reader.release();
+        if reader.file.cache.is_text_cheap_to_reread() {
+            self.absent.retain(|it| it.1 != Priority::Text);
+        }
         // More would be evicted again before they were used. The rest are loaded when they are read.
         self.absent.truncate(reader.file.cache.capacity_blocks() / 32);
         self.absent.sort_unstable();

@@ -67,9 +67,35 @@ impl Slots {
     /// # Safety
     ///
     /// No other thread may be using their bytes.
-    pub unsafe fn free(&self, blocks: Range<usize>) {
-        // SAFETY: the caller has the bytes to itself.
-        unsafe { self.advise_unchecked(blocks, libc::MADV_DONTNEED) };
+    pub unsafe fn free(&self, runs: &[Range<usize>]) {
+        /// From Linux 6.15 on, one call can free many ranges, and interrupts the other cores once.
+        const PIDFD_SELF: libc::c_int = -10000;
+        let vector = |blocks: &Range<usize>| {
+            assert!(blocks.start <= blocks.end && blocks.end <= self.blocks, "the slots are ours");
+            let iov_base = self.address(blocks.start * BLOCK_BYTES).cast();
+            libc::iovec { iov_base, iov_len: blocks.len() * BLOCK_BYTES }
+        };
+        let vectors: Vec<_> = runs.iter().map(vector).collect();
+        // SAFETY: the ranges are inside the mapping, and the caller has their bytes to itself.
+        let freed = if !super::X[1] {
+            -1
+        } else {
+            unsafe {
+                libc::syscall(
+                    libc::SYS_process_madvise,
+                    PIDFD_SELF,
+                    vectors.as_ptr(),
+                    vectors.len(),
+                    libc::MADV_DONTNEED,
+                    0,
+                )
+            }
+        };
+        if usize::try_from(freed) != Ok(vectors.iter().map(|it| it.iov_len).sum()) {
+            // SAFETY: the caller has the bytes to itself.
+            runs.iter()
+                .for_each(|run| unsafe { self.advise_unchecked(run.clone(), libc::MADV_DONTNEED) });
+        }
     }
 
     /// Gives advice that changes no byte.
