@@ -89,9 +89,7 @@ struct BenchmarkOptions {
     /// The memory that the segments may take, in MiB.
     #[arg(long)]
     segment_mib: Option<usize>,
-    /// Has every miss of the block cache go to the disk.
-    #[arg(long)]
-    no_page_cache: bool,
+
     /// Stores no text. It needs a folder of its own.
     #[arg(long)]
     no_source: bool,
@@ -133,7 +131,7 @@ struct SearchRunner<'a> {
 fn main() {
     let options = BenchmarkOptions::parse();
     options.segment_mib.inspect(|mib| BlockCache::global().set_capacity(mib << 20));
-    BlockCache::global().bypass_page_cache(options.no_page_cache);
+
     let catalogue = Catalogue::new(1, options.table_rows.unwrap_or(options.rows));
     let mapping = Arc::new(Mapping { source: !options.no_source, ..table::mapping() });
     let mut index =

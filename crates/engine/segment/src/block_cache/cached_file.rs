@@ -66,9 +66,7 @@ impl CachedFile {
     pub fn open(cache: &'static BlockCache, disk: BlockFile) -> io::Result<Arc<CachedFile>> {
         static NEXT_ID: AtomicU64 = AtomicU64::new(1);
         let blocks = disk.len().div_ceil(BLOCK_BYTES);
-        if cache.bypasses_page_cache.load(Relaxed) {
-            disk.leave_page_cache(0..disk.len());
-        }
+
         let file = Arc::new(CachedFile {
             cache,
             id: NEXT_ID.fetch_add(1, Relaxed),
@@ -124,7 +122,7 @@ impl CachedFile {
             self.cache.index_blocks.fetch_add(1, Relaxed);
             let chunk = &self.chunks[block / CHUNK_BLOCKS];
             let hot_blocks = usize::from(chunk.index_blocks.fetch_add(1, Relaxed)) + 1;
-            if super::X[0] && hot_blocks == HOT_CHUNK_BLOCKS && !chunk.is_huge.load(Relaxed) {
+            if hot_blocks == HOT_CHUNK_BLOCKS && !chunk.is_huge.load(Relaxed) {
                 preloader::request_chunk(self, block / CHUNK_BLOCKS);
             }
         }
@@ -171,29 +169,17 @@ impl CachedFile {
         chunk * CHUNK_BLOCKS..self.states.len().min((chunk + 1) * CHUNK_BLOCKS)
     }
 
-    /// Lends the verified bytes of some blocks to `read` without keeping them, if the page cache has
-    /// them.
-    pub(super) fn read_through<T, F: FnOnce(&[u8]) -> T>(
-        &self,
-        blocks: &Range<usize>,
-        read: F,
-    ) -> Result<T, F> {
+    /// A verified copy of some blocks that the cache does not keep, if the page cache has them.
+    pub(super) fn read_through(&self, blocks: &Range<usize>) -> Option<Vec<u8>> {
         let bytes = self.disk.bytes_of(blocks);
-        let mut buffer = BUFFER.take();
-        buffer.resize(buffer.len().max(bytes.len()), 0);
-        let result = match self.disk.read_without_waiting(bytes.start, &mut buffer[..bytes.len()]) {
-            true => {
-                self.cache.misses.fetch_add(1, Relaxed);
-                self.cache.read_bytes.fetch_add(bytes.len() as u64, Relaxed);
-                Ok(read(&buffer[..bytes.len()]))
-            }
-            false => {
-                self.cache.disk_bound_misses.store(DISK_BOUND_MISSES, Relaxed);
-                Err(read)
-            }
-        };
-        BUFFER.set(buffer);
-        result
+        let mut copy = vec![0; bytes.len()];
+        if !self.disk.read_without_waiting(bytes.start, &mut copy) {
+            self.cache.disk_bound_misses.store(DISK_BOUND_MISSES, Relaxed);
+            return None;
+        }
+        self.cache.misses.fetch_add(1, Relaxed);
+        self.cache.read_bytes.fetch_add(bytes.len() as u64, Relaxed);
+        Some(copy)
     }
 
     fn absent_runs(&self, blocks: impl Iterator<Item = usize>) -> Runs {
@@ -270,9 +256,6 @@ impl CachedFile {
             self.used_blocks.fetch_add(1, SeqCst);
         }
         self.cache.read_bytes.fetch_add(bytes.len() as u64, Relaxed);
-        if self.cache.bypasses_page_cache.load(Relaxed) {
-            self.disk.leave_page_cache(self.disk.bytes_of(blocks));
-        }
     }
 }
 

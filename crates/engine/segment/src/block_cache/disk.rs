@@ -80,17 +80,13 @@ impl BlockFile {
         }
         // The disk may have misread it only once. The page cache then has the wrong bytes, perhaps
         // in a larger page that it would not drop for these blocks alone.
-        self.leave_page_cache(0..self.len);
+        self.advise(0..self.len, PosixFadviseAdvice::POSIX_FADV_DONTNEED);
         if try_read() { Ok(()) } else { Err(ReadError) }
     }
 
     /// Starts to read some bytes into the page cache, and does not wait.
     pub(super) fn start_reading(&self, bytes: Range<usize>) {
         self.advise(bytes, PosixFadviseAdvice::POSIX_FADV_WILLNEED);
-    }
-
-    pub(super) fn leave_page_cache(&self, bytes: Range<usize>) {
-        self.advise(bytes, PosixFadviseAdvice::POSIX_FADV_DONTNEED);
     }
 
     fn verify(&self, start: usize, bytes: &[u8]) -> bool {

@@ -5,6 +5,7 @@
 //! its share of the cache. So stored text and merges use whatever the index leaves free, but cannot
 //! take more than that share from it, and do not even make its blocks older.
 
+use std::cell::LazyCell;
 use std::ops::{Range, RangeInclusive};
 use std::sync::atomic::AtomicU8;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
@@ -141,28 +142,27 @@ impl CachedFile {
         }
         let states = tier.states();
         let no_credit = *states.start();
-        let mut pinned = None;
-        let mut victims = Vec::new();
+        let pinned = LazyCell::new(|| PinnedStripes::of(self.id));
+        // The chunk that was last asked about, and the answer.
         let mut last_chunk = None;
+        let mut is_spared = |block: usize| {
+            let chunk = block / CHUNK_BLOCKS;
+            last_chunk.take_if(|(last, _)| *last != chunk);
+            let judge = || (chunk, tier == Tier::Index && self.is_worth_its_huge_page(chunk));
+            last_chunk.get_or_insert_with(judge).1 || self.is_in(block, &pinned)
+        };
+        let mut victims = Vec::new();
         let mut end = first;
         while end < self.states.len().min(first + STEP_BLOCKS) && victims.len() < wanted {
-            let (block, state) = (end, &self.states[end]);
+            let block = end;
             end += 1;
+            let state = &self.states[block];
             let old = state.load(Relaxed);
-            if !states.contains(&old) {
-                continue;
-            }
-            if old > no_credit {
-                let _ = state.compare_exchange(old, old - 1, SeqCst, Relaxed);
-            } else if tier == Tier::Index && {
-                let chunk = block / CHUNK_BLOCKS;
-                last_chunk.take_if(|(last, _)| *last != chunk);
-                last_chunk.get_or_insert_with(|| (chunk, self.is_worth_its_huge_page(chunk))).1
-            } {
-            } else if !self.is_in(block, pinned.get_or_insert_with(|| PinnedStripes::of(self.id)))
-                && state.compare_exchange(old, BUSY, SeqCst, Relaxed).is_ok()
-            {
+            let change = |new| state.compare_exchange(old, new, SeqCst, Relaxed).is_ok();
+            if old == no_credit && !is_spared(block) && change(BUSY) {
                 victims.push(block);
+            } else if old > no_credit && states.contains(&old) {
+                change(old - 1);
             }
         }
         if !victims.is_empty() {
@@ -174,8 +174,7 @@ impl CachedFile {
     /// Whether a chunk's cold blocks should stay, for the sake of its hot ones.
     fn is_worth_its_huge_page(&self, chunk: usize) -> bool {
         let has_credit = |state: &&AtomicU8| state.load(Relaxed) > *INDEX_TIER.start();
-        super::X[0]
-            && self.chunks[chunk].is_huge.load(Relaxed)
+        self.chunks[chunk].is_huge.load(Relaxed)
             && self.states[self.blocks_of(chunk)].iter().filter(has_credit).count()
                 > CHUNK_BLOCKS / 2
     }
@@ -198,8 +197,8 @@ impl CachedFile {
             }
         }
 
-        // Each system call interrupts the other cores, so one frees all the victims that have only
-        // empty slots between them.
+        // Each range costs the kernel time, so one covers all the victims that have only empty slots
+        // between them.
         let mut runs: Vec<Range<usize>> = Vec::new();
         for block in victims {
             if self.chunks[block / CHUNK_BLOCKS].is_huge.swap(false, Relaxed) {

@@ -18,6 +18,8 @@
 //! A slice is only ever made of blocks that are present and [pinned](pins), so no byte changes under
 //! a reference. `journal/block-cache.md` has the designs that were rejected.
 
+mod block_set;
+mod bytes;
 mod cached_file;
 mod disk;
 mod eviction;
@@ -31,15 +33,17 @@ mod tests;
 
 use std::collections::BTreeMap;
 use std::sync::Weak;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 
+pub(crate) use self::block_set::BlockSet;
+pub(crate) use self::bytes::Bytes;
 pub(crate) use self::cached_file::CachedFile;
 pub use self::disk::set_disk_wait_hook;
 pub(crate) use self::disk::{BlockFile, CHECKSUM_BLOCK_BYTES};
 use self::eviction::Clock;
-pub(crate) use self::reader::{BlockSet, Bytes, FileReader};
+pub(crate) use self::reader::FileReader;
 pub(crate) use self::state::Priority;
 
 /// The unit of the cache. The kernel frees whole pages, which have up to 64 KiB on other processors.
@@ -56,7 +60,7 @@ pub struct BlockCache {
     files: Mutex<BTreeMap<u64, Weak<CachedFile>>>,
     /// Whoever evicts holds this.
     clock: Mutex<Clock>,
-    bypasses_page_cache: AtomicBool,
+
     /// How many more misses the page cache must serve before it is expected to serve the next.
     disk_bound_misses: AtomicU32,
     misses: AtomicU64,
@@ -95,7 +99,7 @@ impl BlockCache {
             file_blocks: AtomicUsize::new(0),
             files: Mutex::new(BTreeMap::new()),
             clock: Mutex::new(Clock::new()),
-            bypasses_page_cache: AtomicBool::new(false),
+
             disk_bound_misses: AtomicU32::new(0),
             misses: AtomicU64::new(0),
             read_bytes: AtomicU64::new(0),
@@ -115,13 +119,6 @@ impl BlockCache {
     pub fn set_capacity(&self, bytes: usize) {
         self.capacity_bytes.store(bytes, Relaxed);
         self.shrink();
-    }
-
-    /// Drops each block from the kernel's page cache once it has been read, so that every miss goes
-    /// to the disk. It is off because the page cache serves a miss ten times as fast. Turn it on to
-    /// measure a node as if the machine had no memory to spare: see `journal/block-cache.md`.
-    pub fn bypass_page_cache(&self, is_on: bool) {
-        self.bypasses_page_cache.store(is_on, Relaxed);
     }
 
     /// How much memory it takes. This is not part of the heap.
@@ -147,13 +144,18 @@ impl BlockCache {
         self.capacity_bytes.load(Relaxed) / BLOCK_BYTES
     }
 
+    /// Whether the next miss is expected to need the disk.
+    fn is_disk_bound(&self) -> bool {
+        self.disk_bound_misses.load(Relaxed) > 0
+    }
+
     /// Whether stored text should be read without being kept. The cache is full, so that a block would
     /// cost a page fault and an eviction, which together take twice as long as it takes the page cache
     /// to serve it again.
     fn is_text_cheap_to_reread(&self) -> bool {
         let capacity = self.capacity_blocks();
-        X[2] && self.used_blocks.load(Relaxed) >= capacity - capacity / 16
-            && self.disk_bound_misses.load(Relaxed) == 0
+        self.used_blocks.load(Relaxed) >= capacity - capacity / 16
+            && !self.is_disk_bound()
             && !self.fits_everything()
     }
 
@@ -162,7 +164,3 @@ impl BlockCache {
         self.file_blocks.load(Relaxed) <= self.capacity_blocks()
     }
 }
-
-pub(crate) static X: std::sync::LazyLock<[bool; 3]> = std::sync::LazyLock::new(|| {
-    ["H", "V", "T"].map(|it| std::env::var("X").unwrap_or_default().contains(it))
-});

@@ -15,6 +15,10 @@ pub(super) const CHUNK_BLOCKS: usize = HUGE_PAGE_BYTES / BLOCK_BYTES;
 /// From Linux 6.1 on. Older kernels refuse it, and leave the pages small.
 const MADV_COLLAPSE: libc::c_int = 25;
 
+/// With this, from Linux 6.15 on, one call frees many ranges and interrupts the other cores once.
+/// Older kernels refuse it, and take a call for each range.
+const PIDFD_SELF: libc::c_int = -10000;
+
 pub(super) struct Slots {
     memory: MmapRaw,
     /// Where in it the first slot is, which is at the start of a huge page.
@@ -68,46 +72,29 @@ impl Slots {
     ///
     /// No other thread may be using their bytes.
     pub unsafe fn free(&self, runs: &[Range<usize>]) {
-        /// From Linux 6.15 on, one call can free many ranges, and interrupts the other cores once.
-        const PIDFD_SELF: libc::c_int = -10000;
-        let vector = |blocks: &Range<usize>| {
-            assert!(blocks.start <= blocks.end && blocks.end <= self.blocks, "the slots are ours");
-            let iov_base = self.address(blocks.start * BLOCK_BYTES).cast();
-            libc::iovec { iov_base, iov_len: blocks.len() * BLOCK_BYTES }
-        };
-        let vectors: Vec<_> = runs.iter().map(vector).collect();
+        let vectors: Vec<_> = runs.iter().map(|run| self.vector(run)).collect();
+        let (start, len, advice) = (vectors.as_ptr(), vectors.len(), libc::MADV_DONTNEED);
         // SAFETY: the ranges are inside the mapping, and the caller has their bytes to itself.
-        let freed = if !super::X[1] {
-            -1
-        } else {
-            unsafe {
-                libc::syscall(
-                    libc::SYS_process_madvise,
-                    PIDFD_SELF,
-                    vectors.as_ptr(),
-                    vectors.len(),
-                    libc::MADV_DONTNEED,
-                    0,
-                )
-            }
-        };
+        let freed =
+            unsafe { libc::syscall(libc::SYS_process_madvise, PIDFD_SELF, start, len, advice, 0) };
         if usize::try_from(freed) != Ok(vectors.iter().map(|it| it.iov_len).sum()) {
-            // SAFETY: the caller has the bytes to itself.
-            runs.iter()
-                .for_each(|run| unsafe { self.advise_unchecked(run.clone(), libc::MADV_DONTNEED) });
+            for vector in vectors {
+                // SAFETY: as above.
+                unsafe { libc::madvise(vector.iov_base, vector.iov_len, advice) };
+            }
         }
     }
 
     /// Gives advice that changes no byte.
     fn advise(&self, blocks: Range<usize>, advice: libc::c_int) {
-        // SAFETY: no caller passes advice that changes a byte.
-        unsafe { self.advise_unchecked(blocks, advice) };
+        let vector = self.vector(&blocks);
+        // SAFETY: the range is inside the mapping, and no caller's advice changes a byte.
+        unsafe { libc::madvise(vector.iov_base, vector.iov_len, advice) };
     }
 
-    unsafe fn advise_unchecked(&self, blocks: Range<usize>, advice: libc::c_int) {
+    fn vector(&self, blocks: &Range<usize>) -> libc::iovec {
         assert!(blocks.start <= blocks.end && blocks.end <= self.blocks, "the slots are ours");
-        let start = self.address(blocks.start * BLOCK_BYTES);
-        // SAFETY: the range is inside the mapping. The caller answers for the advice.
-        unsafe { libc::madvise(start.cast(), blocks.len() * BLOCK_BYTES, advice) };
+        let iov_base = self.address(blocks.start * BLOCK_BYTES).cast();
+        libc::iovec { iov_base, iov_len: blocks.len() * BLOCK_BYTES }
     }
 }

@@ -21,7 +21,8 @@ fn cache_of(blocks: usize) -> &'static BlockCache {
 fn file_in(cache: &'static BlockCache, blocks: usize) -> (Arc<CachedFile>, File) {
     let words = (0..blocks * BLOCK_BYTES).step_by(8).map(word_at);
     let bytes: Vec<u8> = words.flat_map(u64::to_le_bytes).collect();
-    let file = tempfile::tempfile().unwrap();
+    // The usual folder may be in memory, where a read that must not wait is refused.
+    let file = tempfile::tempfile_in(std::env::current_exe().unwrap().parent().unwrap()).unwrap();
     file.write_all_at(&bytes, 0).unwrap();
     let checksums = bytes.chunks(CHECKSUM_BLOCK_BYTES).map(crc32fast::hash).collect();
     let disk = BlockFile::new(file.try_clone().unwrap(), bytes.len(), checksums);
@@ -117,6 +118,42 @@ fn a_scan_is_read_ahead_and_scattered_blocks_are_read_together() {
     assert_eq!(words, Vec::from_iter(offsets.map(word_at)));
     assert_eq!(cache.stats().misses - before.misses, 1);
     assert_eq!(cache.stats().read_bytes - before.read_bytes, 100 * BLOCK_BYTES as u64);
+}
+
+#[test]
+fn the_blocks_of_several_files_are_loaded_with_one_miss_for_each() {
+    let cache = cache_of(BLOCKS);
+    let files = [file_in(cache, BLOCKS).0, file_in(cache, BLOCKS).0];
+    let readers = files.each_ref().map(|file| FileReader::new(file, Priority::Index));
+    let offsets = (0..20).map(|at| at * 9 * BLOCK_BYTES);
+    let mut blocks = BlockSet::default();
+    for at in offsets.clone() {
+        readers.iter().for_each(|it| blocks.add(&it.bytes_from(0, Priority::Index), at..at + 8));
+    }
+    blocks.load().unwrap();
+    for reader in &readers {
+        let bytes = reader.bytes_from(0, Priority::Index);
+        offsets.clone().for_each(|at| assert_eq!(bytes.word(at), Ok(word_at(at))));
+    }
+    assert_eq!(cache.stats().misses, 2);
+}
+
+#[test]
+fn text_that_is_not_kept_is_verified_too() {
+    let cache = cache_of(64);
+    let (file, disk) = file_in(cache, BLOCKS);
+    read(&file, (0..BLOCKS).step_by(3), Priority::Index);
+    for block in (1..BLOCKS).step_by(3) {
+        // A disk that has never been waited for.
+        cache.disk_bound_misses.store(0, Relaxed);
+        cache.set_capacity(cache.used_bytes());
+        read(&file, [block].into_iter(), Priority::Text);
+    }
+    disk.write_all_at(b"!", 2 * BLOCK_BYTES as u64 + 100).unwrap();
+    cache.set_capacity(0);
+    cache.disk_bound_misses.store(0, Relaxed);
+    let reader = FileReader::new(&file, Priority::Text);
+    assert_eq!(reader.bytes_from(0, Priority::Text).word(2 * BLOCK_BYTES), Err(ReadError));
 }
 
 #[test]

@@ -11,6 +11,8 @@ use std::borrow::Cow;
 use std::hint::black_box;
 use std::ops::{Bound, Range, RangeBounds};
 
+use smallvec::SmallVec;
+
 use super::hash_table::TermHashTable;
 use super::postings::{Postings, PostingsChunk};
 use super::postings_format::{PostingLists, PostingSource};
@@ -157,14 +159,22 @@ impl<'a> TermDictionary<'a> {
             TermIndex::Sealed { table: None, .. } | TermIndex::Growing(_) => None,
         };
         let guesses: Vec<_> = sought.iter().map(guess).collect();
-        for ((terms, _), guess) in sought.iter().zip(guesses) {
-            if let (TermIndex::Sealed { lists, .. }, Some(guess)) = (&terms.index, guess) {
-                let blocks = &mut BlockSet::default();
-                terms.texts.prefetch(guess.index(), blocks)?;
-                lists.prefetch(guess.index(), blocks)?;
-                blocks.load()?;
-            }
+        let guessed = sought.iter().zip(guesses).filter_map(|((terms, _), guess)| {
+            let TermIndex::Sealed { lists, .. } = &terms.index else { return None };
+            Some((&terms.texts, lists, guess?.index()))
+        });
+        let guessed: SmallVec<[_; 32]> = guessed.collect();
+        let mut blocks = BlockSet::default();
+        for &(texts, lists, at) in &guessed {
+            texts.spans.prefetch(at, &mut blocks);
+            lists.lists.spans.prefetch(at, &mut blocks);
         }
+        blocks.load()?;
+        for &(texts, lists, at) in &guessed {
+            texts.prefetch(at, &mut blocks)?;
+            lists.prefetch(at, &mut blocks)?;
+        }
+        blocks.load()?;
         sought.iter().map(|(terms, term)| terms.find(term)).collect()
     }
 
