@@ -20,8 +20,11 @@ use crate::error::ReadError;
 /// The most that one system call reads. It stays in the CPU's cache while it is verified and copied.
 pub(super) const MAX_READ_BLOCKS: usize = (256 << 10) / BLOCK_BYTES;
 
-/// A chunk is completed once this many of its blocks are in the index's tier.
+/// A chunk is completed if this many of its blocks are hot, which is looked at after each few raises.
 const HOT_CHUNK_BLOCKS: usize = CHUNK_BLOCKS * 3 / 4;
+const RAISES_PER_LOOK: u16 = 128;
+/// A cache of fewer chunks than this has no room for the cold blocks that come with them.
+const MIN_CHUNKS_TO_COMPLETE: usize = 16;
 /// After a wait for the disk, this many misses are expected to need the disk too.
 const DISK_BOUND_MISSES: u32 = 32;
 
@@ -58,7 +61,8 @@ pub(crate) struct CachedFile {
 pub(super) struct Chunk {
     /// Whether it may be in a huge page.
     pub is_huge: AtomicBool,
-    pub index_blocks: AtomicU16,
+    /// How often any of its blocks has been given the most credit.
+    raises: AtomicU16,
 }
 
 impl CachedFile {
@@ -120,11 +124,14 @@ impl CachedFile {
         if INDEX_TIER.contains(&least) && !INDEX_TIER.contains(&old) {
             self.index_blocks.fetch_add(1, Relaxed);
             self.cache.index_blocks.fetch_add(1, Relaxed);
-            let chunk = &self.chunks[block / CHUNK_BLOCKS];
-            let hot_blocks = usize::from(chunk.index_blocks.fetch_add(1, Relaxed)) + 1;
-            if hot_blocks == HOT_CHUNK_BLOCKS && !chunk.is_huge.load(Relaxed) {
-                preloader::request_chunk(self, block / CHUNK_BLOCKS);
-            }
+        }
+        let chunk = &self.chunks[block / CHUNK_BLOCKS];
+        if least == Priority::Index as u8
+            && !chunk.is_huge.load(Relaxed)
+            && chunk.raises.fetch_add(1, Relaxed).is_multiple_of(RAISES_PER_LOOK)
+            && self.is_worth_completing(block / CHUNK_BLOCKS)
+        {
+            preloader::request_chunk(self, block / CHUNK_BLOCKS);
         }
         true
     }
@@ -156,6 +163,16 @@ impl CachedFile {
         result
     }
 
+    fn is_worth_completing(&self, chunk: usize) -> bool {
+        self.cache.capacity_blocks() >= MIN_CHUNKS_TO_COMPLETE * CHUNK_BLOCKS
+            && self.count_above(chunk, Priority::Index.first_state()) >= HOT_CHUNK_BLOCKS
+    }
+
+    /// How many of a chunk's blocks have a higher state than this.
+    pub(super) fn count_above(&self, chunk: usize, state: u8) -> usize {
+        self.states[self.blocks_of(chunk)].iter().filter(|it| it.load(Relaxed) > state).count()
+    }
+
     /// Loads the rest of a chunk that is mostly hot, and keeps it with the others.
     pub(super) fn complete_hot_chunk(self: &Arc<Self>, chunk: usize) -> Result<(), ReadError> {
         let raise = || {
@@ -165,7 +182,7 @@ impl CachedFile {
         self.load_chunk(chunk).map(|()| raise())
     }
 
-    pub(super) fn blocks_of(&self, chunk: usize) -> Range<usize> {
+    fn blocks_of(&self, chunk: usize) -> Range<usize> {
         chunk * CHUNK_BLOCKS..self.states.len().min((chunk + 1) * CHUNK_BLOCKS)
     }
 

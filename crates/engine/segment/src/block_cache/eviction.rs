@@ -7,7 +7,7 @@
 
 use std::cell::LazyCell;
 use std::ops::{Range, RangeInclusive};
-use std::sync::atomic::AtomicU8;
+
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::{Arc, Weak};
 
@@ -173,10 +173,8 @@ impl CachedFile {
 
     /// Whether a chunk's cold blocks should stay, for the sake of its hot ones.
     fn is_worth_its_huge_page(&self, chunk: usize) -> bool {
-        let has_credit = |state: &&AtomicU8| state.load(Relaxed) > *INDEX_TIER.start();
         self.chunks[chunk].is_huge.load(Relaxed)
-            && self.states[self.blocks_of(chunk)].iter().filter(has_credit).count()
-                > CHUNK_BLOCKS / 2
+            && self.count_above(chunk, *INDEX_TIER.start()) > CHUNK_BLOCKS / 2
     }
 
     /// Frees those of some busy blocks that no reader has pinned, and gives the others back.
@@ -192,9 +190,6 @@ impl CachedFile {
         if tier == Tier::Index {
             self.index_blocks.fetch_sub(victims.len(), Relaxed);
             self.cache.index_blocks.fetch_sub(victims.len(), Relaxed);
-            for block in &victims {
-                self.chunks[block / CHUNK_BLOCKS].index_blocks.fetch_sub(1, Relaxed);
-            }
         }
 
         // Each range costs the kernel time, so one covers all the victims that have only empty slots

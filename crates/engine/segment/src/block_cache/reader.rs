@@ -107,10 +107,12 @@ impl<'a> FileReader<'a> {
     fn raise(&self, block: usize, priority: Priority) -> bool {
         let word = &self.missed[block / 64 % MISSED_WORDS];
         let bit = 1 << (block % 64);
+        // A block that was only read ahead counts as missed too.
+        if self.file.states[block].load(SeqCst) <= Priority::Once as u8 {
+            word.set(word.get() | bit);
+        }
         let least = if word.get() & bit == 0 { priority as u8 } else { priority.first_state() };
-        let is_present = self.file.raise(block, least);
-        word.set(word.get() | if is_present { 0 } else { bit });
-        is_present
+        self.file.raise(block, least)
     }
 
     #[inline]
@@ -134,7 +136,7 @@ impl<'a> FileReader<'a> {
     ) -> Result<(), ReadError> {
         self.release();
         self.pins.pin(self.file.stripes_of(&blocks));
-        blocks.clone().for_each(|block| _ = self.touch(block, priority));
+
         self.file.load(blocks.start..self.read_ahead(&blocks))?;
         while !blocks.clone().all(|block| self.touch(block, priority)) {
             self.file.load(blocks.clone())?;

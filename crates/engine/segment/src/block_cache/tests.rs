@@ -104,6 +104,19 @@ fn blocks_that_are_read_often_stay_while_others_come_and_go() {
 }
 
 #[test]
+fn the_rest_of_a_chunk_is_loaded_once_most_of_it_is_hot() {
+    let cache = cache_of(4 * BLOCKS);
+    let (file, _) = file_in(cache, 5 * BLOCKS);
+    let most = (0..slots::CHUNK_BLOCKS).rev().filter(|block| block % 8 != 0);
+    read(&file, most.clone(), Priority::Index);
+    assert_eq!(cache.used_bytes(), most.clone().count() * BLOCK_BYTES);
+    read(&file, most, Priority::Index);
+    while cache.used_bytes() < slots::CHUNK_BLOCKS * BLOCK_BYTES {
+        std::thread::yield_now();
+    }
+}
+
+#[test]
 fn a_scan_is_read_ahead_and_scattered_blocks_are_read_together() {
     let cache = cache_of(8 * BLOCKS);
     let files: Vec<_> = (0..9).map(|_| file_in(cache, BLOCKS).0).collect();
