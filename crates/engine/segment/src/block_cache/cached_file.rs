@@ -5,7 +5,7 @@ use std::io;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU16, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU8, AtomicU64, AtomicUsize};
 
 use smallvec::SmallVec;
 
@@ -22,7 +22,7 @@ pub(super) const MAX_READ_BLOCKS: usize = (256 << 10) / BLOCK_BYTES;
 
 /// A chunk is completed if this many of its blocks are hot, which is looked at after each few raises.
 const HOT_CHUNK_BLOCKS: usize = CHUNK_BLOCKS * 3 / 4;
-const RAISES_PER_LOOK: u16 = 128;
+const RAISES_PER_LOOK: u32 = 128;
 /// A cache of fewer chunks than this has no room for the cold blocks that come with them.
 const MIN_CHUNKS_TO_COMPLETE: usize = 16;
 /// After a wait for the disk, this many misses are expected to need the disk too.
@@ -61,8 +61,9 @@ pub(crate) struct CachedFile {
 pub(super) struct Chunk {
     /// Whether it may be in a huge page.
     pub is_huge: AtomicBool,
-    /// How often any of its blocks has been given the most credit.
-    raises: AtomicU16,
+    /// How often any of its blocks has been given the most credit. While it is negative, the chunk is
+    /// not completed.
+    pub raises: AtomicI32,
 }
 
 impl CachedFile {
@@ -128,7 +129,8 @@ impl CachedFile {
         let chunk = &self.chunks[block / CHUNK_BLOCKS];
         if least == Priority::Index as u8
             && !chunk.is_huge.load(Relaxed)
-            && chunk.raises.fetch_add(1, Relaxed).is_multiple_of(RAISES_PER_LOOK)
+            && u32::try_from(chunk.raises.fetch_add(1, Relaxed))
+                .is_ok_and(|raises| raises.is_multiple_of(RAISES_PER_LOOK))
             && self.is_worth_completing(block / CHUNK_BLOCKS)
         {
             preloader::request_chunk(self, block / CHUNK_BLOCKS);

@@ -18,7 +18,7 @@ use super::state::{ABSENT, BUSY, INDEX_TIER, LOWER_TIER};
 use super::{BLOCK_BYTES, BlockCache};
 
 /// The lower tier keeps one part in this many of the cache.
-const LOWER_TIER_DIVISOR: usize = 8;
+const LOWER_TIER_DIVISOR: usize = 16;
 
 /// Blocks are evicted in batches of one part in this many of the cache, within these limits.
 const BATCH_DIVISOR: usize = 64;
@@ -27,6 +27,10 @@ const MAX_BATCH_BLOCKS: usize = (1 << 20) / BLOCK_BYTES;
 
 /// A hand moves by at most this many blocks between two looks at the pins.
 const STEP_BLOCKS: usize = 8 * CHUNK_BLOCKS;
+
+/// A huge page takes as long to make as a hundred misses do. So a chunk that has cooled once must be
+/// hot for many turns before it gets another.
+const RAISES_AFTER_SPLIT: i32 = 256 * CHUNK_BLOCKS as i32;
 
 pub(super) struct Clock {
     /// For the lower tier and for the index, the id of a file and a block in it.
@@ -196,8 +200,12 @@ impl CachedFile {
         // between them.
         let mut runs: Vec<Range<usize>> = Vec::new();
         for block in victims {
-            if self.chunks[block / CHUNK_BLOCKS].is_huge.swap(false, Relaxed) {
+            let chunk = &self.chunks[block / CHUNK_BLOCKS];
+            if chunk.is_huge.swap(false, Relaxed) {
                 self.slots.split_huge_page(block);
+                chunk
+                    .raises
+                    .store(if tier == Tier::Index { -RAISES_AFTER_SPLIT } else { 0 }, Relaxed);
             }
             match runs.last_mut() {
                 Some(run) if self.claim_absent(run.end..block) => run.end = block + 1,
