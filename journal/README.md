@@ -56,6 +56,7 @@ in the history, at the commit that its page names. Many things have since been r
 - [An index that is larger than memory](larger-than-memory.md)
 - [One memory budget, merges that fit the disk, and idle indexes](one-memory-budget.md)
 - [Verifying every read of a segment](verified-reads.md)
+- [The block cache](block-cache.md)
 - [Matching on bitmaps, and block-max MaxScore](bitmaps-and-max-score.md)
 - [Counting matches without finding them](counting-matches.md)
 - [One aggregation engine](one-aggregation-engine.md)

@@ -69,6 +69,13 @@ To repeat this, change `RECORD_BITS`. The file describes its own records, so any
   A list of the docs in order of value takes 10 to 16 µs, for three bytes a row for each integer field that has one. Dates, doubles and decimals have only the bounds of their blocks.
 - **No FST.** Terms are sorted and whole, because facets and rows turn ordinals into text far more often than a query looks up a term. Lookups came out the same as in tantivy's FST. I did not build both.
 
+## Sections
+
+A file is now a container of tagged sections (`segment/container.rs`), with a CRC-32 for every 4 KiB, so that opening it reads only its footer: see [the block cache](block-cache.md).
+A section has a descriptor of its own, so a new kind changes no other's bytes. A reader refuses a tag that it does not know, since to skip it would lose it in the next merge.
+Columns are interleaved across fields, so their values share one section. A list's positions now follow its last block, which costs five bytes for each block of a text's list.
+Larkspur's segments grew from 99.5 to 99.8 bytes a version.
+
 ## What is left
 
 Records have since become 96 bits wide, and prefetching was tried: see [counting in slots](counting-in-slots.md).

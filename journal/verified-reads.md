@@ -1,6 +1,7 @@
 # Verifying every read of a segment
 
 **Decision:** a node searches copies of its segments in its own memory, and verifies every byte as it copies it (`segment/paging`).
+The rule still holds, but the mechanism has been replaced by [a block cache](block-cache.md).
 
 ## The problem
 
