@@ -27,7 +27,6 @@ pub struct PartReader<'a> {
     source: PartRef<'a>,
 }
 
-#[expect(clippy::large_enum_variant, reason = "opening a part must not allocate")]
 enum PartRef<'a> {
     Tail(&'a Tail),
     Segment(SegmentReader<'a>),
@@ -147,7 +146,19 @@ impl<'a> PartReader<'a> {
         blocks.load()
     }
 
-    /// Fetches together the keys of some docs, and their values in some of this part's fields.
+    /// Fetches together the keys of some docs, if any may have to be loaded.
+    pub fn prefetch_keys_of(&self, docs: impl Iterator<Item = Doc>) -> Result<(), ReadError> {
+        let mut blocks = BlockSet::default();
+        if let PartRef::Segment(segment) = &self.source
+            && segment.is_paged()
+        {
+            let keys = segment.keys();
+            docs.for_each(|doc| keys.prefetch(doc, &mut blocks));
+        }
+        blocks.load()
+    }
+
+    /// Fetches together the values of some docs in some of this part's fields.
     ///
     /// Reading a value takes a chain of two or three loads. Row by row, their misses would come one
     /// after another. So this takes the first link of every chain, then the second, and so on.
@@ -157,8 +168,7 @@ impl<'a> PartReader<'a> {
         docs: &[Doc],
     ) -> Result<(), ReadError> {
         let mut blocks = BlockSet::default();
-        let keys = self.keys();
-        docs.iter().for_each(|&doc| keys.prefetch(doc, &mut blocks));
+
         for link in 0..FieldValueReader::LINKS {
             fields.clone().try_for_each(|field| field.prefetch(docs, link, &mut blocks))?;
             blocks.load()?;

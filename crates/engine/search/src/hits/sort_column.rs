@@ -577,7 +577,7 @@ pub(super) fn ordered_keys(
         match SortColumn::open(sort_key, part)? {
             Some(column) => {
                 if column.is_primary_key() {
-                    part.reader.prefetch_rows([].iter(), docs)?;
+                    part.reader.prefetch_keys_of(docs.iter().copied())?;
                 }
                 for &doc in docs {
                     values.push(column.value(doc)?);

@@ -208,7 +208,7 @@ impl ChampionList {
                 self.docs.extend_from_slice(tied);
                 continue;
             }
-            part.reader.prefetch_rows([].iter(), &Vec::from_iter(tied.iter().map(|it| it.doc)))?;
+            part.reader.prefetch_keys_of(tied.iter().map(|it| it.doc))?;
             let tied = tied.iter().map(|it| Ok((keys.get(it.doc)?, it)));
             let mut tied = tied.collect::<Result<Vec<_>>>()?;
             let last = tied.select_nth_unstable_by_key(self.depth - 1, |it| it.0).1.0;

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use smallvec::SmallVec;
 
-use super::bytes::Bytes;
+use super::bytes::{Bytes, PagedBytes};
 use super::reader::FileReader;
 use super::state::Priority;
 use crate::error::ReadError;
@@ -32,14 +32,18 @@ struct AbsentBlock<'a> {
 
 impl<'a> BlockSet<'a> {
     /// Adds a range. If it is in memory, its start is prefetched into the CPU's cache instead.
-    #[inline]
+    #[inline(always)]
     pub fn add(&mut self, bytes: &Bytes<'a>, range: Range<usize>) {
         let Some(paged) = &bytes.paged else {
             let bytes = bytes.plain.get(range.start..).unwrap_or(bytes.plain);
             return if range.len() > 8 { prefetch::<2>(bytes) } else { prefetch::<1>(bytes) };
         };
+        self.add_paged(paged, range);
+    }
+
+    fn add_paged(&mut self, paged: &PagedBytes<'a>, range: Range<usize>) {
         let Some((bytes, blocks)) = paged.locate(range) else { return };
-        let (reader, priority) = (paged.reader, paged.priority);
+        let (reader, priority) = (paged.reader, paged.priority());
         prefetch_address(reader.file.slots.address(bytes.start));
         for block in blocks.filter(|&block| !reader.touch(block, priority)) {
             self.absent.push(AbsentBlock { reader, block, priority });

@@ -28,16 +28,39 @@ pub(crate) struct Bytes<'a> {
 #[derive(Clone, Copy)]
 pub(super) struct PagedBytes<'a> {
     pub reader: &'a FileReader<'a>,
-    start: usize,
-    pub priority: Priority,
+    /// The offset, and the priority in its lowest byte. Columns are opened and copied all the time, so
+    /// they are kept small.
+    start_and_priority: usize,
 }
 
 impl<'a> PagedBytes<'a> {
+    #[inline]
+    fn new(reader: &'a FileReader<'a>, start: usize, priority: Priority) -> Self {
+        PagedBytes {
+            reader,
+            start_and_priority: start.min(usize::MAX >> 8) << 8 | priority as usize,
+        }
+    }
+
+    #[inline]
+    fn start(&self) -> usize {
+        self.start_and_priority >> 8
+    }
+
+    #[inline]
+    pub fn priority(&self) -> Priority {
+        match self.start_and_priority as u8 {
+            state if state == Priority::Index as u8 => Priority::Index,
+            state if state == Priority::Text as u8 => Priority::Text,
+            _ => Priority::Once,
+        }
+    }
+
     /// Where a range is in the file, and its blocks.
     #[inline]
     pub fn locate(&self, range: Range<usize>) -> Option<(Range<usize>, Range<usize>)> {
-        let start = self.start.saturating_add(range.start);
-        let end = self.start.saturating_add(range.end).min(self.reader.file.disk.len());
+        let start = self.start().saturating_add(range.start);
+        let end = self.start().saturating_add(range.end).min(self.reader.file.disk.len());
         (start < end).then(|| (start..end, start / BLOCK_BYTES..end.div_ceil(BLOCK_BYTES)))
     }
 
@@ -54,23 +77,23 @@ impl<'a> PagedBytes<'a> {
     #[inline(never)]
     fn get(&self, range: Range<usize>) -> Result<&'a [u8], ReadError> {
         let Some((bytes, blocks)) = self.locate(range) else { return Ok(&[]) };
-        self.reader.acquire(blocks.clone(), self.priority)?;
+        self.reader.acquire(blocks.clone(), self.priority())?;
         self.reader.pins.hold(self.reader.file.stripes_of(&blocks));
         // SAFETY: they are held until the reader is dropped, and it is borrowed for `'a`.
         Ok(unsafe { self.slice(bytes) })
     }
 
-    #[inline]
+    #[inline(never)]
     fn with<T>(&self, range: Range<usize>, read: impl FnOnce(&[u8]) -> T) -> Result<T, ReadError> {
         let Some((bytes, blocks)) = self.locate(range) else { return Ok(read(&[])) };
-        let copy = match self.priority {
+        let copy = match self.priority() {
             Priority::Text => self.reader.read_through(&blocks),
             Priority::Once | Priority::Index => None,
         };
         let slice = match &copy {
             Some(copy) => &copy[bytes.start % BLOCK_BYTES..][..bytes.len()],
             None => {
-                self.reader.acquire(blocks, self.priority)?;
+                self.reader.acquire(blocks, self.priority())?;
                 // SAFETY: no pin is released during a loan, and the slice cannot outlive the call.
                 unsafe { self.slice(bytes) }
             }
@@ -82,9 +105,20 @@ impl<'a> PagedBytes<'a> {
         Ok(result)
     }
 
+    /// A word that lies within one block, if that is pinned and hot. Most do.
+    #[inline]
+    fn hot_word(&self, at: usize) -> Option<u64> {
+        let (bytes, blocks) = self.locate(at..at.checked_add(8)?)?;
+        if bytes.len() < 8 || !self.reader.is_hit(&blocks, self.priority()) {
+            return None;
+        }
+        // SAFETY: the block is present and pinned, and no pin is released before the slice is read.
+        unsafe { self.slice(bytes) }.first_chunk().copied().map(u64::from_le_bytes)
+    }
+
     /// Returns false, and changes nothing, unless all the words are inside the file.
     fn replace_with_words(&self, offsets: &mut [u64]) -> Result<bool, ReadError> {
-        let PagedBytes { reader, start, priority } = *self;
+        let (reader, start, priority) = (self.reader, self.start(), self.priority());
         let file = reader.file;
         let widen = |(least, most): (u64, u64), &at: &u64| (least.min(at), most.max(at));
         let (least, most) = offsets.iter().fold((u64::MAX, 0), widen);
@@ -120,7 +154,7 @@ impl<'a> PagedBytes<'a> {
 impl<'a> Bytes<'a> {
     #[inline]
     pub(super) fn paged(reader: &'a FileReader<'a>, start: usize, priority: Priority) -> Self {
-        Bytes { plain: &[], paged: Some(PagedBytes { reader, start, priority }) }
+        Bytes { plain: &[], paged: Some(PagedBytes::new(reader, start, priority)) }
     }
 
     /// Whether its blocks are checked when they are read, and may have to be loaded.
@@ -132,19 +166,23 @@ impl<'a> Bytes<'a> {
     /// The bytes from `start` on.
     #[inline]
     pub fn skip(&self, start: usize) -> Bytes<'a> {
-        let paged = self.paged.map(|it| PagedBytes { start: it.start.saturating_add(start), ..it });
+        let paged = self
+            .paged
+            .map(|it| PagedBytes::new(it.reader, it.start().saturating_add(start), it.priority()));
         Bytes { plain: self.plain.get(start..).unwrap_or_default(), paged }
     }
 
     /// The same bytes, with at most this priority.
     #[inline]
     pub fn at_most(&self, priority: Priority) -> Bytes<'a> {
-        let paged = self.paged.map(|it| PagedBytes { priority: it.priority.min(priority), ..it });
+        let paged = self
+            .paged
+            .map(|it| PagedBytes::new(it.reader, it.start(), it.priority().min(priority)));
         Bytes { paged, ..*self }
     }
 
     /// A range, which stays pinned for as long as the reader lives.
-    #[inline]
+    #[inline(always)]
     pub fn get(&self, range: Range<usize>) -> Result<&'a [u8], ReadError> {
         match (self.plain.get(range.clone()), &self.paged) {
             (Some(bytes), _) => Ok(bytes),
@@ -154,7 +192,7 @@ impl<'a> Bytes<'a> {
     }
 
     /// Lends a range to `read`.
-    #[inline]
+    #[inline(always)]
     pub fn with<T>(
         &self,
         range: Range<usize>,
@@ -180,6 +218,9 @@ impl<'a> Bytes<'a> {
     /// The eight bytes at an offset, as a little-endian word.
     #[inline]
     pub fn word(&self, at: usize) -> Result<u64, ReadError> {
+        if let Some(word) = self.paged.as_ref().and_then(|paged| paged.hot_word(at)) {
+            return Ok(word);
+        }
         self.with(at..at.saturating_add(8), |bytes| match bytes.first_chunk() {
             Some(&word) => u64::from_le_bytes(word),
             None => bytes.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte)),
@@ -203,7 +244,7 @@ impl<'a> From<&'a [u8]> for Bytes<'a> {
 impl fmt::Debug for Bytes<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self.paged {
-            Some(paged) => write!(f, "a file's bytes from {} on", paged.start),
+            Some(paged) => write!(f, "a file's bytes from {} on", paged.start()),
             None => write!(f, "{} bytes", self.plain.len()),
         }
     }

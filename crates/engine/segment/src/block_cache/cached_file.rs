@@ -160,7 +160,8 @@ impl CachedFile {
         if runs.is_empty() && self.chunks[chunk].is_huge.load(Relaxed) {
             return Ok(());
         }
-        let result = self.slots.in_huge_page(self.blocks_of(chunk), || self.read(&runs));
+        let is_empty = self.count_above(chunk, ABSENT) == 0;
+        let result = self.slots.in_huge_page(self.blocks_of(chunk), is_empty, || self.read(&runs));
         self.chunks[chunk].is_huge.store(true, Relaxed);
         result
     }

@@ -1,6 +1,6 @@
 //! One thread's access to a file: it pins blocks, notes that they were used, and loads them.
 
-use std::cell::Cell;
+use std::cell::{Cell, OnceCell};
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -21,6 +21,8 @@ const SCANS: usize = 8;
 /// While stored text is cheap to read again, one miss in this many is kept, so that hot text still
 /// gets in. It is a prime, so that a page of hits does not always keep the same one.
 const TEXT_MISSES_PER_KEPT: u32 = 11;
+/// A file is small if it is at most one part in this many of the cache.
+const SMALL_FILE_DIVISOR: usize = 64;
 const MISSED_WORDS: usize = 16;
 
 /// One thread's access to a file. Keep it only for one piece of work, because of its pins.
@@ -35,8 +37,14 @@ pub(crate) struct FileReader<'a> {
     pub(super) loans: Cell<u32>,
     /// How often it has pinned stripes.
     new_pins: Cell<u32>,
-    /// A bit for each block that it has missed, by the low bits of its number.
-    missed: [Cell<u64>; MISSED_WORDS],
+    /// Most readers never need this.
+    misses: OnceCell<Box<MissHistory>>,
+}
+
+#[derive(Default)]
+struct MissHistory {
+    /// A bit for each block that has been missed, by the low bits of its number.
+    blocks: [Cell<u64>; MISSED_WORDS],
     /// Where each of the last misses ended, and how many blocks its scan has read so far.
     scans: Cell<[(u32, u32); SCANS]>,
 }
@@ -45,8 +53,10 @@ impl<'a> FileReader<'a> {
     #[inline]
     pub fn new(file: &'a Arc<CachedFile>, max_priority: Priority) -> Self {
         let pins = Pins::of_whole(file.id);
-        // A merge would keep all of its inputs pinned for minutes.
-        let whole = if max_priority > Priority::Once && file.is_whole.load(SeqCst) {
+        // A merge would keep its inputs pinned for minutes, which only small ones may be.
+        let may_pin_all = max_priority > Priority::Once
+            || file.states.len() <= file.cache.capacity_blocks() / SMALL_FILE_DIVISOR;
+        let whole = if may_pin_all && file.is_whole.load(SeqCst) {
             // SAFETY: every block is present. Eviction first clears the flag and then looks at the
             // pins, so it sees ours. The slice is lent out only for as long as this reader lives.
             Some(unsafe { std::slice::from_raw_parts(file.slots.address(0), file.disk.len()) })
@@ -57,8 +67,8 @@ impl<'a> FileReader<'a> {
             }
             None
         };
-        let (loans, new_pins, missed, scans) = Default::default();
-        FileReader { file, pins, whole, max_priority, loans, new_pins, missed, scans }
+        let (loans, new_pins, misses) = Default::default();
+        FileReader { file, pins, whole, max_priority, loans, new_pins, misses }
     }
 
     /// The file's bytes from `start` on.
@@ -77,14 +87,19 @@ impl<'a> FileReader<'a> {
         blocks: Range<usize>,
         priority: Priority,
     ) -> Result<(), ReadError> {
+        if self.is_hit(&blocks, priority) { Ok(()) } else { self.acquire_any(blocks, priority) }
+    }
+
+    /// Whether some blocks are only one, which is pinned and has at least this priority.
+    #[inline]
+    pub(super) fn is_hit(&self, blocks: &Range<usize>, priority: Priority) -> bool {
         let is_hit = blocks.len() == 1
             && self.pins.has_one(blocks.start >> self.file.stripe_shift)
             && self.file.states[blocks.start].load(SeqCst) >= priority as u8;
         if is_hit {
             self.pins.count_hit();
-            return Ok(());
         }
-        self.acquire_any(blocks, priority)
+        is_hit
     }
 
     #[inline(never)]
@@ -105,7 +120,7 @@ impl<'a> FileReader<'a> {
 
     #[cold]
     fn raise(&self, block: usize, priority: Priority) -> bool {
-        let word = &self.missed[block / 64 % MISSED_WORDS];
+        let word = &self.misses().blocks[block / 64 % MISSED_WORDS];
         let bit = 1 << (block % 64);
         // A block that was only read ahead counts as missed too.
         if self.file.states[block].load(SeqCst) <= Priority::Once as u8 {
@@ -176,6 +191,10 @@ impl<'a> FileReader<'a> {
         is_passed_over.then(|| self.file.read_through(blocks))?
     }
 
+    fn misses(&self) -> &MissHistory {
+        self.misses.get_or_init(Box::default)
+    }
+
     pub(super) fn release(&self) {
         if self.loans.get() == 0 {
             self.pins.release();
@@ -185,7 +204,7 @@ impl<'a> FileReader<'a> {
     /// Up to which block to load for a miss. If it continues a scan, that is as far again as the scan
     /// has come.
     fn read_ahead(&self, blocks: &Range<usize>) -> usize {
-        let mut scans = self.scans.get();
+        let mut scans = self.misses().scans.get();
         let is_continued =
             |&(end, _): &(u32, u32)| end > 0 && (blocks.start..=blocks.end).contains(&(end as _));
         let continued = scans.iter().position(is_continued);
@@ -194,7 +213,7 @@ impl<'a> FileReader<'a> {
         let end = self.file.states.len().min(blocks.end + so_far.min(most));
         scans[..=continued.unwrap_or(SCANS - 1)].rotate_right(1);
         scans[0] = (end as u32, (so_far + end - blocks.start) as u32);
-        self.scans.set(scans);
+        self.misses().scans.set(scans);
         end
     }
 }

@@ -44,13 +44,21 @@ impl Slots {
 
     /// Runs `fill`, which fills every slot of a chunk, and puts those in a huge page. Matches are
     /// scattered, so with small pages most of them would miss the TLB.
-    pub fn in_huge_page<T>(&self, chunk: Range<usize>, fill: impl FnOnce() -> T) -> T {
+    pub fn in_huge_page<T>(
+        &self,
+        chunk: Range<usize>,
+        is_empty: bool,
+        fill: impl FnOnce() -> T,
+    ) -> T {
         if chunk.len() < CHUNK_BLOCKS {
             return fill();
         }
         self.advise(chunk.clone(), libc::MADV_HUGEPAGE);
         let filled = fill();
-        self.advise(chunk.clone(), MADV_COLLAPSE);
+        // An empty chunk has got its huge page with its first fault.
+        if !is_empty {
+            self.advise(chunk.clone(), MADV_COLLAPSE);
+        }
         self.advise(chunk, libc::MADV_NOHUGEPAGE);
         filled
     }

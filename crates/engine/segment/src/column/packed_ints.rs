@@ -44,13 +44,16 @@ pub(crate) struct PackedInts<'a> {
     mask: u64,
     base: i64,
     step: i64,
-    /// Where in `bytes` its packed copy begins, or 0 if it has none.
-    copy_start: usize,
-    stride_bits: u32,
-    offset_bits: u32,
+    /// Where in `bytes` its packed copy begins, in units of its alignment, or 0 if it has none.
+    copy_start: u32,
+    stride_bits: u16,
+    offset_bits: u16,
 }
 
 impl<'a> PackedInts<'a> {
+    /// A packed copy begins a multiple of this many bytes after its array.
+    pub const COPY_ALIGNMENT: usize = 64;
+
     #[inline]
     pub fn new(bytes: Bytes<'a>, encoding: IntEncoding) -> Self {
         let IntEncoding { width_bits, stride_bits, offset_bits, base, step } = encoding;
@@ -58,8 +61,7 @@ impl<'a> PackedInts<'a> {
             return PackedInts::constant(base);
         }
         let mask = encoding.mask();
-        let stride_bits = stride_bits.into();
-        let offset_bits = offset_bits.into();
+
         PackedInts { bytes, stride_bits, offset_bits, mask, base, step, copy_start: 0 }
     }
 
@@ -78,12 +80,13 @@ impl<'a> PackedInts<'a> {
     /// The same array, with a packed copy at this offset in its bytes unless that is 0.
     #[inline]
     pub fn with_copy(self, copy_start: usize) -> Self {
+        let copy_start = u32::try_from(copy_start / Self::COPY_ALIGNMENT).unwrap_or(0);
         PackedInts { copy_start, ..self }
     }
 
     /// Every second integer, from the one at `first` on.
     #[inline]
-    pub(super) fn every_other(&self, first: u32) -> Self {
+    pub(super) fn every_other(&self, first: u16) -> Self {
         let offset_bits = self.offset_bits + first * self.stride_bits;
         PackedInts { stride_bits: 2 * self.stride_bits, offset_bits, copy_start: 0, ..*self }
     }
@@ -209,8 +212,8 @@ impl<'a> PackedInts<'a> {
         if self.copy_start == 0 {
             return *self;
         }
-        let bytes = self.bytes.skip(self.copy_start);
-        let stride_bits = self.mask.count_ones();
+        let bytes = self.bytes.skip(self.copy_start as usize * Self::COPY_ALIGNMENT);
+        let stride_bits = self.mask.count_ones() as u16;
         PackedInts { bytes, stride_bits, offset_bits: 0, copy_start: 0, ..*self }
     }
 

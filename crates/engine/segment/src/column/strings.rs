@@ -27,7 +27,7 @@ impl<'a> OffsetTable<'a> {
         OffsetTable { bases: PackedInts::constant(0), ends }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn get(&self, index: usize) -> Result<Range<usize>, ReadError> {
         Ok(self.start(index)?..self.end(index)?)
     }
@@ -154,7 +154,7 @@ impl<'a> StringArray<'a> {
     }
 
     /// Lends a string to `read`.
-    #[inline]
+    #[inline(always)]
     pub fn with<T>(&self, index: usize, read: impl FnOnce(&[u8]) -> T) -> Result<T, ReadError> {
         self.bytes.with(self.spans.get(index)?, read)
     }

@@ -48,7 +48,7 @@ impl ZoneMap<'_> {
 
     fn gather(&self, zones: &[u32], end: usize, values: &mut Vec<i64>) -> Result<(), ReadError> {
         values.resize(zones.len(), 0);
-        self.bounds.every_other(end as u32).gather(zones, values)?;
+        self.bounds.every_other(end as u16).gather(zones, values)?;
         if let Some((open, bounds)) = self.open_zone {
             let in_open_zone = values.iter_mut().zip(zones).filter(|&(_, &zone)| zone >= open);
             in_open_zone.for_each(|(value, _)| *value = [bounds.least, bounds.most][end]);

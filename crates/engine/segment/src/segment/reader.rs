@@ -28,6 +28,11 @@ impl<'a> SegmentReader<'a> {
         SegmentReader { segment, file: FileReader::new(&segment.file, max_priority) }
     }
 
+    /// Whether any read may have to load a block.
+    pub fn is_paged(&self) -> bool {
+        self.bytes_from(0).is_paged()
+    }
+
     pub fn keys(&self) -> KeyColumn<'_> {
         match self.segment.layout.keys {
             KeysLayout::Int { keys, zones } => {

@@ -200,7 +200,10 @@ impl<'a> SegmentFileWriter<'a> {
         }
         for ((id, _), copy) in int_arrays.iter().zip(copies) {
             if let Some(mut copy) = copy {
-                self.int_arrays[id.0 as usize].copy_offset = self.file.position() - start;
+                let end = self.file.position() - start;
+                let copy_offset = end.next_multiple_of(PackedInts::COPY_ALIGNMENT);
+                self.file.write(&[0; PackedInts::COPY_ALIGNMENT][..copy_offset - end])?;
+                self.int_arrays[id.0 as usize].copy_offset = copy_offset;
                 copy.finish().chunks(1 << 20).try_for_each(|bytes| self.file.write(bytes))?;
             }
         }
