@@ -48,7 +48,35 @@ at the same moment, and each figure is a search's CPU time divided by that of pa
 On a node with four cores, in steps of only 2 s, the three together took the rate at a half from 4,152 to 7,586 searches per second, and at a quarter from 1,352 to 2,866.
 They gain more there, probably because each `madvise` interrupts the other cores.
 
-RESULTS
+Parsing is a poor gauge across rows and columns, though. It became about 6 µs slower after `86db9f1a` for other reasons, and it slows down when misses flush the CPU's caches. So the table ranks the variants, but flatters them.
+Giving the lower tier a sixteenth in place of an eighth, together with the stricter rule for huge pages below, then cut what was read at a quarter from 7.5 to 5.8 GB for 40,000 searches.
+
+## An index that fits
+
+Here the two programs shared one core at the same time, three times, and parsing is subtracted. The answers' digests were equal.
+
+| | `86db9f1a` | with the cache |
+|---|---|---|
+| µs per search, at first | 319, 313, 304 | 337, 328, 322 |
+| after shrinking columns back to 64 bytes, inlining the plain path, and allocating a reader's history lazily | 327, 308, 321 | 328, 322, 332 |
+| seconds of user time to build 1 M rows, at first | 13.3, 12.8, 13.1 | 14.8, 14.5, 14.5 |
+| after merges began to read small whole files unchecked | 12.1, 13.8, 12.5 | 12.6, 14.2, 12.7 |
+
+So both are about 3% slower. That includes other changes since `86db9f1a`, such as analysers. A profile shows no single cause: about 1% is in the merges that the example makes, and 0.7% in copying.
+
+## An index that does not
+
+`bench/run memory` with 8 M rows in 729 MiB, on a node of four cores, in steps of 8 s. It ran once, at the trial commit with all three changes, while the machine was least busy.
+
+| room for this much of the index | all | 75% | 50% | 25% |
+|---|---|---|---|---|
+| searches per second, with the files in the page cache | 17,500 | 20,700 | 15,000 | 6,900 |
+| with the page cache kept out | 16,700 | 8,400 | 6,700 | 3,800 |
+| KiB read from the disk per search | 0 | 6 | 29 | 104 |
+| what the disk alone would allow | | 648,000 | 129,000 | 36,000 |
+
+That is 85% at a half, or 72% of the best column, and 39% at a quarter, against goals of 80% and 50%. The quarter still included the 13% for huge pages that is described below.
+Two later runs met loads of 100 to 425, and say nothing: the node often got less than one core. Without the page cache the limit is the CPU that a read costs, and not the disk.
 
 ## What failed, and wrong guesses
 
