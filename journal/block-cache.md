@@ -34,7 +34,7 @@ Only the last was built, so the others have no figures.
 ## What each change gained
 
 `examples/larkspur` with 10 M rows in 1,004 MiB, on one thread, with the files in the page cache. The machine had a load of 100 to 200 on 32 cores, so times swung by half from run to run. The variants ran
-at the same moment, and each figure is a search's CPU time divided by that of parsing its request, which no variant changes. There are two runs of each. `TRIAL` has the switches.
+at the same moment, and each figure is a search's CPU time divided by that of parsing its request, which no variant changes. There are two runs of each. `12d37df6` has the switches.
 
 | | all in memory | half | a quarter |
 |---|---|---|---|
