@@ -5,7 +5,9 @@
 //! its share of the cache. So stored text and merges use whatever the index leaves free, but cannot
 //! take more than that share from it, and do not even make its blocks older.
 
+use std::cell::LazyCell;
 use std::ops::{Range, RangeInclusive};
+
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::{Arc, Weak};
 
@@ -16,7 +18,7 @@ use super::state::{ABSENT, BUSY, INDEX_TIER, LOWER_TIER};
 use super::{BLOCK_BYTES, BlockCache};
 
 /// The lower tier keeps one part in this many of the cache.
-const LOWER_TIER_DIVISOR: usize = 8;
+const LOWER_TIER_DIVISOR: usize = 16;
 
 /// Blocks are evicted in batches of one part in this many of the cache, within these limits.
 const BATCH_DIVISOR: usize = 64;
@@ -25,6 +27,10 @@ const MAX_BATCH_BLOCKS: usize = (1 << 20) / BLOCK_BYTES;
 
 /// A hand moves by at most this many blocks between two looks at the pins.
 const STEP_BLOCKS: usize = 8 * CHUNK_BLOCKS;
+
+/// A huge page takes as long to make as a hundred misses do. So a chunk that has cooled once must be
+/// hot for many turns before it gets another.
+const RAISES_AFTER_SPLIT: i32 = 256 * CHUNK_BLOCKS as i32;
 
 pub(super) struct Clock {
     /// For the lower tier and for the index, the id of a file and a block in it.
@@ -140,28 +146,39 @@ impl CachedFile {
         }
         let states = tier.states();
         let no_credit = *states.start();
-        let mut pinned = None;
+        let pinned = LazyCell::new(|| PinnedStripes::of(self.id));
+        // The chunk that was last asked about, and the answer.
+        let mut last_chunk = None;
+        let mut is_spared = |block: usize| {
+            let chunk = block / CHUNK_BLOCKS;
+            last_chunk.take_if(|(last, _)| *last != chunk);
+            let judge = || (chunk, tier == Tier::Index && self.is_worth_its_huge_page(chunk));
+            last_chunk.get_or_insert_with(judge).1 || self.is_in(block, &pinned)
+        };
         let mut victims = Vec::new();
         let mut end = first;
         while end < self.states.len().min(first + STEP_BLOCKS) && victims.len() < wanted {
-            let (block, state) = (end, &self.states[end]);
+            let block = end;
             end += 1;
+            let state = &self.states[block];
             let old = state.load(Relaxed);
-            if !states.contains(&old) {
-                continue;
-            }
-            if old > no_credit {
-                let _ = state.compare_exchange(old, old - 1, SeqCst, Relaxed);
-            } else if !self.is_in(block, pinned.get_or_insert_with(|| PinnedStripes::of(self.id)))
-                && state.compare_exchange(old, BUSY, SeqCst, Relaxed).is_ok()
-            {
+            let change = |new| state.compare_exchange(old, new, SeqCst, Relaxed).is_ok();
+            if old == no_credit && !is_spared(block) && change(BUSY) {
                 victims.push(block);
+            } else if old > no_credit && states.contains(&old) {
+                change(old - 1);
             }
         }
         if !victims.is_empty() {
             self.evict(victims, tier);
         }
         end
+    }
+
+    /// Whether a chunk's cold blocks should stay, for the sake of its hot ones.
+    fn is_worth_its_huge_page(&self, chunk: usize) -> bool {
+        self.chunks[chunk].is_huge.load(Relaxed)
+            && self.count_above(chunk, *INDEX_TIER.start()) > CHUNK_BLOCKS / 2
     }
 
     /// Frees those of some busy blocks that no reader has pinned, and gives the others back.
@@ -179,20 +196,26 @@ impl CachedFile {
             self.cache.index_blocks.fetch_sub(victims.len(), Relaxed);
         }
 
-        // Each system call interrupts the other cores, so one frees all the victims that have only
-        // empty slots between them.
-        let mut run = 0..0;
+        // Each range costs the kernel time, so one covers all the victims that have only empty slots
+        // between them.
+        let mut runs: Vec<Range<usize>> = Vec::new();
         for block in victims {
-            if self.is_huge[block / CHUNK_BLOCKS].swap(false, Relaxed) {
+            let chunk = &self.chunks[block / CHUNK_BLOCKS];
+            if chunk.is_huge.swap(false, Relaxed) {
                 self.slots.split_huge_page(block);
+                chunk
+                    .raises
+                    .store(if tier == Tier::Index { -RAISES_AFTER_SPLIT } else { 0 }, Relaxed);
             }
-            if run.is_empty() || !self.claim_absent(run.end..block) {
-                self.free(run);
-                run = block..block;
+            match runs.last_mut() {
+                Some(run) if self.claim_absent(run.end..block) => run.end = block + 1,
+                _ => runs.push(block..block + 1),
             }
-            run.end = block + 1;
         }
-        self.free(run);
+        // SAFETY: each block was absent, or was not pinned after it became busy. So no slice covers
+        // it, and none will until it has been filled again.
+        unsafe { self.slots.free(&runs) };
+        runs.into_iter().flatten().for_each(|block| self.states[block].store(ABSENT, SeqCst));
     }
 
     /// Makes some blocks busy if they are all absent.
@@ -207,16 +230,6 @@ impl CachedFile {
             states[..claimed].iter().for_each(|state| state.store(ABSENT, SeqCst));
         }
         claimed == states.len()
-    }
-
-    /// Frees blocks that this thread has made busy.
-    fn free(&self, blocks: Range<usize>) {
-        if !blocks.is_empty() {
-            // SAFETY: each block was absent, or was not pinned after it became busy. So no slice
-            // covers it, and none will until it has been filled again.
-            unsafe { self.slots.free(blocks.clone()) };
-            self.states[blocks].iter().for_each(|state| state.store(ABSENT, SeqCst));
-        }
     }
 
     fn is_in(&self, block: usize, stripes: &PinnedStripes) -> bool {
