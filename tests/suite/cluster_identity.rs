@@ -63,6 +63,24 @@ fn start_a_copy_of_the_database(cluster: Cluster) -> Result<()> {
     expect_service(&cluster, 2)
 }
 
+/// The copy still names the original's database, and so would take its cluster's id.
+#[test]
+fn a_copy_of_a_node_does_not_join_while_its_original_runs() -> Result<()> {
+    let mut cluster = Cluster::options().nodes(1).stores(1).start()?.forbidding_rebuilds();
+    sample_table::create(&cluster, 0)?;
+    copy(&back_up(&cluster, "node-1")?, &cluster.dir().join("twin-node-1"))?;
+    let node = cluster.process("node-1")?.clone();
+    let nodes = format!("node-1=127.0.0.1:{}", node.peer_port()? + TWIN_PORTS);
+    let twin = cluster.start_twin("node-1", &nodes, node.flag("--stores")?)?;
+    wait_for("the copy to be kept out", || {
+        ensure!(cluster.log("twin-node-1")?.contains("so this folder is a copy"));
+        Ok(())
+    })?;
+    expect_service(&cluster, 1)?;
+    assert_eq!(cluster.http(0).at(&twin).get("/shop/_count?timeout=1s")?.status, 503);
+    Ok(())
+}
+
 #[test]
 fn a_store_on_the_wrong_folder_costs_no_index_and_a_new_database_gets_the_nodes() -> Result<()> {
     let cluster = Cluster::options().stores(1).start()?;

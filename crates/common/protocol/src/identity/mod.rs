@@ -292,8 +292,12 @@ impl ClusterIdentity {
             let stores = network.stores();
             let others = || stores.iter().map(Member::id).filter(|&id| id != member.me.id());
             has_served |= member.is_store && others().any(|id| network.has_answered(id));
+            let mut obstacle = None;
             let chosen = match own {
-                None => member.find_id(network.cluster(), start).await,
+                None => {
+                    let found = member.find_id(network.cluster(), start).await;
+                    found.inspect_err(|reason| obstacle = Some(reason.clone())).ok()
+                }
                 Some(own) if !has_served && others().any(|id| network.is_foreign(id)) => {
                     // A node that was its cluster's first has been told of no other.
                     let mut cluster = network.cluster().clone();
@@ -309,9 +313,7 @@ impl ClusterIdentity {
 
             let state = member.state();
             let problem = match &state {
-                None => {
-                    Some("this member waits for the others to say which cluster it is in".into())
-                }
+                None => obstacle,
                 Some(_) if state == saved => None,
                 Some(now) => match block_in_place(|| state_file::write(&member.path, now)) {
                     Ok(()) => saved.replace(now.clone()).and(None),
@@ -345,11 +347,31 @@ impl MemberIdentity {
         })
     }
 
-    async fn find_id(&self, cluster: &Cluster, start: Instant) -> Option<ClusterId> {
+    /// The id for a member that has none, or else why it must wait.
+    async fn find_id(&self, cluster: &Cluster, start: Instant) -> Result<ClusterId, String> {
         let evidence = self.evidence(cluster).await;
         let should_found =
             self.may_found.load(Relaxed) && evidence.should_found(start.elapsed() >= STORE_TIMEOUT);
-        if should_found { ClusterId::draw(evidence.previous) } else { evidence.first_id() }
+        let id =
+            if should_found { ClusterId::draw(evidence.previous) } else { evidence.first_id() };
+        match self.saved.as_ref().filter(|_| !self.is_store).zip(id) {
+            // The map has no seats for nodes, so copies of most voters would be a second map.
+            Some((saved, id)) => {
+                let original =
+                    Member { address: saved.location.address.clone(), ..self.me.clone() };
+                if Network::sight(cluster, &original).await != Sighting::Member(id) {
+                    return Ok(id);
+                }
+                Err(format!(
+                    "{} is running at {}, so this folder is a copy, and does not join that cluster; \
+                     give it a database of its own in --stores, or stop the original",
+                    original.name, original.address
+                ))
+            }
+            None => {
+                id.ok_or("this member waits for the others to say which cluster it is in".into())
+            }
+        }
     }
 
     /// Looks only at the configured addresses. Those in a saved map may be the original's, if this
