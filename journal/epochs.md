@@ -49,7 +49,20 @@ rules in `identity/choice.rs`, and none of them gives a database any right. A re
 - We expected to give up the rule by which a node's folder from before a reload catches up. Three tests showed that it is an ordinary "old disk", and it came back in a few lines.
 - Ties between shards were broken by turns of 5 s, whether or not the database was up. A shard's witness now needs the map, whose own tie takes as long, so the sound replica lost
   (`shards_that_only_lack_the_live_commits_lose_a_tie`). No turn now passes until the database testifies, which also closed [an older bug](bugs/tie-between-shards-decided-by-id.md).
+- An adoption that was interrupted stayed in force, and a staging server that was later refreshed at that address took the cluster. Any change of the map now ends an adoption that no operator is waiting for.
+- A standby that lacked the holder's floor took over in silence. The claim now says so, in the log and in the status.
 
 ## What it costs
+
+We guessed that sharing a round among waiting searches would make it free. But a round trip on one machine is shorter than a search, so few shared it. A node now holds a round back for up to 2 ms
+while it has more searches at work than cores. We measured the nodes' CPU per uncached search of 20,000 rows, with three nodes of four cores and 96 connections, in a debug build with optimisation, eight times each in turn:
+
+| | mean, µs | range | against none |
+|---|---|---|---|
+| no confirmation | 280 | 234 to 333 | |
+| a round whenever one is wanted | 303 | 244 to 381 | 23 µs |
+| held back while busy | 288 | 233 to 351 | 8 µs |
+
+A search of `slice` takes about 500 µs. The machine's load average was above 400, so these figures are rough. With one connection to each node, every search has its own round, which cost 80 to 280 µs of CPU beside it, mostly in waking threads by our guess.
 
 Fresh searches need the map's voters. With two of three nodes dead, the survivor used to answer, and now answers only tokens and SQL.
