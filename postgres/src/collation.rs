@@ -4,7 +4,7 @@
 //! counts as no declaration.
 
 use serde_json::Value;
-use snapdex_schema::{FieldType, Mapping};
+use snapdex_schema::{ColumnType, FieldType, Mapping};
 
 use crate::pg::Table;
 
@@ -15,11 +15,18 @@ pub fn conflict(table: &Table, mapping: &Mapping) -> Option<String> {
     }
     table.attributes().into_iter().find_map(|attribute| {
         let name = &attribute.column.name;
-        let collation = table.declared_collation(attribute.column_index)?;
+        let is_key = mapping.key.columns.iter().any(|(key, _)| key == name);
+        let declared = table.declared_collation(attribute.column_index);
+        let difference = match declared {
+            Some(collation) => format!("has the collation \"{collation}\""),
+            None if is_key && attribute.column.kind == ColumnType::Citext => {
+                "is a citext in the key".into()
+            }
+            None => return None,
+        };
         let readers = mapping.fields.iter().filter(|field| {
             field.origins.iter().any(|origin| mapping.column(origin.column).name == *name)
         });
-        let is_key = mapping.key.columns.iter().any(|(key, _)| key == name);
         let mut keywords = readers.clone().filter(|field| field.kind == FieldType::Keyword);
         let place = match keywords.find(|field| !field.options.is_bytewise) {
             Some(field) => format!("the mapping of [{}]", field.name),
@@ -29,8 +36,9 @@ pub fn conflict(table: &Table, mapping: &Mapping) -> Option<String> {
             None => return None,
         };
         Some(format!(
-            "column [{name}] has the collation \"{collation}\", but an index compares bytes; to \
-             accept that, add \"collation\": \"C\" to {place}"
+            "column [{name}] {difference}, but an index compares bytes; to accept that, add \
+             \"collation\": \"C\" to {place}, or infer a mapping from the body \
+             {{\"mappings\": {{\"collation\": \"C\"}}}}"
         ))
     })
 }

@@ -95,7 +95,14 @@ fn row(mapping: &Mapping, columns: &[Column], json: &JsonRow) -> Result<Row> {
     let read = |column: &Column| {
         let cell = json.get(&column.name).context("a row lacks a column")?.get();
         match serde_json::from_str::<Option<Vec<&RawValue>>>(cell) {
-            Ok(Some(elements)) if column.is_array => {
+            Ok(Some(mut elements)) if column.is_array => {
+                while !column.kind.is_json()
+                    && elements.first().is_some_and(|it| it.get().starts_with('['))
+                {
+                    let rows =
+                        elements.iter().map(|it| serde_json::from_str::<Vec<&RawValue>>(it.get()));
+                    elements = rows.collect::<Result<Vec<_>, _>>()?.concat();
+                }
                 let elements = elements.iter().map(|it| value(column.kind, it.get()));
                 Ok(array_value(column.kind, elements.collect::<Result<Vec<_>>>()?))
             }

@@ -180,6 +180,8 @@ fn date(units: i64, greatest: i64, unit_micros: i64) -> ReadResult {
     }
 }
 
+/// Reads the elements of an array of any dimensions as one list.
+///
 /// # Safety
 /// The datum is an array of this type.
 unsafe fn read_array(kind: ColumnType, datum: Datum) -> ReadResult {
@@ -187,9 +189,6 @@ unsafe fn read_array(kind: ColumnType, datum: Datum) -> ReadResult {
     // layout that the catalogue gives for their type.
     in_own_memory(|| unsafe {
         let array = pg_sys::pg_detoast_datum(datum.cast_mut_ptr()).cast::<pg_sys::ArrayType>();
-        if (*array).ndim > 1 {
-            return Err("an array of several dimensions");
-        }
         let id = (*array).elemtype;
         let mut length = 0;
         let mut is_by_value = false;

@@ -31,6 +31,13 @@ impl TableValue {
     /// and for the others PostgreSQL's own JSON is what `_source` must have.
     pub fn selection(column: &str, kind: &Type) -> String {
         let is_array = matches!(kind.kind(), Kind::Array(_));
+        // An index has an array of several dimensions as one list.
+        let flat = || {
+            format!(
+                "(CASE WHEN array_ndims({column}) > 1 THEN ARRAY(SELECT unnest({column})) ELSE {column} END)"
+            )
+        };
+        let column = if is_array { flat() } else { column.to_owned() };
         match *element_type(kind) {
             Type::BOOL
             | Type::INT2
@@ -43,7 +50,7 @@ impl TableValue {
             | Type::TIMESTAMP
             | Type::DATE
             | Type::TEXT
-            | Type::VARCHAR => column.into(),
+            | Type::VARCHAR => column,
             Type::BPCHAR => format!("{column}::text{}", if is_array { "[]" } else { "" }),
             _ => format!("to_json({column})"),
         }

@@ -5,6 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::scalar_text::{print_uuid, read_uuid, respell_address};
 use crate::{FieldType, KeyType, Value};
 
 /// One column of a table.
@@ -209,7 +210,10 @@ impl ColumnType {
     pub fn canonical(self, text: String) -> String {
         match self {
             ColumnType::Char => text.trim_end_matches(' ').to_owned(),
-            ColumnType::Uuid | ColumnType::Inet | ColumnType::Cidr => text.to_ascii_lowercase(),
+            ColumnType::Uuid => read_uuid(&text).map_or(text, print_uuid),
+            ColumnType::Inet | ColumnType::Cidr => {
+                respell_address(&text, self == ColumnType::Cidr).unwrap_or(text)
+            }
             _ => text,
         }
     }

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Value;
 use crate::packing::{DIGIT_BITS, pack_integer, push_digits, take_digits, unpack_integer};
-use crate::scalar_text::{civil_time, print_infinite_date, print_uuid, read_date};
+use crate::scalar_text::{civil_time, print_infinite_date, print_uuid, read_date, read_uuid};
 
 const UUID_DIGITS: u32 = u128::BITS.div_ceil(DIGIT_BITS);
 
@@ -132,8 +132,8 @@ impl PrimaryKey {
         }
     }
 
-    /// The key with this `_id`. An `_id` is text, so `07` is not the key 7. But a uuid may be in
-    /// capitals, and an array may have spaces or bare numbers, as JSON encoders write it.
+    /// The key with this `_id`. An `_id` is text, so `07` is not the key 7. But a uuid may be spelt
+    /// as SQL takes it, and an array may have spaces or bare numbers, as JSON encoders write it.
     pub fn parse(&self, id: &str) -> Option<Key> {
         if let [(_, kind)] = self.columns.as_slice() {
             return Key::of_columns([(*kind, kind.read(id)?)]);
@@ -214,19 +214,13 @@ impl KeyType {
                 text.parse().ok().filter(|it: &i64| it.to_string() == text).map(Value::Int)
             }
             KeyType::Text => Some(Value::Text(text.to_owned())),
-            KeyType::Uuid => Some(Value::Text(text.to_ascii_lowercase())),
+            KeyType::Uuid => Some(Value::Text(print_uuid(read_uuid(text)?))),
             KeyType::Boolean => text.parse().ok().map(Value::Bool),
             KeyType::Timestamptz | KeyType::Timestamp | KeyType::Date => {
                 read_date(text).map(Value::Date)
             }
         }
     }
-}
-
-fn read_uuid(text: &str) -> Option<u128> {
-    let has_groups = text.split('-').map(str::len).eq([8, 4, 4, 4, 12]);
-    let mut digits = text.chars().filter(|&it| it != '-').map(|it| it.to_digit(16));
-    digits.try_fold(0_u128, |all, digit| Some(all << 4 | u128::from(digit?))).filter(|_| has_groups)
 }
 
 #[cfg(test)]
@@ -291,6 +285,7 @@ mod tests {
         let key = uuid.parse(&id.to_uppercase()).unwrap();
         assert_eq!(uuid.print(&key), id);
         assert_eq!(uuid.routing_value(&key), Value::Text(id.into()));
+        assert_eq!(uuid.parse(&format!("{{{}}}", id.replace('-', ""))), Some(key));
         assert_eq!(uuid.parse(&id[1..]), None);
     }
 }

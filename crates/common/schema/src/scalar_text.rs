@@ -1,5 +1,7 @@
 //! Single values as text: read from JSON into a field's type, and printed for a string field.
 
+use std::net::IpAddr;
+
 use jiff::civil::Time;
 use jiff::fmt::temporal::Pieces;
 use jiff::tz::Offset;
@@ -107,6 +109,30 @@ pub fn print_decimal(units: i128, scale: u8) -> String {
     format!("{sign}{whole}{}{fraction}", if scale == 0 { "" } else { "." })
 }
 
+/// Like PostgreSQL, it takes capitals, braces, and any hyphens or none.
+pub(crate) fn read_uuid(text: &str) -> Option<u128> {
+    let bare = text.strip_prefix('{').and_then(|it| it.strip_suffix('}')).unwrap_or(text);
+    let mut digits = bare.chars().filter(|&it| it != '-').map(|it| it.to_digit(16));
+    let is_whole = digits.clone().count() == 32;
+    digits.try_fold(0_u128, |all, digit| Some(all << 4 | u128::from(digit?))).filter(|_| is_whole)
+}
+
+/// An address as PostgreSQL prints it. Only a `cidr` shows a mask that covers all of it.
+pub(crate) fn respell_address(text: &str, is_cidr: bool) -> Option<String> {
+    let (host, bits) = text.split_once('/').map_or((text, None), |(host, bits)| (host, Some(bits)));
+    let address: IpAddr = host.parse().ok()?;
+    let all_bits = if address.is_ipv4() { 32 } else { 128 };
+    let bits = bits.map_or(Ok(all_bits), str::parse::<u8>).ok()?;
+    let host = match address {
+        // PostgreSQL still writes these in the deprecated form, as `::10.0.0.1`.
+        IpAddr::V6(it) if (1 << 16..1 << 32).contains(&it.to_bits()) => {
+            format!("::{}", it.to_ipv4()?)
+        }
+        _ => address.to_string(),
+    };
+    Some(if bits == all_bits && !is_cidr { host } else { format!("{host}/{bits}") })
+}
+
 pub(crate) fn print_uuid(uuid: u128) -> String {
     let hex = format!("{uuid:032x}");
     [&hex[..8], &hex[8..12], &hex[12..16], &hex[16..20], &hex[20..]].join("-")
@@ -135,6 +161,18 @@ mod tests {
             assert_eq!(decimal_units(text, scale), units, "{text}");
         }
         assert_eq!([1250, -7].map(|units| print_decimal(units, 2)), ["12.50", "-0.07"]);
+    }
+
+    #[test]
+    fn addresses_are_spelt_as_postgresql_prints_them() {
+        for (given, inet, cidr) in [
+            ("10.0.0.1/32", "10.0.0.1", "10.0.0.1/32"),
+            ("10.0.0.0/8", "10.0.0.0/8", "10.0.0.0/8"),
+            ("2001:0DB8:0:0::1", "2001:db8::1", "2001:db8::1/128"),
+            ("::a00:1", "::10.0.0.1", "::10.0.0.1/128"),
+        ] {
+            assert_eq!([false, true].map(|it| respell_address(given, it).unwrap()), [inet, cidr]);
+        }
     }
 
     #[test]
