@@ -78,6 +78,10 @@ So both are about 3% slower. That includes other changes since `86db9f1a`, such 
 That is 85% at a half, or 72% of the best column, and 39% at a quarter, against goals of 80% and 50%. The quarter still included the 13% for huge pages that is described below.
 Two later runs met loads of 100 to 425, and say nothing: the node often got less than one core. Without the page cache the limit is the CPU that a read costs, and not the disk.
 
+**The rate falls steeply once the facets' columns do not fit,** and in Larkspur they are about a fifth of the index. With room for 13% and 6.5% of 10 M rows, the example read 2.9 and 7.3 MB for each search, start-up
+included, and took a mean of 2.5 and 4.5 ms. A node of 1 GiB built 50 M rows (4,606 MiB) and peaked at 903 MiB under writes, but answered only 56 searches per second on 1.9 cores, at a load of 700.
+Five times the rows at 4.5 ms would explain most of that. It was not profiled.
+
 ## What failed, and wrong guesses
 
 - **That checking blocks would cost next to nothing,** so that a restarted node need never load a file whole. It cost a quarter more CPU, mostly in scattered gathers, which went through the general path for each word.
