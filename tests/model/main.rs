@@ -1,8 +1,9 @@
-//! Exhaustive model checking of three protocols. The simulations sample histories, and these tests explore
+//! Exhaustive model checking of four protocols. The simulations sample histories, and these tests explore
 //! all of them within small bounds.
 //!
 //! `visibility` models commit, the feed and cleanup. `rejoin` models Raft with disks that are rolled back
 //! and with membership changes. `refounding` models how the map's Raft group is replaced. Each calls the product's real rule, and models its environment.
+//! `epochs` models which database the cluster follows. Its record is compared with the product's.
 //!
 //! A model that finds no violation may be too weak to find one. So each model lists its *safeguards*, the
 //! conditions that the design says are needed. For each safeguard, a test removes it and requires a history
@@ -12,6 +13,7 @@
 //! cargo test -p snapdex-model -- --include-ignored --nocapture
 //! ```
 
+mod epochs;
 mod refounding;
 mod rejoin;
 mod visibility;

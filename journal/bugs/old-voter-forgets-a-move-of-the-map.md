@@ -1,0 +1,36 @@
+# An old voter forgets a move of the map
+
+**Open.** [The model of epochs](../model-check.md#epochs) found both cases, and its two `known_issue` tests expect them. Neither has been played on a cluster.
+Each needs one old disk, a change of the map's voters, a failover, and a deposed primary that lives on. Fresh searches on some nodes are then answered from that primary.
+
+## A move that no server has heard of
+
+The rejoin rule assumes that the witness knows of every move. But a move of the map waits for no server.
+
+1. The voters are A, B and C. The primary and its standby are down, or cut off from them.
+2. A and B commit the start of a move, and D replaces C. C is silent from some point on, and keeps its log.
+3. B returns with a disk from before the move. It reaches C and both servers, but neither A nor D.
+4. The servers vouch for the old map, which lists no move. So B and C go on as one group, and A and D as another.
+5. One group grants the standby an epoch, and the other goes on confirming the primary's.
+
+The same happens if one voter grows to two, or three shrink to two.
+
+| candidate fix | in the model |
+|---|---|
+| Raft changes its members only once the holder has saved the map that lists the move | Not enough. Of two voters, one confirms an epoch by itself, while the other has gone back to the middle of the move and goes on without it. |
+| That, and a search needs a strict majority of the voters | EXP2 |
+| The holder saves the map both before Raft's change and after it, and only then does the move end | Not modelled. It would keep one voter of two enough for a search. |
+
+With any of them a dead voter is not replaced while the holder is down. `adopt` needs just that, so `snapdex remove` would have to override the wait.
+
+## An only voter meets the peer that it removed
+
+1. The voters are A and B, and B is removed. It stops before it hears that the move has ended, and keeps its log.
+2. A, the only voter, grants the standby an epoch.
+3. A returns with a disk from before the move, and B starts again.
+4. Each hears from all its peers, so neither asks a witness, and they confirm the old primary's epoch.
+
+The rule assumes that those who lose anything are a minority of every membership, and A was the whole of one. If *all* the voters go back to before a failover,
+they ask no witness either.
+
+The candidate fix is to require an attestation, even with every peer heard, whenever the best log lists a move that ends with an only voter. EXP3

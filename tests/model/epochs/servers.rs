@@ -1,0 +1,230 @@
+//! The servers: their claims, the holder's work and adoption (`link/claimant/`,
+//! `node/map/{grants,adoption}.rs`).
+
+use super::record::{Address, Adoption, COPY, Epoch, PRIMARY, STANDBY, ServerLog, Terms, contains};
+use super::voters::{EntryId, NO_ENTRY, Round, members};
+use super::{Cluster, Safeguard, Scope};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Server {
+    /// It is 0 until a copy has been made.
+    pub log: ServerLog,
+    /// The map that it has saved.
+    pub map: EntryId,
+    pub phase: Phase,
+    /// The numbers of the epochs that it has served under, one bit each.
+    pub served: u8,
+}
+
+/// What a process has in memory. A claim goes through these in order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub enum Phase {
+    /// It is down, has been refused, or is a copy that has asked for nothing.
+    #[default]
+    Idle,
+    Streaming,
+    HasTerms(Terms, EntryId),
+    Claiming(Terms, u8),
+    HasGrant(EntryId),
+    SavedGrant(Epoch),
+    /// It acknowledges a commit at once, so every other holder is deposed.
+    Holds(Epoch),
+    /// It still gives out snapshots, having heard nothing.
+    Deposed(Epoch),
+}
+
+/// What the map's leader is asked to log.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Request {
+    /// A new leader commits what it has inherited.
+    BeginTerm,
+    Claim(usize),
+    /// The last step of a claim.
+    CommitAfterGrant(usize),
+    /// The holder logs a commit, and raises its floor to that.
+    RaiseFloor(usize),
+    Enrol,
+    /// The standby catches up, and the holder raises its floor.
+    RaiseStandbysFloor,
+    DropStandby,
+    Adopt {
+        server: usize,
+        accepts_loss: bool,
+    },
+    BringIntoForce,
+    AbandonAdoption,
+    AdvanceMove,
+}
+
+impl Server {
+    pub fn deposed_epoch(&self) -> Option<Epoch> {
+        if let Phase::Deposed(epoch) = self.phase { Some(epoch) } else { None }
+    }
+}
+
+impl Cluster {
+    /// The server that the nodes reach at `address`.
+    pub fn answering(&self, address: Address) -> usize {
+        if address == PRIMARY && self.is_primary_displaced { COPY } else { address }
+    }
+
+    fn address(&self, at: usize) -> Address {
+        if at == COPY && self.is_primary_displaced { PRIMARY } else { at }
+    }
+
+    fn is_reached(&self, at: usize) -> bool {
+        self.answering(self.address(at)) == at
+    }
+
+    fn new_nonce(&mut self) -> u8 {
+        self.nonces += 1;
+        1 << self.nonces
+    }
+
+    /// A server restarts or is promoted, and a leader whose log ends at `log` gives it its terms.
+    pub fn ask_terms(&mut self, scope: &Scope, at: usize, log: EntryId) -> Option<()> {
+        let entry = *self.entry(log);
+        let terms = entry.record.terms(self.address(at)).filter(|_| self.is_reached(at))?;
+        let server = &mut self.servers[at];
+        let has_floor = contains(server.log, terms.floor) || !scope.has(Safeguard::CheckFloor);
+        server.phase = Phase::HasTerms(terms, entry.version);
+        (has_floor && server.log != 0).then_some(())
+    }
+
+    /// A claimant saves the map that it was last sent, which is step 1 or step 3.
+    pub fn save_reply(&mut self, scope: &Scope, at: usize) -> Option<()> {
+        let map = match self.servers[at].phase {
+            Phase::HasTerms(terms, map) => {
+                let nonce = self.new_nonce();
+                self.servers[at].log |= nonce;
+                self.servers[at].phase = Phase::Claiming(terms, nonce);
+                map
+            }
+            Phase::HasGrant(map) => {
+                let epoch = self.entry(map).record.epoch;
+                self.servers[at].phase = Phase::SavedGrant(epoch);
+                if !scope.has(Safeguard::CommitAfterGrant) {
+                    self.serve(at, epoch);
+                }
+                if scope.has(Safeguard::SaveGrant) { map } else { NO_ENTRY }
+            }
+            _ => return None,
+        };
+        if !self.descends(self.servers[at].map, map) {
+            self.servers[at].map = map;
+        }
+        Some(())
+    }
+
+    /// It is `None` if nobody would ask for this now, or the leader would refuse.
+    pub fn handle(&mut self, scope: &Scope, request: Request, round: Round) -> Option<()> {
+        let mut entry = *self.entry(round.log);
+        let record = entry.record;
+        // A holder's request takes effect only under the current epoch.
+        let holds = |server: &Server| {
+            [Phase::Holds(record.epoch), Phase::Deposed(record.epoch)].contains(&server.phase)
+        };
+        let primary = self.servers[PRIMARY];
+        let is_streaming = holds(&primary) && self.servers[STANDBY].phase == Phase::Streaming;
+        match request {
+            Request::BeginTerm => _ = self.edit(round, |_| ()),
+            Request::Claim(at) => self.claim(scope, at, round)?,
+            Request::CommitAfterGrant(at) => {
+                (self.servers[at].phase == Phase::SavedGrant(record.epoch)).then_some(())?;
+                if self.append(round, entry, false).is_some() {
+                    self.serve(at, record.epoch);
+                }
+            }
+            Request::RaiseFloor(at) if holds(&self.servers[at]) => {
+                self.servers[at].log |= self.new_nonce();
+                entry.record.floors[self.address(at)] = self.servers[at].log;
+                if self.append(round, entry, false).is_some() {
+                    self.rely_on(at);
+                }
+            }
+            Request::Enrol if is_streaming && !record.is_enrolled(STANDBY) => {
+                self.edit(round, |record| record.enrolled |= 1 << STANDBY);
+            }
+            Request::RaiseStandbysFloor if is_streaming && record.is_enrolled(STANDBY) => {
+                let is_named = self.entry(primary.map).record.is_enrolled(STANDBY);
+                let is_due = record.floors[STANDBY] != primary.log;
+                (is_due && (is_named || !scope.has(Safeguard::FloorAfterSaving))).then_some(())?;
+                self.servers[STANDBY].log = primary.log;
+                entry.record.floors[STANDBY] = primary.log;
+                self.append(round, entry, record.floors[STANDBY] == 0);
+            }
+            Request::DropStandby if holds(&primary) && record.is_enrolled(STANDBY) => {
+                self.edit(round, |record| {
+                    record.enrolled &= !(1 << STANDBY);
+                    record.floors[STANDBY] = 0;
+                });
+            }
+            Request::Adopt { server, accepts_loss } => {
+                let it = self.servers[server];
+                let is_candidate = it.log != 0 && it.phase != Phase::Streaming && !holds(&it);
+                (is_candidate && self.is_reached(server)).then_some(())?;
+                self.is_loss_accepted[self.address(server)] |= accepts_loss;
+                let address = self.address(server) as u8;
+                let adoption = Adoption { address, accepts_loss, is_in_force: false };
+                self.edit(round, |record| record.adoption = Some(adoption));
+            }
+            Request::BringIntoForce => {
+                let adoption = record.adoption.filter(|it| !it.is_in_force)?;
+                if adoption.address != record.holder && scope.has(Safeguard::AllSaveAdoption) {
+                    let listed = self.stage(scope, round.log).listed;
+                    members(listed).for_each(|at| self.voters[at].saved = entry.version);
+                }
+                let in_force = Adoption { is_in_force: true, ..adoption };
+                self.edit(round, |record| record.adoption = Some(in_force));
+            }
+            Request::AbandonAdoption if record.adoption.is_some() => {
+                self.edit(round, |record| record.adoption = None);
+            }
+            Request::AdvanceMove => self.advance_move(scope, round)?,
+            _ => return None,
+        }
+        Some(())
+    }
+
+    /// Step 2. A claim is repeated until it is answered, so it may find its own grant.
+    fn claim(&mut self, scope: &Scope, at: usize, round: Round) -> Option<()> {
+        let Server { phase: Phase::Claiming(terms, nonce), log, .. } = self.servers[at] else {
+            return None;
+        };
+        let entry = *self.entry(round.log);
+        let address = self.address(at);
+        let reply = if entry.record.epoch.nonce == nonce {
+            Some(entry.version)
+        } else {
+            let now = entry.record.terms(address).filter(|_| self.is_reached(at))?;
+            (now == terms || !scope.has(Safeguard::CompareAndSwap)).then_some(())?;
+            self.edit(round, |record| record.grant(now, address, nonce, log))
+        };
+        if let Some(map) = reply {
+            self.servers[at].phase = Phase::HasGrant(map);
+        }
+        Some(())
+    }
+
+    fn serve(&mut self, at: usize, epoch: Epoch) {
+        for other in &mut self.servers {
+            if let Phase::Holds(earlier) = other.phase {
+                other.phase = Phase::Deposed(earlier);
+            }
+        }
+        let address = self.address(at);
+        let server = &mut self.servers[at];
+        server.phase = Phase::Holds(epoch);
+        server.served |= 1 << epoch.number;
+        self.has_lost_silently |=
+            !contains(server.log, self.promised[address]) && !self.is_loss_accepted[address];
+        self.rely_on(at);
+    }
+
+    /// The map has committed the holder's floor. Its successor must have that, unless it is the
+    /// standby, whose loss a failover reports.
+    fn rely_on(&mut self, at: usize) {
+        self.promised[PRIMARY] = self.servers[at].log;
+        self.promised[COPY] = self.servers[at].log;
+    }
+}

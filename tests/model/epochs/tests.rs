@@ -1,0 +1,166 @@
+//! The scopes that are explored, a violation for each safeguard, and the wrong answers that remain.
+
+use super::voters::NodeSet;
+use super::{Budget, FRESH, NO_LOSS, ONE_HOLDER, Safeguard, Scope};
+use crate::{breaks, holds};
+
+const ONE: &[NodeSet] = &[0b1];
+const THREE: &[NodeSet] = &[0b111];
+const FIVE: &[NodeSet] = &[0b11111];
+const GROWING: &[NodeSet] = &[0b1, 0b11, 0b111];
+const ONE_REMOVED: &[NodeSet] = &[0b111, 0b11];
+const ONE_REPLACED: &[NodeSet] = &[0b111, 0b1011];
+const TWO_REPLACED: &[NodeSet] = &[0b111, 0b1011, 0b11001];
+
+/// The standby is enrolled. It may be promoted and the primary may restart, and one disk is lost.
+fn failover(memberships: &[NodeSet], claims: u8) -> Scope {
+    Scope::new(memberships, true, Budget { claims, losses: 1, ..Budget::default() })
+}
+
+/// The same, but the standby has yet to be enrolled, and may be dropped again.
+fn enrolment(memberships: &[NodeSet], claims: u8) -> Scope {
+    let budget = Budget { claims, losses: 1, enrolments: 2, hints: 1, ..Budget::default() };
+    Scope::new(memberships, false, budget)
+}
+
+/// A copy of the primary runs at another address, and may be adopted. One disk is lost.
+fn adoption(memberships: &[NodeSet], claims: u8) -> Scope {
+    let budget = Budget { claims, losses: 1, copies: 1, adoptions: 1, ..Budget::default() };
+    Scope::new(memberships, false, budget)
+}
+
+/// The old disk is a copy of the primary, which may take its address while it raises its floor.
+fn displacement(memberships: &[NodeSet], claims: u8) -> Scope {
+    let budget = Budget { claims, raises: 1, copies: 1, displacements: 1, ..Budget::default() };
+    Scope::new(memberships, true, budget)
+}
+
+impl Scope {
+    fn with(mut self, change: impl FnOnce(&mut Budget)) -> Scope {
+        change(&mut self.budget);
+        self
+    }
+
+    /// A voter may also restart with its disk intact, and an entry may stay uncommitted.
+    fn with_crashes(self) -> Scope {
+        self.with(|it| (it.restarts, it.uncommitted) = (1, 1))
+    }
+}
+
+#[test]
+fn one_voter_follows_one_server() {
+    holds(failover(ONE, 2).with_crashes().with(|it| it.hints = 1));
+    holds(enrolment(ONE, 2));
+    holds(adoption(ONE, 2).with(|it| (it.losses, it.raises) = (0, 1)));
+}
+
+#[test]
+fn three_voters_follow_one_server() {
+    holds(failover(THREE, 2).with_crashes());
+    holds(failover(THREE, 3));
+    holds(enrolment(THREE, 2));
+}
+
+#[test]
+fn five_voters_follow_one_server() {
+    holds(failover(FIVE, 2).with(|it| it.uncommitted = 1));
+    holds(enrolment(FIVE, 1));
+    holds(adoption(FIVE, 1));
+}
+
+#[test]
+fn an_adoption_outlasts_an_old_disk() {
+    holds(adoption(THREE, 2));
+}
+
+#[test]
+fn a_copy_needs_the_floor_or_an_operator() {
+    holds(displacement(THREE, 2));
+    holds(displacement(THREE, 1).with(|it| it.adoptions = 1));
+    holds(adoption(THREE, 2).with(|it| (it.losses, it.raises) = (0, 1)));
+}
+
+#[test]
+fn voters_that_move_follow_one_server() {
+    for memberships in [GROWING, ONE_REMOVED, ONE_REPLACED] {
+        holds(failover(memberships, 1));
+    }
+    holds(failover(TWO_REPLACED, 1).with(|it| it.losses = 0));
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn wider_scopes_follow_one_server() {
+    holds(failover(THREE, 2).with_crashes().with(|it| it.hints = 1));
+    holds(enrolment(ONE, 2).with_crashes());
+    holds(enrolment(THREE, 2).with_crashes());
+    holds(failover(FIVE, 2).with_crashes());
+    holds(displacement(THREE, 2).with(|it| it.adoptions = 1));
+    holds(failover(THREE, 2).with(|it| (it.copies, it.adoptions) = (1, 1)));
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn wider_scopes_with_moves_follow_one_server() {
+    holds(failover(ONE_REPLACED, 1).with(|it| it.uncommitted = 1));
+    holds(failover(ONE_REMOVED, 2).with(|it| it.hints = 1));
+    holds(failover(GROWING, 2));
+}
+
+#[test]
+fn each_safeguard_of_a_grant_is_needed() {
+    breaks(displacement(THREE, 1).without(Safeguard::CheckFloor), NO_LOSS);
+    breaks(displacement(THREE, 1).without(Safeguard::CompareAndSwap), NO_LOSS);
+    for promise in [FRESH, ONE_HOLDER] {
+        breaks(failover(THREE, 2).without(Safeguard::SaveGrant), promise);
+        breaks(failover(THREE, 2).without(Safeguard::CommitAfterGrant), promise);
+    }
+    breaks(enrolment(THREE, 1).without(Safeguard::FloorAfterSaving), FRESH);
+    breaks(adoption(THREE, 1).without(Safeguard::AllSaveAdoption), FRESH);
+}
+
+#[test]
+fn each_safeguard_of_a_restarted_voter_is_needed() {
+    for memberships in [THREE, FIVE] {
+        breaks(failover(memberships, 1).without(Safeguard::Rejoin), FRESH);
+        breaks(failover(memberships, 1).without(Safeguard::StandbysTestify), FRESH);
+    }
+    breaks(adoption(THREE, 1).without(Safeguard::MajorityOfCopies), FRESH);
+    breaks(failover(ONE, 1).without(Safeguard::OnlyVoterAsks), FRESH);
+    breaks(failover(ONE, 1).without(Safeguard::OnlyVoterDropsLog), FRESH);
+    breaks(failover(GROWING, 1).without(Safeguard::OnlyVoterDropsLogInMove), FRESH);
+}
+
+#[test]
+fn each_safeguard_of_a_search_is_needed() {
+    for memberships in [THREE, FIVE] {
+        breaks(failover(memberships, 1).without(Safeguard::HalfRoundedUp), FRESH);
+        breaks(failover(memberships, 1).without(Safeguard::SilentUntilRejoined), FRESH);
+    }
+    let moving = || failover(TWO_REPLACED, 1).with(|it| it.losses = 0);
+    breaks(moving().without(Safeguard::NoStampInMove), FRESH);
+    breaks(moving().without(Safeguard::VotersSince), FRESH);
+}
+
+/// The product gives these wrong answers too. `docs/epochs.md` lists them.
+#[test]
+fn the_limits_of_the_fault_model_revive_a_deposed_server() {
+    // A voter's disk goes back, and so does the only server that knew better.
+    breaks(enrolment(THREE, 1).with(|it| (it.copies, it.displacements) = (1, 1)), FRESH);
+    // The whole map goes back to before an adoption.
+    breaks(adoption(ONE, 1), FRESH);
+}
+
+/// An open bug: `journal/bugs/old-voter-forgets-a-move-of-the-map.md`.
+#[test]
+fn known_issue_an_old_disk_from_before_a_move_that_no_server_heard_of() {
+    for memberships in [GROWING, ONE_REMOVED, ONE_REPLACED] {
+        breaks(failover(memberships, 1).without(Safeguard::MovesAreKnown), FRESH);
+    }
+}
+
+/// An open bug, in the same entry. The voter hears from all its peers, and so asks no witness.
+#[test]
+fn known_issue_an_only_voters_old_disk_meets_the_peer_that_it_removed() {
+    breaks(failover(&[0b11, 0b1], 1), FRESH);
+}
