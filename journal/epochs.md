@@ -5,7 +5,7 @@
 supervisor restarted the old primary, and every node went on counting 100 under green health.
 
 **The decision.** The map records one holder, and grants epochs by compare-and-swap. [The manual](../docs/epochs.md) has the rule. We began from a design whose core
-had been model-checked with three voters and one shard. These are the places where we built something else, and why. They are argued, unless a test is named.
+had been model-checked with three voters and one shard. These are the places where we built something else, and why. [The model](model-check.md#epochs) checks claims, witnesses and confirmation as built. The rest is argued, unless a test is named.
 
 ## Choices
 

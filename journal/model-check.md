@@ -71,9 +71,57 @@ the guard in, everything after the same opening is safe:
 | a move that one member misses | following reports; a deleted member knows why | 9,343,293 |
 | a learner leads | asking learners; asking a pending membership | 2,597,274 |
 
-## What it does not show
+## What they do not show
 
-It found no bug. It checks safety only, and nothing beyond these sizes: five members with two losses,
+These models found no bug. They check safety only, and nothing beyond these sizes: five members with two losses,
 and a deletion, are covered only after an opening. The first model has its own plain replica, so it
 checks the design and the rule, and `crates/engine/index` has a model test that holds the bitmaps to that rule.
 Neither has log cuts, vouching, building an index or trimming the feed.
+
+## Epochs
+
+[The rule as built](epochs.md) differs from the design that was checked, so `tests/model/epochs` models the code: the four steps of a claim, enrolment, floors, adoption, the witnesses,
+and a search's confirmation. It has a primary, a standby and a copy. It promises that no search confirms a deposed holder, that no two servers use an epoch of the same number, and that nothing below a floor
+is lost silently. A restarted primary, a promoted standby and a copy must each be able to serve, and a voter must be able to rejoin while another is silent.
+
+The product's record has strings and vectors, so the model has its own, and one test compares the two on every small record. A search is not a step: one begins whenever a holder is deposed, and may add up the voters' answers from any later states.
+
+A *loss* gives a voter any prefix of its log, or none. *Crashes* are one clean restart of a voter and one entry that stays uncommitted. A *hint* is a map that a server saves unasked. Those marked * run with the tests, in 24 CPU s with all the violations.
+
+| voters | the standby or the copy | claims | losses | also | states |
+|---|---|---|---|---|---|
+| 1 | enrolled | 2 | 1 | crashes, a hint | 124,482 * |
+| 1 | is enrolled and dropped | 2 | 1 | a hint; with crashes | 19,460 *; 907,421 |
+| 1; 3 | a copy is adopted | 2 | 0 | a raised floor | 16,469 *; 96,191 * |
+| 3 | enrolled | 3 | 1 | | 57,110 * |
+| 3 | enrolled | 2 | 1 | crashes; with a hint | 288,930 *; 1,280,257 |
+| 3 | is enrolled and dropped | 2 | 1 | a hint; with crashes | 126,328 *; 12,020,326 |
+| 3 | a copy is adopted | 2 | 1 | without and with a standby | 675,130 *; 5,283,935 |
+| 3 | a copy takes the primary's address | 2 | 0 | a raised floor; with an adoption | 17,750 *; 3,625,538 |
+| 3 | the same | 1 | 0 | a raised floor, an adoption | 131,754 * |
+| 5 | enrolled | 2 | 1 | an uncommitted entry; crashes | 173,143 *; 1,380,654 |
+| 5 | is enrolled and dropped | 1 | 1 | a hint | 26,621 * |
+| 5 | a copy is adopted | 1 | 1 | | 122,303 * |
+| 1, then 2, then 3 | enrolled | 1 | 1 | | 307,010 * |
+| 3, then 2 | enrolled | 1 | 1 | | 18,907 * |
+| 3, one replaced | enrolled | 1 | 1 | | 911,821 * |
+| 3, two replaced | enrolled | 1 | 0 | | 267,362 * |
+| 1, then 2, then 3 | enrolled | 2 | 1 | | 22,320,010 |
+| 3, then 2 | enrolled | 2 | 1 | a hint | 1,842,964 |
+| 3, one replaced | enrolled | 1 | 1 | an uncommitted entry | 18,572,574 |
+
+Two replacements with a loss were stopped unfinished after three minutes, having found nothing. An adoption together with a move has not been run to its end.
+
+**Where the voters move and a disk is lost, these hold only if the servers have heard of the move by then.** The product does not ensure that.
+
+**What it found.** Modelling the code turned up three wrong answers, each with one old disk and a change of voters. An only voter kept its old log if its witnesses' map listed a move, which is fixed.
+[The other two are open](bugs/old-voter-forgets-a-move-of-the-map.md), and tests expect them. The model also reproduces two limits of the fault model.
+
+**Can it fail?** Without any one of 16 safeguards a promise is broken, in 6 to 13 steps. Two more rules could be taken out with no violation, for three voters and one loss: step 1 of a claim, and asking the servers that the witnesses' own maps name.
+An attested log already contains every witness's map. They may matter with two standbys, two losses, or when a map is founded.
+
+**Wrong guesses.** Two violations were the model's own: it lacked the barrier before a change of voters, and it did not ask learners. We took a third for one, believing that a hint reaches the rejoin rule. It does not.
+
+**Still only argued.** Raft is abstracted: a later round outranks an earlier one, even one that a rollback has hidden, so [an overwritten attested entry](bugs/attested-entry-was-overwritten.md) cannot show. A hearing and the end of a rejoin are one step.
+Left out are a second loss, a second standby, a deposed primary that streams again, floors together with a voter's loss, an emptied server, folder ids, the stand-in's stores and their shared grant, the shards' fence, founding, refounding and vouching, and moves with five voters.
+A recovery is shown to be reachable, and not to be certain.

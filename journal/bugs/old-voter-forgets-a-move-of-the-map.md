@@ -15,10 +15,13 @@ The rejoin rule assumes that the witness knows of every move. But a move of the 
 
 The same happens if one voter grows to two, or three shrink to two.
 
+Nor is it enough that the primary has heard of the move. A voter whose log is from before it may take the map with the standby's grant as a hint. It then skips the servers of earlier
+epochs, and the standby may so far have saved only the map of its terms. That history has 18 steps, and no test. An attestation could refuse a map whose `voters_since` is below that of the voter's own copy.
+
 | candidate fix | in the model |
 |---|---|
 | Raft changes its members only once the holder has saved the map that lists the move | Not enough. Of two voters, one confirms an epoch by itself, while the other has gone back to the middle of the move and goes on without it. |
-| That, and a search needs a strict majority of the voters | EXP2 |
+| That, and a search needs a strict majority of the voters | Enough for one claim and one old disk, while the voters go from 3 to 2, from 1 to 3, or one is replaced (5.4 million states). A search then needs both of two voters. |
 | The holder saves the map both before Raft's change and after it, and only then does the move end | Not modelled. It would keep one voter of two enough for a search. |
 
 With any of them a dead voter is not replaced while the holder is down. `adopt` needs just that, so `snapdex remove` would have to override the wait.
@@ -33,4 +36,6 @@ With any of them a dead voter is not replaced while the holder is down. `adopt` 
 The rule assumes that those who lose anything are a minority of every membership, and A was the whole of one. If *all* the voters go back to before a failover,
 they ask no witness either.
 
-The candidate fix is to require an attestation, even with every peer heard, whenever the best log lists a move that ends with an only voter. EXP3
+The candidate fix is to require an attestation, even with every peer heard, whenever the best log lists a move that ends with an only voter.
+In the model that is not enough. A disk from between Raft's removal of B and the map's record of it has A alone in its log, but not in its map, so `check_map_if_alone` asks nobody.
+That check must go by the log as well. The two together have not been modelled.
