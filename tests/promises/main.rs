@@ -1,8 +1,10 @@
 //! The promises, checked under faults with fixed seeds. Between them they have every kind of fault
 //! but `IdleThenCrash`, which is slow. Those with PostgreSQL as the database are in [`postgres`], and
-//! those with restores in [`histories`]. Those that change the mapping are in [`rebuilds`].
+//! those with restores in [`histories`]. Those that change the mapping are in [`rebuilds`], and
+//! those with promotions and copies in [`failovers`].
 //! `docs/promises.md` says how to run others, and what to do with a failure.
 
+mod failovers;
 mod falsified_histories;
 mod histories;
 mod postgres;

@@ -99,7 +99,7 @@ impl Cluster {
 }
 
 impl Process {
-    fn port(&self) -> Result<u16> {
+    pub(crate) fn port(&self) -> Result<u16> {
         Ok(self.address.rsplit_once(':').context("an address has a port")?.1.parse()?)
     }
 
@@ -108,7 +108,8 @@ impl Process {
         let lists = ["--nodes", "--stores"].into_iter().filter_map(|list| self.flag(list).ok());
         let mut members =
             lists.flat_map(|list| list.split(',')).filter_map(|it| it.split_once('='));
-        let listed = members.find(|(name, _)| *name == self.name).map(|(_, address)| address);
+        let own = self.flag("--name")?;
+        let listed = members.find(|(name, _)| *name == own).map(|(_, address)| address);
         let address = self.flag("--address").ok().or(listed).context("it has no address")?;
         Ok(address.parse::<std::net::SocketAddr>()?.port())
     }

@@ -65,6 +65,8 @@ pub struct Cluster {
     pub(crate) processes: Vec<Process>,
     /// Processes of other clusters, which end with this one.
     pub(crate) twins: Vec<Process>,
+    /// The names of the stores that are the database now, if some others are copies.
+    chosen_stores: Mutex<Option<Vec<String>>>,
     running: Mutex<SpawnedProcesses>,
     dir: TempDir,
     ports: Ports,
@@ -133,6 +135,7 @@ impl Options {
             options: self,
             processes: Vec::new(),
             twins: Vec::new(),
+            chosen_stores: Mutex::default(),
             running,
             dir,
             ports,
@@ -194,7 +197,15 @@ impl Cluster {
 
     /// The replicas of the database.
     pub fn stores(&self) -> Vec<&Process> {
-        self.processes.iter().filter(|process| process.role == Role::Store).collect()
+        let chosen = self.chosen_stores.lock().unwrap_or_else(PoisonError::into_inner);
+        let stores = self.processes.iter().filter(|process| process.role == Role::Store);
+        stores.filter(|store| chosen.iter().all(|names| names.contains(&store.name))).collect()
+    }
+
+    /// Makes these the database, for [`Cluster::stores`] and all that relies on it.
+    pub(crate) fn choose_stores(&self, stores: &[&Process]) {
+        let names = stores.iter().map(|store| store.name.clone()).collect();
+        *self.chosen_stores.lock().unwrap_or_else(PoisonError::into_inner) = Some(names);
     }
 
     /// The process called `name`.

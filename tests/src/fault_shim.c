@@ -30,7 +30,7 @@ static volatile struct machine *machine = &untouched;
 __attribute__((constructor)) static void attach(int count, char **arguments) {
     // A store that turns into PostgreSQL loses its arguments, and may become another user.
     for (int at = 1; at + 1 < count; at++)
-        if (strcmp(arguments[at], "--name") == 0) setenv("SNAPDEX_MACHINE", arguments[at + 1], 1);
+        if (strcmp(arguments[at], "--name") == 0) setenv("SNAPDEX_MACHINE", arguments[at + 1], 0);
     if (!getenv("SNAPDEX_MACHINE")) return;
     char path[4096];
     snprintf(path, sizeof path, "%s/%s", getenv("SNAPDEX_MACHINES"), getenv("SNAPDEX_MACHINE"));

@@ -110,7 +110,7 @@ impl Cluster {
     /// Kills the children of a postmaster that is about to be killed. It is stopped first, so that it
     /// neither starts nor mourns any meanwhile.
     pub(crate) fn kill_backends(&self) {
-        for store in self.stores().into_iter().filter(|store| store.is_postgres()) {
+        for store in self.processes().iter().filter(|store| store.is_postgres()) {
             _ = store.signal(Signal::SIGSTOP);
             store.signal_children(Signal::SIGKILL);
         }

@@ -36,6 +36,12 @@ struct Arguments {
     // how members recognise a history. See journal/bugs/log-from-another-history.md.
     #[arg(long, conflicts_with = "faults")]
     histories: bool,
+    /// Inject promotions, deposed databases that live on, and copies of the database instead.
+    // This catches a node that skips the confirmation of the epoch (docs/promises.md). It is off
+    // because it replaces most other faults. Turn it on after a change to how epochs are granted or
+    // confirmed. See journal/epochs.md.
+    #[arg(long, conflicts_with_all = ["faults", "histories"])]
+    failovers: bool,
     /// With PostgreSQL as the database, in place of the stand-in.
     // This checks the extension and its relay; how much more it finds has not been measured. It is
     // off because it needs PostgreSQL. Turn it on after a change to either, or to the link. See
@@ -51,13 +57,24 @@ struct Arguments {
 }
 
 fn main() -> Result<ExitCode> {
-    let Arguments { seed, runs, jobs, seconds, faults, histories, postgres, keep, judge } =
-        Arguments::parse();
+    let Arguments {
+        seed,
+        runs,
+        jobs,
+        seconds,
+        faults,
+        histories,
+        failovers,
+        postgres,
+        keep,
+        judge,
+    } = Arguments::parse();
     if let Some(path) = judge {
         return judge_again(&path);
     }
     let schedule = match faults.is_empty() {
         true if histories => FaultSchedule::Histories(Duration::from_secs(seconds)),
+        true if failovers => FaultSchedule::Failovers(Duration::from_secs(seconds)),
         true => FaultSchedule::Drawn(Duration::from_secs(seconds)),
         false => FaultSchedule::Listed(faults),
     };

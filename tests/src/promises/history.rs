@@ -58,6 +58,13 @@ pub struct RunHistory {
     /// Each time that the database was taken back, in order. Each begins a history, and the first is 0.
     #[serde(default)]
     pub restores: Vec<Restore>,
+    /// The history of each transaction and snapshot, by its number, that a session began on a database
+    /// which already had a successor.
+    #[serde(default)]
+    pub deposed: BTreeMap<u64, usize>,
+    /// What was asked of copies of the database.
+    #[serde(default)]
+    pub copy_requests: Vec<CopyRequest>,
     /// When most stores may have been short of disk space.
     pub shortages: Vec<TimeSpan>,
     /// When `snapdex cleanup` ran and succeeded, in order.
@@ -102,13 +109,30 @@ pub struct Takeover {
     pub changes_mapping: bool,
 }
 
-/// A restore of the database, or a reload of the whole cluster.
+/// A restore of the database, a failover, or a reload of the whole cluster.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Restore {
     /// When the backup was made. A reload has none, and goes back to the set-up.
     pub backup: Option<TimeSpan>,
-    /// A moment at which the old database had stopped, and the new one had not started.
+    /// A moment at which the old database had stopped, and the new one had not started. In a failover, it
+    /// is when clients began to turn to the new one.
     pub at: Micros,
+    /// Whether the old database may have run on.
+    #[serde(default)]
+    pub is_failover: bool,
+}
+
+/// A statement that was sent to a copy of the database.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CopyRequest {
+    /// When it ended.
+    pub at: Micros,
+    /// How it begins.
+    pub statement: String,
+    /// Whether such a copy may do it.
+    pub is_allowed: bool,
+    /// Whether it said that it had.
+    pub has_succeeded: bool,
 }
 
 /// What happens only with PostgreSQL.
@@ -414,6 +438,21 @@ impl RunHistory {
     /// The number of the history that the database was in at `moment`.
     pub fn history_at(&self, moment: Micros) -> usize {
         self.restores.partition_point(|restore| restore.at < moment)
+    }
+
+    /// The number of the history that `transaction` ran in.
+    pub fn home_of(&self, transaction: &Transaction) -> usize {
+        let deposed = self.deposed.get(&transaction.stamp).copied();
+        deposed.unwrap_or_else(|| self.history_at(transaction.began))
+    }
+
+    /// Whether `moment` is within a failover, when a node may be following either database.
+    pub fn is_failing_over(&self, moment: Micros) -> bool {
+        let Some(last) = self.history_at(moment).checked_sub(1).map(|it| self.restores[it]) else {
+            return false;
+        };
+        last.is_failover
+            && !self.recoveries.iter().any(|it| it.contains(last.at) && it.until < moment)
     }
 
     /// Whether the index maps `note` after the last change of its mapping.

@@ -43,6 +43,15 @@ const ENOUGH_OF_POSTGRES: [(&str, usize); 6] = [
 ];
 /// How many searches must show a later commit while an earlier one waits for a standby.
 pub(super) const SEARCHES_PAST_A_STALL: usize = 20;
+const FAILOVER_FAULTS: [&str; 7] = [
+    "PromoteOverDead",
+    "PromoteOverRestarted",
+    "PromoteOverPaused",
+    "PromoteOverAlive",
+    "PromoteOverCutOff",
+    "RecycledAddress",
+    "StagingCopy",
+];
 const BULK_ROWS: u64 = 500;
 
 /// Counts of what happened, by name.
@@ -56,7 +65,8 @@ impl RunStatistics {
         let end = record.reads.last().map_or(0, |read| read.span.until);
         tally.0.insert("seconds", (end / 1_000_000) as usize);
         tally.0.insert("cache hits", record.cache_hits as usize);
-        tally.0.insert("restores and reloads", record.restores.len());
+        record.restores.iter().for_each(|it| tally.count("restores and reloads", !it.is_failover));
+        tally.count_failovers(record);
         tally.0.insert("relayed answers", record.relayed_answers);
         tally.0.insert("pipelined statements", record.pipelined_statements);
         for transaction in &record.transactions {
@@ -97,6 +107,26 @@ impl RunStatistics {
     /// How many there were of one thing.
     pub fn get(&self, name: &str) -> usize {
         self.0.get(name).copied().unwrap_or(0)
+    }
+
+    fn count_failovers(&mut self, record: &RunHistory) {
+        let failovers = record.restores.iter().filter(|it| it.is_failover).count();
+        if failovers == 0 {
+            return;
+        }
+        self.0.insert("failovers", failovers);
+        self.0.insert("requests to copies", record.copy_requests.len());
+        for fault in FAILOVER_FAULTS {
+            self.0.insert(fault, record.faults.iter().filter(|it| it.fault == fault).count());
+        }
+        for transaction in &record.transactions {
+            let is_deposed = record.deposed.contains_key(&transaction.stamp);
+            self.count("writes tried on a deposed database", is_deposed);
+            let copied = record.restores.get(record.home_of(transaction)).and_then(|it| it.backup);
+            let is_lost = transaction.outcome == TransactionOutcome::Acknowledged
+                && copied.is_some_and(|copied| copied.until < transaction.end.from);
+            self.count("commits after the successor's copy", is_lost);
+        }
     }
 
     fn count_postgres(&mut self, record: &RunHistory, postgres: &PostgresEvents) {

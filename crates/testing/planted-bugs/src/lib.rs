@@ -33,10 +33,12 @@ pub enum Bug {
     LostBatchTakenAsApplied,
     /// A log or a checkpoint from before a restore is taken to be of the present history.
     ForeignLogTrusted,
+    /// A node answers at a fresh snapshot without confirming that its server holds the epoch.
+    EpochUnconfirmed,
 }
 
 /// Each bug's name on the command line.
-const NAMES: [(Bug, &str); 10] = [
+const NAMES: [(Bug, &str); 11] = [
     (Bug::AcknowledgedEarly, "acknowledged-early"),
     (Bug::FsyncSkipped, "fsync-skipped"),
     (Bug::ProofSkipped, "proof-skipped"),
@@ -47,6 +49,7 @@ const NAMES: [(Bug, &str); 10] = [
     (Bug::SideRecordDroppedEarly, "side-record-dropped-early"),
     (Bug::LostBatchTakenAsApplied, "lost-batch-taken-as-applied"),
     (Bug::ForeignLogTrusted, "foreign-log-trusted"),
+    (Bug::EpochUnconfirmed, "epoch-unconfirmed"),
 ];
 
 /// Whether this build has the bugs at all.

@@ -14,7 +14,7 @@ use std::collections::{HashMap, HashSet};
 
 use super::commit_chains::CommitChains;
 use super::model::ReferenceModel;
-use super::{CheckResult, Promise, commit_order};
+use super::{CheckResult, Promise, commit_order, failovers};
 use crate::promises::history::{
     Micros, ReadAnswer, RecordedRead, RunHistory, TimeSpan, Transaction, TransactionNumber,
     TransactionOutcome,
@@ -27,16 +27,16 @@ const FOR_EVER: TimeSpan = TimeSpan { from: Micros::MAX, until: Micros::MAX };
 /// Checks each history's commits, and that its answers show the right ones.
 pub fn check(record: &RunHistory, model: &ReferenceModel, verdict: &mut CheckResult) {
     let commits = Vec::from_iter((0..=record.restores.len()).map(|it| commits_of(record, it)));
+    let homes = homes_of_answers(record, model, &commits);
     for (history, transactions) in commits.iter().enumerate() {
         let is_inherited = |read: &RecordedRead, home| {
             backup_of(record, home, history).is_some_and(|backup| read.span.until < backup.from)
         };
-        let reads = record.answers().filter(|(read, answer)| {
-            is_inherited(read, history_of_answer(record, &commits, read, answer))
-        });
+        let reads =
+            record.answers().zip(&homes).filter(|((read, _), home)| is_inherited(read, **home));
         let mut branch = RunHistory {
             transactions: transactions.values().cloned().collect(),
-            reads: reads.map(|(read, _)| read.clone()).collect(),
+            reads: reads.map(|((read, _), _)| read.clone()).collect(),
             ..RunHistory::default()
         };
         branch.transactions.sort_by_key(|it| it.stamp);
@@ -61,8 +61,8 @@ pub fn check(record: &RunHistory, model: &ReferenceModel, verdict: &mut CheckRes
 
 /// Whether the history of the moment `later` certainly has what happened at `earlier`.
 pub fn has_kept(record: &RunHistory, earlier: Micros, later: Micros) -> bool {
-    backup_of(record, record.history_at(earlier), record.history_at(later))
-        .is_some_and(|backup| earlier < backup.from)
+    let backup = backup_of(record, record.history_at(earlier), record.history_at(later));
+    backup.is_some_and(|backup| earlier < backup.from) && !record.is_failing_over(earlier)
 }
 
 /// The backup of `ancestor` that `history` descends from, if there is one.
@@ -79,7 +79,7 @@ fn backup_of(record: &RunHistory, ancestor: usize, mut history: usize) -> Option
 fn commits_of(record: &RunHistory, history: usize) -> HashMap<TransactionNumber, Transaction> {
     let inherit = |transaction: &Transaction| {
         let Transaction { stamp, began, end, mut outcome, .. } = *transaction;
-        let home = record.history_at(began);
+        let home = record.home_of(transaction);
         let backup = backup_of(record, home, history)?;
         // A session ends with its history, but a prepared transaction is committed by any session. Its
         // client cannot tell which history obeyed, or whether a restore made it vanish.
@@ -98,20 +98,37 @@ fn commits_of(record: &RunHistory, history: usize) -> HashMap<TransactionNumber,
     record.transactions.iter().filter_map(inherit).collect()
 }
 
-/// The history that an answer's snapshot was taken in. A request that was under way during a restore
-/// may be answered by either side. It is of the earlier if it shows a commit that the later discarded.
-fn history_of_answer(
+/// The history that each answer's snapshot was taken in. A request that was under way during a restore, or
+/// before a successor's first commit, may be answered by either side. It is of the earlier if it shows a
+/// commit that the later discarded.
+fn homes_of_answers(
     record: &RunHistory,
+    model: &ReferenceModel,
     commits: &[HashMap<TransactionNumber, Transaction>],
-    read: &RecordedRead,
-    answer: &ReadAnswer,
-) -> usize {
-    let first = record.history_at(read.snapshot.taken.from);
-    let last = record.history_at(read.snapshot.taken.until);
-    let fits = |history: &usize| {
-        answer.lanes.values().all(|it| it.head == 0 || commits[*history].contains_key(&it.head))
+) -> Vec<usize> {
+    let ends = failovers::ends_of_histories(record);
+    let kept = Vec::from_iter(record.restores.iter().zip(1..).map(|(restore, history)| {
+        let mut kept: HashSet<_> = commits[history].keys().copied().collect();
+        if restore.is_failover {
+            let inherited = failovers::inherited_commits(record, model, history);
+            let is_own = |stamp| record.home_of(&commits[history][&stamp]) == history;
+            kept.retain(|stamp| is_own(*stamp) || inherited.contains(stamp));
+        }
+        kept
+    }));
+    let home = |(read, answer): (&RecordedRead, &ReadAnswer)| {
+        let taken = read.snapshot.taken;
+        let last = record.history_at(taken.until);
+        if let Some(&deposed) = record.deposed.get(&read.snapshot.number) {
+            return deposed.min(last);
+        }
+        let first = ends.partition_point(|end| *end < taken.from);
+        let fits = |history: &usize| {
+            answer.lanes.values().all(|it| it.head == 0 || kept[history - 1].contains(&it.head))
+        };
+        (first + 1..=last).rfind(fits).unwrap_or(first)
     };
-    (first + 1..=last).rfind(fits).unwrap_or(first)
+    record.answers().map(home).collect()
 }
 
 /// The rows of a history that ended without being read: those of the last commit of each lane that was
@@ -126,7 +143,7 @@ fn last_known_rows(
         let own = read.snapshot.own.map(|(stamp, _)| stamp);
         answer.lanes.values().map(|sums| sums.head).filter(move |head| Some(*head) != own)
     });
-    let writers = branch.transactions.iter().filter(|it| record.history_at(it.began) == history);
+    let writers = branch.transactions.iter().filter(|it| record.home_of(it) == history);
     let seen: HashSet<_> =
         seen.chain(writers.flat_map(|it| it.parents.values().copied())).collect();
     let is_known = |it: &&Transaction| match it.outcome {

@@ -5,6 +5,7 @@
 //! - [`commit_chains`] finds which transactions committed.
 //! - [`commit_order`] checks that each answer shows the right commits.
 //! - [`histories`] applies those two to each history, if the database was restored.
+//! - [`failovers`] checks that neither a deposed database nor a copy has a say.
 //! - [`rebuilds`] checks which mapping each answer has, and says who may lose the index.
 //! - [`request_errors`] checks the requests that failed.
 //! - [`postgres`] checks the promises that apply only to PostgreSQL.
@@ -13,6 +14,7 @@ mod answer_contents;
 mod commit_chains;
 mod commit_order;
 mod extra_searches;
+mod failovers;
 mod histories;
 mod model;
 mod postgres;
@@ -46,6 +48,8 @@ pub enum Promise {
     OneOrder,
     /// A snapshot has whatever was acknowledged or seen before it was asked for.
     Fresh,
+    /// Neither a deposed database nor a copy commits to an indexed table, or builds an index.
+    OneDatabase,
     /// A snapshot's answer never changes.
     Stable,
     /// A token serves while it is open, and not afterwards.
@@ -80,6 +84,7 @@ pub fn judge(record: &RunHistory) -> Vec<Violation> {
     } else if let Some(chains) = commit_chains::CommitChains::find(record, &model, &mut verdict) {
         commit_order::check(record, &model, &chains, &mut verdict);
     }
+    failovers::check(record, &mut verdict);
     rebuilds::check(record, &mut verdict);
     request_errors::check(record, &mut verdict);
     record.postgres.iter().for_each(|it| postgres::check(record, it, &mut verdict));

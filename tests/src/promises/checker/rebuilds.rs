@@ -38,7 +38,8 @@ pub fn excuses(record: &RunHistory, read: &RecordedRead, refusal: &RequestError)
     let meets = |span: &TimeSpan| span.from < answered && taken < span.until;
     if !refusal.is_no_index() {
         let is_closed = refusal.is_not_found() && !is_fresh_by_http(read);
-        return is_closed && record.recoveries.iter().any(meets);
+        let is_deposed = record.deposed.contains_key(&read.snapshot.number);
+        return is_closed && (is_deposed || record.recoveries.iter().any(meets));
     }
     let leaves_it_behind = |takeover: &Takeover| {
         let is_older = taken < takeover.built;

@@ -73,6 +73,10 @@ pub struct Client<'a> {
     pub session: Option<RawPgClient>,
     /// Tells the latest session from every other.
     pub session_number: u64,
+    /// The history of the database that gave the latest session.
+    session_history: usize,
+    /// The stores that it keeps to after a failover, if it does not follow one.
+    own_stores: Option<Vec<&'a Process>>,
     time_limit: Duration,
 }
 
@@ -111,7 +115,19 @@ impl<'a> SharedRunState<'a> {
         nodes.filter(|(_, node)| Some(&node.name) != spare.as_ref()).collect()
     }
 
-    /// Waits until each of those says that health is green, with no move under way or due.
+    /// Those, and the stores that are the database now.
+    pub fn members(&self) -> Vec<&'a Process> {
+        let nodes = self.serving().into_iter().map(|(_, node)| node);
+        self.cluster.stores().into_iter().chain(nodes).collect()
+    }
+
+    /// How many failovers there have been, and the stores that are the database now.
+    fn database(&self) -> (usize, Vec<&'a Process>) {
+        let record = self.record();
+        (record.restores.iter().filter(|it| it.is_failover).count(), self.cluster.stores())
+    }
+
+    /// Waits until each serving node says that health is green, with no move under way or due.
     pub fn wait_for_green(&self) -> anyhow::Result<()> {
         self.serving().into_iter().try_for_each(|(number, node)| {
             wait_for("green health", || {
@@ -129,7 +145,17 @@ impl<'a> SharedRunState<'a> {
     pub fn command(&self, arguments: &[&str]) -> anyhow::Result<()> {
         let mut printed = tempfile::tempfile()?;
         let mut command = Command::new(binary());
-        command.args(arguments).arg("--dir").arg(self.cluster.dir());
+        command.args(arguments);
+        if self.plan.needs_sites() {
+            // The cluster's folder has only the first site's addresses.
+            let nodes = self.serving().into_iter().map(|(_, node)| node.address.as_str());
+            let stores = self.cluster.stores().into_iter().map(|store| store.address.as_str());
+            command.args(["--http", &Vec::from_iter(nodes).join(",")]);
+            command.args(["--sql", &Vec::from_iter(stores).join(",")]);
+            command.arg("--secret-file").arg(self.cluster.secret_file());
+        } else {
+            command.arg("--dir").arg(self.cluster.dir());
+        }
         let mut child =
             command.stdout(printed.try_clone()?).stderr(printed.try_clone()?).spawn()?;
         let what = format!("`snapdex {}` to end", arguments.join(" "));
@@ -253,6 +279,8 @@ impl<'a> Client<'a> {
             nodes,
             session: None,
             session_number: 0,
+            session_history: 0,
+            own_stores: None,
             time_limit,
         }
     }
@@ -266,9 +294,33 @@ impl<'a> Client<'a> {
         thread::sleep(Duration::from_micros(self.rng.random_range(0..=most_ms * 1000)));
     }
 
+    /// Has it keep to the present database, even when that has a successor.
+    pub fn stay_with_this_database(&mut self) {
+        let (history, stores) = self.shared.database();
+        self.session_history = history;
+        self.own_stores = Some(stores);
+    }
+
+    /// Records where the transaction or snapshot with this number is from, if that database has a successor.
+    pub fn note_if_deposed(&self, number: u64) {
+        if !self.is_with_the_live_database() {
+            self.shared.record().deposed.insert(number, self.session_history);
+        }
+    }
+
+    /// Whether the database that gave its session has no successor.
+    pub fn is_with_the_live_database(&self) -> bool {
+        self.session_history == self.shared.database().0
+    }
+
     /// Makes sure of a session, with whichever store gives one, and says whether there is one.
     pub fn connect(&mut self) -> bool {
-        let mut stores = self.shared.cluster.stores();
+        let (history, live) = self.shared.database();
+        if self.own_stores.is_none() && self.session_history != history {
+            self.session = None;
+            self.session_history = history;
+        }
+        let mut stores = self.own_stores.clone().unwrap_or(live);
         let first = self.rng.random_range(0..stores.len());
         stores.rotate_left(first);
         self.session = self.session.take().or_else(|| {
@@ -366,6 +418,9 @@ impl<'a> Client<'a> {
         let report = report.zip(responses.next().map(|it| read_query::reported(&it?)));
         let span = self.shared.since(from);
         let snapshot = snapshot(from);
+        if !matches!(via, ReadChannel::Http(_)) {
+            self.note_if_deposed(snapshot.number);
+        }
         let token = token.map(|token| token.number);
         let read = RecordedRead {
             via,

@@ -18,6 +18,7 @@ mod raw_pg_client;
 mod read_query;
 mod readers;
 pub mod scripted;
+mod sites;
 mod writer;
 
 use std::collections::BTreeSet;
@@ -111,6 +112,9 @@ pub fn run(plan: &RunPlan) -> Result<(Cluster, RunHistory)> {
     cluster.kill_all()?;
     let founders = cluster.processes().to_vec();
     let spare = plan.needs_a_spare().then(|| cluster.spare_node(None)).transpose()?;
+    if plan.needs_sites() {
+        sites::add_to(&mut cluster)?;
+    }
     let network = ProxyNetwork::between(cluster.processes(), &machines)?;
     founders.iter().try_for_each(|process| cluster.restart(&process.name))?;
     let shared = SharedRunState::new(&cluster, plan, spare);
@@ -133,9 +137,7 @@ pub fn run(plan: &RunPlan) -> Result<(Cluster, RunHistory)> {
         postgres_maintenance::beside(&shared, || exercise(&shared, &network, &machines))
     {
         let mut failures = vec![format!("{failure:#}")];
-        let spare = shared.spare().clone();
-        let members = cluster.processes().iter().filter(|it| Some(&it.name) != spare.as_ref());
-        let dead = members.filter(|process| !process.is_alive());
+        let dead = shared.members().into_iter().filter(|process| !process.is_alive());
         failures.extend(dead.map(|process| format!("{} is not running", process.name)));
         shared.record().failures.extend(failures);
     }
@@ -283,6 +285,16 @@ fn sabotage(mut injector: FaultInjector) -> Result<()> {
                     deck.shuffle(&mut injector.rng);
                 }
                 injector.inject(deck.remove(0))?;
+            }
+        }
+        FaultSchedule::Failovers(length) => {
+            let deadline = Instant::now() + *length;
+            loop {
+                let faults = injector.draw_failover_round();
+                faults.into_iter().try_for_each(|fault| injector.inject(fault))?;
+                if Instant::now() >= deadline {
+                    break;
+                }
             }
         }
         FaultSchedule::Histories(length) => {

@@ -42,6 +42,8 @@ pub enum FaultSchedule {
     Drawn(Duration),
     /// Restores and reloads in turn, each followed by earlier folders: one of each, and more for this long.
     Histories(Duration),
+    /// Promotions, copies of the database and ordinary faults in turn: one round, and more for this long.
+    Failovers(Duration),
 }
 
 /// Something that is done to a green cluster, and then undone.
@@ -152,6 +154,22 @@ pub enum Fault {
     Reload,
     /// A process comes back with a folder from any earlier moment of any history.
     EarlierFolder,
+    /// A successor takes over from a database that has been killed: a standby is promoted, or a copy of
+    /// the stand-in is adopted.
+    PromoteOverDead,
+    /// The same, and the old database is started again.
+    PromoteOverRestarted,
+    /// The same, and it is only paused, until the successor has committed.
+    PromoteOverPaused,
+    /// The same, and it runs on and keeps some clients.
+    PromoteOverAlive,
+    /// The same, and it is cut off together with a node. This is for PostgreSQL alone, since an adoption
+    /// needs every voter.
+    PromoteOverCutOff,
+    /// A copy or an older database runs at an address that the live one has left.
+    RecycledAddress,
+    /// A copy runs elsewhere, and is written to and told to rebuild the index.
+    StagingCopy,
     /// `kill -9` of any of PostgreSQL's backends. This and the rest are for PostgreSQL alone.
     KillBackend,
     /// `kill -9` of a backend that is in the middle of a commit.
@@ -208,7 +226,14 @@ impl Fault {
 
     /// Whether it can be done to a cluster with that database.
     pub(super) fn applies(self, postgres: bool) -> bool {
-        if postgres { self != Fault::NoStoreMajority } else { self < Fault::KillBackend }
+        match postgres {
+            true => self != Fault::NoStoreMajority,
+            false => self < Fault::KillBackend && self != Fault::PromoteOverCutOff,
+        }
+    }
+
+    pub(super) fn is_promotion(self) -> bool {
+        (Fault::PromoteOverDead..=Fault::PromoteOverCutOff).contains(&self)
     }
 }
 
@@ -257,20 +282,29 @@ impl RunPlan {
         let mut faults = match &self.schedule {
             FaultSchedule::Listed(faults) => return faults.clone(),
             FaultSchedule::Histories(_) => return vec![Fault::Restore, Fault::Reload],
+            FaultSchedule::Failovers(_) => {
+                let all = Fault::value_variants().iter().copied();
+                return all.filter(|it| it.is_promotion() && it.applies(self.postgres)).collect();
+            }
             FaultSchedule::Drawn(_) if self.is_wide() => Fault::value_variants()[1..].to_vec(),
             FaultSchedule::Drawn(_) => Fault::NARROW.to_vec(),
         };
-        faults.retain(|fault| !(Fault::Backup..=Fault::EarlierFolder).contains(fault));
+        faults.retain(|fault| !(Fault::Backup..=Fault::StagingCopy).contains(fault));
         let lasting = Fault::PartialCut..=Fault::TwoLostDisks;
         faults.retain(|fault| self.seed >= FIRST_LASTING_SEED || !lasting.contains(fault));
         faults.retain(|fault| self.has_reports() || *fault != Fault::StalePairingPromise);
         faults.retain(|it| self.seed >= FIRST_PIPELINE_SEED || *it != Fault::RelayedSnapshots);
         faults.retain(|fault| self.has_remaps() || *fault != Fault::Remap);
         // PostgreSQL's own are in the deck twice, since the others are also run without it.
-        let own = Fault::value_variants().iter().filter(|fault| !fault.applies(false));
+        let own = Fault::value_variants().iter().filter(|fault| **fault >= Fault::KillBackend);
         faults.extend(own);
         faults.retain(|fault| fault.applies(self.postgres));
         faults
+    }
+
+    /// Whether the database, or a copy of it, may run at other addresses.
+    pub(super) fn needs_sites(&self) -> bool {
+        self.faults().into_iter().any(|fault| fault.is_promotion() || fault == Fault::StagingCopy)
     }
 
     pub(super) fn needs_a_spare(&self) -> bool {

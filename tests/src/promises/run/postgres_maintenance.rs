@@ -97,7 +97,8 @@ impl Client<'_> {
             let until = self.shared.now();
             let named = format!("application_name = '{stamp}'");
             let cancel = format!("SELECT {stamp}, pg_cancel_backend(pid) {STALLED} AND {named}");
-            if self.stamps(&cancel) == [stamp] {
+            // A successor shows the commit as soon as it has it.
+            if self.stamps(&cancel) == [stamp] && self.is_with_the_live_database() {
                 self.shared.postgres(|it| it.stalls.insert(stamp, TimeSpan { from, until }));
             }
         }

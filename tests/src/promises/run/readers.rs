@@ -151,7 +151,9 @@ impl Client<'_> {
     fn may_have_ended(&self, pin: &HeldToken) -> bool {
         let made = pin.snapshot.taken.from;
         let is_restored = self.shared.record().restores.iter().any(|restore| made < restore.at);
+        let is_of_either = self.shared.record().is_failing_over(made);
         is_restored
+            || is_of_either
             || self.shared.postgres(|it| it.restarts.iter().any(|restart| made < restart.gone))
                 == Some(true)
     }

@@ -72,10 +72,30 @@ pub fn with_restores() -> RunHistory {
     for (backup, rows) in [backup, (None, set_up)] {
         script.play(ROUNDS / 4);
         let at = script.tick();
-        script.record.restores.push(Restore { backup, at });
+        script.record.restores.push(Restore { backup, at, is_failover: false });
         script.rows = rows;
     }
     script.play(ROUNDS / 4);
+    script.finish()
+}
+
+/// A history with a failover. The old database commits before and after clients turn to the new one, and a node
+/// answers from it until the new one commits.
+pub fn with_failover() -> RunHistory {
+    let mut script = Script::new(None);
+    script.play(ROUNDS / 2);
+    let (backup, rows) = (Some(script.span()), script.rows.clone());
+    script.commit_to_each_lane();
+    let at = script.tick();
+    script.record.restores.push(Restore { backup, at, is_failover: true });
+    let straggler = script.put(&[0], 1..=4);
+    script.record.deposed.insert(straggler.transaction.stamp, 0);
+    script.end(straggler, Acknowledged);
+    script.read_fresh(ReadChannel::Http(0));
+    script.rows = rows;
+    let until = script.tick();
+    script.record.recoveries.push(TimeSpan { from: at - 1, until });
+    script.play(ROUNDS / 2);
     script.finish()
 }
 

@@ -18,6 +18,7 @@ use std::time::Duration;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use serde::{Deserialize, Serialize};
+use snapdex_planted_bugs::Bug;
 use snapdex_protocol::map::{ClusterMap, ReplicaGroup};
 use snapdex_protocol::record::Epoch;
 use snapdex_protocol::to_node::NotLeader;
@@ -176,6 +177,9 @@ impl PendingEpoch<'_> {
     /// Whether no grant after `epoch` had been used when this was made. It waits while the voters
     /// cannot say.
     pub async fn confirms(self, epoch: Epoch) -> bool {
+        if Bug::EpochUnconfirmed.is_planted() {
+            return true;
+        }
         let mut ended = self.worker.0.ended.subscribe();
         drop(self.worker);
         let found = ended.wait_for(|&(round, _)| round >= self.round).await;

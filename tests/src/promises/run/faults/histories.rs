@@ -2,21 +2,23 @@
 //!
 //! The backups and restores are those of `docs/failures.md`. Nothing else is done to help the cluster.
 
+use std::collections::BTreeMap;
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::atomic::Ordering;
 
 use anyhow::{Context, Result, ensure};
 use rand::RngExt;
 use rand::seq::SliceRandom;
+use serde_json::Value;
 
 use super::{FaultInjector, copy_folder, names};
 use crate::promises::history::{Restore, Takeover, TimeSpan, TransactionOutcome};
 use crate::promises::run::client::Client;
 use crate::promises::run::{BULK_LANE, Fault, build_index, postgres_maintenance};
 use crate::promises::table;
-use crate::{TIMEOUT, oracle, wait_for};
+use crate::{Process, TIMEOUT, oracle, wait_for};
 
 /// What has been kept of earlier moments.
 #[derive(Default)]
@@ -25,6 +27,8 @@ pub struct Archive {
     folders: Vec<SavedFolder>,
     /// How many folders have ever been saved, so that each has its own path.
     saved: usize,
+    /// The sites that the database has left, and whether a detached copy has been put there.
+    pub(super) left_sites: BTreeMap<usize, bool>,
 }
 
 /// A backup of the database, and copies of the nodes' folders from about the same time.
@@ -121,7 +125,11 @@ impl FaultInjector<'_> {
             let dir = &self.cluster.process(&folder.owner)?.dir;
             copy_folder(&folder.path, dir)?;
         }
-        shared.record().restores.push(Restore { backup: Some(backup.made), at: shared.now() });
+        shared.record().restores.push(Restore {
+            backup: Some(backup.made),
+            at: shared.now(),
+            is_failover: false,
+        });
         stopped.shuffle(&mut self.rng);
         let recovered = self.restart_slowly(&stopped).and_then(|()| {
             if backup.is_base_backup {
@@ -153,7 +161,11 @@ impl FaultInjector<'_> {
         shared.unindexed.store(true, Ordering::SeqCst);
         self.kill_all()?;
         all.iter().try_for_each(|name| self.save(name, true).map(drop))?;
-        shared.record().restores.push(Restore { backup: None, at: shared.now() });
+        shared.record().restores.push(Restore {
+            backup: None,
+            at: shared.now(),
+            is_failover: false,
+        });
         let loaded = self.restart_slowly(&all).and_then(|()| self.load());
         let span = shared.since(from);
         let mut record = shared.record();
@@ -197,13 +209,19 @@ impl FaultInjector<'_> {
         self.restart_slowly(&[name])
     }
 
-    /// Runs `snapdex accept-loss` if the status asks for it, as the procedure for a restore says.
+    /// Runs `snapdex accept-loss` if the status asks for it, and returns that status.
+    pub(super) fn accept_loss_if_asked(&self) -> Result<Value> {
+        let status = self.cluster.status()?;
+        if status["problems"].to_string().contains("snapdex accept-loss") {
+            self.shared.command(&["accept-loss"])?;
+        }
+        Ok(status)
+    }
+
+    /// Follows the procedure for a restore.
     fn accept_restore(&self) -> Result<()> {
         wait_for("green health after the restore", || {
-            let status = self.cluster.status()?;
-            if status["problems"].to_string().contains("snapdex accept-loss") {
-                self.shared.command(&["accept-loss"])?;
-            }
+            let status = self.accept_loss_if_asked()?;
             ensure!(status["health"] == "green", "{status}");
             Ok(())
         })
@@ -262,6 +280,17 @@ impl FaultInjector<'_> {
 
     fn base_backup(&mut self, name: &str) -> Result<SavedFolder> {
         let folder = self.place_in_archive(name, false)?;
+        self.take_base_backup(self.cluster.process(name)?, &folder.path, &[])?;
+        Ok(folder)
+    }
+
+    /// Makes `dir` a folder that `snapdex store --postgres` can start from.
+    pub(super) fn take_base_backup(
+        &self,
+        server: &Process,
+        dir: &Path,
+        flags: &[&str],
+    ) -> Result<()> {
         let mut copy = Command::new("pg_basebackup");
         copy.args([
             "--checkpoint=fast",
@@ -269,7 +298,7 @@ impl FaultInjector<'_> {
             "--dbname",
             &self.cluster.connection_string(),
         ]);
-        copy.arg("--pgdata").arg(folder.path.join("data"));
+        copy.args(flags).arg("--pgdata").arg(dir.join("data"));
         // A client's `CHECKPOINT` can invalidate the slot that the backup has just made. It then
         // fails, and removes its files.
         wait_for("a base backup", || {
@@ -278,9 +307,8 @@ impl FaultInjector<'_> {
             Ok(())
         })?;
         // The settings mark the folder as one that `snapdex store --postgres` may use.
-        let settings = self.cluster.process(name)?.dir.join("store.conf");
-        fs::copy(settings, folder.path.join("store.conf"))?;
-        Ok(folder)
+        fs::copy(server.dir.join("store.conf"), dir.join("store.conf"))?;
+        Ok(())
     }
 
     fn place_in_archive(&mut self, name: &str, is_original: bool) -> Result<SavedFolder> {

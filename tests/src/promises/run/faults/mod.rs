@@ -5,9 +5,12 @@
 //! must then turn green again.
 //!
 //! The simplest faults are here. The others are in [`network_faults`], [`disks`], [`persistent`], [`membership`],
-//! [`histories`] and [`postgres`]. [`primitives`] has the actions that all of them are composed of.
+//! [`histories`], [`failovers`], [`copies`] and [`postgres`]. [`primitives`] has the actions that all of them are
+//! composed of.
 
+mod copies;
 mod disks;
+mod failovers;
 mod histories;
 mod membership;
 mod network_faults;
@@ -153,6 +156,9 @@ impl<'a> FaultInjector<'a> {
             Fault::Restore => self.restore_database(),
             Fault::Reload => self.reload(),
             Fault::EarlierFolder => self.bring_back_a_folder(),
+            Fault::RecycledAddress => self.recycle_address(),
+            Fault::StagingCopy => self.stage_a_copy(),
+            _ if fault.is_promotion() => self.fail_over(fault),
             _ => self.strike_postgres(fault, leader, &all),
         }
         .and_then(|()| self.recover())
@@ -171,7 +177,8 @@ impl<'a> FaultInjector<'a> {
                 self.shared.record().takeovers.push(Takeover::within(self.shared.since(from)));
                 return Ok(());
             }
-            let is_expected = matches!(fault, Fault::LoseShard | Fault::LoseNodes | Fault::Restore);
+            let is_expected = matches!(fault, Fault::LoseShard | Fault::LoseNodes | Fault::Restore)
+                || fault.is_promotion();
             ensure!(is_expected || losses == losses_before, "an index was lost: {losses:?}");
             Ok(())
         })

@@ -16,12 +16,9 @@ use crate::promises::run::{Fault, HASTY, PROBE, PROBE_LANE};
 use crate::{DiskBehavior, wait_for};
 
 impl<'a> FaultInjector<'a> {
-    /// Every process but the spare node.
+    /// Every process but the spare node and the copies of the database.
     pub(super) fn members(&self) -> Vec<&'a str> {
-        let mut all = names(self.cluster.processes());
-        let spare = self.shared.spare();
-        all.retain(|name| Some(*name) != spare.as_deref());
-        all
+        names(self.shared.members())
     }
 
     pub(super) fn nodes(&self) -> Vec<&'a str> {

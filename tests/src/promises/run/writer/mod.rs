@@ -143,6 +143,7 @@ impl Client<'_> {
     fn begin(&self) -> Transaction {
         let stamp = self.shared.number();
         let began = self.shared.now();
+        self.note_if_deposed(stamp);
         let parents = BTreeMap::new();
         let steps = Vec::new();
         let end = TimeSpan { from: began, until: began };
@@ -282,6 +283,7 @@ impl Writer<'_, '_> {
                 let text = self.take_token(at)?;
                 let token =
                     HeldToken { number: shared.number(), text, snapshot: at(self.open_until) };
+                self.client.note_if_deposed(token.snapshot.number);
                 shared.offer(token.clone());
                 self.tokens.push((token, steps));
                 // An older token must still leave out the commands that came after it.
@@ -303,7 +305,9 @@ impl Writer<'_, '_> {
         match &reply {
             Ok(_) => self.open_until = sent,
             Err(it) if shared.plan.postgres => {
-                shared.note_read(ReadChannel::Select, sent, at(sent), None, Err(it.clone()))
+                let snapshot = at(sent);
+                self.client.note_if_deposed(snapshot.number);
+                shared.note_read(ReadChannel::Select, sent, snapshot, None, Err(it.clone()))
             }
             Err(refusal) => shared.note_error(RequestKind::Statement, refusal),
         }
