@@ -125,7 +125,7 @@ impl RunStatistics {
             let copied = record.restores.get(record.home_of(transaction)).and_then(|it| it.backup);
             let is_lost = transaction.outcome == TransactionOutcome::Acknowledged
                 && copied.is_some_and(|copied| copied.until < transaction.end.from);
-            self.count("commits after the successor's copy", is_lost);
+            self.count("commits that a successor lacked", is_lost);
         }
     }
 
