@@ -46,7 +46,19 @@ fn a_fresh_answer_from_the_deposed_database() {
 #[test]
 fn a_commit_by_the_deposed_database_after_its_successors() {
     let late = RECORD.transactions.last().unwrap().end;
-    expect_of(&RECORD, Promise::OneDatabase, "deposed", |record| lost_commit(record).end = late);
+    expect_of(&RECORD, Promise::OneDatabase, "deposed", |record| {
+        let commit = lost_commit(record);
+        commit.began = late.from;
+        commit.end = late;
+    });
+    expect_of(&RECORD, Promise::OneDatabase, "deposed", |record| {
+        let commit = lost_commit(record);
+        commit.end = late;
+        // This rollback does not reach the change.
+        commit.steps.extend([TransactionStep::Savepoint, TransactionStep::RollBack]);
+        let stamp = commit.stamp;
+        record.deposed_changes.insert(stamp, vec![(late.from, 0)]);
+    });
 }
 
 #[test]

@@ -62,6 +62,10 @@ pub struct RunHistory {
     /// which already had a successor.
     #[serde(default)]
     pub deposed: BTreeMap<u64, usize>,
+    /// For each transaction that changed rows on such a database: when it sent each of those statements, and
+    /// how many steps it had had by then.
+    #[serde(default)]
+    pub deposed_changes: BTreeMap<TransactionNumber, Vec<(Micros, usize)>>,
     /// What was asked of copies of the database.
     #[serde(default)]
     pub copy_requests: Vec<CopyRequest>,

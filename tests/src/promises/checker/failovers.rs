@@ -1,6 +1,6 @@
 //! Checks that only one database at a time has a say.
 //!
-//! A failover is a restore whose old history goes on beside the new one. The old one may still commit, and
+//! A failover is a restore whose old history goes on beside the new one. The old one may still take changes, and
 //! nodes may still answer from it, but only until the successor has acknowledged a commit.
 //!
 //! ```text
@@ -15,22 +15,19 @@ use super::model::ReferenceModel;
 use super::{CheckResult, Promise};
 use crate::promises::history::{
     CopyRequest, Micros, RunHistory, Transaction, TransactionNumber, TransactionOutcome,
+    TransactionStep,
 };
 
 pub fn check(record: &RunHistory, verdict: &mut CheckResult) {
     let ends = ends_of_histories(record);
-    for transaction @ Transaction { stamp, began, end, outcome, .. } in &record.transactions {
+    for transaction @ Transaction { stamp, end, outcome, .. } in &record.transactions {
         let home = record.home_of(transaction);
         let is_succeeded = record.restores.get(home).is_some_and(|it| it.is_failover);
         let Some(&deposed) = ends.get(home).filter(|_| is_succeeded) else { continue };
         let prepared = record.postgres.iter().any(|it| it.prepared.contains_key(stamp));
-        // The successor may rightly commit what was prepared in time.
-        let is_late = match prepared {
-            true => deposed < *began,
-            false => deposed < end.from && *outcome == TransactionOutcome::Acknowledged,
-        };
-        if is_late {
-            let what = format!("the deposed database took {stamp}, sent after {deposed}");
+        let is_taken = prepared || *outcome == TransactionOutcome::Acknowledged;
+        if is_taken && has_change_after(record, transaction, deposed) {
+            let what = format!("the deposed database took {stamp}, with a change after {deposed}");
             verdict.broken_at(Promise::OneDatabase, end.until, what);
         }
     }
@@ -39,6 +36,25 @@ pub fn check(record: &RunHistory, verdict: &mut CheckResult) {
             verdict.broken_at(Promise::OneDatabase, *at, format!("a copy has done: {statement}"));
         }
     }
+}
+
+/// A commit waits only for the shards to have its changes. So if they had them all before the failover, a
+/// deposed database can still commit it, as the fault model says. A change that was rolled back is not waited for.
+fn has_change_after(record: &RunHistory, transaction: &Transaction, moment: Micros) -> bool {
+    let is_undone = |steps: usize| {
+        let mut later_savepoints = 0_usize;
+        transaction.steps[steps..].iter().any(|step| {
+            match step {
+                TransactionStep::Savepoint => later_savepoints += 1,
+                TransactionStep::Release => later_savepoints = later_savepoints.saturating_sub(1),
+                TransactionStep::RollBack => return later_savepoints == 0,
+                TransactionStep::Edit(..) => {}
+            }
+            false
+        })
+    };
+    let mut changes = record.deposed_changes.get(&transaction.stamp).into_iter().flatten();
+    moment < transaction.began || changes.any(|&(sent, steps)| moment < sent && !is_undone(steps))
 }
 
 /// For each history but the last, when it was certainly over.
