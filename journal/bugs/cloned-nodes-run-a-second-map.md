@@ -1,7 +1,7 @@
 # Cloned nodes that name the original database run a second map
 
 Harm: hang; with a failover, wrong answers from the clones
-State: open
+State: partly fixed
 Found by: an independent tester of the epochs
 
 `tests/known-issues/histories/cloned_nodes_that_name_the_original_database_run_a_second_map.py` shows it.
@@ -20,3 +20,6 @@ goes on committing to indexed tables, and the clones answer fresh searches from 
 
 To the rule, this is a move of all the nodes whose old machines have come back. A fix that has not been tried: the database refuses a node at a new address while one of that name answers at the recorded one,
 as the map does for a store. That would not cover clones that start while the originals are down.
+
+**Fixed in part.** A node at a new address now takes no id while a node of its name and id answers at its former one (`a_copy_of_a_node_does_not_join_while_its_original_runs`).
+The script now starts the clones while the originals are down.

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Every node is cloned and started at another address, but the clones' --stores still names the original database. They take its cluster's id
+"""Every node is cloned, and the clones start at other addresses while the originals are down, but the clones' --stores still names the original database. They take its cluster's id
 and run a second map. When an original node then restarts, its peers and the database take its clone for it."""
 import time
 
@@ -29,9 +29,10 @@ def check(c):
         with c.stopped(node):
             copy_folder(node["dir"], its_clone["dir"])
     c.execute(f"INSERT INTO t SELECT generate_series(1, {ROWS}) ON CONFLICT DO NOTHING")
-    for its_clone in clones:
-        c.start(its_clone)
-    time.sleep(6)  # The clones elect their leaders.
+    with c.stopped(*c.nodes):
+        for its_clone in clones:
+            c.start(its_clone)
+        time.sleep(6)  # The clones elect their leaders.
     expect_answers(range(3))
 
     for node in c.nodes:

@@ -107,14 +107,16 @@ impl MapGroupMember {
 
     /// Raises floors, and returns the epoch as of an entry that it has committed.
     pub async fn raise_floors(&self, raise: RaiseFloors) -> Result<Epoch, NotLeader> {
-        // A standby learns from its copy of the map that it has its first floor.
+        let RaiseFloors { epoch, floors } = raise;
+        let map = self.log_floors(RaiseFloors { epoch, floors: floors.clone() }).await?;
+        // Every member must hear that a standby is enrolled, so its first floor makes a new version.
         let is_first = |standby: &EnrolledServer| {
-            standby.floor.is_none() && raise.floors.iter().any(|(member, ..)| standby.has(member))
+            standby.floor.is_none() && floors.iter().any(|(member, ..)| standby.has(member))
         };
-        if self.map_of(&self.applied.borrow()).record.standbys.iter().any(is_first) {
-            self.edit(|map| map.record.raise_floors(raise.epoch, &raise.floors)).await?;
+        if map.record.standbys.iter().any(is_first) {
+            self.edit(|map| map.record.give_first_floors(epoch, &floors)).await?;
         }
-        Ok(self.log_floors(raise).await?.record.epoch)
+        Ok(map.record.epoch)
     }
 
     /// Enrols or drops a standby, or records the move of a store.

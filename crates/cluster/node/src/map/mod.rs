@@ -376,11 +376,14 @@ impl MapGroupMember {
             let applied = self.applied.borrow().clone();
             if let Some(maps) = self.maps_that_name_witnesses().await {
                 let records: Vec<_> = maps.iter().map(|map| map.record.clone()).collect();
-                let hearing = witnesses.question(&self.copy.get().record, &records).await;
+                let copy = self.copy.get();
+                let hearing = witnesses.question(&copy.record, &records).await;
                 let judge = |entry: Option<&Entry>| {
                     let map = entry.map_or(Some(applied.map.clone()), MapEntry::map_in)?;
                     // A map that was logged during the hearing may name a server that was not asked.
+                    // One from before a move that this node has heard of names the wrong voters.
                     let is_enough = !map.is_placeholder()
+                        && map.voters_since >= copy.voters_since
                         && maps.iter().any(|asked| asked.id() == map.id())
                         && hearing.vouches_for(&map);
                     is_enough.then(|| map.member_nodes(ReplicaGroup::Map))

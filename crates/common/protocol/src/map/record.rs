@@ -174,15 +174,32 @@ impl DatabaseRecord {
         };
     }
 
-    /// Raises the floors of the servers that have these members, if `epoch` is the current one.
+    /// Raises the floors of the servers that have these members, if `epoch` is the current one. It gives
+    /// no standby its first floor, because only the map's voters hear of this.
     pub fn raise_floors(&mut self, epoch: Epoch, floors: &[(Member, FolderId, Floor)]) {
+        self.set_floors(epoch, floors, |old, new| {
+            old.is_some_and(|old| new.position >= old.position)
+        });
+    }
+
+    /// Gives these floors to the standbys that have none, which completes their enrolment.
+    pub fn give_first_floors(&mut self, epoch: Epoch, floors: &[(Member, FolderId, Floor)]) {
+        self.set_floors(epoch, floors, |old, _| old.is_none());
+    }
+
+    fn set_floors(
+        &mut self,
+        epoch: Epoch,
+        floors: &[(Member, FolderId, Floor)],
+        replaces: impl Fn(Option<Floor>, Floor) -> bool,
+    ) {
         if epoch != self.epoch {
             return;
         }
         for server in self.holder.iter_mut().chain(&mut self.standbys) {
             for (member, folder, floor) in floors {
-                let is_higher = server.floor.is_none_or(|old| floor.position >= old.position);
-                if server.has(member) && server.folder == *folder && is_higher {
+                if server.has(member) && server.folder == *folder && replaces(server.floor, *floor)
+                {
                     server.floor = Some(*floor);
                 }
             }
@@ -268,6 +285,16 @@ mod tests {
     fn a_cluster_that_has_moved_as_a_whole_still_requires_the_floor() {
         let terms = record().terms(Some(ClusterId([2; 16])), &member("elsewhere"), FolderId(9));
         assert_eq!(terms.map(|it| (it.floor, it.seats)), Some((Some(floor(10)), vec![])));
+    }
+
+    #[test]
+    fn a_standbys_first_floor_does_not_come_with_a_rise_that_only_voters_hear_of() {
+        let mut record = record();
+        let floors = [(member("new"), FolderId(3), floor(9))];
+        record.raise_floors(record.epoch, &floors);
+        assert_eq!(record.standbys[1].floor, None);
+        record.give_first_floors(record.epoch, &floors);
+        assert_eq!(record.standbys[1].floor, Some(floor(9)));
     }
 
     #[test]
