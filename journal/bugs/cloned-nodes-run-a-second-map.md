@@ -22,4 +22,5 @@ To the rule, this is a move of all the nodes whose old machines have come back. 
 as the map does for a store. That would not cover clones that start while the originals are down.
 
 **Fixed in part.** A node at a new address now takes no id while a node of its name and id answers at its former one (`a_copy_of_a_node_does_not_join_while_its_original_runs`).
-But a refused clone keeps asking, and joins when its original restarts, so a rolling restart still lets them all in. The script starts the clones while the originals are down.
+The refusal lasts until the copy restarts. At first it did not, and each clone joined as soon as its original was restarted.
+The script now starts the clones while the originals are down.

@@ -16,7 +16,7 @@ The rejoin rule assumes that the witness knows of every move. But a move of the 
 The same happens if one voter grows to two, or three shrink to two.
 
 Nor is it enough that the primary has heard of the move. A voter whose log is from before it may take the map with the standby's grant as a hint. It then skips the servers of earlier
-epochs, and the standby may so far have saved only the map of its terms. That history has 18 steps, and no test. An attestation could refuse a map whose `voters_since` is below that of the voter's own copy.
+epochs, and the standby may so far have saved only the map of its terms. That history has 18 steps, and no test. An attestation now refuses a map whose `voters_since` is below that of the voter's own copy. The model does not have that check.
 
 | candidate fix | in the model |
 |---|---|

@@ -76,9 +76,11 @@ fn a_copy_of_a_node_does_not_join_while_its_original_runs() -> Result<()> {
         ensure!(cluster.log("twin-node-1")?.contains("so this folder is a copy"));
         Ok(())
     })?;
-    expect_service(&cluster, 1)?;
-    assert_eq!(cluster.http(0).at(&twin).get("/shop/_count?timeout=1s")?.status, 503);
-    Ok(())
+    // Nor does it take its chance while the original is down.
+    cluster.kill("node-1")?;
+    assert_eq!(cluster.http(0).at(&twin).get("/shop/_count?timeout=3s")?.status, 503);
+    cluster.restart("node-1")?;
+    expect_service(&cluster, 1)
 }
 
 #[test]

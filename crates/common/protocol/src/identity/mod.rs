@@ -12,8 +12,8 @@
 mod choice;
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -101,6 +101,8 @@ struct MemberIdentity {
     location: Location,
     /// A standby must wait for its primary's id, so an only store is told when it may draw one.
     may_found: AtomicBool,
+    /// Why this folder is a copy, once its original has answered. It must not join when that restarts.
+    copy_refusal: OnceLock<String>,
     allegiance: watch::Sender<Allegiance>,
 }
 
@@ -187,6 +189,7 @@ impl ClusterIdentity {
             saved,
             location,
             may_found: AtomicBool::new(cluster.stores.len() > 1),
+            copy_refusal: OnceLock::new(),
             allegiance: watch::Sender::new(Allegiance { id, ..Allegiance::default() }),
         })))
     }
@@ -349,6 +352,9 @@ impl MemberIdentity {
 
     /// The id for a member that has none, or else why it must wait.
     async fn find_id(&self, cluster: &Cluster, start: Instant) -> Result<ClusterId, String> {
+        if let Some(refusal) = self.copy_refusal.get() {
+            return Err(refusal.clone());
+        }
         let evidence = self.evidence(cluster).await;
         let should_found =
             self.may_found.load(Relaxed) && evidence.should_found(start.elapsed() >= STORE_TIMEOUT);
@@ -362,11 +368,12 @@ impl MemberIdentity {
                 if Network::sight(cluster, &original).await != Sighting::Member(id) {
                     return Ok(id);
                 }
-                Err(format!(
+                let refusal = format!(
                     "{} is running at {}, so this folder is a copy, and does not join that cluster; \
-                     give it a database of its own in --stores, or stop the original",
+                     give it a database of its own in --stores, or stop the original and start it again",
                     original.name, original.address
-                ))
+                );
+                Err(self.copy_refusal.get_or_init(|| refusal).clone())
             }
             None => {
                 id.ok_or("this member waits for the others to say which cluster it is in".into())
