@@ -123,7 +123,8 @@ fn verify_reads_keys_bytewise_whatever_their_collation() -> Result<()> {
         r#"CREATE TABLE items (id text COLLATE "en-x-icu" PRIMARY KEY, name text, price bigint);
            INSERT INTO items SELECT chr(65 + n % 58) || n, 'a', n FROM generate_series(1, 25000) n"#,
     )?;
-    create_index(&mut sql)?;
+    sql.run(r#"SELECT snapdex.create_index('items', '{"settings": {"number_of_shards": 3}, "mappings":
+        {"collation": "C", "properties": {"name": {"type": "text"}, "price": {"type": "long"}}}}')"#)?;
     assert!(printed(cluster.command(&["verify", "items"])?)?.contains("equal: 25,000 rows"));
     printed(cluster.command(&["rebuild", "items"])?)?;
     cluster.verify("items")

@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock};
 
 use snapdex_mvcc::{Change, Generation, Serial, ShardId, Snapshot};
 use snapdex_protocol::shard_of;
-use snapdex_schema::{ErrorKind, IndexDefinition, Result, Row, Value};
+use snapdex_schema::{Document, ErrorKind, IndexDefinition, Result, Row, Value};
 
 use crate::stream::ChangeStream;
 
@@ -14,6 +14,9 @@ pub const MAX_ROW_BYTES: usize = 16 << 20;
 /// The total bytes that an index's streams may have in flight, unless it has very few or very many
 /// shards.
 const WINDOW_BYTES: usize = 64 << 20;
+
+/// A replica cannot refuse a row that is in its log, and takes up to 300 bytes for each token of it.
+const MAX_ROW_TOKENS: usize = 4_000_000;
 
 /// A handle on one generation of an index.
 #[derive(Clone)]
@@ -98,6 +101,8 @@ pub fn admit(definition: &IndexDefinition, row: &Row) -> Result<()> {
         "does not fit the mapping".into()
     } else if row.size_bytes() > MAX_ROW_BYTES {
         format!("has more than {MAX_ROW_BYTES} bytes in its mapped columns")
+    } else if Document::new(&definition.mapping, row).has_more_tokens_than(MAX_ROW_TOKENS) {
+        format!("would have more than {MAX_ROW_TOKENS} tokens; use fewer or shorter n-grams")
     } else {
         return Ok(());
     };

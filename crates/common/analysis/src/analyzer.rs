@@ -103,6 +103,16 @@ impl Analyzer {
         Ok(tokens)
     }
 
+    /// How many tokens a text has. It stops counting once there are more than `most`.
+    pub fn count_tokens(&self, text: &str, most: usize) -> usize {
+        let mut count = 0;
+        self.run(text, &mut |_| {
+            count += 1;
+            if count > most { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        });
+        count
+    }
+
     /// What a normalizer makes of a keyword.
     pub fn normalize(&self, keyword: &str) -> String {
         let mut normal = String::new();

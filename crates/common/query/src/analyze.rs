@@ -7,7 +7,7 @@ use snapdex_schema::analysis::{Analysis, Analyzer};
 use snapdex_schema::{FieldType, Mapping, Result};
 
 use crate::json::read_object;
-use crate::limits::{MAX_ANALYZED_TOKENS, MAX_PATTERN_INPUT_BYTES};
+use crate::limits::{MAX_ANALYZED_BYTES, MAX_ANALYZED_TOKENS, MAX_PATTERN_INPUT_BYTES};
 use crate::options::{JsonOptions, list, text};
 
 const PARTS: [&str; 3] = ["tokenizer", "filter", "char_filter"];
@@ -20,14 +20,16 @@ pub fn analyze(body: &str, mapping: Option<&Mapping>) -> Result<Value> {
     options.only("explain", "false")?;
     let texts = list(options.require("text")?).iter().map(|value| text("text", value));
     let texts = texts.collect::<Result<Vec<_>>>()?;
+    let bytes: usize = texts.iter().map(|text| text.len()).sum();
+    if bytes > MAX_ANALYZED_BYTES {
+        refuse!("the text has {bytes} bytes, and the limit for [_analyze] is {MAX_ANALYZED_BYTES}");
+    }
     let analysis = mapping.map(|mapping| mapping.analysis.clone()).unwrap_or_default();
 
     let analyzer = analyzer(options, &analysis, mapping)?;
     let mut parts = PARTS.iter().flat_map(|name| options.list(name));
     let most = MAX_PATTERN_INPUT_BYTES / analyzer.growth();
-    if parts.any(|part| part.get("pattern").or(part.get("patterns")).is_some())
-        && texts.iter().map(|text| text.len()).sum::<usize>() > most
-    {
+    if parts.any(|part| part.get("pattern").or(part.get("patterns")).is_some()) && bytes > most {
         refuse!("with a pattern of its own, this [_analyze] takes at most {most} bytes of text");
     }
     let tokens = analyzer.tokens(&texts, MAX_ANALYZED_TOKENS + 1)?;

@@ -74,6 +74,26 @@ impl<'a> Document<'a> {
         }
     }
 
+    /// Whether the analysers that multiply a text, as n-grams do, make more than `most` tokens of
+    /// the row. Those of other analysers are bounded by the row's size.
+    pub fn has_more_tokens_than(&self, most: usize) -> bool {
+        let multiplying = self.mapping.iter().filter_map(|(id, _)| {
+            Some((id, self.mapping.analyzer(id).filter(|it| it.growth() > 1)?))
+        });
+        let multiplying = Vec::from_iter(multiplying);
+        let growth: usize = multiplying.iter().map(|(_, analyzer)| analyzer.growth()).sum();
+        if growth == 0 || self.row.size_bytes().saturating_mul(growth) <= most {
+            return false;
+        }
+        let mut count = 0;
+        multiplying.into_iter().any(|(id, analyzer)| {
+            self.values(id).texts().any(|text| {
+                count += analyzer.count_tokens(text, most - count);
+                count > most
+            })
+        })
+    }
+
     /// Fails if a `scaled_float` would have to round one of the row's numbers.
     pub fn expect_exact(&self) -> Result<()> {
         for field in self.mapping.inexact_fields() {

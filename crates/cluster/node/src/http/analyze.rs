@@ -3,10 +3,18 @@
 use std::sync::Arc;
 
 use axum::extract::State;
+use snapdex_schema::ErrorKind;
+use tokio::sync::Semaphore;
+use tokio::task::spawn_blocking;
+use tokio::time::timeout_at;
 
 use super::request::{HandlerResult, HttpRequest};
 use crate::node::Node;
 use crate::search::Deadline;
+
+/// An analyser cannot be interrupted, and no budget covers it. So one runs at a time, and keeps its
+/// turn until it ends, even if its client has left.
+static TURN: Semaphore = Semaphore::const_new(1);
 
 pub async fn analyze(State(node): State<Arc<Node>>, mut call: HttpRequest) -> HandlerResult {
     let deadline = Deadline::after(call.take_duration("timeout")?);
@@ -15,6 +23,14 @@ pub async fn analyze(State(node): State<Arc<Node>>, mut call: HttpRequest) -> Ha
         Some(index) => Some(node.coordinator.present_routing(index, deadline).await?),
         None => None,
     };
-    let mapping = routing.as_ref().map(|routing| &routing.definition.mapping);
-    call.reply(snapdex_query::analyze(&call.body, mapping)?.to_string())
+    let busy =
+        |_| ErrorKind::Overloaded.because("other [_analyze] requests are running; try again");
+    let turn = timeout_at(deadline.instant(), TURN.acquire()).await.map_err(busy)?;
+    let body = std::mem::take(&mut call.body);
+    let tokens = spawn_blocking(move || {
+        let _turn = turn;
+        let mapping = routing.as_ref().map(|routing| &routing.definition.mapping);
+        snapdex_query::analyze(&body, mapping).map(|tokens| tokens.to_string())
+    });
+    call.reply(tokens.await.expect("analysers do not panic")?)
 }

@@ -104,5 +104,6 @@ fn analyze_shows_the_tokens_of_a_field() {
     assert_refused(analyze(json!({"text": "a ".repeat(10_001)})), "10000");
     let slow = json!({"type": "pattern", "pattern": ".*[^A-Z]|[A-Z]"});
     assert_refused(analyze(json!({"text": "A".repeat(40_000), "tokenizer": slow})), "32768");
+    assert_refused(analyze(json!({"text": "aB".repeat(70_000), "analyzer": "keyword"})), "131072");
     assert_refused(analyze(json!({"text": "a", "explain": true})), "[explain]");
 }
