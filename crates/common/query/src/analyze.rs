@@ -7,7 +7,7 @@ use snapdex_schema::analysis::{Analysis, Analyzer};
 use snapdex_schema::{FieldType, Mapping, Result};
 
 use crate::json::read_object;
-use crate::limits::{MAX_ANALYZED_BYTES, MAX_ANALYZED_TOKENS, MAX_PATTERN_INPUT_BYTES};
+use crate::limits::{MAX_ANALYZE_TEXT_BYTES, MAX_ANALYZED_TOKENS, MAX_PATTERN_INPUT_BYTES};
 use crate::options::{JsonOptions, list, text};
 
 const PARTS: [&str; 3] = ["tokenizer", "filter", "char_filter"];
@@ -21,8 +21,10 @@ pub fn analyze(body: &str, mapping: Option<&Mapping>) -> Result<Value> {
     let texts = list(options.require("text")?).iter().map(|value| text("text", value));
     let texts = texts.collect::<Result<Vec<_>>>()?;
     let bytes: usize = texts.iter().map(|text| text.len()).sum();
-    if bytes > MAX_ANALYZED_BYTES {
-        refuse!("the text has {bytes} bytes, and the limit for [_analyze] is {MAX_ANALYZED_BYTES}");
+    if bytes > MAX_ANALYZE_TEXT_BYTES {
+        refuse!(
+            "the text has {bytes} bytes, and the limit for [_analyze] is {MAX_ANALYZE_TEXT_BYTES}"
+        );
     }
     let analysis = mapping.map(|mapping| mapping.analysis.clone()).unwrap_or_default();
 

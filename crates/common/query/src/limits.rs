@@ -18,7 +18,7 @@ pub const MAX_ANALYSED_BYTES: usize = 64 << 20;
 /// lengthen it. Finding all the matches of a pattern can take quadratic time.
 pub const MAX_PATTERN_INPUT_BYTES: usize = 32 << 10;
 /// The text of any `_analyze`. Some filters hold all its tokens at once.
-pub const MAX_ANALYZED_BYTES: usize = 128 << 10;
+pub const MAX_ANALYZE_TEXT_BYTES: usize = 128 << 10;
 /// The tokens in a response of `_analyze`.
 pub const MAX_ANALYZED_TOKENS: usize = 10_000;
 /// The values in one `terms` or `ids` query.
