@@ -12,6 +12,7 @@ mod row_generator;
 #[path = "search/test_index.rs"]
 mod test_index;
 
+use std::alloc::{GlobalAlloc, Layout, System};
 use std::fs::{self, File};
 use std::path::Path;
 use std::sync::Arc;
@@ -28,6 +29,29 @@ use crate::test_index::{EAGER, TestIndex};
 const ROWS: i64 = 8000;
 const TRIALS: usize = 500;
 const TRIALS_PER_MERGE: usize = 10;
+const MAX_ALLOCATION_BYTES: usize = 256 << 20;
+
+/// Refuses an allocation that only a wrong length would ask for, which aborts the test.
+struct BoundedAllocator;
+
+#[global_allocator]
+static ALLOCATOR: BoundedAllocator = BoundedAllocator;
+
+// SAFETY: it passes its arguments on unchanged, or fails.
+unsafe impl GlobalAlloc for BoundedAllocator {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        match layout.size() <= MAX_ALLOCATION_BYTES {
+            // SAFETY: the caller makes the same promises to us.
+            true => unsafe { System.alloc(layout) },
+            false => std::ptr::null_mut(),
+        }
+    }
+
+    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
+        // SAFETY: the caller makes the same promises to us.
+        unsafe { System.dealloc(pointer, layout) }
+    }
+}
 
 /// Flips a bit without a system call that writes, so only a checksum can notice.
 fn flip(file: &File, offset: usize) {
