@@ -175,7 +175,7 @@ impl MapApplier {
         let Err(error) = block_in_place(|| state_file::read::<SavedMap>(&self.path)) else {
             return Ok(());
         };
-        if snapdex_protocol::is_damage(&error) {
+        if is_damage(&error) {
             self.disk.note_damage(&format!("{} is damaged: {error}", self.path.display()));
         }
         self.save(group)
