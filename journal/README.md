@@ -97,6 +97,7 @@ in the history, at the commit that its page names. Many things have since been r
 - [The baseline](baseline.md)
 - [On the way to two billion rows](full-size.md)
 - [Bugs that fault checks found](bugs-found.md)
+- [What epochs, the block cache and the new types cost together](cost-of-epochs-and-blocks.md)
 - [Bugs that reviews found, a page for each](bugs/README.md), and [what their fixes cost](cost-of-correctness.md)
 - [Measuring the requests that we did not tune for](varied.md)
 - [The peers, and being fair to them](peers.md)

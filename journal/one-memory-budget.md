@@ -52,3 +52,8 @@ would remove most of it. It was not tried, because the rejoin rule, the pairing 
 
 Memory stayed at about 130 KiB for a replica. A profile of page faults could attribute only a fifth of the pages, and showed no large item among them. A replica with more text also kept
 over 128 KiB of symbol tables for each field, which it now drops when idle.
+
+## Many cores and little memory
+
+The test of a node with 320 MiB failed once in a full run, at 352 MiB. With all 32 cores its peak was 300 to 318 MiB in eight more runs, and with `--cores 4` it was 283 to 290.
+So the default number of cores is now at most one for each 80 MiB, and 24 runs peaked at 278 to 290. More headroom was not tried: it would cost every node memory, and the excess grows with the cores.

@@ -46,7 +46,8 @@ pub struct NodeArguments {
     // share racks or sites. See journal/placement.md.
     #[arg(long, value_name = "NAME")]
     zone: Option<String>,
-    /// The number of cores to use [default: all that the process may run on]
+    /// The number of cores to use [default: all that the process may run on, up to one for each
+    /// 80 MiB of --memory]
     #[arg(long, value_name = "N", env = "SNAPDEX_CORES")]
     cores: Option<NonZeroUsize>,
     #[command(flatten)]
@@ -167,6 +168,7 @@ fn max_connections() -> usize {
 
 pub async fn node(arguments: NodeArguments, bookmark: BookmarkKeeper) -> Result<()> {
     let cores = arguments.cores();
+    let is_default_cores = arguments.cores.is_none();
     let NodeArguments { http, address, join, zone, memory, mut member, .. } = arguments;
     let role = if join.is_empty() { MemberRole::Node } else { MemberRole::Joiner };
     if let MemberRole::Joiner = role {
@@ -186,6 +188,7 @@ pub async fn node(arguments: NodeArguments, bookmark: BookmarkKeeper) -> Result<
     }
     let zone = zone.or(filed_zone);
     let memory = memory.shares(cores, &cluster.nodes, &name);
+    let cores = if is_default_cores { cores.min(memory.max_cores()) } else { cores };
     let config = snapdex_node::Config {
         cluster,
         join,

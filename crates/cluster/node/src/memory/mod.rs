@@ -22,6 +22,9 @@ pub const MIN_MEMORY_BYTES: usize = 256 << 20;
 /// More cores serve more searches, whose results are worth keeping.
 const CACHE_BYTES_PER_CORE: usize = 512 << 20;
 const CONTEXT_BYTES_PER_CORE: usize = 32 << 20;
+/// A running search allocates between two checks of its budget, and its thread keeps free blocks.
+/// With less than this for each core, that can pass the limit before the governor measures it.
+const MIN_BYTES_PER_CORE: usize = 80 << 20;
 /// What a connection holds while it reads a request's head, or writes a response.
 const CONNECTION_BYTES: usize = 64 << 10;
 
@@ -72,6 +75,11 @@ impl MemoryShares {
             log_bytes: (limit_bytes / 32).min(256 << 20),
             connection_bytes: limit_bytes / 4,
         }
+    }
+
+    /// How many cores the node can use and still keep to its limit.
+    pub fn max_cores(&self) -> usize {
+        self.process_bytes.map_or(usize::MAX, |bytes| (bytes / MIN_BYTES_PER_CORE).max(1))
     }
 
     pub(crate) fn max_connections(&self) -> usize {
