@@ -24,7 +24,8 @@ use crate::database::DatabaseClient;
 
 const STORE_TIMEOUT: Duration = Duration::from_millis(500);
 const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(2);
-const RETRY_PAUSE: Duration = Duration::from_millis(500);
+/// Shards can attest only once the map has rejoined, so commits wait for the sum of such pauses.
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 /// Asks the database what it relies on. All of a node's groups share its rounds.
 #[derive(Clone)]

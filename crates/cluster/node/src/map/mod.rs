@@ -57,7 +57,7 @@ use crate::raft_group_helpers;
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long an only voter waits before it discards its files, so that it cannot do so in a loop.
 const DISCARD_PAUSE: Duration = Duration::from_secs(1);
-const ATTESTATION_PAUSE: Duration = Duration::from_millis(500);
+const ATTESTATION_PAUSE: Duration = Duration::from_millis(100);
 const VOTER_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Each bootstrap and each refounding has its own Raft group. Otherwise an old disk could bring back
