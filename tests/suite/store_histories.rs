@@ -272,7 +272,11 @@ fn a_latest_folder_that_was_set_aside_before_the_loss_was_found_can_be_moved_bac
     wait_for("the files to be set aside", || Ok(dir.join("abandoned/1").metadata()?))?;
     cluster.restart("node-1")?;
     expect_commits_to_be_refused(&cluster)?;
-    ensure!(cluster.http(0).get("/_cluster/health")?.json()?.to_string().contains("abandoned/"));
+    wait_for("health to name the folder", || {
+        let health = cluster.http(0).get("/_cluster/health")?.json().unwrap().to_string();
+        ensure!(health.contains("abandoned/"), "{health}");
+        Ok(())
+    })?;
     wait_for("the command to name the folder", || {
         let output = cluster.command(&["accept-loss"])?;
         assert!(!output.status.success(), "the commit in the folder was given up");
