@@ -27,6 +27,7 @@ pub mod limits;
 mod options;
 mod parse;
 mod parse_cache;
+mod pattern;
 mod request;
 mod source;
 
@@ -38,5 +39,6 @@ pub use definition::{
 };
 pub use format::{Format, iso_8601};
 pub use parse_cache::AggregationParseCache;
+pub use pattern::{PatternState, TermPattern};
 pub use request::*;
 pub use source::{SourceColumn, array_value, real_json};

@@ -43,6 +43,12 @@ pub const MAX_BOOST: f32 = 1e20;
 pub const MAX_SOURCE_NAMES: usize = 1024;
 /// A pattern for the names of fields, such as `title*`.
 pub const MAX_PATTERN_BYTES: usize = 255;
+/// A wildcard, a regular expression, a text in any case, or a word with typos.
+pub const MAX_TERM_PATTERN_CHARS: usize = 1000;
+/// The automaton of one such pattern.
+pub const MAX_AUTOMATON_BYTES: usize = 1 << 20;
+/// The automata of all the patterns of a request's queries.
+pub const MAX_REQUEST_AUTOMATON_BYTES: usize = 8 << 20;
 /// A name, a `missing` or a sub-aggregation's `meta`, which a response may repeat in every bucket.
 pub const MAX_REPEATED_BYTES: usize = 255;
 

@@ -58,7 +58,7 @@ pub use simd_kernels::{bits_where, bounds_of, compact, count_where, look_up};
 pub use tail::Tail;
 pub use terms::{
     BlockMax, ColumnSketch, Impact, Positions, Postings, PostingsChunk, RangePostings,
-    TermDictionary, count_through, limit_term_tables,
+    TermAutomaton, TermDictionary, count_through, limit_term_tables,
 };
 pub use view::{FieldTotals, View};
 pub use view_diff_log::ViewId;

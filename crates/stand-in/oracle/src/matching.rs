@@ -34,6 +34,11 @@ impl<'a> RowMatcher<'a> {
             Query::Range { field, range } => {
                 self.terms(*field).iter().any(|term| is_within(term, range))
             }
+            Query::Pattern { field, pattern } => {
+                let fits = |term: &Scalar| matches!(term, Scalar::Text(it) if pattern.matches(it));
+                self.terms(*field).iter().any(fits)
+            }
+            Query::Expansion(_) => unreachable!("the request has been rewritten"),
             Query::Exists(field) => !values::of_field(self.row, *field).is_empty(),
             Query::Ids(keys) => keys.binary_search(&self.row.row.key).is_ok(),
             Query::Word { field, word, .. } => self.frequency(*field, slice::from_ref(word)) > 0,
@@ -87,6 +92,8 @@ impl<'a> RowMatcher<'a> {
             | Query::Terms { .. }
             | Query::Range { .. }
             | Query::Exists(_)
+            | Query::Pattern { .. }
+            | Query::Expansion(_)
             | Query::Ids(_) => 0.0,
         })
     }
@@ -134,6 +141,8 @@ pub fn scored_terms(query: &Query) -> Vec<(FieldId, String)> {
         | Query::Range { .. }
         | Query::Exists(_)
         | Query::Ids(_)
+        | Query::Pattern { .. }
+        | Query::Expansion(_)
         | Query::Constant { .. } => Vec::new(),
     }
 }

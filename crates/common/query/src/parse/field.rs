@@ -9,7 +9,9 @@ use snapdex_schema::{ColumnType, FieldId, FieldType, Mapping, Result};
 
 use crate::decimal::FlooredDecimal;
 use crate::format::{DateFormat, FormatKind, NumberFormat, Rounding, time_zone};
-use crate::limits::{MAX_AGGREGATIONS, MAX_ANALYSED_BYTES, MAX_BODY_BYTES, MAX_CLAUSES};
+use crate::limits::{
+    MAX_AGGREGATIONS, MAX_ANALYSED_BYTES, MAX_BODY_BYTES, MAX_CLAUSES, MAX_REQUEST_AUTOMATON_BYTES,
+};
 use crate::options::{JsonOptions, check_pattern, fits, flag, repeated, text};
 use crate::source::leads_into;
 use crate::{Format, Scalar, ValuesSource};
@@ -23,6 +25,7 @@ pub struct ParseContext<'a> {
     /// A `multi_match` copies or analyses its text for each of its fields.
     pub multi_match_bytes: RequestItemLimit,
     pub analysed_bytes: RequestItemLimit,
+    pub automaton_bytes: RequestItemLimit,
     now_micros: i64,
 }
 
@@ -84,6 +87,10 @@ impl<'a> ParseContext<'a> {
             analysed_bytes: count_limit(
                 "bytes that its analysers might produce",
                 MAX_ANALYSED_BYTES,
+            ),
+            automaton_bytes: count_limit(
+                "bytes in the automata of its patterns",
+                MAX_REQUEST_AUTOMATON_BYTES,
             ),
             now_micros,
         }
@@ -180,6 +187,12 @@ impl ResolvedField<'_> {
             refuse!("[{owner}] does not work on the {} field [{}]", self.kind.name(), self.name);
         }
         Ok(())
+    }
+
+    /// Returns an error unless the field has terms that `owner` can search.
+    pub fn must_have_terms(&self, owner: &str) -> Result<()> {
+        self.must_be(self.is_string(), owner)?;
+        self.term("").map(drop)
     }
 
     /// A query's string as the field would hold it.

@@ -8,6 +8,7 @@ mod full_text_queries;
 mod histogram;
 mod hits;
 mod order;
+mod pattern_queries;
 mod query;
 mod ranges;
 

@@ -5,8 +5,10 @@ use snapdex_schema::{FieldType, Result};
 
 use super::field::{ParseContext, ResolvedField};
 use super::full_text_queries::{self, boolean_term, boosted, field_options, term};
+use super::pattern_queries;
 use crate::limits::MAX_TERMS;
 use crate::options::{JsonOptions, array, flag, list, object, single, text};
+use crate::pattern::WildcardPart;
 use crate::{Bool, Query, Range, Scalar};
 
 pub use super::full_text_queries::constant;
@@ -22,7 +24,8 @@ pub fn parse(context: &ParseContext, query: &Value, boost: f32) -> Result<Query>
         "match_none" => JsonOptions::new(kind, body, "boost").map(|_| Query::None),
         "match" | "match_phrase" => full_text_queries::in_one_field(context, kind, body, boost),
         "multi_match" => full_text_queries::in_many_fields(context, body, boost),
-        "term" | "prefix" => term_or_prefix(context, kind, body, boost),
+        "term" => one_term(context, body, boost),
+        "prefix" | "wildcard" | "regexp" => pattern_queries::parse(context, kind, body, boost),
         "terms" => terms(context, body, boost),
         "range" => range(context, body, boost),
         "bool" => boolean(context, body, boost),
@@ -90,32 +93,23 @@ fn boolean(context: &ParseContext, body: &Value, boost: f32) -> Result<Query> {
     full_text_queries::with_minimum(clauses, options.read("minimum_should_match", text)?)
 }
 
-fn term_or_prefix(context: &ParseContext, kind: &str, body: &Value, boost: f32) -> Result<Query> {
-    let (name, body) = single(kind, body)?;
+fn one_term(context: &ParseContext, body: &Value, boost: f32) -> Result<Query> {
+    let (name, body) = single("term", body)?;
     let body = field_options(body, "value");
-    let options = JsonOptions::new(kind, &body, "value boost case_insensitive")?;
-    options.only("case_insensitive", "false")?;
+    let options = JsonOptions::new("term", &body, "value boost case_insensitive")?;
     let value = options.require("value")?;
     let boost = boosted(options, boost)?;
-    if (kind, name) == ("term", "_id") {
+    if name == "_id" {
+        options.only("case_insensitive", "false")?;
         return Ok(constant(ids(context, list(value))?, boost));
     }
     let field = context.field(name)?;
-    if kind == "term" {
+    if !options.flag("case_insensitive")? {
         return term(&field, value, boost);
     }
-    field.must_be(field.is_string(), kind)?;
-    let prefix = &field.term(text(kind, value)?)?;
-    let range = Range { from: Some(Scalar::Text(prefix.to_owned())), to: past_prefix(prefix) };
-    Ok(constant(Query::Range { field: field.id, range }, boost))
-}
-
-/// The least text above all that start with `prefix`. UTF-8 sorts as its characters do.
-fn past_prefix(prefix: &str) -> Option<Scalar> {
-    let mut text = prefix.trim_end_matches(char::MAX).to_owned();
-    let last = text.pop()?;
-    text.push((last..=char::MAX).nth(1)?);
-    Some(Scalar::Text(text))
+    field.must_have_terms("case_insensitive")?;
+    let whole = vec![WildcardPart::Text(text(name, value)?.to_owned())];
+    Ok(constant(pattern_queries::wildcard(context, &field, whole, true)?, boost))
 }
 
 fn terms(context: &ParseContext, body: &Value, boost: f32) -> Result<Query> {

@@ -1,10 +1,12 @@
 //! The parsed request: plain data, bound to one mapping.
 
 mod aggregation;
+mod expansion;
 mod query;
 mod scalar;
 
 pub use aggregation::*;
+pub use expansion::{Expansion, Fuzzy};
 pub use query::{Bool, ConstantScore, Query, SpanPath, Spans, SpansKind};
 pub use scalar::{Range, Scalar};
 use std::sync::Arc;

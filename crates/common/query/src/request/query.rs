@@ -4,9 +4,12 @@
 //! and score 0; where OpenSearch gives all matches of one a score, the parser wraps it in
 //! [`Query::Constant`]. Boosts are already multiplied down into the leaves, as in Lucene.
 
+use std::slice::{from_mut, from_ref};
+
 use snapdex_schema::{FieldId, Key};
 
-use super::{Range, Scalar};
+use super::{Expansion, Range, Scalar};
+use crate::TermPattern;
 
 /// A set of rows, each with an `f32` score.
 #[derive(Clone, Debug, PartialEq)]
@@ -29,6 +32,15 @@ pub enum Query {
         /// The values that match.
         range: Range,
     },
+    /// Rows with a keyword, or a word of a `text`, that fits a pattern.
+    Pattern {
+        /// The field.
+        field: FieldId,
+        /// The terms that match.
+        pattern: TermPattern,
+    },
+    /// A query that is rewritten to the other kinds before any row is matched.
+    Expansion(Box<Expansion>),
     /// Rows where the field is not NULL; for an array, where some element is not.
     Exists(FieldId),
     /// Rows with one of these keys, which are ascending, distinct and of the mapping's key type.
@@ -78,6 +90,47 @@ pub enum Query {
         /// That fraction, from 0 to 1.
         tie_breaker: f32,
     },
+}
+
+/// A pattern for the queries that hold no others.
+macro_rules! leaf_queries {
+    () => {
+        Query::All
+            | Query::None
+            | Query::Terms { .. }
+            | Query::Range { .. }
+            | Query::Pattern { .. }
+            | Query::Expansion(_)
+            | Query::Exists(_)
+            | Query::Ids(_)
+            | Query::Word { .. }
+            | Query::Phrase { .. }
+            | Query::Spans { .. }
+    };
+}
+
+impl Query {
+    /// The queries directly inside this one, scored or not.
+    pub fn children(&self) -> impl Iterator<Item = &Query> {
+        let lists: [&[Query]; 4] = match self {
+            Query::Constant { filter, .. } => [from_ref(filter), &[], &[], &[]],
+            Query::Bool(it) => [&it.must, &it.filter, &it.should, &it.must_not],
+            Query::DisMax { queries, .. } => [queries, &[], &[], &[]],
+            leaf_queries!() => Default::default(),
+        };
+        lists.into_iter().flatten()
+    }
+
+    /// Like [`children`](Self::children), for changing them.
+    pub fn children_mut(&mut self) -> impl Iterator<Item = &mut Query> {
+        let lists: [&mut [Query]; 4] = match self {
+            Query::Constant { filter, .. } => [from_mut(filter), &mut [], &mut [], &mut []],
+            Query::Bool(it) => [&mut it.must, &mut it.filter, &mut it.should, &mut it.must_not],
+            Query::DisMax { queries, .. } => [queries, &mut [], &mut [], &mut []],
+            leaf_queries!() => Default::default(),
+        };
+        lists.into_iter().flatten()
+    }
 }
 
 /// Synonyms, or a phrase with gaps or alternatives: what Lucene has `SynonymQuery`,

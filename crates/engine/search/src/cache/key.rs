@@ -18,6 +18,8 @@ pub fn of_query(query: &Query) -> u64 {
         Query::None => hash(1u8),
         Query::Terms { field, values } => hash((2u8, field, values)),
         Query::Range { field, range } => hash((3u8, field, &range.from, &range.to)),
+        Query::Pattern { field, pattern } => hash((11u8, field, pattern)),
+        Query::Expansion(expansion) => hash((12u8, expansion)),
         Query::Exists(field) => hash((4u8, field)),
         Query::Ids(keys) => hash((5u8, keys)),
         Query::Word { field, word: term, .. } => of_term(*field, term),
@@ -58,6 +60,7 @@ pub(super) fn has_postings_already(query: &Query, mapping: &Mapping) -> bool {
             let kind = mapping.field(*field).kind;
             values.len() == 1 && matches!(kind, FieldType::Text | FieldType::Keyword)
         }
+        Query::Pattern { .. } | Query::Expansion(_) => false,
         Query::Range { .. } | Query::Exists(_) | Query::Phrase { .. } => false,
         Query::Spans { spans, .. } => spans.kind == SpansKind::Synonyms,
         Query::Constant { filter, .. } => has_postings_already(filter, mapping),
@@ -101,6 +104,8 @@ impl CacheKey {
             Query::All | Query::None => {}
             Query::Terms { field, values } => (field, values).hash(self),
             Query::Range { field, range } => (field, &range.from, &range.to).hash(self),
+            Query::Pattern { field, pattern } => (field, pattern).hash(self),
+            Query::Expansion(expansion) => expansion.hash(self),
             Query::Exists(field) => field.hash(self),
             Query::Ids(keys) => keys.hash(self),
             Query::Word { field, word: term, .. } => (field, term).hash(self),

@@ -11,6 +11,7 @@ use snapdex_schema::{FieldId, FieldStorage, FieldType, Key, Mapping, Result};
 use snapdex_segment::{NumberLists, Ordinal, PartReader, Postings, RangeFilter};
 
 use super::filter::Filter;
+use super::pattern::fitting_terms;
 use super::phrase::PhraseMatcher;
 use super::postings_cursor::PostingsCursor;
 use super::spans::SpanMatcher;
@@ -19,6 +20,7 @@ use super::value_filters::{KeywordSetFilter, NumberRangeFilter, NumberSetFilter,
 use crate::column_encoding::{numbers_equal_to, numbers_in};
 use crate::deadline::Deadline;
 use crate::doc_set::DocSet;
+use crate::messages::malformed;
 use crate::ordered_key::number_of;
 
 /// Looking up a term or a key costs about as much as testing this many docs.
@@ -56,6 +58,11 @@ impl<'a> QueryCompiler<'a> {
             Query::None => Filter::None,
             Query::Terms { field, values } => self.values(*field, values)?,
             Query::Range { field, range } => self.range(*field, range)?,
+            Query::Pattern { field, pattern } => {
+                let terms = self.reader.terms(*field);
+                self.ordinals(*field, fitting_terms(&terms, pattern, self.deadline)?)?
+            }
+            Query::Expansion(_) => return Err(malformed()),
             Query::Exists(field) => self.exists(*field),
             Query::Ids(keys) => self.keys(keys)?,
             Query::Word { field, word: term, .. } => {

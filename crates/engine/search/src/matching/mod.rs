@@ -17,6 +17,7 @@ mod count;
 mod filter;
 mod lazy_matches;
 mod numeric_range;
+mod pattern;
 mod phrase;
 mod planner;
 mod postings_cursor;

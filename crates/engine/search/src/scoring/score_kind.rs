@@ -33,6 +33,8 @@ impl<'a> ScoreKind<'a> {
             | Query::None
             | Query::Terms { .. }
             | Query::Range { .. }
+            | Query::Pattern { .. }
+            | Query::Expansion(_)
             | Query::Exists(_)
             | Query::Ids(_) => ScoreKind::Zero,
             Query::Constant { score: ConstantScore::Given(score), .. } => {

@@ -5,6 +5,7 @@ mod dictionary;
 mod doc_gaps;
 mod hash_table;
 mod impact;
+mod intersection;
 mod positions;
 mod postings;
 mod postings_format;
@@ -16,6 +17,7 @@ pub(crate) use hash_table::TermHashTable;
 pub use hash_table::limit_term_tables;
 pub(crate) use impact::Norms;
 pub use impact::{BlockMax, Impact};
+pub use intersection::TermAutomaton;
 pub use positions::Positions;
 pub use postings::{Postings, PostingsChunk, count_through};
 pub(crate) use postings_format::{

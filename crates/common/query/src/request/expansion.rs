@@ -1,0 +1,87 @@
+//! Queries that depend on which terms the visible rows have.
+//!
+//! Like Lucene's `MultiTermQuery`, each is rewritten to plain queries before any row is matched.
+//! `docs/text-queries.md` specifies the rewriting.
+
+use std::hash::{Hash, Hasher};
+
+use snapdex_schema::FieldId;
+
+use super::Spans;
+
+/// A query that is rewritten once its terms have been looked up in the whole index.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Expansion {
+    /// Any of the terms that are closest to a word. All have the idf of the commonest.
+    Fuzzy {
+        /// A `text` or `keyword` field.
+        field: FieldId,
+        /// The word.
+        fuzzy: Fuzzy,
+        /// How many terms are kept.
+        max_terms: usize,
+        /// The product of the boosts above it.
+        boost: f32,
+    },
+    /// A phrase whose last word is only the start of a term.
+    PhrasePrefix {
+        /// A `text` field.
+        field: FieldId,
+        /// The last term of each path of the last step is a prefix. `scored` has the other terms.
+        spans: Spans,
+        /// How many terms are kept for each prefix.
+        max_terms: usize,
+        /// The product of the boosts above it.
+        boost: f32,
+    },
+    /// A `dis_max` of terms in several `text` fields, which all get nearly the same idf.
+    Blended {
+        /// Each term, with its field and the product of the boosts above it.
+        terms: Vec<(FieldId, String, f32)>,
+        /// The fraction of the other terms' scores that is added to the best.
+        tie_breaker: f32,
+    },
+}
+
+/// Hashes what decides the matches, and so no boost.
+impl Hash for Expansion {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        std::mem::discriminant(self).hash(state);
+        match self {
+            Self::Fuzzy { field, fuzzy, max_terms, .. } => (field, fuzzy, max_terms).hash(state),
+            Self::PhrasePrefix { field, spans, max_terms, .. } => {
+                (field, spans, max_terms).hash(state)
+            }
+            Self::Blended { terms, .. } => {
+                terms.len().hash(state);
+                terms.iter().for_each(|(field, term, _)| (field, term).hash(state));
+            }
+        }
+    }
+}
+
+/// The terms that are a few edits away from a word.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Fuzzy {
+    /// The analysed word.
+    pub word: String,
+    /// From 0 to 2.
+    pub max_edits: u8,
+    /// This much of the word's start must not be edited.
+    pub prefix_bytes: usize,
+    /// Whether swapping two neighbouring characters is one edit, rather than two.
+    pub transpositions: bool,
+}
+
+impl Fuzzy {
+    /// How many edits turn the word into a term, unless that is too many.
+    pub fn edits_to(&self, term: &str) -> Option<u8> {
+        let (prefix, word) = self.word.split_at(self.prefix_bytes);
+        let term = term.strip_prefix(prefix)?;
+        if word.chars().count().abs_diff(term.chars().count()) > self.max_edits.into() {
+            return None;
+        }
+        let distance = if self.transpositions { strsim::osa_distance } else { strsim::levenshtein };
+        u8::try_from(distance(word, term)).ok().filter(|&edits| edits <= self.max_edits)
+    }
+}
