@@ -1,7 +1,7 @@
 //! A damaged file is found and replaced, with no operator and no wrong answer.
 
 use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -242,11 +242,21 @@ fn a_running_process_writes_its_checkpoint_or_map_again_from_memory() -> Result<
     let cluster = Cluster::options().nodes(1).stores(1).start()?.forbidding_rebuilds();
     sample_table::create(&cluster, 0)?;
     for (name, kind) in [("store-1", "checkpoint"), ("node-1", "map")] {
-        FileDamage::Flip.strike_all(&cluster, name, kind)?;
         let path = cluster.process(name)?.dir.join(kind);
-        let damaged = fs::read(&path)?;
+        let strike = || -> Result<File> {
+            let file = File::options().write(true).open(&path)?;
+            file.write_all_at(b"damage", file.metadata()?.len() / 4)?;
+            Ok(file)
+        };
+        let mut damaged = strike()?;
         wait_for("a new file", || {
-            ensure!(disk_of(&cluster, name)?["damage_found"] != 0 && fs::read(&path)? != damaged);
+            ensure!(path.metadata()?.ino() != damaged.metadata()?.ino(), "{kind} is still damaged");
+            let is_found = disk_of(&cluster, name)?["damage_found"] != 0;
+            // A map is often saved anyway, and that can replace it before it has been checked.
+            if !is_found && kind == "map" {
+                damaged = strike()?;
+            }
+            ensure!(is_found, "{name} has not reported the damage");
             Ok(())
         })?;
     }
