@@ -32,6 +32,10 @@ pub(crate) fn leads_into(path: &str, name: &str) -> bool {
 }
 
 impl SourceColumn {
+    pub(crate) fn whole(id: ColumnId) -> Self {
+        SourceColumn { id, filter: None }
+    }
+
     /// What is wanted of the column's JSON text, if anything is. That of NULL is `null`.
     pub fn wanted<'a>(&self, name: &str, json: &'a str) -> Option<Cow<'a, str>> {
         let Some(filter) = &self.filter else { return Some(json.into()) };

@@ -62,12 +62,7 @@ impl<'a> Document<'a> {
 
     /// A field's keywords after its `ignore_above` and its normalizer.
     fn normalized(&self, id: FieldId, values: FieldValues<'a>) -> FieldValues<'a> {
-        let most = self.mapping.field(id).options.ignore_above.map_or(usize::MAX, |it| it as usize);
-        let normalizer = self.mapping.normalizer(id);
-        let kept =
-            values.texts().filter(|it| it.len() <= most || it.encode_utf16().nth(most).is_none());
-        let mut normal =
-            kept.map(|text| normalizer.map_or_else(|| text.into(), |it| it.normalize(text)));
+        let mut normal = values.texts().filter_map(|text| self.mapping.normalized(id, text));
         match &values {
             FieldValues::Texts(_) => FieldValues::Texts(normal.map(Some).collect()),
             _ => normal.next().map_or(FieldValues::None, |text| FieldValues::Text(text.into())),

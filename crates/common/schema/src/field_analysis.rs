@@ -76,6 +76,13 @@ impl Mapping {
         Some(self.analysis.normalizer(name).expect(CHECKED))
     }
 
+    /// A keyword after the field's normalizer, unless its `ignore_above` leaves it out.
+    pub fn normalized(&self, id: FieldId, text: &str) -> Option<String> {
+        let most = self.field(id).options.ignore_above.map_or(usize::MAX, |it| it as usize);
+        (text.len() <= most || text.encode_utf16().nth(most).is_none())
+            .then(|| self.normalizer(id).map_or_else(|| text.into(), |it| it.normalize(text)))
+    }
+
     /// How many positions lie between two values of a text field, so that no phrase spans them.
     pub fn position_gap(&self, id: FieldId) -> u32 {
         let of_analyzer = || self.analyzer(id).map_or(0, |analyzer| analyzer.position_gap);

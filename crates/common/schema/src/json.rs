@@ -45,6 +45,7 @@ pub(crate) fn visit<'a>(parents: &[Members<'a>], path: &str, each: &mut impl FnM
 /// The contents of a string, or the text of a number or a boolean.
 pub(crate) fn scalar_text(element: &str) -> Option<Cow<'_, str>> {
     match element.as_bytes().first()? {
+        b'"' if !element.contains('\\') => element.get(1..element.len() - 1).map(Cow::Borrowed),
         b'"' => serde_json::from_str::<String>(element).ok().map(Cow::Owned),
         b'{' | b'n' => None,
         _ => Some(Cow::Borrowed(element)),

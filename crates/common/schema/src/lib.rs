@@ -23,6 +23,7 @@ mod json;
 mod key;
 mod mapping;
 pub mod packing;
+mod printed_row;
 mod row;
 mod scalar_text;
 mod versions;
@@ -34,6 +35,7 @@ pub use error::{Error, ErrorKind, Result};
 pub use field::{Bm25Parameters, Field, FieldId, FieldOptions, FieldStorage, FieldType, Origin};
 pub use key::{Key, KeyType, PrimaryKey};
 pub use mapping::{IndexSort, Mapping};
+pub use printed_row::PrintedRow;
 pub use row::{Row, Value};
 pub use scalar_text::{
     MAX_DATE_MICROS, decimal_units, print_decimal, print_infinite_date, read_infinite_date,

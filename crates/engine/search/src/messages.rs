@@ -76,6 +76,8 @@ pub(crate) struct Hit {
     pub score: f32,
     /// Its `_source` as JSON, if that is wanted.
     pub source: String,
+    /// The columns that the request [fetches](snapdex_query::Request::fetched), as JSON.
+    pub fetched: String,
 }
 
 /// A leaf's best hits by its own statistics: see `hits::local_scoring`. The ordered keys lack their

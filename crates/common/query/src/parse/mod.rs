@@ -57,6 +57,7 @@ impl Request {
             sort: sort.keys,
             search_after: sort.after,
             source: hits::source(context, options.get("_source"))?,
+            fetched: Vec::new(),
             aggregations: aggregation::of_body(context, body)?,
             uses_cache: options.read("request_cache", flag)?.unwrap_or(true),
         })

@@ -11,7 +11,7 @@ pub use query::{Bool, ConstantScore, Query, SpanPath, Spans, SpansKind};
 pub use scalar::{Range, Scalar};
 use std::sync::Arc;
 
-use snapdex_schema::{Bm25Parameters, FieldId, FieldType};
+use snapdex_schema::{Bm25Parameters, FieldId, FieldType, Mapping};
 
 use crate::{Format, SourceColumn};
 
@@ -41,6 +41,8 @@ pub struct Request {
     pub search_after: Option<Vec<Option<Scalar>>>,
     /// The columns of each hit's `_source`, in the mapping's order. `None` leaves `_source` out.
     pub source: Option<Vec<SourceColumn>>,
+    /// The columns that the rest of each hit is made from, whatever `_source` shows.
+    pub fetched: Vec<SourceColumn>,
     /// The top-level aggregations, in the order asked.
     pub aggregations: Arc<[Aggregation]>,
     /// Whether counts may be taken from a cache, and kept there. It changes no answer.
@@ -48,6 +50,15 @@ pub struct Request {
 }
 
 impl Request {
+    /// Adds the columns that a field reads to those that are [fetched](Self::fetched).
+    pub fn fetch(&mut self, mapping: &Mapping, field: FieldId) {
+        for origin in &mapping.field(field).origins {
+            if self.fetched.iter().all(|column| column.id != origin.column) {
+                self.fetched.push(SourceColumn::whole(origin.column));
+            }
+        }
+    }
+
     /// The parameters with which a field is scored.
     pub fn bm25_parameters(&self, field: FieldId) -> Bm25Parameters {
         let place = self.similarities.binary_search_by_key(&field, |&(field, _)| field);

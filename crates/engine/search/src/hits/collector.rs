@@ -371,9 +371,10 @@ impl<'a> TopHitsCollector<'a> {
             ordered_key: it.ordered_key.clone(),
             score: it.score,
             source: String::new(),
+            fetched: String::new(),
         };
         let mut best: Vec<_> = on_page.iter().chain(&before_page).map(hit).collect();
-        if let Some(fields) = &self.request.source {
+        if self.request.source.is_some() || !self.request.fetched.is_empty() {
             let mut rest = &mut best[..];
             // Each part's candidates are still together.
             for of_part in on_page.chunk_by(|a, b| std::ptr::eq(a.view, b.view)) {
@@ -381,7 +382,7 @@ impl<'a> TopHitsCollector<'a> {
                 (hits, rest) = rest.split_at_mut(of_part.len());
                 let docs: Vec<_> = of_part.iter().map(|candidate| candidate.doc).collect();
                 let reader = of_part[0].view.part().reader();
-                write_sources(fields, mapping, &reader, &docs, hits, deadline)?;
+                write_sources(self.request, mapping, &reader, &docs, hits, deadline)?;
             }
         }
         let is_short = self.k < wanted(self.request);

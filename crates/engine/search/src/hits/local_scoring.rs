@@ -272,11 +272,12 @@ impl LocallyScoredCandidates<'_> {
                 ordered_key: it.ordered_key.clone(),
                 score: it.score,
                 source: String::new(),
+                fetched: String::new(),
             }));
-            if let Some(fields) = &self.request.source {
+            if self.request.source.is_some() || !self.request.fetched.is_empty() {
                 let docs: Vec<_> = of_part.iter().map(|it| it.doc).collect();
                 let reader = of_part[0].view.part().reader();
-                write_sources(fields, mapping, &reader, &docs, &mut hits[first..], deadline)?;
+                write_sources(self.request, mapping, &reader, &docs, &mut hits[first..], deadline)?;
             }
         }
         Ok(LocallyScoredHits {
@@ -312,11 +313,7 @@ impl LocallyScoredHits {
         let mut hits = Vec::with_capacity(self.hits.len());
         for (inputs, hit) in self.hits {
             let score = rescore(query, whole, &inputs).ok_or_else(malformed)?;
-            hits.push(Hit {
-                ordered_key: ordered_key(score, &hit.ordered_key),
-                score,
-                source: hit.source,
-            });
+            hits.push(Hit { ordered_key: ordered_key(score, &hit.ordered_key), score, ..hit });
         }
         Ok((hits, bounds.into_iter().min()))
     }

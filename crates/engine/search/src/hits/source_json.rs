@@ -1,6 +1,6 @@
 //! The `_source` of hits, put together from the columns.
 
-use snapdex_query::{SourceColumn, iso_8601, real_json};
+use snapdex_query::{Request, SourceColumn, iso_8601, real_json};
 use snapdex_schema::{ColumnType, FieldType, Mapping, Result, Value};
 use snapdex_segment::{BorrowedValue, Doc, PartReader, ReadError};
 
@@ -11,9 +11,27 @@ use crate::messages::Hit;
 /// How many rows' values are brought into the cache together.
 const ROWS_PER_PREFETCH: usize = 64;
 
-/// Writes the requested `_source` columns into each of some hits, which are all in one part.
-pub(super) fn write_sources<'a>(
+/// Writes `_source` and the fetched columns into each of some hits, which are all in one part.
+pub(super) fn write_sources(
+    request: &Request,
+    mapping: &Mapping,
+    reader: &PartReader,
+    docs: &[Doc],
+    hits: &mut [Hit],
+    deadline: &Deadline,
+) -> Result<()> {
+    if let Some(columns) = &request.source {
+        write_columns(columns, |hit| &mut hit.source, mapping, reader, docs, hits, deadline)?;
+    }
+    if let columns @ [_, ..] = &request.fetched[..] {
+        write_columns(columns, |hit| &mut hit.fetched, mapping, reader, docs, hits, deadline)?;
+    }
+    Ok(())
+}
+
+fn write_columns<'a>(
     columns: &'a [SourceColumn],
+    target: fn(&mut Hit) -> &mut String,
     mapping: &Mapping,
     reader: &PartReader,
     docs: &[Doc],
@@ -52,9 +70,10 @@ pub(super) fn write_sources<'a>(
                 }
                 Ok::<_, ReadError>(())
             })?;
-            hit.source = json.finish();
-            deadline.spend_bytes(hit.source.len())?;
-            size_bytes = hit.source.len() + hit.source.len() / 2;
+            let json = json.finish();
+            deadline.spend_bytes(json.len())?;
+            size_bytes = json.len() + json.len() / 2;
+            *target(hit) = json;
         }
     }
     Ok(())
