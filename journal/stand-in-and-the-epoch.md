@@ -33,13 +33,6 @@ moved with a damaged log waited for its peers, which refused it until it had ask
 
 The model had three voters, and treated a witness as something that cannot forget.
 
-One stall is left. If a store moves while the whole map is lost, the nodes wait for it at its old address before they found the map again, and its peers refuse it until a map has recorded the move.
-Restarting the nodes with its new address should end that. The manual says to move stores from green, and with fewer than three nodes the simulation now does.
-
-## Rejoining now takes two waits in a row
-
-Seed 9 of `commits_resume_when_two_of_three_members_fail` missed its 5 s by a hair: one node was down and another came back empty. A trace of another seed showed why. A shard attests only against a
-confirmed snapshot, which needs the map to have rejoined first, so the two waits that used to overlap now add up. Over 90 seeds such a restart stopped commits for up to 4.6 s.
-
-Both pauses between attestations went from 500 to 100 ms, and the worst of those seeds then took 4.4 s. That is within chance, and any change to the code redraws the seeds, so
-**the margin is still thin**. The cure is to let the shards' wait overlap the map's again, which has not been tried.
+If a store moved while the whole map was lost, the nodes waited for it at its old address before they founded the map again, and its peers refused it until a map had recorded the move.
+We first kept the simulation from drawing that, which was no fix. A map is now founded once most stores answer with maps of their own. Every store was asked only in case it alone knew of a node with a live map, and
+most stores now [save each move of the voters](bugs/old-voter-forgets-a-move-of-the-map.md) before it happens. A new cluster still waits for all its stores.

@@ -5,6 +5,7 @@ use std::fs;
 use anyhow::{Result, ensure};
 use snapdex_tests::{Cluster, wait_for};
 
+use crate::addresses::move_store;
 use crate::map_histories::{back_up, expect_service, restart, restore};
 use crate::sample_table;
 
@@ -86,6 +87,23 @@ fn an_only_node_starts_without_its_log_or_its_map() -> Result<()> {
         files.iter().try_for_each(|file| Ok(fs::write(file, [0xff; 4096])?))
     })?;
     expect_service(&cluster, 3)
+}
+
+/// Only a map can record the move, and nothing answers where the nodes were told that the store is.
+#[test]
+fn a_lost_map_is_founded_again_although_a_store_has_moved_meanwhile() -> Result<()> {
+    for nodes in [&NODES[..1], &NODES] {
+        let mut cluster = Cluster::options().nodes(nodes.len()).start()?;
+        sample_table::create(&cluster, 0)?;
+        cluster.wait_for_green()?;
+        move_store(&mut cluster, "store-3", |name| name == "store-3")?;
+        restart(&cluster, &[nodes, &["store-3"]].concat(), |name| match name {
+            "store-3" => Ok(()),
+            _ => cluster.wipe(name),
+        })?;
+        expect_service(&cluster, 1)?;
+    }
+    Ok(())
 }
 
 /// Three nodes, of which the map has not always had all as voters.

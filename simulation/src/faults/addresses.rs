@@ -35,11 +35,8 @@ impl FaultInjector {
     /// One store's folder is taken to another machine. The other stores are told when they next start.
     pub(super) async fn move_store(&self) {
         let store = *self.of_role(Role::Store).choose(&mut rand::rng()).expect("there are stores");
-        // The manual says to move a store from green. A map that has been lost is founded again only
-        // once every store answers where the node was told, and only a map can record a move.
-        let is_green = self.damaged.borrow().as_ref().is_some_and(|damaged| damaged.is_empty());
         // Two moves that the map has not recorded may need an operator, like two lost disks.
-        if (self.founders < 3 && !is_green) || !self.may_lose_data(store) {
+        if !self.may_lose_data(store) {
             return;
         }
         count("stores moved");

@@ -7,6 +7,9 @@
 //! roster. The cluster is new only if all answer and no node has a map. The first node by name then
 //! makes the map, with the record that its witnesses have, and the others copy it.
 //!
+//! A minority of the stores may be silent if the others have maps, since most stores have saved every
+//! move of the map's voters (`voter_moves.rs`). A store that has moved is found only through a map.
+//!
 //! In a new cluster every node would ask every other, and each answer lists them all. To avoid that
 //! cost, a node that finds the first node up, and without a map, leaves the asking to it.
 //!
@@ -90,8 +93,10 @@ async fn poll_members(network: &Network) -> Result<BootstrapNodes, Vec<String>> 
     let named: BTreeMap<_, _> = named.map(|node| ((&node.name, &node.address), node)).collect();
     named.into_values().for_each(|node| network.learn_unless_told(node));
 
-    let removed = removed(stores.iter().filter_map(|store| replies.get(&store.id())));
-    let silent = stores.iter().filter(|store| !replies.contains_key(&store.id()));
+    let described = stores.iter().filter_map(|store| replies.get(&store.id()));
+    let are_enough = 2 * described.clone().filter(|it| it.removed.is_some()).count() > stores.len();
+    let removed = removed(described);
+    let silent = stores.iter().filter(|store| !are_enough && !replies.contains_key(&store.id()));
     let (mut nodes, mut awaited): (_, Vec<_>) = (vec![], silent.map(|s| s.name.clone()).collect());
     for node in network.nodes() {
         match replies.remove(&node.id()).map(|reply| reply.newcomer) {
