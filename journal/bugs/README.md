@@ -31,7 +31,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 
 ## Wrong answers
 
-- [An old voter forgets a move of the map](old-voter-forgets-a-move-of-the-map.md) **(open)**
+- [An old voter forgets a move of the map](old-voter-forgets-a-move-of-the-map.md)
 - [Cloned nodes that name the original database run a second map](cloned-nodes-run-a-second-map.md) **(partly fixed)**
 - [A table that Citus distributes was counted wrongly](postgres-rows-kept-by-another-extension.md)
 - [Backups at the old addresses of moved stores took the nodes from the live ones](backups-at-old-addresses-took-the-nodes.md)

@@ -24,6 +24,7 @@ mod lost_disks;
 mod lost_majorities;
 mod lost_maps;
 mod map_histories;
+mod map_moves;
 mod memory;
 mod nodes;
 mod overload;

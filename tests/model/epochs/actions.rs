@@ -1,6 +1,6 @@
 //! What can happen next, and how often.
 
-use super::record::{COPY, PRIMARY};
+use super::record::{COPY, PRIMARY, STANDBY};
 use super::servers::{Phase, Request, Server};
 use super::voters::{EntryId, NO_ENTRY, NodeSet, Round, members, subsets};
 use super::{Cluster, Scope};
@@ -37,6 +37,7 @@ pub enum Action {
     Displace,
     Restart { voter: usize, log: EntryId },
     Rejoin { voter: usize, heard: NodeSet, attester: Option<(usize, EntryId)> },
+    ClearLeader(Round),
 }
 
 impl Budget {
@@ -54,7 +55,10 @@ impl Budget {
             Action::Log(Request::RaiseFloor(_), _) => &mut self.raises,
             Action::Log(Request::Enrol | Request::DropStandby, _) => &mut self.enrolments,
             Action::Log(Request::Adopt { .. }, _) => &mut self.adoptions,
-            Action::Log(..) | Action::SaveReply(_) | Action::Rejoin { .. } => return None,
+            Action::Log(..)
+            | Action::SaveReply(_)
+            | Action::Rejoin { .. }
+            | Action::ClearLeader(_) => return None,
         })
     }
 }
@@ -68,8 +72,9 @@ impl Cluster {
             Request::DropStandby,
             Request::BringIntoForce,
             Request::AbandonAdoption,
-            Request::AdvanceMove,
         ];
+        let moves = [PRIMARY, STANDBY, COPY].map(Request::AdvanceMove);
+        requests.extend(moves);
         let rounds = Vec::from_iter(self.rounds(scope));
         let mut live = Vec::from_iter(rounds.iter().map(|round| round.log));
         live.retain(|&log| self.is_committed(log));
@@ -95,8 +100,15 @@ impl Cluster {
                 .extend([false, true].map(|accepts_loss| Request::Adopt { server, accepts_loss }));
         }
         for round in rounds {
-            let is_new_leader = !self.is_committed(round.log);
-            for &request in if is_new_leader { &[Request::BeginTerm] } else { &requests[..] } {
+            let may_lead = self.may_lead_map(scope, round);
+            actions.extend((!may_lead).then_some(Action::ClearLeader(round)));
+            let possible: &[Request] = match (may_lead, self.is_committed(round.log)) {
+                (true, true) => &requests,
+                (true, false) => &[Request::BeginTerm],
+                (false, true) => &moves,
+                (false, false) => &[],
+            };
+            for &request in possible {
                 actions.push(Action::Log(request, round));
                 if self.budget.uncommitted > 0 {
                     actions.push(Action::Log(request, Round { commits: false, ..round }));
@@ -145,6 +157,7 @@ impl Cluster {
                 (log != 0 && phase == Phase::Idle).then_some(())?;
                 self.is_primary_displaced = true;
             }
+            Action::ClearLeader(round) => self.clear_leader(scope, round)?,
             Action::Restart { voter, log } => self.restart(scope, voter, log),
             Action::Rejoin { voter, heard, attester } => {
                 self.rejoin(scope, voter, heard, attester)?

@@ -52,9 +52,14 @@ enum Safeguard {
     OnlyVoterDropsLog,
     /// It does so even if that map lists a move.
     OnlyVoterDropsLogInMove,
-    /// By the time a disk is lost, the servers have heard of each move's beginning and end. This
-    /// is only an assumption: the product's moves wait for no server, which is a known issue.
-    MovesAreKnown,
+    /// Raft changes its members only once the holder has saved a map that lists the move.
+    HolderSavesMove,
+    /// The move ends only once the holder has saved a map with Raft's new members.
+    HolderSavesMembers,
+    /// No map is attested that is from before a move of which the attester has heard.
+    AttestsLatestVoters,
+    /// During a move to or from an only voter, a new leader first asks its witnesses.
+    NewLeaderAsks,
     HalfRoundedUp,
     SilentUntilRejoined,
     NoStampInMove,

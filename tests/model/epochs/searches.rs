@@ -47,7 +47,8 @@ impl Cluster {
     }
 
     fn leader_confirms(&self, scope: &Scope, epoch: Epoch) -> bool {
-        self.rounds(scope).any(|round| self.entry(round.log).record.epoch == epoch)
+        let mut rounds = self.rounds(scope).filter(|&round| self.may_lead_map(scope, round));
+        rounds.any(|round| self.entry(round.log).record.epoch == epoch)
     }
 
     fn are_enough(&self, scope: &Scope, map: EntryId, agrees: impl Fn(usize) -> bool) -> bool {

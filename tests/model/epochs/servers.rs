@@ -53,7 +53,8 @@ pub enum Request {
     },
     BringIntoForce,
     AbandonAdoption,
-    AdvanceMove,
+    /// It names the holder that saves the map, if this stage waits for that.
+    AdvanceMove(Address),
 }
 
 impl Server {
@@ -180,7 +181,7 @@ impl Cluster {
             Request::AbandonAdoption if record.adoption.is_some() => {
                 self.edit(round, |record| record.adoption = None);
             }
-            Request::AdvanceMove => self.advance_move(scope, round)?,
+            Request::AdvanceMove(holder) => self.advance_move(scope, round, holder)?,
             _ => return None,
         }
         Some(())

@@ -1,4 +1,4 @@
-//! The scopes that are explored, a violation for each safeguard, and the wrong answers that remain.
+//! The scopes that are explored, a violation for each safeguard, and the limits of the fault model.
 
 use super::voters::NodeSet;
 use super::{Budget, FRESH, NO_LOSS, ONE_HOLDER, Safeguard, Scope};
@@ -9,6 +9,10 @@ const THREE: &[NodeSet] = &[0b111];
 const FIVE: &[NodeSet] = &[0b11111];
 const GROWING: &[NodeSet] = &[0b1, 0b11, 0b111];
 const ONE_REMOVED: &[NodeSet] = &[0b111, 0b11];
+const ONE_LEFT: &[NodeSet] = &[0b11, 0b1];
+const SHRINKING: &[NodeSet] = &[0b111, 0b11, 0b1];
+const ONLY_ONE_REPLACED: &[NodeSet] = &[0b1, 0b10];
+const ONE_OF_TWO_REPLACED: &[NodeSet] = &[0b11, 0b101];
 const ONE_REPLACED: &[NodeSet] = &[0b111, 0b1011];
 const TWO_REPLACED: &[NodeSet] = &[0b111, 0b1011, 0b11001];
 
@@ -82,10 +86,18 @@ fn a_copy_needs_the_floor_or_an_operator() {
 
 #[test]
 fn voters_that_move_follow_one_server() {
-    for memberships in [GROWING, ONE_REMOVED, ONE_REPLACED] {
+    for memberships in [GROWING, ONE_REMOVED, ONE_OF_TWO_REPLACED, ONE_REPLACED] {
         holds(failover(memberships, 1));
     }
     holds(failover(TWO_REPLACED, 1).with(|it| it.losses = 0));
+}
+
+#[test]
+fn voters_that_shrink_to_one_follow_one_server() {
+    for memberships in [ONE_LEFT, SHRINKING, ONLY_ONE_REPLACED] {
+        holds(failover(memberships, 1));
+    }
+    holds(failover(ONE_LEFT, 1).with_crashes());
 }
 
 #[test]
@@ -105,6 +117,10 @@ fn wider_scopes_with_moves_follow_one_server() {
     holds(failover(ONE_REPLACED, 1).with(|it| it.uncommitted = 1));
     holds(failover(ONE_REMOVED, 2).with(|it| it.hints = 1));
     holds(failover(GROWING, 2));
+    holds(failover(SHRINKING, 2).with(|it| it.hints = 1));
+    holds(enrolment(ONE_LEFT, 1));
+    holds(adoption(ONE_REMOVED, 1));
+    holds(failover(ONLY_ONE_REPLACED, 1).with_crashes());
 }
 
 #[test]
@@ -132,6 +148,14 @@ fn each_safeguard_of_a_restarted_voter_is_needed() {
 }
 
 #[test]
+fn each_safeguard_of_a_move_is_needed() {
+    breaks(failover(ONE_REPLACED, 1).without(Safeguard::HolderSavesMove), FRESH);
+    breaks(failover(ONE_REMOVED, 1).without(Safeguard::HolderSavesMembers), FRESH);
+    breaks(failover(ONE_REPLACED, 1).without(Safeguard::AttestsLatestVoters), FRESH);
+    breaks(failover(ONE_LEFT, 1).without(Safeguard::NewLeaderAsks), FRESH);
+}
+
+#[test]
 fn each_safeguard_of_a_search_is_needed() {
     for memberships in [THREE, FIVE] {
         breaks(failover(memberships, 1).without(Safeguard::HalfRoundedUp), FRESH);
@@ -149,18 +173,4 @@ fn the_limits_of_the_fault_model_revive_a_deposed_server() {
     breaks(enrolment(THREE, 1).with(|it| (it.copies, it.displacements) = (1, 1)), FRESH);
     // The whole map goes back to before an adoption.
     breaks(adoption(ONE, 1), FRESH);
-}
-
-/// An open bug: `journal/bugs/old-voter-forgets-a-move-of-the-map.md`.
-#[test]
-fn known_issue_an_old_disk_from_before_a_move_that_no_server_heard_of() {
-    for memberships in [GROWING, ONE_REMOVED, ONE_REPLACED] {
-        breaks(failover(memberships, 1).without(Safeguard::MovesAreKnown), FRESH);
-    }
-}
-
-/// An open bug, in the same entry. The voter hears from all its peers, and so asks no witness.
-#[test]
-fn known_issue_an_only_voters_old_disk_meets_the_peer_that_it_removed() {
-    breaks(failover(&[0b11, 0b1], 1), FRESH);
 }

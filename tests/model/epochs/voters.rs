@@ -1,7 +1,7 @@
 //! The map's Raft group: its log, its rounds, and the moves of its voters.
 
-use super::record::Record;
-use super::{Cluster, Scope};
+use super::record::{Address, Record};
+use super::{Cluster, Safeguard, Scope};
 
 pub const NODES: usize = 5;
 /// The placeholder, which an empty disk has.
@@ -53,7 +53,8 @@ pub struct Stage {
 
 impl Stage {
     /// The stages by which a group takes each of `memberships` in turn. The map lists a move. Raft
-    /// adds a learner, makes it a voter, and removes a voter. Then the map ends the move.
+    /// adds a learner, makes it a voter, and removes a voter. The map records Raft's members, and
+    /// then ends the move.
     pub fn plan(memberships: &[NodeSet]) -> Vec<Stage> {
         let at_rest = |voters, voters_since| Stage {
             voters,
@@ -66,20 +67,36 @@ impl Stage {
         for pair in memberships.windows(2) {
             let (from, to) = (pair[0], pair[1]);
             let listed = from | to;
-            let voters_since = stages.len() as u8;
-            let mut steps = vec![(from, from), (from, listed), (listed, listed), (to, to)];
-            steps.dedup();
-            let moving = |(voters, members)| Stage {
-                voters,
-                members,
-                listed,
-                is_moving: true,
-                voters_since,
+            // A dead voter leaves as soon as it can. An only voter is alive, so the map first records
+            // that its successor votes.
+            let legs = match from.count_ones() == 1 && to != listed {
+                true => vec![(from, listed), (listed, to)],
+                false => vec![(from, to)],
             };
-            stages.extend(steps.into_iter().map(moving));
+            for (from, to) in legs {
+                let moving = |(voters, members), since: usize| Stage {
+                    voters,
+                    members,
+                    listed,
+                    is_moving: true,
+                    voters_since: since as u8,
+                };
+                // The second leg begins with the stage that ended the first.
+                stages.pop_if(|last| last.is_moving);
+                let since = stages.len();
+                let mut steps = vec![(from, from), (from, listed), (listed, listed), (to, to)];
+                steps.dedup();
+                stages.extend(steps.into_iter().map(|step| moving(step, since)));
+                stages.push(moving((to, to), stages.len()));
+            }
             stages.push(at_rest(to, stages.len() as u8));
         }
         stages
+    }
+
+    /// Whether this is part of a move to or from an only voter.
+    pub fn moves_only_voter(&self) -> bool {
+        self.is_moving && self.listed.count_ones() == 2
     }
 }
 
@@ -89,6 +106,8 @@ pub struct Voter {
     /// The last map that it was made to save.
     pub saved: EntryId,
     pub is_recovering: bool,
+    /// It has restarted since a leader last began a term of the map with it, or asked the witnesses.
+    pub forces_new_term: bool,
     /// It votes for no log below this, and has not rejoined until its own reaches it.
     pub min_log: EntryId,
     /// The maps of deposed epochs whose stamps it has shown to a search, one bit each.
@@ -169,6 +188,7 @@ impl Cluster {
         let leader = members(round.quorum).find(|&at| self.voters[at].log == round.log);
         for at in members(round.quorum).filter(|&at| round.commits || Some(at) == leader) {
             (self.voters[at].log, self.voters[at].min_log) = (id, NO_ENTRY);
+            self.voters[at].forces_new_term &= !is_version;
         }
         if round.commits {
             self.committed |= entry.past;
@@ -183,12 +203,18 @@ impl Cluster {
         self.append(round, entry, true)
     }
 
-    /// Takes the move of the voters one stage on.
-    pub fn advance_move(&mut self, scope: &Scope, mut round: Round) -> Option<()> {
+    /// Takes the move of the voters one stage on, after any wait for the server at `holder`.
+    pub fn advance_move(&mut self, scope: &Scope, mut round: Round, holder: Address) -> Option<()> {
         let last = *self.entry(round.log);
         let before = self.stage(scope, round.log);
         let after = *scope.stages.get(usize::from(last.stage) + 1)?;
         let is_raft_change = (before.voters, before.members) != (after.voters, after.members);
+        (is_raft_change || self.may_lead_map(scope, round)).then_some(())?;
+        let wait =
+            if is_raft_change { Safeguard::HolderSavesMove } else { Safeguard::HolderSavesMembers };
+        if before.is_moving && before.voters_since == last.stage && scope.has(wait) {
+            self.save_stage(round.log, holder)?;
+        }
         // This stands for the barrier, which Raft commits before it changes its voters.
         members(round.quorum).for_each(|at| self.voters[at].log = round.log);
         // A learner has caught up before it becomes a voter.
@@ -203,6 +229,18 @@ impl Cluster {
         let has_leader = self.best_log(round.quorum) == round.log;
         (has_leader && is_majority(round.quorum, after.voters)).then_some(())?;
         self.append(round, Entry { stage: last.stage + 1, ..last }, !is_raft_change);
+        Some(())
+    }
+
+    /// A server that has held the epoch during the last stage of `log` saves that stage's first map.
+    fn save_stage(&mut self, log: EntryId, holder: Address) -> Option<()> {
+        let in_stage = |&id: &EntryId| self.entry(id).stage == self.entry(log).stage;
+        let holds = |id| Address::from(self.entry(id).record.holder) == holder;
+        self.entries_of(log).filter(in_stage).any(holds).then_some(())?;
+        let map = self.entries_of(log).find(in_stage)?;
+        if !self.descends(self.testimony(holder), map) {
+            self.servers[self.answering(holder)].map = map;
+        }
         Some(())
     }
 }

@@ -3,7 +3,7 @@
 //! The reports, the hearing and the conclusion are one step. A voter that concludes later knows no
 //! less, and until then is the same as one that is silent.
 
-use super::record::{Address, SERVERS};
+use super::record::Address;
 use super::voters::{
     EntryId, FIRST_ENTRY, NO_ENTRY, NodeSet, Round, Stage, Voter, is_majority, members,
 };
@@ -13,26 +13,27 @@ impl Cluster {
     /// Restarts a voter with the disk that it had when its log ended at `log`.
     pub fn restart(&mut self, scope: &Scope, at: usize, log: EntryId) {
         let old = self.voters[at];
-        if log != old.log && scope.has(Safeguard::MovesAreKnown) {
-            self.tell_of_moves(scope);
-        }
         let is_kept = log == old.log || self.descends(log, old.saved);
         let saved = if is_kept { old.saved } else { FIRST_ENTRY };
         let is_recovering = scope.has(Safeguard::Rejoin);
-        self.voters[at] = Voter { log, saved, is_recovering, min_log: NO_ENTRY, shown: old.shown };
+        let forces_new_term = scope.stages.iter().any(Stage::moves_only_voter);
+        self.voters[at] =
+            Voter { log, saved, is_recovering, forces_new_term, min_log: NO_ENTRY, ..old };
     }
 
-    /// Gives the servers the map in which a move last began or ended, if they lack it.
-    fn tell_of_moves(&mut self, scope: &Scope) {
-        let live = self.applied(self.best_log(scope.nodes));
-        let since = self.stage(scope, live).voters_since;
-        let map = self.entries_of(live).find(|&id| self.entry(id).stage == since);
-        let Some(map) = map.filter(|_| since > 0) else { return };
-        for at in 0..SERVERS {
-            if self.servers[at].log != 0 && !self.descends(self.servers[at].map, map) {
-                self.servers[at].map = map;
-            }
-        }
+    /// Whether the winner of `round` may confirm the map and change it. Raft's own changes go on anyway.
+    pub fn may_lead_map(&self, scope: &Scope, round: Round) -> bool {
+        !(scope.has(Safeguard::NewLeaderAsks)
+            && self.stage(scope, round.log).moves_only_voter()
+            && members(round.quorum).any(|at| self.voters[at].forces_new_term))
+    }
+
+    /// The winner of `round` finds that no witness has a map which its log lacks.
+    pub fn clear_leader(&mut self, scope: &Scope, round: Round) -> Option<()> {
+        let shown = self.question(scope, round.log, vec![round.log]);
+        shown.iter().all(|&map| self.descends(round.log, map)).then_some(())?;
+        members(round.quorum).for_each(|at| self.voters[at].forces_new_term = false);
+        Some(())
     }
 
     /// Ends a voter's recovery, with the reports of `heard`. The other nodes are silent. Whoever
@@ -113,7 +114,12 @@ impl Cluster {
             maps.extend(copies.filter(|&it| self.descends(it, copy) || self.descends(copy, it)));
         }
         let shown = self.question(scope, copy, maps);
-        self.entries_of(log).find(|&id| shown.iter().all(|&map| self.descends(id, map)))
+        let has_latest_voters = |id| {
+            self.stage(scope, id).voters_since >= self.stage(scope, copy).voters_since
+                || !scope.has(Safeguard::AttestsLatestVoters)
+        };
+        self.entries_of(log)
+            .find(|&id| has_latest_voters(id) && shown.iter().all(|&map| self.descends(id, map)))
     }
 
     /// The maps of the servers that `maps` name, and of those that they name in turn.

@@ -80,8 +80,8 @@ impl Group {
     /// Sets the members that the group should have, with the preferred leader first.
     ///
     /// The target is not stored, so the caller repeats it on every member. The leader moves towards
-    /// it one safe step at a time, and [`Progress::membership`] shows how far it has got. A list
-    /// that is empty or has duplicates is ignored.
+    /// it one safe step at a time, and [`Progress::membership`] shows how far it has got. An empty
+    /// list withdraws the target, so that the members stay as they are. One with duplicates is ignored.
     pub fn set_target_members(&self, members: &[MemberId]) {
         self.inbox.call(self.join_id, RaftGroupCommand::SetTargetMembers(members.into()));
     }

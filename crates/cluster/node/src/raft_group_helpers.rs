@@ -1,5 +1,6 @@
 //! Helpers for Raft groups, shared by the cluster map and the shards.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,6 +14,7 @@ use tokio::time::sleep;
 /// Members whose histories are tied give way one after another, this many checks apart.
 const CHECKS_PER_TURN: usize = 10;
 const TIE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+const CONSENT_PAUSE: Duration = Duration::from_millis(100);
 
 /// What a member has learnt of its own history from the database. It decides when the member gives
 /// way in a tie.
@@ -49,25 +51,35 @@ pub fn origin(map: &ClusterMap, replica_group: ReplicaGroup) -> StartMode {
 
 /// Tells the group the map's target members, and the membership that the map knows, until a confirmed
 /// map says that `me` has no replica. The map says that only after the group has committed a
-/// membership without `me`.
-pub async fn follow_target_members(
+/// membership without `me`. A new target takes effect only once `consents` is true of a map that has it.
+pub async fn follow_target_members<F: Future<Output = bool>>(
     group: &Group,
     replica_group: ReplicaGroup,
     me: MemberId,
     maps: &CachedMap,
+    consents: impl Fn(Arc<ClusterMap>) -> F,
 ) {
     let mut changes = maps.subscribe();
     let mut told = Vec::new();
     loop {
         let (map, is_confirmed) = maps.get_with_confirmation();
         if map.member_nodes(replica_group).contains(&me) {
-            let target = map.target_members(replica_group);
-            if target != told {
-                group.set_target_members(&target);
-                told = target;
-            }
             if let Some(known) = map.memberships.get(&replica_group) {
                 group.hear_of_membership(known.clone());
+            }
+            let target = map.target_members(replica_group);
+            if target != told {
+                // With the old target, this member would undo another leader's changes if it came to lead.
+                told.clear();
+                group.set_target_members(&told);
+                if !consents(map).await {
+                    sleep(CONSENT_PAUSE).await;
+                    continue;
+                }
+                if maps.get().target_members(replica_group) == target {
+                    group.set_target_members(&target);
+                    told = target;
+                }
             }
         } else if is_confirmed {
             return;

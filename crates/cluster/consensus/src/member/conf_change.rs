@@ -48,9 +48,11 @@ pub struct DesiredMembership {
 }
 
 impl Member {
-    /// Sets the target members. An empty list, or one with duplicates, is ignored.
+    /// Sets the target members. An empty list withdraws them, and one with duplicates is ignored.
     pub fn set_target_members(&mut self, members: Vec<MemberId>) {
-        if Membership::initial(&members).is_well_formed() {
+        if members.is_empty() {
+            self.target.is_named = false;
+        } else if Membership::initial(&members).is_well_formed() {
             self.target = DesiredMembership { members, is_named: true };
         }
     }

@@ -2,14 +2,15 @@
 //!
 //! The leader enrols that server, which then claims the epoch as any other does. No witness knows of
 //! the enrolment, so a voter with an old disk would not ask the new holder. Every voter therefore saves
-//! it before it comes into force: any majority then has one that names the server.
+//! it before it comes into force: any majority then has one that names the server. A voter that an operator
+//! has removed is excused, since it cannot leave the group until there is a holder again.
 
 use std::time::Duration;
 
 use futures::future::join_all;
 use snapdex_protocol::Network;
 use snapdex_protocol::discovery::SaveMap;
-use snapdex_protocol::map::{ClusterMap, ReplicaGroup};
+use snapdex_protocol::map::{ClusterMap, DesiredNodeState, ReplicaGroup};
 use snapdex_protocol::record::{
     Adopt, Adoption, Epoch, JoinCluster, Process, Seat, Standing, Testimony, testimony_at,
 };
@@ -50,9 +51,12 @@ impl MapGroupMember {
         let ((), enrolled) = self.edit(|map| map.record.adoption = Some(adoption.clone())).await?;
 
         let voters = enrolled.member_nodes(ReplicaGroup::Map);
-        let mut voters =
-            Vec::from_iter(enrolled.nodes().into_iter().filter(|it| voters.contains(&it.id())));
-        voters.retain(|_| !is_witness);
+        let voters: Vec<_> = voters
+            .iter()
+            .filter_map(|voter| enrolled.roster.get(voter))
+            .filter(|voter| !is_witness && voter.desired_state != DesiredNodeState::Removing)
+            .map(|voter| voter.info.member.clone())
+            .collect();
         let saved = self.network.call_all(&voters, &SaveMap(enrolled.clone()), SAVE_TIMEOUT).await;
         let outcome = match voters.iter().find(|voter| saved.get(&voter.id()) != Some(&true)) {
             Some(silent) => Err(refusal(format!(

@@ -48,12 +48,17 @@ async fn lead(member: &MapGroupMember) {
     loop {
         let before = maps.borrow_and_update().clone();
         let nodes = before.nodes();
-        let mut reports = member.network.call_all(&nodes, &report, TIMEOUT).await;
+        let (mut reports, is_witnessed) = tokio::join!(
+            member.network.call_all(&nodes, &report, TIMEOUT),
+            member.is_move_witnessed(before.clone())
+        );
         // A node with an old disk may still be in an earlier group, whose membership is not ours.
         for report in reports.values_mut() {
             report.map.take_if(|_| report.map_group_nonce != Some(member.first.group_nonce));
         }
         node_reports = NodeReports::new(&reports, &node_reports);
+        node_reports.witnessed_move =
+            before.moves.get(&ReplicaGroup::Map).copied().filter(|_| is_witnessed);
         let passed = std::mem::replace(&mut last_round, Instant::now()).elapsed().min(MAX_ROUND);
         for node in stalls.update(&before, &reports, passed) {
             tracing::warn!(

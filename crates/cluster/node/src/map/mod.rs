@@ -8,8 +8,8 @@
 //! that map from the group's log, and never from this process's cached copy.
 //!
 //! The map lists its own voters. A node joins and leaves the group according to its copy of the
-//! map, as it does for shards. The very first map is made outside the group (`bootstrap.rs`), and so
-//! is the first of a group that replaces one which is stuck (`refounding.rs`).
+//! map, as it does for shards (but see `voter_moves.rs`). The very first map is made outside the group
+//! (`bootstrap.rs`), and so is the first of a group that replaces one which is stuck (`refounding.rs`).
 
 mod adoption;
 mod allocator;
@@ -22,6 +22,7 @@ mod joining;
 mod pending_proposal;
 mod refounding;
 mod stalled_copies;
+mod voter_moves;
 mod witnesses;
 
 use std::path::{Path, PathBuf};
@@ -91,6 +92,8 @@ pub struct MapGroupMember {
     first: Arc<ClusterMap>,
     /// The last term in which this member began a term of the map, or 0.
     begun_term: AtomicU64,
+    /// The last term in which it led, and found that no witness had a later map than its log, or 0.
+    heard_term: AtomicU64,
     /// Held from reading the map until the next has been applied.
     editing: Mutex<PendingProposal>,
     adopting: Mutex<()>,
@@ -134,6 +137,8 @@ impl MapVoter {
         if member.needs_checkpoint() {
             (report.leading, report.voting) = (false, false);
         }
+        report.leading &=
+            !member.awaits_hearing(&member.map_of(&member.applied.borrow()), report.term);
         Some((member.first.group_nonce, report))
     }
 
@@ -220,6 +225,7 @@ impl MapVoter {
             applied,
             first: Arc::new(map.clone()),
             begun_term: AtomicU64::new(0),
+            heard_term: AtomicU64::new(0),
             editing: Mutex::default(),
             adopting: Mutex::default(),
             logged_stamp: Default::default(),
@@ -250,6 +256,13 @@ impl MapVoter {
                 || (is_confirmed && live.conflicts_with(&own))
                 || (is_left_behind && live.map_voters != [self.me])
         });
+        let following_target = raft_group_helpers::follow_target_members(
+            &group,
+            ReplicaGroup::Map,
+            self.me,
+            maps,
+            |map| member.is_move_witnessed(map),
+        );
         let outcome = tokio::select! {
             biased;
             _ = abandoned => Ok(()),
@@ -261,7 +274,8 @@ impl MapVoter {
             outcome = applier.run(&group, events) => outcome,
             () = member.keep_attesting(&self.witnesses) => Ok(()),
             () = allocator::run(&member, self.me) => Ok(()),
-            () = raft_group_helpers::follow_target_members(&group, ReplicaGroup::Map, self.me, maps) => Ok(()),
+            () = self.hear_for_new_leader(&member) => Ok(()),
+            () = following_target => Ok(()),
         };
         // After a failed write the member acknowledges nothing more, so it can still say which epoch it has.
         outcome?;
@@ -290,6 +304,9 @@ impl MapGroupMember {
         pending.settle().await;
         let held = self.copy.get().id();
         let (before, term) = self.read().await?;
+        if self.awaits_hearing(&before, term) {
+            return Err(NotLeader::default());
+        }
 
         let unchanged = ClusterMap { version: before.version + 1, ..ClusterMap::clone(&before) };
         let mut map = unchanged.clone();
@@ -302,8 +319,9 @@ impl MapGroupMember {
             map.record.adoption = None;
         }
         let outcome = block_in_place(|| change(&mut map));
-        let voters =
-            |it: &ClusterMap| (it.member_nodes(ReplicaGroup::Map), it.stage(ReplicaGroup::Map));
+        let voters = |it: &ClusterMap| {
+            (it.member_nodes(ReplicaGroup::Map), it.moves.get(&ReplicaGroup::Map).copied())
+        };
         if voters(&map) != voters(&before) {
             map.voters_since = map.version;
         }
@@ -381,11 +399,8 @@ impl MapGroupMember {
                 let judge = |entry: Option<&Entry>| {
                     let map = entry.map_or(Some(applied.map.clone()), MapEntry::map_in)?;
                     // A map that was logged during the hearing may name a server that was not asked.
-                    // One from before a move that this node has heard of names the wrong voters.
-                    let is_enough = !map.is_placeholder()
-                        && map.voters_since >= copy.voters_since
-                        && maps.iter().any(|asked| asked.id() == map.id())
-                        && hearing.vouches_for(&map);
+                    let is_enough = maps.iter().any(|asked| asked.id() == map.id())
+                        && hearing.vouches_for(&map, &copy);
                     is_enough.then(|| map.member_nodes(ReplicaGroup::Map))
                 };
                 self.group.attest(challenge, applied.index, judge).await;

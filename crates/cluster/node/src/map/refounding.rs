@@ -97,7 +97,7 @@ impl MapVoter {
         saved.wait_for(|map, _| map.id() == copy.get().id()).await;
     }
 
-    async fn agrees_with_witnesses(&self) -> bool {
+    pub(super) async fn agrees_with_witnesses(&self) -> bool {
         let copy = &self.discovery.map;
         // Without an id, every witness would pass for a stranger that knows nothing.
         let identity = &self.discovery.network.cluster().identity;

@@ -35,6 +35,7 @@ async fn only_voter(consensus: &Consensus, network: Network, me: MemberId) -> Ma
         applied,
         first: Arc::new(ClusterMap { version: 1, map_voters: vec![me], ..ClusterMap::default() }),
         begun_term: AtomicU64::new(0),
+        heard_term: AtomicU64::new(0),
         editing: Mutex::default(),
         adopting: Mutex::default(),
         logged_stamp: Default::default(),
@@ -108,8 +109,14 @@ async fn a_node_has_its_group_supersede_a_membership_that_only_the_map_knows() {
         assert!(copy.offer_hint(map.into()));
         let following = group.clone();
         tokio::spawn(async move {
-            raft_group_helpers::follow_target_members(&following, ReplicaGroup::Map, me, &copy)
-                .await
+            raft_group_helpers::follow_target_members(
+                &following,
+                ReplicaGroup::Map,
+                me,
+                &copy,
+                async |_| true,
+            )
+            .await
         });
         loop {
             match group.progress().await.membership {

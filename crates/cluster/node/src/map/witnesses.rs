@@ -210,8 +210,12 @@ impl Hearing {
     }
 
     /// Whether `map` has every change that most processes of each server have heard of, and no witness
-    /// has a later one.
-    pub fn vouches_for(&self, map: &ClusterMap) -> bool {
+    /// has a later one. `own` is the map whose record the hearing began with.
+    pub fn vouches_for(&self, map: &ClusterMap, own: &ClusterMap) -> bool {
+        // The servers of epochs before `own` were not asked, and only they may have witnessed a move.
+        if map.is_placeholder() || map.voters_since < own.voters_since {
+            return false;
+        }
         let agrees = |server: &HeardServer| {
             let dissent = server.testimonies.iter().filter(|(_, it)| !map.descends_from(it.map));
             2 * (server.silent.len() + dissent.count()) < server.seats.len()
@@ -223,5 +227,20 @@ impl Hearing {
 impl HeardServer {
     fn is_silent(&self) -> bool {
         2 * self.silent.len() >= self.seats.len()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_map_from_before_a_known_move_is_vouched_for_although_no_witness_objects() {
+        let hearing = Hearing { servers: Vec::new(), is_vouched: false };
+        let map =
+            |version, voters_since| ClusterMap { version, voters_since, ..Default::default() };
+        let own = map(9, 5);
+        assert!(hearing.vouches_for(&map(5, 5), &own));
+        assert!(!hearing.vouches_for(&map(4, 1), &own));
     }
 }

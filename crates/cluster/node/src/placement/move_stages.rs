@@ -2,7 +2,8 @@
 //!
 //! [`snapdex_protocol::map::MoveStage`] describes the stages. A stage ends only on reports that
 //! were made after every reachable node had learnt of it, so no node is still acting on the
-//! previous stage.
+//! previous stage. A stage of the map's own move also waits for the epoch's holder
+//! (`map/voter_moves.rs`).
 
 use snapdex_protocol::MemberId;
 use snapdex_protocol::map::{ClusterMap, DesiredNodeState, MoveStage, ReplicaGroup, ReplicaMove};
@@ -29,12 +30,18 @@ pub fn advance(map: &mut ClusterMap, node_reports: &NodeReports) {
         let seen = node_reports.groups.get(replica_group).map(|group| &group.membership);
         if let Some(later) = seen.filter(|seen| seen.index > known.index) {
             *known = later.clone();
+            // The holder must hear of these members too, so the stage begins again.
+            if *replica_group == ReplicaGroup::Map {
+                map.moves.entry(ReplicaGroup::Map).and_modify(|each| each.since = map.version);
+            }
         }
     }
-    for (replica_group, ReplicaMove { stage, since }) in map.moves.clone() {
+    for (replica_group, each @ ReplicaMove { stage, since }) in map.moves.clone() {
+        let is_witnessed =
+            replica_group != ReplicaGroup::Map || node_reports.witnessed_move == Some(each);
         let next = match redirected(map, node_reports, replica_group, stage) {
             Some(turned) => Some(turned),
-            None if node_reports.all_know(since) => {
+            None if is_witnessed && node_reports.all_know(since) => {
                 next_stage(map, node_reports, replica_group, stage)
             }
             None => continue,

@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 
 use snapdex_mvcc::Position;
-use snapdex_protocol::map::ReplicaGroup;
+use snapdex_protocol::map::{ReplicaGroup, ReplicaMove};
 use snapdex_protocol::status::{DiskState, GroupReport, NodeReport};
 use snapdex_protocol::{MemberId, Membership};
 
@@ -17,6 +17,8 @@ pub struct NodeReports {
     /// Nodes that have been silent for a while but are not being replaced yet, or to which a copy
     /// has recently stalled.
     pub avoided: HashSet<MemberId>,
+    /// The move of the map's own voters, as the epoch's holder has saved it.
+    pub witnessed_move: Option<ReplicaMove>,
     pub(super) groups: HashMap<ReplicaGroup, ReplicaReportsSummary>,
 }
 

@@ -103,6 +103,7 @@ impl SimulatedCluster {
             versions: up.map(|&node| (node, self.map.version)).collect(),
             bad_disks: self.bad_disks.clone(),
             avoided: self.down.iter().copied().collect(),
+            witnessed_move: self.map.moves.get(&ReplicaGroup::Map).copied(),
             groups: self
                 .groups
                 .iter()
@@ -539,4 +540,22 @@ fn a_shard_never_gets_more_copies_than_a_group_can_have_during_a_move() {
     let (shard, nodes) = world.map.routings.values().flat_map(|it| it.iter()).next().unwrap();
     assert_eq!(nodes.len(), Membership::MAX_MEMBERS - 1);
     assert_eq!(cluster_model::copies(&world.map, ReplicaGroup::Shard(shard)), nodes.len());
+}
+
+#[test]
+fn a_move_of_the_map_ends_only_once_the_holder_has_saved_its_new_members() {
+    let mut world = SimulatedCluster::new(1, 0);
+    world.add_node();
+    while world.groups[&ReplicaGroup::Map].voters.len() < 2 {
+        assert!(world.round());
+    }
+    let witnessed_move = world.node_reports().witnessed_move;
+    for _ in 0..3 {
+        let node_reports = NodeReports { witnessed_move, ..world.node_reports() };
+        world.map.version += 1;
+        update_placement(&mut world.map, &node_reports);
+        assert!(world.map.stage(ReplicaGroup::Map).is_some());
+    }
+    world.round();
+    assert_eq!(world.map.stage(ReplicaGroup::Map), None);
 }

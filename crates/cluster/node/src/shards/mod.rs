@@ -262,7 +262,7 @@ impl LocalReplicas {
         let following = async {
             tokio::select! {
                 () = witness.serve(&group, attest) => {}
-                () = raft_group_helpers::follow_target_members(&group, replica_group, self.me, &maps) => {}
+                () = raft_group_helpers::follow_target_members(&group, replica_group, self.me, &maps, async |_| true) => {}
                 () = raft_group_helpers::wait_to_give_way(&group, replica_group, self.me, &maps, &self.network, || handle.standing(), || witness.is_up()) => {
                     tracing::warn!("shard {shard} is of another history here, so it starts anew");
                 }
