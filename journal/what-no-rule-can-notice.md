@@ -24,3 +24,18 @@ and the same argument would apply again to that larger set of disks. The floor n
 
 The node could ask for a command whenever every store is a copy. That would not help against snapshots, which are not seen to be copies. With three voters this takes old disks on two of them,
 since the map that a majority holds wins: see `a_node_that_was_down_during_the_moves_does_not_answer_from_backups`.
+
+**Clones of the nodes run beside their originals.** Every node is copied, and the copies start at other addresses while the originals are down, with the same database in `--stores`. The originals then start again.
+The network is split, with the clones and the primary on one side, and the originals and the standby on the other. The standby is promoted, and the clones go on answering from the old primary.
+Here there are two harmless runs, one for each side:
+
+| | the harmful run | a harmless run |
+|---|---|---|
+| the clones and the primary | nothing answers at the old addresses, nor at the standby's | the same: all the nodes have moved, while a standby is down |
+| the originals and the standby | restart with their own disks, and the primary is silent | the same: a power cut that the primary did not survive, and then a failover |
+
+A rule must refuse one of the two. Refusing the second ends automatic failover. Refusing the first means that nodes which all get new addresses, as containers do, wait for every standby or for an operator, and the manual promises that they need not.
+Even that would not be enough by itself: each server would also have to refuse the originals' map for ever after, so a staging cluster that was started by mistake would keep the database.
+
+Without the split the two sides can meet, and a node could notice its namesake. That would only shorten the harm, and it cannot say which side should stop: the same disks and messages come from a real move whose old machines
+were switched on again. We built no such rule. So [the outage](bugs/cloned-nodes-run-a-second-map.md) lasts until the operator stops one side, and a failover meanwhile can give stale answers with no split.

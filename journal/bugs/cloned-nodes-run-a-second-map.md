@@ -24,3 +24,5 @@ as the map does for a store. That would not cover clones that start while the or
 **Fixed in part.** A node at a new address now takes no id while a node of its name and id answers at its former one (`a_copy_of_a_node_does_not_join_while_its_original_runs`).
 The refusal lasts until the copy restarts. At first it did not, and each clone joined as soon as its original was restarted.
 The script now starts the clones while the originals are down.
+
+**The rest is in the fault model.** [No rule can keep such clones out](../what-no-rule-can-notice.md) and still let all the nodes move. So the script no longer requires that, and shows only the outage.

@@ -18,6 +18,13 @@ def check(c):
         copy_folder(foreign["dir"], foreign["dir"] + "-abandoned")
         for store in c.stores:
             replace_folder(store, store["dir"] + "-backup")
+
+    def is_serving_again():
+        if "accept-loss" in c.cli("status").stdout:
+            c.cli("accept-loss")
+        return c.http("GET", "/_cluster/health")[1].get("status") == "green"
+
+    wait_for("the restore to be accepted", is_serving_again)
     c.execute("UPDATE t SET s = 'y'")
     c.wait_green()
     c.cli("cleanup")
