@@ -86,7 +86,7 @@ is lost silently. A restarted primary, a promoted standby and a copy must each b
 
 The product's record has strings and vectors, so the model has its own, and one test compares the two on every small record. A search is not a step: one begins whenever a holder is deposed, and may add up the voters' answers from any later states.
 
-A *loss* gives a voter any prefix of its log, or none. *Crashes* are one clean restart of a voter and one entry that stays uncommitted. A *hint* is a map that a server saves unasked. Those marked * run with the tests, in 24 CPU s with all the violations.
+A *loss* gives a voter any prefix of its log, or none. *Crashes* are one clean restart of a voter and one entry that stays uncommitted. A *hint* is a map that a server saves unasked. Those marked * run with the tests.
 
 | voters | the standby or the copy | claims | losses | also | states |
 |---|---|---|---|---|---|
@@ -102,22 +102,22 @@ A *loss* gives a voter any prefix of its log, or none. *Crashes* are one clean r
 | 5 | enrolled | 2 | 1 | an uncommitted entry; crashes | 173,143 *; 1,380,654 |
 | 5 | is enrolled and dropped | 1 | 1 | a hint | 26,621 * |
 | 5 | a copy is adopted | 1 | 1 | | 122,303 * |
-| 1, then 2, then 3 | enrolled | 1 | 1 | | 307,010 * |
-| 3, then 2 | enrolled | 1 | 1 | | 18,907 * |
-| 3, one replaced | enrolled | 1 | 1 | | 911,821 * |
-| 3, two replaced | enrolled | 1 | 0 | | 267,362 * |
-| 1, then 2, then 3 | enrolled | 2 | 1 | | 22,320,010 |
-| 3, then 2 | enrolled | 2 | 1 | a hint | 1,842,964 |
-| 3, one replaced | enrolled | 1 | 1 | an uncommitted entry | 18,572,574 |
+| 1, then 2, then 3 | enrolled | 1 | 1 | | 1,274,548 * |
+| 3, then 2; then 1 | enrolled | 1 | 1 | | 34,671 *; 229,604 * |
+| 2, then 1 | enrolled | 1 | 1 | without and with crashes | 9,361 *; 893,582 * |
+| 1; 2; 3, one replaced | enrolled | 1 | 1 | | 70,023 *; 53,571 *; 2,353,250 * |
+| 3, two replaced | enrolled | 1 | 0 | | 710,935 * |
+| 1, then 2, then 3 | enrolled | 2 | 1 | | 123 million † |
+| 3, then 2 | enrolled | 2 | 1 | a hint | 7 million † |
+| 3, one replaced | enrolled | 1 | 1 | an uncommitted entry | 53 million † |
 
-Two replacements with a loss were stopped unfinished after three minutes, having found nothing. An adoption together with a move has not been run to its end.
+Those marked † were last run while the model asked for one more voter's copy during a move than the product does. That had also hidden why an attested map must have the latest voters.
+Two replacements with a loss were stopped unfinished after three minutes, having found nothing.
 
-**Where the voters move and a disk is lost, these hold only if the servers have heard of the move by then.** The product does not ensure that.
+**What it found.** Modelling the code turned up three wrong answers, each with one old disk and a change of voters. An only voter kept its old log if its witnesses' map listed a move.
+That and [the other two](bugs/old-voter-forgets-a-move-of-the-map.md) are fixed. The model also reproduces two limits of the fault model.
 
-**What it found.** Modelling the code turned up three wrong answers, each with one old disk and a change of voters. An only voter kept its old log if its witnesses' map listed a move, which is fixed.
-[The other two are open](bugs/old-voter-forgets-a-move-of-the-map.md), and tests expect them. The model also reproduces two limits of the fault model.
-
-**Can it fail?** Without any one of 16 safeguards a promise is broken, in 6 to 13 steps. Two more rules could be taken out with no violation, for three voters and one loss: step 1 of a claim, and asking the servers that the witnesses' own maps name.
+**Can it fail?** Without any one of 20 safeguards a promise is broken, in 6 to 14 steps. Two more rules could be taken out with no violation, for three voters and one loss: step 1 of a claim, and asking the servers that the witnesses' own maps name.
 An attested log already contains every witness's map. They may matter with two standbys, two losses, or when a map is founded.
 
 **Wrong guesses.** Two violations were the model's own: it lacked the barrier before a change of voters, and it did not ask learners. We took a third for one, believing that a hint reaches the rejoin rule. It does not.

@@ -25,4 +25,4 @@ as the map does for a store. That would not cover clones that start while the or
 The refusal lasts until the copy restarts. At first it did not, and each clone joined as soon as its original was restarted.
 The script now starts the clones while the originals are down.
 
-**The rest is in the fault model.** [No rule can keep such clones out](../what-no-rule-can-notice.md) and still let all the nodes move. So the script no longer requires that, and shows only the outage.
+**The rest is in the fault model.** [No rule can keep such clones out](../what-no-rule-can-notice.md) and still let all the nodes move. So the script's last check cannot pass. The outage before it is a race, which not every run shows.

@@ -40,6 +40,8 @@ def check(c):
             time.sleep(3)  # The others look for it at its clone's address.
         time.sleep(3)
         expect_answers(range(3))
+    joined = [it["name"] for it in clones if "reached store-1" in c.log(it)]
+    assert not joined, f"these clones have joined the original database: {joined}"
 
 
 run(check, "--postgres", "--port", "19000")

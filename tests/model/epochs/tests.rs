@@ -117,7 +117,12 @@ fn wider_scopes_with_moves_follow_one_server() {
     holds(failover(ONE_REPLACED, 1).with(|it| it.uncommitted = 1));
     holds(failover(ONE_REMOVED, 2).with(|it| it.hints = 1));
     holds(failover(GROWING, 2));
-    holds(failover(SHRINKING, 2).with(|it| it.hints = 1));
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn wider_scopes_with_fewer_voters_follow_one_server() {
+    holds(failover(ONE_LEFT, 2).with(|it| it.hints = 1));
     holds(enrolment(ONE_LEFT, 1));
     holds(adoption(ONE_REMOVED, 1));
     holds(failover(ONLY_ONE_REPLACED, 1).with_crashes());

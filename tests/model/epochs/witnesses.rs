@@ -108,8 +108,10 @@ impl Cluster {
         let mut maps = vec![copy];
         maps.extend(self.entries_of(log).filter(|&id| id >= self.applied(log)));
         if scope.has(Safeguard::MajorityOfCopies) {
-            let listed = self.stage(scope, copy).listed;
-            is_majority(heard, listed).then_some(())?;
+            // A node that is moving may answer, but does not add to the number that must.
+            let Stage { listed, is_moving, .. } = self.stage(scope, copy);
+            let voters = listed.count_ones() - u32::from(is_moving);
+            (2 * (heard & listed).count_ones() > voters).then_some(())?;
             let copies = members(heard & listed).map(|other| self.copy(other));
             maps.extend(copies.filter(|&it| self.descends(it, copy) || self.descends(copy, it)));
         }
