@@ -13,7 +13,7 @@ use super::transaction::{self, Subtransaction};
 use super::triggers::{self, TriggerState};
 use super::{
     ChangedRowCounts, LockMode, Table, TableId, TableStorage, c_string, elements, indexes_table,
-    planner, snapshot, string, toast_index,
+    planner, snapshot, string, toast_index, version,
 };
 use crate::error::refuse;
 
@@ -316,10 +316,12 @@ unsafe extern "C-unwind" fn on_access(
     }
 }
 
+version::permissions_hook!(on_permissions, report_written_tables, installed().next_permissions);
+
 /// The executor and `COPY` both call this with their tables locked, before they touch a row.
 #[pg_guard]
-unsafe extern "C-unwind" fn on_permissions(tables: *mut pg_sys::List, must_raise: bool) -> bool {
-    // SAFETY: the list is a range table, and the next hook gets our own arguments.
+unsafe extern "C-unwind" fn report_written_tables(tables: *mut pg_sys::List) {
+    // SAFETY: the list is a range table.
     unsafe {
         for entry in elements::<pg_sys::RangeTblEntry>(tables) {
             if (*entry).rtekind == pg_sys::RTEKind::RTE_RELATION
@@ -328,8 +330,6 @@ unsafe extern "C-unwind" fn on_permissions(tables: *mut pg_sys::List, must_raise
                 (installed().hooks.before_writing)(TableId((*entry).relid.to_u32()));
             }
         }
-        let next = installed().next_permissions;
-        next.is_none_or(|next| pg_sys::ffi::pg_guard_ffi_boundary(|| next(tables, must_raise)))
     }
 }
 

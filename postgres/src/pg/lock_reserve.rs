@@ -6,6 +6,8 @@
 
 use pgrx::pg_sys;
 
+use super::version;
+
 const ENTRIES: u32 = 64;
 /// SQL's advisory locks have 1 or 2 here, so none can conflict with ours.
 const KIND: u16 = 0x5d;
@@ -25,22 +27,7 @@ pub fn try_reserve_locks() -> bool {
     };
     let mode = pg_sys::ShareLock as _;
     let is_for_session = true;
-    let try_lock = |&number: &u32| {
-        let does_not_wait = true;
-        let raises_if_full = false;
-        // SAFETY: any tag can be locked.
-        let outcome = unsafe {
-            pg_sys::LockAcquireExtended(
-                &tag(number),
-                mode,
-                is_for_session,
-                does_not_wait,
-                raises_if_full,
-                std::ptr::null_mut(),
-            )
-        };
-        outcome != pg_sys::LockAcquireResult::LOCKACQUIRE_NOT_AVAIL
-    };
+    let try_lock = |&number: &u32| version::try_lock(&tag(number), mode, is_for_session);
     let taken = (0..ENTRIES).take_while(try_lock).count() as u32;
     if taken < ENTRIES {
         for number in 0..taken {

@@ -40,9 +40,7 @@ impl LoggedChange<'_> {
                 block.in_use && block.forknum == pg_sys::ForkNumber::MAIN_FORKNUM
             };
             pages.clear();
-            pages.extend(
-                blocks.iter().filter(is_main).map(|it| (TableFile::at(it.rnode), it.blkno)),
-            );
+            pages.extend(blocks.iter().filter(is_main).map(|it| (TableFile::at(it), it.blkno)));
             let header = &record.header;
             let versions = match (u32::from(header.xl_rmid), header.xl_info & XLOG_HEAP_OPMASK) {
                 (RmgrIds::RM_HEAP_ID, XLOG_HEAP_INSERT | XLOG_HEAP_DELETE) => 1,

@@ -9,7 +9,7 @@
 //! - A [`Table`], a [`Snapshot`] or anything borrowed from them lives no longer than the call from
 //!   PostgreSQL in which it was made.
 //!
-//! What differs between versions of PostgreSQL is here and nowhere else.
+//! What differs between versions of PostgreSQL is in [`version`] and nowhere else.
 
 mod client_output;
 mod collation;
@@ -39,6 +39,7 @@ pub mod transaction;
 mod trigger_fast_path;
 pub mod triggers;
 mod tuple;
+mod version;
 pub mod wal;
 pub mod worker;
 

@@ -17,7 +17,7 @@ use pgrx::itemptr::item_pointer_get_both;
 use pgrx::pg_sys;
 use snapdex_schema::{Key, PrimaryKey, Result};
 
-use super::{LockMode, MappedColumn, Table, TableId, Tuple};
+use super::{LockMode, MappedColumn, Table, TableId, Tuple, version};
 
 /// A page, and a line pointer in it.
 type TupleId = (u32, u16);
@@ -80,7 +80,7 @@ impl<'a> PrimaryKeyCheck<'a> {
     /// What is wrong with the primary key, if anything is.
     pub fn find_damage(self, primary: &PrimaryKey) -> Option<String> {
         // SAFETY: the table is open.
-        let id = unsafe { pg_sys::RelationGetPrimaryKeyIndex(self.table.0) };
+        let id = unsafe { version::primary_key_index(self.table.0) };
         let index = Table::open(TableId(id.to_u32()), LockMode::Read).expect("the table has a key");
         let mut sum = 0_u64;
         let mut previous: Option<IndexEntry> = None;
@@ -129,13 +129,8 @@ impl<'a> PrimaryKeyCheck<'a> {
         // SAFETY: a primary key's index is a B-tree, which lends each entry until the next. Its
         // first columns are those of the key.
         unsafe {
-            let scan = pg_sys::index_beginscan(
-                self.table.0,
-                index.0,
-                &raw mut pg_sys::SnapshotAnyData,
-                0,
-                0,
-            );
+            let any = &raw mut pg_sys::SnapshotAnyData;
+            let scan = version::begin_index_scan(self.table.0, index.0, any, 0);
             (*scan).xs_want_itup = true;
             pg_sys::index_rescan(scan, std::ptr::null_mut(), 0, std::ptr::null_mut(), 0);
             let forward = pg_sys::ScanDirection::ForwardScanDirection;
@@ -164,7 +159,7 @@ pub fn is_only_row_with_key(table: &Table, row: &Tuple, key: &[MappedColumn]) ->
     // SAFETY: the table is open. The index's first columns are the key's, whose types `datum` checks,
     // and each is compared by its own operator class.
     unsafe {
-        let id = TableId(pg_sys::RelationGetPrimaryKeyIndex(table.0).to_u32());
+        let id = TableId(version::primary_key_index(table.0).to_u32());
         let index = Table::open(id, LockMode::Read).expect("the table has this key");
         let mut conditions = vec![pg_sys::ScanKeyData::default(); key.len()];
         for (at, (condition, &column)) in conditions.iter_mut().zip(key).enumerate() {
@@ -179,7 +174,7 @@ pub fn is_only_row_with_key(table: &Table, row: &Tuple, key: &[MappedColumn]) ->
         }
         let live = &raw mut pg_sys::SnapshotSelfData;
         let count = key.len() as _;
-        let scan = pg_sys::index_beginscan(table.0, index.0, live, count, 0);
+        let scan = version::begin_index_scan(table.0, index.0, live, count);
         pg_sys::index_rescan(scan, conditions.as_mut_ptr(), count, std::ptr::null_mut(), 0);
         let slot = pg_sys::table_slot_create(table.0, std::ptr::null_mut());
         let forward = pg_sys::ScanDirection::ForwardScanDirection;

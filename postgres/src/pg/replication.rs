@@ -5,6 +5,8 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use nix::libc::{AF_INET, AF_INET6, sockaddr_in, sockaddr_in6, sockaddr_storage};
 use pgrx::pg_sys;
 
+use super::version;
+
 /// A standby that streams from this server.
 pub struct StreamingStandby {
     /// Of its WAL sender, as in `pg_stat_replication`.
@@ -51,7 +53,7 @@ pub fn streaming_standbys() -> Vec<StreamingStandby> {
     // address has room for every kind, and says which it is.
     unsafe {
         let entries = (1..=pg_sys::pgstat_fetch_stat_numbackends())
-            .filter_map(|number| pg_sys::pgstat_fetch_stat_beentry(number).as_ref());
+            .filter_map(|number| version::backend_status(number));
         let describe = |entry: &pg_sys::PgBackendStatus| {
             let address = (&raw const entry.st_clientaddr.addr).cast::<sockaddr_storage>();
             let host = match (*address).ss_family.into() {

@@ -8,6 +8,7 @@ use std::ffi::CStr;
 
 use pgrx::pg_sys::{self, TransactionId};
 
+use super::version;
 use super::wal::Lsn;
 use crate::xid::Xid;
 
@@ -30,7 +31,7 @@ impl ReplicationSlot {
             if !ReplicationSlot::exists() {
                 return None;
             }
-            pg_sys::ReplicationSlotAcquire(NAME.as_ptr(), true);
+            version::acquire_slot(NAME);
             Some(ReplicationSlot(pg_sys::MyReplicationSlot))
         }
     }
@@ -40,8 +41,7 @@ impl ReplicationSlot {
         old.into_iter().for_each(ReplicationSlot::remove);
         // SAFETY: the name is static, and this process holds no slot now.
         unsafe {
-            let lasting = pg_sys::ReplicationSlotPersistency::RS_PERSISTENT;
-            pg_sys::ReplicationSlotCreate(NAME.as_ptr(), false, lasting, false);
+            version::create_slot(NAME);
             pg_sys::ReplicationSlotReserveWal();
             pg_sys::ReplicationSlotMarkDirty();
             pg_sys::ReplicationSlotSave();
@@ -70,14 +70,15 @@ impl ReplicationSlot {
 
     /// Whether it has kept the WAL from `lsn` on.
     pub fn keeps(&self, lsn: Lsn) -> bool {
-        (1..=lsn.0).contains(&self.locked(|slot| slot.data.restart_lsn))
+        self.locked(|slot| {
+            !version::is_invalidated(slot) && (1..=lsn.0).contains(&slot.data.restart_lsn)
+        })
     }
 
     /// Releases the WAL before `lsn`.
     pub fn advance(&self, lsn: Lsn) {
         self.locked(|slot| {
-            // PostgreSQL clears it when it gives the slot up, and then it must stay so.
-            if slot.data.restart_lsn != 0 {
+            if !version::is_invalidated(slot) {
                 slot.data.restart_lsn = lsn.0;
             }
         });

@@ -7,7 +7,7 @@ use std::ffi::{CStr, c_int};
 
 use pgrx::pg_sys;
 
-use super::{LockMode, Table, TableId, transaction};
+use super::{LockMode, Table, TableId, transaction, version};
 
 /// PostgreSQL's `PgStat_SubXactStatus`, for which pgrx has no binding.
 #[repr(C)]
@@ -45,7 +45,7 @@ impl ChangedRowCounts {
         // SAFETY: the entry is this process's own, and has a list of the open subtransactions that
         // have written the table, the innermost first.
         unsafe {
-            let entry = pg_sys::find_tabstat_entry(table.oid()).as_ref();
+            let entry = version::table_statistics(table.oid()).as_ref();
             let mut next = entry.and_then(|entry| entry.trans.as_ref());
             while let Some(level) = next {
                 counts.inserted += level.tuples_inserted;
@@ -75,7 +75,7 @@ impl ChangedRowCounts {
             let statistics = pg_sys::ffi::pg_guard_ffi_boundary(|| pgstat_get_xact_stack_level(1));
             let mut next = (*statistics).first_table;
             while let Some(entry) = next.as_ref() {
-                tables.push(TableId((*entry.parent).t_id.to_u32()));
+                tables.push(TableId(version::counted_table(&*entry.parent).to_u32()));
                 next = entry.next;
             }
         }
@@ -105,11 +105,9 @@ impl ChangedRowCounts {
         if IS_FORCED.get() {
             return;
         }
-        // SAFETY: the list has that many settings, and this one is a boolean. They are this
-        // process's own.
+        // SAFETY: the settings are this process's own, and this one is a boolean.
         unsafe {
-            let count = pg_sys::GetNumConfigOptions() as usize;
-            let all = std::slice::from_raw_parts(pg_sys::get_guc_variables(), count);
+            let all = version::settings();
             let setting = all.iter().find(|&&it| CStr::from_ptr((*it).name) == c"track_counts");
             let setting = setting.expect("PostgreSQL has it").cast::<pg_sys::config_bool>();
             (*setting).variable = Box::leak(Box::new(pg_sys::pgstat_track_counts));

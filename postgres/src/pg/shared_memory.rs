@@ -12,6 +12,7 @@ use snapdex_mvcc::Incarnation;
 use snapdex_protocol::record::Epoch;
 
 use super::client_output::NonBlockingOutput;
+use super::version;
 use crate::epoch_obstacle::EpochObstacle;
 use crate::file_times::FileTimes;
 use crate::xid::Xid;
@@ -213,8 +214,7 @@ pub fn fence_holders() -> Vec<FenceHolder> {
 }
 
 pub(super) fn own_slot() -> &'static ProcessSlot {
-    // SAFETY: it is set when the process starts.
-    &slots()[unsafe { (*pg_sys::MyProc).pgprocno } as usize]
+    &slots()[version::own_process_number()]
 }
 
 /// They follow the counters in memory, in the order of PostgreSQL's own array of processes.

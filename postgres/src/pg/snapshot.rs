@@ -1,6 +1,7 @@
 //! PostgreSQL's snapshots: this process's own, and what can be seen of other processes'.
 
 use std::cell::Cell;
+use std::mem::offset_of;
 use std::ptr::null_mut;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::fence;
@@ -10,6 +11,7 @@ use snapdex_relay::backend::{BackendProcess, BackendTransaction};
 
 use super::shared_memory::{self, own_slot};
 use super::transaction::next_xid;
+use super::version;
 use crate::xid::{PgSnapshot, Xid};
 
 /// PostgreSQL's number for a command. It is used again after a command that failed.
@@ -44,7 +46,12 @@ thread_local! {
 /// This process and its transaction.
 pub fn current_backend() -> BackendTransaction {
     // SAFETY: only this process writes these.
-    unsafe { BackendTransaction { pid: pg_sys::MyProcPid, transaction: (*pg_sys::MyProc).lxid } }
+    unsafe {
+        BackendTransaction {
+            pid: pg_sys::MyProcPid,
+            transaction: version::local_transaction(pg_sys::MyProc),
+        }
+    }
 }
 
 /// Whether the process is still in this transaction.
@@ -56,7 +63,7 @@ pub fn is_running(backend: BackendTransaction) -> bool {
         if process.is_null() {
             return false;
         }
-        let transaction = (&raw const (*process).lxid).read_volatile();
+        let transaction = version::local_transaction(process);
         fence(SeqCst);
         backend
             == BackendTransaction { pid: (&raw const (*process).pid).read_volatile(), transaction }
@@ -157,6 +164,35 @@ impl Drop for Snapshot {
     }
 }
 
+/// Whether any snapshot of a running query, a cursor or the transaction takes another transaction,
+/// or a subtransaction of one, to be running.
+pub(super) fn any_snapshot_excludes(xid: TransactionId) -> bool {
+    // SAFETY: each of those snapshots is registered, and so is a node of one pairing heap. That has
+    // the executing one too, and nothing here changes it during the walk.
+    unsafe {
+        if pg_sys::TransactionIdPrecedes(xid, pg_sys::TransactionXmin)
+            || pg_sys::TransactionIdIsCurrentTransactionId(xid)
+        {
+            return false;
+        }
+        let executing = Snapshot::executing();
+        let mut root = &raw mut (*executing.0).ph_node;
+        while !(*root).prev_or_parent.is_null() {
+            root = (*root).prev_or_parent;
+        }
+        let mut pending = vec![root];
+        while let Some(node) = pending.pop() {
+            let snapshot = node.byte_sub(offset_of!(pg_sys::SnapshotData, ph_node));
+            if pg_sys::XidInMVCCSnapshot(xid, snapshot.cast()) {
+                return true;
+            }
+            let neighbours = [(*node).first_child, (*node).next_sibling];
+            pending.extend(neighbours.into_iter().filter(|it| !it.is_null()));
+        }
+        false
+    }
+}
+
 /// Records that a statement begins, whose snapshots may outlast it in a cursor.
 pub(super) fn statement_begins() {
     if !GUARDED.get().is_null() {
@@ -223,8 +259,7 @@ pub fn import_snapshot(
     if is_late {
         return Err(ImportError::TooLate);
     }
-    // SAFETY: it is set at startup.
-    if unsafe { pg_sys::old_snapshot_threshold } >= 0 {
+    if version::has_old_snapshot_threshold() {
         return Err(ImportError::RowsAreNotKept);
     }
     let (pg_snapshot, exporter) = find();
@@ -285,10 +320,7 @@ pub fn processes() -> Vec<BackendProcess> {
             let slot = shared_memory::slots().get(at);
             let has_only_tokens = is_idle && slot.is_some_and(|it| it.has_only_tokens.load(SeqCst));
             (is_ours && pid != 0 && it != pg_sys::MyProc && !is_vacuum).then(|| BackendProcess {
-                backend: BackendTransaction {
-                    pid,
-                    transaction: (&raw const (*it).lxid).read_volatile(),
-                },
+                backend: BackendTransaction { pid, transaction: version::local_transaction(it) },
                 xmin: (xmin != TransactionId::INVALID && !has_only_tokens)
                     .then(|| next.nearest(xmin.into())),
                 waits_for_lock: !(&raw const (*it).waitLock).read_volatile().is_null(),

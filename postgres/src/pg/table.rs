@@ -11,7 +11,7 @@ use super::managed_tables::{is_hypertable, is_managed_by_extension};
 use super::sql_type::SqlType;
 use super::transaction::RoleId;
 use super::tuple::{MappedColumn, Tid, Tuple};
-use super::{CommandId, Snapshot, c_string, elements, string, triggers};
+use super::{CommandId, Snapshot, c_string, elements, string, triggers, version};
 
 unsafe extern "C-unwind" {
     fn has_superclass(table: Oid) -> bool;
@@ -45,6 +45,8 @@ pub struct Attribute {
     /// The column's index from 0, counting dropped columns.
     pub column_index: u16,
     pub column: Column,
+    /// Whether it is generated when it is read, so that no stored row has its value.
+    pub is_virtual: bool,
 }
 
 /// A sequential scan of the rows that a snapshot sees, in TID order.
@@ -61,7 +63,7 @@ impl TableId {
         // SAFETY: the name outlives the calls, and the parsed one is PostgreSQL's own.
         let oid = unsafe {
             if is_qualified_or_quoted(name) {
-                let parts = pg_sys::stringToQualifiedNameList(text.as_ptr());
+                let parts = version::parse_name(&text);
                 let name = pg_sys::makeRangeVarFromNameList(parts);
                 let flags = pg_sys::RVROption::RVR_MISSING_OK;
                 pg_sys::RangeVarGetRelidExtended(name, LockMode::Held as _, flags, None, null_mut())
@@ -93,14 +95,13 @@ impl TableId {
     }
 
     pub fn is_owned(self) -> bool {
-        // SAFETY: it raises an error if there is no such table.
-        unsafe { pg_sys::pg_class_ownercheck(self.oid(), pg_sys::GetUserId()) }
+        version::owns_table(self.oid())
     }
 
     pub fn may_select(self) -> bool {
-        // SAFETY: as above.
+        // SAFETY: it raises an error if there is no such table.
         unsafe {
-            pg_sys::pg_class_aclcheck(self.oid(), pg_sys::GetUserId(), pg_sys::ACL_SELECT)
+            pg_sys::pg_class_aclcheck(self.oid(), pg_sys::GetUserId(), pg_sys::ACL_SELECT as _)
                 == pg_sys::AclResult::ACLCHECK_OK
         }
     }
@@ -132,30 +133,17 @@ impl TableId {
     }
 
     fn holds(self, mode: u32) -> bool {
-        // SAFETY: it only looks the tag up.
-        unsafe { pg_sys::LockHeldByMe(&self.tag(), mode as _) }
+        version::holds_lock(&self.tag(), mode as _)
     }
 
     /// Locks it until the transaction ends, unless that would mean waiting, or PostgreSQL's lock
     /// table is full.
     pub fn try_lock(self, lock: LockMode) -> bool {
-        // SAFETY: any OID can be locked. As after any new lock, the caches must be brought up to
-        // date.
-        unsafe {
-            let is_for_session = false;
-            let does_not_wait = true;
-            let raises_if_full = false;
-            let outcome = pg_sys::LockAcquireExtended(
-                &self.tag(),
-                lock as _,
-                is_for_session,
-                does_not_wait,
-                raises_if_full,
-                null_mut(),
-            );
-            pg_sys::AcceptInvalidationMessages();
-            outcome != pg_sys::LockAcquireResult::LOCKACQUIRE_NOT_AVAIL
-        }
+        let is_for_session = false;
+        let is_locked = version::try_lock(&self.tag(), lock as _, is_for_session);
+        // SAFETY: any function may. As after any new lock, the caches must be brought up to date.
+        unsafe { pg_sys::AcceptInvalidationMessages() };
+        is_locked
     }
 
     /// Whether a plain `VACUUM` has locked it exclusively, which that does only to shorten its file.
@@ -169,10 +157,9 @@ impl TableId {
             let all = pg_sys::ProcGlobal;
             (0..(*all).allProcCount as usize).any(|at| {
                 let process = (*all).allProcs.add(at);
-                let backend = (&raw const (*process).backendId).read_volatile();
                 let flags = (&raw const (*process).statusFlags).read_volatile();
                 u32::from(flags) & pg_sys::PROC_IN_VACUUM != 0
-                    && holders.iter().any(|holder| holder.backendId == backend)
+                    && holders.iter().any(|holder| version::belongs_to(holder, process))
             })
         }
     }
@@ -321,6 +308,7 @@ impl Table {
             Some(Attribute {
                 column_index,
                 column: Column { is_array, ..Column::new(name, element) },
+                is_virtual: version::is_virtual(it),
             })
         };
         // Looking a type up can rebuild the table's descriptor, so we work on a copy.
@@ -333,7 +321,7 @@ impl Table {
         // SAFETY: the table is open. The entry is a row of `pg_index`, whose `indkey` has at least
         // `indnkeyatts` numbers, and it is read before it is released.
         unsafe {
-            let id = pg_sys::RelationGetPrimaryKeyIndex(self.0);
+            let id = version::primary_key_index(self.0);
             let entry =
                 pg_sys::SearchSysCache1(pg_sys::SysCacheIdentifier::INDEXRELID as _, id.into());
             if entry.is_null() {
@@ -428,7 +416,7 @@ impl Table {
     /// Whether this transaction has created, truncated or rewritten it.
     pub(super) fn has_new_storage(&self) -> bool {
         let relation = self.relation();
-        relation.rd_createSubid != 0 || relation.rd_firstRelfilenodeSubid != 0
+        relation.rd_createSubid != 0 || version::has_new_file(relation)
     }
 
     pub(super) fn relation(&self) -> &pg_sys::RelationData {
@@ -439,10 +427,7 @@ impl Table {
     pub(super) fn forms(&self) -> &[pg_sys::FormData_pg_attribute] {
         // SAFETY: it has `natts` attributes. Callers hold the reference across no call that could
         // rebuild it, which `ALTER COLUMN SET STATISTICS` causes even while the table is written.
-        unsafe {
-            let descriptor = &*self.relation().rd_att;
-            descriptor.attrs.as_slice(descriptor.natts as usize)
-        }
+        unsafe { version::attributes(self.relation().rd_att) }
     }
 
     fn class(&self) -> pg_sys::FormData_pg_class {

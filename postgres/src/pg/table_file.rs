@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use pgrx::pg_sys;
 
-use super::{TableStorage, string};
+use super::{TableStorage, version};
 
 /// The main fork of a relation, as the WAL names it.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -23,24 +23,13 @@ impl TableFile {
         TableFile { tablespace, database: database.to_u32(), number: storage.relfilenode }
     }
 
-    pub(super) fn at(node: pg_sys::RelFileNode) -> TableFile {
-        TableFile {
-            tablespace: node.spcNode.to_u32(),
-            database: node.dbNode.to_u32(),
-            number: node.relNode.to_u32(),
-        }
+    pub(super) fn at(block: &pg_sys::DecodedBkpBlock) -> TableFile {
+        let [database, tablespace, number] = version::file_of(block).map(pg_sys::Oid::to_u32);
+        TableFile { tablespace, database, number }
     }
 
     /// The path of its first file, within the data directory. The others end in `.1` and so on.
     pub fn path(self) -> PathBuf {
-        let TableFile { tablespace, database, number } = self;
-        let fork = pg_sys::ForkNumber::MAIN_FORKNUM;
-        let no_backend = -1;
-        // SAFETY: it only formats a string, in the current memory context.
-        let path = unsafe {
-            let [database, tablespace, number] = [database, tablespace, number].map(Into::into);
-            string(pg_sys::GetRelationPath(database, tablespace, number, no_backend, fork))
-        };
-        path.expect("it returns a string").into()
+        version::file_path([self.database, self.tablespace, self.number].map(Into::into)).into()
     }
 }

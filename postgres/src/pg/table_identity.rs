@@ -14,6 +14,7 @@ use super::managed_tables::is_managed_by_extension;
 use super::sql_type::bytes;
 use super::system_catalogue::{form, scan};
 use super::triggers::ARGUMENT;
+use super::version::CONRELID_COLUMN;
 use super::{LockMode, Snapshot, TableId, string};
 
 // PostgreSQL has fixed these OIDs, but pgrx has no names for them.
@@ -22,8 +23,6 @@ const PG_INHERITS_CHILD_INDEX: u32 = 2680;
 const PG_INHERITS_PARENT_INDEX: u32 = 2187;
 const PG_CONSTRAINT: u32 = 2606;
 const PG_CONSTRAINT_TABLE_INDEX: u32 = 2665;
-/// The number of `pg_constraint.conrelid`.
-const CONRELID_COLUMN: u32 = 8;
 
 /// The system catalogues and indexes that the relay reads, directly or to refill a cache.
 const RELAY_READS: [&[u32]; 14] = [

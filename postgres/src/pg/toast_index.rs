@@ -13,7 +13,7 @@ use std::ptr::null_mut;
 use pgrx::itemptr::item_pointer_get_both;
 use pgrx::pg_sys::{self, ScanDirection::ForwardScanDirection};
 
-use super::{LockMode, Table, TableId};
+use super::{LockMode, Table, TableId, version};
 
 /// Whether this transaction sees an index as valid. For one that `REINDEX CONCURRENTLY` has made,
 /// that is first so in the transaction that swaps it for the old one.
@@ -94,7 +94,7 @@ unsafe fn has_entry(
         pg_sys::ScanKeyInit(&mut keys[0], 1, equal, pg_sys::F_OIDEQ.into(), value_id);
         pg_sys::ScanKeyInit(&mut keys[1], 2, equal, pg_sys::F_INT4EQ.into(), chunk_number);
         let any = &raw mut pg_sys::SnapshotAnyData;
-        let scan = pg_sys::index_beginscan(table.0, index.0, any, 2, 0);
+        let scan = version::begin_index_scan(table.0, index.0, any, 2);
         // The chunk may have become dead meanwhile, and a B-tree must not get one entry twice.
         (*scan).ignore_killed_tuples = false;
         pg_sys::index_rescan(scan, keys.as_mut_ptr(), 2, null_mut(), 0);

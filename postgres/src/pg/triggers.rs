@@ -20,6 +20,7 @@ use pgrx::pg_sys::{self, Oid};
 
 use super::{
     LockMode, Table, TableId, c_string, elements, is_in_extension, table_identity, transaction,
+    version,
 };
 use crate::error::refuse;
 
@@ -203,7 +204,7 @@ pub(super) fn is_ours(trigger: &pg_sys::Trigger) -> bool {
 fn expect_own_function(name: &str, arguments: &[Oid]) {
     // SAFETY: the name and the types outlive the calls.
     let function = unsafe {
-        let parts = pg_sys::stringToQualifiedNameList(c_string(name).as_ptr());
+        let parts = version::parse_name(&c_string(name));
         pg_sys::LookupFuncName(parts, arguments.len() as _, arguments.as_ptr(), true)
     };
     if !is_in_extension(pg_sys::ProcedureRelationId, function) {

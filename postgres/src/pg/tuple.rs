@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use snapdex_schema::{Error, ErrorKind, Result, Value};
 
 use super::Table;
+use super::snapshot::any_snapshot_excludes;
 use super::sql_type::SqlType;
 use super::transaction::next_xid;
 use crate::xid::Xid;
@@ -125,19 +126,13 @@ impl<'a> Tuple<'a> {
         header.is_some_and(|header| u32::from(header.t_infomask2) & pg_sys::HEAP_ONLY_TUPLE != 0)
     }
 
-    /// The other (sub)transaction that made this stored version, if the snapshot of the outermost
-    /// running statement does not include it.
+    /// The other (sub)transaction that made this stored version, if one of this transaction's
+    /// snapshots does not include it.
     pub fn concurrent_inserter(&self) -> Option<Xid> {
         assert!(!self.header().is_null(), "a row that is updated or deleted is a stored one");
-        // SAFETY: the row's page is pinned, and the snapshot is active or registered.
-        unsafe {
-            let inserter = pg_sys::HeapTupleHeaderGetXmin(self.header());
-            let oldest = pg_sys::GetOldestSnapshot();
-            let is_concurrent = !oldest.is_null()
-                && pg_sys::XidInMVCCSnapshot(inserter, oldest)
-                && !pg_sys::TransactionIdIsCurrentTransactionId(inserter);
-            is_concurrent.then(|| next_xid().nearest(inserter.into()))
-        }
+        // SAFETY: the row's page is pinned.
+        let inserter = unsafe { pg_sys::HeapTupleHeaderGetXmin(self.header()) };
+        any_snapshot_excludes(inserter).then(|| next_xid().nearest(inserter.into()))
     }
 
     pub fn value(&self, column: MappedColumn) -> Result<Value> {

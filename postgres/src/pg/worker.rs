@@ -17,7 +17,7 @@ use pgrx::bgworkers::{
 use pgrx::pg_sys::{self, Oid};
 use pgrx::{PgMemoryContexts, PgSqlErrorCode, PgTryBuilder};
 
-use super::{TableId, c_string, shared_memory};
+use super::{TableId, c_string, shared_memory, version};
 use crate::run_marker;
 
 const RESTART_DELAY: Duration = Duration::from_secs(1);
@@ -244,10 +244,14 @@ fn builder(name: &str, function: &str) -> BackgroundWorkerBuilder {
 /// Threads that were started before this take none of PostgreSQL's signals, and nor do any that
 /// they start.
 pub fn install_signal_handlers() {
+    // Unlike the other timeouts, this one's alarm would end a worker. It is meant for clients.
+    if version::HAS_TRANSACTION_TIMEOUT {
+        set(c"transaction_timeout", c"0");
+    }
     // SAFETY: these handlers only set flags, and signals are blocked until they are in place.
     unsafe {
-        pg_sys::pqsignal(pg_sys::SIGTERM as _, Some(die));
-        pg_sys::pqsignal(pg_sys::SIGHUP as _, Some(SignalHandlerForConfigReload));
+        version::set_signal_handler(pg_sys::SIGTERM, die);
+        version::set_signal_handler(pg_sys::SIGHUP, SignalHandlerForConfigReload);
         pg_sys::BackgroundWorkerUnblockSignals();
     }
 }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use snapdex_link::MAX_ROW_BYTES;
 use snapdex_query::{self as query, InferredBody};
 use snapdex_schema::{
-    Column, Document, ErrorKind, IndexDefinition, Key, Mapping, Result, Row, Value,
+    Column, ColumnType, Document, ErrorKind, IndexDefinition, Key, Mapping, Result, Row, Value,
 };
 
 use crate::pg::{self, Attribute, MappedColumn, Table, Tuple};
@@ -30,7 +30,12 @@ pub struct Projection {
 
 /// Adds a mapping to a body of `create_index` that has none.
 pub fn infer_mapping(table: &Table, body: &str) -> Result<InferredBody> {
-    query::infer_mapping(&columns_of(&table.attributes()), body)
+    let mut attributes = table.attributes();
+    // Inference leaves such a column out, with a notice.
+    for attribute in attributes.iter_mut().filter(|it| it.is_virtual) {
+        attribute.column.kind = ColumnType::Unsupported;
+    }
+    query::infer_mapping(&columns_of(&attributes), body)
 }
 
 fn columns_of(attributes: &[Attribute]) -> Vec<Column> {
@@ -61,6 +66,16 @@ impl Projection {
             columns: mapping.columns.iter().map(|column| find(&column.name)).collect(),
             strict_mapping: mapping.inexact_fields().next().map(|_| mapping.clone().into()),
         };
+        let read = projection.column_indexes();
+        if let Some(Attribute { column, .. }) =
+            read.iter().filter_map(with_index).find(|it| it.is_virtual)
+        {
+            return Err(ErrorKind::Invalid.because(format!(
+                "column [{}] is a virtual generated column, whose values are in no stored row; \
+                 declare it GENERATED ALWAYS AS (...) STORED",
+                column.name
+            )));
+        }
         Ok((definition, projection))
     }
 

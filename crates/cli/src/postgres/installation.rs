@@ -1,8 +1,8 @@
 //! Finding PostgreSQL's programs, and the extension that they are to load.
 //!
 //! A checkout's own build comes before the system's copy, so that several checkouts can each run
-//! their own. Debian's PostgreSQL can load an extension from anywhere. Any other must have it
-//! installed.
+//! their own. PostgreSQL 18, and Debian's build of any version, can load an extension from anywhere.
+//! Any other must have it installed.
 
 use std::fs;
 use std::io;
@@ -14,8 +14,9 @@ use anyhow::{Context, Result, ensure};
 use nix::unistd::Uid;
 
 const DEBIAN_PG_CONFIG: &str = "/usr/lib/postgresql/15/bin/pg_config";
-const REMEDY: &str = "run postgres/install in Snapdex's source folder, which installs both \
-                      PostgreSQL 15 and the extension";
+const REMEDY: &str = "run postgres/install in Snapdex's source folder, which installs the \
+                      extension in the PostgreSQL that PG_CONFIG names, or else installs \
+                      PostgreSQL 15 too";
 
 pub const LIBRARY: &str = "snapdex.so";
 const CONTROL: &str = "snapdex.control";
@@ -29,6 +30,7 @@ pub struct Installation {
     pub scripts: PathBuf,
     /// The folder that `postgres/build` made, if it is to be loaded instead of the system's copy.
     pub build: Option<PathBuf>,
+    major: u32,
 }
 
 impl Installation {
@@ -37,6 +39,7 @@ impl Installation {
         let usual =
             || if Path::new(DEBIAN_PG_CONFIG).exists() { DEBIAN_PG_CONFIG } else { "pg_config" };
         let pg_config = std::env::var_os("PG_CONFIG").unwrap_or_else(|| usual().into());
+        let version = printed(Command::new(&pg_config).arg("--version"));
         let folders =
             printed(Command::new(pg_config).args(["--bindir", "--pkglibdir", "--sharedir"]));
         let folders: Vec<_> = folders.lines().map(PathBuf::from).collect();
@@ -46,8 +49,10 @@ impl Installation {
             .with_context(|| format!("PostgreSQL is not installed; {REMEDY}"))?;
 
         let scripts = shared.join("extension");
-        let mut found = Installation { programs, libraries, scripts, build: None };
-        found.build = own_build().filter(|_| found.loads_from_anywhere());
+        let mut numbers = version.split(|it: char| !it.is_ascii_digit()).flat_map(str::parse);
+        let major = numbers.next().unwrap_or_default();
+        let mut found = Installation { programs, libraries, scripts, build: None, major };
+        found.build = own_build(major).filter(|_| found.scripts_setting("").is_some());
         let is_installed =
             found.libraries.join(LIBRARY).exists() && found.scripts.join(CONTROL).exists();
         ensure!(
@@ -62,17 +67,24 @@ impl Installation {
         self.programs.join(name)
     }
 
-    fn loads_from_anywhere(&self) -> bool {
-        let mut settings = Command::new(self.program("postgres"));
-        printed(settings.arg("--describe-config")).contains("extension_destdir")
+    /// The setting that makes it look for [`Installation::scripts`] under `root` first, if it has one.
+    pub fn scripts_setting(&self, root: &str) -> Option<(&'static str, String)> {
+        if self.major >= 18 {
+            let shared = self.scripts.parent()?.display();
+            return Some(("extension_control_path", format!("{root}{shared}:$system")));
+        }
+        let settings = printed(Command::new(self.program("postgres")).arg("--describe-config"));
+        settings.contains("extension_destdir").then(|| ("extension_destdir", root.into()))
     }
 }
 
-/// What `SNAPDEX_EXTENSION` names, or `target/extension` if this is `target/release/snapdex`.
-fn own_build() -> Option<PathBuf> {
+/// What `SNAPDEX_EXTENSION` names, or else, if this is `target/release/snapdex`, the folder in
+/// `target` that `postgres/build` makes for this version of PostgreSQL.
+fn own_build(major: u32) -> Option<PathBuf> {
+    let name = if major <= 15 { "extension".into() } else { format!("extension-{major}") };
     let beside = || {
         let binary = std::env::current_exe().ok()?;
-        let folder = binary.parent()?.parent()?.join("extension");
+        let folder = binary.parent()?.parent()?.join(name);
         let owners = [fs::metadata(binary).ok()?.uid(), Uid::effective().as_raw()];
         is_only_writable_by(&folder, owners).ok()?.then_some(folder)
     };

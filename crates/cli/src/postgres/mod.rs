@@ -175,7 +175,8 @@ impl PostgresServer {
         if self.installation.build.is_some() {
             let root = self.path("extension");
             let libraries = format!("{root}{}:$libdir", self.installation.libraries.display());
-            settings.extend([("extension_destdir", root), ("dynamic_library_path", libraries)]);
+            settings.extend(self.installation.scripts_setting(&root));
+            settings.push(("dynamic_library_path", libraries));
         }
         let line =
             |(name, value): &(_, String)| format!("{name} = '{}'\n", value.replace('\'', "''"));
