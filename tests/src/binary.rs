@@ -55,3 +55,12 @@ pub fn built_binary(package: &str) -> Result<PathBuf> {
         .find_map(|message| Some(message.ok()?["executable"].as_str()?.into()))
         .context("cargo named no executable")
 }
+
+/// The major version of the PostgreSQL under test, which `PG_CONFIG` chooses.
+pub fn postgres_version() -> u32 {
+    let Some(pg_config) = std::env::var_os("PG_CONFIG") else { return 15 };
+    let output = Command::new(pg_config).arg("--version").output().expect("cannot run PG_CONFIG");
+    let text = String::from_utf8_lossy(&output.stdout);
+    let mut numbers = text.split(|it: char| !it.is_ascii_digit()).flat_map(str::parse);
+    numbers.next().expect("pg_config prints a version")
+}

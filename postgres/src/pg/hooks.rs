@@ -12,8 +12,8 @@ use pgrx::{is_a, pg_guard};
 use super::transaction::{self, Subtransaction};
 use super::triggers::{self, TriggerState};
 use super::{
-    ChangedRowCounts, LockMode, Table, TableId, TableStorage, c_string, elements, indexes_table,
-    planner, snapshot, string, toast_index, version,
+    ChangedRowCounts, LockMode, Table, TableId, TableStorage, elements, indexes_table, planner,
+    snapshot, string, toast_index, version,
 };
 use crate::error::refuse;
 
@@ -76,6 +76,8 @@ struct RunningUtilityCommand {
     copied_by_index: Option<TableId>,
     /// For `REINDEX CONCURRENTLY`, the SQL indexes that it has made and has yet to swap in.
     new_indexes: Vec<TableId>,
+    /// Whether it bypassed our hook, so that we will not hear of its end.
+    is_unannounced: bool,
 }
 
 static INSTALLED: OnceLock<InstalledHooks> = OnceLock::new();
@@ -223,6 +225,9 @@ unsafe extern "C-unwind" fn on_transaction(event: pg_sys::XactEvent::Type, _argu
     if matches!(event, XACT_EVENT_ABORT | XACT_EVENT_PARALLEL_ABORT) {
         forget_commands(Subtransaction(0));
     }
+    if event == XACT_EVENT_COMMIT {
+        let _ = COMMANDS.try_with(|all| all.borrow_mut().retain(|it| !it.is_unannounced));
+    }
     // No hook precedes the rows that logical replication applies, but each of its workers commits a
     // transaction while it starts.
     if event == XACT_EVENT_PRE_COMMIT && transaction::is_replication_worker() {
@@ -287,6 +292,9 @@ unsafe extern "C-unwind" fn on_access(
             pg_sys::ffi::pg_guard_ffi_boundary(|| next(access, class, object, part, argument))
         };
     }
+    if access == pg_sys::ObjectAccessType::OAT_POST_CREATE && class == pg_sys::RelationRelationId {
+        notice_unannounced_vacuum();
+    }
     // SAFETY: it only reads the catalogues.
     let is_ours = || object == unsafe { pg_sys::get_extension_oid(c"snapdex".as_ptr(), true) };
     if access == pg_sys::ObjectAccessType::OAT_DROP
@@ -313,6 +321,21 @@ unsafe extern "C-unwind" fn on_access(
     {
         // `CLUSTER` is dropping the old storage, so the new one and its TOAST table are in place.
         (installed().hooks.replaced)(table);
+    }
+}
+
+/// Records a `VACUUM FULL` that an earlier hook runs without calling ours, as TimescaleDB's does.
+///
+/// A `VACUUM` can only be a client's own statement. For each table it begins a transaction and creates
+/// the new heap, which brings us here before any user's code can run or open another portal.
+fn notice_unannounced_vacuum() {
+    // SAFETY: the portal is null or running, and one with that tag has one utility statement.
+    unsafe {
+        let Some(portal) = pg_sys::ActivePortal.as_ref() else { return };
+        if portal.commandTag == pg_sys::CommandTag::CMDTAG_VACUUM && command_depth() == 0 {
+            begin_command((*elements::<pg_sys::PlannedStmt>(portal.stmts)[0]).utilityStmt);
+            with_innermost(|it| it.is_unannounced = true);
+        }
     }
 }
 
@@ -387,6 +410,7 @@ unsafe extern "C-unwind" fn begin_command(command: *mut pg_sys::Node) -> usize {
         kind,
         copied_by_index: None,
         new_indexes: Vec::new(),
+        is_unannounced: false,
     };
     COMMANDS.with_borrow_mut(|all| {
         all.push(command);
@@ -426,22 +450,26 @@ unsafe extern "C-unwind" fn on_utility(
 ) {
     // SAFETY: the next hook gets our own arguments, or a copy of the command.
     unsafe {
-        if !intercept((*planned).utilityStmt) {
-            let planned = indexes_table::without_forced_truncation(planned);
-            let depth = begin_command((*planned).utilityStmt);
-            let next = installed().next_utility.unwrap_or(standard_ProcessUtility);
-            next(
-                planned,
-                text,
-                is_read_only,
-                context,
-                parameters,
-                environment,
-                destination,
-                completion,
-            );
-            end_command(depth);
+        before_command((*planned).utilityStmt);
+        let planned = import_token(planned);
+        let planned = indexes_table::without_forced_truncation(planned);
+        let depth = begin_command((*planned).utilityStmt);
+        let imports = snapshot_argument((*planned).utilityStmt).is_some();
+        let next = installed().next_utility.unwrap_or(standard_ProcessUtility);
+        next(
+            planned,
+            text,
+            is_read_only,
+            context,
+            parameters,
+            environment,
+            destination,
+            completion,
+        );
+        if imports {
+            report_import();
         }
+        end_command(depth);
     }
 }
 
@@ -489,12 +517,10 @@ unsafe extern "C-unwind" {
     );
 }
 
-/// Returns whether the command has been dealt with.
 #[pg_guard]
-unsafe extern "C-unwind" fn intercept(command: *mut pg_sys::Node) -> bool {
+unsafe extern "C-unwind" fn before_command(command: *mut pg_sys::Node) {
     let hooks = &installed().hooks;
-    // SAFETY: each node's type is checked before it is used, and the grammar gives this SET one
-    // string.
+    // SAFETY: each node's type is checked before it is used.
     unsafe {
         if is_a(command, NodeTag::T_TransactionStmt) {
             let command = &*command.cast::<pg_sys::TransactionStmt>();
@@ -505,24 +531,46 @@ unsafe extern "C-unwind" fn intercept(command: *mut pg_sys::Node) -> bool {
             || (is_a(command, NodeTag::T_CopyStmt) && (*command.cast::<pg_sys::CopyStmt>()).is_from)
         {
             record_write();
-        } else if is_a(command, NodeTag::T_VariableSetStmt) {
-            let command = &*command.cast::<pg_sys::VariableSetStmt>();
-            if command.kind == pg_sys::VariableSetKind::VAR_SET_MULTI
-                && string(command.name).as_deref() == Some("TRANSACTION SNAPSHOT")
-                && let Some(token) =
-                    string((*elements::<pg_sys::A_Const>(command.args)[0]).val.sval.sval)
-            {
-                if token.contains('-') {
-                    pg_sys::ImportSnapshot(c_string(&token).as_ptr());
-                    (hooks.imported)();
-                } else {
-                    (hooks.importing)(&token);
-                }
-                // A snapshot that PostgreSQL exported may have come from a pin as well.
-                planner::avoid_newer_indexes();
-                return true;
-            }
         }
     }
-    false
+}
+
+/// The string that the command has, if it is `SET TRANSACTION SNAPSHOT`.
+unsafe fn snapshot_argument(command: *mut pg_sys::Node) -> Option<*const c_char> {
+    // SAFETY: the node's type is checked before it is used, and the grammar gives this SET a name
+    // and one string.
+    unsafe {
+        let command = is_a(command, NodeTag::T_VariableSetStmt)
+            .then(|| &*command.cast::<pg_sys::VariableSetStmt>())?;
+        (command.kind == pg_sys::VariableSetKind::VAR_SET_MULTI
+            && CStr::from_ptr(command.name) == c"TRANSACTION SNAPSHOT")
+            .then(|| (*elements::<pg_sys::A_Const>(command.args)[0]).val.sval.sval.cast_const())
+    }
+}
+
+/// Returns the command itself, unless it imports one of our tokens, which PostgreSQL would refuse.
+/// That is done here, and the later hooks get a `SET TRANSACTION` that has its text and no effect.
+#[pg_guard]
+unsafe extern "C-unwind" fn import_token(
+    planned: *mut pg_sys::PlannedStmt,
+) -> *mut pg_sys::PlannedStmt {
+    // SAFETY: the copy is of that SET, and is in the portal's memory.
+    unsafe {
+        let argument = snapshot_argument((*planned).utilityStmt).and_then(|it| string(it));
+        let Some(token) = argument.filter(|it| !it.contains('-')) else { return planned };
+        (installed().hooks.importing)(&token);
+        planner::avoid_newer_indexes();
+        let copy = pg_sys::copyObjectImpl(planned.cast()).cast::<pg_sys::PlannedStmt>();
+        let command = &mut *(*copy).utilityStmt.cast::<pg_sys::VariableSetStmt>();
+        command.name = pg_sys::pstrdup(c"TRANSACTION".as_ptr());
+        command.args = null_mut();
+        copy
+    }
+}
+
+/// PostgreSQL has imported one of its own snapshots, which may have come from a pin.
+#[pg_guard]
+unsafe extern "C-unwind" fn report_import() {
+    (installed().hooks.imported)();
+    planner::avoid_newer_indexes();
 }

@@ -20,7 +20,7 @@ use pgrx::{IntoDatum, is_a, pg_guard};
 use super::sql_type::bytes;
 use super::tuple::Tuple;
 use super::{
-    LockMode, Snapshot, Table, TableId, elements, extension, is_in_extension, transaction,
+    LockMode, Snapshot, Table, TableId, elements, extension, is_in_extension, transaction, version,
 };
 
 const COLUMNS: [Oid; 4] = [pg_sys::REGCLASSOID, pg_sys::TEXTOID, pg_sys::BYTEAOID, pg_sys::TEXTOID];
@@ -224,6 +224,6 @@ fn descriptor_of(tuple: &Tuple) -> Option<Vec<u8>> {
     // SAFETY: that is the column's type.
     let stored = unsafe { bytes(tuple.raw(2)?) };
     // SAFETY: the scan has the row's page pinned.
-    let xmin = u32::from(unsafe { pg_sys::HeapTupleHeaderGetRawXmin(tuple.header()) });
+    let xmin = u32::from(unsafe { version::raw_xmin(tuple.header()) });
     Some(stored.strip_prefix(&xmin.to_le_bytes()).unwrap_or_default().to_vec())
 }

@@ -24,6 +24,7 @@ use pgrx::{pg_guard, pg_sys};
 use super::triggers::{self, TriggerState};
 use super::{
     LockMode, Table, TableId, elements, extension, is_moving_rows, shared_memory, transaction,
+    version,
 };
 use crate::error::refuse;
 
@@ -109,7 +110,7 @@ pub(super) fn expect_pinned_rows_kept(table: &Table, index: &Table) {
 unsafe fn is_older(index: *const pg_sys::RelationData, horizon: pg_sys::TransactionId) -> bool {
     // SAFETY: an open index has its row of `pg_index`.
     unsafe {
-        let xmin = pg_sys::HeapTupleHeaderGetXmin((*(*index).rd_indextuple).t_data);
+        let xmin = version::xmin((*(*index).rd_indextuple).t_data);
         pg_sys::TransactionIdPrecedes(xmin, horizon)
     }
 }

@@ -358,7 +358,7 @@ impl Table {
         // SAFETY: its page is pinned. Only the transaction that wrote a command id can decode it.
         let cid = unsafe {
             // `COPY FREEZE` leaves only the raw `xmin` to say who made it.
-            let inserter = pg_sys::HeapTupleHeaderGetRawXmin(tuple.header());
+            let inserter = version::raw_xmin(tuple.header());
             assert!(pg_sys::TransactionIdIsCurrentTransactionId(inserter), "another made this row");
             CommandId(pg_sys::HeapTupleHeaderGetCmin(tuple.header()))
         };

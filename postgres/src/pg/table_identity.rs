@@ -14,7 +14,7 @@ use super::managed_tables::is_managed_by_extension;
 use super::sql_type::bytes;
 use super::system_catalogue::{form, scan};
 use super::triggers::ARGUMENT;
-use super::version::CONRELID_COLUMN;
+use super::version::{self, CONRELID_COLUMN};
 use super::{LockMode, Snapshot, TableId, string};
 
 // PostgreSQL has fixed these OIDs, but pgrx has no names for them.
@@ -210,7 +210,7 @@ fn renamed_labels(kind: Oid, snapshot: &Snapshot) -> Vec<(u32, u32)> {
         let header = (*tuple).t_data;
         let label = (*form::<pg_sys::FormData_pg_enum>(tuple)).oid.to_u32();
         let is_updated = u32::from((*header).t_infomask) & pg_sys::HEAP_UPDATED != 0;
-        is_updated.then(|| (label, pg_sys::HeapTupleHeaderGetRawXmin(header).into()))
+        is_updated.then(|| (label, version::raw_xmin(header).into()))
     };
     let index = pg_sys::EnumTypIdLabelIndexId;
     let column = pg_sys::Anum_pg_enum_enumtypid;
@@ -261,7 +261,7 @@ fn triggers(table: TableId, snapshot: &Snapshot) -> Vec<(u32, u32)> {
     // SAFETY: the tuple is a row of `pg_trigger`. Freezing it leaves its raw `xmin` as it was.
     let read = |tuple: HeapTuple| unsafe {
         let trigger = form::<pg_sys::FormData_pg_trigger>(tuple);
-        let xmin = pg_sys::HeapTupleHeaderGetRawXmin((*tuple).t_data);
+        let xmin = version::raw_xmin((*tuple).t_data);
         is_capturing(tuple).then(|| ((*trigger).oid.to_u32(), xmin.into()))
     };
     let index = pg_sys::TriggerRelidNameIndexId;
@@ -287,7 +287,7 @@ pub(super) fn has_trigger_rows(table: TableId) -> bool {
 pub fn has_own_catalogue_rows(table: TableId) -> bool {
     // SAFETY: the tuple's page is pinned.
     let read = |tuple: HeapTuple| unsafe {
-        let xmin = pg_sys::HeapTupleHeaderGetXmin((*tuple).t_data);
+        let xmin = version::xmin((*tuple).t_data);
         pg_sys::TransactionIdIsCurrentTransactionId(xmin).then_some(())
     };
     // In both catalogues, the OID is the first column.

@@ -10,10 +10,10 @@ use pgrx::pg_sys::{self, Datum, varlena};
 use serde::{Deserialize, Serialize};
 use snapdex_schema::{Error, ErrorKind, Result, Value};
 
-use super::Table;
 use super::snapshot::any_snapshot_excludes;
 use super::sql_type::SqlType;
 use super::transaction::next_xid;
+use super::{Table, version};
 use crate::xid::Xid;
 
 /// Where a row is stored.
@@ -131,7 +131,7 @@ impl<'a> Tuple<'a> {
     pub fn concurrent_inserter(&self) -> Option<Xid> {
         assert!(!self.header().is_null(), "a row that is updated or deleted is a stored one");
         // SAFETY: the row's page is pinned.
-        let inserter = unsafe { pg_sys::HeapTupleHeaderGetXmin(self.header()) };
+        let inserter = unsafe { version::xmin(self.header()) };
         any_snapshot_excludes(inserter).then(|| next_xid().nearest(inserter.into()))
     }
 

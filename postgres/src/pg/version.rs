@@ -263,6 +263,20 @@ pub unsafe fn attributes<'a>(layout: pg_sys::TupleDesc) -> &'a [pg_sys::FormData
     }
 }
 
+/// `HeapTupleHeaderGetRawXmin`. In 18 pgrx has two functions of that name, and two of the next one's.
+pub unsafe fn raw_xmin(header: pg_sys::HeapTupleHeader) -> pg_sys::TransactionId {
+    // SAFETY: the caller gives a stored row's header.
+    unsafe { (*header).t_choice.t_heap.t_xmin }
+}
+
+/// `HeapTupleHeaderGetXmin`.
+pub unsafe fn xmin(header: pg_sys::HeapTupleHeader) -> pg_sys::TransactionId {
+    // SAFETY: the caller gives a stored row's header.
+    let (flags, raw) = unsafe { (u32::from((*header).t_infomask), raw_xmin(header)) };
+    let is_frozen = flags & pg_sys::HEAP_XMIN_FROZEN == pg_sys::HEAP_XMIN_FROZEN;
+    if is_frozen { pg_sys::FrozenTransactionId } else { raw }
+}
+
 /// Whether a column is generated when it is read, as 18 allows. Its stored value is always NULL.
 pub fn is_virtual(column: &pg_sys::FormData_pg_attribute) -> bool {
     column.attgenerated == b'v' as c_char

@@ -16,6 +16,7 @@ mod subscriber;
 mod switchover;
 mod tokens;
 mod vacuum;
+mod versions;
 mod wal;
 mod wraparound;
 

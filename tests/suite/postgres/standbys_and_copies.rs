@@ -89,7 +89,8 @@ fn an_upgraded_server_takes_writes_and_is_refused_until_it_is_indexed_again() ->
     let (cluster, mut sql) = with_items(10)?;
     create_index(&mut sql)?;
     let programs = sql.value("SELECT setting FROM pg_config WHERE name = 'BINDIR'")?;
-    let extension = sql.value("SELECT current_setting('extension_destdir')")?;
+    let extension = sql
+        .value("SELECT substring(current_setting('dynamic_library_path') FROM '.*?/extension')")?;
     let store = cluster.process("store-1")?;
     kill(Pid::from_raw(store.pid()?), Signal::SIGINT)?;
     wait_for("PostgreSQL to stop", || {
