@@ -14,7 +14,7 @@ use std::{fs, io, thread};
 
 use anyhow::{Result, bail};
 use libtest_mimic::{Arguments, Trial};
-use snapdex_tests::Database;
+use snapdex_tests::{Database, postgres_version};
 
 use crate::scenario::Scenario;
 
@@ -60,6 +60,7 @@ fn databases(name: &Path, text: &str) -> Vec<Database> {
     // change to how the relay reads the WAL. See journal/testing-beside-postgres.md.
     let set_ups = match std::env::var_os("SNAPDEX_EVERY_SETTING") {
         _ if text.contains("\n# Not on PostgreSQL: ") => 0,
+        _ if text.contains("\n# Only before PostgreSQL 17: ") && postgres_version() >= 17 => 0,
         None => 2,
         Some(_) => Database::POSTGRES.len(),
     };
