@@ -58,9 +58,23 @@ pub fn built_binary(package: &str) -> Result<PathBuf> {
 
 /// The major version of the PostgreSQL under test, which `PG_CONFIG` chooses.
 pub fn postgres_version() -> u32 {
-    let Some(pg_config) = std::env::var_os("PG_CONFIG") else { return 15 };
-    let output = Command::new(pg_config).arg("--version").output().expect("cannot run PG_CONFIG");
-    let text = String::from_utf8_lossy(&output.stdout);
+    let text = pg_config("--version");
     let mut numbers = text.split(|it: char| !it.is_ascii_digit()).flat_map(str::parse);
     numbers.next().expect("pg_config prints a version")
+}
+
+/// A command that has the programs of that PostgreSQL first on its path.
+pub fn postgres_command(program: &str) -> Command {
+    let mut command = Command::new(program);
+    let usual = std::env::var("PATH").unwrap_or_default();
+    command.env("PATH", format!("{}:{usual}", pg_config("--bindir")));
+    command
+}
+
+/// What that PostgreSQL's `pg_config` prints for an option.
+pub fn pg_config(option: &str) -> String {
+    let program =
+        std::env::var_os("PG_CONFIG").unwrap_or("/usr/lib/postgresql/15/bin/pg_config".into());
+    let output = Command::new(program).arg(option).output().expect("cannot run pg_config");
+    String::from_utf8_lossy(&output.stdout).trim().into()
 }

@@ -43,7 +43,7 @@ mod watchdog;
 
 pub use self::postgres::again_if_relay_is_lost;
 pub use add_nodes::TWIN_PORTS;
-pub use binary::{binary, built_binary, extension, postgres_version};
+pub use binary::{binary, built_binary, extension, pg_config, postgres_command, postgres_version};
 pub use cluster::{Cluster, Options, Process, Role, ends_of_logs};
 pub use credentials::{authorization, secret, sql_password, use_secret_file};
 pub use database::Database;

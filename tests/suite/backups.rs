@@ -112,7 +112,15 @@ impl Step {
         let (host, port) = store.address.split_once(':').context("an address has a port")?;
         let mut shell = Command::new("sh");
         shell.args(["-euc", &self.commands.join("\n")]).current_dir(cluster.dir());
-        shell.env("PATH", format!("{}:{}", tools.display(), std::env::var("PATH")?));
+        shell.env(
+            "PATH",
+            format!(
+                "{}:{}:{}",
+                tools.display(),
+                snapdex_tests::pg_config("--bindir"),
+                std::env::var("PATH")?
+            ),
+        );
         shell.env("DIR", &store.dir).env("PGDATA", store.dir.join("data"));
         shell.env("BACKUP", cluster.dir().join(format!("backup-of-{}", store.name)));
         shell.envs([("TABLE", "shop"), ("PGHOST", host), ("PGPORT", port), ("PGUSER", "postgres")]);

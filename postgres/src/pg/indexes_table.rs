@@ -19,9 +19,7 @@ use pgrx::{IntoDatum, is_a, pg_guard};
 
 use super::sql_type::bytes;
 use super::tuple::Tuple;
-use super::{
-    LockMode, Snapshot, Table, TableId, elements, extension, is_in_extension, transaction, version,
-};
+use super::{LockMode, Snapshot, Table, TableId, elements, is_in_extension, transaction, version};
 
 const COLUMNS: [Oid; 4] = [pg_sys::REGCLASSOID, pg_sys::TEXTOID, pg_sys::BYTEAOID, pg_sys::TEXTOID];
 
@@ -60,7 +58,6 @@ impl IndexesTable {
         // A transaction that creates the extension is visible before it has invalidated our caches.
         // The table would seem to be missing, and the indexes that it has built would be dropped.
         let find_afresh = || {
-            extension()?;
             // SAFETY: any function may. The entries are read again when they are next needed.
             unsafe { pg_sys::ResetCatalogCaches() };
             IndexesTable::find()

@@ -1,13 +1,12 @@
 //! Which server the cluster follows: after a promotion, beside a deposed primary, and beside a copy.
 
 use std::fs;
-use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use serde_json::json;
-use snapdex_tests::{Cluster, Sql, TWIN_PORTS, sql_password, wait_for};
+use snapdex_tests::{Cluster, Sql, TWIN_PORTS, postgres_command, sql_password, wait_for};
 
 use super::{BODY, assert_fails, create_index, wait_until};
 use crate::command_line::printed;
@@ -70,7 +69,7 @@ fn start_backup(
 ) -> Result<Sql> {
     let primary = cluster.process("store-1")?.clone();
     let dir = cluster.dir().join("twin-store-1");
-    let mut copy = Command::new("pg_basebackup");
+    let mut copy = postgres_command("pg_basebackup");
     copy.args(["--checkpoint=fast", "--no-sync", "--dbname", &cluster.connection_string()]);
     printed(copy.args(flags).arg("--pgdata").arg(dir.join("data")).output()?)?;
     fs::copy(primary.dir.join("store.conf"), dir.join("store.conf"))?;

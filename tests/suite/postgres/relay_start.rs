@@ -219,7 +219,8 @@ fn it_reserves_no_locks_while_the_lock_table_is_crowded() -> Result<()> {
          FROM generate_series(1, current_setting('max_locks_per_transaction')::int * (
              current_setting('max_connections')::int + current_setting('max_wal_senders')::int
              + current_setting('max_worker_processes')::int
-             + current_setting('autovacuum_max_workers')::int + 1)) n",
+             + coalesce(current_setting('autovacuum_worker_slots', true),
+                        current_setting('autovacuum_max_workers'))::int + 1)) n",
     )?;
 
     restart_relay(&mut sql)?;

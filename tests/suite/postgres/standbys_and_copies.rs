@@ -9,7 +9,7 @@ use std::process::Command;
 use anyhow::{Context, Result, ensure};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
-use snapdex_tests::{Cluster, FaultShim, Sql, wait_for};
+use snapdex_tests::{Cluster, FaultShim, Sql, postgres_command, wait_for};
 
 use super::{assert_fails, create_index, wait_until, with_items};
 use crate::command_line::printed;
@@ -17,7 +17,7 @@ use crate::command_line::printed;
 /// Puts a standby in the server's place, which lacks the server's last commit.
 fn fail_over_to_a_standby(cluster: &Cluster, sql: &mut Sql) -> Result<()> {
     let dir = &cluster.process("store-1")?.dir;
-    let mut copy = Command::new("pg_basebackup");
+    let mut copy = postgres_command("pg_basebackup");
     copy.args(["--checkpoint=fast", "--no-sync", "--dbname", &cluster.connection_string()]);
     printed(copy.arg("--pgdata").arg(dir.join("standby")).output()?)?;
     sql.run("DELETE FROM items WHERE id = 1")?;
@@ -145,7 +145,7 @@ fn a_restored_dump_takes_writes_and_is_refused_until_it_is_indexed_again() -> Re
     let from = source.connection_string();
     let to = cluster.connection_string();
     let restore = format!("pg_dump '{from}' | psql -X --set=ON_ERROR_STOP=1 '{to}'");
-    printed(Command::new("bash").args(["-o", "pipefail", "-c", &restore]).output()?)?;
+    printed(postgres_command("bash").args(["-o", "pipefail", "-c", &restore]).output()?)?;
 
     let mut sql = cluster.sql()?;
     sql.run("DELETE FROM items WHERE id = 1")?;
@@ -217,12 +217,14 @@ fn data_that_is_restored_into_its_own_database_leaves_one_exact_index() -> Resul
     let connection = cluster.connection_string();
     let folder = tempfile::tempdir()?;
     let dump = folder.path().join("dump.sql");
-    printed(Command::new("pg_dump").args(["--data-only", &connection, "-f"]).arg(&dump).output()?)?;
+    printed(
+        postgres_command("pg_dump").args(["--data-only", &connection, "-f"]).arg(&dump).output()?,
+    )?;
 
     for _ in 0..2 {
         sql.run("TRUNCATE items")?;
         sql.run("VACUUM")?;
-        let mut restore = Command::new("psql");
+        let mut restore = postgres_command("psql");
         restore.args(["-X", "--set=ON_ERROR_STOP=1", &connection, "-f"]);
         printed(restore.arg(&dump).output()?)?;
         assert_eq!(sql.checked_search("items", "{}")?["hits"]["total"]["value"], 10);
@@ -240,11 +242,11 @@ fn a_restore_that_first_drops_the_primary_key_works_once_the_index_is_dropped() 
     let connection = cluster.connection_string();
     let folder = tempfile::tempdir()?;
     let dump = folder.path().join("dump");
-    let mut save = Command::new("pg_dump");
+    let mut save = postgres_command("pg_dump");
     printed(save.args(["-Fc", "--table=items", &connection, "-f"]).arg(&dump).output()?)?;
     sql.run("DELETE FROM items WHERE id = 1")?;
     let restore = || {
-        let mut restore = Command::new("pg_restore");
+        let mut restore = postgres_command("pg_restore");
         restore.args(["--clean", "--single-transaction", "-d", &connection]).arg(&dump).output()
     };
 

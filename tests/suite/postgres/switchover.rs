@@ -2,7 +2,6 @@
 //! clients write and search.
 
 use std::fs;
-use std::process::Command;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::thread::{self, sleep};
@@ -11,7 +10,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
-use snapdex_tests::{Cluster, Http, Sql, TWIN_PORTS, sql_password, sqlstate, wait_for};
+use snapdex_tests::{
+    Cluster, Http, Sql, TWIN_PORTS, postgres_command, sql_password, sqlstate, wait_for,
+};
 
 use super::{create_index, wait_until, with_items};
 use crate::command_line::printed;
@@ -128,7 +129,7 @@ fn login(ports: &str) -> String {
 fn start_standby(cluster: &mut Cluster) -> Result<(String, String)> {
     let primary = cluster.process("store-1")?.clone();
     let dir = cluster.dir().join("twin-store-1");
-    let mut copy = Command::new("pg_basebackup");
+    let mut copy = postgres_command("pg_basebackup");
     copy.args(["--checkpoint=fast", "--no-sync", "--write-recovery-conf", "--dbname"]);
     printed(copy.arg(cluster.connection_string()).arg("--pgdata").arg(dir.join("data")).output()?)?;
     fs::copy(primary.dir.join("store.conf"), dir.join("store.conf"))?;

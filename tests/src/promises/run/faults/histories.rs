@@ -5,7 +5,6 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::process::Command;
 use std::sync::atomic::Ordering;
 
 use anyhow::{Context, Result, ensure};
@@ -18,7 +17,7 @@ use crate::promises::history::{Restore, Takeover, TimeSpan, TransactionOutcome};
 use crate::promises::run::client::Client;
 use crate::promises::run::{BULK_LANE, Fault, build_index, postgres_maintenance};
 use crate::promises::table;
-use crate::{Process, TIMEOUT, oracle, wait_for};
+use crate::{Process, TIMEOUT, oracle, postgres_command, wait_for};
 
 /// What has been kept of earlier moments.
 #[derive(Default)]
@@ -291,7 +290,7 @@ impl FaultInjector<'_> {
         dir: &Path,
         flags: &[&str],
     ) -> Result<()> {
-        let mut copy = Command::new("pg_basebackup");
+        let mut copy = postgres_command("pg_basebackup");
         copy.args([
             "--checkpoint=fast",
             "--no-sync",
