@@ -135,6 +135,7 @@ impl Server {
                     zone,
                     dir,
                     http,
+                    cors_origins: Vec::new(),
                     is_open_on_loopback: false,
                     listen,
                     cores: 2,

@@ -132,8 +132,10 @@ impl Comparison<'_> {
         }
         let keys = self.sort_keys();
         for (ours, theirs) in our_hits.iter().zip(their_hits) {
-            if !is_same_json(&ours["_source"], &theirs["_source"]) {
-                self.allow(None, "sources", &ours["_source"], &theirs["_source"])?;
+            for name in ["_source", "fields", "_version"] {
+                if !is_same_json(&ours[name], &theirs[name]) {
+                    self.allow(None, name, &ours[name], &theirs[name])?;
+                }
             }
             let [ours, theirs] = [ours, theirs].map(|hit| items(&hit["sort"]));
             if ours.len() != theirs.len() {

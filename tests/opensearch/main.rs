@@ -11,8 +11,10 @@
 //! such as `_analyze`, add a module that starts its own [`OpenSearch`].
 
 mod analysis;
+mod both;
 mod compare;
 mod differences;
+mod endpoints;
 mod manual;
 mod table;
 

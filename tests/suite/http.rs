@@ -69,7 +69,7 @@ fn a_bad_search_is_400_or_22023_and_names_its_fault() -> Result<()> {
         expect_state(sql.search("shop", body), "22023")?;
         expect_state(sql.scan("shop", body), "22023")?;
     }
-    expect_error(http.get("/shop/_search?scroll=1m")?, 400, "scroll")?;
+    expect_error(http.get("/shop/_search?terminate_after=1")?, 400, "terminate_after")?;
     expect_error(http.get("/shop/_search?timeout=soon")?, 400, "soon")?;
     expect_error(http.post("/shop/_search/point_in_time", "")?, 400, "keep_alive")?;
     expect_error(http.request("PUT", "/shop/_doc/1", "{}")?, 400, "SQL")?;

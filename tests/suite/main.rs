@@ -34,6 +34,7 @@ mod relays;
 mod restores;
 mod rewinds;
 mod sample_table;
+mod scroll;
 mod shard_pruning;
 mod slow_searches;
 mod stale_indexes;

@@ -46,6 +46,13 @@ pub struct NodeArguments {
     // share racks or sites. See journal/placement.md.
     #[arg(long, value_name = "NAME")]
     zone: Option<String>,
+    /// Let the pages of these sites search from a browser, as in https://shop.example. They still
+    /// need the search key
+    // This spares a front end a server of its own. It is off because a key in a page lets every
+    // visitor read every index that the key opens. Turn it on if those are all public. See
+    // journal/front-ends.md.
+    #[arg(long, value_name = "ORIGIN,…", value_delimiter = ',')]
+    cors_origin: Vec<snapdex_node::WebOrigin>,
     /// The number of cores to use [default: all that the process may run on, up to one for each
     /// 80 MiB of --memory]
     #[arg(long, value_name = "N", env = "SNAPDEX_CORES")]
@@ -169,7 +176,8 @@ fn max_connections() -> usize {
 pub async fn node(arguments: NodeArguments, bookmark: BookmarkKeeper) -> Result<()> {
     let cores = arguments.cores();
     let is_default_cores = arguments.cores.is_none();
-    let NodeArguments { http, address, join, zone, memory, mut member, .. } = arguments;
+    let NodeArguments { http, address, join, zone, cors_origin, memory, mut member, .. } =
+        arguments;
     let role = if join.is_empty() { MemberRole::Node } else { MemberRole::Joiner };
     if let MemberRole::Joiner = role {
         member.nodes.push(Member { name: member.name.clone(), address: String::new() });
@@ -197,6 +205,7 @@ pub async fn node(arguments: NodeArguments, bookmark: BookmarkKeeper) -> Result<
         dir,
         http,
         is_open_on_loopback,
+        cors_origins: cors_origin,
         listen,
         cores,
         memory,

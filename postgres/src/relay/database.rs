@@ -65,7 +65,6 @@ impl Database for Relay {
     async fn pin(&self, request: PinSnapshot) -> Result<String, DatabaseError> {
         let pin = self.grant(move |main_thread| {
             let grant = main_thread.fresh()?;
-            grant.generation(&request.index)?;
             let token =
                 main_thread.holds.pin(main_thread.latest.clone(), grant.snapshot, request)?;
             main_thread.hold_vacuum();

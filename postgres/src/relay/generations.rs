@@ -308,6 +308,7 @@ impl GenerationRegistry {
     pub fn entries(&self, pg_snapshot: &PgSnapshot) -> impl Iterator<Item = IndexCatalogueEntry> {
         let served = self.served.iter().map(|it| IndexCatalogueEntry {
             name: it.definition.name.clone(),
+            aliases: it.definition.aliases.clone(),
             generation: it.generation,
             since: Position(if it.answers(pg_snapshot) { 0 } else { u64::MAX }),
             instead: None,
@@ -315,6 +316,7 @@ impl GenerationRegistry {
         });
         let stale = |(_, name): &(_, String)| IndexCatalogueEntry {
             name: name.clone(),
+            aliases: Vec::new(),
             generation: NO_GENERATION,
             since: Position(0),
             instead: None,

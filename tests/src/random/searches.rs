@@ -18,6 +18,7 @@ impl Random {
         self.maybe_one_of(0.1, &mut body, "track_scores", &[true]);
         let sources = [json!(false), json!(["t*", "price"]), json!({"excludes": ["notes"]})];
         self.maybe_one_of(0.6, &mut body, "_source", &sources);
+        self.add_hit_members(&mut body);
         let depth = self.below(3);
         self.maybe(0.65, &mut body, "aggs", |random| random.aggregations(depth));
         body
@@ -50,6 +51,10 @@ impl Random {
         self.maybe_one_of(0.7, &mut options, "order", &["asc", "desc"]);
         if self.chance(0.3) {
             return json!({self.pick(&["_score", "_id"]): options});
+        }
+        if self.chance(0.05) {
+            options["unmapped_type"] = "keyword".into();
+            return json!({"unmapped": options});
         }
         let field = self.pick(COUNTABLE);
         self.maybe(0.3, &mut options, "missing", |random| {

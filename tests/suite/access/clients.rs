@@ -12,7 +12,7 @@ use super::closed_cluster;
 use crate::command_line::{assert_refused, printed, snapdex};
 
 const PUBLIC: [&str; 4] = ["/", "/_cluster/health", "/metrics", "/_console"];
-const FOR_SEARCHERS: [&str; 13] = [
+const FOR_SEARCHERS: [&str; 31] = [
     "/_search",
     "/_msearch",
     "/_search/point_in_time",
@@ -26,6 +26,24 @@ const FOR_SEARCHERS: [&str; 13] = [
     "/_analyze",
     "/{index}/_analyze",
     "/{index}/_search/point_in_time",
+    "/_count",
+    "/_search/scroll",
+    "/_search/scroll/{id}",
+    "/{index}/_doc/{id}",
+    "/{index}/_source/{id}",
+    "/_mget",
+    "/{index}/_mget",
+    "/_mapping",
+    "/{index}/_settings",
+    "/{index}/_refresh",
+    "/_alias",
+    "/_alias/{name}",
+    "/{index}/_alias",
+    "/{index}/_alias/{name}",
+    "/_field_caps",
+    "/{index}/_field_caps",
+    "/_cat/indices",
+    "/_cat/indices/{index}",
 ];
 
 /// Every route, read from the router's source, so that a new one is tried too.
@@ -155,6 +173,34 @@ fn another_sites_page_is_refused() -> Result<()> {
         }
     }
     assert_eq!(status(("sec-fetch-site", "cross-site"), "/_console")?, 200);
+    Ok(())
+}
+
+#[test]
+fn a_listed_sites_page_may_search_with_the_key_and_do_no_more() -> Result<()> {
+    let options = Cluster::options().nodes(1).stores(1).flag("--cors-origin=HTTPS://Shop.example/");
+    let cluster = options.start()?.requiring_credentials()?;
+    crate::sample_table::create(&cluster, 0)?;
+    let key = format!("Authorization: {}", bearer(secret(), Credential::AdminKey));
+    let preflight = "Access-Control-Request-Method: POST";
+    for (request, site, header, status) in [
+        ("OPTIONS /shop/_search", "shop", preflight, 200),
+        ("OPTIONS /shop/_search", "other", preflight, 200),
+        ("GET /shop/_search", "shop", &key, 200),
+        ("GET /shop/_search", "shop", "Accept: */*", 401),
+        ("GET /shop/_search", "other", &key, 403),
+        ("GET /_pins", "shop", &key, 403),
+    ] {
+        let mut stream = TcpStream::connect(&cluster.nodes()[0].address)?;
+        stream.set_read_timeout(Some(TIMEOUT))?;
+        let usual = "Host: localhost\r\nConnection: close\r\nSec-Fetch-Site: cross-site";
+        let origin = format!("https://{site}.example");
+        write!(stream, "{request} HTTP/1.1\r\n{usual}\r\nOrigin: {origin}\r\n{header}\r\n\r\n")?;
+        let response = std::io::read_to_string(stream)?;
+        assert!(response.starts_with(&format!("HTTP/1.1 {status}")), "{request}: {response}");
+        assert_eq!(response.contains("access-control-allow-origin"), site == "shop", "{response}");
+        assert!(!response.contains("allow-credentials"));
+    }
     Ok(())
 }
 

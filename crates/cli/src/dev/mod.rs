@@ -66,6 +66,10 @@ pub struct Arguments {
     /// Load and index a catalogue of this many listings, unless one was loaded before
     #[arg(long, value_name = "ROWS", value_parser = value_parser!(u64).range(..=1 << 40))]
     demo: Option<u64>,
+    /// Let the pages of these sites search from a browser, as in http://localhost:3000
+    // Off by default. The comment on `NodeArguments::cors_origin` has the reasons.
+    #[arg(long, value_name = "ORIGIN,…", value_delimiter = ',')]
+    cors_origin: Vec<snapdex_node::WebOrigin>,
     /// Turn cleanup off, as `snapdex cleanup --off` does, before loading anything
     // Off by default. The comment on `CleanupArguments::off` has the gain and the reasons, and
     // journal/cleanup-policy.md the figures.
@@ -122,7 +126,7 @@ async fn serve(
     children: &mut ChildProcesses,
     arguments: &Arguments,
 ) -> Result<()> {
-    let mut manifest = process_plan::plan(home)?;
+    let mut manifest = process_plan::plan(home, &arguments.cors_origin)?;
     if home.topology().database == DatabaseKind::Postgres {
         Installation::find()?;
     }

@@ -32,7 +32,7 @@ struct MemberAddresses {
 }
 
 /// The processes to start, with no pids yet.
-pub fn plan(home: &DevFolder) -> Result<Manifest> {
+pub fn plan(home: &DevFolder, cors_origins: &[snapdex_node::WebOrigin]) -> Result<Manifest> {
     let topology = home.topology();
     ensure!(
         NODES.contains(&topology.nodes.into())
@@ -67,6 +67,9 @@ pub fn plan(home: &DevFolder) -> Result<Manifest> {
         };
         let command = own.into_iter().chain(zone).chain(kind).chain(secret).chain(cluster);
         let mut command: Vec<_> = command.map(String::from).collect();
+        if verb == "node" {
+            command.extend(cors_origins.iter().map(|origin| format!("--cors-origin={origin}")));
+        }
         if standbys.iter().any(|standby| standby.name == place.name) {
             // The first server comes last, because it still calls itself a primary after a failover.
             let others = stores.iter().rev().filter(|other| other.name != place.name);

@@ -23,6 +23,7 @@ pub fn map() -> ClusterMap {
             shards: 1,
             replicas: 2,
             routing_column: None,
+            aliases: Vec::new(),
             caches_counts: true,
             mapping,
         },

@@ -54,6 +54,7 @@ use crate::database_status::StrandedServers;
 use crate::executor::RequestExecutor;
 pub use crate::feed_bookmark::BookmarkKeeper;
 use crate::http::AccessControl;
+pub use crate::http::WebOrigin;
 use crate::map::{EpochCheck, MapVoter};
 pub use crate::memory::{MIN_MEMORY_BYTES, MemoryShares};
 use crate::node::Node;
@@ -77,6 +78,8 @@ pub struct Config {
     pub http: String,
     /// Whether searches need no key. It is refused unless `http` is a loopback address.
     pub is_open_on_loopback: bool,
+    /// The other sites whose pages may search from a browser.
+    pub cors_origins: Vec<WebOrigin>,
     /// The address to serve peers on, if not the one at which they reach it.
     pub listen: Option<String>,
     /// The number of cores to use.
@@ -107,6 +110,7 @@ pub async fn run(config: Config) -> Result<()> {
         dir,
         http,
         is_open_on_loopback,
+        cors_origins,
         listen,
         cores,
         memory,
@@ -123,6 +127,7 @@ pub async fn run(config: Config) -> Result<()> {
         &http,
         http_listener.local_addr()?,
         is_open_on_loopback,
+        cors_origins,
     )?;
     let folder = DataFolder::claim(&dir, &cluster, &name)?;
     format7::migrate(&folder)?;

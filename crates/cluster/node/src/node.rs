@@ -24,7 +24,7 @@ use crate::coalesced_poll::CoalescedPoll;
 use crate::executor::{MAX_SMALL_BODY_BYTES, RequestExecutor, offload_if};
 use crate::map::{ChangeRoster, EpochCheck, MapVoter};
 use crate::metrics::Metrics;
-use crate::search::{Coordinator, Deadline, out_of_memory};
+use crate::search::{Coordinator, Deadline, now_micros, out_of_memory};
 use crate::shards::LocalReplicas;
 
 /// How long to wait for a replica to open or to reach a position, before reporting its current
@@ -177,7 +177,8 @@ impl Node {
             ));
         }
         let deadline = Deadline::after(body.timeout()?);
-        let answered = self.coordinator.search_at(generation, &body, snapshot, deadline).await?;
+        let answered =
+            self.coordinator.search_at(generation, &body, snapshot, now_micros(), deadline).await?;
         Ok(answered.json)
     }
 }

@@ -25,6 +25,8 @@ pub struct SearchSnapshot {
 pub struct IndexCatalogueEntry {
     /// Its name.
     pub name: String,
+    /// Its aliases, even while it is stale.
+    pub aliases: Vec<String>,
     /// The generation that serves it, or [`NO_GENERATION`].
     pub generation: Generation,
     /// The index does not exist in snapshots before this position.

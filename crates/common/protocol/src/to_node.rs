@@ -86,6 +86,7 @@ pub struct ChangeMap {
 
 /// What a [`ChangeMap`] does.
 #[derive(Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "one is made for each build or drop")]
 pub enum GenerationChange {
     /// Places a new generation on the nodes, unless a later one has been added.
     Add {

@@ -13,7 +13,8 @@ use snapdex_schema::Result;
 
 use crate::cached_aggregations::CachedAggregations;
 use crate::json::read_object;
-use crate::options::{JsonOptions, list, member, text};
+use crate::limits::MAX_RESULT_WINDOW;
+use crate::options::{JsonOptions, count, flag, list, member, text};
 
 /// JSON within the limits on size and depth, not yet bound to a mapping.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -35,20 +36,27 @@ pub struct PointInTime {
 
 /// Parameters that tune a search in OpenSearch or format its response, and that we ignore.
 const IGNORED_PARAMETERS: &[&str] = &[
-    "allow_no_indices",
     "allow_partial_search_results",
     "batched_reduce_size",
     "ccs_minimize_roundtrips",
-    "error_trace",
-    "expand_wildcards",
-    "human",
-    "ignore_throttled",
     "max_concurrent_shard_requests",
     "pre_filter_shard_size",
     "preference",
     "pretty",
     "search_type",
+    "stats",
     "track_total_hits",
+];
+
+/// Parameters that are flags of the body. One with no value is true.
+const FLAG_PARAMETERS: &[&str] = &[
+    "explain",
+    "request_cache",
+    "rest_total_hits_as_int",
+    "seq_no_primary_term",
+    "track_scores",
+    "typed_keys",
+    "version",
 ];
 
 impl Body {
@@ -72,6 +80,26 @@ impl Body {
         self.get("timeout").map(|timeout| parse_duration(text("timeout", timeout)?)).transpose()
     }
 
+    /// `from` and `size`.
+    pub fn window(&self) -> Result<(usize, usize)> {
+        let read = |name, default| self.get(name).map_or(Ok(default), |value| count(name, value));
+        let from = read("from", 0)?;
+        let size = read("size", 10)?;
+        if from + size > MAX_RESULT_WINDOW {
+            refuse!(
+                "[from] + [size] is {}, and the limit is {MAX_RESULT_WINDOW}; page with [search_after]",
+                from + size
+            );
+        }
+        Ok((from, size))
+    }
+
+    /// Whether `hits.total` is to be a number, and not an object.
+    pub fn is_total_a_number(&self) -> Result<bool> {
+        let name = "rest_total_hits_as_int";
+        self.get(name).map_or(Ok(false), |value| flag(name, value))
+    }
+
     /// Applies a URL's parameters as OpenSearch does. Each replaces what the body says, except that
     /// sort keys follow the body's. Of a repeated parameter, the last counts.
     pub fn set_parameters(&mut self, parameters: &[(String, String)]) -> Result<()> {
@@ -79,23 +107,37 @@ impl Body {
         let mut source = None;
         let mut includes = None;
         let mut excludes = None;
+        let mut query_string = Map::new();
         for (name, value) in parameters {
             let value = value.as_str();
             match name.as_str() {
-                "typed_keys" | "track_scores" | "request_cache" if value.is_empty() => {
-                    self.members.insert(name.clone(), true.into());
-                }
-                "size" | "from" | "timeout" | "typed_keys" | "track_scores" | "request_cache" => {
+                flag if FLAG_PARAMETERS.contains(&flag) => {
+                    let value = if value.is_empty() { "true" } else { value };
                     self.members.insert(name.clone(), value.into());
+                }
+                "size" | "from" | "timeout" => {
+                    self.members.insert(name.clone(), value.into());
+                }
+                "docvalue_fields" | "stored_fields" => {
+                    self.members.insert(name.clone(), items(value).collect());
+                }
+                "q" => _ = query_string.insert("query".to_owned(), value.into()),
+                "df" => _ = query_string.insert("default_field".to_owned(), value.into()),
+                "default_operator" | "analyzer" | "analyze_wildcard" | "lenient" => {
+                    query_string.insert(name.clone(), value.into());
                 }
                 "sort" => sort = Some(value),
                 "_source" => source = Some(value),
                 "_source_includes" => includes = Some(value),
                 "_source_excludes" => excludes = Some(value),
-                "ignore_unavailable" | "rest_total_hits_as_int" if value == "false" => {}
                 name if IGNORED_PARAMETERS.contains(&name) => {}
                 _ => refuse!("the parameter [{name}] is not supported"),
             }
+        }
+        if query_string.contains_key("query") {
+            self.members.insert("query".to_owned(), json!({"query_string": query_string}));
+        } else if let Some(name) = query_string.keys().next() {
+            refuse!("[{name}] is a parameter only beside [q]");
         }
         if let Some(sort) = sort {
             let of_body = self.get("sort").map_or(&[][..], list).iter().cloned();
@@ -139,7 +181,7 @@ impl Body {
         printed.ok().and_then(|()| String::from_utf8(text).ok()).expect("JSON can be printed")
     }
 
-    fn get(&self, name: &str) -> Option<&Value> {
+    pub(crate) fn get(&self, name: &str) -> Option<&Value> {
         member(&self.members, name)
     }
 }

@@ -21,6 +21,7 @@ mod cached_aggregations;
 mod calendar;
 mod decimal;
 mod definition;
+mod derived_bodies;
 mod format;
 mod json;
 pub mod limits;
@@ -38,6 +39,8 @@ pub use definition::{
     InferredBody, check_definition, infer_mapping, mapping_json, parse_definition,
 };
 pub use format::{Format, iso_8601};
+pub use json::read_object;
+pub use options::{check_pattern, fits};
 pub use parse_cache::AggregationParseCache;
 pub use pattern::{PatternState, TermPattern};
 pub use request::*;

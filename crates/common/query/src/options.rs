@@ -34,7 +34,12 @@ impl<'a> JsonOptions<'a> {
         Self::checked(owner, object(owner, value)?, known)
     }
 
-    fn checked(owner: &'a str, members: &'a Map<String, Value>, known: &[&str]) -> Result<Self> {
+    /// Like [`JsonOptions::among`], for what is known to be an object.
+    pub fn checked(
+        owner: &'a str,
+        members: &'a Map<String, Value>,
+        known: &[&str],
+    ) -> Result<Self> {
         let names = || known.iter().flat_map(|names| names.split_ascii_whitespace());
         let is_known = |name: &str| names().any(|known| known == name);
         if let Some(name) = members.keys().find(|name| !is_known(name)) {

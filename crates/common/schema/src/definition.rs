@@ -13,6 +13,8 @@ use crate::format7::{self, Versioned};
 pub struct IndexDefinition {
     /// The index's name, which is its table's.
     pub name: String,
+    /// Its other names over HTTP, which other indexes may have too.
+    pub aliases: Vec<String>,
     /// How many shards the rows are spread over.
     pub shards: u16,
     /// Copies of each shard beyond the first.

@@ -89,6 +89,8 @@ pub struct FieldOptions {
     pub ignore_above: Option<u32>,
     /// `"index": false`. A text then has no terms. Other types can still be searched.
     pub is_unindexed: bool,
+    /// Whether `stored_fields` shows it.
+    pub is_stored: bool,
     /// The fields that also have this one's origins.
     pub copy_to: Vec<String>,
     /// Whether the mapping says that the field may ignore its column's collation.
@@ -253,6 +255,12 @@ impl FieldType {
     #[inline]
     pub fn is_integer(self) -> bool {
         matches!(self, FieldType::Long | FieldType::Integer | FieldType::Short)
+    }
+
+    /// Whether its stored values can be compared with, and added to, those of another type.
+    pub fn has_same_units_as(self, other: FieldType) -> bool {
+        (self.name() == other.name() && self.printed_scale() == other.printed_scale())
+            || (self.is_integer() && other.is_integer())
     }
 
     /// How many digits of the stored integer a response prints after the decimal point. A date is

@@ -117,6 +117,7 @@ impl DefinitionAfterName {
             shards: self.shards,
             replicas: self.replicas,
             routing_column,
+            aliases: Vec::new(),
             caches_counts: self.caches_counts,
             mapping: Mapping {
                 source: self.source,
@@ -168,6 +169,7 @@ mod tests {
             shards: 3,
             replicas: 2,
             routing_column: None,
+            aliases: Vec::new(),
             caches_counts: true,
             mapping: Mapping { source: false, sort, versions: VERSIONS, ..mapping },
         };

@@ -3,7 +3,8 @@
 use std::borrow::Cow;
 
 use crate::json::{self, Members};
-use crate::{FieldId, Mapping, Origin};
+use crate::scalar_text::read_number;
+use crate::{ColumnType, FieldId, FieldType, Mapping, Number, Origin};
 
 /// Some columns of a row, as `_source` prints them.
 pub struct PrintedRow<'a> {
@@ -15,6 +16,16 @@ impl<'a> PrintedRow<'a> {
     /// `json` is an object with a member for each column. Anything else has no values.
     pub fn new(mapping: &'a Mapping, json: &'a str) -> Self {
         PrintedRow { mapping, columns: serde_json::from_str(json).unwrap_or_default() }
+    }
+
+    /// The values of a field that is not a string, in order.
+    pub fn numbers(&self, id: FieldId) -> Vec<Number> {
+        let field = self.mapping.field(id);
+        // A `real` is printed with fewer digits than the double that equals it.
+        let is_real =
+            field.whole_column().is_some_and(|it| self.mapping.column(it).kind == ColumnType::Real);
+        let kind = if is_real && !field.is_multi_valued { FieldType::Float } else { field.kind };
+        self.texts(id).iter().filter_map(|text| read_number(text, kind)).collect()
     }
 
     /// The text of each of a field's values, in order. Keywords are as the index has them.

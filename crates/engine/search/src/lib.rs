@@ -44,7 +44,7 @@ mod scoring;
 
 pub use cache::{CacheLimits, CacheStatistics, IndexCacheHandle, SearchCaches, query_key};
 pub use deadline::YieldCheck;
-pub use json::{ResponseMetadata, SearchResult};
+pub use json::{HitRank, ResponseMetadata, SearchResult};
 pub use leaf::{LeafSearch, MatchesBetweenRounds};
 pub use messages::{RoundRequest, RoundResponse};
 pub use root::{RootSearch, RoundOutcome, depends_only_on_matches, search_locally};

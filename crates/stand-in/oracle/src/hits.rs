@@ -3,6 +3,7 @@
 use snapdex_query::{Request, Scalar, SortBy, SortKey, SortMode, iso_8601};
 use snapdex_schema::{ColumnType, Document, FieldType, Key, Mapping, Row, Value};
 
+use crate::hit_fields;
 use crate::json::{self, JsonObject, NULL};
 use crate::values::{self, OrderedValue};
 
@@ -67,16 +68,14 @@ impl<'a> HitCollector<'a> {
         self.trim();
         let max_score = self.max_score.filter(|_| self.request.max_score);
         let page = self.best.iter().skip(self.request.from);
-        JsonObject::default()
-            .with(
-                "total",
-                JsonObject::default().with("value", self.total).with("relation", "\"eq\""),
-            )
-            .with("max_score", print_score(max_score))
-            .with(
-                "hits",
-                json::array(page.map(|hit| hit.print(self.request, self.mapping, index_name))),
-            )
+        let total = match self.request.is_total_a_number {
+            true => self.total.to_string(),
+            false => format!(r#"{{"value":{},"relation":"eq"}}"#, self.total),
+        };
+        JsonObject::default().with("total", total).with("max_score", print_score(max_score)).with(
+            "hits",
+            json::array(page.map(|hit| hit.print(self.request, self.mapping, index_name))),
+        )
     }
 }
 
@@ -96,6 +95,7 @@ impl Hit {
         let sort_value = |(key, rank): (&SortKey, &OrderedValue)| match &key.by {
             SortBy::Score => print_score(Some(self.score)),
             SortBy::Id => id.clone(),
+            SortBy::Unmapped => NULL.to_owned(),
             SortBy::Field { values, .. } => rank.value().map_or(NULL.to_owned(), |value| {
                 let kind = mapping.field(values.field).kind;
                 let printed = json::scalar(value, kind);
@@ -103,11 +103,17 @@ impl Hit {
             }),
         };
         let sort = request.sort.iter().zip(&self.rank).map(sort_value);
-        JsonObject::default()
+        let members = &request.hit_members;
+        let names = JsonObject::default()
             .with("_index", json::string(index_name))
-            .with("_id", &id)
+            .with_some("_id", (!members.omits_id).then_some(&id));
+        (members.versions.iter().fold(names, |hit, (name, value)| hit.with(name, value)))
             .with("_score", print_score(request.scores.then_some(self.score)))
             .with_some("_source", self.source(request, mapping))
+            .with_some(
+                "fields",
+                hit_fields::print(members, &Document::new(mapping, &self.row), &id),
+            )
             .with_some("sort", request.sort_values.then(|| json::array(sort)))
     }
 }
@@ -115,6 +121,7 @@ impl Hit {
 fn sort_value(key: &SortKey, row: &Document, score: f32) -> Option<Scalar> {
     match (&key.by, &row.row.key) {
         (SortBy::Score, _) => Some(Scalar::double(score.into())),
+        (SortBy::Unmapped, _) => None,
         (SortBy::Id, Key::Int(id)) => Some(Scalar::Int((*id).into())),
         (SortBy::Id, Key::Text(id)) => Some(Scalar::Text(id.clone())),
         (SortBy::Field { values, mode }, _) => reduce(&values::of(row, values), *mode),

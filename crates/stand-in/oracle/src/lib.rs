@@ -16,6 +16,7 @@
 mod aggregate;
 mod buckets;
 mod calendar;
+mod hit_fields;
 mod hits;
 mod json;
 mod matching;

@@ -12,6 +12,7 @@ use snapdex_rows::{
     self as rows, CommitRecord, Database, Datum, Result, RowChange, RowChangeKind, Schema,
     SqlState, Table, Transaction,
 };
+use snapdex_schema::format7::Versioned;
 use snapdex_schema::{Column, ColumnType, IndexDefinition, Key, Row, Value};
 
 /// A row of at most this packed size cannot exceed the link's limit, because each packed byte
@@ -57,11 +58,16 @@ impl IndexDescriptor {
 /// first fields of the descriptor.
 pub fn catalogue_entry(table: &Table) -> Option<IndexCatalogueEntry> {
     let attachment = table.attachment()?;
-    let ((generation, answers_since), _): ((_, Option<_>), _) =
+    let ((generation, answers_since, marker), rest): ((_, Option<_>, &str), _) =
         postcard::take_from_bytes(&attachment.descriptor).ok()?;
+    let (_name, aliases) = match marker == IndexDefinition::MARKER {
+        true => postcard::from_bytes(rest).ok()?,
+        false => (marker, Vec::new()),
+    };
     let since = answers_since.unwrap_or(Position(attachment.since.0));
     Some(IndexCatalogueEntry {
         name: table.schema().name.clone(),
+        aliases,
         generation,
         since,
         instead: None,

@@ -165,6 +165,7 @@ pub fn definition(shards: u16) -> IndexDefinition {
         shards,
         replicas: 2,
         routing_column: None,
+        aliases: Vec::new(),
         caches_counts: true,
         mapping,
     }

@@ -4,7 +4,8 @@
 //! needs the admin key unless [`right_for`] lists it, so a new route is closed until it is opened.
 //!
 //! A browser sends requests for any page that its user visits, with any password that it remembers.
-//! So requests that come from another site's page are refused, whatever key they have.
+//! So requests that come from another site's page are refused, whatever key they have. A site
+//! that the operator has listed may search, and no more.
 
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
@@ -20,6 +21,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use snapdex_protocol::{Credential, Secret};
 use subtle::ConstantTimeEq;
 
+use super::cors::WebOrigin;
 use super::request::{error_json, json};
 
 /// What a client may do. Each right includes the ones before it.
@@ -38,6 +40,8 @@ pub struct AccessControl {
     without_key: Right,
     /// If the port is on loopback, the host that it was configured with.
     loopback_host: Option<String>,
+    /// The other sites whose pages may search.
+    pub origins: Vec<WebOrigin>,
 }
 
 /// Why a request is not served.
@@ -66,6 +70,24 @@ fn right_for(route: &str) -> Right {
         | "/{index}/_msearch"
         | "/{index}/_mapping"
         | "/{index}/_analyze"
+        | "/_count"
+        | "/_search/scroll"
+        | "/_search/scroll/{id}"
+        | "/{index}/_doc/{id}"
+        | "/{index}/_source/{id}"
+        | "/_mget"
+        | "/{index}/_mget"
+        | "/_mapping"
+        | "/{index}/_settings"
+        | "/{index}/_refresh"
+        | "/_alias"
+        | "/_alias/{name}"
+        | "/{index}/_alias"
+        | "/{index}/_alias/{name}"
+        | "/_field_caps"
+        | "/{index}/_field_caps"
+        | "/_cat/indices"
+        | "/_cat/indices/{index}"
         | "/{index}/_search/point_in_time" => Right::Search,
         _ => Right::Admin,
     }
@@ -99,6 +121,7 @@ impl AccessControl {
         address: &str,
         bound: SocketAddr,
         is_open_on_loopback: bool,
+        origins: Vec<WebOrigin>,
     ) -> anyhow::Result<AccessControl> {
         let is_loopback = bound.ip().to_canonical().is_loopback();
         ensure!(
@@ -112,13 +135,17 @@ impl AccessControl {
             admin_key: secret.derive(Credential::AdminKey),
             without_key: if is_open_on_loopback { Right::Search } else { Right::Public },
             loopback_host: is_loopback.then(|| host.into()),
+            origins,
         })
     }
 
     /// Fails unless a request with these headers has the right.
     pub fn check(&self, headers: &HeaderMap, needed: Right) -> Result<(), Refusal> {
         self.check_host(headers)?;
-        check_site(headers, needed)?;
+        let is_from = |site: &WebOrigin| headers.get(header::ORIGIN) == Some(&site.0);
+        if needed == Right::Admin || !self.origins.iter().any(is_from) {
+            check_site(headers, needed)?;
+        }
         if needed <= self.without_key {
             return Ok(());
         }
@@ -129,7 +156,7 @@ impl AccessControl {
 
     fn right_of(&self, authorization: &HeaderValue) -> Option<Right> {
         let (scheme, value) = authorization.to_str().ok()?.split_once(' ')?;
-        if scheme.eq_ignore_ascii_case("bearer") {
+        if scheme.eq_ignore_ascii_case("bearer") || scheme.eq_ignore_ascii_case("apikey") {
             self.right_of_key(value.trim().as_bytes())
         } else if scheme.eq_ignore_ascii_case("basic") {
             let login = BASE64_STANDARD.decode(value.trim()).ok()?;
@@ -221,7 +248,7 @@ mod tests {
     use super::*;
 
     fn port(address: &str, bound: &str, is_open: bool) -> anyhow::Result<AccessControl> {
-        AccessControl::new(&[7; 32].into(), address, bound.parse()?, is_open)
+        AccessControl::new(&[7; 32].into(), address, bound.parse()?, is_open, Vec::new())
     }
 
     fn headers(pairs: &[(&'static str, &str)]) -> HeaderMap {
@@ -243,7 +270,8 @@ mod tests {
             |value: &str| access.check(&headers(&[("authorization", value)]), Right::Search);
         let basic = |login: &str| format!("Basic {}", BASE64_STANDARD.encode(login));
         let key = &access.search_key;
-        for right in [format!("bearer  {key}"), basic(&format!(":{key}"))] {
+        for right in [format!("bearer  {key}"), format!("ApiKey {key}"), basic(&format!(":{key}"))]
+        {
             assert_eq!(check(&right), Ok(()));
         }
         let bearers =

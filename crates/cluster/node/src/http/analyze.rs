@@ -19,17 +19,22 @@ static TURN: Semaphore = Semaphore::const_new(1);
 pub async fn analyze(State(node): State<Arc<Node>>, mut call: HttpRequest) -> HandlerResult {
     let deadline = Deadline::after(call.take_duration("timeout")?);
     call.expect_no_more()?;
-    let routing = match &call.index {
-        Some(index) => Some(node.coordinator.present_routing(index, deadline).await?),
-        None => None,
+    let routings = match &call.index {
+        Some(index) => {
+            node.coordinator.present_routings(call.selector().of(index), deadline).await?
+        }
+        None => Vec::new(),
     };
+    if routings.len() > 1 {
+        Err(ErrorKind::Invalid.because("[_analyze] takes one index"))?;
+    }
     let busy =
         |_| ErrorKind::Overloaded.because("other [_analyze] requests are running; try again");
     let turn = timeout_at(deadline.instant(), TURN.acquire()).await.map_err(busy)?;
     let body = std::mem::take(&mut call.body);
     let tokens = spawn_blocking(move || {
         let _turn = turn;
-        let mapping = routing.as_ref().map(|routing| &routing.definition.mapping);
+        let mapping = routings.first().map(|(_, routing)| &routing.definition.mapping);
         snapdex_query::analyze(&body, mapping).map(|tokens| tokens.to_string())
     });
     call.reply(tokens.await.expect("analysers do not panic")?)

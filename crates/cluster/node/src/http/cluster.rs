@@ -1,4 +1,4 @@
-//! The endpoints that describe the cluster: version, mappings, health, status and metrics.
+//! The endpoints that describe the cluster: version, health, status and metrics.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,6 +12,7 @@ use snapdex_protocol::to_node::GetNodeReport;
 use snapdex_schema::ErrorKind;
 use tokio::time::sleep;
 
+use super::indexes::METADATA_PARAMETERS;
 use super::request::{HandlerResult, HttpRequest};
 use crate::node::Node;
 use crate::search::Deadline;
@@ -19,7 +20,8 @@ use crate::search::Deadline;
 const HEALTH_TIMEOUT: Duration = Duration::from_secs(30);
 const HEALTH_INTERVAL: Duration = Duration::from_millis(50);
 
-/// Clients read `version` to learn which dialect to speak.
+/// Clients read `version` to learn which dialect to speak. Typed clients require all its members,
+/// so it has those of an OpenSearch 3.0 that knows nothing of its build.
 pub async fn welcome(State(node): State<Arc<Node>>, call: HttpRequest) -> HandlerResult {
     let cluster = &node.coordinator.network.cluster().name;
     let welcome = json!({
@@ -29,28 +31,18 @@ pub async fn welcome(State(node): State<Arc<Node>>, call: HttpRequest) -> Handle
         "version": {
             "distribution": "opensearch",
             "number": "3.0.0",
+            "build_type": "unknown",
+            "build_hash": "unknown",
+            "build_date": "unknown",
+            "build_snapshot": false,
+            "lucene_version": "10.1.0",
+            "minimum_wire_compatibility_version": "3.0.0",
+            "minimum_index_compatibility_version": "3.0.0",
             "snapdex": env!("CARGO_PKG_VERSION"),
         },
         "tagline": "Exactly what the database would say",
     });
     call.reply(welcome.to_string())
-}
-
-pub async fn mapping(State(node): State<Arc<Node>>, mut call: HttpRequest) -> HandlerResult {
-    let deadline = Deadline::after(call.take_duration("timeout")?);
-    call.expect_no_more()?;
-    let index = call.index.clone().unwrap_or_default();
-    let routing = node.coordinator.present_routing(&index, deadline).await?;
-    let mappings = snapdex_query::mapping_json(&routing.definition);
-    call.reply(json!({index: {"mappings": mappings}}).to_string())
-}
-
-/// `HEAD /{index}`, which is how clients ask whether an index exists.
-pub async fn exists(State(node): State<Arc<Node>>, mut call: HttpRequest) -> HandlerResult {
-    let deadline = Deadline::after(call.take_duration("timeout")?);
-    call.expect_no_more()?;
-    node.coordinator.present_routing(call.index.as_deref().unwrap_or_default(), deadline).await?;
-    call.reply("")
 }
 
 pub async fn health(State(node): State<Arc<Node>>, mut call: HttpRequest) -> HandlerResult {
@@ -62,6 +54,7 @@ pub async fn health(State(node): State<Arc<Node>>, mut call: HttpRequest) -> Han
     };
     let wants_no_moves =
         call.take("wait_for_no_relocating_shards").is_some_and(|flag| flag != "false");
+    call.ignore(&METADATA_PARAMETERS);
     call.expect_no_more()?;
     // Anybody may wait here, so a long list of repeated parameters must not keep its memory.
     call.parameters.shrink_to_fit();
@@ -75,11 +68,8 @@ pub async fn health(State(node): State<Arc<Node>>, mut call: HttpRequest) -> Han
         sleep(HEALTH_INTERVAL).await;
     };
     let timed_out = !is_acceptable(&status);
-    let mut response = call.reply(health_json(&status, timed_out).to_string())?;
-    if timed_out {
-        *response.status_mut() = StatusCode::REQUEST_TIMEOUT;
-    }
-    Ok(response)
+    let code = if timed_out { StatusCode::REQUEST_TIMEOUT } else { StatusCode::OK };
+    call.reply_with(code, health_json(&status, timed_out).to_string())
 }
 
 fn health_json(status: &ClusterStatus, timed_out: bool) -> Value {
@@ -89,6 +79,8 @@ fn health_json(status: &ClusterStatus, timed_out: bool) -> Value {
     let replicas = reports().count();
     let open = reports().flatten().count();
     let active = reports().flatten().filter(|report| report.ready && report.group.voting).count();
+    let active_percent =
+        if replicas == 0 { 100.0 } else { 100.0 * active as f64 / replicas as f64 };
     let disk_problem = |member: &MemberStatus| {
         Some(format!("{}: {}", member.name, member.disk.as_ref()?.reason.as_ref()?))
     };
@@ -105,6 +97,12 @@ fn health_json(status: &ClusterStatus, timed_out: bool) -> Value {
         "relocating_shards": status.moves.iter().filter(|each| each.index.is_some()).count(),
         "initializing_shards": open - active,
         "unassigned_shards": replicas - open,
+        // Typed clients require these. Snapdex has no such queues.
+        "delayed_unassigned_shards": 0,
+        "number_of_pending_tasks": 0,
+        "number_of_in_flight_fetch": 0,
+        "task_max_waiting_in_queue_millis": 0,
+        "active_shards_percent_as_number": active_percent,
         "disk_problems": disk_problems,
         "problems": status.problems,
     })

@@ -2,14 +2,20 @@
 
 mod access;
 mod analyze;
+mod cat;
 mod cluster;
 mod connections;
+mod cors;
 mod database;
+mod documents;
+mod filter_path;
+mod indexes;
 mod maintenance;
 mod nodes;
 mod pins;
 mod rate_limit;
 mod request;
+mod scroll;
 mod search;
 mod service;
 mod shared_socket;
@@ -21,11 +27,12 @@ use axum::extract::Request;
 use axum::http::StatusCode;
 use axum::middleware::from_fn_with_state;
 use axum::response::{Html, Response};
-use axum::routing::{delete, get, head, post, put};
+use axum::routing::{delete, get, post, put};
 use tokio::net::TcpListener;
 use tower_http::decompression::RequestDecompressionLayer;
 
 pub use self::access::AccessControl;
+pub use self::cors::WebOrigin;
 use self::rate_limit::rate_limited;
 use crate::node::Node;
 
@@ -43,12 +50,22 @@ pub async fn serve(
 ) {
     let access = Arc::new(access);
     let operation = |handlers| rate_limited(OPERATIONS_PER_SECOND, handlers);
-    let router = Router::new()
+    let scrolling = || get(scroll::next_page).post(scroll::next_page).delete(scroll::clear);
+    let field_capabilities = || get(indexes::field_capabilities).post(indexes::field_capabilities);
+    let refuse = async |request| no_handler(StatusCode::BAD_REQUEST, request);
+    let mut router = Router::new()
         .route("/_search", get(search::search).post(search::search))
         .route("/{index}/_search", get(search::search).post(search::search))
         .route("/{index}/_count", get(search::count).post(search::count))
         .route("/_msearch", get(search::multi_search).post(search::multi_search))
         .route("/{index}/_msearch", get(search::multi_search).post(search::multi_search))
+        .route("/_count", get(search::count).post(search::count))
+        .route("/_search/scroll", scrolling())
+        .route("/_search/scroll/{id}", scrolling())
+        .route("/{index}/_doc/{id}", get(documents::document).fallback(refuse))
+        .route("/{index}/_source/{id}", get(documents::source))
+        .route("/_mget", get(documents::multi_get).post(documents::multi_get))
+        .route("/{index}/_mget", get(documents::multi_get).post(documents::multi_get))
         .route("/{index}/_search/point_in_time", post(pins::pin))
         .route("/_search/point_in_time", delete(pins::unpin))
         .route("/_pins", operation(get(pins::list)))
@@ -62,8 +79,19 @@ pub async fn serve(
         .route("/_database/adopt", operation(post(database::adopt)))
         .route("/_database/detach", operation(post(database::detach)))
         .route("/", get(cluster::welcome))
-        .route("/{index}", head(cluster::exists))
-        .route("/{index}/_mapping", get(cluster::mapping))
+        .route("/{index}", get(indexes::index).head(indexes::exists))
+        .route("/{index}/_mapping", get(indexes::mapping))
+        .route("/_mapping", get(indexes::mapping))
+        .route("/{index}/_settings", get(indexes::settings))
+        .route("/{index}/_refresh", get(indexes::refresh).post(indexes::refresh))
+        .route("/_alias", get(indexes::aliases))
+        .route("/_alias/{name}", get(indexes::aliases))
+        .route("/{index}/_alias", get(indexes::aliases))
+        .route("/{index}/_alias/{name}", get(indexes::aliases))
+        .route("/_field_caps", field_capabilities())
+        .route("/{index}/_field_caps", field_capabilities())
+        .route("/_cat/indices", get(cat::indices))
+        .route("/_cat/indices/{index}", get(cat::indices))
         .route("/_analyze", get(analyze::analyze).post(analyze::analyze))
         .route("/{index}/_analyze", get(analyze::analyze).post(analyze::analyze))
         .route("/_cluster/health", get(cluster::health))
@@ -71,13 +99,16 @@ pub async fn serve(
         .route("/metrics", rate_limited(SCRAPES_PER_SECOND, get(cluster::metrics)))
         .route("/metrics/stores", get(cluster::store_metrics))
         .route("/_console", get(Html(include_str!("console.html"))))
-        .fallback(async |request| no_handler(StatusCode::BAD_REQUEST, request))
+        .fallback(refuse)
         .method_not_allowed_fallback(async |request| {
             no_handler(StatusCode::METHOD_NOT_ALLOWED, request)
         })
         .layer(RequestDecompressionLayer::new())
         .layer(from_fn_with_state(access.clone(), access::guard))
         .with_state(node.clone());
+    if !access.origins.is_empty() {
+        router = router.layer(cors::layer(&access.origins));
+    }
     let serve = |stream, state| {
         node.executor.spawn(service::serve(
             node.clone(),

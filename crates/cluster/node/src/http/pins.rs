@@ -1,20 +1,37 @@
 //! Pinned snapshots, which OpenSearch calls points in time. The database keeps them.
 
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use axum::extract::{Path, State};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use snapdex_protocol::to_database::{MAX_PINS, PinSnapshot};
-use snapdex_schema::ErrorKind;
+use snapdex_schema::{ErrorKind, Result};
 
-use super::request::{HandlerResult, HttpRequest, all_shards};
+use super::request::{HandlerResult, HttpRequest};
 use crate::node::Node;
-use crate::search::Deadline;
+use crate::search::{Deadline, MAX_INDEXES, NamedRouting, all_shards, shards_of, too_many_indexes};
 
 /// It leaves room for every pin's token, in any layout.
 const MAX_UNPIN_BYTES: usize = 64 * MAX_PINS;
+
+/// One id, or a list of them.
+#[derive(Deserialize)]
+#[serde(untagged)]
+pub enum OneOrMany {
+    One(String),
+    Many(Vec<String>),
+}
+
+impl From<OneOrMany> for Vec<String> {
+    fn from(ids: OneOrMany) -> Self {
+        match ids {
+            OneOrMany::One(id) => vec![id],
+            OneOrMany::Many(ids) => ids,
+        }
+    }
+}
 
 pub async fn pin(State(node): State<Arc<Node>>, mut call: HttpRequest) -> HandlerResult {
     let deadline = Deadline::after(call.take_duration("timeout")?);
@@ -24,26 +41,37 @@ pub async fn pin(State(node): State<Arc<Node>>, mut call: HttpRequest) -> Handle
     call.take("allow_partial_pit_creation");
     call.expect_no_more()?;
 
-    let index = call.index.clone().unwrap_or_default();
-    let shards = node.coordinator.present_routing(&index, deadline).await?.definition.shards;
-    let request = PinSnapshot { index, client: call.client, keep_alive };
-    let token = deadline.database(node.coordinator.database.pin(request)).await?;
+    let indexes = call.selector().of(call.index.as_deref().unwrap_or_default());
+    let routings = node.coordinator.present_routings(indexes, deadline).await?;
+    let token = open_pin(&node, &call, &routings, keep_alive, deadline).await?;
+    let shards = shards_of(&routings);
     let now_ms = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |now| now.as_millis() as u64);
     let reply = json!({"pit_id": token, "_shards": all_shards(shards), "creation_time": now_ms});
     call.reply(reply.to_string())
+}
+
+/// Returns the token of a new pin. It names the indexes themselves, so that it fails if one of them
+/// is dropped, where a pattern or an alias would lose its rows.
+pub async fn open_pin(
+    node: &Node,
+    call: &HttpRequest,
+    indexes: &[NamedRouting],
+    keep_alive: Duration,
+    deadline: Deadline,
+) -> Result<String> {
+    if indexes.len() > MAX_INDEXES {
+        return Err(too_many_indexes());
+    }
+    let names: Vec<_> = indexes.iter().map(|(name, _)| name.as_str()).collect();
+    let request = PinSnapshot { index: names.join(","), client: call.client, keep_alive };
+    deadline.database(node.coordinator.database.pin(request)).await
 }
 
 pub async fn unpin(State(node): State<Arc<Node>>, mut call: HttpRequest) -> HandlerResult {
     #[derive(Deserialize)]
     #[serde(deny_unknown_fields)]
     struct UnpinBody {
-        pit_id: PitIds,
-    }
-    #[derive(Deserialize)]
-    #[serde(untagged)]
-    enum PitIds {
-        One(String),
-        Many(Vec<String>),
+        pit_id: OneOrMany,
     }
 
     let deadline = Deadline::after(call.take_duration("timeout")?);
@@ -54,8 +82,8 @@ pub async fn unpin(State(node): State<Arc<Node>>, mut call: HttpRequest) -> Hand
         Err(too_many())?;
     }
     let tokens = match serde_json::from_str(&call.body) {
-        Ok(UnpinBody { pit_id: PitIds::One(token) }) => vec![token],
-        Ok(UnpinBody { pit_id: PitIds::Many(tokens) }) if !tokens.is_empty() => tokens,
+        Ok(UnpinBody { pit_id: OneOrMany::One(token) }) => vec![token],
+        Ok(UnpinBody { pit_id: OneOrMany::Many(tokens) }) if !tokens.is_empty() => tokens,
         _ => Err(ErrorKind::Invalid.because(r#"the body must be {"pit_id": ["TOKEN", ...]}"#))?,
     };
     if tokens.len() > MAX_PINS {

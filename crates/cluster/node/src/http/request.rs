@@ -9,6 +9,7 @@ use axum::extract::{FromRequest, Query, RawPathParams, Request};
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use futures::StreamExt;
+use serde::de::DeserializeOwned;
 use serde_json::json;
 use snapdex_query::limits::MAX_BODY_BYTES;
 use snapdex_query::parse_duration;
@@ -16,6 +17,8 @@ use snapdex_schema::{Error, ErrorKind, Result};
 use tokio::time::timeout;
 
 use super::connections::TRANSFER_TIMEOUT;
+use super::filter_path::FilterPath;
+use crate::search::IndexSelector;
 
 const MAX_DISCARDED_BYTES: usize = 256 << 20;
 /// `?pretty` is ignored for a larger response. It parses the response, at many times its size.
@@ -26,12 +29,23 @@ const MAX_SPARE_BYTES: usize = 64 << 10;
 pub struct HttpRequest {
     /// The index in the path, if there is one.
     pub index: Option<String>,
+    /// The path's other variable part, such as a row's id.
+    pub name: Option<String>,
+    pub index_options: IndexOptions,
     /// The URL's parameters that no handler has taken yet.
     pub parameters: Vec<(String, String)>,
     pub body: String,
     /// The address that it came from, if the router has served it.
     pub client: Option<IpAddr>,
     pretty: bool,
+    filter_path: Option<FilterPath>,
+}
+
+/// What a request says to do about names that stand for no index. See [`IndexSelector`].
+#[derive(Clone, Copy)]
+pub struct IndexOptions {
+    pub ignores_missing: bool,
+    pub allows_none: bool,
 }
 
 /// An error that is to be sent to the client.
@@ -45,15 +59,17 @@ impl<S: Send + Sync> FromRequest<S> for HttpRequest {
 
     async fn from_request(mut request: Request, _: &S) -> Result<Self, HttpError> {
         let path = request.extract_parts::<RawPathParams>().await;
-        let index = path.map_err(|e| invalid(e.body_text()))?.iter().next().map(|(_, v)| v.into());
-        HttpRequest::read(index, request).await
+        let path = path.map_err(|e| invalid(e.body_text()))?;
+        let part =
+            |is_index| path.iter().find(|it| (it.0 == "index") == is_index).map(|it| it.1.into());
+        Ok(HttpRequest { name: part(false), ..HttpRequest::read(part(true), request).await? })
     }
 }
 
 impl HttpRequest {
     /// Reads a request whose path names `index`.
     pub async fn read(index: Option<String>, request: Request) -> Result<Self, HttpError> {
-        let Query(parameters) =
+        let Query(mut parameters) =
             Query::try_from_uri(request.uri()).map_err(|e| invalid(e.body_text()))?;
         let client = request.extensions().get().copied();
         let body = timeout(TRANSFER_TIMEOUT, read(request.into_body())).await.map_err(|_| {
@@ -61,14 +77,47 @@ impl HttpRequest {
         })??;
         let body = String::from_utf8(body)
             .map_err(|error| invalid(format!("the body is not UTF-8: {error}")))?;
-        let mut call = HttpRequest { index, parameters, body, client, pretty: false };
-        call.pretty = call.take("pretty").is_some_and(|value| value != "false");
-        Ok(call)
+        let pretty = take(&mut parameters, "pretty").is_some_and(|value| value != "false");
+        let filter_path = take(&mut parameters, "filter_path").map(FilterPath::new).transpose()?;
+        let index_options = IndexOptions::DEFAULT.changed_by(&mut parameters)?;
+        parameters.retain(|(name, _)| name != "human" && name != "error_trace");
+        Ok(HttpRequest {
+            index,
+            name: None,
+            index_options,
+            parameters,
+            body,
+            client,
+            pretty,
+            filter_path,
+        })
+    }
+
+    /// The indexes in the path.
+    pub fn selector(&self) -> IndexSelector<'_> {
+        let IndexOptions { ignores_missing, allows_none } = self.index_options;
+        IndexSelector { names: self.index.as_deref(), ignores_missing, allows_none }
+    }
+
+    /// The body, within the limits on a search's. A blank one is `{}`.
+    pub fn json_body<T: DeserializeOwned>(&self) -> Result<T> {
+        serde_json::from_value(snapdex_query::read_object(&self.body)?.into())
+            .map_err(|error| invalid(format!("the body is malformed: {error}")))
     }
 
     /// Takes a parameter of the URL.
     pub fn take(&mut self, name: &str) -> Option<String> {
-        self.parameters.extract_if(.., |(key, _)| key == name).last().map(|(_, value)| value)
+        take(&mut self.parameters, name)
+    }
+
+    /// Takes a parameter that is true or false.
+    pub fn take_flag(&mut self, name: &str) -> Result<Option<bool>> {
+        take_flag(&mut self.parameters, name)
+    }
+
+    /// Takes parameters that change nothing.
+    pub fn ignore(&mut self, names: &[&str]) {
+        self.parameters.retain(|(name, _)| !names.contains(&name.as_str()));
     }
 
     /// Takes a parameter such as `30s`.
@@ -88,14 +137,50 @@ impl HttpRequest {
 
     /// A successful response.
     pub fn reply(&self, body: impl Into<String>) -> HandlerResult {
+        self.reply_with(StatusCode::OK, body)
+    }
+
+    /// A response in the form that the request asks for.
+    pub fn reply_with(&self, status: StatusCode, body: impl Into<String>) -> HandlerResult {
         let mut body = body.into();
+        if let Some(filter_path) = &self.filter_path {
+            body = filter_path.apply(&body)?;
+        }
         if self.pretty
             && body.len() <= MAX_PRETTY_BYTES
             && let Ok(value) = serde_json::from_str::<serde_json::Value>(&body)
         {
             body = format!("{value:#}\n");
         }
-        Ok(json(StatusCode::OK, body))
+        Ok(json(status, body))
+    }
+}
+
+impl IndexOptions {
+    const DEFAULT: Self = IndexOptions { ignores_missing: false, allows_none: true };
+
+    /// Takes the parameters that set these options.
+    pub fn changed_by(self, parameters: &mut Vec<(String, String)>) -> Result<Self> {
+        // No index is closed, hidden or frozen.
+        parameters.retain(|(name, _)| name != "expand_wildcards" && name != "ignore_throttled");
+        Ok(IndexOptions {
+            ignores_missing: take_flag(parameters, "ignore_unavailable")?
+                .unwrap_or(self.ignores_missing),
+            allows_none: take_flag(parameters, "allow_no_indices")?.unwrap_or(self.allows_none),
+        })
+    }
+}
+
+fn take(parameters: &mut Vec<(String, String)>, name: &str) -> Option<String> {
+    parameters.extract_if(.., |(key, _)| key == name).last().map(|(_, value)| value)
+}
+
+fn take_flag(parameters: &mut Vec<(String, String)>, name: &str) -> Result<Option<bool>> {
+    match take(parameters, name).as_deref() {
+        None => Ok(None),
+        Some("" | "true") => Ok(Some(true)),
+        Some("false") => Ok(Some(false)),
+        Some(other) => Err(invalid(format!("[{name}] must be true or false, not [{other}]"))),
     }
 }
 
@@ -125,7 +210,7 @@ async fn read(body: Body) -> Result<Vec<u8>> {
     Ok(kept)
 }
 
-fn invalid(reason: String) -> Error {
+pub fn invalid(reason: impl Into<String>) -> Error {
     ErrorKind::Invalid.because(reason)
 }
 
@@ -150,9 +235,11 @@ impl IntoResponse for HttpError {
 }
 
 pub fn error_json(kind: &str, reason: &str, status: u16) -> String {
-    let cause = json!({"type": kind, "reason": reason});
-    json!({"error": {"root_cause": [cause], "type": kind, "reason": reason}, "status": status})
-        .to_string()
+    json!({"error": error_object(kind, reason), "status": status}).to_string()
+}
+
+pub fn error_object(kind: &str, reason: &str) -> serde_json::Value {
+    json!({"root_cause": [{"type": kind, "reason": reason}], "type": kind, "reason": reason})
 }
 
 pub fn json(status: StatusCode, mut body: String) -> Response {
@@ -165,9 +252,4 @@ pub fn json(status: StatusCode, mut body: String) -> Response {
     let json = const { HeaderValue::from_static("application/json; charset=UTF-8") };
     response.headers_mut().insert(header::CONTENT_TYPE, json);
     response
-}
-
-/// The `_shards` of a response. An answer comes from all of them, or there is none.
-pub fn all_shards(shards: u16) -> serde_json::Value {
-    json!({"total": shards, "successful": shards, "skipped": 0, "failed": 0})
 }

@@ -11,9 +11,10 @@ use snapdex_query::Body;
 use snapdex_query::limits::MAX_RESPONSE_BYTES;
 use snapdex_schema::{ErrorKind, Result};
 
-use super::request::{HandlerResult, HttpError, HttpRequest, all_shards};
+use super::request::{HandlerResult, HttpError, HttpRequest, IndexOptions, invalid};
+use super::scroll;
 use crate::node::Node;
-use crate::search::Deadline;
+use crate::search::{Deadline, IndexSelector, Response, all_shards, now_micros};
 
 const MAX_SEARCHES_IN_ONE_CALL: usize = 1000;
 const MAX_HEADER_BYTES: usize = 16 << 10;
@@ -21,10 +22,15 @@ const MAX_CONCURRENT_SEARCHES: usize = 8;
 
 pub async fn search(State(node): State<Arc<Node>>, mut call: HttpRequest) -> HandlerResult {
     let timeout = call.take_duration("timeout")?;
+    let scroll = call.take_duration("scroll")?;
     let body = parse(&node, &call.body, &call.parameters)?;
     let deadline = deadline_of(&body, timeout)?;
-    let response = respond(&node, call.index.as_deref(), &body, deadline).await?;
-    call.reply(response)
+    call.reply(match scroll {
+        Some(keep_alive) => {
+            Box::pin(scroll::begin(&node, &call, body, keep_alive, deadline)).await?
+        }
+        None => respond(&node, call.selector(), &body, deadline).await?.json,
+    })
 }
 
 pub async fn count(State(node): State<Arc<Node>>, mut call: HttpRequest) -> HandlerResult {
@@ -32,8 +38,7 @@ pub async fn count(State(node): State<Arc<Node>>, mut call: HttpRequest) -> Hand
     let mut body = Body::parse(&call.body)?.into_count()?;
     body.set_parameters(&call.parameters)?;
     let deadline = deadline_of(&body, timeout)?;
-    let search = node.coordinator.search(call.index.as_deref(), &body, deadline);
-    let answered = node.metrics.count_search(search).await?;
+    let answered = respond(&node, call.selector(), &body, deadline).await?;
     let count = answered.total;
     let shards = all_shards(answered.shards);
     call.reply(json!({"count": count, "_shards": shards}).to_string())
@@ -47,18 +52,27 @@ pub async fn multi_search(State(node): State<Arc<Node>>, mut call: HttpRequest) 
     call.take("max_concurrent_searches");
     let searches = split(&call)?;
 
-    let one = |(header, body): (MultiSearchHeader, String)| {
+    let one = |(mut header, body): (MultiSearchHeader, String)| {
         let node = &node;
         let call = &call;
         async move {
             let searching = async {
                 let mut body = parse(node, &body, &call.parameters)?;
+                let IndexOptions { ignores_missing, allows_none } =
+                    call.index_options.changed_by(&mut header.parameters)?;
                 body.set_parameters(&header.parameters)?;
                 let deadline = deadline_of(&body, timeout)?.having_spent(began.elapsed());
-                respond(node, header.index.or(call.index.clone()).as_deref(), &body, deadline).await
+                let mut indexes = call.selector();
+                indexes.names =
+                    header.index.as_deref().filter(|it| !it.is_empty()).or(indexes.names);
+                indexes.ignores_missing = ignores_missing;
+                indexes.allows_none = allows_none;
+                respond(node, indexes, &body, deadline).await
             };
             match searching.await {
-                Ok(json) => [&json[..json.len() - 1], r#","status":200}"#].concat(),
+                Ok(Response { json, .. }) => {
+                    [&json[..json.len() - 1], r#","status":200}"#].concat()
+                }
                 Err(error) => HttpError::from(error).to_json(),
             }
         }
@@ -95,13 +109,22 @@ fn deadline_of(body: &Body, timeout: Option<Duration>) -> Result<Deadline> {
 
 async fn respond(
     node: &Node,
-    index: Option<&str>,
+    indexes: IndexSelector<'_>,
     body: &Body,
     deadline: Deadline,
-) -> Result<String> {
+) -> Result<Response> {
+    let search = |at| async move {
+        let generations = indexes.generations(&at)?.into_iter();
+        let searches: Vec<_> = generations.map(|(_, generation)| (generation, body)).collect();
+        if searches.is_empty() {
+            return Response::merge(body, &[], deadline);
+        }
+        node.coordinator.search_together(&searches, at, now_micros(), deadline).await
+    };
+    let pit = body.pit()?;
     // The future has some kilobytes, and each function that took it by value would copy them.
-    let searching = pin!(node.coordinator.search(index, body, deadline));
-    Ok(node.metrics.count_search(searching).await?.json)
+    let searching = pin!(node.coordinator.at_snapshot(pit.as_ref(), deadline, search));
+    node.metrics.count_search(searching).await
 }
 
 fn parse(node: &Node, text: &str, parameters: &[(String, String)]) -> Result<Body> {
@@ -135,7 +158,6 @@ fn split(call: &HttpRequest) -> Result<Vec<(MultiSearchHeader, String)>> {
 
 impl MultiSearchHeader {
     fn parse(line: &str) -> Result<MultiSearchHeader> {
-        let invalid = |reason: String| ErrorKind::Invalid.because(reason);
         if line.len() > MAX_HEADER_BYTES {
             return Err(invalid(format!("a header of _msearch is over {MAX_HEADER_BYTES} bytes")));
         }
@@ -144,13 +166,13 @@ impl MultiSearchHeader {
             .map_err(|error| invalid(format!("a header of _msearch is malformed: {error}")))?;
         let mut header = MultiSearchHeader::default();
         for (name, value) in options {
-            let value = match value {
-                Value::Array(mut values) if values.len() == 1 => values.remove(0),
-                value => value,
-            };
+            // A list is as in a URL.
+            let items = value.as_array().map(|items| items.iter().map(Value::as_str));
+            let items: Option<Vec<_>> = items.and_then(Iterator::collect);
+            let value = items.map(|items| items.join(",").into()).unwrap_or(value);
             match (name.as_str(), value) {
                 ("index", Value::String(index)) => header.index = Some(index),
-                ("index", _) => return Err(invalid("[index] must name one index".into())),
+                ("index", _) => return Err(invalid("[index] must be a name or a list of names")),
                 (_, Value::String(text)) => header.parameters.push((name, text)),
                 (_, value) => header.parameters.push((name, value.to_string())),
             }

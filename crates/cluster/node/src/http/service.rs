@@ -127,13 +127,15 @@ impl Drop for UnsentBody {
     }
 }
 
-/// The index that a request searches, unless it needs something decoded, or is anything else.
+/// The index that a request searches, unless it needs something decoded, comes from a page, or is
+/// anything else.
 fn plainly_searched<B>(request: &Request<B>) -> Option<&str> {
     let index = request.uri().path().strip_prefix('/')?.strip_suffix("/_search")?;
     let is_plain = index.starts_with(char::is_alphanumeric)
-        && !index.contains(['/', '%'])
+        && !index.contains(['/', '%', ',', '*'])
         && matches!(*request.method(), Method::GET | Method::POST)
-        && !request.headers().contains_key(header::CONTENT_ENCODING);
+        && !request.headers().contains_key(header::CONTENT_ENCODING)
+        && !request.headers().contains_key(header::ORIGIN);
     is_plain.then_some(index)
 }
 
@@ -144,6 +146,8 @@ fn is_small_search<B>(request: &Request<B>, body_bytes: Option<u64>) -> bool {
     plainly_searched(request).is_some()
         && size_bytes <= MAX_SMALL_BODY_BYTES as u64
         && !parameters.contains("pretty")
+        && !parameters.contains("filter_path")
+        && !parameters.contains("scroll")
         && !parameters.contains('%')
 }
 

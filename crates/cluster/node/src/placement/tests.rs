@@ -51,6 +51,7 @@ impl SimulatedCluster {
             shards,
             replicas,
             routing_column: None,
+            aliases: Vec::new(),
             caches_counts: true,
             mapping,
         };

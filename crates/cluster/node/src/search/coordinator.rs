@@ -10,7 +10,7 @@ use snapdex_mvcc::{Generation, Snapshot};
 use snapdex_protocol::map::{ClusterMap, IndexRouting};
 use snapdex_protocol::to_database::SearchSnapshot;
 use snapdex_protocol::{Channel, MemberId, Network, Router};
-use snapdex_query::Body;
+use snapdex_query::{Body, PointInTime};
 use snapdex_runtime::memory::MemoryBudget;
 use snapdex_schema::{Error, ErrorKind, Result};
 use tokio::sync::watch;
@@ -23,7 +23,7 @@ use super::leaf_messages::{IsAttemptRunning, LeafError, LeafResponse, RemoteLeaf
 use super::plan::SearchPlan;
 use super::replica_costs::ReplicaCosts;
 use super::request::{ParsedIndexRequest, Response};
-use super::{Deadline, out_of_memory, root};
+use super::{Deadline, IndexSelector, out_of_memory, root};
 use crate::database::DatabaseClient;
 use crate::lease::SearchHorizonLease;
 use crate::memory::governor::ResizableMemory;
@@ -40,6 +40,9 @@ const MAP_TIMEOUT: Duration = Duration::from_millis(200);
 const CUT_OFF_INTERVAL: Duration = Duration::from_millis(200);
 /// A search whose snapshot was of another epoch gives this node time to hear of the new holder.
 const DEPOSED_PAUSE: Duration = Duration::from_millis(20);
+
+/// An index's name, and the generation that serves it.
+pub type NamedRouting = (String, Arc<IndexRouting>);
 
 /// Coordinates the searches that arrive at this node.
 pub struct Coordinator {
@@ -137,30 +140,30 @@ impl Coordinator {
         self.leaves.local.shared.parse_cache.parse(text)
     }
 
-    /// Searches `index` at the body's token, or else at a fresh snapshot.
-    /// If a rebuild takes over meanwhile, the search starts again on the new generation.
-    pub async fn search(
+    /// Runs `search` at the token's snapshot, or else at a fresh one. If a rebuild takes over
+    /// meanwhile, it starts again with the new generation.
+    pub async fn at_snapshot<T, F: Future<Output = Result<T>>>(
         &self,
-        index: Option<&str>,
-        body: &Body,
+        pit: Option<&PointInTime>,
         deadline: Deadline,
-    ) -> Result<Response> {
-        let searching = pin!(retry_across_rebuilds(|| self.search_once(index, body, deadline)));
+        search: impl Fn(SearchSnapshot) -> F,
+    ) -> Result<T> {
+        let searching = pin!(retry_across_rebuilds(|| self.search_once(pit, deadline, &search)));
         self.admission.track(searching).await
     }
 
-    async fn search_once(
+    async fn search_once<T, F: Future<Output = Result<T>>>(
         &self,
-        index: Option<&str>,
-        body: &Body,
+        pit: Option<&PointInTime>,
         deadline: Deadline,
-    ) -> Result<Response> {
-        let Some(pit) = body.pit()? else { return self.search_fresh(index, body, deadline).await };
+        search: impl Fn(SearchSnapshot) -> F,
+    ) -> Result<T> {
+        let Some(pit) = pit else { return self.search_fresh(deadline, search).await };
         let search_snapshot = self
             .wait_for_snapshot(self.database.resolve(&pit.id, pit.keep_alive), deadline)
             .await?;
         let has_own_writes = search_snapshot.snapshot.own.is_some();
-        let response = self.search_with_snapshot(index, body, search_snapshot, deadline).await?;
+        let response = search(search_snapshot).await?;
         if has_own_writes {
             // The writer may have ended during the search, and shards may have forgotten it.
             self.wait_for_snapshot(self.database.resolve(&pit.id, None), deadline).await?;
@@ -170,18 +173,17 @@ impl Coordinator {
 
     /// Searches at a fresh snapshot. If the lease expires and cleanup passes that snapshot, or if the
     /// database turns out to have been deposed, the search starts again at a later one.
-    async fn search_fresh(
+    async fn search_fresh<T, F: Future<Output = Result<T>>>(
         &self,
-        index: Option<&str>,
-        body: &Body,
         deadline: Deadline,
-    ) -> Result<Response> {
+        search: impl Fn(SearchSnapshot) -> F,
+    ) -> Result<T> {
         loop {
             let _hold = self.lease.hold();
             let pending = self.database.check_epoch();
             let asking = self.database.unconfirmed_snapshot();
             let (epoch, search_snapshot) = self.wait_for_snapshot(asking, deadline).await?;
-            let outcome = self.search_with_snapshot(index, body, search_snapshot, deadline).await;
+            let outcome = search(search_snapshot).await;
             // A refusal says nothing about the data, but "no such index" does.
             let is_refusal =
                 |it: &Error| matches!(it.kind, ErrorKind::Unavailable | ErrorKind::Overloaded);
@@ -228,30 +230,16 @@ impl Coordinator {
         }
     }
 
-    async fn search_with_snapshot(
-        &self,
-        index: Option<&str>,
-        body: &Body,
-        search_snapshot: SearchSnapshot,
-        deadline: Deadline,
-    ) -> Result<Response> {
-        let index = index.or(search_snapshot.pinned_index.as_deref()).ok_or_else(|| {
-            ErrorKind::Invalid.because("name one index in the path, as in /listings/_search")
-        })?;
-        let generation = search_snapshot.generation(index)?;
-        self.search_at(generation, body, search_snapshot.into_snapshot(generation), deadline).await
-    }
-
     /// Searches a generation at a snapshot that is known to be open.
     pub async fn search_at(
         &self,
         generation: Generation,
         body: &Body,
         snapshot: Snapshot,
+        now_micros: i64,
         deadline: Deadline,
     ) -> Result<Response> {
         let mut routing = self.routing(generation, deadline).await?;
-        let now_micros = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |now| now.as_micros() as i64);
         let caches = self.leaves.local.shared.caches.clone();
         let request =
             Arc::new(ParsedIndexRequest::new(body, routing.clone(), now_micros, deadline, caches)?);
@@ -275,20 +263,23 @@ impl Coordinator {
         }
     }
 
-    /// The generation that serves `index` now. It shows no row, so its epoch is confirmed only if it has
-    /// no such index.
-    pub async fn present_routing(
+    /// The generations that serve some indexes now. They show no row, so the epoch is confirmed only
+    /// if the database has no index of exactly that name.
+    pub async fn present_routings(
         &self,
-        index: &str,
+        indexes: IndexSelector<'_>,
         deadline: Deadline,
-    ) -> Result<Arc<IndexRouting>> {
+    ) -> Result<Vec<NamedRouting>> {
         let attempt = || async move {
-            let (_, unconfirmed) = deadline.database(self.database.unconfirmed_snapshot()).await?;
-            let generation = match unconfirmed.generation(index) {
-                Ok(generation) => generation,
-                Err(_) => deadline.database(self.database.fresh()).await?.generation(index)?,
-            };
-            self.routing(generation, deadline).await
+            let (_, mut at) = deadline.database(self.database.unconfirmed_snapshot()).await?;
+            if indexes.names.is_none_or(|name| at.generation(name).is_err()) {
+                at = deadline.database(self.database.fresh()).await?;
+            }
+            let mut routings = Vec::new();
+            for (name, generation) in indexes.generations(&at)? {
+                routings.push((name.to_owned(), self.routing(generation, deadline).await?));
+            }
+            Ok(routings)
         };
         retry_across_rebuilds(attempt).await
     }
@@ -309,6 +300,16 @@ impl Coordinator {
             _ => Err(deadline.missed("this node could not learn where the index lives")),
         }
     }
+}
+
+/// What `now` is in a request that arrives at this moment.
+pub fn now_micros() -> i64 {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |now| now.as_micros() as i64)
+}
+
+/// How many shards some indexes have together.
+pub fn shards_of(indexes: &[NamedRouting]) -> usize {
+    indexes.iter().map(|(_, routing)| usize::from(routing.definition.shards)).sum()
 }
 
 /// Repeats `attempt`, which asks the database for a generation, while the map says that the

@@ -18,6 +18,7 @@ mod attempts;
 mod contexts;
 mod coordinator;
 mod deadline;
+mod index_selector;
 mod leaf;
 mod leaf_client;
 mod leaf_job;
@@ -31,13 +32,17 @@ mod root;
 mod round_trips;
 mod run_queue;
 mod scheduler;
+mod several_indexes;
 mod shard_pruning;
 
-pub use coordinator::Coordinator;
+pub use coordinator::{Coordinator, NamedRouting, now_micros, shards_of};
 pub use deadline::Deadline;
+pub use index_selector::IndexSelector;
 pub use leaf::SearchResources;
 #[cfg(test)]
 pub use replica_selection::tests::{LoadSpread, spread};
+pub use request::Response;
+pub use several_indexes::{MAX_INDEXES, all_shards, too_many_indexes};
 
 /// The error for a request that a memory budget has refused.
 pub fn out_of_memory(refusal: snapdex_runtime::memory::BudgetExceeded) -> snapdex_schema::Error {

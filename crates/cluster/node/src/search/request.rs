@@ -7,7 +7,7 @@ use snapdex_protocol::map::IndexRouting;
 use snapdex_query::{Body, Request};
 use snapdex_schema::{Mapping, Result};
 use snapdex_search::{
-    IndexCacheHandle, LeafSearch, ResponseMetadata, SearchCaches, SearchResult, YieldCheck,
+    HitRank, IndexCacheHandle, LeafSearch, ResponseMetadata, SearchCaches, SearchResult, YieldCheck,
 };
 use snapdex_segment::View;
 
@@ -30,9 +30,11 @@ pub struct ParsedIndexRequest {
 #[derive(Serialize, Deserialize)]
 pub struct Response {
     pub total: u64,
-    pub shards: u16,
+    pub shards: usize,
     /// The body of the response.
     pub json: String,
+    /// One for each hit, by which the pages of several indexes are merged.
+    pub ranks: Vec<HitRank>,
 }
 
 impl ParsedIndexRequest {
@@ -83,7 +85,7 @@ impl ParsedIndexRequest {
         let pit_id = self.pit_id.as_deref();
         let envelope = ResponseMetadata { index, shards, took, pit_id };
         let json = answer.to_json(&self.parsed, self.mapping(), &envelope, check)?;
-        Ok(Response { total: answer.total(), shards, json })
+        Ok(Response { total: answer.total(), shards: shards.into(), json, ranks: answer.ranks() })
     }
 
     fn cache(&self) -> IndexCacheHandle<'_> {

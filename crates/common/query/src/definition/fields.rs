@@ -40,6 +40,9 @@ pub fn mapping(key: PrimaryKey, table: &[Column], mappings: &Value) -> Result<Ma
     if let Some(field) = reader.fields.iter().find(|field| field.origins.is_empty()) {
         column(table, &field.name)?;
     }
+    if source == Some(false) && reader.fields.iter().any(|field| field.options.is_stored) {
+        refuse!("[store] needs [_source], from which stored fields are read");
+    }
     let mapping = Mapping::new(key, reader.columns, reader.fields, source.unwrap_or(true));
     Ok(Mapping { is_bytewise: is_bytewise(options)?, ..mapping })
 }
@@ -149,6 +152,7 @@ impl MappingReader<'_> {
         let is_multi_valued = column.is_array || column.kind.is_json();
         let mut field_options = analysis_options::read(name, kind, options)?;
         field_options.is_bytewise = is_bytewise(options)?;
+        field_options.is_stored = options.flag("store")?;
         if column.kind == ColumnType::Citext && kind == FieldType::Keyword {
             field_options.normalizer.get_or_insert_with(|| "lowercase".into());
         }
@@ -199,6 +203,5 @@ fn field_options<'a>(name: &'a str, property: &'a Value) -> Result<JsonOptions<'
     let known = [&analysis_options::OPTIONS[..], &[FIELD_OPTIONS]].concat();
     let options = JsonOptions::among(name, property, &known)?;
     options.only("doc_values", "true")?;
-    options.only("store", "false")?;
     Ok(options)
 }

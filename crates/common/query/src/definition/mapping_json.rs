@@ -50,6 +50,9 @@ fn property(field: &Field) -> Value {
         property["scaling_factor"] = scaling_factor.into();
     }
     super::analysis_options::print(&field.options, &mut property);
+    if field.options.is_stored {
+        property["store"] = true.into();
+    }
     if field.options.is_bytewise {
         property["collation"] = "C".into();
     }

@@ -66,6 +66,7 @@ pub fn parse_definition(
     };
     Ok(IndexDefinition {
         name: table.to_owned(),
+        aliases: Vec::new(),
         shards: within("number_of_shards", 1, MAX_SHARDS, 1)?,
         replicas: within("number_of_replicas", 0, IndexDefinition::MAX_REPLICAS, 2)?,
         routing_column: routing_column.map(String::from),

@@ -60,15 +60,21 @@ fn sort_key<'a>(
         return Ok((SortKey { by, descending, nulls: Nulls::Last, format: None }, None));
     }
     let options = JsonOptions::new("sort", &options, "order missing mode format unmapped_type")?;
-    let field = context.formatted(name, options)?;
     let descending = options.read("order", descending)?.unwrap_or(false);
-    let mode = sort_mode(context, &field, options)?;
-    let mode = mode.unwrap_or(if descending { SortMode::Max } else { SortMode::Min });
     let (nulls, missing) = match options.get("missing") {
         Some(missing) if missing == "_first" => (Nulls::First, None),
         Some(missing) if missing == "_last" => (Nulls::Last, None),
         missing => (Nulls::Last, missing),
     };
+    if options.read("unmapped_type", text)?.is_some() && context.mapping.find(name).is_none() {
+        if missing.is_some() {
+            refuse!("[missing] must be [_first] or [_last], since [{name}] is not mapped");
+        }
+        return Ok((SortKey { by: SortBy::Unmapped, descending, nulls, format: None }, None));
+    }
+    let field = context.formatted(name, options)?;
+    let mode = sort_mode(context, &field, options)?;
+    let mode = mode.unwrap_or(if descending { SortMode::Max } else { SortMode::Min });
     let formatted = options.get("format").is_some();
     field.must_be(!formatted || field.kind == FieldType::Date, "format")?;
     let by = SortBy::Field { values: field.values(missing)?, mode };
@@ -103,6 +109,10 @@ fn search_after(
     let read = |((key, field), value): (&(SortKey, Option<ResolvedField>), &Value)| {
         if let Some(field) = field {
             return (!value.is_null()).then(|| field.position(value)).transpose();
+        }
+        if let SortBy::Unmapped = key.by {
+            // Only another index can have had a value, and any value is on the same side of none.
+            return Ok((!value.is_null()).then_some(Scalar::Int(0)));
         }
         let given = text("search_after", value)?;
         let primary = &context.mapping.key;

@@ -6,6 +6,7 @@ mod composite;
 mod field;
 mod full_text_queries;
 mod histogram;
+mod hit_members;
 mod hits;
 mod order;
 mod pattern_queries;
@@ -15,26 +16,26 @@ mod ranges;
 use snapdex_schema::{Mapping, Result};
 
 use self::field::ParseContext;
-use crate::limits::MAX_RESULT_WINDOW;
-use crate::options::{JsonOptions, count, flag};
+use crate::options::{JsonOptions, flag};
 use crate::{Body, Query, Request, SortBy};
 
 const MEMBERS: &str = "query post_filter size from sort search_after _source aggs aggregations \
     track_scores typed_keys pit timeout track_total_hits allow_partial_search_results \
-    explain version profile request_cache";
+    explain profile request_cache rest_total_hits_as_int stats";
 
 impl Request {
     /// Binds a body to a mapping. Date math counts from `now_micros`.
     pub fn parse(body: &Body, mapping: &Mapping, now_micros: i64) -> Result<Request> {
-        let options = JsonOptions::of("_search", &body.members, MEMBERS)?;
-        for name in ["explain", "version", "profile"] {
+        let options =
+            JsonOptions::checked("_search", &body.members, &[MEMBERS, hit_members::OPTIONS])?;
+        for name in ["explain", "profile"] {
             options.only(name, "false")?;
         }
         body.pit()?;
         body.timeout()?;
         let context = &ParseContext::new(mapping, now_micros, options.flag("typed_keys")?);
 
-        let (from, size) = window(options)?;
+        let (from, size) = body.window()?;
         let sort = hits::sort(context, options.list("sort"), options.get("search_after"))?;
         if from > 0 && sort.after.is_some() {
             refuse!("[from] must be 0 with [search_after]");
@@ -43,7 +44,7 @@ impl Request {
         let best_first = matches!(sort.keys[0].by, SortBy::Score) && sort.keys[0].descending;
         let parse_query = |_: &str, value| query::parse(context, value, 1.0);
         let similarities = mapping.iter().map(|(id, field)| (id, field.options.bm25));
-        Ok(Request {
+        let mut request = Request {
             query: options
                 .read("query", parse_query)?
                 .unwrap_or_else(|| query::constant(Query::All, 1.0)),
@@ -58,20 +59,12 @@ impl Request {
             search_after: sort.after,
             source: hits::source(context, options.get("_source"))?,
             fetched: Vec::new(),
+            hit_members: Default::default(),
+            is_total_a_number: body.is_total_a_number()?,
             aggregations: aggregation::of_body(context, body)?,
             uses_cache: options.read("request_cache", flag)?.unwrap_or(true),
-        })
+        };
+        hit_members::add_to(&mut request, context, options)?;
+        Ok(request)
     }
-}
-
-fn window(options: JsonOptions) -> Result<(usize, usize)> {
-    let from = options.read("from", count)?.unwrap_or(0);
-    let size = options.read("size", count)?.unwrap_or(10);
-    if from + size > MAX_RESULT_WINDOW {
-        refuse!(
-            "[from] + [size] is {}, and the limit is {MAX_RESULT_WINDOW}; page with [search_after]",
-            from + size
-        );
-    }
-    Ok((from, size))
 }

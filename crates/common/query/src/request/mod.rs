@@ -2,11 +2,13 @@
 
 mod aggregation;
 mod expansion;
+mod hit_members;
 mod query;
 mod scalar;
 
 pub use aggregation::*;
 pub use expansion::{Expansion, Fuzzy};
+pub use hit_members::{HitField, HitMembers};
 pub use query::{Bool, ConstantScore, Query, SpanPath, Spans, SpansKind};
 pub use scalar::{Range, Scalar};
 use std::sync::Arc;
@@ -43,6 +45,10 @@ pub struct Request {
     pub source: Option<Vec<SourceColumn>>,
     /// The columns that the rest of each hit is made from, whatever `_source` shows.
     pub fetched: Vec<SourceColumn>,
+    /// What else each hit shows.
+    pub hit_members: HitMembers,
+    /// Whether `hits.total` is a number, and not an object.
+    pub is_total_a_number: bool,
     /// The top-level aggregations, in the order asked.
     pub aggregations: Arc<[Aggregation]>,
     /// Whether counts may be taken from a cache, and kept there. It changes no answer.
@@ -102,6 +108,8 @@ pub enum SortBy {
     Score,
     /// The primary key: in `search_after`, a [`Scalar::Int`] or [`Scalar::Text`], as it is stored.
     Id,
+    /// A field that the index does not have, so that no row has a value.
+    Unmapped,
     /// A field that is not `text`.
     Field {
         /// The row's values.

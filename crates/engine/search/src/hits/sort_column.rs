@@ -95,6 +95,8 @@ enum SortValueSource<'a> {
         deadline: &'a Deadline,
     },
     PrimaryKeys(KeyColumn<'a>),
+    /// No doc has a value.
+    Nothing,
 }
 
 /// A query's scores in one part. They are computed only for the docs that are asked about.
@@ -135,6 +137,7 @@ impl<'a> SortColumn<'a> {
         let (source, zone_map) = match &sort_key.by {
             SortBy::Score => return Ok(None),
             SortBy::Id => (SortValueSource::PrimaryKeys(reader.keys()), reader.keys().zone_map()),
+            SortBy::Unmapped => (SortValueSource::Nothing, None),
             SortBy::Field { values, mode } => {
                 missing = SortValue::of_scalar(values.missing.as_ref());
                 let kind = part.mapping.field(values.field).kind;
@@ -209,6 +212,10 @@ impl<'a> SortColumn<'a> {
             SortValueSource::Scores(scores) => {
                 keys.clear();
                 keys.extend(scores.of(docs)?.iter().map(|&score| encoding.key_of_score(score)));
+            }
+            SortValueSource::Nothing => {
+                keys.clear();
+                keys.resize(docs.len(), missing_key);
             }
             SortValueSource::PrimaryKeys(primary_keys) => {
                 primary_keys.gather_sort_keys(docs, keys)?;
@@ -341,6 +348,7 @@ impl<'a> SortColumn<'a> {
             SortValueSource::Keywords { .. }
             | SortValueSource::NumberLists(_)
             | SortValueSource::Scores(_)
+            | SortValueSource::Nothing
             | SortValueSource::PrimaryKeys(_) => return None,
         };
         Some(SortedPostingLists { lists, encoding: self.encoding() })
@@ -437,6 +445,7 @@ impl<'a> SortColumn<'a> {
             SortValueSource::PrimaryKeys(keys) => keys.are_texts(),
             SortValueSource::Scores(_)
             | SortValueSource::Numbers { .. }
+            | SortValueSource::Nothing
             | SortValueSource::NumberLists(_) => false,
         };
         match key {
@@ -465,6 +474,7 @@ impl<'a> SortColumn<'a> {
                 let text = (ordinal != Ordinal::NULL).then(|| terms.bytes(ordinal)).transpose()?;
                 text.map(|text| SortValue::Text(text.into()))
             }
+            SortValueSource::Nothing => None,
             SortValueSource::PrimaryKeys(keys) => Some(match keys.get(doc)? {
                 KeyRef::Int(key) => SortValue::Number(key.into()),
                 KeyRef::Text(key) => SortValue::Text(key.into()),

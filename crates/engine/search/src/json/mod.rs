@@ -1,7 +1,8 @@
 //! The answer, and its form as an OpenSearch response.
 
 mod aggregations;
+mod hit_fields;
 mod response;
 mod size_guard;
 
-pub use response::{ResponseMetadata, SearchResult};
+pub use response::{HitRank, ResponseMetadata, SearchResult};

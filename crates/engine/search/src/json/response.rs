@@ -2,16 +2,18 @@
 
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use snapdex_query::limits::MAX_RESPONSE_BYTES;
 use snapdex_query::{Request, SortBy, SortKey};
 use snapdex_schema::{Key, Mapping, Result};
 use snapdex_segment::number_to_double;
 
 use super::aggregations::write_all;
+use super::hit_fields::write_fields;
 use super::size_guard::SizeGuard;
 use crate::json_writer::{JsonWriter, number_text, score_text};
 use crate::messages::{Hit, TopHits};
-use crate::ordered_key::DecodedValue;
+use crate::ordered_key::{DecodedValue, OrderedKey};
 use crate::reduce::AggregationReduceState;
 
 /// The whole result of a search.
@@ -34,7 +36,17 @@ pub struct ResponseMetadata<'a> {
     pub pit_id: Option<&'a str>,
 }
 
+/// Where a hit is in the order of its search. Ranks from several indexes can be compared if the
+/// fields of the sort have the same units.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct HitRank(OrderedKey);
+
 impl SearchResult {
+    /// The rank of each hit.
+    pub fn ranks(&self) -> Vec<HitRank> {
+        self.hits.best.iter().map(|hit| HitRank(hit.ordered_key.clone())).collect()
+    }
+
     /// How many rows match the query and the `post_filter`.
     pub fn total(&self) -> u64 {
         self.hits.total
@@ -82,7 +94,11 @@ impl SearchResult {
         index: &str,
         guard: &SizeGuard,
     ) {
-        json.name("total").raw(format_args!(r#"{{"value":{},"relation":"eq"}}"#, self.total()));
+        let total = self.total();
+        match request.is_total_a_number {
+            true => json.name("total").integer(total),
+            false => json.name("total").raw(format_args!(r#"{{"value":{total},"relation":"eq"}}"#)),
+        }
         write_score(json.name("max_score"), self.hits.max_score);
         json.name("hits").array(|json| {
             for hit in &self.hits.best {
@@ -97,12 +113,17 @@ impl SearchResult {
 
 fn write_hit(json: &mut JsonWriter, hit: &Hit, request: &Request, mapping: &Mapping, index: &str) {
     json.name("_index").string(index);
-    let key = hit.ordered_key.values().last().unwrap_or(DecodedValue::Null);
-    write_key(json.name("_id"), key, mapping);
+    let key = || hit.ordered_key.values().last().unwrap_or(DecodedValue::Null);
+    let write_id = |json: &mut JsonWriter| write_key(json, key(), mapping);
+    if !request.hit_members.omits_id {
+        write_id(json.name("_id"));
+    }
+    request.hit_members.versions.iter().for_each(|&(name, value)| json.name(name).integer(value));
     write_score(json.name("_score"), request.scores.then_some(hit.score));
     if request.source.is_some() {
         json.name("_source").text(&hit.source);
     }
+    write_fields(json, &request.hit_members, mapping, &hit.fetched, write_id);
     if request.sort_values {
         json.name("sort").array(|json| {
             let values = request.sort.iter().zip(hit.ordered_key.values());

@@ -186,7 +186,7 @@ impl snapdex_link::Database for Store {
 
     async fn pin(&self, request: PinSnapshot) -> Result<String, DatabaseError> {
         let leader = self.leader()?;
-        leader.fresh().await?.generation(&request.index)?;
+        leader.fresh().await?;
         Ok(leader.pins().pin(request).await?.to_string())
     }
 

@@ -131,6 +131,7 @@ impl TestCluster {
                 name: "node".into(),
                 dir: dir.path().join("node"),
                 http: address(),
+                cors_origins: Vec::new(),
                 is_open_on_loopback: true,
                 listen: None,
             }),

@@ -1,0 +1,200 @@
+//! Scrolls. A scroll is a pin that is read page by page with `search_after`.
+//!
+//! Its id holds the pin's token, the search and the place reached, so any node can serve the next
+//! page, and a request that is sent again gets the same page. A client that makes up an id can only
+//! ask what it could have asked with the token.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::State;
+use axum::http::StatusCode;
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+use serde_json::value::RawValue;
+use snapdex_protocol::to_database::MAX_PINS;
+use snapdex_query::limits::MAX_BODY_BYTES;
+use snapdex_query::{Body, PointInTime, parse_duration};
+use snapdex_schema::{ErrorKind, Result};
+
+use super::pins::{OneOrMany, open_pin};
+use super::request::{HandlerResult, HttpRequest, invalid};
+use crate::node::Node;
+use crate::search::{Deadline, IndexSelector, Response, now_micros};
+
+/// The id must fit the body of the next request.
+const MAX_ID_BYTES: usize = MAX_BODY_BYTES - 1024;
+
+/// What a scroll's id stands for.
+#[derive(Serialize, Deserialize)]
+struct Scroll {
+    token: String,
+    /// The search, whose sort ends with `_id`.
+    body: String,
+    /// Whether the client gave a sort, and so expects hits to have its values.
+    has_own_sort: bool,
+    /// `now` is the same for every page, or rows could move from one to another.
+    now_micros: i64,
+    /// Each index, in order, with the sort values of the last hit that came from it.
+    places: Vec<(String, Option<String>)>,
+}
+
+/// The body of a request for a page, or for the end of scrolls.
+#[derive(Default, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ScrollBody {
+    scroll_id: Option<OneOrMany>,
+    scroll: Option<String>,
+}
+
+/// Pins a fresh snapshot, and returns the first page.
+pub async fn begin(
+    node: &Node,
+    call: &HttpRequest,
+    mut body: Body,
+    keep_alive: Duration,
+    deadline: Deadline,
+) -> Result<String> {
+    let indexes = call.selector();
+    let has_own_sort = body.prepare_to_scroll()?;
+    let routings = node.coordinator.present_routings(indexes, deadline).await?;
+    if routings.is_empty() {
+        return Ok(Response::merge(&body, &[], deadline)?.json);
+    }
+    let token = open_pin(node, call, &routings, keep_alive, deadline).await?;
+    let scroll = Scroll {
+        token: token.clone(),
+        body: body.for_later_pages().to_text(),
+        has_own_sort,
+        now_micros: now_micros(),
+        places: routings.into_iter().map(|(name, _)| (name, None)).collect(),
+    };
+    let page = scroll.page(node, indexes, &body, None, deadline).await;
+    if page.is_err() {
+        // If this fails too, the pin expires.
+        let _ = Deadline::after(None).database(node.coordinator.database.unpin(vec![token])).await;
+    }
+    page
+}
+
+pub async fn next_page(State(node): State<Arc<Node>>, mut call: HttpRequest) -> HandlerResult {
+    let timeout = call.take_duration("timeout")?;
+    let (ids, keep_alive) = take_ids(&mut call)?;
+    let [id] = &ids[..] else { Err(invalid("give one [scroll_id]"))? };
+    let scroll = Scroll::decode(id)?;
+    let mut body = Body::parse(&scroll.body)?;
+    let totals = "rest_total_hits_as_int";
+    body.set_parameters(&[(totals.into(), call.take_flag(totals)?.unwrap_or(false).to_string())])?;
+    call.expect_no_more()?;
+    let deadline = Deadline::after(timeout.or(body.timeout()?));
+    call.reply(scroll.page(&node, call.selector(), &body, keep_alive, deadline).await?)
+}
+
+pub async fn clear(State(node): State<Arc<Node>>, mut call: HttpRequest) -> HandlerResult {
+    let deadline = Deadline::after(call.take_duration("timeout")?);
+    let (ids, _) = take_ids(&mut call)?;
+    call.expect_no_more()?;
+    if !(1..=MAX_PINS).contains(&ids.len()) || ids == ["_all"] {
+        Err(invalid(format!("give the ids of 1 to {MAX_PINS} scrolls; [_all] is not supported")))?;
+    }
+    let tokens = ids.iter().map(|id| Ok(Scroll::decode(id)?.token));
+    let mut tokens = tokens.collect::<Result<Vec<_>>>()?;
+    tokens.sort_unstable();
+    tokens.dedup();
+    let were_open = deadline.database(node.coordinator.database.unpin(tokens)).await?;
+    let freed = were_open.into_iter().filter(|&was_open| was_open).count();
+    let status = if freed == 0 { StatusCode::NOT_FOUND } else { StatusCode::OK };
+    call.reply_with(status, json!({"succeeded": true, "num_freed": freed}).to_string())
+}
+
+/// The ids and the time to keep them, from the body, the parameters or the path.
+fn take_ids(call: &mut HttpRequest) -> Result<(Vec<String>, Option<Duration>)> {
+    let ScrollBody { scroll_id, scroll } = call.json_body()?;
+    let in_url = call.take("scroll_id").or(call.name.take());
+    let in_url = in_url.map(|ids| ids.split(',').map(String::from).collect());
+    let keep_alive = scroll.or(call.take("scroll")).map(|it| parse_duration(&it)).transpose()?;
+    Ok((scroll_id.map(Vec::from).or(in_url).unwrap_or_default(), keep_alive))
+}
+
+impl Scroll {
+    fn decode(id: &str) -> Result<Scroll> {
+        let bytes = BASE64_URL_SAFE_NO_PAD.decode(id).ok();
+        let scroll = bytes.and_then(|bytes| postcard::from_bytes::<Scroll>(&bytes).ok());
+        let scroll = scroll.filter(|it| it.places.is_sorted_by(|a, b| a.0 < b.0));
+        scroll.ok_or_else(|| invalid("[scroll_id] is not the id of a scroll"))
+    }
+
+    /// The response with the hits that follow the place reached, and with the id of the next page.
+    async fn page(
+        mut self,
+        node: &Node,
+        indexes: IndexSelector<'_>,
+        body: &Body,
+        keep_alive: Option<Duration>,
+        deadline: Deadline,
+    ) -> Result<String> {
+        let pit = PointInTime { id: self.token.clone(), keep_alive };
+        let scroll = &self;
+        let search = |at| async move {
+            let mut searches = Vec::new();
+            for (index, after) in &scroll.places {
+                searches.push((indexes.generation(&at, index)?, body.after(after.as_deref())?));
+                // The memory budget is checked only at a wait.
+                tokio::task::yield_now().await;
+            }
+            let searches: Vec<_> = searches.iter().map(|(it, body)| (*it, body)).collect();
+            node.coordinator.search_together(&searches, at, scroll.now_micros, deadline).await
+        };
+        let searching = node.coordinator.at_snapshot(Some(&pit), deadline, search);
+        let response = node.metrics.count_search(searching).await?;
+        let pieces = self.advance(&response.json)?;
+        let id = postcard::to_stdvec(&self).expect("plain data always encodes");
+        let id = BASE64_URL_SAFE_NO_PAD.encode(id);
+        if id.len() > MAX_ID_BYTES {
+            return Err(invalid(format!(
+                "a scroll's id holds its search and its sort values, and would pass the limit of \
+                 {MAX_ID_BYTES} bytes; page with [pit] and [search_after]"
+            )));
+        }
+        Ok([&[r#"{"_scroll_id":""#, &id, r#"","#], &pieces[..]].concat().concat())
+    }
+
+    /// Moves past the hits of a response. Returns the pieces of it that follow its opening brace,
+    /// without the sort values that the client did not ask for.
+    fn advance<'a>(&mut self, json: &'a str) -> Result<Vec<&'a str>> {
+        #[derive(Deserialize)]
+        struct WithHits<T> {
+            hits: T,
+        }
+        #[derive(Deserialize)]
+        struct Hit<'a> {
+            #[serde(rename = "_index")]
+            index: String,
+            #[serde(borrow)]
+            sort: &'a RawValue,
+        }
+        let malformed = || ErrorKind::Unavailable.because("a node sent a malformed page");
+        let page: WithHits<WithHits<Vec<Hit>>> =
+            serde_json::from_str(json).map_err(|_| malformed())?;
+        let offset = |part: &str| part.as_ptr().addr() - json.as_ptr().addr();
+        let mut pieces = Vec::new();
+        let mut copied = "{".len();
+        for Hit { index, sort } in page.hits.hits {
+            let sort = sort.get();
+            let end = offset(sort) + sort.len();
+            let hidden = if self.has_own_sort {
+                let values: Vec<&RawValue> = serde_json::from_str(sort).map_err(|_| malformed())?;
+                offset(values.last().ok_or_else(malformed)?.get()) - ",".len()..end - "]".len()
+            } else {
+                offset(sort) - r#","sort":"#.len()..end
+            };
+            pieces.push(&json[copied..hidden.start]);
+            copied = hidden.end;
+            let place = self.places.binary_search_by_key(&&index, |(name, _)| name);
+            self.places[place.map_err(|_| malformed())?].1 = Some(sort.into());
+        }
+        pieces.push(&json[copied..]);
+        Ok(pieces)
+    }
+}

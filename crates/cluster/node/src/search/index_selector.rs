@@ -1,0 +1,86 @@
+//! Which indexes a request over HTTP means: names, aliases and patterns, joined by commas.
+//!
+//! They are looked up in the catalogue that comes with the request's snapshot. An index that they
+//! select is searched, or the request fails. A stale one is never passed over.
+
+use std::collections::BTreeSet;
+
+use snapdex_mvcc::Generation;
+use snapdex_protocol::to_database::{IndexCatalogueEntry, SearchSnapshot};
+use snapdex_query::{check_pattern, fits};
+use snapdex_schema::{Error, ErrorKind, Result};
+
+/// The names and patterns of one request.
+const MAX_NAMES: usize = 1024;
+
+/// The indexes that a request names.
+#[derive(Clone, Copy)]
+pub struct IndexSelector<'a> {
+    /// Without any, a pin means its own indexes, and any other snapshot all.
+    pub names: Option<&'a str>,
+    /// `ignore_unavailable`: whether a name may be that of no index.
+    pub ignores_missing: bool,
+    /// `allow_no_indices`: whether there may be no index at all.
+    pub allows_none: bool,
+}
+
+impl IndexSelector<'_> {
+    /// The same request's selector for other names, all of which must exist.
+    pub fn of<'n>(self, names: &'n str) -> IndexSelector<'n> {
+        IndexSelector { names: Some(names), ignores_missing: false, allows_none: false }
+    }
+
+    /// The selected indexes, by name, with the generations that serve them.
+    pub fn generations(self, at: &SearchSnapshot) -> Result<Vec<(&str, Generation)>> {
+        self.select(at)?.into_iter().map(|name| Ok((name, self.generation(at, name)?))).collect()
+    }
+
+    /// The generation of one index. Every request over HTTP gets its generations here.
+    pub fn generation(self, at: &SearchSnapshot, index: &str) -> Result<Generation> {
+        at.generation(index)
+    }
+
+    /// The names of the selected indexes, in order.
+    pub fn select(self, at: &SearchSnapshot) -> Result<Vec<&str>> {
+        let names = self.names.or(at.pinned_index.as_deref());
+        // A table's name may have any character.
+        if let Some(entry) = at.indexes.iter().find(|entry| Some(entry.name.as_str()) == names) {
+            return Ok(vec![&entry.name]);
+        }
+        let names = names.unwrap_or("*");
+        if names.split(',').nth(MAX_NAMES).is_some() {
+            return Err(ErrorKind::Invalid.because(format!("name at most {MAX_NAMES} indexes")));
+        }
+        let mut selected = BTreeSet::new();
+        let mut follows_pattern = false;
+        for name in names.split(',').map(|name| if name == "_all" { "*" } else { name }) {
+            check_pattern(name)?;
+            match name.strip_prefix('-').filter(|_| follows_pattern) {
+                Some(excluded) => named(at, excluded).for_each(|it| _ = selected.remove(it)),
+                None if name.contains('*') || self.ignores_missing => {
+                    selected.extend(named(at, name))
+                }
+                None if named(at, name).next().is_none() => return Err(no_such_index(name)),
+                None => selected.extend(named(at, name)),
+            }
+            follows_pattern |= name.contains('*');
+        }
+        if selected.is_empty() && !self.allows_none {
+            return Err(no_such_index(names));
+        }
+        Ok(selected.into_iter().collect())
+    }
+}
+
+/// The indexes that one name or pattern stands for. An index's own name hides an alias.
+fn named<'s>(at: &'s SearchSnapshot, name: &str) -> impl Iterator<Item = &'s str> {
+    let is_index = |name: &str| at.indexes.iter().any(|entry| entry.name == name);
+    let is_named = move |entry: &&IndexCatalogueEntry| {
+        fits(name, &entry.name) || entry.aliases.iter().any(|it| fits(name, it) && !is_index(it))
+    };
+    at.indexes.iter().filter(is_named).map(|entry| entry.name.as_str())
+}
+
+fn no_such_index(name: &str) -> Error {
+    ErrorKind::NoIndex.because(format!("no such index [{name}]"))
+}

@@ -1,0 +1,159 @@
+//! One search of several indexes, at one snapshot.
+//!
+//! As in OpenSearch, each index reads the query with its own mapping, and scores by its own
+//! statistics. So each is searched for a whole page by itself, and the pages are merged.
+
+use std::collections::BTreeMap;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::Deserialize;
+use serde_json::json;
+use serde_json::value::RawValue;
+use snapdex_mvcc::Generation;
+use snapdex_protocol::to_database::SearchSnapshot;
+use snapdex_query::limits::{MAX_RESPONSE_BYTES, response_too_large};
+use snapdex_query::{Body, Request, SortBy};
+use snapdex_schema::{Error, ErrorKind, FieldType, IndexDefinition, Result};
+
+use super::Deadline;
+use super::coordinator::Coordinator;
+use super::request::Response;
+
+/// The indexes of one search.
+pub const MAX_INDEXES: usize = 256;
+const MAX_CONCURRENT_INDEXES: usize = 8;
+
+#[derive(Deserialize)]
+struct PrintedResponse<'a> {
+    #[serde(borrow)]
+    hits: PrintedPage<'a>,
+}
+
+#[derive(Deserialize)]
+struct PrintedPage<'a> {
+    max_score: Option<f32>,
+    #[serde(borrow)]
+    hits: Vec<&'a RawValue>,
+}
+
+/// The type of each field whose values are compared across indexes, and the first index that has it.
+#[derive(Default)]
+struct ComparedTypes(BTreeMap<String, (FieldType, String)>);
+
+impl Coordinator {
+    /// Searches some generations for one response. Their bodies differ at most in `search_after`.
+    pub async fn search_together(
+        &self,
+        searches: &[(Generation, &Body)],
+        at: SearchSnapshot,
+        now_micros: i64,
+        deadline: Deadline,
+    ) -> Result<Response> {
+        match *searches {
+            [(generation, body)] => {
+                self.search_at(generation, body, at.into_snapshot(generation), now_micros, deadline)
+                    .await
+            }
+            [_, _, ..] if searches.len() <= MAX_INDEXES => {
+                Box::pin(self.search_several(searches, at, now_micros, deadline)).await
+            }
+            _ => Err(too_many_indexes()),
+        }
+    }
+
+    async fn search_several(
+        &self,
+        searches: &[(Generation, &Body)],
+        at: SearchSnapshot,
+        now_micros: i64,
+        deadline: Deadline,
+    ) -> Result<Response> {
+        let mut types = ComparedTypes::default();
+        for &(generation, body) in searches {
+            body.expect_to_suit_several_indexes()?;
+            let definition = &self.routing(generation, deadline).await?.definition;
+            let in_index =
+                |error: Error| error.kind.because(format!("in [{}], {error}", definition.name));
+            let request =
+                Request::parse(body, &definition.mapping, now_micros).map_err(in_index)?;
+            types.add(&request, definition)?;
+            tokio::task::yield_now().await;
+        }
+        let at = &at;
+        let page = |place: usize| async move {
+            let (generation, body) = searches[place];
+            let snapshot = at.clone().into_snapshot(generation);
+            self.search_at(generation, &body.for_hits_up_to_page()?, snapshot, now_micros, deadline)
+                .await
+        };
+        let pages = stream::iter(0..searches.len()).map(page).buffered(MAX_CONCURRENT_INDEXES);
+        let pages: Vec<_> = pages.try_collect().await?;
+        Response::merge(searches[0].1, &pages, deadline)
+    }
+}
+
+pub fn too_many_indexes() -> Error {
+    ErrorKind::Invalid.because(format!("a search takes 1 to {MAX_INDEXES} indexes"))
+}
+
+impl ComparedTypes {
+    fn add(&mut self, request: &Request, index: &IndexDefinition) -> Result<()> {
+        for key in &request.sort {
+            let SortBy::Field { values, .. } = &key.by else { continue };
+            let field = index.mapping.field(values.field);
+            let (kind, other) =
+                self.0.entry(field.name.clone()).or_insert((field.kind, index.name.clone()));
+            if !kind.has_same_units_as(field.kind) {
+                return Err(ErrorKind::Invalid.because(format!(
+                    "[{}] has another type or scale in [{}] than in [{other}]; search them apart",
+                    field.name, index.name
+                )));
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Response {
+    /// The response to `body`, from the pages of its indexes, of which there may be none.
+    pub fn merge(body: &Body, responses: &[Response], deadline: Deadline) -> Result<Response> {
+        let mut hits = Vec::new();
+        // That is what OpenSearch says of no index.
+        let mut max_score = responses.is_empty().then_some(0.0);
+        for response in responses {
+            let PrintedResponse { hits: page } = serde_json::from_str(&response.json)
+                .map_err(|_| ErrorKind::Unavailable.because("a node sent a malformed page"))?;
+            max_score = max_score.into_iter().chain(page.max_score).reduce(f32::max);
+            hits.extend(response.ranks.iter().zip(page.hits));
+        }
+        // The sort is stable, so rows with the same key stay in the order of their indexes.
+        hits.sort_by_key(|&(rank, _)| rank);
+        let (from, size) = body.window()?;
+        let page = Vec::from_iter(hits.iter().skip(from).take(size).map(|(_, hit)| hit.get()));
+        if page.iter().map(|hit| hit.len()).sum::<usize>() > MAX_RESPONSE_BYTES {
+            return Err(response_too_large());
+        }
+
+        let total = responses.iter().map(|response| response.total).sum();
+        let shards = responses.iter().map(|response| response.shards).sum();
+        let pit_id =
+            body.pit()?.map_or(String::new(), |it| format!(r#""pit_id":{},"#, json!(it.id)));
+        let printed_total = match body.is_total_a_number()? {
+            true => json!(total),
+            false => json!({"value": total, "relation": "eq"}),
+        };
+        let json = format!(
+            r#"{{{pit_id}"took":{},"timed_out":false,"_shards":{},"hits":{{"total":{printed_total},"max_score":{},"hits":[{}]}}}}"#,
+            deadline.age().as_millis(),
+            all_shards(shards),
+            max_score.map_or("null".into(), |score| format!("{score:?}")),
+            page.join(","),
+        );
+        Ok(Response { total, shards, json, ranks: Vec::new() })
+    }
+}
+
+/// The `_shards` of a response. An answer comes from all of them, or there is none.
+pub fn all_shards(shards: usize) -> serde_json::Value {
+    json!({"total": shards, "successful": shards, "skipped": 0, "failed": 0})
+}

@@ -1,0 +1,76 @@
+//! The searches that a scroll, or a search of several indexes, is made of.
+
+use serde_json::Value;
+use snapdex_schema::Result;
+
+use crate::Body;
+use crate::json::read_member;
+use crate::options::list;
+
+/// The members whose answers do not depend on the page.
+const BESIDE_HITS: [&str; 3] = ["aggs", "aggregations", "suggest"];
+
+impl Body {
+    /// Ends the sort with `_id`, so that `search_after` can go on from any hit. Returns whether
+    /// there was a sort.
+    pub fn prepare_to_scroll(&mut self) -> Result<bool> {
+        self.expect_none_of(&["pit", "search_after", "collapse"], "in a scroll")?;
+        if !matches!(self.window()?, (0, 1..)) {
+            refuse!("a scroll takes no [from], and its [size] must be at least 1");
+        }
+        let given = self.get("sort").map_or(&[][..], list).iter();
+        let mut keys = Vec::from_iter(
+            given.filter(|it| it.as_object().is_none_or(|it| !it.is_empty())).cloned(),
+        );
+        let had_sort = !keys.is_empty();
+        keys.extend((!had_sort).then(|| "_score".into()));
+        keys.push("_id".into());
+        self.members.insert("sort".into(), keys.into());
+        Ok(had_sort)
+    }
+
+    /// The same search for its hits alone.
+    pub fn for_later_pages(&self) -> Body {
+        let members = self.members.iter().filter(|(name, _)| !BESIDE_HITS.contains(&name.as_str()));
+        Body {
+            members: members.map(|(name, it)| (name.clone(), it.clone())).collect(),
+            known: None,
+        }
+    }
+
+    /// The same search after a hit, whose sort values are given as JSON.
+    pub fn after(&self, sort_values: Option<&str>) -> Result<Body> {
+        let Some(values) = sort_values.map_or(Some(Value::Null), read_member) else {
+            refuse!("the sort values to go on from are malformed");
+        };
+        let mut body = self.clone();
+        body.members.insert("search_after".into(), values);
+        Ok(body)
+    }
+
+    /// Refuses what cannot be put together from the answers of several indexes.
+    pub fn expect_to_suit_several_indexes(&self) -> Result<()> {
+        if self.known.is_some() {
+            refuse!("[aggs] is not supported in a search of several indexes");
+        }
+        self.expect_none_of(
+            &["collapse", "suggest", "aggs", "aggregations"],
+            "in a search of several indexes",
+        )
+    }
+
+    /// The search for all the hits up to the end of the page.
+    pub fn for_hits_up_to_page(&self) -> Result<Body> {
+        let (from, size) = self.window()?;
+        let mut body = self.for_later_pages();
+        body.members.extend([("from".into(), 0.into()), ("size".into(), (from + size).into())]);
+        Ok(body)
+    }
+
+    fn expect_none_of(&self, names: &[&str], place: &str) -> Result<()> {
+        if let Some(name) = names.iter().find(|name| self.get(name).is_some()) {
+            refuse!("[{name}] is not supported {place}");
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,111 @@
+//! Scrolls, `_mget` and searches of several indexes each read one snapshot.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use anyhow::{Result, ensure};
+use serde_json::{Value, json};
+use snapdex_tests::{Cluster, Http, wait_for};
+
+use crate::sample_table::{self, assert_prices, expect_error};
+
+fn next_page(page: &Value) -> String {
+    json!({"scroll_id": page["_scroll_id"], "scroll": "1h"}).to_string()
+}
+
+fn hits(page: &Value) -> Vec<Value> {
+    page["hits"]["hits"].as_array().cloned().unwrap_or_default()
+}
+
+#[test]
+fn a_scroll_outlives_writes_and_the_node_that_began_it() -> Result<()> {
+    let cluster = Cluster::options().postgres().start()?;
+    sample_table::create(&cluster, 2)?;
+    cluster.wait_for_green()?;
+    let mut page = cluster.http(0).get("/shop/_search?scroll=1h&size=9&sort=_doc")?.ok()?;
+    cluster.kill("node-1")?;
+    let mut seen = Vec::new();
+    while !hits(&page).is_empty() {
+        seen.extend(hits(&page));
+        sample_table::reprice(&cluster, seen.len() as u64)?;
+        let ask = |node| {
+            wait_for("a page", || {
+                cluster.http(node).post("/_search/scroll", &next_page(&page))?.ok()
+            })
+        };
+        // A client whose response was lost asks again, perhaps on another node.
+        let (lost, again) = (ask(1)?, ask(2)?);
+        assert_eq!(lost["hits"], again["hits"]);
+        page = again;
+    }
+    assert_eq!(seen[0]["sort"], json!(["1"]));
+    assert_prices(&json!({"hits": {"hits": seen}}), 0);
+    Ok(())
+}
+
+#[test]
+fn a_scroll_that_cannot_go_on_says_so_and_leaves_no_pin() -> Result<()> {
+    let cluster = Cluster::options().nodes(1).stores(1).start()?;
+    let mut sql = sample_table::create(&cluster, 0)?;
+    let http = cluster.http(0);
+    for (body, words) in [
+        (r#"{"from": 1}"#, "from"),
+        (r#"{"size": 0}"#, "size"),
+        (r#"{"sort": "price", "search_after": [1]}"#, "search_after"),
+        (r#"{"sort": "colour"}"#, "colour"),
+    ] {
+        expect_error(http.post("/shop/_search?scroll=1h", body)?, 400, words)?;
+    }
+    assert_eq!(http.get("/_pins")?.ok()?["pins"], json!([]));
+    expect_error(http.get("/_search/scroll/nonsense")?, 400, "scroll_id")?;
+
+    let page = http.get("/sh*/_search?scroll=1h")?.ok()?;
+    sql.run("SELECT snapdex.drop_index('shop')")?;
+    expect_error(http.post("/_search/scroll", &next_page(&page))?, 404, "shop")
+}
+
+#[test]
+fn money_that_moves_between_two_tables_is_counted_once() -> Result<()> {
+    let cluster = Cluster::options().postgres().start()?;
+    let mut sql = cluster.sql()?;
+    for table in ["bank_a", "bank_b"] {
+        sql.run(&format!(
+            r#"CREATE TABLE {table} (id bigint PRIMARY KEY, balance bigint);
+            INSERT INTO {table} SELECT generate_series(1, 5), 100;
+            SELECT snapdex.create_index('{table}', '{{"settings": {{"number_of_shards": 3,
+                "number_of_replicas": 0}}, "mappings": {{"properties": {{"balance": {{"type": "long"}}}}}}}}')"#
+        ))?;
+    }
+    let is_done = AtomicBool::new(false);
+    std::thread::scope(|scope| {
+        let writer = scope.spawn(|| {
+            (0..).take_while(|_| !is_done.load(Relaxed)).try_for_each(|n| {
+                sql.run(&format!(
+                    "UPDATE bank_a SET balance = balance - 1 WHERE id = 1 + {n} % 5;
+                     UPDATE bank_b SET balance = balance + 1 WHERE id = 1 + {n} % 3"
+                ))
+                .map(drop)
+            })
+        });
+        let outcome = (0..60).try_for_each(|n| expect_all_the_money(&cluster.http(n % 3)));
+        is_done.store(true, Relaxed);
+        writer.join().unwrap().and(outcome)
+    })
+}
+
+fn expect_all_the_money(http: &Http) -> Result<()> {
+    let ask = |path: &str, body: &str| wait_for("an answer", || http.post(path, body)?.ok());
+    let row = |n: usize| json!({"_index": (["bank_a", "bank_b"][n % 2]), "_id": 1 + n / 2});
+    let rows = ask("/_mget", &json!({"docs": Value::from_iter((0..10).map(row))}).to_string())?;
+    let mut page = ask("/bank_*/_search?scroll=1h&size=3&sort=balance", "")?;
+    let mut scrolled = Vec::new();
+    while !hits(&page).is_empty() {
+        scrolled.extend(hits(&page));
+        page = ask("/_search/scroll", &next_page(&page))?;
+    }
+    let searched = hits(&ask("/bank_a,bank_b/_search", "")?);
+    for rows in [serde_json::from_value(rows["docs"].clone())?, scrolled, searched] {
+        let sum: Option<i64> = rows.iter().map(|row| row["_source"]["balance"].as_i64()).sum();
+        ensure!(rows.len() == 10 && sum == Some(1000), "{rows:?}");
+    }
+    Ok(())
+}
