@@ -99,8 +99,8 @@ class OpenSearchPy(unittest.TestCase):
         with self.assertRaises(NotFoundError) as raised:
             self.client.search(index="nothing")
         self.assertEqual(raised.exception.error, "index_not_found_exception")
-        with self.assertRaisesRegex(RequestError, "fuzzy"):
-            self.client.search(index="shop", body={"query": {"fuzzy": {"title": "cot"}}})
+        with self.assertRaisesRegex(RequestError, "script"):
+            self.client.search(index="shop", body={"query": {"script": {"script": "true"}}})
         for compress in [False, True]:
             with self.assertRaisesRegex(RequestError, "limit"):
                 client = OpenSearch(HOSTS, **OPTIONS, http_compress=compress)

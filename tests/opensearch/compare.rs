@@ -211,7 +211,8 @@ impl Comparison<'_> {
             .map(|it| it["buckets"].as_object().map(|it| Vec::from_iter(it.keys())));
         if our_names != their_names || !is_same_json(&pair.heads[0], &pair.heads[1]) {
             self.is_partial = true;
-            let why = differences::of_aggregation(&pair, results);
+            let why = differences::of_aggregation(&pair, results)
+                .or_else(|| differences::of_min_score(self, &pair));
             return self.allow(why, &format!("[{kind}] {options}"), &pair.heads[0], &pair.heads[1]);
         }
         for (ours, theirs) in buckets(results[0]).into_iter().zip(buckets(results[1])) {

@@ -284,6 +284,12 @@ pub fn of_sort_value(name: &str, ours: &Value, theirs: &Value) -> Option<Differe
     }
 }
 
+/// OpenSearch's shortcuts for these aggregations count rows that score too little.
+pub fn of_min_score(comparison: &Comparison, pair: &AggregationPair) -> Option<Difference> {
+    let has_shortcut = matches!(pair.kind, "cardinality" | "composite");
+    (has_shortcut && comparison.body.get("min_score").is_some()).then_some(Difference::Counts)
+}
+
 /// An aggregation has other buckets or values.
 pub fn of_aggregation(pair: &AggregationPair, results: [&Value; 2]) -> Option<Difference> {
     let sources = items(&pair.options["sources"]).iter().flat_map(Value::as_object);

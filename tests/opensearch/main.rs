@@ -17,6 +17,7 @@ mod differences;
 mod endpoints;
 mod manual;
 mod table;
+mod typing;
 
 use std::collections::BTreeMap;
 

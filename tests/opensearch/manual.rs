@@ -12,7 +12,7 @@ const MANUAL: &str = include_str!("../../docs/search.md");
 
 /// The differences that random requests never meet. Each has its row's name, a request, a place in
 /// the response, and what Snapdex and OpenSearch have there.
-fn examples() -> [(&'static str, Value, &'static str, [Value; 2]); 5] {
+fn examples() -> [(&'static str, Value, &'static str, [Value; 2]); 9] {
     let total = "/hits/total/value";
     let hours = json!({"field": "at", "calendar_interval": "hour", "format": "yyyy"});
     [
@@ -36,6 +36,30 @@ fn examples() -> [(&'static str, Value, &'static str, [Value; 2]); 5] {
             [json!("2027-01-03T10:00:00.000Z"), json!("2027")],
         ),
         (
+            "any case",
+            json!({"query": {"term": {"t": {"value": "ÉTÉ", "case_insensitive": true}}}}),
+            total,
+            [json!(1), json!(0)],
+        ),
+        (
+            "search as you type",
+            json!({"query": {"match_phrase_prefix": {"t": "été ch"}}, "min_score": 1}),
+            total,
+            [json!(1), json!(0)],
+        ),
+        (
+            "phrase suggestions",
+            json!({"suggest": {"s": {"text": "chaux", "phrase": {"field": "t"}}}}),
+            "/suggest/s/0/options/0/score",
+            [json!(0.6717023), json!(0.6282062)],
+        ),
+        (
+            "shared expansions",
+            json!({"query": {"simple_query_string": {"query": "chaut chaut~1", "fields": ["t"]}}, "min_score": 0.45}),
+            total,
+            [json!(0), json!(1)],
+        ),
+        (
             "unmapped fields",
             json!({"query": {"term": {"y": 0}}}),
             "/status",
@@ -56,15 +80,21 @@ fn the_manual_lists_exactly_the_differences_that_are_allowed() {
 
 #[test]
 fn the_differences_that_random_requests_miss_are_real() -> Result<()> {
-    let body =
-        json!({"mappings": {"properties": {"at": {"type": "date"}, "x": {"type": "double"}}}});
+    let body = json!({"mappings": {"properties": {"at": {"type": "date"}, "x": {"type": "double"}, "t": {"type": "search_as_you_type"}}}});
     let at = "2027-01-03T10:30:00Z";
     let opensearch = OpenSearch::start()?;
-    opensearch.load("t", &body, [("1".into(), json!({"at": at, "x": -0.0}))])?;
+    opensearch.load(
+        "t",
+        &body,
+        [
+            ("1".into(), json!({"at": at, "x": -0.0, "t": "été chaud chaut"})),
+            ("2".into(), json!({"t": "chaud"})),
+        ],
+    )?;
     let cluster = Cluster::options().postgres().start()?;
     cluster.sql()?.run(&format!(
-        "CREATE TABLE t (id bigint PRIMARY KEY, at timestamptz, x double precision);
-         INSERT INTO t VALUES (1, '{at}', '-0')"
+        "CREATE TABLE t (id bigint PRIMARY KEY, at timestamptz, x double precision, t text);
+         INSERT INTO t VALUES (1, '{at}', '-0', 'été chaud chaut'), (2, NULL, NULL, 'chaud')"
     ))?;
     cluster.sql()?.run(&format!("SELECT snapdex.create_index('t', '{body}')"))?;
     for (name, request, place, expected) in examples() {

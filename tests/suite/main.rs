@@ -14,6 +14,7 @@ mod commit_quorums;
 mod damage;
 mod differential;
 mod epochs;
+mod expansions;
 mod full_disks;
 mod hedging;
 mod hostile;

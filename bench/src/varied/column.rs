@@ -120,6 +120,12 @@ impl Column {
 
     pub fn mapping(&self) -> Value {
         let field_type = match self.values {
+            ValueDistribution::Text { .. } if self.name == "name" => {
+                return json!({"type": "text", "fields": {
+                    "english": {"type": "text", "analyzer": "english"},
+                    "typed": {"type": "search_as_you_type", "max_shingle_size": 2},
+                }});
+            }
             ValueDistribution::Text { .. } => "text",
             ValueDistribution::Keyword { .. }
             | ValueDistribution::Keywords { .. }

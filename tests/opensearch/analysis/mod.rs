@@ -2,7 +2,7 @@
 //!
 //! `settings.json` has analysers like those that common frameworks set up.
 
-mod parts;
+pub mod parts;
 
 use std::collections::BTreeMap;
 
@@ -166,6 +166,9 @@ fn query(random: &mut Random) -> Value {
     if random.chance(0.1) {
         options["analyzer"] = one_of("standard synonyms keyword", random).into();
     }
+    if random.chance(0.4) {
+        return typed_query(field, options, random);
+    }
     let kind = one_of("match match match match_phrase match_phrase multi_match brand", random);
     if kind != "match_phrase" {
         options["operator"] = one_of("or or and", random).into();
@@ -188,6 +191,36 @@ fn query(random: &mut Random) -> Value {
     }
 }
 
+/// A query for a text with typos, with its words out of place, unfinished, or with operators.
+fn typed_query(field: &str, mut options: Value, random: &mut Random) -> Value {
+    let text = options["query"].as_str().unwrap_or_default().to_owned();
+    let kinds = "match match_phrase match_phrase_prefix match_bool_prefix multi_match \
+        simple_query_string query_string";
+    let kind = one_of(kinds, random);
+    match kind {
+        "match" => {
+            options["query"] = random.misspell(&text).into();
+            options["fuzziness"] = "AUTO".into();
+            options["max_expansions"] = 3.into();
+        }
+        "match_phrase" => options["slop"] = random.pick(&[1, 3]).into(),
+        "multi_match" => options["type"] = "cross_fields".into(),
+        "match_phrase_prefix" | "match_bool_prefix" => {
+            options["query"] = random.cut_short(&text).into()
+        }
+        _ => {
+            let text = text.replace(|it: char| !it.is_alphanumeric(), " ");
+            options["query"] = format!("{}{}", text.trim(), one_of("x* * ~1 s", random)).into();
+            options["analyze_wildcard"] = random.chance(0.5).into();
+        }
+    }
+    if kind.starts_with("match") {
+        return json!({kind: {field: options}});
+    }
+    options["fields"] = json!([field, one_of(TEXT_FIELDS, random)]);
+    json!({kind: options})
+}
+
 fn is_refused_by_both(ours: &Value, theirs: &Value) -> bool {
     ours["status"] == 400 && theirs["status"] == 400
 }
@@ -200,7 +233,7 @@ fn has_same_tokens(ours: &Value, theirs: &Value) -> bool {
 }
 
 /// Hits that nearly tie can swap places, so they are compared by id.
-fn has_same_hits(ours: &Value, theirs: &Value) -> bool {
+pub fn has_same_hits(ours: &Value, theirs: &Value) -> bool {
     let [our_scores, their_scores] = [ours, theirs].map(|response| {
         let hits = items(&response["hits"]["hits"]).iter();
         BTreeMap::from_iter(hits.map(|hit| (hit["_id"].as_str(), &hit["_score"])))

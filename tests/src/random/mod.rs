@@ -10,8 +10,11 @@
 mod aggregations;
 mod hit_members;
 mod queries;
+mod query_strings;
 mod searches;
+mod suggest;
 mod table;
+mod typing;
 mod values;
 
 use rand::rngs::StdRng;

@@ -5,7 +5,7 @@ use serde_json::{Value, json};
 use super::Random;
 use super::table::{COUNTABLE, TEXTS};
 
-const MINIMUMS: &[&str] = &["0", "1", "2", "2", "-1", "60%", "-34%", "2<-1"];
+pub(super) const MINIMUMS: &[&str] = &["0", "1", "2", "2", "-1", "60%", "-34%", "2<-1"];
 
 pub(super) const ZONES: &[&str] = &[
     "Europe/Vilnius",
@@ -31,6 +31,12 @@ pub(super) fn to_seconds(bounds: &mut Value) {
 impl Random {
     /// A query with at most `depth` levels of compound ones.
     pub fn query(&mut self, depth: usize) -> Value {
+        match self.below(20) {
+            0..=3 => return self.typed_query(),
+            4 | 5 => return self.query_string(),
+            6 if depth > 0 => return self.reweighted(depth - 1),
+            _ => {}
+        }
         match self.below(if depth == 0 { 12 } else { 20 }) {
             0..=2 => self.match_words(),
             3 => self.about_text("match_phrase", |random| json!({"query": random.words(2, 3)})),
@@ -137,7 +143,11 @@ impl Random {
         }
     }
 
-    fn about_text(&mut self, kind: &str, options: impl FnOnce(&mut Self) -> Value) -> Value {
+    pub(super) fn about_text(
+        &mut self,
+        kind: &str,
+        options: impl FnOnce(&mut Self) -> Value,
+    ) -> Value {
         let options = options(self);
         json!({kind: {self.pick(TEXTS): self.boosted(options)}})
     }
@@ -147,7 +157,7 @@ impl Random {
         self.pick(fields)
     }
 
-    fn boosted(&mut self, mut options: Value) -> Value {
+    pub(super) fn boosted(&mut self, mut options: Value) -> Value {
         self.maybe_one_of(0.2, &mut options, "boost", &[0.0, 0.1, 1.7, 3.0, 1000.0]);
         options
     }

@@ -13,6 +13,11 @@ impl Random {
         self.maybe(0.8, &mut body, "query", |random| random.query(depth));
         self.maybe(0.2, &mut body, "post_filter", |random| random.query(1));
         self.maybe_one_of(0.7, &mut body, "size", &[0, 1, 3, 20, 200]);
+        self.maybe(0.1, &mut body, "suggest", |random| {
+            let text = random.words(1, 3);
+            json!({"s": random.suggestion(&text, &["title", "notes", "notes", "colour"])})
+        });
+        self.maybe_one_of(0.08, &mut body, "min_score", &[0.21, 0.93, 1.57, 4.3]);
         self.maybe_one_of(0.15, &mut body, "from", &[1, 7, 150]);
         self.maybe(0.5, &mut body, "sort", |random| random.several(1, 3, Self::sort_key));
         self.maybe_one_of(0.1, &mut body, "track_scores", &[true]);

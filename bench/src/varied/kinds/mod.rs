@@ -9,6 +9,7 @@ mod dashboards;
 mod grammar;
 mod reports;
 mod shop;
+mod typing;
 mod workloads;
 
 use serde_json::{Value, json};
@@ -21,8 +22,9 @@ use super::schema::{Schema, TableName};
 type KindDefinition = (&'static str, u32, fn(&mut RequestSampler) -> Value);
 
 /// Each family of kinds, with the table that it searches, or `None` for all of them.
-const FAMILIES: [(&str, Option<TableName>, &[KindDefinition]); 6] = [
+const FAMILIES: [(&str, Option<TableName>, &[KindDefinition]); 7] = [
     ("shop", Some(TableName::Products), shop::KINDS),
+    ("typing", Some(TableName::Products), typing::KINDS),
     ("dashboard", Some(TableName::Events), dashboards::KINDS),
     ("workload", Some(TableName::Events), workloads::KINDS),
     ("report", Some(TableName::Orders), reports::KINDS),

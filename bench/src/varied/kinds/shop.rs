@@ -65,7 +65,7 @@ pub const KINDS: &[KindDefinition] = &[
     }),
 ];
 
-const FACETS: [&str; 4] = ["category", "brand", "colours", "condition"];
+pub const FACETS: [&str; 4] = ["category", "brand", "colours", "condition"];
 
 fn active() -> Value {
     json!({"term": {"active": true}})

@@ -1,10 +1,11 @@
 //! An analyser: character filters, a tokenizer and token filters.
 
 use std::ops::ControlFlow;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use crate::Result;
 use crate::char_filter::{CharFilter, Rewritten};
+use crate::filter::fixed_shingle::FixedShingle;
 use crate::filter::{Filter, InRules};
 use crate::standard::words;
 use crate::token::{StreamEnd, Token, Tokens};
@@ -26,6 +27,10 @@ pub struct Analyzer {
     pub(crate) char_filters: Vec<Arc<CharFilter>>,
     pub(crate) tokenizer: Arc<Tokenizer>,
     pub(crate) filters: Vec<Filter>,
+    /// Those of the filters that a normalizer could have.
+    pub(crate) normalizing_filters: Vec<Filter>,
+    /// The same analyser with shingles of 2, 3 and 4 words, once they have been needed.
+    pub(crate) with_shingles: [OnceLock<Box<Analyzer>>; 3],
     /// Whether it is the standard analyser, for which [`words`] gives the same terms more quickly.
     pub(crate) is_standard: bool,
     /// The positions between the values of an array, unless the field has its own setting.
@@ -121,6 +126,29 @@ impl Analyzer {
             ControlFlow::Break(())
         });
         normal
+    }
+
+    /// A prefix or another piece of a term, with its case and accents changed as those of a whole
+    /// term would be. It is neither cut nor stemmed.
+    pub fn normalize_piece(&self, piece: &str) -> String {
+        let piece =
+            self.char_filters.iter().fold(piece.to_owned(), |it, filter| filter.apply(&it).text);
+        let end = StreamEnd::default();
+        let whole: Tokens = Box::new(std::iter::once(Token::new(piece, 0..0, "word")));
+        let mut tokens =
+            self.normalizing_filters.iter().fold(whole, |it, filter| filter.apply(it, &end));
+        tokens.next().map(|token| token.term).unwrap_or_default()
+    }
+
+    /// The analyser that joins each run of `size` of this one's tokens. That is from 1 to 4.
+    pub fn with_shingles(&self, size: usize) -> &Analyzer {
+        let Some(place) = size.checked_sub(2) else { return self };
+        self.with_shingles[place].get_or_init(|| {
+            let mut analyzer =
+                Analyzer { is_standard: false, with_shingles: Default::default(), ..self.clone() };
+            analyzer.filters.push(Arc::new(FixedShingle { size, input_stacks: self.stacks() }));
+            analyzer.into()
+        })
     }
 
     /// Whether it is the standard analyser, with no options.

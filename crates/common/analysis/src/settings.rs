@@ -226,8 +226,10 @@ impl<'a> Compiler<'a> {
         let mut analyzer = Analyzer {
             char_filters: Vec::new(),
             tokenizer: Arc::new(tokenizer),
+            normalizing_filters: filters.clone(),
             filters,
             is_standard: false,
+            with_shingles: Default::default(),
             position_gap,
         };
         for filter in listed(options, "char_filter")? {
@@ -247,7 +249,11 @@ impl<'a> Compiler<'a> {
                         own.name
                     );
                 }
-                token_filter(kind, own, &analyzer)
+                let filter = token_filter(kind, own, &analyzer)?;
+                if filter::NORMALIZING.split(' ').any(|it| it == kind) {
+                    analyzer.normalizing_filters.push(filter.clone());
+                }
+                Ok(filter)
             })?;
             analyzer.filters.push(filter);
             analyzer.check_growth(options.name)?;

@@ -31,6 +31,7 @@ mod parse_cache;
 mod pattern;
 mod request;
 mod source;
+mod suggest;
 
 pub use analyze::analyze;
 pub use body::{Body, PointInTime, parse_duration};
@@ -45,3 +46,4 @@ pub use parse_cache::AggregationParseCache;
 pub use pattern::{PatternState, TermPattern};
 pub use request::*;
 pub use source::{SourceColumn, array_value, real_json};
+pub use suggest::{CountAnswer, CountQuestion, Suggest, SuggestProgress, TermCounts};

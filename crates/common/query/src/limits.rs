@@ -21,7 +21,7 @@ pub const MAX_PATTERN_INPUT_BYTES: usize = 32 << 10;
 pub const MAX_ANALYZE_TEXT_BYTES: usize = 128 << 10;
 /// The tokens in a response of `_analyze`.
 pub const MAX_ANALYZED_TOKENS: usize = 10_000;
-/// The values in one `terms` or `ids` query.
+/// The values in one `terms` or `ids` query, and all the terms that a request's words expand to.
 pub const MAX_TERMS: usize = 65_536;
 /// The most that `from + size` may be.
 pub const MAX_RESULT_WINDOW: usize = 10_000;
@@ -49,6 +49,12 @@ pub const MAX_TERM_PATTERN_CHARS: usize = 1000;
 pub const MAX_AUTOMATON_BYTES: usize = 1 << 20;
 /// The automata of all the patterns of a request's queries.
 pub const MAX_REQUEST_AUTOMATON_BYTES: usize = 8 << 20;
+/// The text of a `query_string` or a `simple_query_string`.
+pub const MAX_QUERY_STRING_BYTES: usize = 128 << 10;
+/// How deep the clauses of such a text may nest.
+pub const MAX_QUERY_STRING_DEPTH: usize = 32;
+/// The words of all the unfinished phrases that the suggesters of a request compare.
+pub const MAX_SUGGEST_STEPS: usize = 1_000_000;
 /// A name, a `missing` or a sub-aggregation's `meta`, which a response may repeat in every bucket.
 pub const MAX_REPEATED_BYTES: usize = 255;
 

@@ -83,6 +83,9 @@ pub struct FieldOptions {
     /// If the analyser stacks tokens, a row's length leaves those out and BM25's mean length does
     /// not. This later, hidden field then has the count of all of them as its length.
     pub token_counter: Option<FieldId>,
+    /// In a `search_as_you_type` field, how many words each term has: 1 in the field itself, and 2 to
+    /// 4 in the fields that follow it. In any other field it is 0.
+    pub shingle_size: u8,
     /// The name of the normalizer of a keyword.
     pub normalizer: Option<String>,
     /// A keyword with more UTF-16 units is left out.

@@ -39,6 +39,9 @@ impl Mapping {
             for analyzer in analyzers.into_iter().flatten() {
                 self.analysis.analyzer(analyzer)?;
             }
+            if options.shingle_size > 4 {
+                return Err(ErrorKind::Invalid.because("a shingle can have at most 4 words"));
+            }
             options.normalizer.as_ref().map(|it| self.analysis.normalizer(it)).transpose()?;
         }
         let counters = self.iter().filter(|(_, field)| field.is_token_counter()).map(|(id, _)| id);
@@ -52,8 +55,9 @@ impl Mapping {
     pub fn analyzer(&self, id: FieldId) -> Option<&Analyzer> {
         let Field { kind, options, .. } = self.field(id);
         let name = options.analyzer.as_deref().unwrap_or("default");
-        (*kind == FieldType::Text && !options.is_unindexed)
-            .then(|| self.analysis.analyzer(name).expect(CHECKED))
+        (*kind == FieldType::Text && !options.is_unindexed).then(|| {
+            self.analysis.analyzer(name).expect(CHECKED).with_shingles(options.shingle_size.into())
+        })
     }
 
     /// What analyses the text of a query in a `text` field. As in OpenSearch, the index's
@@ -67,7 +71,16 @@ impl Mapping {
             .or(options.search_analyzer.as_deref())
             .or(defined("default_search"))
             .or(options.analyzer.as_deref());
-        self.analysis.analyzer(name.unwrap_or("default")).expect(CHECKED)
+        self.analysis
+            .analyzer(name.unwrap_or("default"))
+            .expect(CHECKED)
+            .with_shingles(options.shingle_size.into())
+    }
+
+    /// The fields with the shingles of a `search_as_you_type` field, from the shortest.
+    pub fn shingle_fields(&self, id: FieldId) -> impl Iterator<Item = &Field> {
+        let later = self.fields[id.index()..].iter().zip(1..);
+        later.take_while(|(field, size)| field.options.shingle_size == *size).skip(1).map(|it| it.0)
     }
 
     /// The normalizer of a `keyword` field, if it has one.

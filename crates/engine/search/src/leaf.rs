@@ -9,8 +9,9 @@
 
 use std::cmp::Reverse;
 use std::ops::Range;
+use std::rc::Rc;
 
-use snapdex_query::{Query, Request};
+use snapdex_query::{CountAnswer, CountQuestion, Query, Request};
 use snapdex_schema::{Mapping, Result};
 use snapdex_segment::{PartReader, View};
 
@@ -23,9 +24,10 @@ use crate::lazy_doc_set::{LazyDocSet, LeafDocs};
 use crate::matching::{Filter, LazyMatches, QueryCompiler, TermOrdinals, find_among};
 use crate::messages::{
     AggregationReply, AggregationRequests, HitsRequest, LocallyScoredHits, RoundRequest,
-    RoundResponse, StatisticsSource, TermStatistics, TopHits,
+    RoundResponse, StatisticsSource, TermFindings, TermStatistics, TermsRequest, TopHits,
 };
-use crate::scoring::ScoredTerms;
+use crate::scoring::{ScoredTerms, scoring_at_least};
+use crate::suggest;
 
 /// A request, and the views that it is run over.
 pub struct LeafSearch<'a> {
@@ -33,7 +35,9 @@ pub struct LeafSearch<'a> {
     mapping: &'a Mapping,
     views: &'a [View],
     cache: IndexCacheHandle<'a>,
-    deadline: Deadline,
+    deadline: Rc<Deadline>,
+    /// The whole index's statistics, if the request is one that has been rewritten.
+    statistics: Option<Vec<TermStatistics>>,
     /// The matches, once they have been found.
     matches: Option<MatchAggregator<'a>>,
     /// One for each part that has matches, if the matches were found for hits.
@@ -73,9 +77,42 @@ impl<'a> LeafSearch<'a> {
         cache: IndexCacheHandle<'a>,
         deadline: impl YieldCheck,
     ) -> Self {
-        let deadline = Deadline::new(deadline);
+        let deadline = Rc::new(Deadline::new(deadline));
         let cache = cache.for_request(request);
-        LeafSearch { request, mapping, views, cache, deadline, matches: None, candidates: None }
+        LeafSearch {
+            request,
+            mapping,
+            views,
+            cache,
+            deadline,
+            statistics: None,
+            matches: None,
+            candidates: None,
+        }
+    }
+
+    /// A search of the same views for what the request was rewritten to.
+    pub(crate) fn of_rewritten<'r>(
+        &self,
+        request: &'r Request,
+        statistics: Vec<TermStatistics>,
+    ) -> LeafSearch<'r>
+    where
+        'a: 'r,
+    {
+        let LeafSearch { mapping, views, cache, .. } = *self;
+        let deadline = self.deadline.clone();
+        let statistics = Some(statistics);
+        LeafSearch {
+            request,
+            mapping,
+            views,
+            cache,
+            deadline,
+            statistics,
+            matches: None,
+            candidates: None,
+        }
     }
 
     /// Continues from matches that were saved for exactly the same request and views.
@@ -98,6 +135,20 @@ impl<'a> LeafSearch<'a> {
     /// Computes the response to one round.
     pub fn reply(&mut self, round: &RoundRequest) -> Result<RoundResponse> {
         self.deadline.check()?;
+        match &round.terms {
+            TermsRequest::Find => {
+                return Ok(RoundResponse {
+                    findings: self.find_terms()?,
+                    counts: self.count_for_suggesters(&round.questions)?,
+                    ..Default::default()
+                });
+            }
+            TermsRequest::Rewrite(findings) if self.statistics.is_none() => {
+                let (request, statistics) = findings.rewrite(self.request)?;
+                return self.of_rewritten(&request, statistics).reply(round);
+            }
+            TermsRequest::Rewrite(_) | TermsRequest::None => {}
+        }
         let terms = ScoredTerms::of(self.request);
         let mut response = RoundResponse::default();
         response.hits = match &round.task {
@@ -115,7 +166,8 @@ impl<'a> LeafSearch<'a> {
                 Some(self.rank(0..0, &terms, terms.empty_statistics())?)
             }
             HitsRequest::Rank(hits, StatisticsSource::Local) => {
-                let statistics = self.find(&terms, true)?;
+                let counted = self.find(&terms, self.statistics.is_none())?;
+                let statistics = self.statistics.clone().unwrap_or(counted);
                 // This leaf has all the rows, so it knows which hits come before the page.
                 Some(self.rank(self.request.from..*hits, &terms, statistics)?)
             }
@@ -123,11 +175,45 @@ impl<'a> LeafSearch<'a> {
                 if self.candidates.is_none() {
                     self.find(&terms, false)?;
                 }
+                let statistics = self.statistics.as_ref().unwrap_or(statistics);
                 Some(self.rank(0..*hits, &terms, statistics.clone())?)
             }
         };
+        response.counts = self.count_for_suggesters(&round.questions)?;
         response.replies = self.aggregate(&round.requests)?;
         Ok(response)
+    }
+
+    /// Makes the request's lookups, and counts the scored terms that it names.
+    fn find_terms(&self) -> Result<TermFindings> {
+        self.with_open_parts(|parts| TermFindings::find(self.request, parts, self.cache))
+    }
+
+    fn count_for_suggesters(&self, questions: &[CountQuestion]) -> Result<Vec<CountAnswer>> {
+        if questions.is_empty() {
+            return Ok(Vec::new());
+        }
+        self.with_open_parts(|parts| {
+            questions
+                .iter()
+                .map(|it| suggest::answer(it, self.mapping, parts, self.cache))
+                .collect()
+        })
+    }
+
+    fn with_open_parts<T>(&self, read: impl FnOnce(&[(QueryCompiler, &View)]) -> T) -> T {
+        let readers = Vec::from_iter(self.parts().map(|view| view.part().reader()));
+        let parts = Vec::from_iter(readers.iter().map(|it| self.compiler(it)).zip(self.parts()));
+        read(&parts)
+    }
+
+    /// The matches of a part that reach the request's `min_score`.
+    fn with_min_score(&self, part: QueryCompiler, matches: LazyDocSet) -> Result<LazyDocSet> {
+        let Some(min_score) = self.request.min_score else { return Ok(matches) };
+        let terms = ScoredTerms::of(self.request);
+        let weights = terms.weights(self.statistics.clone().unwrap_or_default())?;
+        let query = &weights.with_given_scores(self.request).query;
+        Ok(scoring_at_least(min_score, (query, &weights), part, matches.listed()?)?.into())
     }
 
     /// Finds the matches. If `counts_terms` is set, it also returns the statistics of the scored
@@ -140,14 +226,16 @@ impl<'a> LeafSearch<'a> {
         // A page that is ranked by several terms or clauses needs all the matches, as aggregations
         // do.
         let is_plain = !terms.has_words() || matches!(request.query, Query::Word { .. });
-        let may_count =
-            is_plain && request.aggregations.is_empty() && request.post_filter.is_none();
+        let may_count = is_plain
+            && request.aggregations.is_empty()
+            && request.post_filter.is_none()
+            && request.min_score.is_none();
         let matcher = CachingMatcher::new(&request.query, self.mapping, self.views, self.cache)
             .counting(may_count);
         for (view, term_states) in self.parts().zip(terms.all_term_states(self.parts())?) {
             let reader = view.part().reader();
             let part = self.compiler(&reader).with_term_states(&term_states);
-            let matches = matcher.find(part, view)?;
+            let matches = self.with_min_score(part, matcher.find(part, view)?)?;
             let count = matches.len();
             debug_assert!(count <= view.count(), "hidden docs were counted as matches");
             if counts_terms {
@@ -243,9 +331,9 @@ impl<'a> LeafSearch<'a> {
     }
 
     fn needs_only_a_total(&self) -> bool {
-        let Request { query, post_filter, size, .. } = self.request;
+        let Request { query, post_filter, min_score, size, .. } = self.request;
         let unscored = if let Query::Constant { filter, .. } = query { filter } else { query };
-        *size == 0 && post_filter.is_none() && matches!(unscored, Query::All)
+        *size == 0 && post_filter.is_none() && min_score.is_none() && matches!(unscored, Query::All)
     }
 
     /// The matches that pass `post_filter`, unless that is all of them.
@@ -288,7 +376,9 @@ impl<'a> LeafSearch<'a> {
         let matcher =
             CachingMatcher::new(&self.request.query, self.mapping, self.views, self.cache);
         for view in self.parts() {
-            matches.add(view, matcher.find(self.compiler(&view.part().reader()), view)?);
+            let reader = view.part().reader();
+            let part = self.compiler(&reader);
+            matches.add(view, self.with_min_score(part, matcher.find(part, view)?)?);
         }
         Ok(matches)
     }

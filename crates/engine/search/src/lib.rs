@@ -28,6 +28,7 @@ mod column_encoding;
 mod deadline;
 mod doc_set;
 mod exact_sum;
+mod expansion;
 mod histogram_steps;
 mod hits;
 mod json;
@@ -41,6 +42,7 @@ mod ordered_key;
 mod reduce;
 mod root;
 mod scoring;
+mod suggest;
 
 pub use cache::{CacheLimits, CacheStatistics, IndexCacheHandle, SearchCaches, query_key};
 pub use deadline::YieldCheck;

@@ -4,8 +4,13 @@
 //! Both sides have the search request, so both know the shape of the tree. No message can be nested
 //! deeply enough to overflow a stack.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
-use snapdex_query::{Aggregation, AggregationKind, Metric, MetricKind, OrderBy, ValuesSource};
+use snapdex_query::{
+    Aggregation, AggregationKind, CountAnswer, CountQuestion, Metric, MetricKind, OrderBy,
+    ValuesSource,
+};
 use snapdex_schema::{Error, ErrorKind, FieldType, Mapping};
 
 use crate::metric_state::MetricState;
@@ -14,6 +19,8 @@ use crate::ordered_key::OrderedKey;
 /// What the root asks in one round. Every leaf that is asked gets the same request.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RoundRequest {
+    pub(crate) terms: TermsRequest,
+    pub(crate) questions: Vec<CountQuestion>,
     pub(crate) task: HitsRequest,
     pub(crate) requests: AggregationRequests,
 }
@@ -21,10 +28,49 @@ pub struct RoundRequest {
 /// One leaf's response to a [`RoundRequest`].
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct RoundResponse {
+    pub(crate) findings: TermFindings,
+    pub(crate) counts: Vec<CountAnswer>,
     pub(crate) statistics: Vec<TermStatistics>,
     pub(crate) hits: Option<TopHits>,
     pub(crate) provisional: Option<LocallyScoredHits>,
     pub(crate) replies: Vec<AggregationReply>,
+}
+
+/// A round's part in the [expansion](crate::expansion) of the request.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum TermsRequest {
+    /// The request needs none.
+    None,
+    /// The round asks only for the leaf's [`TermFindings`].
+    Find,
+    /// The leaf must first rewrite the request with these findings, which are the whole index's.
+    Rewrite(Arc<TermFindings>),
+}
+
+/// What some visible docs say about a request's terms.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct TermFindings {
+    /// The result of each lookup.
+    pub terms: Vec<FoundTerms>,
+    /// Those of the scored terms that the request itself names.
+    pub statistics: Vec<TermStatistics>,
+}
+
+/// The result of one lookup, with the totals of its field as in [`TermStatistics`].
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct FoundTerms {
+    pub field_docs: u64,
+    pub field_length: u64,
+    /// Best first.
+    pub terms: Vec<FoundTerm>,
+}
+
+/// A term that at least one visible doc has.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct FoundTerm {
+    pub text: String,
+    pub similarity: f32,
+    pub docs: u64,
 }
 
 /// What a round asks about hits.

@@ -10,8 +10,9 @@
 //! | 3 | more, if needed | | and so on |
 //!
 //! Most searches end after the first round. A round that is only about hits skips the leaves that
-//! cannot add any.
+//! cannot add any. A search that [expands](crate::expansion) terms has one more round before these.
 
+use std::cell::OnceCell;
 use std::rc::Rc;
 
 use snapdex_query::{Aggregation, AggregationKind, Request};
@@ -20,18 +21,25 @@ use snapdex_segment::View;
 
 use crate::cache::IndexCacheHandle;
 use crate::deadline::{Deadline, YieldCheck};
+use crate::expansion;
 use crate::hits::HitReducer;
 use crate::json::SearchResult;
 use crate::leaf::LeafSearch;
-use crate::messages::{AggregationRequests, RoundRequest, RoundResponse, malformed};
+use crate::messages::{
+    AggregationRequests, RoundRequest, RoundResponse, TermFindings, TermsRequest, malformed,
+};
 use crate::reduce::AggregationReducer;
 use crate::scoring::ScoredTerms;
+use crate::suggest::SuggestReducer;
 
 /// One search over a list of leaves.
 pub struct RootSearch<'a> {
+    request: &'a Request,
     /// The leaves that the current round was sent to. It is empty once the search is over.
     asked: Vec<usize>,
     leaves: usize,
+    terms: TermsRequest,
+    suggest_reducer: SuggestReducer<'a>,
     hit_reducer: HitReducer<'a>,
     /// An error if the request itself lists too many buckets.
     aggregation_reducer: Result<AggregationReducer<'a>>,
@@ -62,18 +70,28 @@ impl<'a> RootSearch<'a> {
     ) -> (Self, RoundRequest) {
         let aggregation_reducer =
             AggregationReducer::new(&request.aggregations, mapping, leaves, merge_bytes);
-        let hit_reducer = HitReducer::new(request, leaves);
-        let round = RoundRequest {
-            task: hit_reducer.task(),
-            requests: aggregation_reducer
-                .as_ref()
-                .map(AggregationReducer::requests)
-                .unwrap_or_default(),
+        let expands = expansion::is_needed(request);
+        let root = RootSearch {
+            request,
+            asked: (0..leaves).collect(),
+            leaves,
+            terms: if expands { TermsRequest::Find } else { TermsRequest::None },
+            suggest_reducer: SuggestReducer::new(request),
+            hit_reducer: HitReducer::new(request, leaves, expands),
+            aggregation_reducer,
         };
-        (
-            RootSearch { asked: (0..leaves).collect(), leaves, hit_reducer, aggregation_reducer },
-            round,
-        )
+        let reducer = root.aggregation_reducer.as_ref().ok().filter(|_| !expands);
+        let round = root.round(reducer.map(AggregationReducer::requests).unwrap_or_default());
+        (root, round)
+    }
+
+    fn round(&self, requests: AggregationRequests) -> RoundRequest {
+        RoundRequest {
+            terms: self.terms.clone(),
+            questions: self.suggest_reducer.questions.clone(),
+            task: self.hit_reducer.task(),
+            requests,
+        }
     }
 
     /// The indexes of the leaves that must answer the current round, in ascending order.
@@ -105,6 +123,14 @@ impl<'a> RootSearch<'a> {
         if asked.is_empty() || responses.len() != asked.len() {
             return Err(malformed());
         }
+        self.suggest_reducer.absorb(&mut responses)?;
+        if let TermsRequest::Find = self.terms {
+            let findings = responses.into_iter().map(|response| response.findings).collect();
+            self.terms = TermsRequest::Rewrite(TermFindings::merge(self.request, findings)?.into());
+            self.asked = (0..self.leaves).collect();
+            let requests = aggregation_reducer.requests();
+            return Ok(RoundOutcome::NextRound(self.round(requests)));
+        }
         self.hit_reducer.absorb(&asked, &mut responses)?;
         aggregation_reducer
             .absorb(responses.into_iter().map(|response| response.replies), deadline)?;
@@ -113,13 +139,17 @@ impl<'a> RootSearch<'a> {
             true => (self.hit_reducer.open_leaves(), AggregationRequests::default()),
             false => ((0..self.leaves).collect(), aggregation_reducer.requests()),
         };
+        if !self.suggest_reducer.questions.is_empty() {
+            self.asked = (0..self.leaves).collect();
+        }
         if self.asked.is_empty() {
             return Ok(RoundOutcome::Done(SearchResult {
+                suggest: self.suggest_reducer.json.clone()?,
                 hits: self.hit_reducer.take()?,
                 states: aggregation_reducer.take(),
             }));
         }
-        Ok(RoundOutcome::NextRound(RoundRequest { task: self.hit_reducer.task(), requests }))
+        Ok(RoundOutcome::NextRound(self.round(requests)))
     }
 }
 
@@ -132,9 +162,15 @@ pub fn search_locally(
     deadline: impl YieldCheck,
 ) -> Result<SearchResult> {
     let deadline = Rc::new(deadline);
+    let rewritten = OnceCell::new();
     let mut leaf = LeafSearch::new(request, mapping, views, cache, deadline.clone());
     let (mut root, mut round) = RootSearch::new(request, mapping, 1);
     loop {
+        // The leaf keeps its matches from round to round, so it must keep one rewritten request.
+        if let (TermsRequest::Rewrite(findings), None) = (&round.terms, rewritten.get()) {
+            let (request, statistics) = findings.rewrite(request)?;
+            leaf = leaf.of_rewritten(rewritten.get_or_init(|| request), statistics);
+        }
         match root.absorb(vec![leaf.reply(&round)?], deadline.clone())? {
             RoundOutcome::NextRound(next) => round = next,
             RoundOutcome::Done(answer) => return Ok(answer),
@@ -143,11 +179,14 @@ pub fn search_locally(
 }
 
 /// Whether the answer would be the same without the rows that do not match. It would not be if
-/// terms are scored, or if a `terms` has a bucket for every value of the index.
+/// terms are scored, expanded or suggested, or if a `terms` has a bucket for every value of the index.
 pub fn depends_only_on_matches(request: &Request) -> bool {
     fn lists_all_values(aggregation: &Aggregation) -> bool {
         matches!(&aggregation.kind, AggregationKind::Terms(terms) if terms.min_doc_count == 0)
             || aggregation.subs.iter().any(lists_all_values)
     }
-    ScoredTerms::of(request).is_empty() && !request.aggregations.iter().any(lists_all_values)
+    ScoredTerms::of(request).is_empty()
+        && request.expansions().is_empty()
+        && request.suggest.is_none()
+        && !request.aggregations.iter().any(lists_all_values)
 }

@@ -5,9 +5,10 @@
 //! maps, and sums are big integers. The code follows `docs/search.md` line by line, and has no
 //! optimisations.
 //!
-//! The rows are read at most twice. The first pass finds what depends on the whole table: the BM25
+//! The rows are usually read twice. The first pass finds what depends on the whole table: the BM25
 //! statistics, and the values that a `terms` may list with a count of 0. The second computes the
-//! answer. A row is kept only if it may be a hit.
+//! answer. A row is kept only if it may be a hit. A request that expands words has one more pass
+//! before those, which lists the terms of their fields.
 
 // Matches list every variant, so that the compiler shows each place that must handle a new kind of
 // query, aggregation or field.
@@ -16,14 +17,17 @@
 mod aggregate;
 mod buckets;
 mod calendar;
+mod expansion;
 mod hit_fields;
 mod hits;
 mod json;
 mod matching;
 mod metric;
 mod print_aggregations;
+mod sloppy_phrase;
 mod table_statistics;
 mod values;
+mod vocabulary;
 mod words;
 
 use rayon::prelude::*;
@@ -37,6 +41,7 @@ use crate::json::JsonObject;
 use crate::matching::{RowMatcher, scored_terms};
 use crate::print_aggregations::AggregationPrinter;
 use crate::table_statistics::TableStatistics;
+use crate::vocabulary::Vocabulary;
 
 /// The rows of a table at one snapshot, in chunks that can be read in parallel.
 pub trait TableRows: Sync {
@@ -75,6 +80,16 @@ pub fn scan(
     index_name: &str,
     rows: &impl TableRows,
 ) -> Result<String> {
+    let mut vocabulary = Vocabulary::needed_by(request);
+    if !vocabulary.needs_no_rows() {
+        let add = |vocabulary: &mut Vocabulary, row| {
+            vocabulary.add(&Document::new(mapping, &row));
+            Ok(())
+        };
+        vocabulary = fold(rows, || vocabulary.clone(), add, Vocabulary::merge)?;
+    }
+    let request = &request.rewritten(&|it| expansion::rewrite(it, &vocabulary, request));
+
     let mut statistics = TableStatistics::needed_by(request, scored_terms(&request.query));
     if !statistics.needs_no_rows() {
         let add = |statistics: &mut TableStatistics, row| {
@@ -90,6 +105,9 @@ pub fn scan(
         let document = Document::new(mapping, &row);
         let matcher = RowMatcher::new(&document);
         let Some(score) = matcher.score(&request.query, &statistics) else { return Ok(()) };
+        if request.min_score.is_some_and(|least| score < least) {
+            return Ok(());
+        }
         counter.add(all, &request.aggregations, &matcher)?;
         if request.post_filter.as_ref().is_none_or(|filter| matcher.matches(filter)) {
             hits.add(&document, score);
@@ -110,6 +128,9 @@ pub fn scan(
         let report = AggregationPrinter::new(mapping, &statistics, rows);
         let aggregations = report.subs(JsonObject::default(), &request.aggregations, &all)?;
         response = response.with("aggregations", aggregations);
+    }
+    if let Some(suggest) = &request.suggest {
+        response = response.with("suggest", vocabulary.suggest(suggest)?);
     }
     Some(response.to_string())
         .filter(|it| it.len() <= MAX_RESPONSE_BYTES)

@@ -44,7 +44,7 @@ impl<'a> RowMatcher<'a> {
             Query::Word { field, word, .. } => self.frequency(*field, slice::from_ref(word)) > 0,
             Query::Phrase { field, words, .. } => self.frequency(*field, words) > 0,
             Query::Spans { field, spans, .. } => {
-                self.with_words(*field, |it| it.frequency(spans)) > 0
+                self.with_words(*field, |it| it.frequency(spans)) > 0.0
             }
             Query::Constant { filter, .. } => matches(filter),
             Query::Bool(clauses) => {
@@ -65,7 +65,7 @@ impl<'a> RowMatcher<'a> {
         let score = |query| self.score(query, statistics).map(f64::from);
         let bm25 = |field, phrase, boost| {
             let length = self.with_words(field, Words::length);
-            statistics.bm25(field, phrase, boost, self.frequency(field, phrase), length)
+            statistics.bm25(field, phrase, boost, self.frequency(field, phrase) as f32, length)
         };
         Some(match query {
             Query::Word { field, word, boost } => bm25(*field, slice::from_ref(word), *boost),
@@ -76,7 +76,7 @@ impl<'a> RowMatcher<'a> {
             }),
             Query::Constant { score: ConstantScore::Given(score), .. } => *score,
             &Query::Constant { score: ConstantScore::Boolean { field, value, boost }, .. } => {
-                statistics.bm25(field, &[value.to_string()], boost, 1, 1)
+                statistics.bm25(field, &[value.to_string()], boost, 1.0, 1)
             }
             Query::Bool(clauses) => {
                 sum(clauses.must.iter().chain(&clauses.should).filter_map(score)) as f32

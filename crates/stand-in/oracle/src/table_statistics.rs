@@ -108,21 +108,32 @@ impl TableStatistics {
         field: FieldId,
         phrase: &[String],
         boost: f32,
-        frequency: usize,
+        frequency: f32,
         length: usize,
     ) -> f32 {
         let text = &self.texts[&field];
-        let rows = text.rows_with_words as f64;
-        let idf = |word: &String| {
-            let rows_with = text.rows_with[word] as f64;
-            (1.0 + (rows - rows_with + 0.5) / (rows_with + 0.5)).ln() as f32
-        };
-        let weight = boost * phrase.iter().map(|word| f64::from(idf(word))).sum::<f64>() as f32;
-        let mean = (text.words as f64 / rows) as f32;
-        let Bm25Parameters { k1, b } = text.parameters;
-        let inverse = 1.0 / (k1 * ((1.0 - b) + b * stored_length(length) as f32 / mean));
-        weight - weight / (1.0 + frequency as f32 * inverse)
+        let idfs = phrase.iter().map(|word| idf(text.rows_with_words, text.rows_with[word]));
+        let weight = boost * idfs.map(f64::from).sum::<f64>() as f32;
+        let mean = (text.words as f64 / text.rows_with_words as f64) as f32;
+        saturate(weight, text.parameters, frequency, (length, mean))
     }
+}
+
+/// The idf of a term that some of the rows have.
+pub fn idf(rows: u64, rows_with: u64) -> f32 {
+    (1.0 + (rows as f64 - rows_with as f64 + 0.5) / (rows_with as f64 + 0.5)).ln() as f32
+}
+
+/// The part of a weight that a row gets for its frequency and its length.
+pub fn saturate(
+    weight: f32,
+    parameters: Bm25Parameters,
+    frequency: f32,
+    (length, mean): (usize, f32),
+) -> f32 {
+    let Bm25Parameters { k1, b } = parameters;
+    let inverse = 1.0 / (k1 * ((1.0 - b) + b * stored_length(length) as f32 / mean));
+    weight - weight / (1.0 + frequency * inverse)
 }
 
 /// Lucene keeps a length in one byte, and so only four bits of what lies above 24.

@@ -1,7 +1,19 @@
 //! The terms that one row has in a field, and how often they form a phrase.
 
+use std::collections::BTreeSet;
+
 use snapdex_query::{SpanPath, Spans};
-use snapdex_schema::{Document, FieldId, Number};
+use snapdex_schema::{Document, FieldId, FieldType, Number};
+
+use crate::sloppy_phrase;
+
+/// The terms of a `text` field with their repeats, or the distinct values of a `keyword`.
+pub fn terms_of(row: &Document, field: FieldId) -> Vec<String> {
+    if row.mapping.field(field).kind == FieldType::Text {
+        return Words::of(row, field).terms().cloned().collect();
+    }
+    Vec::from_iter(BTreeSet::from_iter(row.values(field).texts().map(String::from)))
+}
 
 /// The terms of a `text` field, each with its position. A boolean is scored as one term.
 pub struct Words(Vec<(u64, String)>);
@@ -41,7 +53,10 @@ impl Words {
         self.spans_of(&(0..).zip(phrase.iter().cloned()).collect()).len()
     }
 
-    pub fn frequency(&self, spans: &Spans) -> usize {
+    pub fn frequency(&self, spans: &Spans) -> f32 {
+        if spans.slop > 0 {
+            return sloppy_phrase::frequency(spans, &self.0);
+        }
         let of_step = |paths: &Vec<SpanPath>| {
             let mut spans: Vec<_> = paths.iter().flat_map(|path| self.spans_of(path)).collect();
             spans.sort();
@@ -55,13 +70,13 @@ impl Words {
             let mut touches = true;
             for step in &mut later {
                 while step.next_if(|&(start, _)| start < end).is_some() {}
-                let Some(&next) = step.peek() else { return frequency };
+                let Some(&next) = step.peek() else { return frequency as f32 };
                 touches &= next.0 == end;
                 end = next.1;
             }
             frequency += usize::from(touches);
         }
-        frequency
+        frequency as f32
     }
 
     /// The start and the end of each place where the row has a path.

@@ -1,6 +1,7 @@
 //! Token filters, which change, remove and add tokens.
 
 mod cjk_bigram;
+pub mod fixed_shingle;
 mod flatten_graph;
 mod folding;
 pub mod ngram;

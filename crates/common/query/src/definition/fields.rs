@@ -13,8 +13,9 @@ use crate::source::leads_into;
 pub const RESERVED_NAMES: [&str; 3] = ["_id", "_score", "_doc"];
 /// As OpenSearch's `index.mapping.depth.limit`.
 const MAX_OBJECT_DEPTH: usize = 20;
+pub const AS_YOU_TYPE: &str = "search_as_you_type";
 const FIELD_OPTIONS: &str =
-    "type fields scaling_factor doc_values store eager_global_ordinals collation";
+    "type fields scaling_factor doc_values store eager_global_ordinals max_shingle_size collation";
 
 /// The fields that have been read so far, and their columns.
 struct MappingReader<'a> {
@@ -63,7 +64,7 @@ impl MappingReader<'_> {
         let is_parent = |column: &&Column| column.kind.is_json() && leads_into(name, &column.name);
         let parent = self.table.iter().find(is_parent).filter(|_| !self.table.iter().any(has_name));
         let (column, path) = parent.map_or((name, ""), |it| (&it.name, &name[it.name.len() + 1..]));
-        let is_string = property["type"] == "text" || property["type"] == "keyword";
+        let is_string = ["text", "keyword", AS_YOU_TYPE].iter().any(|&it| property["type"] == it);
         if is_string && !name.contains('.') && !self.table.iter().any(has_name) {
             // It may be the target of a `copy_to`.
             return self.field_with_multi_fields(name, property, None);
@@ -114,6 +115,7 @@ impl MappingReader<'_> {
     ) -> Result<()> {
         let options = field_options(name, property)?;
         self.field(name, options, origin)?;
+        self.shingle_fields(name, options, origin)?;
         for (suffix, property) in options.read("fields", object)?.into_iter().flatten() {
             let name = format!("{name}.{suffix}");
             let options = field_options(&name, property)?;
@@ -126,6 +128,34 @@ impl MappingReader<'_> {
                 refuse!("the multi-field [{name}] takes no [copy_to]");
             }
             self.field(&name, options, origin)?;
+            self.shingle_fields(&name, options, origin)?;
+        }
+        Ok(())
+    }
+
+    /// Adds `name._2gram` and so on, if the field that has just been added is to have them.
+    fn shingle_fields(
+        &mut self,
+        name: &str,
+        options: JsonOptions,
+        origin: Option<&Origin>,
+    ) -> Result<()> {
+        let sizes = [("2", 2), ("3", 3), ("4", 4)];
+        let longest =
+            options.read("max_shingle_size", |name, value| choice(name, value, &sizes))?;
+        let longest = match (options.require("type")? == AS_YOU_TYPE, longest) {
+            (true, longest) => longest.unwrap_or(3),
+            (false, None) => return Ok(()),
+            (false, _) => {
+                refuse!("[max_shingle_size] of [{name}] is only for a {AS_YOU_TYPE} field")
+            }
+        };
+        let first = self.fields.len() - 1;
+        self.fields[first].options.shingle_size = 1;
+        for (place, size) in (first + 1..).zip(2..=longest) {
+            self.field(&format!("{name}._{size}gram"), options, origin)?;
+            self.fields[place].options.shingle_size = size;
+            self.fields[place].options.copy_to.clear();
         }
         Ok(())
     }
@@ -181,6 +211,7 @@ impl MappingReader<'_> {
 fn field_type(name: &str, options: JsonOptions, column: &Column) -> Result<FieldType> {
     let scaling_factor = options.read("scaling_factor", finite)?;
     let wanted = text("type", options.require("type")?)?;
+    let wanted = if wanted == AS_YOU_TYPE { "text" } else { wanted };
     let possible = column.kind.field_types(scaling_factor);
     let Some(&kind) = possible.iter().find(|&&kind| kind.name() == wanted) else {
         let names: Vec<_> = possible.into_iter().map(FieldType::name).collect();

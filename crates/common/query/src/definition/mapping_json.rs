@@ -25,7 +25,7 @@ pub fn mapping_json(definition: &IndexDefinition) -> Value {
     let columns =
         mapping.columns.iter().map(|column| (column.name.clone(), json!({"type": "object"})));
     json["properties"] = columns.collect();
-    for (_, field) in mapping.searchable() {
+    for (id, field) in mapping.searchable().filter(|(_, field)| field.options.shingle_size < 2) {
         // A column's name may have dots, and the target of a `copy_to` may have no column.
         let column = field.origins.first().map(|it| mapping.column(it.column).name.as_str());
         let own = column.filter(|&it| field.name == it || leads_into(&field.name, it));
@@ -40,6 +40,10 @@ pub fn mapping_json(definition: &IndexDefinition) -> Value {
             place = &mut place[members][part];
         }
         *place = property(field);
+        if field.options.shingle_size == 1 {
+            place["type"] = super::fields::AS_YOU_TYPE.into();
+            place["max_shingle_size"] = (1 + mapping.shingle_fields(id).count()).into();
+        }
     }
     json
 }

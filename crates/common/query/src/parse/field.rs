@@ -11,6 +11,7 @@ use crate::decimal::FlooredDecimal;
 use crate::format::{DateFormat, FormatKind, NumberFormat, Rounding, time_zone};
 use crate::limits::{
     MAX_AGGREGATIONS, MAX_ANALYSED_BYTES, MAX_BODY_BYTES, MAX_CLAUSES, MAX_REQUEST_AUTOMATON_BYTES,
+    MAX_TERMS,
 };
 use crate::options::{JsonOptions, check_pattern, fits, flag, repeated, text};
 use crate::source::leads_into;
@@ -25,6 +26,8 @@ pub struct ParseContext<'a> {
     /// A `multi_match` copies or analyses its text for each of its fields.
     pub multi_match_bytes: RequestItemLimit,
     pub analysed_bytes: RequestItemLimit,
+    pub field_patterns: RequestItemLimit,
+    pub expanded_terms: RequestItemLimit,
     pub automaton_bytes: RequestItemLimit,
     now_micros: i64,
 }
@@ -88,6 +91,8 @@ impl<'a> ParseContext<'a> {
                 "bytes that its analysers might produce",
                 MAX_ANALYSED_BYTES,
             ),
+            field_patterns: count_limit("names in [fields]", MAX_CLAUSES),
+            expanded_terms: count_limit("[max_expansions], added up over its words", MAX_TERMS),
             automaton_bytes: count_limit(
                 "bytes in the automata of its patterns",
                 MAX_REQUEST_AUTOMATON_BYTES,

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use serde_json::Value;
 use snapdex_schema::{Field, FieldId, FieldType, Mapping, Origin, Result};
 
+use super::clauses::field_options;
 use super::field::ParseContext;
-use super::full_text_queries::field_options;
 use crate::limits::MAX_SOURCE_NAMES;
 use crate::options::{JsonOptions, text};
 use crate::source::leads_into;

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use serde_json::{Value, json};
 use snapdex_schema::{ColumnId, FieldType, Result};
 
+use super::clauses::field_options;
 use super::field::{ParseContext, ResolvedField};
-use super::full_text_queries::field_options;
 use crate::limits::{MAX_KEYS, MAX_SOURCE_NAMES};
 use crate::options::{JsonOptions, array, check_pattern, choice, descending, list, object, text};
 use crate::source::{SourceColumn, SourceFilter, leads_into};

@@ -2,26 +2,30 @@
 
 mod aggregation;
 mod analysed_text;
+mod clauses;
 mod composite;
 mod field;
 mod full_text_queries;
+mod fuzziness;
 mod histogram;
 mod hit_members;
 mod hits;
 mod order;
 mod pattern_queries;
 mod query;
+mod query_string;
 mod ranges;
+mod suggest;
 
 use snapdex_schema::{Mapping, Result};
 
 use self::field::ParseContext;
-use crate::options::{JsonOptions, flag};
+use crate::options::{JsonOptions, finite, flag};
 use crate::{Body, Query, Request, SortBy};
 
 const MEMBERS: &str = "query post_filter size from sort search_after _source aggs aggregations \
     track_scores typed_keys pit timeout track_total_hits allow_partial_search_results \
-    explain profile request_cache rest_total_hits_as_int stats";
+    explain profile request_cache rest_total_hits_as_int stats min_score suggest";
 
 impl Request {
     /// Binds a body to a mapping. Date math counts from `now_micros`.
@@ -47,8 +51,12 @@ impl Request {
         let mut request = Request {
             query: options
                 .read("query", parse_query)?
-                .unwrap_or_else(|| query::constant(Query::All, 1.0)),
+                .unwrap_or_else(|| default_query(body, options)),
             post_filter: options.read("post_filter", |_, value| query::filter(context, value))?,
+            min_score: options
+                .read("min_score", finite)?
+                .map(|it| it as f32)
+                .filter(|&it| it > 0.0),
             similarities: similarities.filter(|&(_, it)| it != Default::default()).collect(),
             from,
             size,
@@ -62,9 +70,18 @@ impl Request {
             hit_members: Default::default(),
             is_total_a_number: body.is_total_a_number()?,
             aggregations: aggregation::of_body(context, body)?,
+            suggest: options.read("suggest", |_, value| suggest::parse(context, value))?,
             uses_cache: options.read("request_cache", flag)?.unwrap_or(true),
         };
         hit_members::add_to(&mut request, context, options)?;
         Ok(request)
     }
+}
+
+/// As in OpenSearch, a body with only `suggest` finds no rows.
+fn default_query(body: &Body, options: JsonOptions) -> Query {
+    let has_aggregations =
+        body.known.is_some() || options.get("aggs").or(options.get("aggregations")).is_some();
+    let only_suggests = options.get("suggest").is_some() && !has_aggregations;
+    if only_suggests { Query::None } else { query::constant(Query::All, 1.0) }
 }

@@ -3,11 +3,11 @@
 use serde_json::Value;
 use snapdex_schema::Result;
 
+use super::clauses::{boosted, constant, field_options};
 use super::field::{ParseContext, ResolvedField};
-use super::full_text_queries::{boosted, constant, field_options};
 use crate::options::{JsonOptions, choice, single, text};
 use crate::pattern::{RegexpFlags, WildcardPart, wildcard_parts};
-use crate::{Query, Range, Scalar, TermPattern};
+use crate::{Query, Range, Scalar, TermPattern, past_prefix};
 
 /// `prefix`, `wildcard` and `regexp`.
 pub fn parse(context: &ParseContext, kind: &str, body: &Value, boost: f32) -> Result<Query> {
@@ -70,7 +70,8 @@ pub fn wildcard(
 pub fn prefix(field: &ResolvedField, start: &str) -> Result<Query> {
     field.must_have_terms("prefix")?;
     let start = field.term(start)?;
-    let range = Range { to: past_prefix(&start), from: Some(Scalar::Text(start)) };
+    let range =
+        Range { to: past_prefix(&start).map(Scalar::Text), from: Some(Scalar::Text(start)) };
     Ok(Query::Range { field: field.id, range })
 }
 
@@ -82,12 +83,4 @@ pub fn matching(
 ) -> Result<Query> {
     context.automaton_bytes.spend(pattern.size_bytes())?;
     Ok(Query::Pattern { field: field.id, pattern })
-}
-
-/// The least text above all that start with `prefix`. UTF-8 sorts as its characters do.
-fn past_prefix(prefix: &str) -> Option<Scalar> {
-    let mut text = prefix.trim_end_matches(char::MAX).to_owned();
-    let last = text.pop()?;
-    text.push((last..=char::MAX).nth(1)?);
-    Some(Scalar::Text(text))
 }

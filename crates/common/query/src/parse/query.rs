@@ -3,15 +3,15 @@
 use serde_json::Value;
 use snapdex_schema::{FieldType, Result};
 
+use super::clauses::{self, RangeBounds, boolean_term, boosted, field_options, term, times};
 use super::field::{ParseContext, ResolvedField};
-use super::full_text_queries::{self, boolean_term, boosted, field_options, term};
-use super::pattern_queries;
+use super::{full_text_queries, fuzziness, pattern_queries, query_string};
 use crate::limits::MAX_TERMS;
-use crate::options::{JsonOptions, array, flag, list, object, single, text};
+use crate::options::{JsonOptions, array, finite, flag, list, object, single, text};
 use crate::pattern::WildcardPart;
-use crate::{Bool, Query, Range, Scalar};
+use crate::{Bool, Query, Scalar};
 
-pub use super::full_text_queries::constant;
+pub use super::clauses::constant;
 
 /// A query below boosts whose product is `boost`.
 pub fn parse(context: &ParseContext, query: &Value, boost: f32) -> Result<Query> {
@@ -22,26 +22,23 @@ pub fn parse(context: &ParseContext, query: &Value, boost: f32) -> Result<Query>
             Ok(constant(Query::All, boosted(JsonOptions::new(kind, body, "boost")?, boost)?))
         }
         "match_none" => JsonOptions::new(kind, body, "boost").map(|_| Query::None),
-        "match" | "match_phrase" => full_text_queries::in_one_field(context, kind, body, boost),
+        "match" | "match_phrase" | "match_phrase_prefix" | "match_bool_prefix" => {
+            full_text_queries::in_one_field(context, kind, body, boost)
+        }
         "multi_match" => full_text_queries::in_many_fields(context, body, boost),
         "term" => one_term(context, body, boost),
         "prefix" | "wildcard" | "regexp" => pattern_queries::parse(context, kind, body, boost),
+        "fuzzy" => fuzziness::parse(context, body, boost),
+        "query_string" => query_string::classic::parse(context, body, boost),
+        "simple_query_string" => query_string::simple::parse(context, body, boost),
         "terms" => terms(context, body, boost),
         "range" => range(context, body, boost),
         "bool" => boolean(context, body, boost),
+        "dis_max" => dis_max(context, body, boost),
+        "boosting" => boosting(context, body, boost),
         "exists" => {
             let options = JsonOptions::new(kind, body, "field boost")?;
-            let exists = match text("field", options.require("field")?)? {
-                "_id" => Query::All,
-                name => match context.members(name) {
-                    members if members.is_empty() => Query::Exists(context.field(name)?.id),
-                    members => {
-                        context.clauses.spend(members.len())?;
-                        let should = members.into_iter().map(Query::Exists).collect();
-                        full_text_queries::with_minimum(Bool { should, ..Bool::default() }, None)?
-                    }
-                },
-            };
+            let exists = clauses::exists(context, text("field", options.require("field")?)?)?;
             Ok(constant(exists, boosted(options, boost)?))
         }
         "ids" => {
@@ -90,7 +87,31 @@ fn boolean(context: &ParseContext, body: &Value, boost: f32) -> Result<Query> {
         clauses.filter.push(Query::All);
         return Ok(Query::Bool(clauses));
     }
-    full_text_queries::with_minimum(clauses, options.read("minimum_should_match", text)?)
+    clauses::with_minimum(clauses, options.read("minimum_should_match", text)?)
+}
+
+fn dis_max(context: &ParseContext, body: &Value, boost: f32) -> Result<Query> {
+    let options = JsonOptions::new("dis_max", body, "queries tie_breaker boost")?;
+    let boost = boosted(options, boost)?;
+    let queries = list(options.require("queries")?).iter().map(|it| parse(context, it, boost));
+    Ok(clauses::dis_max(queries.collect::<Result<_>>()?, clauses::tie_breaker(options, 0.0)?))
+}
+
+/// Every match gets the lower of its two possible scores, and a second clause adds the difference.
+/// The two boosts add up to the higher one, so the bounds that prune a search stay tight.
+fn boosting(context: &ParseContext, body: &Value, boost: f32) -> Result<Query> {
+    let options = JsonOptions::new("boosting", body, "positive negative negative_boost boost")?;
+    let boost = boosted(options, boost)?;
+    let factor = finite("negative_boost", options.require("negative_boost")?)?;
+    let positive = |factor| -> Result<Bool> {
+        let must = vec![parse(context, options.require("positive")?, times(boost, factor)?)?];
+        Ok(Bool { must, ..Bool::default() })
+    };
+    let lower = positive(factor.min(1.0))?;
+    let mut difference = positive((1.0 - factor).abs())?;
+    let condition = if factor < 1.0 { &mut difference.must_not } else { &mut difference.filter };
+    condition.push(filter(context, options.require("negative")?)?);
+    Ok(Query::Bool(Bool { should: vec![Query::Bool(difference)], ..lower }))
 }
 
 fn one_term(context: &ParseContext, body: &Value, boost: f32) -> Result<Query> {
@@ -148,7 +169,7 @@ fn any_date(context: &ParseContext, field: &ResolvedField, dates: &[Value]) -> R
     let mut instants = Vec::new();
     let mut should = Vec::new();
     for date in dates {
-        match full_text_queries::equal(field, date)? {
+        match clauses::equal(field, date)? {
             Query::Terms { values, .. } => instants.extend(values),
             stretch => should.push(stretch),
         }
@@ -157,7 +178,7 @@ fn any_date(context: &ParseContext, field: &ResolvedField, dates: &[Value]) -> R
     if !instants.is_empty() {
         should.push(Query::Terms { field: field.id, values: sorted(instants) });
     }
-    full_text_queries::with_minimum(Bool { should, ..Bool::default() }, None)
+    clauses::with_minimum(Bool { should, ..Bool::default() }, None)
 }
 
 fn ids(context: &ParseContext, values: &[Value]) -> Result<Query> {
@@ -177,29 +198,7 @@ fn range(context: &ParseContext, body: &Value, boost: f32) -> Result<Query> {
     let boost = boosted(options, boost)?;
     let (gte, gt) = bounds(options, ["gte", "gt", "from", "include_lower"])?;
     let (lte, lt) = bounds(options, ["lte", "lt", "to", "include_upper"])?;
-    let at_least = |bound: RangeBound| bound.map(|value| field.at_least(value)).transpose();
-    let above = |bound: RangeBound| bound.map(|value| field.above(value)).transpose();
-    let gte = at_least(gte)?;
-    let gt = above(gt)?;
-    let lt = at_least(lt)?;
-    let lte = above(lte)?;
-    if gt == Some(None) {
-        return Ok(Query::None);
-    }
-    let range =
-        Range { from: gte.max(gt.flatten()), to: lt.into_iter().chain(lte.flatten()).min() };
-    if field.scores_booleans() {
-        let [has_false, has_true] = [0, 1].map(|value| range.contains(&Scalar::Int(value)));
-        if has_false != has_true {
-            return Ok(boolean_term(field.id, has_true, boost));
-        }
-    }
-    let query = match &range {
-        Range { from: None, to: None } => Query::Exists(field.id),
-        Range { from: Some(from), to: Some(to) } if from >= to => Query::None,
-        _ => Query::Range { field: field.id, range },
-    };
-    Ok(constant(query, boost))
+    clauses::range(&field, RangeBounds { gte, gt, lte, lt }, boost)
 }
 
 type RangeBound<'a> = Option<&'a Value>;

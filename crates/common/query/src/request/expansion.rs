@@ -16,6 +16,8 @@ pub enum Expansion {
     Fuzzy {
         /// A `text` or `keyword` field.
         field: FieldId,
+        /// Whether it is the latter, whose matches all have a frequency and a length of 1.
+        is_keyword: bool,
         /// The word.
         fuzzy: Fuzzy,
         /// How many terms are kept.
@@ -74,6 +76,20 @@ pub struct Fuzzy {
 }
 
 impl Fuzzy {
+    /// `prefix_length` is in characters.
+    pub fn new(word: String, max_edits: u8, prefix_length: usize, transpositions: bool) -> Fuzzy {
+        let prefix_bytes = word.chars().take(prefix_length).map(char::len_utf8).sum();
+        Fuzzy { word, max_edits, prefix_bytes, transpositions }
+    }
+
+    /// One less the edits per character of the shorter text, if a term is near enough. It can be
+    /// negative.
+    pub fn similarity_to(&self, term: &str) -> Option<f32> {
+        let edits = self.edits_to(term)?;
+        let shorter = self.word.chars().count().min(term.chars().count());
+        Some(if edits == 0 { 1.0 } else { 1.0 - f32::from(edits) / shorter as f32 })
+    }
+
     /// How many edits turn the word into a term, unless that is too many.
     pub fn edits_to(&self, term: &str) -> Option<u8> {
         let (prefix, word) = self.word.split_at(self.prefix_bytes);

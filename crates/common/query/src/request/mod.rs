@@ -3,6 +3,7 @@
 mod aggregation;
 mod expansion;
 mod hit_members;
+mod queries;
 mod query;
 mod scalar;
 
@@ -10,12 +11,12 @@ pub use aggregation::*;
 pub use expansion::{Expansion, Fuzzy};
 pub use hit_members::{HitField, HitMembers};
 pub use query::{Bool, ConstantScore, Query, SpanPath, Spans, SpansKind};
-pub use scalar::{Range, Scalar};
+pub use scalar::{Range, Scalar, past_prefix};
 use std::sync::Arc;
 
 use snapdex_schema::{Bm25Parameters, FieldId, FieldType, Mapping};
 
-use crate::{Format, SourceColumn};
+use crate::{Format, SourceColumn, Suggest};
 
 /// One search.
 #[derive(Clone, Debug)]
@@ -24,6 +25,8 @@ pub struct Request {
     pub query: Query,
     /// Narrows the hits and their total, but not the aggregations. It moves no score.
     pub post_filter: Option<Query>,
+    /// A row that scores less does not match, for the hits or the aggregations. It is above 0.
+    pub min_score: Option<f32>,
     /// The fields whose parameters of BM25 are not the usual ones, in order.
     pub similarities: Vec<(FieldId, Bm25Parameters)>,
     /// How many hits to skip.
@@ -51,6 +54,8 @@ pub struct Request {
     pub is_total_a_number: bool,
     /// The top-level aggregations, in the order asked.
     pub aggregations: Arc<[Aggregation]>,
+    /// Corrections of some texts. They depend on all visible rows, and not on the query.
+    pub suggest: Option<Suggest>,
     /// Whether counts may be taken from a cache, and kept there. It changes no answer.
     pub uses_cache: bool,
 }

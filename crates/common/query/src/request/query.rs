@@ -110,6 +110,14 @@ macro_rules! leaf_queries {
 }
 
 impl Query {
+    /// The rows that match any of some queries, with the sum of their scores.
+    pub fn any_of(should: Vec<Query>) -> Query {
+        match should.is_empty() {
+            true => Query::None,
+            false => Query::Bool(Bool { should, minimum_should_match: 1, ..Bool::default() }),
+        }
+    }
+
     /// The queries directly inside this one, scored or not.
     pub fn children(&self) -> impl Iterator<Item = &Query> {
         let lists: [&[Query]; 4] = match self {
@@ -146,6 +154,9 @@ pub struct Spans {
     pub kind: SpansKind,
     /// The alternatives at each step. There is at least one of each.
     pub steps: Vec<Vec<SpanPath>>,
+    /// How many moves out of place a phrase's words may be. If it is not 0, each path is one term,
+    /// and the frequency is the sloppy one of `docs/text-queries.md`.
+    pub slop: u32,
     /// All the terms of the paths, each as often as its idf counts.
     pub scored: Vec<String>,
 }

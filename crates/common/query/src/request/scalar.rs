@@ -80,3 +80,11 @@ impl Hash for Scalar {
         }
     }
 }
+
+/// The least text above all that start with `prefix`. UTF-8 sorts as its characters do.
+pub fn past_prefix(prefix: &str) -> Option<String> {
+    let mut text = prefix.trim_end_matches(char::MAX).to_owned();
+    let last = text.pop()?;
+    text.push((last..=char::MAX).nth(1)?);
+    Some(text)
+}

@@ -6,6 +6,7 @@ mod dates;
 mod definitions;
 mod parse_cache;
 mod queries;
+mod text_queries;
 
 use snapdex_query::{AggregationParseCache, Body, Request, parse_definition};
 use snapdex_schema::{Column, ColumnType, ErrorKind, IndexDefinition, Result};

@@ -24,7 +24,7 @@ pub fn of_query(query: &Query) -> u64 {
         Query::Ids(keys) => hash((5u8, keys)),
         Query::Word { field, word: term, .. } => of_term(*field, term),
         Query::Phrase { field, words: terms, .. } => hash((7u8, field, terms)),
-        Query::Spans { field, spans, .. } => hash((10u8, field, &spans.steps)),
+        Query::Spans { field, spans, .. } => hash((10u8, field, &spans.steps, spans.slop)),
         Query::Constant { filter, .. } => of_query(filter),
         Query::DisMax { queries, .. } => at_least(1, queries),
         Query::Bool(it) => {
@@ -110,7 +110,7 @@ impl CacheKey {
             Query::Ids(keys) => keys.hash(self),
             Query::Word { field, word: term, .. } => (field, term).hash(self),
             Query::Phrase { field, words: terms, .. } => (field, terms).hash(self),
-            Query::Spans { field, spans, .. } => (field, &spans.steps).hash(self),
+            Query::Spans { field, spans, .. } => (field, &spans.steps, spans.slop).hash(self),
             Query::Constant { filter, .. } => self.add_query(filter),
             Query::DisMax { queries, .. } => self.add_queries(queries),
             Query::Bool(bool) => {

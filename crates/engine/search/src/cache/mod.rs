@@ -40,7 +40,7 @@ pub(crate) use self::global_ordinals::{GlobalOrdinals, NULL_ORDINAL, first_batch
 pub(crate) use self::key::CacheKey;
 pub use self::key::of_query as query_key;
 pub(crate) use self::match_cache::CachingMatcher;
-pub(crate) use self::term_visibility::visible_docs;
+pub(crate) use self::term_visibility::{visible_among, visible_docs};
 
 /// The typical memory that global ordinals use per term.
 const BYTES_PER_TERM: usize = 64;

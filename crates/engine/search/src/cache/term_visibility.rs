@@ -34,6 +34,17 @@ pub(crate) fn visible_docs(
     cache: IndexCacheHandle,
 ) -> Result<u64> {
     let Some(postings) = part.postings(field, term)? else { return Ok(0) };
+    visible_among(part, (field, term), postings, view, cache)
+}
+
+/// The same, for a term whose postings have been found.
+pub(crate) fn visible_among(
+    part: QueryCompiler,
+    (field, term): (FieldId, &str),
+    postings: Postings,
+    view: &View,
+    cache: IndexCacheHandle,
+) -> Result<u64> {
     if view.count() == u64::from(part.reader.len()) {
         return Ok(postings.len().into());
     }

@@ -94,7 +94,8 @@ impl<'a> TopHitsCollector<'a> {
             after: after.map(|it| it.iter().map(|it| SortValue::of_scalar(it.as_ref())).collect()),
             best_by_score: (request.max_score && !sees_max_score)
                 .then(|| Box::new(collector(from_ref(BY_SCORE), 1))),
-            sorted_docs_cache: has_constant_score(scored)
+            // Which docs reach a `min_score` depends on the snapshot.
+            sorted_docs_cache: (has_constant_score(scored) && request.min_score.is_none())
                 .then(|| SortedDocsCache::new(request, cache, k))
                 .flatten(),
             ..collector(&request.sort, k)

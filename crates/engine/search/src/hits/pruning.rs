@@ -268,11 +268,12 @@ pub(super) fn offer_by_score(
     cache: IndexCacheHandle,
 ) -> Result<()> {
     let PartMatches { view, part, count, .. } = matches;
+    let keeps_all_matches = request.post_filter.is_none() && request.min_score.is_none();
     let is_first_page = request.search_after.is_none();
     // A term's cached champion list holds its best docs, with ties broken by primary key.
     if is_first_page
         && request.sort.len() == 1
-        && request.post_filter.is_none()
+        && keeps_all_matches
         && let Some(term_weight) = weights.term_weight(query)
         && let Some((docs, scores)) =
             term_weight.candidates((part, view), (top.k(), count), cache)?
@@ -286,7 +287,7 @@ pub(super) fn offer_by_score(
     }
 
     // If any term is enough to match, the view tells whether a term's doc is a match.
-    let view = Some(view).filter(|_| request.post_filter.is_none() && is_union_of_terms(query));
+    let view = Some(view).filter(|_| keeps_all_matches && is_union_of_terms(query));
     let mut competitive = BlockMaxScorer::new(query, weights, part, matches.docs, view, count)?;
     if is_first_page && top.min_score()?.is_none() {
         // Scoring a few likely hits first gives a high threshold to begin with.

@@ -45,10 +45,10 @@ enum HitsPhase {
 }
 
 impl<'a> HitReducer<'a> {
-    pub fn new(request: &'a Request, leaves: usize) -> Self {
+    pub fn new(request: &'a Request, leaves: usize, leaves_know_statistics: bool) -> Self {
         let terms = ScoredTerms::of(request);
         let hits = likely_hits(wanted(request), 1.0 / leaves as f64);
-        let phase = if leaves == 1 || terms.is_empty() {
+        let phase = if leaves == 1 || leaves_know_statistics || terms.is_empty() {
             HitsPhase::Ranking(hits)
         } else if local_scoring::is_possible(request, &terms) {
             HitsPhase::Counting { provisional_hits: hits }

@@ -20,6 +20,8 @@ use crate::reduce::AggregationReduceState;
 #[derive(Debug)]
 pub struct SearchResult {
     pub(crate) hits: TopHits,
+    /// The response's `suggest`, as JSON.
+    pub(crate) suggest: Option<String>,
     pub(crate) states: Vec<AggregationReduceState>,
 }
 
@@ -81,6 +83,9 @@ impl SearchResult {
                 json.name("aggregations").object(|json| {
                     write_all(json, &self.states, &request.aggregations, mapping, &guard)
                 });
+            }
+            if let Some(suggest) = &self.suggest {
+                json.name("suggest").text(suggest);
             }
         });
         guard.finish(json.finish())

@@ -21,6 +21,7 @@ mod pattern;
 mod phrase;
 mod planner;
 mod postings_cursor;
+mod sloppy;
 mod spans;
 mod term_states;
 mod value_filters;

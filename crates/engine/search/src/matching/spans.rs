@@ -10,6 +10,7 @@ use snapdex_segment::Doc;
 use super::compile::QueryCompiler;
 use super::filter::Filter;
 use super::postings_cursor::{PostingsCursor, TermOccurrences};
+use super::sloppy::SloppyPhrase;
 use crate::deadline::Deadline;
 
 /// The positions in this many docs are held together.
@@ -24,6 +25,7 @@ pub(crate) struct SpanMatcher<'a> {
     terms: Vec<(Box<PostingsCursor<'a>>, TermOccurrences)>,
     /// The paths whose terms the part has.
     steps: Vec<Vec<Path>>,
+    sloppy: Option<SloppyPhrase>,
 }
 
 impl<'a> SpanMatcher<'a> {
@@ -45,7 +47,9 @@ impl<'a> SpanMatcher<'a> {
             path.iter().map(|(offset, term)| Some((*offset, place(term)?))).collect()
         };
         let steps = spans.steps.iter().map(|step| step.iter().filter_map(bound).collect());
-        Ok(SpanMatcher { kind: spans.kind, terms, steps: steps.collect() })
+        let steps: Vec<Vec<Path>> = steps.collect();
+        let sloppy = (spans.slop > 0).then(|| SloppyPhrase::new(spans));
+        Ok(SpanMatcher { kind: spans.kind, terms, steps, sloppy })
     }
 
     /// The docs that have the spans. Positions are read only in those that have enough terms.
@@ -65,90 +69,82 @@ impl<'a> SpanMatcher<'a> {
     /// Keeps the docs that have the spans.
     pub fn retain(&mut self, docs: &mut Vec<Doc>, deadline: &Deadline) -> Result<()> {
         let mut frequencies = self.frequencies(docs, deadline)?.into_iter();
-        docs.retain(|_| frequencies.next() > Some(0));
+        docs.retain(|_| frequencies.next() > Some(0.0));
         Ok(())
     }
 
     /// How often each doc has the spans.
-    pub fn frequencies(&mut self, docs: &[Doc], deadline: &Deadline) -> Result<Vec<u32>> {
-        let mut sums = vec![0_u32; docs.len()];
+    pub fn frequencies(&mut self, docs: &[Doc], deadline: &Deadline) -> Result<Vec<f32>> {
+        let mut frequencies = vec![0.0; docs.len()];
         if self.steps.iter().any(Vec::is_empty) {
-            return Ok(sums);
+            return Ok(frequencies);
         }
         if self.kind == SpansKind::Synonyms {
-            let mut own = Vec::new();
-            for (term, (cursor, _)) in self.terms.iter_mut().enumerate() {
-                deadline.spend(docs.len())?;
-                let repeats = self.steps[0].iter().filter(|path| path[0].1 == term).count() as u32;
-                cursor.frequencies(docs, &mut own);
-                for (sum, frequency) in sums.iter_mut().zip(&own) {
-                    *sum = sum.saturating_add(frequency.saturating_mul(repeats));
-                }
-            }
-            return Ok(sums);
+            return self.add_up_synonyms(docs, deadline);
         }
-        let mut buffers = Buffers::default();
-        for (docs, sums) in docs.chunks(DOCS_PER_BATCH).zip(sums.chunks_mut(DOCS_PER_BATCH)) {
+        let mut spans = vec![Vec::new(); self.steps.len()];
+        let mut matches = Vec::new();
+        let batches = docs.chunks(DOCS_PER_BATCH).zip(frequencies.chunks_mut(DOCS_PER_BATCH));
+        for (docs, frequencies) in batches {
             for (cursor, found) in &mut self.terms {
                 cursor.occurrences(docs, usize::MAX, found)?;
                 deadline.spend(docs.len() + found.docs.len())?;
             }
-            for (&doc, sum) in docs.iter().zip(sums) {
-                *sum = self.count(doc, &mut buffers, deadline)?;
+            for (step, spans) in self.steps.iter().zip(&mut spans) {
+                spans.clear();
+                step.iter().try_for_each(|path| self.add_spans(path, spans, deadline))?;
+                // Each path's spans are in order, and this sort merges such runs.
+                spans.sort();
+            }
+            let mut later = Vec::from_iter(spans.iter().map(Vec::as_slice));
+            let mut own = later.clone();
+            for (&doc, frequency) in docs.iter().zip(frequencies) {
+                for (own, later) in own.iter_mut().zip(&mut later) {
+                    (*own, *later) =
+                        later.split_at(later.iter().take_while(|it| it.doc == doc).count());
+                }
+                *frequency = match &mut self.sloppy {
+                    None => count_touching(&own, &mut matches),
+                    Some(phrase) => {
+                        let positions = own.iter().map(|spans| spans.iter().map(|it| it.start));
+                        phrase.frequency(positions, deadline)?
+                    }
+                };
             }
         }
-        Ok(sums)
+        Ok(frequencies)
     }
 
-    /// The frequency of a phrase in a doc of the batch.
-    fn count(&self, doc: Doc, buffers: &mut Buffers, deadline: &Deadline) -> Result<u32> {
-        let Buffers { spans, matches } = buffers;
-        matches.clear();
-        for (place, step) in self.steps.iter().enumerate() {
-            spans.clear();
-            for path in step {
-                self.add_spans(doc, path, spans, deadline)?;
-            }
-            spans.sort_unstable();
-            if place == 0 {
-                matches.extend(spans.iter().map(|&(_, end)| (end, true)));
-            } else {
-                let mut rest = &spans[..];
-                matches.retain_mut(|(end, is_exact)| {
-                    rest = &rest[rest.iter().take_while(|span| span.0 < *end).count()..];
-                    let Some(&(next_start, next_end)) = rest.first() else { return false };
-                    *is_exact &= next_start == *end;
-                    *end = next_end;
-                    true
-                });
-            }
-            deadline.spend(matches.len())?;
-            if !matches.iter().any(|&(_, is_exact)| is_exact) {
-                break;
+    fn add_up_synonyms(&mut self, docs: &[Doc], deadline: &Deadline) -> Result<Vec<f32>> {
+        let mut sums = vec![0_u32; docs.len()];
+        let mut own = Vec::new();
+        for (term, (cursor, _)) in self.terms.iter_mut().enumerate() {
+            deadline.spend(docs.len())?;
+            let repeats = self.steps[0].iter().filter(|path| path[0].1 == term).count() as u32;
+            cursor.frequencies(docs, &mut own);
+            for (sum, frequency) in sums.iter_mut().zip(&own) {
+                *sum = sum.saturating_add(frequency.saturating_mul(repeats));
             }
         }
-        Ok(matches.iter().filter(|&&(_, is_exact)| is_exact).count() as u32)
+        Ok(sums.into_iter().map(|sum| sum as f32).collect())
     }
 
-    fn add_spans(
-        &self,
-        doc: Doc,
-        path: &Path,
-        spans: &mut Vec<(u64, u64)>,
-        deadline: &Deadline,
-    ) -> Result<()> {
-        let (first_offset, first) = path[0];
-        let length = u64::from(path[path.len() - 1].0) + 1;
-        let mut last_start = None;
-        for position in self.positions(doc, first) {
+    /// Appends the spans of a path in the docs of the batch.
+    fn add_spans(&self, path: &Path, spans: &mut Vec<Span>, deadline: &Deadline) -> Result<()> {
+        let TermOccurrences { docs, positions } = &self.terms[path[0].1].1;
+        // A sloppy phrase takes care of its own gaps.
+        let gap = if self.sloppy.is_some() { 0 } else { path[0].0 };
+        let length = path[path.len() - 1].0.saturating_add(1);
+        let mut last = None;
+        for (&doc, position) in docs.iter().zip(positions) {
             deadline.spend(path.len())?;
-            let Some(start) = position.checked_sub(first_offset) else { continue };
+            let Some(start) = position.checked_sub(gap) else { continue };
             let is_there = |&(offset, term): &(u32, usize)| {
                 self.positions(doc, term).binary_search(&start.saturating_add(offset)).is_ok()
             };
-            let is_repeat = first_offset > 0 && last_start.replace(start) == Some(start);
+            let is_repeat = gap > 0 && last.replace((doc, start)) == Some((doc, start));
             if !is_repeat && path[1..].iter().all(is_there) {
-                spans.push((start.into(), u64::from(start) + length));
+                spans.push(Span { doc, start, end: start.saturating_add(length) });
             }
         }
         Ok(())
@@ -160,10 +156,29 @@ impl<'a> SpanMatcher<'a> {
     }
 }
 
-#[derive(Default)]
-struct Buffers {
-    /// The start and the end of each span of one step.
-    spans: Vec<(u64, u64)>,
-    /// For each span of the first step: where the steps so far end, and whether they all touched.
-    matches: Vec<(u64, bool)>,
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Span {
+    doc: Doc,
+    start: u32,
+    end: u32,
+}
+
+/// The frequency of a phrase in a doc that has these spans for each step. `matches` is a buffer that
+/// holds, for each span of the first step, where the steps so far end and whether they all touched.
+fn count_touching(steps: &[&[Span]], matches: &mut Vec<(u32, bool)>) -> f32 {
+    matches.clear();
+    matches.extend(steps[0].iter().map(|span| (span.end, true)));
+    for mut rest in steps[1..].iter().copied() {
+        matches.retain_mut(|(end, is_exact)| {
+            rest = &rest[rest.iter().take_while(|span| span.start < *end).count()..];
+            let Some(next) = rest.first() else { return false };
+            *is_exact &= next.start == *end;
+            *end = next.end;
+            true
+        });
+        if !matches.iter().any(|&(_, is_exact)| is_exact) {
+            break;
+        }
+    }
+    matches.iter().filter(|&&(_, is_exact)| is_exact).count() as f32
 }

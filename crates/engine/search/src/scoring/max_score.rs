@@ -29,7 +29,7 @@
 
 use std::collections::BTreeMap;
 
-use snapdex_query::{Query, Spans};
+use snapdex_query::{Query, SpanPath, Spans};
 use snapdex_schema::{FieldId, Result};
 use snapdex_segment::{Doc, Postings, View};
 
@@ -125,7 +125,7 @@ impl<'a> BlockMaxScorer<'a> {
         // frequencies scores no more than the sum of their scores.
         for (field, spans, boost) in clauses.spans {
             let bm25 = weights.spans_bm25(field, spans, boost);
-            for path in &spans.steps[0] {
+            for path in bounding_paths(spans) {
                 let Some(cursor) = part.term_cursor(field, &path[0].1)? else { continue };
                 total_weight += bm25.weight();
                 let max_score = bm25.max_score(cursor.postings.best());
@@ -373,6 +373,12 @@ impl<'a> BlockMaxScorer<'a> {
     }
 }
 
+/// The paths whose first terms together are at least as frequent as the spans. With slop, one
+/// occurrence of the first word can be in several matches, but each match uses up some word's.
+fn bounding_paths(spans: &Spans) -> impl Iterator<Item = &SpanPath> {
+    spans.steps.iter().take(if spans.slop == 0 { 1 } else { usize::MAX }).flatten()
+}
+
 /// The sum of the errors in this module's table, for `clauses` clauses with this total weight.
 fn rounding_margin(clauses: usize, total_weight: f32) -> f32 {
     // A result that underflows is off by up to 2⁻¹⁵⁰ whatever its size. A margin for at least this
@@ -408,7 +414,7 @@ impl<'q> ScoringClauses<'q> {
                 *self.boosts.entry((field, terms)).or_default() += boost;
             }
             ScoreKind::Spans { field, spans, boost } => {
-                self.count += spans.steps[0].len();
+                self.count += bounding_paths(spans).count();
                 self.spans.push((field, spans, boost));
             }
             // A tie breaker is at most 1, so a `dis_max` scores no more than the sum.

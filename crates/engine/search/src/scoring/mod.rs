@@ -6,14 +6,17 @@
 mod bm25;
 mod champion_list;
 mod max_score;
+mod min_score;
 mod rescoring;
 mod score_kind;
 mod score_tiers;
 mod scorer;
 mod statistics;
 
+pub(crate) use bm25::Bm25;
 pub(crate) use champion_list::CHAMPION_MARGIN;
 pub(crate) use max_score::BlockMaxScorer;
+pub(crate) use min_score::scoring_at_least;
 pub(crate) use rescoring::{read_inputs, rescore, upper_bound};
 pub(crate) use score_kind::ScoreKind;
 pub(crate) use score_tiers::{ScoreTiers, TopScoreTier, clauses_with_terms, max_score};

@@ -73,6 +73,7 @@ fn read_clause(
         ScoreKind::Spans { field, spans, .. } => {
             let frequencies =
                 SpanMatcher::new(part, field, spans)?.frequencies(docs, part.deadline)?;
+            let frequencies = Vec::from_iter(frequencies.into_iter().map(f32::to_bits));
             push_frequencies(part, field, docs, &frequencies, inputs)?;
         }
         ScoreKind::Sum { .. } | ScoreKind::DisMax { .. } => {
@@ -125,7 +126,8 @@ fn score_clause(
             weights.bm25(field, terms, boost).score(inputs.next()?, inputs.next()?)
         }
         ScoreKind::Spans { field, spans, boost } => {
-            weights.spans_bm25(field, spans, boost).score(inputs.next()?, inputs.next()?)
+            let frequency = f32::from_bits(inputs.next()?);
+            weights.spans_bm25(field, spans, boost).score_fraction(frequency, inputs.next()?)
         }
         ScoreKind::Sum { .. } | ScoreKind::DisMax { .. } => {
             let mut scores = Vec::new();

@@ -92,7 +92,7 @@ impl<'a> Scorer<'a> {
                 formula.apply(docs, &phrase.frequencies(docs, deadline)?, scores)?;
             }
             Scorer::Spans(spans, formula) => {
-                formula.apply(docs, &spans.frequencies(docs, deadline)?, scores)?;
+                formula.apply_fractions(docs, &spans.frequencies(docs, deadline)?, scores)?;
             }
             Scorer::Sum(clauses) => sum(clauses, docs, scores, deadline)?,
             Scorer::DisMax(clauses, tie_breaker) => {

@@ -5,7 +5,7 @@
 
 use std::borrow::Cow;
 
-use snapdex_query::{ConstantScore, Query, Request, Scalar, SortBy, Spans, SpansKind};
+use snapdex_query::{ConstantScore, Expansion, Query, Request, Scalar, SortBy, Spans, SpansKind};
 use snapdex_schema::{FieldId, Result};
 use snapdex_segment::View;
 
@@ -39,7 +39,7 @@ pub(crate) struct QueryWeights<'a> {
 impl<'a> ScoredTerms<'a> {
     pub fn of(request: &'a Request) -> Self {
         let mut terms = ScoredTerms { request, words: Vec::new(), booleans: Vec::new() };
-        if needs_scores(request) {
+        if needs_scores(request) || request.min_score.is_some() {
             terms.collect(&request.query);
         }
         terms.words.sort_unstable();
@@ -56,6 +56,11 @@ impl<'a> ScoredTerms<'a> {
         }
         if let ScoreKind::Spans { field, spans, .. } = kind {
             self.words.extend(spans.scored.iter().map(|term| (field, term.as_str())));
+        }
+        if let Query::Expansion(expansion) = query
+            && let Expansion::PhrasePrefix { field, spans, .. } = &**expansion
+        {
+            self.words.extend(spans.scored.iter().map(|term| (*field, term.as_str())));
         }
         if let Query::Constant { score: ConstantScore::Boolean { field, value, .. }, .. } = *query {
             self.booleans.push((field, value));
@@ -151,6 +156,25 @@ impl<'a> ScoredTerms<'a> {
             }
         }
         Ok(sums)
+    }
+
+    /// Picks the statistics of a rewritten request from those that were `counted` for the original,
+    /// and those of the terms that were `looked_up`.
+    pub fn statistics_among<'t>(
+        &self,
+        (original, counted): (&ScoredTerms<'t>, &[TermStatistics]),
+        looked_up: impl Iterator<Item = ((FieldId, &'t str), TermStatistics)>,
+    ) -> Result<Vec<TermStatistics>> {
+        let of_booleans = counted.get(original.words.len()..).ok_or_else(malformed)?;
+        let mut of_words = vec![None; self.words.len()];
+        let named = original.words.iter().copied().zip(counted.iter().copied());
+        for (word, statistics) in named.chain(looked_up) {
+            if let Ok(place) = self.words.binary_search(&word) {
+                of_words[place] = Some(statistics);
+            }
+        }
+        let of_words = of_words.into_iter().map(|it| it.expect("a term is named or looked up"));
+        Ok(of_words.chain(of_booleans.iter().copied()).collect())
     }
 
     pub fn weights(&self, statistics: Vec<TermStatistics>) -> Result<QueryWeights<'_>> {

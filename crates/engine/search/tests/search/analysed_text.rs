@@ -91,7 +91,16 @@ fn row(id: i64, random: &mut Random) -> Row {
 fn query(random: &mut Random) -> Json {
     let field = pick(random, &FIELDS);
     let query = text(4, random);
-    match random.below(5) {
+    match random.below(10) {
+        5 => json!({"match_phrase": {field: {"query": query, "slop": 1 + random.below(4)}}}),
+        6 => json!({"match": {field: {"query": query, "fuzziness": 2, "max_expansions": 3}}}),
+        7 => json!({"simple_query_string": {"query": query + "*", "fields": [field]}}),
+        8 | 9 => json!({"multi_match": {
+            "query": query[..query.floor_char_boundary(query.len() - 1)],
+            "fields": [field, pick(random, &FIELDS)],
+            "type": pick(random, &["cross_fields", "phrase_prefix", "bool_prefix"]),
+            "slop": random.below(2),
+        }}),
         0 | 1 => json!({"match_phrase": {field: query}}),
         2 => json!({"multi_match": {"query": query, "fields": [field, pick(random, &FIELDS)]}}),
         _ => json!({"match": {field: {
@@ -114,7 +123,7 @@ fn scores_are_the_oracles_however_the_rows_are_laid_out() {
         let hidden = all.split_off(rows as usize);
         let index = TestIndex::random(&mapping, &all, &hidden, random);
         let visible = OracleRows(all);
-        for _ in 0..70 {
+        for _ in 0..140 {
             let query = match random.percent(70) {
                 true => query(random),
                 false => json!({"bool": {"should": [query(random), query(random)]}}),
@@ -128,5 +137,5 @@ fn scores_are_the_oracles_however_the_rows_are_laid_out() {
             with_hits += usize::from(expected.contains("\"_id\""));
         }
     }
-    assert!(with_hits > 200, "only {with_hits} searches found anything");
+    assert!(with_hits > 400, "only {with_hits} searches found anything");
 }

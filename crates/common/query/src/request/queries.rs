@@ -1,0 +1,70 @@
+//! Finds every query of a request, wherever it stands.
+
+use std::sync::Arc;
+
+use super::{Aggregation, AggregationKind, Expansion, Query, Request};
+
+impl Request {
+    /// The request's expansions, in a fixed order.
+    pub fn expansions(&self) -> Vec<&Expansion> {
+        let mut found = Vec::new();
+        for query in [&self.query].into_iter().chain(&self.post_filter) {
+            in_query(query, &mut found);
+        }
+        in_aggregations(&self.aggregations, &mut found);
+        found
+    }
+
+    /// The same request with each expansion replaced.
+    pub fn rewritten(&self, rewrite: &impl Fn(&Expansion) -> Query) -> Request {
+        let mut request = self.clone();
+        for query in [&mut request.query].into_iter().chain(&mut request.post_filter) {
+            rewrite_query(query, rewrite);
+        }
+        // Requests share their aggregations, which are worth copying only if they change.
+        let mut in_filters = Vec::new();
+        in_aggregations(&self.aggregations, &mut in_filters);
+        if !in_filters.is_empty() {
+            rewrite_aggregations(Arc::make_mut(&mut request.aggregations), rewrite);
+        }
+        request
+    }
+}
+
+fn in_query<'a>(query: &'a Query, found: &mut Vec<&'a Expansion>) {
+    if let Query::Expansion(expansion) = query {
+        found.push(expansion);
+    }
+    query.children().for_each(|child| in_query(child, found));
+}
+
+fn in_aggregations<'a>(aggregations: &'a [Aggregation], found: &mut Vec<&'a Expansion>) {
+    for Aggregation { kind, subs, .. } in aggregations {
+        match kind {
+            AggregationKind::Filter(query) => in_query(query, found),
+            AggregationKind::Filters(it) => it.queries.iter().for_each(|it| in_query(it, found)),
+            _ => {}
+        }
+        in_aggregations(subs, found);
+    }
+}
+
+fn rewrite_query(query: &mut Query, rewrite: &impl Fn(&Expansion) -> Query) {
+    match query {
+        Query::Expansion(expansion) => *query = rewrite(expansion),
+        _ => query.children_mut().for_each(|child| rewrite_query(child, rewrite)),
+    }
+}
+
+fn rewrite_aggregations(aggregations: &mut [Aggregation], rewrite: &impl Fn(&Expansion) -> Query) {
+    for Aggregation { kind, subs, .. } in aggregations {
+        match kind {
+            AggregationKind::Filter(query) => rewrite_query(query, rewrite),
+            AggregationKind::Filters(it) => {
+                it.queries.iter_mut().for_each(|it| rewrite_query(it, rewrite));
+            }
+            _ => {}
+        }
+        rewrite_aggregations(subs, rewrite);
+    }
+}

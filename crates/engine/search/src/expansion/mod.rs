@@ -1,0 +1,97 @@
+//! The round that comes first if a request depends on which terms the visible rows have.
+//!
+//! ```text
+//!   lookups ──► each leaf's best visible terms ──► the index's best ──► a request of plain queries
+//! ```
+//!
+//! A lookup orders its terms by their text alone, and wants the first few that any visible row has.
+//! A term that is among the first of the whole index is among the first of each leaf that has it. So
+//! one round finds exactly those terms, with their whole document frequencies.
+//!
+//! The round also counts the request's other scored terms. The next round can then score with the
+//! true statistics, which `min_score` needs before it can match.
+
+mod fuzzy;
+mod lookup;
+mod rewrite;
+
+use snapdex_query::Request;
+use snapdex_schema::Result;
+use snapdex_segment::View;
+
+pub(crate) use self::lookup::{SoughtTerms, TermLookup};
+use crate::cache::IndexCacheHandle;
+use crate::matching::QueryCompiler;
+use crate::messages::{FoundTerms, TermFindings, TermStatistics, malformed};
+use crate::scoring::ScoredTerms;
+
+/// Whether a search begins with this round.
+pub(crate) fn is_needed(request: &Request) -> bool {
+    !request.expansions().is_empty()
+        || (request.min_score.is_some() && !ScoredTerms::of(request).is_empty())
+}
+
+/// A request's distinct lookups, in an order that every node agrees on.
+fn lookups(request: &Request) -> Vec<TermLookup<'_>> {
+    let mut lookups: Vec<_> = request.expansions().into_iter().flat_map(TermLookup::of).collect();
+    lookups.sort_unstable();
+    lookups.dedup();
+    lookups
+}
+
+impl TermFindings {
+    /// What is true of the parts of one leaf.
+    pub fn find(
+        request: &Request,
+        parts: &[(QueryCompiler, &View)],
+        cache: IndexCacheHandle,
+    ) -> Result<TermFindings> {
+        let named = ScoredTerms::of(request);
+        let mut statistics = named.empty_statistics();
+        let term_states = named.all_term_states(parts.iter().map(|&(_, view)| view))?;
+        for (&(part, view), states) in parts.iter().zip(&term_states) {
+            named.count(part.with_term_states(states), view, None, cache, &mut statistics)?;
+        }
+        let terms = TermLookup::find_all(&lookups(request), parts, cache)?;
+        Ok(TermFindings { terms, statistics })
+    }
+
+    /// What is true of the whole index, given what each leaf has found.
+    pub fn merge(request: &Request, leaves: Vec<TermFindings>) -> Result<TermFindings> {
+        let lookups = lookups(request);
+        let mut terms = vec![FoundTerms::default(); lookups.len()];
+        let mut statistics = Vec::new();
+        for leaf in leaves {
+            if leaf.terms.len() != lookups.len() {
+                return Err(malformed());
+            }
+            for ((lookup, all), more) in lookups.iter().zip(&mut terms).zip(leaf.terms) {
+                lookup.merge(all, more);
+            }
+            statistics.push(leaf.statistics);
+        }
+        let statistics = ScoredTerms::of(request).add_up(statistics.into_iter())?;
+        Ok(TermFindings { terms, statistics })
+    }
+
+    /// The request without expansions, and the statistics of its scored terms.
+    pub fn rewrite(&self, request: &Request) -> Result<(Request, Vec<TermStatistics>)> {
+        let lookups = lookups(request);
+        if lookups.len() != self.terms.len() {
+            return Err(malformed());
+        }
+        let found = |lookup: TermLookup| {
+            &self.terms[lookups.binary_search(&lookup).expect("every expansion has its lookups")]
+        };
+        let rewritten = request.rewritten(&|expansion| {
+            let found = Vec::from_iter(TermLookup::of(expansion).into_iter().map(found));
+            rewrite::to_plain_query(expansion, &found, request)
+        });
+        let looked_up = lookups.iter().zip(&self.terms).flat_map(|(lookup, found)| {
+            found.each().map(|(term, statistics)| ((lookup.field, term), statistics))
+        });
+        let counted = (&ScoredTerms::of(request), &self.statistics[..]);
+        let statistics = ScoredTerms::of(&rewritten).statistics_among(counted, looked_up)?;
+        Ok((rewritten, statistics))
+    }
+}
