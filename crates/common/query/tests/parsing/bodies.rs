@@ -135,7 +135,7 @@ fn parameters_travel_in_the_body() {
     let url = "size=7&sort=price:desc,_id&_source=*t*&_source_excludes=t*,weight&timeout=250ms\
         &track_total_hits=false";
     body.set_parameters(&parameters(url)).unwrap();
-    assert_refused(body.set_parameters(&parameters("q=coat")), "[q]");
+    assert_refused(body.set_parameters(&parameters("analyzer=english")), "[analyzer]");
     assert_eq!(Body::parse(&body.to_text()).unwrap(), body);
     assert_eq!(body.timeout().unwrap(), Some(Duration::from_millis(250)));
     let keep_alive = Some(Duration::from_secs(120));
