@@ -44,6 +44,8 @@ pub struct AggregationPair<'a> {
     pub heads: [Value; 2],
     /// Whether the bucket that it is in has no rows.
     pub has_no_rows: bool,
+    /// How many rows that bucket has, unless it is at the top level.
+    pub parent_rows: Option<u64>,
 }
 
 /// Sends Snapdex and OpenSearch their bodies, and returns their responses if those agree. A request
@@ -186,8 +188,13 @@ impl Comparison<'_> {
             });
             let ((our_name, ours), (their_name, theirs)) = (ours?, theirs?);
             ensure!(our_name == their_name, "[{our_name}] is [{their_name}] in OpenSearch");
-            self.aggregation(aggregation, [ours, theirs], has_no_rows)
-                .with_context(|| format!("in [{name}]"))?;
+            self.aggregation(
+                aggregation,
+                [ours, theirs],
+                has_no_rows,
+                parents[0]["doc_count"].as_u64(),
+            )
+            .with_context(|| format!("in [{name}]"))?;
         }
         Ok(())
     }
@@ -197,13 +204,14 @@ impl Comparison<'_> {
         request: &Value,
         results: [&Value; 2],
         has_no_rows: bool,
+        parent_rows: Option<u64>,
     ) -> Result<()> {
         let mut members = request.as_object().into_iter().flatten();
         let (kind, options) =
             members.find(|(name, _)| *name != "aggs" && *name != "meta").context("no kind")?;
         let subs = &request["aggs"];
         let heads = results.map(|result| without_subs(result, subs));
-        let mut pair = AggregationPair { kind, options, subs, heads, has_no_rows };
+        let mut pair = AggregationPair { kind, options, subs, heads, has_no_rows, parent_rows };
         differences::undo(&mut pair, &mut self.allowed);
         let [our_names, their_names] = pair
             .heads

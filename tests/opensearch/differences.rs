@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use serde_json::{Value, json};
-use snapdex_query::iso_8601;
+use snapdex_query::{Spread, iso_8601};
 
 use crate::compare::{
     AggregationPair, Comparison, buckets, is_close, is_same_score, items, untyped,
@@ -67,6 +67,9 @@ const ITS_OWN_REFUSALS: &[&str] = &[
 /// Snapdex prints a larger sum of dates as a number, since no date is that far from 1970.
 const MAX_MILLIS: f64 = (i64::MAX / 1000) as f64;
 
+/// A t-digest of the default size merges no values until there are about 40.
+const MAX_EXACT_DIGEST_VALUES: u64 = 35;
+
 /// The body that asks OpenSearch what `body` asks Snapdex.
 pub fn for_opensearch(body: &Value, allowed: &mut BTreeSet<Difference>) -> Value {
     let mut body = body.clone();
@@ -81,6 +84,12 @@ pub fn for_opensearch(body: &Value, allowed: &mut BTreeSet<Difference>) -> Value
     if body.get("post_filter").is_none() {
         // Without one, the total of an `exists` leaves out hits whose text has no terms.
         body["post_filter"] = json!({"match_all": {}});
+    }
+    for top in body.get_mut("aggs").and_then(Value::as_object_mut).into_iter().flatten() {
+        if let Some(options) = top.1.get_mut("percentiles") {
+            // A digest this large keeps every value. Each of many buckets could not have one.
+            options["tdigest"] = json!({"compression": 20_000});
+        }
     }
     each_object(&mut body, &mut |options| {
         if options["terms"]["min_doc_count"].as_u64() > Some(1) {
@@ -98,6 +107,9 @@ pub fn for_opensearch(body: &Value, allowed: &mut BTreeSet<Difference>) -> Value
         }
         if options.get_mut("listed").is_some_and(write_negative_epochs_as_dates) {
             allowed.insert(Difference::Dates);
+        }
+        if let Some(terms) = options.get_mut("multi_terms") {
+            terms["shard_size"] = 50_000.into();
         }
         if let Some(cardinality) = options.get_mut("cardinality") {
             cardinality["precision_threshold"] = 40_000.into();
@@ -195,7 +207,10 @@ pub fn undo(pair: &mut AggregationPair, allowed: &mut BTreeSet<Difference>) {
             take_ours(theirs, &string, Difference::Numbers);
         }
         // A sum of doubles has an error in proportion to its largest term, which is at most 10^10.
-        let is_sum = matches!((pair.kind, name), ("sum" | "avg", _) | ("stats", "sum" | "avg"));
+        let is_sum = matches!(
+            (pair.kind, name),
+            ("sum" | "avg", _) | ("stats" | "extended_stats", "sum" | "avg")
+        );
         let is_rounded =
             theirs[name].as_f64().is_some_and(|it| it != number && (it - number).abs() < 1e-3);
         if is_sum && has_fractions(pair.options) && is_rounded {
@@ -205,10 +220,40 @@ pub fn undo(pair: &mut AggregationPair, allowed: &mut BTreeSet<Difference>) {
             }
         }
     }
+    if pair.kind == "extended_stats" && undo_rounded_spread(ours, theirs) {
+        allowed.insert(Difference::Numbers);
+    }
     if theirs["meta"] == json!({}) {
         theirs.as_object_mut().map(|members| members.shift_remove("meta"));
         allowed.insert(Difference::ResponseMembers);
     }
+}
+
+/// OpenSearch subtracts rounded sums, so a variance's error is in proportion to the sum of squares.
+/// Takes our figures and their strings, if all are within that error.
+fn undo_rounded_spread(ours: &Value, theirs: &mut Value) -> bool {
+    let Some(squares) = ours["sum_of_squares"].as_f64() else { return false };
+    let error = squares * 1e-14;
+    let agrees = |name: &str, ours: &Value, theirs: &Value| {
+        let is_squared = name == "sum_of_squares" || name.starts_with("variance");
+        match ours[name].as_f64().zip(theirs[name].as_f64()) {
+            Some((a, b)) => (a - b).abs() <= if is_squared { error } else { error.sqrt() },
+            None => ours[name].is_null() && theirs[name] == "NaN",
+        }
+    };
+    let bounds = "std_deviation_bounds";
+    if !Spread::MEMBERS.iter().all(|(name, _)| agrees(name, ours, theirs))
+        || !Spread::bounds(0.0).iter().all(|(name, _)| agrees(name, &ours[bounds], &theirs[bounds]))
+    {
+        return false;
+    }
+    let is_spread =
+        |name: &str| ["sum_of", "variance", "std"].iter().any(|it| name.starts_with(it));
+    let members = |of: &Value, wanted| {
+        of.as_object().cloned().into_iter().flatten().filter(move |it| is_spread(&it.0) == wanted)
+    };
+    *theirs = members(theirs, false).chain(members(ours, true)).collect();
+    true
 }
 
 /// The text with `+01:41` for each `+01:41:16`, if it has any. Zones had such offsets until 1972.
@@ -286,7 +331,7 @@ pub fn of_sort_value(name: &str, ours: &Value, theirs: &Value) -> Option<Differe
 
 /// OpenSearch's shortcuts for these aggregations count rows that score too little.
 pub fn of_min_score(comparison: &Comparison, pair: &AggregationPair) -> Option<Difference> {
-    let has_shortcut = matches!(pair.kind, "cardinality" | "composite");
+    let has_shortcut = matches!(pair.kind, "cardinality" | "composite" | "min" | "max");
     (has_shortcut && comparison.body.get("min_score").is_some()).then_some(Difference::Counts)
 }
 
@@ -300,6 +345,9 @@ pub fn of_aggregation(pair: &AggregationPair, results: [&Value; 2]) -> Option<Di
     }
     if without_seconds_in_offsets(&pair.options["after"].to_string()).is_some() {
         return Some(Difference::Dates);
+    }
+    if pair.kind == "percentiles" && pair.parent_rows > Some(MAX_EXACT_DIGEST_VALUES) {
+        return Some(Difference::Counts);
     }
     let has_options = ["offset", "extended_bounds"].iter().all(|it| pair.options.get(it).is_some());
     if pair.has_no_rows && pair.kind == "date_histogram" && has_options {
@@ -326,6 +374,15 @@ pub fn of_aggregation(pair: &AggregationPair, results: [&Value; 2]) -> Option<Di
         if ours.iter().chain(&theirs).any(|it| it.is_null()) {
             return Some(Difference::NullMetrics);
         }
+        let may_be_estimated = |result: &&Value| {
+            let counts = buckets(result).into_iter().map(|it| &it["doc_count"]);
+            counts
+                .chain([&result["sum_other_doc_count"]])
+                .any(|it| it.as_u64() > Some(MAX_EXACT_DIGEST_VALUES))
+        };
+        if path.ends_with(']') && results.iter().any(may_be_estimated) {
+            return Some(Difference::Counts);
+        }
         let pairs = || ours.iter().zip(&theirs);
         if is_rounded_sum(pair.subs, path) && pairs().all(|(a, b)| is_close(a, b, 1e-4)) {
             return Some(Difference::Numbers);
@@ -346,6 +403,13 @@ fn metric<'a>(bucket: &'a Value, path: &str) -> &'a Value {
         let mut members = parent.as_object().into_iter().flatten();
         members.find(|(typed, _)| untyped(typed) == name).map_or(&Value::Null, |(_, value)| value)
     };
+    if let Some(path) = path.strip_suffix("[50.0]") {
+        let values = &metric(bucket, path)["values"];
+        return items(values)
+            .iter()
+            .find(|it| it["key"] == 50.0)
+            .map_or(&values["50.0"], |it| &it["value"]);
+    }
     let end = path.split(['>', '.']).fold(bucket, member);
     end.get("value").or(end.get("doc_count")).unwrap_or(end)
 }
@@ -356,6 +420,7 @@ fn is_rounded_sum(subs: &Value, path: &str) -> bool {
         (Some((name, rest)), _) => is_rounded_sum(&subs[name]["aggs"], rest),
         (None, Some((name, part))) => {
             matches!(part, "sum" | "avg") && has_fractions(&subs[name]["stats"])
+                || matches!(part, "variance" | "std_upper")
         }
         (None, None) => has_fractions(&subs[path]["sum"]) || has_fractions(&subs[path]["avg"]),
     }

@@ -17,6 +17,12 @@ impl Random {
             random.maybe(0.4, &mut page, "aggs", |random| random.level(depth.saturating_sub(1)));
             page
         });
+        self.maybe(
+            0.1,
+            &mut all,
+            "whole",
+            |random| json!({"global": {}, "aggs": random.level(depth.saturating_sub(1))}),
+        );
         all
     }
 
@@ -27,15 +33,20 @@ impl Random {
 
     fn aggregation(&mut self, depth: usize) -> Value {
         if self.chance(if depth == 0 { 0.6 } else { 0.2 }) {
-            return self.metric();
+            return if self.chance(0.2) { self.distribution() } else { self.metric() };
         }
         let subs = if depth > 0 && self.chance(0.6) { self.level(depth - 1) } else { json!({}) };
-        let mut aggregation = match self.below(10) {
+        let mut aggregation = match self.below(12) {
             0 => json!({"filter": self.query(1)}),
             1 => json!({"filters": self.filters()}),
             2 => self.ranges(),
             3 => json!({"histogram": self.histogram(&subs, false)}),
             4 => json!({"date_histogram": self.histogram(&subs, true)}),
+            5 => self.multi_terms(&subs),
+            6 if self.chance(0.5) => {
+                let field = self.pick(COUNTABLE);
+                json!({"missing": self.of_field(field, false)})
+            }
             _ => json!({"terms": self.terms(&subs)}),
         };
         aggregation["aggs"] = subs;
@@ -65,6 +76,9 @@ impl Random {
         let field = self.pick(COUNTABLE);
         let mut options = self.of_field(field, true);
         self.maybe_one_of(0.7, &mut options, "size", &[1, 2, 3, 5, 30, 1_000_000]);
+        if self.chance(0.25) {
+            self.filter_terms(&mut options, field);
+        }
         self.maybe_one_of(0.25, &mut options, "min_doc_count", &[0, 0, 2, 5]);
         self.maybe(0.5, &mut options, "order", |random| random.order(subs));
         options
@@ -163,13 +177,13 @@ impl Random {
         json!({"size": self.pick(&[1, 3, 10, 500]), "sources": named.collect::<Value>()})
     }
 
-    fn order(&mut self, subs: &Value) -> Vec<Value> {
+    pub(super) fn order(&mut self, subs: &Value) -> Vec<Value> {
         let mut paths = vec!["_count".to_owned(), "_key".to_owned()];
         paths.extend(figures(subs));
         self.several(1, 2, |random| json!({random.pick(&paths): random.pick(DIRECTIONS)}))
     }
 
-    fn of_field(&mut self, field: &str, formatted: bool) -> Value {
+    pub(super) fn of_field(&mut self, field: &str, formatted: bool) -> Value {
         let mut options = json!({"field": field});
         self.maybe(0.2, &mut options, "missing", |random| random.term(field));
         if formatted && field == "listed" {
@@ -196,7 +210,11 @@ fn figures(subs: &Value) -> Vec<String> {
     for (name, sub) in subs.as_object().into_iter().flat_map(Map::iter) {
         if sub.get("stats").is_some() {
             paths.extend(["count", "min", "max", "avg", "sum"].map(|it| format!("{name}.{it}")));
-        } else if sub.get("filter").is_some() {
+        } else if sub.get("extended_stats").is_some() {
+            paths.extend(["max", "variance", "std_upper"].map(|it| format!("{name}.{it}")));
+        } else if sub.get("percentiles").is_some() {
+            paths.push(format!("{name}[50.0]"));
+        } else if sub.get("filter").or(sub.get("missing")).is_some() {
             paths.push(name.clone());
             paths.extend(figures(&sub["aggs"]).iter().map(|path| format!("{name}>{path}")));
         } else if sub.get("aggs").is_none() {

@@ -8,6 +8,7 @@
 //! Every search is valid, though a few ask for too many buckets.
 
 mod aggregations;
+mod grouping;
 mod hit_members;
 mod queries;
 mod query_strings;

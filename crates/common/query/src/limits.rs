@@ -57,6 +57,16 @@ pub const MAX_QUERY_STRING_DEPTH: usize = 32;
 pub const MAX_SUGGEST_STEPS: usize = 1_000_000;
 /// A name, a `missing` or a sub-aggregation's `meta`, which a response may repeat in every bucket.
 pub const MAX_REPEATED_BYTES: usize = 255;
+/// The `percents` of one `percentiles`.
+pub const MAX_PERCENTS: usize = 1024;
+
+/// The error for a row that is in more than [`MAX_BUCKETS`] groups of a `multi_terms`.
+pub fn too_many_combinations() -> Error {
+    ErrorKind::Invalid.because(format!(
+        "a row's values in the fields of a [multi_terms] pass the limit of {MAX_BUCKETS} \
+         combinations; page through them with [composite]"
+    ))
+}
 
 /// The error for passing [`MAX_RESPONSE_BYTES`].
 pub fn response_too_large() -> Error {

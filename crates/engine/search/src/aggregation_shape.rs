@@ -13,6 +13,8 @@ use snapdex_query::{
 pub(crate) enum BucketingKind<'a> {
     /// A metric has no buckets.
     Metric(MetricKind),
+    /// Nor have percentiles, of which there are this many.
+    Percentiles(usize),
     /// One bucket, which is not printed in a `buckets` list and does not count towards the limit.
     SingleBucket,
     /// This many buckets, which the request lists.
@@ -53,7 +55,8 @@ impl<'a> BucketingKind<'a> {
     pub fn of(kind: &'a AggregationKind) -> Self {
         match kind {
             AggregationKind::Metric(metric) => BucketingKind::Metric(metric.kind),
-            AggregationKind::Filter(_) => BucketingKind::SingleBucket,
+            AggregationKind::Percentiles(it) => BucketingKind::Percentiles(it.percents.len()),
+            AggregationKind::Filter(_) | AggregationKind::Global => BucketingKind::SingleBucket,
             AggregationKind::Filters(it) => BucketingKind::FixedBuckets(it.queries.len()),
             AggregationKind::Ranges(it) => BucketingKind::FixedBuckets(it.buckets.len()),
             AggregationKind::Terms(terms) => BucketingKind::Groups(GroupingRules {
@@ -62,6 +65,13 @@ impl<'a> BucketingKind<'a> {
                 order: &terms.order,
                 returns_all_groups: false,
                 key_len: 1,
+            }),
+            AggregationKind::MultiTerms(terms) => BucketingKind::Groups(GroupingRules {
+                size: terms.size,
+                min_count: terms.min_doc_count,
+                order: &terms.order,
+                returns_all_groups: false,
+                key_len: terms.sources.len(),
             }),
             AggregationKind::Histogram(histogram) => BucketingKind::Groups(GroupingRules {
                 size: usize::MAX,
@@ -94,7 +104,7 @@ impl<'a> GroupingRules<'a> {
 
 /// The fields by which an aggregation groups rows, if it does. A `cardinality` counts its groups.
 pub(crate) fn key_fields<'a>(kind: &'a AggregationKind) -> SmallVec<[GroupKeyField<'a>; 2]> {
-    let only = |values, steps, order: &[Order]| {
+    let only = |values, steps, order: &[Order]| -> SmallVec<[_; 2]> {
         let descending = order.last().is_some_and(|by_key| by_key.descending);
         smallvec![GroupKeyField { values, steps, uses_step_start: false, descending, nulls: None }]
     };
@@ -110,10 +120,15 @@ pub(crate) fn key_fields<'a>(kind: &'a AggregationKind) -> SmallVec<[GroupKeyFie
             only(&it.values, None, &[])
         }
         AggregationKind::Terms(it) => only(&it.values, None, &it.order),
+        AggregationKind::MultiTerms(it) => {
+            it.sources.iter().flat_map(|source| only(&source.values, None, &it.order)).collect()
+        }
         AggregationKind::Histogram(it) => only(&it.values, Some(&it.steps), &it.order),
         AggregationKind::Composite(it) => it.sources.iter().map(of_composite).collect(),
         AggregationKind::Metric(_)
         | AggregationKind::Filter(_)
+        | AggregationKind::Percentiles(_)
+        | AggregationKind::Global
         | AggregationKind::Filters(_)
         | AggregationKind::Ranges(_) => SmallVec::new(),
     }

@@ -22,7 +22,7 @@ const FRACTION_BITS: u32 = 52;
 pub(crate) const DOUBLE_SHIFT: u64 = 1074;
 
 /// The limbs after those of finite numbers count the −∞s, the +∞s, the NaNs, and the NaNs of decimals.
-const FINITE_LIMBS: usize = 128;
+const FINITE_LIMBS: usize = 272;
 
 /// A sum in progress for each of many buckets, of integers or else of doubles.
 ///
@@ -54,6 +54,39 @@ impl ExactSums {
         let signed = if double < 0.0 { -(significand as i64) } else { significand as i64 };
         let units = i128::from(signed * sign) * i128::from(1i64 << (shift % DIGIT_BITS));
         self.add((shift - shift % DIGIT_BITS) / LIMB_BITS, bucket, units, 1);
+    }
+
+    /// Adds or subtracts the square of any integer.
+    pub fn add_square_of_integer(&mut self, bucket: usize, integer: i128, sign: i64) {
+        let low = u128::from(integer.unsigned_abs() as u64);
+        let high = integer.unsigned_abs() >> 64;
+        self.add_shifted(bucket, low * low, 0, sign);
+        if high > 0 {
+            self.add_shifted(bucket, low * high, 65, sign);
+            self.add_shifted(bucket, high * high, 128, sign);
+        }
+    }
+
+    /// Adds or subtracts the square of a double, in units of 2^−2148. What it adds for one that is not
+    /// finite has no meaning.
+    #[inline]
+    pub fn add_square_of_double(&mut self, bucket: usize, double: f64, sign: i64) {
+        let (significand, shift) = parts_of(double);
+        self.add_shifted(bucket, u128::from(significand).pow(2), 2 * shift as usize, sign);
+    }
+
+    /// Adds or subtracts `magnitude × 2^shift`.
+    #[inline]
+    fn add_shifted(&mut self, bucket: usize, magnitude: u128, shift: usize, sign: i64) {
+        let limb = (shift - shift % DIGIT_BITS) / LIMB_BITS;
+        let shifted = |half: u128| i128::from(half as u64) << (shift % DIGIT_BITS);
+        self.add(limb, bucket, shifted(magnitude) & i128::from(u64::MAX), sign);
+        self.add(
+            limb + 64 / LIMB_BITS,
+            bucket,
+            shifted(magnitude >> 64) + (shifted(magnitude) >> 64),
+            sign,
+        );
     }
 
     #[inline]

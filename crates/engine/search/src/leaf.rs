@@ -119,7 +119,7 @@ impl<'a> LeafSearch<'a> {
     pub fn resume(&mut self, MatchesBetweenRounds { matches, candidates }: MatchesBetweenRounds) {
         let mut rows = LeafDocs::default();
         matches.into_iter().for_each(|(place, docs)| rows.add(&self.views[place], docs));
-        self.matches = Some(MatchAggregator::new(self.request, rows));
+        self.matches = Some(MatchAggregator::new(&self.request.query, rows));
         self.candidates = Some(candidates);
     }
 
@@ -249,7 +249,7 @@ impl<'a> LeafSearch<'a> {
                 rows.add(view, matches);
             }
         }
-        self.matches = Some(MatchAggregator::new(request, rows));
+        self.matches = Some(MatchAggregator::new(&request.query, rows));
         self.candidates = Some(candidates);
         Ok(statistics)
     }
@@ -360,10 +360,11 @@ impl<'a> LeafSearch<'a> {
         }
         let matches = match self.matches.take() {
             Some(matches) => matches,
-            None => MatchAggregator::new(self.request, self.find_matches()?),
+            None => MatchAggregator::new(&self.request.query, self.find_matches()?),
         };
         let LeafSearch { mapping, views, cache, ref deadline, .. } = *self;
         self.matches.insert(matches).reply_to(
+            &self.request.aggregations,
             requests,
             cache,
             AggregationContext { mapping, views, cache, deadline },

@@ -39,6 +39,7 @@ mod matching;
 mod messages;
 mod metric_state;
 mod ordered_key;
+mod prefix_counts;
 mod reduce;
 mod root;
 mod scoring;

@@ -13,8 +13,10 @@ use snapdex_query::{
 };
 use snapdex_schema::{Error, ErrorKind, FieldType, Mapping};
 
+use crate::aggregation_shape::GroupingRules;
 use crate::metric_state::MetricState;
 use crate::ordered_key::OrderedKey;
+use crate::prefix_counts::{NumberPrefix, PrefixCounts};
 
 /// What the root asks in one round. Every leaf that is asked gets the same request.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -180,6 +182,9 @@ pub(crate) enum AggregationRequest {
     /// Like `EnterGroups`, for every bucket that the search request lists. An
     /// [`AggregationReply::Count`] precedes the replies of each bucket.
     FixedBuckets,
+    /// An [`AggregationReply::Prefixes`] for each of these ascending prefixes, about the numbers that
+    /// have it. If there are none, one about all numbers.
+    CountPrefixes(Vec<NumberPrefix>),
 }
 
 /// A leaf's reply to one [`AggregationRequest`].
@@ -190,6 +195,7 @@ pub(crate) enum AggregationReply {
     TopGroups(Box<TopGroups>),
     Page(GroupPage),
     Numbers(DistinctNumbersPage),
+    Prefixes(PrefixCounts),
     /// Replaces top groups or a distinct count: the root must read the groups in pages instead.
     TooManyGroups,
 }
@@ -268,8 +274,8 @@ pub(crate) struct BucketOrderKey {
 
 /// The key by which a leaf can rank the groups of a `terms`, if there is one.
 pub(crate) fn ranking_key(of: &Aggregation) -> Option<BucketOrderKey> {
-    let AggregationKind::Terms(terms) = &of.kind else { return None };
-    let first = terms.order.first().filter(|_| terms.min_doc_count > 0)?;
+    let rules = GroupingRules::of(&of.kind);
+    let first = rules.order.first().filter(|_| rules.min_count > 0 && !rules.returns_all_groups)?;
     let metric = match &first.by {
         OrderBy::Key => return None,
         OrderBy::Count => None,
@@ -280,7 +286,7 @@ pub(crate) fn ranking_key(of: &Aggregation) -> Option<BucketOrderKey> {
     Some(BucketOrderKey {
         metric,
         descending: first.descending,
-        is_only_key: terms.order.len() == 2,
+        is_only_key: rules.order.len() == 2,
     })
 }
 
@@ -336,6 +342,7 @@ impl RoundResponse {
         let groups = self.replies.iter().map(|reply| match reply {
             AggregationReply::TopGroups(top) => top.groups.len(),
             AggregationReply::Page(page) => page.groups.len(),
+            AggregationReply::Prefixes(list) => list.counts.len(),
             AggregationReply::Count(_)
             | AggregationReply::Metric(_)
             | AggregationReply::Numbers(_)

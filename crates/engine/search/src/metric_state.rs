@@ -5,7 +5,7 @@
 
 use num_bigint::BigInt;
 use serde::{Deserialize, Serialize};
-use snapdex_query::MetricKind;
+use snapdex_query::{Estimate, MetricKind, Spread};
 use snapdex_schema::{FieldType, Value};
 use snapdex_segment::number_to_double;
 
@@ -22,6 +22,8 @@ pub(crate) struct MetricState {
     /// In the field's own units, or for doubles those of
     /// [`ExactSums`](crate::exact_sum::ExactSums).
     pub sum: BigInt,
+    /// The sum of the squares, in the square of those units, if the metric needs it.
+    pub squares: Option<Box<BigInt>>,
 }
 
 /// One result of a metric. All the results of one metric compare as their values do. They
@@ -35,23 +37,33 @@ pub(crate) enum MetricValue {
     Double(i128),
 }
 
+impl MetricValue {
+    /// One of a column's numbers.
+    pub fn of_number(number: i128, field: FieldType) -> Self {
+        match number {
+            Value::DECIMAL_NAN => MetricValue::Double(number_of_double(f64::NAN)),
+            _ if field.is_double() => MetricValue::Double(number),
+            _ => MetricValue::Exact(number.into()),
+        }
+    }
+}
+
 impl MetricState {
     pub fn add(&mut self, other: MetricState) {
         self.count = self.count.saturating_add(other.count);
         let extremes = self.extremes.into_iter().chain(other.extremes);
         self.extremes = extremes.reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)));
         self.sum += other.sum;
+        if let Some(squares) = other.squares {
+            **self.squares.get_or_insert_default() += *squares;
+        }
     }
 
     /// Computes one metric for a field of this type. `None` is `null`.
     pub fn get(&self, metric_value: MetricKind, field: FieldType) -> Option<MetricValue> {
         let is_double = field.is_double();
         let double = |double| MetricValue::Double(number_of_double(double));
-        let value = |number| match number {
-            Value::DECIMAL_NAN => double(f64::NAN),
-            _ if is_double => MetricValue::Double(number),
-            _ => MetricValue::Exact(number.into()),
-        };
+        let value = |number| MetricValue::of_number(number, field);
         let has_nan = self.extremes.is_some_and(|(_, most)| most == Value::DECIMAL_NAN);
         match metric_value {
             MetricKind::Sum | MetricKind::Avg if has_nan => Some(double(f64::NAN)),
@@ -59,14 +71,47 @@ impl MetricState {
             MetricKind::Max => self.extremes.map(|(_, most)| value(most)),
             MetricKind::Sum if is_double => Some(double(self.sum_of_doubles())),
             MetricKind::Sum => Some(MetricValue::Exact(self.sum.clone())),
-            MetricKind::Avg => {
-                let sum =
-                    if is_double { self.sum_of_doubles() } else { nearest_double(&self.sum, 0) };
-                // One division, so that the mean of 0.1, 0.1 and 0.1 is 0.1.
-                (self.count > 0).then(|| double(sum / (units_in_one(field) * self.count as f64)))
-            }
+            MetricKind::Avg => self.mean(field).map(double),
+            MetricKind::Spread(figure) => self.spread(figure, field).map(double),
             MetricKind::ValueCount | MetricKind::Cardinality | MetricKind::Stats => {
                 Some(MetricValue::Count(self.count))
+            }
+            MetricKind::ExtendedStats { .. } | MetricKind::Percentile(_) => None,
+        }
+    }
+
+    fn mean(&self, field: FieldType) -> Option<f64> {
+        let sum =
+            if field.is_double() { self.sum_of_doubles() } else { nearest_double(&self.sum, 0) };
+        // One division, so that the mean of 0.1, 0.1 and 0.1 is 0.1.
+        (self.count > 0).then(|| sum / (units_in_one(field) * self.count as f64))
+    }
+
+    fn spread(&self, figure: Spread, field: FieldType) -> Option<f64> {
+        let squares = self.squares.as_deref()?;
+        let (least, most) = self.extremes?;
+        let is_finite = |number| number_to_double(number as i64).is_finite();
+        let unscaled = |units: &BigInt| match field.is_double() {
+            true if is_finite(least) && is_finite(most) => {
+                nearest_double(&(units >> DOUBLE_SHIFT), DOUBLE_SHIFT)
+            }
+            false if most != Value::DECIMAL_NAN => {
+                nearest_double(units, 0) / (units_in_one(field) * units_in_one(field))
+            }
+            _ => f64::NAN,
+        };
+        let variance = |estimate| {
+            let freedom = self.count.saturating_sub((estimate == Estimate::Sample).into());
+            // The subtraction is exact, so close values far from zero lose no digits.
+            let numerator = unscaled(&(squares * self.count - &self.sum * &self.sum));
+            (freedom > 0).then(|| numerator / (self.count as f64 * freedom as f64))
+        };
+        match figure {
+            Spread::SumOfSquares => Some(unscaled(squares)),
+            Spread::Variance(estimate) => variance(estimate),
+            Spread::Deviation(estimate) => variance(estimate).map(f64::sqrt),
+            Spread::Bound(estimate, sigma) => {
+                Some(self.mean(field)? + variance(estimate)?.sqrt() * sigma)
             }
         }
     }

@@ -179,14 +179,16 @@ pub fn search_locally(
 }
 
 /// Whether the answer would be the same without the rows that do not match. It would not be if
-/// terms are scored, expanded or suggested, or if a `terms` has a bucket for every value of the index.
+/// terms are scored, expanded or suggested, if there is a `global`, or if a `terms` has a bucket
+/// for every value of the index.
 pub fn depends_only_on_matches(request: &Request) -> bool {
-    fn lists_all_values(aggregation: &Aggregation) -> bool {
+    fn reads_all_rows(aggregation: &Aggregation) -> bool {
         matches!(&aggregation.kind, AggregationKind::Terms(terms) if terms.min_doc_count == 0)
-            || aggregation.subs.iter().any(lists_all_values)
+            || matches!(aggregation.kind, AggregationKind::Global)
+            || aggregation.subs.iter().any(reads_all_rows)
     }
     ScoredTerms::of(request).is_empty()
         && request.expansions().is_empty()
         && request.suggest.is_none()
-        && !request.aggregations.iter().any(lists_all_values)
+        && !request.aggregations.iter().any(reads_all_rows)
 }

@@ -73,8 +73,32 @@ impl<'a> BucketCounter<'a> {
                     state.metric_state.add(metric.kind, value);
                 }
             }
-            for bucket_key in buckets::of(row, &sub.kind) {
+            if let AggregationKind::Percentiles(percentiles) = &sub.kind {
+                for value in values::of(row.row, &percentiles.values) {
+                    let count = state.metric_state.occurrences.entry(value).or_default();
+                    *count += 1;
+                    if *count == 1 {
+                        self.hold(1)?;
+                    }
+                }
+            }
+            for bucket_key in buckets::of(row, &sub.kind)? {
                 self.add_to(state, sub, bucket_key, row)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Counts a row, which need not match the query, in every `global` aggregation.
+    pub fn add_to_globals(
+        &self,
+        all: &mut Bucket,
+        aggregations: &[Aggregation],
+        row: &RowMatcher,
+    ) -> Result<()> {
+        for (aggregation, state) in aggregations.iter().zip(&mut all.states) {
+            if let AggregationKind::Global = aggregation.kind {
+                self.add_to(state, aggregation, BucketKey::Place(0), row)?;
             }
         }
         Ok(())
@@ -95,7 +119,11 @@ impl<'a> BucketCounter<'a> {
         if state.buckets.len() == before {
             return Ok(());
         }
-        if self.held.fetch_add(1 + subs.len(), Ordering::Relaxed) > MAX_HELD {
+        self.hold(1 + subs.len())
+    }
+
+    fn hold(&self, more: usize) -> Result<()> {
+        if self.held.fetch_add(more, Ordering::Relaxed) > MAX_HELD {
             return Err(ErrorKind::Overloaded
                 .because("the scan would hold too many buckets in memory; narrow the query"));
         }

@@ -1,10 +1,12 @@
 //! Which buckets a row belongs in, and which empty ones lie between them.
 
 use num_bigint::BigInt;
-use snapdex_query::limits::{MAX_BUCKETS, MAX_RESULTS, histogram_key_too_long};
+use snapdex_query::limits::{
+    MAX_BUCKETS, MAX_RESULTS, histogram_key_too_long, too_many_combinations,
+};
 use snapdex_query::{
-    AggregationKind, Composite, CompositeSource, ExactSteps, HistogramInterval, Nulls, Scalar,
-    ValuesSource,
+    AggregationKind, Composite, CompositeSource, ExactSteps, HistogramInterval, MultiTerms, Nulls,
+    Scalar, ValuesSource,
 };
 use snapdex_schema::{Document, Error, ErrorKind, Result, Value};
 
@@ -21,6 +23,8 @@ pub enum BucketKey {
     Value(Scalar),
     /// A composite's key.
     Parts(Vec<OrderedValue>),
+    /// The key of a `multi_terms`.
+    Tuple(Vec<Scalar>),
 }
 
 pub fn too_many() -> Error {
@@ -31,7 +35,7 @@ pub fn too_many() -> Error {
 }
 
 /// The buckets of an aggregation that a row belongs in, each once.
-pub fn of(matcher: &RowMatcher, kind: &AggregationKind) -> Vec<BucketKey> {
+pub fn of(matcher: &RowMatcher, kind: &AggregationKind) -> Result<Vec<BucketKey>> {
     fn places(belongs: impl Iterator<Item = bool>) -> Vec<BucketKey> {
         belongs
             .enumerate()
@@ -40,8 +44,11 @@ pub fn of(matcher: &RowMatcher, kind: &AggregationKind) -> Vec<BucketKey> {
             .collect()
     }
     let row = matcher.row;
-    match kind {
-        AggregationKind::Metric(_) => Vec::new(),
+    Ok(match kind {
+        AggregationKind::Metric(_) | AggregationKind::Percentiles(_) | AggregationKind::Global => {
+            Vec::new()
+        }
+        AggregationKind::MultiTerms(terms) => tuples(row, terms)?,
         AggregationKind::Filter(query) => places([matcher.matches(query)].into_iter()),
         AggregationKind::Filters(filters) => {
             places(filters.queries.iter().map(|query| matcher.matches(query)))
@@ -63,7 +70,26 @@ pub fn of(matcher: &RowMatcher, kind: &AggregationKind) -> Vec<BucketKey> {
                 .collect()
         }
         AggregationKind::Composite(composite) => combinations(row, composite),
+    })
+}
+
+/// Every combination of a row's values.
+fn tuples(row: &Document, terms: &MultiTerms) -> Result<Vec<BucketKey>> {
+    let lists = terms.sources.iter().map(|it| distinct(values::of(row, &it.values).into_iter()));
+    let lists: Vec<_> = lists.collect();
+    match lists.iter().map(Vec::len).fold(1, usize::saturating_mul) {
+        0 => return Ok(Vec::new()),
+        1..=MAX_BUCKETS => {}
+        _ => return Err(too_many_combinations()),
     }
+    let mut tuples = vec![Vec::new()];
+    for list in &lists {
+        let longer = tuples.iter().flat_map(|tuple: &Vec<Scalar>| {
+            list.iter().map(|value| Vec::from_iter(tuple.iter().chain([value]).cloned()))
+        });
+        tuples = longer.collect();
+    }
+    Ok(tuples.into_iter().map(BucketKey::Tuple).collect())
 }
 
 /// A row's first combinations of values after `after`. Its later ones cannot be on the page.

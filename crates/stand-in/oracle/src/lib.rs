@@ -104,6 +104,7 @@ pub fn scan(
     let add = |(hits, all): &mut (HitCollector, Bucket), row| {
         let document = Document::new(mapping, &row);
         let matcher = RowMatcher::new(&document);
+        counter.add_to_globals(all, &request.aggregations, &matcher)?;
         let Some(score) = matcher.score(&request.query, &statistics) else { return Ok(()) };
         if request.min_score.is_some_and(|least| score < least) {
             return Ok(());

@@ -4,10 +4,10 @@
 //! To round that sum once and correctly, it is written out in decimal and handed to the standard
 //! library's parser.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use num_bigint::BigInt;
-use snapdex_query::{MetricKind, Scalar};
+use snapdex_query::{Estimate, MetricKind, Scalar, Spread};
 use snapdex_schema::{FieldType, Value};
 
 use crate::json;
@@ -27,6 +27,10 @@ pub struct MetricState {
     not_finite: f64,
     /// Kept for `cardinality` only.
     distinct: BTreeSet<Scalar>,
+    /// The sum of the squares of what is in `sum`. Kept for `extended_stats` only.
+    squares: BigInt,
+    /// How often each value occurs. Kept for `percentiles` only.
+    pub occurrences: BTreeMap<Scalar, u64>,
 }
 
 /// One result of a metric. All the results for one kind of metric and one field compare as their
@@ -38,6 +42,8 @@ pub enum MetricValue {
     Units(BigInt),
     /// A sum of doubles, or a NaN that lies above all sums of decimals.
     Double(Scalar),
+    /// The key of a `multi_terms`, where buckets are ordered by that.
+    Tuple(Vec<Scalar>),
 }
 
 impl MetricState {
@@ -49,6 +55,13 @@ impl MetricState {
             Scalar::Double(value) if value.is_finite() => self.sum += double_units(value),
             Scalar::Double(value) => self.not_finite += value,
             Scalar::Text(_) => {}
+        }
+        if let MetricKind::ExtendedStats { .. } = kind {
+            match value {
+                Scalar::Int(units) => self.squares += BigInt::from(units).pow(2),
+                Scalar::Double(value) => self.squares += double_units(value).pow(2),
+                Scalar::Text(_) => {}
+            }
         }
         if kind == MetricKind::Cardinality {
             self.distinct.insert(value);
@@ -62,6 +75,10 @@ impl MetricState {
         self.sum += other.sum;
         self.not_finite += other.not_finite;
         self.distinct.extend(other.distinct);
+        self.squares += other.squares;
+        for (value, count) in other.occurrences {
+            *self.occurrences.entry(value).or_default() += count;
+        }
         other.min.into_iter().chain(other.max).for_each(|value| self.widen(value));
     }
 
@@ -83,27 +100,69 @@ impl MetricState {
                 Some(MetricValue::Double(Scalar::double(self.sum_as_double(kind))))
             }
             MetricKind::Sum => Some(MetricValue::Units(self.sum.clone())),
-            MetricKind::Avg => {
-                let units_in_one = 10_u128.pow(kind.printed_scale().into()) as f64;
-                let divisor = units_in_one * self.count as f64;
-                (self.count > 0).then(|| double(self.sum_as_double(kind) / divisor))
+            MetricKind::Avg => self.mean(kind).map(double),
+            MetricKind::Spread(figure) => self.spread(figure, kind).map(double),
+            MetricKind::Stats | MetricKind::ExtendedStats { .. } | MetricKind::Percentile(_) => {
+                None
             }
-            MetricKind::Stats => None,
+        }
+    }
+
+    pub fn percentile(&self, percent: f64) -> Option<MetricValue> {
+        let count: u64 = self.occurrences.values().sum();
+        let rank = ((percent / 100.0 * count as f64) as u64).min(count.checked_sub(1)?);
+        let mut ascending = self
+            .occurrences
+            .iter()
+            .flat_map(|(value, &count)| std::iter::repeat_n(value, count as usize));
+        ascending.nth(rank as usize).cloned().map(MetricValue::Value)
+    }
+
+    fn mean(&self, kind: FieldType) -> Option<f64> {
+        (self.count > 0)
+            .then(|| self.sum_as_double(kind) / (units_in_one(kind) * self.count as f64))
+    }
+
+    fn spread(&self, figure: Spread, kind: FieldType) -> Option<f64> {
+        let of_squared_units = |units: &BigInt| match kind.is_double() {
+            _ if !self.not_finite.is_finite() => f64::NAN,
+            true => nearest(&(units >> DOUBLE_SCALE_BITS), kind),
+            false => nearest(units, kind) / (units_in_one(kind) * units_in_one(kind)),
+        };
+        match figure {
+            _ if self.count == 0 => None,
+            Spread::SumOfSquares => Some(of_squared_units(&self.squares)),
+            Spread::Variance(estimate) => {
+                let freedom = self.count - u64::from(estimate == Estimate::Sample);
+                let scaled = of_squared_units(&(&self.squares * self.count - self.sum.pow(2)));
+                (freedom > 0).then(|| scaled / (self.count as f64 * freedom as f64))
+            }
+            Spread::Deviation(estimate) => {
+                self.spread(Spread::Variance(estimate), kind).map(f64::sqrt)
+            }
+            Spread::Bound(estimate, sigma) => {
+                Some(self.mean(kind)? + self.spread(Spread::Deviation(estimate), kind)? * sigma)
+            }
         }
     }
 
     /// In the field's units.
     fn sum_as_double(&self, kind: FieldType) -> f64 {
-        let nearest = |decimal: String| decimal.parse::<f64>().expect("digits are a number");
-        match kind.is_double() {
-            _ if !self.not_finite.is_finite() => self.not_finite,
-            true => {
-                let digits = &self.sum * BigInt::from(5).pow(DOUBLE_SCALE_BITS);
-                nearest(format!("{digits}e-{DOUBLE_SCALE_BITS}"))
-            }
-            false => nearest(self.sum.to_string()),
-        }
+        if self.not_finite.is_finite() { nearest(&self.sum, kind) } else { self.not_finite }
     }
+}
+
+fn units_in_one(kind: FieldType) -> f64 {
+    10_u128.pow(kind.printed_scale().into()) as f64
+}
+
+/// The double that is nearest to a sum.
+fn nearest(sum: &BigInt, kind: FieldType) -> f64 {
+    let decimal = match kind.is_double() {
+        true => format!("{}e-{DOUBLE_SCALE_BITS}", sum * BigInt::from(5).pow(DOUBLE_SCALE_BITS)),
+        false => sum.to_string(),
+    };
+    decimal.parse().expect("digits are a number")
 }
 
 impl MetricValue {
@@ -112,6 +171,7 @@ impl MetricValue {
             MetricValue::Count(count) => count.to_string(),
             MetricValue::Value(value) | MetricValue::Double(value) => json::scalar(value, kind),
             MetricValue::Units(units) => json::exact(units, kind),
+            MetricValue::Tuple(_) => unreachable!("a tuple is only compared"),
         }
     }
 }

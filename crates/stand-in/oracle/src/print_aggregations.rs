@@ -6,7 +6,8 @@ use std::collections::BTreeSet;
 use snapdex_query::limits::{MAX_BUCKETS, MAX_RESULTS};
 use snapdex_query::{
     Aggregation, AggregationKind, Composite, CompositeSource, Filters, Histogram, Metric,
-    MetricKind, Nulls, Order, OrderBy, Ranges, Scalar, Terms, ValuesSource,
+    MetricKind, MultiTerms, Nulls, Order, OrderBy, Percentiles, Ranges, Scalar, Spread, Terms,
+    ValuesSource,
 };
 use snapdex_schema::{FieldType, Mapping, Result};
 
@@ -71,7 +72,9 @@ impl<'a> AggregationPrinter<'a> {
         let all = &BucketsByKey::new(aggregation, state);
         match &aggregation.kind {
             AggregationKind::Metric(metric) => Ok(self.metric(out, metric, &state.metric_state)),
-            AggregationKind::Filter(_) => {
+            AggregationKind::Percentiles(it) => self.percentiles(out, it, &state.metric_state),
+            AggregationKind::MultiTerms(terms) => self.multi_terms(out, terms, all),
+            AggregationKind::Filter(_) | AggregationKind::Global => {
                 let bucket = all.get(&BucketKey::Place(0));
                 self.subs(out.with("doc_count", bucket.count), all.subs, bucket)
             }
@@ -84,12 +87,12 @@ impl<'a> AggregationPrinter<'a> {
     }
 
     fn metric(&self, out: JsonObject, metric: &Metric, metric_state: &MetricState) -> JsonObject {
-        use MetricKind::{Avg, Max, Min, Stats, Sum, ValueCount};
+        use MetricKind::{Avg, ExtendedStats, Max, Min, Stats, Sum, ValueCount};
         let kind = self.kind(&metric.values);
         let print =
             |figure| metric_state.get(figure, kind).map_or(NULL.into(), |it| it.print(kind));
         let as_string = |figure| json::as_string(&print(figure), &metric.format);
-        if metric.kind != Stats {
+        if !matches!(metric.kind, Stats | ExtendedStats { .. }) {
             let out = out.with("value", print(metric.kind));
             return out.with_some("value_as_string", as_string(metric.kind));
         }
@@ -101,7 +104,92 @@ impl<'a> AggregationPrinter<'a> {
         for (name, figure) in four.into_iter().filter(|_| print(ValueCount) != "0") {
             out = out.with_some(&format!("{name}_as_string"), as_string(figure));
         }
-        out
+        let ExtendedStats { sigma } = metric.kind else { return out };
+        let numbers = |out: JsonObject, (name, it)| out.with(name, print(MetricKind::Spread(it)));
+        let strings = |suffix: &'static str| {
+            move |out: JsonObject, (name, it)| {
+                out.with_some(&format!("{name}{suffix}"), as_string(MetricKind::Spread(it)))
+            }
+        };
+        let bounds = Spread::bounds(sigma).into_iter();
+        out = Spread::MEMBERS.into_iter().fold(out, numbers);
+        out = out.with("std_deviation_bounds", bounds.clone().fold(JsonObject::default(), numbers));
+        if metric.format.is_none() || print(ValueCount) == "0" {
+            return out;
+        }
+        out = Spread::MEMBERS.into_iter().fold(out, strings("_as_string"));
+        out.with("std_deviation_bounds_as_string", bounds.fold(JsonObject::default(), strings("")))
+    }
+
+    fn percentiles(
+        &self,
+        out: JsonObject,
+        percentiles: &Percentiles,
+        state: &MetricState,
+    ) -> Result<JsonObject> {
+        let mut by_key = JsonObject::default();
+        let mut in_order = Vec::new();
+        for (&percent, key) in percentiles.percents.iter().zip(percentiles.keys()) {
+            take_one(&self.results_left)?;
+            let value = state
+                .percentile(percent)
+                .map_or(NULL.into(), |it| it.print(self.kind(&percentiles.values)));
+            let string = json::as_string(&value, &percentiles.format);
+            by_key =
+                by_key.with(&key, &value).with_some(&format!("{key}_as_string"), string.as_ref());
+            let item = JsonObject::default().with("key", key).with("value", value);
+            in_order.push(item.with_some("value_as_string", string));
+        }
+        Ok(out.with(
+            "values",
+            if percentiles.keyed { by_key.to_string() } else { json::array(in_order) },
+        ))
+    }
+
+    fn multi_terms(
+        &self,
+        out: JsonObject,
+        terms: &MultiTerms,
+        all: &BucketsByKey,
+    ) -> Result<JsonObject> {
+        let mut ranked = Vec::new();
+        for (bucket_key, bucket) in &all.state.buckets {
+            self.rows.may_continue()?;
+            if let BucketKey::Tuple(tuple) = bucket_key
+                && bucket.count >= terms.min_doc_count
+            {
+                let key = || MetricValue::Tuple(tuple.clone());
+                ranked.push((self.rank(all.subs, bucket, key, &terms.order), tuple, bucket.count));
+            }
+        }
+        ranked.sort();
+        ranked.truncate(terms.size);
+        let counted: u64 = all.state.buckets.values().map(|bucket| bucket.count).sum();
+        let shown: u64 = ranked.iter().map(|(.., count)| count).sum();
+
+        let heads = ranked.into_iter().map(|(_, tuple, _)| {
+            let parts = terms.sources.iter().zip(tuple).map(|(source, value)| {
+                let kind = self.kind(&source.values);
+                let printed = json::scalar(value, kind);
+                if let Scalar::Text(text) = value {
+                    return (printed, text.clone());
+                }
+                let string = source.as_string(printed.trim_matches('"'));
+                match source.format {
+                    None => (printed, string),
+                    Some(_) if kind == FieldType::Boolean => (string.clone(), string),
+                    Some(_) => (json::string(&string), string),
+                }
+            });
+            let (key, strings): (Vec<_>, Vec<_>) = parts.unzip();
+            let head = JsonObject::default()
+                .with("key", json::array(key))
+                .with("key_as_string", json::string(&strings.join("|")))
+                .with_some("doc_count_error_upper_bound", terms.shows_errors.then_some(0));
+            (BucketKey::Tuple(tuple.clone()), String::new(), head)
+        });
+        let out = out.with("doc_count_error_upper_bound", 0);
+        self.buckets(out.with("sum_other_doc_count", counted - shown), all, false, heads)
     }
 
     fn filters(
@@ -132,9 +220,10 @@ impl<'a> AggregationPrinter<'a> {
         if terms.min_doc_count == 0 {
             values.extend(self.statistics.all_values(&terms.values));
         }
+        values.retain(|value| terms.filter.as_ref().is_none_or(|filter| filter.accepts(value)));
+        let counted: u64 = values.iter().map(|value| all.of_value(value).count).sum();
         let mut values = self.ordered(all, values, terms.min_doc_count, &terms.order)?;
         values.truncate(terms.size);
-        let counted: u64 = all.state.buckets.values().map(|bucket| bucket.count).sum();
         let shown: u64 = values.iter().map(|value| all.of_value(value).count).sum();
 
         let heads = values.into_iter().map(|value| {
@@ -260,22 +349,33 @@ impl<'a> AggregationPrinter<'a> {
         min_doc_count: u64,
         order: &[Order],
     ) -> Result<Vec<&'v Scalar>> {
-        let rank = |value: &Scalar, key: &Order| {
-            let bucket = all.of_value(value);
-            let figure = match &key.by {
-                OrderBy::Key => Some(MetricValue::Value(value.clone())),
-                OrderBy::Count => Some(MetricValue::Count(bucket.count)),
-                OrderBy::Sub { path, figure } => self.metric_at(all.subs, bucket, path, *figure),
-            };
-            OrderedValue::new(figure, key.descending, Nulls::Last)
-        };
         let mut ranked = Vec::new();
         for value in values.into_iter().filter(|value| all.of_value(value).count >= min_doc_count) {
             self.rows.may_continue()?;
-            ranked.push((Vec::from_iter(order.iter().map(|key| rank(value, key))), value));
+            let key = || MetricValue::Value(value.clone());
+            ranked.push((self.rank(all.subs, all.of_value(value), key, order), value));
         }
         ranked.sort_by(|(a, _), (b, _)| a.cmp(b));
         Ok(ranked.into_iter().map(|(_, value)| value).collect())
+    }
+
+    /// What a bucket is compared by.
+    fn rank(
+        &self,
+        subs: &[Aggregation],
+        bucket: &Bucket,
+        key: impl Fn() -> MetricValue,
+        order: &[Order],
+    ) -> Vec<OrderedValue<MetricValue>> {
+        let rank = |order: &Order| {
+            let figure = match &order.by {
+                OrderBy::Key => Some(key()),
+                OrderBy::Count => Some(MetricValue::Count(bucket.count)),
+                OrderBy::Sub { path, figure } => self.metric_at(subs, bucket, path, *figure),
+            };
+            OrderedValue::new(figure, order.descending, Nulls::Last)
+        };
+        order.iter().map(rank).collect()
     }
 
     fn metric_at(
@@ -292,6 +392,11 @@ impl<'a> AggregationPrinter<'a> {
         let state = &bucket.states[place];
         if let AggregationKind::Metric(metric) = &sub.kind {
             return state.metric_state.get(figure?, self.kind(&metric.values));
+        }
+        if let (AggregationKind::Percentiles(it), Some(MetricKind::Percentile(place))) =
+            (&sub.kind, figure)
+        {
+            return state.metric_state.percentile(it.percents[place]);
         }
         self.metric_at(
             &sub.subs,
@@ -328,7 +433,7 @@ impl<'a> BucketsByKey<'a> {
     fn values(&self) -> impl Iterator<Item = &Scalar> {
         self.state.buckets.keys().filter_map(|bucket_key| match bucket_key {
             BucketKey::Value(value) => Some(value),
-            BucketKey::Place(_) | BucketKey::Parts(_) => None,
+            BucketKey::Place(_) | BucketKey::Parts(_) | BucketKey::Tuple(_) => None,
         })
     }
 }

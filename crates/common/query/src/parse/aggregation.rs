@@ -6,16 +6,10 @@ use serde_json::{Map, Value};
 use snapdex_schema::{FieldType, Mapping, Result};
 
 use super::field::ParseContext;
-use super::{composite, histogram, order, query, ranges};
+use super::{composite, histogram, percentiles, query, ranges, terms};
 use crate::cached_aggregations::BoundAggregations;
-use crate::options::{JsonOptions, count, flag, object, repeated, text};
-use crate::{
-    Aggregation, AggregationKind, Body, Bool, Filters, Metric, MetricKind, Order, OrderBy, Query,
-    Terms,
-};
-
-const TERMS: &str = "field missing format time_zone size order min_doc_count shard_size \
-    shard_min_doc_count execution_hint collect_mode show_term_doc_count_error";
+use crate::options::{JsonOptions, finite, flag, object, repeated, text};
+use crate::{Aggregation, AggregationKind, Body, Bool, Filters, Metric, MetricKind, Query};
 
 /// The aggregations of a body.
 pub fn of_body(context: &ParseContext, body: &Body) -> Result<Arc<[Aggregation]>> {
@@ -40,6 +34,9 @@ fn top_level(aggregations: Vec<Aggregation>) -> Result<Arc<[Aggregation]>> {
     while let Some(sub) = unchecked.pop() {
         if let AggregationKind::Composite(_) = sub.kind {
             refuse!("the [composite] aggregation [{}] must be at the top level", sub.name);
+        }
+        if let AggregationKind::Global = sub.kind {
+            refuse!("the [global] aggregation [{}] must be at the top level", sub.name);
         }
         if let Some(meta) = &sub.meta {
             repeated("meta", &meta.to_string())?;
@@ -79,7 +76,9 @@ fn aggregation(context: &ParseContext, name: &str, value: &Value) -> Result<Aggr
     };
     let subs = below(context, members)?;
     let kind = kind(context, kind_name, body, &subs)?;
-    if matches!(kind, AggregationKind::Metric(_)) && !subs.is_empty() {
+    if matches!(kind, AggregationKind::Metric(_) | AggregationKind::Percentiles(_))
+        && !subs.is_empty()
+    {
         refuse!("the [{kind_name}] aggregation [{name}] cannot have sub-aggregations");
     }
     let meta = members.get("meta").map(|meta| object("meta", meta).map(|_| meta.clone()));
@@ -92,6 +91,10 @@ fn aggregation(context: &ParseContext, name: &str, value: &Value) -> Result<Aggr
             }
             _ => format!("lterms#{name}"),
         },
+        AggregationKind::Percentiles(_) if body["hdr"].is_null() => {
+            format!("tdigest_percentiles#{name}")
+        }
+        AggregationKind::Percentiles(_) => format!("hdr_percentiles#{name}"),
         _ => format!("{kind_name}#{name}"),
     };
     Ok(Aggregation { name, meta: meta.transpose()?, kind, subs })
@@ -112,9 +115,16 @@ fn kind(
         "max" => metric(MetricKind::Max),
         "avg" => metric(MetricKind::Avg),
         "stats" => metric(MetricKind::Stats),
+        "extended_stats" => metric(MetricKind::ExtendedStats { sigma: sigma(&body["sigma"])? }),
+        "percentiles" => percentiles::parse(context, body).map(AggregationKind::Percentiles),
+        "global" => JsonOptions::new(kind, body, "").map(|_| AggregationKind::Global),
+        "missing" => missing(context, body).map(AggregationKind::Filter),
         "filter" => query::filter(context, body).map(AggregationKind::Filter),
         "filters" => filters(context, body).map(AggregationKind::Filters),
-        "terms" => terms(context, body, subs).map(AggregationKind::Terms),
+        "terms" => terms::of_one_field(context, body, subs).map(AggregationKind::Terms),
+        "multi_terms" => {
+            terms::of_several_fields(context, body, subs).map(AggregationKind::MultiTerms)
+        }
         "range" | "date_range" => ranges::parse(context, kind, body).map(AggregationKind::Ranges),
         "histogram" | "date_histogram" => {
             histogram::histogram(context, kind, body, subs).map(AggregationKind::Histogram)
@@ -127,12 +137,29 @@ fn kind(
 fn metric(context: &ParseContext, name: &str, kind: MetricKind, body: &Value) -> Result<Metric> {
     let known = match kind {
         MetricKind::Cardinality => "field missing precision_threshold execution_hint",
+        MetricKind::ExtendedStats { .. } => "field missing format time_zone sigma",
         _ => "field missing format time_zone",
     };
     let (field, values) = context.values(JsonOptions::new(name, body, known)?)?;
     let counts = matches!(kind, MetricKind::ValueCount | MetricKind::Cardinality);
     field.must_be(counts || !field.is_string(), name)?;
     Ok(Metric { kind, values, format: field.format.filter(|_| !counts) })
+}
+
+fn sigma(given: &Value) -> Result<f64> {
+    let sigma = if given.is_null() { 2.0 } else { finite("sigma", given)? };
+    if sigma < 0.0 {
+        refuse!("[sigma] must not be negative");
+    }
+    Ok(sigma)
+}
+
+/// The rows that have no value.
+fn missing(context: &ParseContext, body: &Value) -> Result<Query> {
+    let (_, values) = context.values(JsonOptions::new("missing", body, "field missing")?)?;
+    let must_not =
+        vec![if values.missing.is_some() { Query::All } else { Query::Exists(values.field) }];
+    Ok(Query::Bool(Bool { filter: vec![Query::All], must_not, ..Bool::default() }))
 }
 
 fn filters(context: &ParseContext, body: &Value) -> Result<Filters> {
@@ -171,22 +198,4 @@ fn filters(context: &ParseContext, body: &Value) -> Result<Filters> {
         repeated("filter name", name)?;
     }
     Ok(Filters { queries, names })
-}
-
-fn terms(context: &ParseContext, body: &Value, subs: &[Aggregation]) -> Result<Terms> {
-    let options = JsonOptions::new("terms", body, TERMS)?;
-    let (field, values) = context.values(options)?;
-    let size = options.read("size", count)?.unwrap_or(10);
-    if size == 0 {
-        refuse!("[size] of [terms] must be at least 1");
-    }
-    let most_first = Order { by: OrderBy::Count, descending: true };
-    Ok(Terms {
-        values,
-        size,
-        min_doc_count: options.read("min_doc_count", count)?.unwrap_or(1) as u64,
-        order: order::parse(context, options.list("order"), Some(most_first), subs)?,
-        format: field.format,
-        shows_errors: options.flag("show_term_doc_count_error")?,
-    })
 }

@@ -12,10 +12,12 @@ mod hit_members;
 mod hits;
 mod order;
 mod pattern_queries;
+mod percentiles;
 mod query;
 mod query_string;
 mod ranges;
 mod suggest;
+mod terms;
 
 use snapdex_schema::{Mapping, Result};
 

@@ -6,7 +6,7 @@ use snapdex_schema::Result;
 use super::field::ParseContext;
 use crate::limits::MAX_KEYS;
 use crate::options::{descending, object};
-use crate::{Aggregation, AggregationKind, MetricKind, Order, OrderBy};
+use crate::{Aggregation, AggregationKind, MetricKind, Order, OrderBy, Spread};
 
 /// The order that `items` ask for, or else `default`, made total by the buckets' keys.
 pub fn parse(
@@ -63,30 +63,40 @@ fn follow(context: &ParseContext, text: &str, mut subs: &[Aggregation]) -> Optio
         subs = &subs[place].subs;
     }
     let (place, figure) = place_of(last, subs).map(|place| (place, None)).or_else(|| {
-        let (name, figure) = match last.strip_suffix(']') {
-            Some(last) => last.split_once('[')?,
-            None => last.rsplit_once('.')?,
-        };
-        Some((place_of(name, subs)?, Some(figure)))
+        // Both a name and a figure, such as 99.9, may have dots.
+        let (last, separator) = last.strip_suffix(']').map_or((last, '.'), |last| (last, '['));
+        last.rmatch_indices(separator)
+            .find_map(|(at, _)| Some((place_of(&last[..at], subs)?, Some(&last[at + 1..]))))
     })?;
     path.push(place);
     let figure = match (&subs[place].kind, figure) {
         (AggregationKind::Filter(_), None | Some("doc_count")) => None,
         (AggregationKind::Metric(metric), figure) => Some(figure_of(metric.kind, figure)?),
+        (AggregationKind::Percentiles(it), None) if it.percents.len() == 1 => {
+            Some(MetricKind::Percentile(0))
+        }
+        (AggregationKind::Percentiles(it), Some(percent)) => {
+            let percent: f64 = percent.parse().ok()?;
+            Some(MetricKind::Percentile(it.percents.iter().position(|&it| it == percent)?))
+        }
         _ => return None,
     };
     Some(OrderBy::Sub { path, figure })
 }
 
 fn figure_of(metric: MetricKind, name: Option<&str>) -> Option<MetricKind> {
-    match (metric, name) {
-        (MetricKind::Stats, Some("count")) => Some(MetricKind::ValueCount),
-        (MetricKind::Stats, Some("min")) => Some(MetricKind::Min),
-        (MetricKind::Stats, Some("max")) => Some(MetricKind::Max),
-        (MetricKind::Stats, Some("avg")) => Some(MetricKind::Avg),
-        (MetricKind::Stats, Some("sum")) => Some(MetricKind::Sum),
-        (MetricKind::Stats, _) => None,
-        (single, None | Some("value")) => Some(single),
+    if !matches!(metric, MetricKind::Stats | MetricKind::ExtendedStats { .. }) {
+        return matches!(name, None | Some("value")).then_some(metric);
+    }
+    match (name?, metric) {
+        ("count", _) => Some(MetricKind::ValueCount),
+        ("min", _) => Some(MetricKind::Min),
+        ("max", _) => Some(MetricKind::Max),
+        ("avg", _) => Some(MetricKind::Avg),
+        ("sum", _) => Some(MetricKind::Sum),
+        (name, MetricKind::ExtendedStats { sigma }) => {
+            Spread::named(name, sigma).map(MetricKind::Spread)
+        }
         _ => None,
     }
 }

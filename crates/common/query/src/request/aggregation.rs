@@ -4,7 +4,7 @@
 //! divide them among buckets, and give each bucket's rows to their sub-aggregations. A row with
 //! several values is in each of their buckets once.
 
-use super::{Nulls, Query, Range, Scalar, ValuesSource};
+use super::{Nulls, Query, Range, Scalar, Spread, TermFilter, ValuesSource};
 use crate::decimal::print_like_double;
 use crate::format::java_number;
 use crate::{DateBucketing, Format};
@@ -27,12 +27,18 @@ pub struct Aggregation {
 pub enum AggregationKind {
     /// Statistics of a field's values.
     Metric(Metric),
+    /// The values at some ranks.
+    Percentiles(Percentiles),
+    /// One bucket, printed in place, of all the rows, whatever the query. Only at the top level.
+    Global,
     /// One bucket, printed in place, of the rows that match.
     Filter(Query),
     /// A bucket for each query.
     Filters(Filters),
     /// A bucket for each of the top values.
     Terms(Terms),
+    /// A bucket for each of the top combinations of values.
+    MultiTerms(MultiTerms),
     /// A bucket for each range of values.
     Ranges(Ranges),
     /// A bucket for each step of numbers or dates.
@@ -53,7 +59,7 @@ pub struct Metric {
 }
 
 /// The kinds of [`Metric`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub enum MetricKind {
     /// How many values.
     ValueCount,
@@ -69,6 +75,36 @@ pub enum MetricKind {
     Avg,
     /// Count, min, max, avg and sum.
     Stats,
+    /// Those, and every [`Spread`].
+    ExtendedStats {
+        /// How many standard deviations the bounds are from the mean.
+        sigma: f64,
+    },
+    /// One figure of `ExtendedStats`.
+    Spread(Spread),
+    /// One figure of [`Percentiles`], by its place in `percents`.
+    Percentile(usize),
+}
+
+/// The values at some ranks.
+#[derive(Clone, Debug)]
+pub struct Percentiles {
+    /// The values, which are not `keyword`s.
+    pub values: ValuesSource,
+    /// Ascending and distinct, from 0 to 100. Of `n` values in ascending order, numbered from 0,
+    /// `p` asks for number `floor(p / 100 * n)`, or else the last.
+    pub percents: Vec<f64>,
+    /// Whether `values` is an object, not an array.
+    pub keyed: bool,
+    /// If set, the values are printed `_as_string` too.
+    pub format: Option<Format>,
+}
+
+impl Percentiles {
+    /// The percents as the response names them.
+    pub fn keys(&self) -> impl Iterator<Item = String> {
+        self.percents.iter().map(|percent| java_number(&format!("{percent:?}")))
+    }
 }
 
 /// A bucket for each query. `other_bucket` is just one more query, at the end.
@@ -96,10 +132,49 @@ pub struct Terms {
     pub format: Option<Format>,
     /// Whether each bucket has a `doc_count_error_upper_bound` too, which is 0.
     pub shows_errors: bool,
+    /// If set, a value that it does not accept is in no bucket, and is not counted at all.
+    pub filter: Option<Box<TermFilter>>,
+}
+
+/// A bucket for each of the top combinations of values.
+#[derive(Clone, Debug)]
+pub struct MultiTerms {
+    /// The parts of a key, two or more. A row joins a bucket for each combination of its values.
+    pub sources: Vec<MultiTermsSource>,
+    /// How many buckets to return, at least 1.
+    pub size: usize,
+    /// Buckets with fewer rows are left out. It is at least 1.
+    pub min_doc_count: u64,
+    /// The order. Its last key, and no other, is [`OrderBy::Key`].
+    pub order: Vec<Order>,
+    /// Whether each bucket has a `doc_count_error_upper_bound` too, which is 0.
+    pub shows_errors: bool,
+}
+
+/// One part of a [`MultiTerms`]'s key.
+#[derive(Clone, Debug)]
+pub struct MultiTermsSource {
+    /// The values.
+    pub values: ValuesSource,
+    /// If set, the part is printed in this format.
+    pub format: Option<Format>,
+}
+
+impl MultiTermsSource {
+    /// A number's part of `key_as_string`, given the number as a response prints it.
+    pub fn as_string(&self, number: &str) -> String {
+        match &self.format {
+            Some(format) => format.print(number),
+            None => match number.parse::<f64>() {
+                Ok(double) if number.contains(['.', 'e']) => java_number(&format!("{double:?}")),
+                _ => number.to_owned(),
+            },
+        }
+    }
 }
 
 /// One key of the order of buckets.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Order {
     /// What is compared.
     pub by: OrderBy,
@@ -108,7 +183,7 @@ pub struct Order {
 }
 
 /// What buckets are ordered by.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum OrderBy {
     /// The bucket's key.
     Key,
@@ -118,7 +193,7 @@ pub enum OrderBy {
     Sub {
         /// Indexes in `subs`, level by level. All but the last are `Filter`s.
         path: Vec<usize>,
-        /// The metric's own kind or, for `Stats`, one of its five. `None` if the path ends at a
+        /// The metric's own kind or one of its several figures. `None` if the path ends at a
         /// `Filter`, whose `doc_count` is meant.
         figure: Option<MetricKind>,
     },

@@ -6,13 +6,18 @@ mod hit_members;
 mod queries;
 mod query;
 mod scalar;
+mod spread;
+mod term_filter;
 
 pub use aggregation::*;
 pub use expansion::{Expansion, Fuzzy};
 pub use hit_members::{HitField, HitMembers};
 pub use query::{Bool, ConstantScore, Query, SpanPath, Spans, SpansKind};
 pub use scalar::{Range, Scalar, past_prefix};
+pub use spread::{Estimate, Spread};
 use std::sync::Arc;
+pub use term_filter::TermFilter;
+pub(crate) use term_filter::ValueSet;
 
 use snapdex_schema::{Bm25Parameters, FieldId, FieldType, Mapping};
 

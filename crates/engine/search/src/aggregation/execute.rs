@@ -12,7 +12,7 @@
 use std::hash::Hasher;
 use std::slice;
 
-use snapdex_query::{Aggregation, AggregationKind, Request};
+use snapdex_query::{Aggregation, AggregationKind, Query};
 use snapdex_schema::Result;
 use snapdex_segment::View;
 
@@ -23,6 +23,7 @@ use super::collector::{
 use super::filter_buckets::FilterBucketsCollector;
 use super::group_pages::GroupPageCollector;
 use super::metric::MetricCollector;
+use super::number_prefixes::PrefixCollector;
 use super::part_scan::AggregationContext;
 use super::range_buckets::RangeBucketsCollector;
 use super::range_buckets_of_lists::ListRangeCollector;
@@ -37,8 +38,10 @@ use crate::messages::{AggregationReply, AggregationRequest, AggregationRequests,
 
 /// The matches of a query in one leaf, and the aggregations over them.
 pub(crate) struct MatchAggregator<'a> {
-    request: &'a Request,
+    query: &'a Query,
     rows: LeafDocs<'a>,
+    /// All the visible rows, once a `global` has needed them.
+    global: Option<Box<MatchAggregator<'a>>>,
     /// The outer `Option` is filled when something is first aggregated.
     aggregation_cache: Option<Option<AggregationCache<'a>>>,
 }
@@ -68,8 +71,8 @@ struct PendingAggregation<'a> {
 }
 
 impl<'a> MatchAggregator<'a> {
-    pub fn new(request: &'a Request, rows: LeafDocs<'a>) -> Self {
-        MatchAggregator { request, rows, aggregation_cache: None }
+    pub fn new(query: &'a Query, rows: LeafDocs<'a>) -> Self {
+        MatchAggregator { query, rows, global: None, aggregation_cache: None }
     }
 
     pub fn rows(&self) -> &LeafDocs<'a> {
@@ -80,22 +83,25 @@ impl<'a> MatchAggregator<'a> {
         self.rows
     }
 
-    /// The leaf's replies to one round.
+    /// The leaf's replies to one round's requests about some aggregations.
     pub fn reply_to(
         &mut self,
+        aggregations: &[Aggregation],
         requests: &AggregationRequests,
         cache: IndexCacheHandle<'a>,
         context: AggregationContext,
         views: &'a [View],
     ) -> Result<Vec<AggregationReply>> {
-        let open = || AggregationCache::open(cache, &self.request.query, &self.rows, views);
-        let mut cache = self.aggregation_cache.get_or_insert_with(open).as_mut();
         let group_limit = requests.group_limit.clamp(1, u32::MAX as usize);
 
         let mut planner = CollectorPlanner::new(context, group_limit, new_collector);
         planner.requests = &requests.list;
-        let tasks = self.request.aggregations.iter().map(|of| {
-            let state_source = if cache.is_some() && is_correctable(of, context.mapping) {
+        let tasks = aggregations.iter().map(|of| {
+            let is_asked = !matches!(planner.requests.first(), Some(AggregationRequest::Skip));
+            let may_load = is_asked
+                && is_correctable(of, context.mapping)
+                && self.of_scope(is_global(of), views).open_cache(cache, views);
+            let state_source = if may_load {
                 AggregationStateSource::Load
             } else {
                 AggregationStateSource::CollectMatches
@@ -106,6 +112,43 @@ impl<'a> MatchAggregator<'a> {
         tasks.retain(|task| !task.node.is_idle());
         let list = (0..planner.replies).map(|_| AggregationReply::Count(0)).collect();
         let mut replies = ReplyBuilder { context, group_limit, list, is_incomplete: false };
+        let globals = tasks.extract_if(.., |task| is_global(task.of)).collect();
+        for (is_global, tasks) in [(false, tasks), (true, globals)] {
+            if !tasks.is_empty() {
+                self.of_scope(is_global, views).run(tasks, &mut planner, &mut replies)?;
+            }
+        }
+        Ok(replies.list)
+    }
+
+    /// The aggregator of all visible rows, or else this one.
+    fn of_scope(&mut self, is_global: bool, views: &'a [View]) -> &mut Self {
+        if !is_global {
+            return self;
+        }
+        self.global.get_or_insert_with(|| {
+            let mut rows = LeafDocs::default();
+            views.iter().for_each(|view| rows.add_visible(view));
+            Box::new(MatchAggregator::new(&Query::All, rows))
+        })
+    }
+
+    /// Returns whether these rows are worth caching.
+    fn open_cache(&mut self, cache: IndexCacheHandle<'a>, views: &'a [View]) -> bool {
+        let open = || AggregationCache::open(cache, self.query, &self.rows, views);
+        self.aggregation_cache.get_or_insert_with(open).is_some()
+    }
+
+    fn run<'t>(
+        &mut self,
+        mut tasks: Vec<PendingAggregation<'t>>,
+        planner: &mut CollectorPlanner<'t, '_>,
+        replies: &mut ReplyBuilder,
+    ) -> Result<()> {
+        let context = planner.context;
+        let uses_cache = tasks.iter().any(|it| it.state_source == AggregationStateSource::Load);
+        let mut cache =
+            self.aggregation_cache.as_mut().and_then(Option::as_mut).filter(|_| uses_cache);
 
         // Each iteration collects all pending aggregations in one pass. An aggregation whose
         // corrected state was not enough is planned again with the next source, so there are at
@@ -124,7 +167,7 @@ impl<'a> MatchAggregator<'a> {
             )?;
 
             for mut task in tasks.drain(..) {
-                task.node.reply(&mut replies)?;
+                task.node.reply(replies)?;
                 match (std::mem::take(&mut replies.is_incomplete), task.state_source, &mut cache) {
                     (false, AggregationStateSource::Load, Some(cache)) => cache.record_hit(),
                     (false, ..) => {}
@@ -143,14 +186,18 @@ impl<'a> MatchAggregator<'a> {
             for (task, state_source) in retries {
                 planner.requests = task.requests;
                 planner.replies = task.first_reply;
-                tasks.push(PendingAggregation::plan(task.of, state_source, &mut planner)?);
+                tasks.push(PendingAggregation::plan(task.of, state_source, planner)?);
             }
         }
         if let Some(cache) = cache {
             cache.publish();
         }
-        Ok(replies.list)
+        Ok(())
     }
+}
+
+fn is_global(of: &Aggregation) -> bool {
+    matches!(of.kind, AggregationKind::Global)
 }
 
 fn new_collector<'a>(
@@ -158,7 +205,9 @@ fn new_collector<'a>(
     request: &AggregationRequest,
     planner: &mut CollectorPlanner<'a, '_>,
 ) -> Result<Box<dyn AggregationCollector<'a> + 'a>> {
-    use AggregationKind::{Filter, Filters, Metric, Ranges, Terms};
+    use AggregationKind::{
+        Filter, Filters, Global, Metric, MultiTerms, Percentiles, Ranges, Terms,
+    };
     let context = planner.context;
     Ok(match (request, &of.kind) {
         (AggregationRequest::Metric, Metric(metric)) => {
@@ -166,7 +215,7 @@ fn new_collector<'a>(
         }
         (
             AggregationRequest::TopByCount { .. } | AggregationRequest::TopByOrder { .. },
-            Terms(_),
+            Terms(_) | MultiTerms(_),
         )
         | (AggregationRequest::Distinct, Metric(_)) => {
             Box::new(TopGroupsCollector::new(of, context)?)
@@ -187,6 +236,12 @@ fn new_collector<'a>(
         }
         (AggregationRequest::FixedBuckets, Filter(query)) => {
             Box::new(FilterBucketsCollector::new(of, slice::from_ref(query), planner))
+        }
+        (AggregationRequest::FixedBuckets, Global) => {
+            Box::new(FilterBucketsCollector::new(of, &[Query::All], planner))
+        }
+        (AggregationRequest::CountPrefixes(_), Percentiles(it)) => {
+            Box::new(PrefixCollector::new(&it.values, planner.group_limit))
         }
         (AggregationRequest::FixedBuckets, Filters(it)) => {
             Box::new(FilterBucketsCollector::new(of, &it.queries, planner))

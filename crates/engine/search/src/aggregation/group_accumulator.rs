@@ -9,11 +9,14 @@
 //! | [`DenseCounts`] | keys | after the last part |
 //! | the [`GroupTable`] | any key | never |
 
-use snapdex_query::Aggregation;
+use std::hash::Hash;
+
+use snapdex_query::{Aggregation, AggregationKind};
 use snapdex_schema::Result;
 
 use super::dense_counts::DenseCounts;
 use super::group_by::{GroupBy, GroupByLevel, KeyedRows};
+use super::group_filter::GroupFilter;
 use super::group_table::GroupTable;
 use super::metric::MetricAccumulator;
 use super::page_key_range::PageKeyRanges;
@@ -40,6 +43,10 @@ pub(super) struct GroupAccumulator<'a> {
     term_counts: TermOrdinalTable,
     /// The [`PartScanInfo::id`] of the last block.
     last_scan: Option<usize>,
+    filter: Option<GroupFilter<'a>>,
+    /// Whether a row that is outside its page's window may be dropped before it is grouped. If not,
+    /// what it adds to the total depends on its groups.
+    may_drop_rows: bool,
 }
 
 impl<'a> GroupAccumulator<'a> {
@@ -49,8 +56,11 @@ impl<'a> GroupAccumulator<'a> {
             inline_metrics(of).map(|(_, it)| MetricAccumulator::new(it, context)).collect();
         let dense = (by.levels.len() == 1 && metrics.is_empty()).then(DenseCounts::default);
         let term_counts = TermOrdinalTable::default();
+        let filter = GroupFilter::of(of, context.mapping);
         Ok(GroupAccumulator {
             by,
+            may_drop_rows: filter.is_none() && !matches!(of.kind, AggregationKind::MultiTerms(_)),
+            filter,
             counts: Vec::new(),
             metrics,
             dense,
@@ -65,6 +75,7 @@ impl<'a> GroupAccumulator<'a> {
         windows: &mut PageKeyRanges,
         scan: &PartScanInfo,
     ) -> Result<()> {
+        let windows = if self.may_drop_rows { windows } else { &mut PageKeyRanges::default() };
         // The way of counting may change in the middle of a scan, after a flush or when metrics are
         // dropped.
         let is_first_block = self.last_scan.replace(scan.id) != Some(scan.id);
@@ -102,15 +113,20 @@ impl<'a> GroupAccumulator<'a> {
         if dense.is_disabled() { self.flush_counts(scan) } else { Ok(()) }
     }
 
-    /// Drops all but the first `len` metrics, in the middle of a scan. There must be exactly one
-    /// key source.
+    /// Drops all but the first `len` metrics, in the middle of a scan.
     pub fn truncate_metrics(&mut self, len: usize) {
         self.metrics.truncate(len);
-        self.dense = (len == 0).then(DenseCounts::default);
+        self.dense = (len == 0 && self.by.levels.len() == 1).then(DenseCounts::default);
     }
 
     pub fn end_part(&mut self, scan: &PartScanInfo) -> Result<()> {
-        if scan.is_last_part { self.flush_counts(scan) } else { self.translate_counts(scan) }
+        if scan.is_last_part { self.flush_counts(scan) } else { self.translate_counts(scan) }?;
+        self.apply_filter(scan.context.deadline)
+    }
+
+    /// Tests the new groups against `include` and `exclude`.
+    pub fn apply_filter(&mut self, deadline: &Deadline) -> Result<()> {
+        self.filter.as_mut().map_or(Ok(()), |filter| filter.test_new_groups(&self.by, deadline))
     }
 
     /// Moves the counts by the part's own ordinals on, to the dense counts or else to their groups.
@@ -157,8 +173,16 @@ impl<'a> GroupAccumulator<'a> {
         self.counts.extend(counts.iter().map(|&(_, count)| count));
     }
 
-    /// The groups of each parent bucket.
+    /// The groups of each parent bucket, apart from those that the [filter](Self::apply_filter) rejected.
     pub fn by_parent(&self) -> Vec<Vec<BucketOrdinal>> {
+        let mut lists = self.all_by_parent();
+        if let Some(filter) = &self.filter {
+            lists.iter_mut().for_each(|list| list.retain(|&group| filter.accepts(group)));
+        }
+        lists
+    }
+
+    fn all_by_parent(&self) -> Vec<Vec<BucketOrdinal>> {
         if self.by.parents == 1 {
             return vec![(0..self.counts.len() as BucketOrdinal).collect()];
         }
@@ -185,7 +209,7 @@ impl<'a> GroupAccumulator<'a> {
         })
     }
 
-    /// Like [`group`](Self::group), for several groups of an aggregation that has one key source.
+    /// Like [`group`](Self::group), for several groups.
     pub fn list(
         &self,
         groups: &[BucketOrdinal],
@@ -195,12 +219,19 @@ impl<'a> GroupAccumulator<'a> {
         let mut list = GroupColumns::default();
         list.ordered_keys.reserve(16 * groups.len());
         list.key_lengths.reserve(groups.len());
-        let keys: Vec<_> = groups.iter().map(|&group| table.keys[group as usize]).collect();
-        let mut end = 0;
-        source.write_ordered_keys(&keys, &mut list.ordered_keys, deadline, |ordered_keys| {
-            let start = std::mem::replace(&mut end, ordered_keys.bytes().len());
-            list.key_lengths.push((end - start) as u32);
-        })?;
+        if self.by.levels.len() == 1 {
+            let keys: Vec<_> = groups.iter().map(|&group| table.keys[group as usize]).collect();
+            let mut end = 0;
+            source.write_ordered_keys(&keys, &mut list.ordered_keys, deadline, |ordered_keys| {
+                let start = std::mem::replace(&mut end, ordered_keys.bytes().len());
+                list.key_lengths.push((end - start) as u32);
+            })?;
+        } else {
+            for ordered_key in self.by.ordered_keys(groups, deadline)? {
+                list.ordered_keys.append(&ordered_key);
+                list.key_lengths.push(ordered_key.bytes().len() as u32);
+            }
+        }
         list.counts.extend(groups.iter().map(|&group| self.counts[group as usize] as u64));
         for &group in groups.iter().filter(|_| !self.metrics.is_empty()) {
             for metrics in &self.metrics {
@@ -220,6 +251,7 @@ impl<'a> GroupAccumulator<'a> {
     /// Like [`clear`](Self::clear), except that keys keep their meaning.
     pub fn clear_groups(&mut self) {
         self.by.clear_groups();
+        self.filter.iter_mut().for_each(GroupFilter::clear);
         self.term_counts.clear();
         self.dense.iter_mut().for_each(DenseCounts::clear);
         self.counts = Vec::new();
@@ -227,13 +259,18 @@ impl<'a> GroupAccumulator<'a> {
     }
 
     pub fn size_bytes(&self) -> usize {
-        let levels = self.by.levels.iter().map(|it| it.table.size_bytes() + it.source.size_bytes());
+        let levels = self
+            .by
+            .levels
+            .iter()
+            .map(|it| it.table.size_bytes() + it.source.size_bytes() + it.prefix_bytes);
         let metrics = self.metrics.iter().map(MetricAccumulator::size_bytes);
         size_of_val(&self.counts[..]) + levels.chain(metrics).sum::<usize>()
     }
 
     pub fn write_cache_key(&self, key: &mut CacheKey) {
         self.by.write_cache_key(key);
+        self.filter.as_ref().map(|it| it.filter).hash(key);
         key.add_len(self.metrics.len());
         self.metrics.iter().for_each(|metrics| metrics.write_cache_key(key));
     }
@@ -259,6 +296,7 @@ impl<'a> GroupAccumulator<'a> {
     pub fn load(&mut self, state: &mut CollectorStateReader) -> Result<()> {
         self.by.load(state)?;
         self.counts = state.take()?;
+        self.apply_filter(state.deadline)?;
         self.metrics.iter_mut().try_for_each(|metrics| metrics.load(state))
     }
 }

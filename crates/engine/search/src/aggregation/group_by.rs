@@ -10,6 +10,7 @@
 use foldhash::HashMap;
 use smallvec::SmallVec;
 use snapdex_query::Aggregation;
+use snapdex_query::limits::{MAX_BUCKETS, too_many_combinations};
 use snapdex_schema::Result;
 use snapdex_segment::{Doc, Ordinal, look_up};
 
@@ -45,6 +46,8 @@ pub(super) struct GroupByLevel<'a> {
     /// The key prefix of each group. It is filled only if there is a later level and keys will be
     /// needed.
     prefixes: Vec<KeyPrefix>,
+    /// About how much memory the prefixes of new groups have taken.
+    pub prefix_bytes: usize,
     /// For each prefix, 1 if a key that begins with it may be inside its window, and otherwise 0.
     is_in_window: Vec<u32>,
     flags: Vec<u32>,
@@ -81,6 +84,7 @@ impl<'a> GroupBy<'a> {
             reader: GroupKeyReader::default(),
             groups: Vec::new(),
             prefixes: Vec::new(),
+            prefix_bytes: 0,
             is_in_window: Vec::new(),
             flags: Vec::new(),
             next_rows: RowSelection::default(),
@@ -141,7 +145,12 @@ impl<'a> GroupBy<'a> {
         if let (true, &[doc]) = (self.has_several_arrays, block.docs) {
             let counts = self.levels.iter().map(|it| it.source.value_count(doc, scan));
             value_counts = counts.collect::<Result<_>>()?;
-            if value_counts.contains(&0) {
+            let combinations = value_counts.iter().copied().fold(1, usize::saturating_mul);
+            let is_unbounded = windows.list.is_empty() && !self.levels[0].table.is_closed;
+            if is_unbounded && combinations > MAX_BUCKETS {
+                return Err(too_many_combinations());
+            }
+            if combinations == 0 {
                 block = RowBlock { docs: &[], buckets: block.buckets.map(|_| &[][..]) };
             }
         }
@@ -152,6 +161,7 @@ impl<'a> GroupBy<'a> {
                 table,
                 groups,
                 prefixes,
+                prefix_bytes,
                 is_in_window,
                 flags,
                 next_rows,
@@ -175,6 +185,9 @@ impl<'a> GroupBy<'a> {
                 block = next_rows.rows_in_buckets(block);
             } else if depth < last_depth {
                 add_prefixes(prefixes, source, table, outer, scan.context.deadline)?;
+                let new = prefixes[is_in_window.len()..].iter();
+                *prefix_bytes +=
+                    new.map(|it| size_of_val(it) + it.ordered_key.bytes().len()).sum::<usize>();
                 let is_in = |it: &KeyPrefix| {
                     windows
                         .list
@@ -227,11 +240,31 @@ impl<'a> GroupBy<'a> {
         ordered_keys_of(groups, source, table, self.last_prefixes(), deadline)
     }
 
+    /// Keeps the `wanted` groups whose ordered keys come first, and puts the greatest of those last.
+    pub fn keep_first(&self, groups: &mut Vec<BucketOrdinal>, wanted: usize) {
+        let (source, table) = self.last();
+        let (Some(prefixes), Some(last)) =
+            (self.last_prefixes(), wanted.min(groups.len()).checked_sub(1))
+        else {
+            return source.keep_first(groups, &table.keys, wanted);
+        };
+        // The last value decides only among the groups that share the prefix of the last one kept.
+        let prefix =
+            |group: &BucketOrdinal| &prefixes[table.parent(*group as usize) as usize].ordered_key;
+        let last_prefix = prefix(groups.select_nth_unstable_by_key(last, prefix).1);
+        let mut tied: Vec<_> =
+            groups.iter().copied().filter(|it| prefix(it) == last_prefix).collect();
+        groups.retain(|it| prefix(it) < last_prefix);
+        source.keep_first(&mut tied, &table.keys, wanted - groups.len());
+        groups.extend(tied);
+    }
+
     /// Forgets all groups, and returns their memory back.
     pub fn clear_groups(&mut self) {
         for level in &mut self.levels {
             level.table = GroupTable::default();
             level.prefixes = Vec::new();
+            level.prefix_bytes = 0;
             level.is_in_window = Vec::new();
             level.reader.filter = PageKeyRangeFilter::default();
             level.reader.slots.clear();

@@ -118,6 +118,7 @@ impl<'a> GroupPageCollector<'a> {
 
     /// Moves the groups to the pages, and returns whether all their metrics were known.
     fn flush(&mut self, context: AggregationContext) -> Result<bool> {
+        self.groups.apply_filter(context.deadline)?;
         let lists = self.groups.by_parent();
         let counts = &self.groups.counts;
         let windows = self.windows.list.iter_mut().zip(&mut self.windows.totals);

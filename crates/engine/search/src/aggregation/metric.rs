@@ -29,6 +29,7 @@ pub(super) struct MetricAccumulator {
     missing: Option<i128>,
     counts: Option<Vec<i64>>,
     sums: Option<ExactSums>,
+    squares: Option<ExactSums>,
     least: Option<MinMaxByBucket>,
     greatest: Option<MinMaxByBucket>,
     numbers: NumberColumnReader,
@@ -46,9 +47,11 @@ impl MetricAccumulator {
             MetricKind::Avg => (true, true, false, false),
             MetricKind::Min => (false, false, true, false),
             MetricKind::Max => (false, false, false, true),
-            MetricKind::Stats => (true, true, true, true),
-            // Distinct values are counted as groups.
-            MetricKind::Cardinality => (false, false, false, false),
+            MetricKind::Stats | MetricKind::ExtendedStats { .. } | MetricKind::Spread(_) => {
+                (true, true, true, true)
+            }
+            // Distinct values are counted as groups, and percentiles have a collector of their own.
+            MetricKind::Cardinality | MetricKind::Percentile(_) => (false, false, false, false),
         };
         MetricAccumulator {
             field: metric.values.field,
@@ -56,6 +59,8 @@ impl MetricAccumulator {
             missing: metric.values.missing.as_ref().map(number_of),
             counts: has_counts.then(Vec::new),
             sums: has_sums.then(ExactSums::default),
+            squares: matches!(metric.kind, MetricKind::ExtendedStats { .. })
+                .then(ExactSums::default),
             least: has_least.then(MinMaxByBucket::least),
             greatest: has_greatest.then(MinMaxByBucket::greatest),
             numbers: NumberColumnReader::default(),
@@ -107,6 +112,9 @@ impl MetricAccumulator {
                 false => add_integers(sums, len, block, values, &mut self.digits, scan.sign),
             }
         }
+        if let Some(squares) = &mut self.squares {
+            add_squares(squares, len, block, values, self.field_type, scan.sign);
+        }
         self.least.iter_mut().chain(&mut self.greatest).for_each(|it| it.add(block, values, scan));
         Ok(())
     }
@@ -143,6 +151,7 @@ impl MetricAccumulator {
             extremes: (least.or(greatest).zip(greatest.or(least)))
                 .or_else(|| self.sums.as_ref()?.non_finite_extremes(bucket)),
             sum: self.sums.as_ref().map(|sums| sums.total(bucket)).unwrap_or_default(),
+            squares: self.squares.as_ref().map(|squares| squares.total(bucket).into()),
         })
     }
 
@@ -165,7 +174,12 @@ impl MetricAccumulator {
             }
             MetricKind::Min => Some(self.least.as_ref()?.get(at)?),
             MetricKind::Max => Some(self.greatest.as_ref()?.get(at)?),
-            MetricKind::ValueCount | MetricKind::Cardinality | MetricKind::Stats => None,
+            MetricKind::ValueCount
+            | MetricKind::Cardinality
+            | MetricKind::Stats
+            | MetricKind::ExtendedStats { .. }
+            | MetricKind::Spread(_)
+            | MetricKind::Percentile(_) => None,
         };
         quick.or_else(|| match self.metric_state(bucket)?.get(metric_value, self.field_type) {
             None => Some(None),
@@ -178,7 +192,7 @@ impl MetricAccumulator {
 
     pub fn clear(&mut self) {
         self.counts = self.counts.take().map(|_| Vec::new());
-        self.sums = self.sums.take().map(|_| ExactSums::default());
+        self.sums.iter_mut().chain(&mut self.squares).for_each(|it| *it = ExactSums::default());
         self.least = self.least.take().map(|_| MinMaxByBucket::least());
         self.greatest = self.greatest.take().map(|_| MinMaxByBucket::greatest());
     }
@@ -186,24 +200,25 @@ impl MetricAccumulator {
     pub fn size_bytes(&self) -> usize {
         let extremes = self.least.iter().chain(&self.greatest).map(MinMaxByBucket::size_bytes);
         let counts = self.counts.iter().map(|it| size_of_val(&it[..]));
-        extremes.chain(counts).chain(self.sums.iter().map(ExactSums::size_bytes)).sum()
+        let sums = self.sums.iter().chain(&self.squares).map(ExactSums::size_bytes);
+        extremes.chain(counts).chain(sums).sum()
     }
 
     pub fn write_cache_key(&self, key: &mut CacheKey) {
         (self.field, self.missing, self.counts.is_some(), self.sums.is_some()).hash(key);
-        (self.least.is_some(), self.greatest.is_some()).hash(key);
+        (self.least.is_some(), self.greatest.is_some(), self.squares.is_some()).hash(key);
     }
 
     /// Saves some buckets, in ascending order, which will be numbered from 0 when they are loaded.
     pub fn save(&self, buckets: &[BucketOrdinal], state: &mut CollectorStateWriter) {
         self.counts.iter().for_each(|counts| state.put_selected(counts, buckets));
-        self.sums.iter().for_each(|sums| state.put(&sums.selected(buckets)));
+        self.sums.iter().chain(&self.squares).for_each(|sums| state.put(&sums.selected(buckets)));
         self.least.iter().chain(&self.greatest).for_each(|it| it.save(buckets, state));
     }
 
     pub fn load(&mut self, state: &mut CollectorStateReader) -> Result<()> {
         self.counts.iter_mut().try_for_each(|it| state.take_into(it))?;
-        self.sums.iter_mut().try_for_each(|it| state.take_into(it))?;
+        self.sums.iter_mut().chain(&mut self.squares).try_for_each(|it| state.take_into(it))?;
         self.least.iter_mut().chain(&mut self.greatest).try_for_each(|it| it.load(state))
     }
 }
@@ -247,6 +262,34 @@ fn add_integers(
     } else {
         digits.cut_integers(&values.narrow, sign);
         add_digits(sums.limb(0, len), block, &digits.low, Some(&digits.high));
+    }
+}
+
+fn add_squares(
+    squares: &mut ExactSums,
+    len: usize,
+    block: RowBlock,
+    values: &BlockNumericValues,
+    field: FieldType,
+    sign: i64,
+) {
+    let Some((least, most)) = bounds_of(&values.narrow) else { return };
+    let are_small = least.unsigned_abs().max(most.unsigned_abs()) <= SplitSumDigits::MAX.isqrt();
+    if field.is_double() {
+        for (row, &number) in values.narrow.iter().enumerate() {
+            squares.add_square_of_double(
+                block.bucket(row) as usize,
+                number_to_double(number),
+                sign,
+            );
+        }
+    } else if are_small && values.wide.is_empty() {
+        let digits = Vec::from_iter(values.narrow.iter().map(|number| number * number * sign));
+        add_digits(squares.limb(0, len), block, &digits, None);
+    } else {
+        for (row, number) in values.iter().enumerate() {
+            squares.add_square_of_integer(block.bucket(row) as usize, number, sign);
+        }
     }
 }
 

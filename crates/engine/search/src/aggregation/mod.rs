@@ -17,6 +17,7 @@
 //! | [`selected_groups`] | the contents of the groups that the root has selected | by [`group_by`], among those groups only |
 //! | [`range_buckets`], [`filter_buckets`] | buckets that the request lists | by comparing; by running the query |
 //! | [`metric`] | counts, sums, minimums and maximums | it is the parent bucket |
+//! | [`number_prefixes`] | counts by leading bits, for `percentiles` | the same |
 //!
 //! Buckets are collected breadth-first, like Elasticsearch's `collect_mode: breadth_first`. A
 //! sub-aggregation is collected only for the groups that an earlier round selected, so memory never
@@ -42,11 +43,13 @@ mod execute;
 mod filter_buckets;
 mod group_accumulator;
 mod group_by;
+mod group_filter;
 mod group_pages;
 mod group_table;
 mod key_source;
 mod metric;
 mod min_max;
+mod number_prefixes;
 mod page_key_range;
 mod part_scan;
 mod partitioned_counts;

@@ -130,6 +130,7 @@ impl<'a> TopGroupsCollector<'a> {
             && scan.purpose != ScanPurpose::Correction
             && self.groups.metrics.is_empty()
             && !source.is_of_terms()
+            && self.groups.by.levels.len() == 1
         {
             let counts =
                 PartitionedCounts::new(self.requests.len(), scan.pass_rows, budget_bytes / 4);
@@ -150,7 +151,7 @@ impl<'a> TopGroupsCollector<'a> {
                 .groups(deadline)?
                 .for_each(|(parent, counts)| self.groups.extend(parent, counts));
         }
-        Ok(())
+        self.groups.apply_filter(deadline)
     }
 
     fn ranking(&self, parent: usize, groups: &[BucketOrdinal]) -> GroupRanking {
@@ -193,8 +194,7 @@ impl<'a> TopGroupsCollector<'a> {
         }
         // Spare groups that tie with the rest would not lower the bound, so they are not sent.
         let tied_sent = size.clamp(1, group_limit).saturating_sub(chosen.len());
-        let (source, table) = self.groups.by.last();
-        source.keep_first(&mut tied, &table.keys, tied_sent + 1);
+        self.groups.by.keep_first(&mut tied, tied_sent + 1);
         let best_omitted = tied.pop();
         chosen.extend(tied);
         let Some(mut top) =
@@ -290,8 +290,7 @@ impl<'a> TopGroupsCollector<'a> {
             let mut tied: Vec<_> = with(Ordering::Equal).map(|it| it.1).collect();
             best_omitted = with(Ordering::Greater).min().map(|it| it.1);
             if key.is_only_key && chosen.len() + tied.len() > size {
-                let (source, table) = self.groups.by.last();
-                source.keep_first(&mut tied, &table.keys, size - chosen.len() + 1);
+                self.groups.by.keep_first(&mut tied, size - chosen.len() + 1);
                 best_omitted = tied.pop();
             }
             chosen.extend(tied);

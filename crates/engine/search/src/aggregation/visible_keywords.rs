@@ -6,6 +6,7 @@ use snapdex_query::{Scalar, Terms};
 use snapdex_schema::Result;
 use snapdex_segment::{Ordinal, Postings, View};
 
+use super::group_filter::accepts_key;
 use super::part_scan::AggregationContext;
 use crate::ordered_key::OrderedKey;
 
@@ -18,13 +19,16 @@ pub(super) fn first_keywords(
 ) -> Result<Vec<OrderedKey>> {
     let field = of.values.field;
     let descending = of.order.last().is_some_and(|by_key| by_key.descending);
+    let is_wanted = |key: &OrderedKey| {
+        Some(key) > after && of.filter.as_ref().is_none_or(|it| accepts_key(it, key, false))
+    };
     let mut ordered_keys = BTreeSet::new();
     let with_value = context.views.iter().map(|view| view.totals(field).map(|it| it.docs));
     if let Some(Scalar::Text(missing)) = &of.values.missing
         && with_value.sum::<Result<u64, _>>()? < context.views.iter().map(View::count).sum()
     {
         let ordered_key = OrderedKey::of_text(missing.as_bytes(), descending);
-        ordered_keys.extend(Some(ordered_key).filter(|ordered_key| Some(ordered_key) > after));
+        ordered_keys.extend(Some(ordered_key).filter(is_wanted));
     }
     for view in context.views.iter().filter(|view| view.count() > 0) {
         let reader = view.part().reader();
@@ -54,7 +58,7 @@ pub(super) fn first_keywords(
                 break;
             }
             if !is_beyond
-                && Some(&ordered_key) > after
+                && is_wanted(&ordered_key)
                 && !ordered_keys.contains(&ordered_key)
                 && has_visible_doc(terms.postings(ordinal(place))?, view, context)?
             {

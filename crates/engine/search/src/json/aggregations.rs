@@ -4,14 +4,14 @@ use std::cell::RefCell;
 
 use foldhash::HashMap;
 use snapdex_query::{
-    Aggregation, AggregationKind, Composite, Format, Histogram, Metric, MetricKind, Ranges, Terms,
+    Aggregation, AggregationKind, Composite, Format, Histogram, MultiTerms, Ranges, Terms,
 };
 use snapdex_schema::{FieldType, Mapping};
 
+use super::metrics::{write_metric, write_percentiles};
 use super::size_guard::SizeGuard;
 use crate::histogram_steps::{key_of, key_text};
-use crate::json_writer::{JsonWriter, metric_value_text, number_text};
-use crate::metric_state::MetricValue;
+use crate::json_writer::{JsonWriter, number_text};
 use crate::ordered_key::DecodedValue;
 use crate::reduce::{AggregationReduceState, Bucket};
 
@@ -81,9 +81,12 @@ impl AggregationWriter<'_> {
         if let Some(meta) = &self.aggregation.meta {
             json.name("meta").raw(meta);
         }
+        let figure = |kind| self.state.metric_value(kind, self.aggregation, self.mapping);
         match &self.aggregation.kind {
-            AggregationKind::Metric(metric) => self.metric(json, metric),
-            AggregationKind::Filter(_) => {
+            AggregationKind::Metric(metric) => write_metric(json, metric, self.mapping, &figure),
+            AggregationKind::Percentiles(it) => write_percentiles(json, it, self.mapping, &figure),
+            AggregationKind::MultiTerms(terms) => self.multi_terms(json, terms),
+            AggregationKind::Filter(_) | AggregationKind::Global => {
                 self.state.buckets().iter().for_each(|bucket| self.contents(json, bucket));
             }
             AggregationKind::Filters(filters) => {
@@ -98,46 +101,9 @@ impl AggregationWriter<'_> {
         }
     }
 
-    fn metric(self, json: &mut JsonWriter, metric: &Metric) {
-        use MetricKind::{Avg, Cardinality, Max, Min, Stats, Sum, ValueCount};
-        let members = match metric.kind {
-            Stats => {
-                &[("count", ValueCount), ("min", Min), ("max", Max), ("avg", Avg), ("sum", Sum)]
-            }
-            kind @ (ValueCount | Cardinality | Sum | Min | Max | Avg) => &[("value", kind)][..],
-        };
-        let field = self.mapping.field(metric.values.field).kind;
-        let metric_value = |kind| self.state.metric_value(kind, self.aggregation, self.mapping);
-        for &(name, kind) in members {
-            match metric_value(kind) {
-                Some(metric_value) => {
-                    json.name(name).number(&metric_value_text(&metric_value, field))
-                }
-                None => json.name(name).text("null"),
-            }
-        }
-        let is_empty =
-            metric.kind == Stats && metric_value(ValueCount) == Some(MetricValue::Count(0));
-        let Some(format) = metric.format.as_ref().filter(|_| !is_empty) else { return };
-        for &(name, kind) in members {
-            if let Some(metric_value @ (MetricValue::Exact(_) | MetricValue::Double(_))) =
-                metric_value(kind)
-            {
-                let text = format.print(&metric_value_text(&metric_value, field));
-                json.name(&format!("{name}_as_string")).string(&text);
-            }
-        }
-    }
-
     fn terms(self, json: &mut JsonWriter, terms: &Terms) {
         let field = self.mapping.field(terms.values.field).kind;
-        let others = if let AggregationReduceState::Selected { others, .. } = self.state {
-            *others
-        } else {
-            0
-        };
-        json.name("doc_count_error_upper_bound").text("0");
-        json.name("sum_other_doc_count").integer(others);
+        self.other_counts(json);
         let mut buffer = Vec::new();
         let print = |number| number_text(number, field);
         self.buckets(json, UNNAMED, |json, _, bucket| {
@@ -149,6 +115,45 @@ impl AggregationWriter<'_> {
             if let Some(format) = &terms.format {
                 write_value(json.name("key_as_string"), &key(), print, |it| Some(format.print(it)));
             }
+            if terms.shows_errors {
+                json.name("doc_count_error_upper_bound").text("0");
+            }
+        });
+    }
+
+    fn other_counts(self, json: &mut JsonWriter) {
+        let others = if let AggregationReduceState::Selected { others, .. } = self.state {
+            *others
+        } else {
+            0
+        };
+        json.name("doc_count_error_upper_bound").text("0");
+        json.name("sum_other_doc_count").integer(others);
+    }
+
+    fn multi_terms(self, json: &mut JsonWriter, terms: &MultiTerms) {
+        self.other_counts(json);
+        self.buckets(json, UNNAMED, |json, _, bucket| {
+            let mut strings = Vec::new();
+            json.name("key").array(|json| {
+                for (source, value) in terms.sources.iter().zip(bucket.ordered_key.values()) {
+                    let field = self.mapping.field(source.values.field).kind;
+                    let print = |number| number_text(number, field);
+                    let string = match &value {
+                        DecodedValue::Null => String::new(),
+                        DecodedValue::Text(text) => text.clone(),
+                        DecodedValue::Number(number) => source.as_string(&print(*number)),
+                    };
+                    match field == FieldType::Boolean {
+                        true => json.text(&string),
+                        false => write_value(json, &value, print, |_| {
+                            source.format.as_ref().map(|_| string.clone())
+                        }),
+                    }
+                    strings.push(string);
+                }
+            });
+            json.name("key_as_string").string(&strings.join("|"));
             if terms.shows_errors {
                 json.name("doc_count_error_upper_bound").text("0");
             }

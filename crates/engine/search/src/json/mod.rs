@@ -2,6 +2,7 @@
 
 mod aggregations;
 mod hit_fields;
+mod metrics;
 mod response;
 mod size_guard;
 

@@ -75,8 +75,10 @@ impl BucketSelection {
         const LARGEST_FIRST: Order = Order { by: OrderBy::Count, descending: true };
         let phase = if let AggregationKind::Composite(composite) = &aggregation.kind {
             SelectionPhase::Page(PageCursor::After(after(composite)))
-        } else if matches!(aggregation.kind, AggregationKind::Terms(_))
-            && order::keys(aggregation) == [LARGEST_FIRST]
+        } else if matches!(
+            aggregation.kind,
+            AggregationKind::Terms(_) | AggregationKind::MultiTerms(_)
+        ) && order::keys(aggregation) == [LARGEST_FIRST]
         {
             SelectionPhase::TopByCount { is_long: false }
         } else if ranking_key(aggregation).is_some_and(|key| leaves == 1 || key.metric.is_some()) {

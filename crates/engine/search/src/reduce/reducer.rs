@@ -14,6 +14,7 @@ use super::empty_buckets::EmptyBucketFiller;
 use super::order;
 use super::paging::PageCursor;
 use super::replies::LeafReplies;
+use super::requests::{RequestListBuilder, count_all, is_of_numbers};
 use super::state::{
     AggregationReduceState, Bucket, BucketSelection, ResponseSizeBudget, SelectionPhase,
 };
@@ -23,25 +24,15 @@ use crate::aggregation_shape::BucketingKind;
 use crate::deadline::Deadline;
 use crate::histogram_steps::check_keys;
 use crate::messages::{
-    AggregationReply, AggregationRequest, AggregationRequests, GroupColumns, MERGE_BYTES_PER_GROUP,
-    TopGroups, add_up_groups, are_plain_numbers, inline_metrics, malformed,
+    AggregationReply, AggregationRequests, GroupColumns, MERGE_BYTES_PER_GROUP, TopGroups,
+    add_up_groups, malformed,
 };
 use crate::ordered_key::OrderedKey;
 
 /// About how many groups all leaves together may send in one round, if the root has the memory.
 const GROUPS_PER_ROUND: usize = 1 << 20;
-/// When sub-aggregations must be computed to order the groups, each counts as this many groups.
-const GROUPS_PER_ORDERING_SUB: usize = 8;
-/// The root gives each group a state for every sub-aggregation. This many states count as a group,
-/// unless they are in the reply.
-const SUBS_PER_GROUP: usize = 2;
 /// The lowest group limit of a reply, however many replies there are.
 const MIN_GROUP_LIMIT: usize = 4;
-/// The most extra groups that a leaf adds to its largest, to save a second round.
-const SPARE_GROUPS: usize = 2048;
-/// How many extra groups a leaf adds to its first by a metric, so that the omitted ones are far
-/// behind.
-const SPARE_CANDIDATES: usize = 100;
 
 /// The aggregations of one search.
 pub(crate) struct AggregationReducer<'a> {
@@ -56,14 +47,6 @@ struct RoundRequestPlanner<'a> {
     leaves: usize,
     budget: ResponseSizeBudget,
     empty_buckets: EmptyBucketFiller,
-}
-
-/// Builds the list of one round's requests.
-#[derive(Default)]
-struct RequestListBuilder {
-    list: Vec<AggregationRequest>,
-    /// Into how many portions the round's groups are divided.
-    portions: usize,
 }
 
 impl<'a> AggregationReducer<'a> {
@@ -85,8 +68,8 @@ impl<'a> AggregationReducer<'a> {
     }
 
     pub fn requests(&self) -> AggregationRequests {
-        let mut builder = RequestListBuilder::default();
-        self.context.request_all(&self.states, self.aggregations, &mut builder);
+        let mut builder = RequestListBuilder::new(self.context.mapping, self.context.leaves);
+        builder.request_all(&self.states, self.aggregations);
         let group_limit = self.groups_per_round / (builder.portions * self.context.leaves).max(1);
         AggregationRequests { list: builder.list, group_limit: group_limit.max(MIN_GROUP_LIMIT) }
     }
@@ -124,6 +107,10 @@ impl RoundRequestPlanner<'_> {
     fn open(&mut self, aggregation: &Aggregation) -> Result<AggregationReduceState> {
         let count = match BucketingKind::of(&aggregation.kind) {
             BucketingKind::Metric(kind) => return Ok(self.open_metric(kind)),
+            BucketingKind::Percentiles(count) => {
+                self.budget.add_results(count)?;
+                return Ok(AggregationReduceState::Percentiles(Default::default()));
+            }
             BucketingKind::SingleBucket => {
                 return Ok(fixed(vec![self.open_all(&aggregation.subs)?]));
             }
@@ -135,126 +122,6 @@ impl RoundRequestPlanner<'_> {
         };
         self.budget.add_buckets(count)?;
         Ok(fixed((0..count).map(|_| self.open_all(&aggregation.subs)).collect::<Result<_>>()?))
-    }
-
-    fn request_all(
-        &self,
-        states: &[AggregationReduceState],
-        aggregations: &[Aggregation],
-        builder: &mut RequestListBuilder,
-    ) {
-        for (state, aggregation) in states.iter().zip(aggregations) {
-            self.request(state, aggregation, builder);
-        }
-    }
-
-    fn request(
-        &self,
-        state: &AggregationReduceState,
-        aggregation: &Aggregation,
-        builder: &mut RequestListBuilder,
-    ) {
-        match state {
-            _ if state.is_complete() => builder.list.push(AggregationRequest::Skip),
-            AggregationReduceState::Skipped | AggregationReduceState::Metric(_) => {
-                builder.list.push(AggregationRequest::Metric)
-            }
-            AggregationReduceState::SingleLeafDistinct => {
-                builder.list.push(AggregationRequest::Distinct)
-            }
-            AggregationReduceState::Distinct(cursor, _) if self.is_of_numbers(aggregation) => {
-                builder.portions += 1;
-                builder
-                    .list
-                    .push(AggregationRequest::DistinctNumbers { after: cursor.last_number() });
-            }
-            AggregationReduceState::Distinct(cursor, _) => builder.page(cursor, usize::MAX, 1),
-            AggregationReduceState::Fixed { buckets, .. } => {
-                builder.list.push(AggregationRequest::FixedBuckets);
-                buckets
-                    .iter()
-                    .for_each(|it| self.request_all(&it.subs, &aggregation.subs, builder));
-            }
-            AggregationReduceState::Selecting(selection) => {
-                self.request_selection(&selection.phase, aggregation, builder)
-            }
-            AggregationReduceState::Selected { buckets, .. } => {
-                self.request_subs(buckets, aggregation, builder)
-            }
-        }
-    }
-
-    fn is_of_numbers(&self, of: &Aggregation) -> bool {
-        matches!(&of.kind, AggregationKind::Metric(it) if are_plain_numbers(&it.values, self.mapping))
-    }
-
-    fn request_selection(
-        &self,
-        phase: &SelectionPhase,
-        aggregation: &Aggregation,
-        builder: &mut RequestListBuilder,
-    ) {
-        let criteria = BucketSelectionCriteria::of(aggregation);
-        let unsent_subs = count_all(&aggregation.subs) - inline_metrics(aggregation).count();
-        let portions = 1 + unsent_subs / SUBS_PER_GROUP;
-        match phase {
-            SelectionPhase::TopByCount { is_long: true } => {
-                builder.portions += portions;
-                builder.list.push(AggregationRequest::TopByCount { size: usize::MAX, spare: 0 });
-            }
-            SelectionPhase::TopByCount { is_long: false } => {
-                let spare = if self.leaves == 1 { 0 } else { SPARE_GROUPS };
-                builder.portions += portions;
-                builder.list.push(AggregationRequest::TopByCount { size: criteria.size, spare });
-            }
-            SelectionPhase::TopByOrder if self.leaves == 1 => {
-                builder.portions += portions;
-                builder.list.push(AggregationRequest::TopByOrder {
-                    size: criteria.size,
-                    min_count: criteria.min_count,
-                });
-            }
-            SelectionPhase::TopByOrder => {
-                // Every leaf will be asked about the groups of all.
-                builder.portions += self.leaves * portions;
-                builder.list.push(AggregationRequest::TopByOrder {
-                    size: 2 * criteria.size + SPARE_CANDIDATES,
-                    min_count: 1,
-                });
-            }
-            SelectionPhase::Recount { to_recount: ordered_keys, .. }
-            | SelectionPhase::Verify { ordered_keys, .. } => {
-                builder.list.push(AggregationRequest::CountGroups(ordered_keys.clone()));
-            }
-            SelectionPhase::Page(cursor) => {
-                let is_inline =
-                    |path: &&[usize]| inline_metrics(aggregation).any(|it| *path == [it.0]);
-                let needs_subs =
-                    criteria.is_ranked && !order::paths(aggregation).iter().all(is_inline);
-                let subs = if needs_subs { count_all(&aggregation.subs) } else { 0 };
-                builder.page(
-                    cursor,
-                    criteria.page_limit(),
-                    portions.max(1 + GROUPS_PER_ORDERING_SUB * subs),
-                );
-            }
-            SelectionPhase::ComputeOrder(_, buckets) => {
-                self.request_subs(buckets, aggregation, builder)
-            }
-        }
-    }
-
-    fn request_subs(
-        &self,
-        buckets: &[Bucket],
-        aggregation: &Aggregation,
-        builder: &mut RequestListBuilder,
-    ) {
-        let open = buckets.iter().filter(|bucket| !bucket.is_complete());
-        builder.list.push(AggregationRequest::EnterGroups(
-            open.clone().map(|bucket| bucket.ordered_key.clone()).collect(),
-        ));
-        open.for_each(|bucket| self.request_all(&bucket.subs, &aggregation.subs, builder));
     }
 
     fn absorb_all(
@@ -286,11 +153,16 @@ impl RoundRequestPlanner<'_> {
                     None => AggregationReduceState::Distinct(PageCursor::After(None), 0),
                 };
             }
-            AggregationReduceState::Distinct(cursor, count) if self.is_of_numbers(of) => {
+            AggregationReduceState::Distinct(cursor, count) if is_of_numbers(of, self.mapping) => {
                 *count += cursor.absorb_numbers(replies.number_pages()?)?;
             }
             AggregationReduceState::Distinct(cursor, count) => {
                 *count += cursor.absorb(replies.pages()?)?.len() as u64
+            }
+            AggregationReduceState::Percentiles(selection) => {
+                let AggregationKind::Percentiles(it) = &of.kind else { return Err(malformed()) };
+                selection.absorb(&it.percents, replies)?;
+                deadline.spend(64 * it.percents.len())?;
             }
             AggregationReduceState::Fixed { buckets, counted } => {
                 *counted = true;
@@ -527,6 +399,8 @@ impl RoundRequestPlanner<'_> {
             }
             *state = if let AggregationKind::Metric(metric) = &aggregation.kind {
                 self.open_metric(metric.kind)
+            } else if let AggregationKind::Percentiles(_) = aggregation.kind {
+                AggregationReduceState::Percentiles(Default::default())
             } else {
                 let mut subs: Vec<_> =
                     aggregation.subs.iter().map(|_| AggregationReduceState::Skipped).collect();
@@ -547,14 +421,6 @@ impl RoundRequestPlanner<'_> {
     }
 }
 
-impl RequestListBuilder {
-    fn page(&mut self, cursor: &PageCursor, limit: usize, portions: usize) {
-        let after = if let PageCursor::After(after) = cursor { after.clone() } else { None };
-        self.portions += portions;
-        self.list.push(AggregationRequest::Page { after, limit });
-    }
-}
-
 /// A leaf with very many groups leaves some metrics out. The other leaves' states for those metrics
 /// are then useless, and a later round requests them for the selected buckets.
 fn with_common_metrics(mut tops: Vec<TopGroups>) -> Vec<TopGroups> {
@@ -563,10 +429,6 @@ fn with_common_metrics(mut tops: Vec<TopGroups>) -> Vec<TopGroups> {
         tops.iter_mut().for_each(|top| top.groups.truncate_metrics(common));
     }
     tops
-}
-
-fn count_all(aggregations: &[Aggregation]) -> usize {
-    aggregations.iter().map(|aggregation| 1 + count_all(&aggregation.subs)).sum()
 }
 
 fn fixed(subs: Vec<Vec<AggregationReduceState>>) -> AggregationReduceState {
@@ -581,6 +443,7 @@ mod tests {
     use snapdex_query::{Body, Request};
 
     use super::*;
+    use crate::reduce::requests::SUBS_PER_GROUP;
 
     #[test]
     fn a_round_has_fewer_groups_if_each_has_many_sub_aggregations() {

@@ -11,6 +11,7 @@ use crate::messages::{
 };
 use crate::metric_state::MetricState;
 use crate::ordered_key::OrderedKey;
+use crate::prefix_counts::PrefixCounts;
 
 /// What is left of each leaf's replies to one round.
 pub(super) struct LeafReplies(Vec<vec::IntoIter<AggregationReply>>);
@@ -91,6 +92,15 @@ impl LeafReplies {
             if let Some(AggregationReply::Numbers(it)) = reply { Ok(it) } else { Err(malformed()) }
         };
         self.0.iter_mut().map(|leaf| page(leaf.next())).collect()
+    }
+
+    /// The sum of the next counts of prefixes.
+    pub fn prefix_counts(&mut self) -> Result<PrefixCounts> {
+        let list = |reply| {
+            if let Some(AggregationReply::Prefixes(it)) = reply { Ok(it) } else { Err(malformed()) }
+        };
+        let lists = self.0.iter_mut().map(|leaf| list(leaf.next())).collect::<Result<Vec<_>>>()?;
+        Ok(PrefixCounts::add_up(&lists))
     }
 
     pub fn finish(self) -> Result<()> {

@@ -6,6 +6,7 @@ use snapdex_query::{Aggregation, AggregationKind, MetricKind};
 use snapdex_schema::{ErrorKind, Mapping, Result};
 
 use super::paging::PageCursor;
+use super::percentiles::PercentileSelection;
 use crate::messages::{GroupResult, inline_metrics};
 use crate::metric_state::{MetricState, MetricValue};
 use crate::ordered_key::OrderedKey;
@@ -21,12 +22,19 @@ pub(crate) enum AggregationReduceState {
     SingleLeafDistinct,
     /// A `cardinality`, with the values counted so far.
     Distinct(PageCursor, u64),
+    Percentiles(PercentileSelection),
     /// Buckets that the request spells out.
-    Fixed { buckets: Vec<Bucket>, counted: bool },
+    Fixed {
+        buckets: Vec<Bucket>,
+        counted: bool,
+    },
     /// The root is still selecting which groups become buckets.
     Selecting(Box<BucketSelection>),
     /// The buckets, and the sum of the counts of the other groups.
-    Selected { buckets: Vec<Bucket>, others: u64 },
+    Selected {
+        buckets: Vec<Bucket>,
+        others: u64,
+    },
 }
 
 #[derive(Debug, Default)]
@@ -71,6 +79,7 @@ impl AggregationReduceState {
             AggregationReduceState::Skipped
             | AggregationReduceState::Metric(Some(_))
             | AggregationReduceState::Distinct(PageCursor::Finished, _) => true,
+            AggregationReduceState::Percentiles(selection) => selection.is_complete(),
             AggregationReduceState::Fixed { buckets, counted: true }
             | AggregationReduceState::Selected { buckets, .. } => {
                 buckets.iter().all(Bucket::is_complete)
@@ -91,6 +100,7 @@ impl AggregationReduceState {
             | AggregationReduceState::Metric(_)
             | AggregationReduceState::SingleLeafDistinct
             | AggregationReduceState::Distinct(..)
+            | AggregationReduceState::Percentiles(_)
             | AggregationReduceState::Selecting(_) => &[],
         }
     }
@@ -107,6 +117,13 @@ impl AggregationReduceState {
                 AggregationReduceState::Metric(Some(metric_state)),
                 AggregationKind::Metric(metric),
             ) => metric_state.get(metric_value, mapping.field(metric.values.field).kind),
+            (AggregationReduceState::Percentiles(selection), AggregationKind::Percentiles(it)) => {
+                let MetricKind::Percentile(place) = metric_value else { return None };
+                Some(MetricValue::of_number(
+                    selection.number(place)?,
+                    mapping.field(it.values.field).kind,
+                ))
+            }
             (&AggregationReduceState::Distinct(_, count), _) => Some(MetricValue::Count(count)),
             _ => None,
         }

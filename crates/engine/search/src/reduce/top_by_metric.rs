@@ -66,7 +66,11 @@ pub(super) fn beats_omitted_groups(
         MetricKind::Sum | MetricKind::ValueCount => best,
         MetricKind::Min | MetricKind::Max | MetricKind::Avg => best,
         // No bound is known, so the root must read all the groups.
-        MetricKind::Cardinality | MetricKind::Stats => return None,
+        MetricKind::Cardinality
+        | MetricKind::Stats
+        | MetricKind::ExtendedStats { .. }
+        | MetricKind::Spread(_)
+        | MetricKind::Percentile(_) => return None,
     };
     Some(ours - RELATIVE_MARGIN * ours.abs() - MIN_MAGNITUDE > bound)
 }
