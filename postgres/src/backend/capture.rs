@@ -8,6 +8,7 @@
 use snapdex_protocol::to_database::NO_GENERATION;
 use snapdex_schema::Result;
 
+use super::connection::await_deposition;
 use super::session::BackendSession;
 use super::with_session;
 use crate::error::{OrRaise, refuse};
@@ -45,9 +46,14 @@ pub fn before_writing(id: TableId) {
 /// Fails if the table is `snapdex.indexes`, and the role that is about to change it is no superuser.
 /// A forged row could give one table another's index, and `pg_write_all_data` needs no grant.
 pub(super) fn guard_catalogue(table: &Table) {
-    if IndexesTable::is(table) && !transaction::is_superuser() {
+    if !IndexesTable::is(table) {
+        return;
+    }
+    if !transaction::is_superuser() {
         refuse!(NO_PRIVILEGE, "only a superuser may write snapdex.indexes");
     }
+    // Deleting or changing a row drops its index, which a deposed primary must not go on serving.
+    await_deposition().or_raise();
 }
 
 /// Captures a row that the executor has handed over.

@@ -42,7 +42,7 @@ impl RunningTransactions {
         for page in 0..table.pages() {
             pgrx::check_for_interrupts!();
             // Each counter is read after the page, so it is beyond whatever a real writer put there.
-            let PageChanges { lsn, mut xids, multixacts } = read_page(table, page, strategy);
+            let PageChanges { lsn, mut xids, multixacts, .. } = read_page(table, page, strategy);
             for multixact in multixacts {
                 let Some(updaters) = updaters(multixact) else {
                     return Err(format!(

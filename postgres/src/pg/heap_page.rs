@@ -14,6 +14,7 @@ pub const PAGES_PER_FILE: u32 = pg_sys::RELSEG_SIZE;
 
 pub type HeapPage = [u8; PAGE_BYTES];
 
+#[derive(Default)]
 pub struct PageChanges {
     /// The end of the WAL record of its last change.
     pub lsn: Lsn,
@@ -21,6 +22,8 @@ pub struct PageChanges {
     pub xids: Vec<u32>,
     /// The multixacts of which a member ended one.
     pub multixacts: Vec<u32>,
+    /// The transactions that its hint bits call committed. Setting those need not change its LSN.
+    pub hinted: Vec<u32>,
 }
 
 impl PageChanges {
@@ -31,7 +34,7 @@ impl PageChanges {
 
     pub fn of(page: &HeapPage) -> PageChanges {
         let lsn = PageChanges::lsn_of(page);
-        let mut changes = PageChanges { lsn, xids: Vec::new(), multixacts: Vec::new() };
+        let mut changes = PageChanges { lsn, ..PageChanges::default() };
         let pointers = offset_of!(PageHeaderData, pd_linp)..header(page).pd_lower.into();
         for bytes in page.get(pointers).unwrap_or_default().chunks_exact(size_of::<ItemIdData>()) {
             // SAFETY: there are enough bytes, and any of them make such a value.
@@ -57,12 +60,18 @@ impl PageChanges {
         // Both a frozen version and an aborted one have this flag.
         if flags & pg_sys::HEAP_XMIN_INVALID == 0 {
             self.xids.push(ids.t_xmin.into());
+            if flags & pg_sys::HEAP_XMIN_COMMITTED != 0 {
+                self.hinted.push(ids.t_xmin.into());
+            }
         }
         // A lock from before PostgreSQL 9.3, which `pg_upgrade` keeps, lacks `HEAP_XMAX_LOCK_ONLY`.
         let is_old_lock = flags & (pg_sys::HEAP_XMAX_IS_MULTI | pg_sys::HEAP_LOCK_MASK)
             == pg_sys::HEAP_XMAX_EXCL_LOCK;
         if is_old_lock || flags & (pg_sys::HEAP_XMAX_INVALID | pg_sys::HEAP_XMAX_LOCK_ONLY) != 0 {
             return;
+        }
+        if flags & pg_sys::HEAP_XMAX_COMMITTED != 0 {
+            self.hinted.push(ids.t_xmax.into());
         }
         match flags & pg_sys::HEAP_XMAX_IS_MULTI {
             0 => self.xids.push(ids.t_xmax.into()),

@@ -13,6 +13,7 @@ const XLOG_HEAP_INSERT: u8 = 0x00;
 const XLOG_HEAP_DELETE: u8 = 0x10;
 const XLOG_HEAP_UPDATE: u8 = 0x20;
 const XLOG_HEAP_HOT_UPDATE: u8 = 0x40;
+const XLOG_HEAP2_VISIBLE: u8 = 0x40;
 const XLOG_HEAP2_MULTI_INSERT: u8 = 0x50;
 /// Where `xl_heap_multi_insert` has its number of versions.
 const NTUPLES_OFFSET: usize = 2;
@@ -26,6 +27,9 @@ pub struct LoggedChange<'a> {
     pub pages: &'a [(TableFile, u32)],
     /// How many versions it makes or ends on each of those.
     pub versions: u32,
+    /// Those of them that had an LSN beyond the `start` of the reading already. The first change to
+    /// any other page after a checkpoint logs its image, unless `full_page_writes` is off.
+    pub changed_before: &'a [(TableFile, u32)],
 }
 
 impl LoggedChange<'_> {
@@ -33,16 +37,30 @@ impl LoggedChange<'_> {
     pub fn read_all(start: Lsn, mut take: impl FnMut(LoggedChange)) -> Result<(), String> {
         let near = next_xid();
         let mut pages = Vec::new();
+        let mut changed_before = Vec::new();
+        let mut logs_images = false;
         WalReader::new(start).read_raw(|record| {
             // SAFETY: a decoded record has that many blocks.
             let blocks = unsafe { record.blocks.as_slice((record.max_block_id + 1) as usize) };
             let is_main = |block: &&pg_sys::DecodedBkpBlock| {
                 block.in_use && block.forknum == pg_sys::ForkNumber::MAIN_FORKNUM
             };
-            pages.clear();
-            pages.extend(blocks.iter().filter(is_main).map(|it| (TableFile::at(it), it.blkno)));
             let header = &record.header;
-            let versions = match (u32::from(header.xl_rmid), header.xl_info & XLOG_HEAP_OPMASK) {
+            let kind = (u32::from(header.xl_rmid), header.xl_info & XLOG_HEAP_OPMASK);
+            logs_images = logs_images_after(record).unwrap_or(logs_images);
+            // Marking a page as all visible may leave its LSN as it was.
+            let is_change = kind != (RmgrIds::RM_HEAP2_ID, XLOG_HEAP2_VISIBLE);
+            pages.clear();
+            changed_before.clear();
+            for block in blocks.iter().filter(is_main) {
+                let page = (TableFile::at(block), block.blkno);
+                let is_new = u32::from(block.flags) & pg_sys::BKPBLOCK_WILL_INIT != 0;
+                pages.push(page);
+                if logs_images && is_change && !block.has_image && !is_new {
+                    changed_before.push(page);
+                }
+            }
+            let versions = match kind {
                 (RmgrIds::RM_HEAP_ID, XLOG_HEAP_INSERT | XLOG_HEAP_DELETE) => 1,
                 (RmgrIds::RM_HEAP_ID, XLOG_HEAP_UPDATE | XLOG_HEAP_HOT_UPDATE) => {
                     if pages.len() == 1 { 2 } else { 1 }
@@ -55,8 +73,24 @@ impl LoggedChange<'_> {
             };
             let xid = Some(u32::from(header.xl_xid)).filter(|&xid| xid != 0);
             let xid = xid.map(|low_bits| near.nearest(low_bits));
-            take(LoggedChange { end: Lsn(record.next_lsn), xid, pages: &pages, versions });
+            let end = Lsn(record.next_lsn);
+            take(LoggedChange { end, xid, pages: &pages, versions, changed_before: &changed_before });
             Ok(())
         })
+    }
+}
+
+/// Whether each page's next change is sure to log its image, if this record settles that. A crash
+/// recovery ends with a shutdown checkpoint, and a promotion does not.
+fn logs_images_after(record: &pg_sys::DecodedXLogRecord) -> Option<bool> {
+    let header = &record.header;
+    match (u32::from(header.xl_rmid), u32::from(header.xl_info) & pg_sys::XLR_RMGR_INFO_MASK) {
+        (RmgrIds::RM_XLOG_ID, pg_sys::XLOG_CHECKPOINT_SHUTDOWN) => {
+            // SAFETY: the kind of a record says what its data is.
+            let checkpoint = unsafe { record.main_data.cast::<pg_sys::CheckPoint>().read_unaligned() };
+            Some(checkpoint.fullPageWrites)
+        }
+        (RmgrIds::RM_XLOG_ID, pg_sys::XLOG_FPW_CHANGE) => Some(false),
+        _ => None,
     }
 }

@@ -39,6 +39,7 @@ pub mod transaction;
 mod trigger_fast_path;
 pub mod triggers;
 mod tuple;
+pub mod unfinished_writers;
 mod version;
 pub mod wal;
 pub mod worker;

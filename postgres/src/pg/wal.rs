@@ -20,6 +20,7 @@ use pgrx::{PgSqlErrorCode, PgTryBuilder};
 use serde::{Deserialize, Serialize};
 
 use super::transaction::{is_standby, next_xid};
+use super::unfinished_writers::UnfinishedWriters;
 use super::{DatabaseId, string};
 use crate::wal_record::WalRecord;
 use crate::xid::Xid;
@@ -66,6 +67,8 @@ pub struct WalReader {
     headers: WalHeaderReader,
     /// Where the next record is.
     next: Lsn,
+    /// As far as it has read.
+    pub unfinished: UnfinishedWriters,
 }
 
 /// Finds the ends of long records, and never holds more than a page.
@@ -169,7 +172,7 @@ impl WalReader {
             page_start: 0,
             crash_limit: if is_standby() { u64::MAX } else { end().0 },
         };
-        WalReader { state, progress, headers, next }
+        WalReader { state, progress, headers, next, unfinished: UnfinishedWriters::default() }
     }
 
     /// Everything before this has been read.
@@ -184,9 +187,13 @@ impl WalReader {
         mut take: impl FnMut(DecodedRecord, Lsn) -> Result<(), String>,
     ) -> Result<(), String> {
         let near = next_xid();
-        self.read_raw(|record| {
+        let mut unfinished = std::mem::take(&mut self.unfinished);
+        let outcome = self.read_raw(|record| {
+            unfinished.apply(record, near);
             decode(record, near)?.map_or(Ok(()), |it| take(it, Lsn(record.next_lsn)))
-        })
+        });
+        self.unfinished = unfinished;
+        outcome
     }
 
     /// The same, with each record as PostgreSQL has it. The long ones that are skipped never change

@@ -4,23 +4,33 @@ use std::path::Path;
 use std::{fs, io};
 
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use snapdex_protocol::state_file;
 use snapdex_relay::wal_history::WalHistory;
 
 use super::wal_state::Checkpoint;
+use crate::pg::unfinished_writers::UnfinishedWriters;
 
 const FILE: &str = "snapdex/feed-4";
+
+/// All that has been learnt from the WAL up to a checkpoint.
+#[derive(Serialize, Deserialize)]
+pub struct SavedFeed {
+    pub checkpoint: Checkpoint,
+    pub history: WalHistory,
+    pub unfinished: UnfinishedWriters,
+}
 
 pub fn exists() -> bool {
     [FILE, format7::FILE].iter().any(|file| Path::new(file).exists())
 }
 
 /// There is none if it is missing or damaged.
-pub fn read() -> io::Result<Option<(Checkpoint, WalHistory)>> {
+pub fn read() -> io::Result<Option<SavedFeed>> {
     if Path::new(FILE).exists() { read_sound(FILE) } else { format7::read() }
 }
 
-pub fn write(checkpoint: &(Checkpoint, WalHistory)) -> io::Result<()> {
+pub fn write(checkpoint: &SavedFeed) -> io::Result<()> {
     state_file::write(Path::new(FILE), checkpoint)?;
     _ = fs::remove_file(format7::FILE);
     Ok(())
@@ -44,7 +54,7 @@ mod format7 {
 
     pub const FILE: &str = "snapdex/feed-3";
 
-    pub fn read() -> io::Result<Option<(Checkpoint, WalHistory)>> {
-        Ok(read_sound(FILE)?.map(|checkpoint| (checkpoint, WalHistory::default())))
+    pub fn read() -> io::Result<Option<SavedFeed>> {
+        Ok(read_sound(FILE)?.map(|checkpoint| SavedFeed { checkpoint, history: WalHistory::default(), unfinished: UnfinishedWriters::default() }))
     }
 }

@@ -20,11 +20,12 @@ use snapdex_protocol::record::{Epoch, Floor};
 use snapdex_relay::wal_history::WalHistory;
 use tokio::runtime::Handle;
 
-use super::checkpoint_file;
+use super::checkpoint_file::{self, SavedFeed};
 use super::wal_state::{Checkpoint, ClusterOwnership, STARTED_OVER, WalReplayState};
 use crate::catalogue::FeedId;
 use crate::folder::{Attachment, Folder, random};
 use crate::pg::shared_memory::RelaySharedCounters;
+use crate::pg::unfinished_writers::UnfinishedWriters;
 use crate::pg::wal::{self, DecodedRecord, Lsn, WalReader};
 use crate::pg::{ReplicationSlot, replication};
 use crate::run_marker;
@@ -92,7 +93,7 @@ impl DurableFeedLog {
         let used = shared.last_incarnation();
         let saved = checkpoint_file::read().ok().flatten();
         let used =
-            saved.map_or(used, |(it, _)| it.wal_state.incarnation_start.incarnation.max(used));
+            saved.map_or(used, |it| it.checkpoint.wal_state.incarnation_start.incarnation.max(used));
         // The old checkpoint must not be found beside the new slot.
         checkpoint_file::invalidate()?;
         let is_successor = folder.was_standby && folder.attachment != Attachment::Detached;
@@ -156,6 +157,16 @@ impl DurableFeedLog {
         }
     }
 
+    /// Reads all that has been logged so far. No indexed table may be written meanwhile.
+    pub fn flush_and_read(&mut self) {
+        wal::flush(self.write_heartbeat(None));
+        self.read(|_, _| {});
+    }
+
+    pub fn unfinished(&mut self) -> &mut UnfinishedWriters {
+        &mut self.reader.unfinished
+    }
+
     /// Whether the WAL contains `floor`. A standby's may be beyond what has been read.
     pub fn contains(&self, floor: Floor) -> bool {
         self.history.contains(floor, wal::end().0)
@@ -168,7 +179,7 @@ impl DurableFeedLog {
             Ok(mut log) => {
                 let checkpoint = log.begin_checkpoint()?;
                 checkpoint_file::write(&checkpoint)?;
-                log.slot.advance(checkpoint.0.lsn);
+                log.slot.advance(checkpoint.checkpoint.lsn);
                 log.slot.release();
             }
             Err(LostFeed { reason, slot: Some(slot), .. }) => {
@@ -204,23 +215,25 @@ impl DurableFeedLog {
 
     /// The log at the end of the WAL, unless it is lost for good. The outer error may be temporary.
     fn recover(slot: Option<ReplicationSlot>) -> io::Result<Result<DurableFeedLog, LostFeed>> {
-        let (checkpoint, history, slot) = match (checkpoint_file::read()?, slot) {
+        let (saved, slot) = match (checkpoint_file::read()?, slot) {
             (None, slot) => {
                 return Ok(Err(LostFeed::new("its checkpoint is missing or damaged", slot)));
             }
-            (Some((it, _)), slot) if it.timeline != wal::timeline() => {
+            (Some(it), slot) if it.checkpoint.timeline != wal::timeline() => {
                 return Ok(Err(LostFeed::new("this server was promoted or restored", slot)));
             }
-            (Some((it, history)), Some(slot)) if slot.keeps(it.lsn) => (it, history, slot),
+            (Some(it), Some(slot)) if slot.keeps(it.checkpoint.lsn) => (it, slot),
             (Some(_), slot) => {
                 let reason = "the replication slot \"snapdex\" was lost, or this server is a copy";
                 return Ok(Err(LostFeed::new(reason, slot)));
             }
         };
+        let SavedFeed { checkpoint, history, unfinished } = saved;
         let Checkpoint { lsn, nonce, wal_state, feed: image, .. } = checkpoint;
         let feed = Arc::new(CommitFeed::default());
         feed.restore(image, wal_state.incarnation_start.nonce);
         let mut log = DurableFeedLog { history, ..DurableFeedLog::new(wal_state, feed, slot, lsn) };
+        log.reader.unfinished = unfinished;
         let mut is_same_wal = false;
         let reason = match log.try_read(|_, _| {}, |found| is_same_wal |= found == nonce) {
             Ok(()) if is_same_wal => return Ok(Ok(log)),
@@ -336,7 +349,7 @@ impl DurableFeedLog {
             self.writing = Some(writing);
             let write = move || {
                 let written =
-                    checkpoint.and_then(|it| checkpoint_file::write(&it).map(|()| it.0.lsn));
+                    checkpoint.and_then(|it| checkpoint_file::write(&it).map(|()| it.checkpoint.lsn));
                 // If this fails, the old marker is still an original.
                 _ = run_marker::write();
                 done.send(written)
@@ -347,7 +360,7 @@ impl DurableFeedLog {
     }
 
     /// Returns a checkpoint to write, whose nonce is on disk in the WAL.
-    fn begin_checkpoint(&mut self) -> io::Result<(Checkpoint, WalHistory)> {
+    fn begin_checkpoint(&mut self) -> io::Result<SavedFeed> {
         let nonce = random()?;
         self.write_heartbeat(None);
         let end = wal::write(&WalRecord::Checkpoint { nonce });
@@ -361,7 +374,7 @@ impl DurableFeedLog {
             wal_state: self.wal_state.clone(),
             feed: self.feed.image(),
         };
-        Ok((checkpoint, self.history.clone()))
+        Ok(SavedFeed { checkpoint, history: self.history.clone(), unfinished: self.reader.unfinished.clone() })
     }
 }
 

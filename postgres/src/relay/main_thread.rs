@@ -377,6 +377,7 @@ impl MainThread {
         // These have ended, and the WAL has shown no commit. Dropping them tells the shards.
         self.relay.committing.lock().retain(|&xid, _| !self.latest.includes(xid));
         self.log.wal_state.record_visible(&self.latest);
+        self.log.unfinished().forget_before(self.latest.xmin);
         spool::sweep(|xid| self.latest.includes(xid));
         if self.relay.link.get().is_some_and(Link::is_out_of_generations) {
             pgrx::error!("the Snapdex relay starts again, because it has used up its generations");

@@ -10,10 +10,14 @@
 //! the recovery must have logged as many changes to it as the page names it for. A table that fails
 //! has its index rebuilt, and the build refuses it for as long as its rows could still change.
 //!
+//! Two traces remain where no LSN is late. A page whose LSN a new write has replaced has no image in
+//! that write's record. And a transaction that the crash ended may be called committed, by `pg_xact` or
+//! by a hint bit.
+//!
 //! The check reads files and not shared buffers, so it takes no lock and evicts nothing. It skips
 //! the large files that [`FileTimes`] vouches for.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, BufReader, Read};
 use std::os::unix::fs::FileExt;
@@ -27,12 +31,14 @@ use snapdex_mvcc::Generation;
 use snapdex_protocol::state_file;
 use tokio::runtime::Handle;
 
+use super::feed_log::DurableFeedLog;
 use crate::catalogue::IndexDescriptor;
 use crate::file_times::FileTimes;
 use crate::pg::heap_page::{HeapPage, PAGE_BYTES, PAGES_PER_FILE, PageChanges};
 use crate::pg::shared_memory::RelaySharedCounters;
+use crate::pg::unfinished_writers::{UnfinishedWriters, is_marked_committed};
 use crate::pg::wal::{self, Lsn};
-use crate::pg::{self, LoggedChange, ReplicationSlot, TableFile, transaction};
+use crate::pg::{self, LoggedChange, ReplicationSlot, TableFile, transaction, worker};
 use crate::xid::Xid;
 
 /// It exists from the first relay after a recovery until the check is over.
@@ -47,21 +53,35 @@ pub struct RecoveryCheck {
 }
 
 /// The earliest recovery that has not been checked. Its check covers any later ones.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 struct Recovery {
     end: Lsn,
     /// No earlier than the first id that was handed out afterwards.
     next_xid: Xid,
     /// The last time that was logged before that end, since 1970.
     time: Option<Duration>,
+    unfinished: UnfinishedWriters,
+    /// One of those that `pg_xact` calls committed.
+    unlogged_commit: Option<Xid>,
 }
 
 struct CheckedTable {
     name: String,
     generation: Generation,
     file: TableFile,
-    /// By their numbers; or why the table has failed.
-    late_pages: Result<BTreeMap<u32, LatePage>, String>,
+    /// Or why the table has failed.
+    findings: Result<Findings, String>,
+    /// The pages that have been changed since the recovery.
+    changed: BTreeSet<u32>,
+}
+
+/// What a table's files have that must be accounted for.
+#[derive(Default)]
+struct Findings {
+    /// By their numbers.
+    late_pages: BTreeMap<u32, LatePage>,
+    /// The unfinished writers that a hint bit calls committed.
+    hinted: BTreeSet<Xid>,
 }
 
 /// A page whose LSN is beyond the end of the recovery.
@@ -76,12 +96,12 @@ impl RecoveryCheck {
     /// The check that this relay must make, if any. It has read the WAL, and written nothing yet.
     pub fn due(
         shared: &RelaySharedCounters,
-        last_heartbeat: Option<(Lsn, Duration)>,
+        log: &mut DurableFeedLog,
     ) -> io::Result<Option<RecoveryCheck>> {
         let mut recovery = match state_file::read(Path::new(FILE)) {
             // The WAL cannot account for any page then, so every index is rebuilt.
             Err(error) if error.kind() == io::ErrorKind::InvalidData => {
-                Some(Recovery { end: Lsn(0), next_xid: Xid(0), time: None })
+                Some(Recovery::default())
             }
             read => read?,
         };
@@ -89,8 +109,14 @@ impl RecoveryCheck {
             && let Some(end) = wal::recovery_end()
             && !shared.has_noted_recovery.load(SeqCst)
         {
-            let time = last_heartbeat.filter(|(at, _)| *at <= end).map(|(_, time)| time);
-            let noted = recovery.insert(Recovery { end, next_xid: transaction::next_xid(), time });
+            let time = log.last_heartbeat.filter(|(at, _)| *at <= end).map(|(_, time)| time);
+            let noted = recovery.insert(Recovery {
+                end,
+                next_xid: transaction::next_xid(),
+                time,
+                unlogged_commit: unlogged_commit(log),
+                unfinished: log.unfinished().clone(),
+            });
             state_file::write(Path::new(FILE), noted)?;
         }
         shared.has_noted_recovery.store(true, SeqCst);
@@ -116,7 +142,8 @@ impl RecoveryCheck {
         indexes: impl Iterator<Item = &'a IndexDescriptor>,
         runtime: &Handle,
     ) {
-        let Recovery { end, next_xid, time } = self.recovery;
+        let Recovery { end, next_xid, time, .. } = self.recovery;
+        let recovery = self.recovery.clone();
         let times = FileTimes::before_recovery();
         // A later build has checked its table itself.
         let earlier = indexes.filter(|index| index.builder < next_xid || end == Lsn(0));
@@ -129,9 +156,11 @@ impl RecoveryCheck {
         self.reading = Some(reading);
         let read = move |(name, generation, file, path): (_, _, _, PathBuf)| {
             let is_spared = |path: &Path| time.is_some_and(|time| times.is_spared(path, time));
-            let late_pages =
-                late_pages(&path, end, is_spared).map_err(|it| format!("it cannot be read: {it}"));
-            CheckedTable { name, generation, file, late_pages }
+            let findings = match recovery.unlogged_commit {
+                Some(Xid(xid)) => Err(format!("only pg_xact has the commit of transaction {xid}")),
+                None => examine(&path, &recovery, is_spared).map_err(|it| format!("it cannot be read: {it}")),
+            };
+            CheckedTable { name, generation, file, findings, changed: BTreeSet::new() }
         };
         let read_all = move || done.send(tables.into_iter().map(read).collect());
         // A thread that this one started would take PostgreSQL's signals.
@@ -142,10 +171,9 @@ impl RecoveryCheck {
     /// and then [`RecoveryCheck::finish`].
     pub fn failures(&self, slot: &ReplicationSlot) -> Option<Vec<Generation>> {
         let mut tables = self.reading.as_ref()?.try_recv().ok()?;
-        let has_late_pages = |it: &CheckedTable| it.late_pages.iter().any(|it| !it.is_empty());
         let mut first_xid = self.recovery.next_xid;
         // Without that WAL no late page is accounted for. A page is written only after its records.
-        if tables.iter().any(has_late_pages) && slot.keeps(self.recovery.end) {
+        if !tables.is_empty() && slot.keeps(self.recovery.end) {
             let read = LoggedChange::read_all(self.recovery.end, |change| {
                 first_xid = change.xid.map_or(first_xid, |xid| xid.min(first_xid));
                 tables.iter_mut().for_each(|table| table.credit(&change));
@@ -172,8 +200,13 @@ impl RecoveryCheck {
 
 impl CheckedTable {
     fn credit(&mut self, change: &LoggedChange) {
-        let Ok(late_pages) = &mut self.late_pages else { return };
+        let mut changed_before = change.changed_before.iter().filter(|(file, _)| *file == self.file);
+        if let Some((_, number)) = changed_before.find(|(_, it)| !self.changed.contains(it)) {
+            self.findings = Err(format!("page {number} had a change that the WAL lacks"));
+        }
+        let Ok(Findings { late_pages, .. }) = &mut self.findings else { return };
         for (_, number) in change.pages.iter().filter(|(file, _)| *file == self.file) {
+            self.changed.insert(*number);
             let Some(page) = late_pages.get_mut(number) else { continue };
             page.has_logged_lsn |= change.end == page.changes.lsn;
             if let Some(xid) = change.xid.filter(|_| change.end <= page.changes.lsn) {
@@ -186,7 +219,11 @@ impl CheckedTable {
     /// after the recovery.
     fn check(&self, first_xid: Xid) -> Result<(), String> {
         let near = transaction::next_xid();
-        for (number, page) in self.late_pages.as_ref()? {
+        let Findings { late_pages, hinted } = self.findings.as_ref()?;
+        if let Some(Xid(xid)) = hinted.iter().find(|&&xid| !is_marked_committed(xid)) {
+            return Err(format!("only a hint bit has the commit of transaction {xid}"));
+        }
+        for (number, page) in late_pages {
             if !page.has_logged_lsn {
                 return Err(format!(
                     "page {number} has an LSN at which the WAL has no change to it"
@@ -213,12 +250,24 @@ impl CheckedTable {
     }
 }
 
+/// A transaction that `pg_xact` calls committed, although the WAL has no such record.
+fn unlogged_commit(log: &mut DurableFeedLog) -> Option<Xid> {
+    let mut marked = log.unfinished().0.clone();
+    worker::in_transaction(|| marked.retain(|&xid| is_marked_committed(xid)));
+    // Other tables are being written, and an asynchronous commit is marked before it is flushed.
+    log.flush_and_read();
+    marked.intersection(&log.unfinished().0).next().copied()
+}
+
 /// Reads the files of the table whose first file is `first`.
-fn late_pages(
+fn examine(
     first: &Path,
-    recovery_end: Lsn,
+    recovery: &Recovery,
     is_spared: impl Fn(&Path) -> bool,
-) -> io::Result<BTreeMap<u32, LatePage>> {
+) -> io::Result<Findings> {
+    let recovery_end = recovery.end;
+    let unfinished = &recovery.unfinished.0;
+    let mut hinted = BTreeSet::new();
     let mut late_pages = BTreeMap::new();
     let mut page = [0; PAGE_BYTES];
     for segment in 0.. {
@@ -239,11 +288,16 @@ fn late_pages(
                 let late = LatePage { changes, has_logged_lsn: false, logged: BTreeMap::new() };
                 late_pages.insert(segment * PAGES_PER_FILE + number, late);
             }
+            if !unfinished.is_empty() {
+                let xids = PageChanges::of(&page).hinted.into_iter();
+                let xids = xids.map(|low_bits| recovery.next_xid.nearest(low_bits));
+                hinted.extend(xids.filter(|xid| unfinished.contains(xid)));
+            }
             number += 1;
         }
     }
     late_pages.retain(|_, late| late.changes.lsn > recovery_end);
-    Ok(late_pages)
+    Ok(Findings { late_pages, hinted })
 }
 
 /// Reads a page again until two readings agree, since PostgreSQL may be writing it. Returns false

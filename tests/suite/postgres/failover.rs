@@ -166,7 +166,7 @@ fn a_promoted_standby_waits_for_the_map_unless_it_is_told_not_to() -> Result<()>
     // These need no relay, but the old primary could go on answering without them too.
     new.run("SET snapdex.timeout = '300ms'")?;
     assert_fails(new.run("COMMIT PREPARED 'doubt'"), "57014", "grant it the epoch");
-    for statement in ["DROP TABLE spare", "SELECT snapdex.drop_index('spare')"] {
+    for statement in ["DROP TABLE spare", "SELECT snapdex.drop_index('spare')", "DELETE FROM snapdex.indexes", "TRUNCATE snapdex.indexes", "DROP EXTENSION snapdex CASCADE"] {
         assert_fails(new.run(statement), "57014", "grant it the epoch");
     }
     new.run("SET snapdex.timeout = '100s'")?;

@@ -110,6 +110,49 @@ fn a_write_after_the_recovery_does_not_hide_what_a_copy_has_on_the_same_page() -
     })
 }
 
+/// The rows were deleted and vacuumed away, so the page names no later transaction.
+#[test]
+fn a_page_whose_only_trace_was_its_lsn_is_found_out_although_it_is_written_again() -> Result<()> {
+    let (cluster, mut sql) = with_quiet_items()?;
+    create_index(&mut sql)?;
+    sql.run(HOLD_CHECK_BACK)?;
+    cluster.nodes().iter().try_for_each(|node| cluster.kill(&node.name))?;
+    let change = |sql: &mut Sql| {
+        sql.run("ROLLBACK PREPARED 'check'")?;
+        sql.run("SELECT snapdex.drop_index('items')")?;
+        sql.run("DELETE FROM items WHERE id <= 3")?;
+        sql.run("CREATE EXTENSION pageinspect")?;
+        wait_for("the rows to go", || {
+            sql.run("VACUUM items")?;
+            let versions = "SELECT count(t_xmin) FROM heap_page_items(get_raw_page('items', 0))";
+            ensure!(sql.value(versions)? == "7");
+            Ok(())
+        })
+    };
+    start_copy_with(&cluster, change, restore_keeping_marker)?;
+    cluster.nodes().iter().try_for_each(|node| cluster.restart(&node.name))?;
+
+    let mut sql = cluster.sql()?;
+    sql.run("SET snapdex.timeout = '100s'")?;
+    for statement in [WAL_GAP, "INSERT INTO items VALUES (11)", "CHECKPOINT"] {
+        sql.run(statement)?;
+    }
+    sql.run("ROLLBACK PREPARED 'check'")?;
+    expect_equal_counts(&cluster, &mut sql)?;
+    assert!(cluster.log("store-1")?.contains("page 0 had a change that the WAL lacks"));
+    Ok(())
+}
+
+#[test]
+fn a_commit_that_only_pg_xact_has_is_found_out() -> Result<()> {
+    expect_unlogged_commit_found("only pg_xact has", "SELECT 'pg_xact/0000'")
+}
+
+#[test]
+fn a_commit_that_only_hint_bits_have_is_found_out() -> Result<()> {
+    expect_unlogged_commit_found("only a hint bit has", "SELECT pg_relation_filepath('items')")
+}
+
 #[test]
 fn writes_between_a_real_crash_and_its_check_cost_no_index() -> Result<()> {
     let (cluster, mut sql) = with_quiet_items()?;
@@ -466,6 +509,44 @@ fn expect_index_refused(reason: &str, meanwhile: fn(&mut Sql) -> Result<()>) -> 
     sql.run(WAL_GAP)?;
     use_ids_before(&mut sql, xid + 1)?;
     expect_equal_counts(&cluster, &mut sql)
+}
+
+/// Every folder goes back to before a commit, except for the one file that `path_query` names.
+fn expect_unlogged_commit_found(reason: &str, path_query: &str) -> Result<()> {
+    let (cluster, mut sql) = with_quiet_items()?;
+    create_index(&mut sql)?;
+    let mut writer = cluster.sql()?;
+    writer.run("SET snapdex.timeout = '100s'; BEGIN; DELETE FROM items WHERE id <= 3")?;
+    sql.run("CHECKPOINT")?;
+    let data = cluster.process("store-1")?.dir.join("data");
+    let copy = data.with_file_name("copy");
+    cluster.pause("store-1")?;
+    cp("-a", &data, &copy)?;
+    for node in cluster.nodes() {
+        cluster.pause(&node.name)?;
+        cp("-a", &node.dir, &node.dir.with_extension("copy"))?;
+    }
+    cluster.processes().iter().try_for_each(|process| cluster.resume(&process.name))?;
+
+    writer.run("COMMIT")?;
+    assert_eq!(sql.value("SELECT count(*) FROM items")?, "7");
+    sql.run("CHECKPOINT")?;
+    let path = sql.value(path_query)?;
+    fs::copy(data.join(&path), copy.join(&path))?;
+    restore_keeping_marker(&cluster, &copy, &data)?;
+    for node in cluster.nodes() {
+        cluster.kill(&node.name)?;
+        fs::remove_dir_all(&node.dir)?;
+        fs::rename(node.dir.with_extension("copy"), &node.dir)?;
+    }
+    cluster.processes().iter().try_for_each(|process| cluster.restart(&process.name))?;
+
+    let mut sql = cluster.sql()?;
+    sql.run(WAL_GAP)?;
+    assert_eq!(sql.value("SELECT count(*) FROM items")?, "7");
+    expect_equal_counts(&cluster, &mut sql)?;
+    assert!(cluster.log("store-1")?.contains(reason));
+    Ok(())
 }
 
 fn expect_refusal(reason: &str, change: fn(&mut Sql) -> Result<()>) -> Result<()> {
