@@ -7,16 +7,20 @@
 //! Most writers are never prepared, so the copy must not fail them or fill the disk. It is given up
 //! and deleted when it passes `temp_file_limit` or room gets short, and then only `PREPARE` fails.
 //!
+//! A standby may be promoted before then, so `PREPARE` also logs the file, and standbys write their own.
+//!
 //! The file is the frames, and then a checksum of the transaction's id and of them.
 
 use std::fs::{self, File};
 use std::io::{self, BufRead, Read, Seek, Write};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use crc32fast::Hasher;
 
 use crate::disk_space;
-use crate::pg::transaction;
+use crate::pg::{transaction, wal};
+use crate::wal_record::WalRecord;
 use crate::xid::Xid;
 
 const FOLDER: &str = "snapdex/prepared";
@@ -66,6 +70,15 @@ impl PreparedTransactionSpool {
         self.held.extend(self.sum.clone().finalize().to_le_bytes());
         self.spill();
         self.file?.as_ref().map_or(Ok(()), File::sync_all)?;
+        let mut file = File::open(path(self.xid))?.take(self.spilled_bytes);
+        while file.limit() > 0 {
+            let offset = self.spilled_bytes - file.limit();
+            wal::write(&WalRecord::Spooled {
+                xid: self.xid,
+                offset,
+                bytes: read_chunk(&mut file)?,
+            });
+        }
         File::open(FOLDER)?.sync_all()
     }
 
@@ -100,6 +113,16 @@ impl PreparedTransactionSpool {
 /// Where a transaction's frames are, if it kept any.
 pub fn path(xid: Xid) -> PathBuf {
     Path::new(FOLDER).join(xid.0.to_string())
+}
+
+/// Writes a part of a file that the primary has logged.
+pub fn replay(xid: Xid, offset: u64, bytes: &[u8]) -> io::Result<()> {
+    File::options()
+        .write(true)
+        .create(true)
+        .truncate(offset == 0)
+        .open(path(xid))?
+        .write_all_at(bytes, offset)
 }
 
 /// Reads a transaction's frames back. The file may be too large for memory, so it is read twice: to
@@ -179,8 +202,6 @@ pub fn sweep(is_needless: impl Fn(Xid) -> bool) {
 
 #[cfg(test)]
 mod tests {
-    use std::os::unix::fs::FileExt;
-
     use super::*;
 
     #[test]

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use snapdex_link::FeedTrim;
 use snapdex_mvcc::{Commit, Generation, Horizon, Incarnation};
 use snapdex_schema::IndexDefinition;
 
@@ -48,6 +49,19 @@ pub enum WalRecord {
         nonce: Option<u64>,
         /// Since 1970.
         time: Duration,
+    },
+    /// As [`WalRecord::Incarnation`], for the first one of a promoted standby.
+    Promotion {
+        random: u64,
+        above: Incarnation,
+    },
+    /// The primary has trimmed its feed, so standbys may do the same.
+    Trim(FeedTrim),
+    /// A part of the file of a transaction that is being prepared, for standbys.
+    Spooled {
+        xid: Xid,
+        offset: u64,
+        bytes: Vec<u8>,
     },
 }
 

@@ -1,9 +1,10 @@
-//! Exhaustive model checking of four protocols. The simulations sample histories, and these tests explore
+//! Exhaustive model checking of five protocols. The simulations sample histories, and these tests explore
 //! all of them within small bounds.
 //!
 //! `visibility` models commit, the feed and cleanup. `rejoin` models Raft with disks that are rolled back
 //! and with membership changes. `refounding` models how the map's Raft group is replaced. Each calls the product's real rule, and models its environment.
 //! `epochs` models which database the cluster follows. Its record is compared with the product's.
+//! `failover` models how replicas undo the commits that a promoted standby lacks.
 //!
 //! A model that finds no violation may be too weak to find one. So each model lists its *safeguards*, the
 //! conditions that the design says are needed. For each safeguard, a test removes it and requires a history
@@ -14,6 +15,7 @@
 //! ```
 
 mod epochs;
+mod failover;
 mod refounding;
 mod rejoin;
 mod visibility;

@@ -6,6 +6,7 @@ use anyhow::{Context, Result};
 use clap::Args;
 use comfy_table::{Table, presets};
 use indicatif::{BinaryBytes, HumanCount, HumanDuration};
+use snapdex_protocol::failover::StandbyStatus;
 use snapdex_protocol::status::{
     CleanupStatus, ClusterStatus, DatabaseStatus, GroupReport, Health, IndexStatus, MemberStatus,
     MoveStatus, NodeState, OpenSnapshot, ProblemKind, ReplicaStatus, ShardStatus,
@@ -50,6 +51,8 @@ fn describe(status: &ClusterStatus) -> String {
     sections.extend(status.problems.iter().map(|problem| problem.message.clone()));
     sections.push(members(status));
     sections.extend(database(&status.database));
+    sections.extend(status.replication.last_failover.iter().map(ToString::to_string));
+    sections.extend(status.replication.standbys.iter().map(standby));
     sections.extend(status.stores.iter().chain(&status.nodes).filter_map(damage));
     sections.extend(moves(status));
     sections.extend(status.indexes.iter().map(index));
@@ -71,6 +74,21 @@ fn database(status: &DatabaseStatus) -> Option<String> {
         text += &format!(" Enrolled standbys: {}.", standbys.join(", "));
     }
     (!holder.is_empty()).then_some(text)
+}
+
+fn standby(
+    StandbyStatus { address, lag_bytes, lag_seconds, obstacle, .. }: &StandbyStatus,
+) -> String {
+    let mut text = match obstacle {
+        None => format!("The standby at {address} could take over without a rebuild."),
+        Some(obstacle) => {
+            format!("The standby at {address} is not ready to take over: {obstacle}.")
+        }
+    };
+    if let Some((bytes, seconds)) = lag_bytes.zip(*lag_seconds) {
+        text += &format!(" Its lag is {} of WAL, and {seconds} s.", BinaryBytes(bytes));
+    }
+    text
 }
 
 fn members(status: &ClusterStatus) -> String {

@@ -74,7 +74,13 @@ impl LoggedChange<'_> {
             let xid = Some(u32::from(header.xl_xid)).filter(|&xid| xid != 0);
             let xid = xid.map(|low_bits| near.nearest(low_bits));
             let end = Lsn(record.next_lsn);
-            take(LoggedChange { end, xid, pages: &pages, versions, changed_before: &changed_before });
+            take(LoggedChange {
+                end,
+                xid,
+                pages: &pages,
+                versions,
+                changed_before: &changed_before,
+            });
             Ok(())
         })
     }
@@ -87,7 +93,8 @@ fn logs_images_after(record: &pg_sys::DecodedXLogRecord) -> Option<bool> {
     match (u32::from(header.xl_rmid), u32::from(header.xl_info) & pg_sys::XLR_RMGR_INFO_MASK) {
         (RmgrIds::RM_XLOG_ID, pg_sys::XLOG_CHECKPOINT_SHUTDOWN) => {
             // SAFETY: the kind of a record says what its data is.
-            let checkpoint = unsafe { record.main_data.cast::<pg_sys::CheckPoint>().read_unaligned() };
+            let checkpoint =
+                unsafe { record.main_data.cast::<pg_sys::CheckPoint>().read_unaligned() };
             Some(checkpoint.fullPageWrites)
         }
         (RmgrIds::RM_XLOG_ID, pg_sys::XLOG_FPW_CHANGE) => Some(false),

@@ -1,9 +1,16 @@
 //! Streaming replication, from both ends.
 
+use std::ffi::c_char;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::sync::OnceLock;
+use std::sync::atomic::Ordering::SeqCst;
 
 use nix::libc::{AF_INET, AF_INET6, sockaddr_in, sockaddr_in6, sockaddr_storage};
-use pgrx::pg_sys;
+use pgrx::{pg_guard, pg_sys};
+
+use super::shared_memory;
+
+static IDENTIFY_SYSTEM: OnceLock<pg_sys::walrcv_identify_system_fn> = OnceLock::new();
 
 use super::version;
 
@@ -20,6 +27,48 @@ pub fn is_streaming() -> bool {
     // SAFETY: the receiver's state is in shared memory from the start, and is read in one piece.
     let state = unsafe { (&raw const (*pg_sys::WalRcv).walRcvState).read_volatile() };
     state == pg_sys::WalRcvState::WALRCV_STREAMING
+}
+
+/// The pid of the WAL sender from which this standby streams. Nothing else tells its upstream server
+/// which connection is whose.
+pub fn upstream_sender() -> Option<i32> {
+    shared_memory::get()
+        .filter(|_| is_streaming())
+        .map(|shared| shared.upstream_sender.load(SeqCst))
+}
+
+/// Has the WAL receiver note that pid whenever it connects. Call it while the library is being preloaded.
+pub fn track_upstream_sender() {
+    // SAFETY: the postmaster has one thread. PostgreSQL's library sets the pointer when it is first
+    // loaded, and the receiver inherits our copy of its table.
+    unsafe {
+        pg_sys::load_external_function(
+            c"libpqwalreceiver".as_ptr(),
+            c"_PG_init".as_ptr(),
+            false,
+            std::ptr::null_mut(),
+        );
+        let mut functions = *pg_sys::WalReceiverFunctions;
+        IDENTIFY_SYSTEM.get_or_init(|| functions.walrcv_identify_system.replace(identify_system));
+        pg_sys::WalReceiverFunctions = Box::into_raw(Box::new(functions));
+    }
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn identify_system(
+    connection: *mut pg_sys::WalReceiverConn,
+    timeline: *mut pg_sys::TimeLineID,
+) -> *mut c_char {
+    let next = IDENTIFY_SYSTEM.get().copied().flatten().expect("it was replaced by this");
+    // SAFETY: the caller has just connected. Subscribers use these functions too, on a primary.
+    unsafe {
+        if let Some((shared, sender)) =
+            shared_memory::get().zip((*pg_sys::WalReceiverFunctions).walrcv_get_backend_pid)
+        {
+            shared.upstream_sender.store(sender(connection), SeqCst);
+        }
+        pg_sys::ffi::pg_guard_ffi_boundary(|| next(connection, timeline))
+    }
 }
 
 /// The WAL senders of standbys. A subscriber's has a database, and a program that only archives the

@@ -5,7 +5,7 @@
 use std::ptr::null_mut;
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::{Acquire, Release, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU8, AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicPtr, AtomicU8, AtomicU32, AtomicU64};
 
 use pgrx::{pg_guard, pg_sys};
 use snapdex_mvcc::Incarnation;
@@ -29,9 +29,11 @@ pub struct RelaySharedCounters {
     captures: AtomicU64,
     /// The highest `xmin` of any pin so far, open or not.
     newest_pin: AtomicU64,
-    /// Whether a relay has durably noted the recovery with which this memory began.
+    /// Whether a relay has durably noted the recovery with which this memory began, or that needs no check.
     pub has_noted_recovery: AtomicBool,
     pub has_standby_worker: AtomicBool,
+    /// The pid of the WAL sender to which this standby last connected.
+    pub upstream_sender: AtomicI32,
     /// Whether this is a standby that may be enrolled, or was promoted from one and has since neither
     /// got the epoch nor detached. The old primary may still be answering searches.
     pub must_depose_primary: AtomicBool,
@@ -268,7 +270,10 @@ unsafe extern "C-unwind" fn start() {
         SHARED.store(shared.cast(), Release);
     }
     // This is also the one hook that runs before the recovery from a backend's crash.
-    if !super::worker::is_shut_down() {
+    if super::worker::is_shut_down() {
+        // It recovers all the same if it is started as a standby.
+        get().inspect(|shared| shared.has_noted_recovery.store(true, SeqCst));
+    } else {
         FileTimes::note();
     }
 }

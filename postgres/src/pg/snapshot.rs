@@ -122,11 +122,15 @@ impl Snapshot {
     /// What it sees of other transactions. Subtransactions do not matter, as only whole
     /// transactions are in the feed.
     pub fn to_pg_snapshot(&self) -> PgSnapshot {
-        // SAFETY: it is registered, and has `xcnt` ids.
+        // SAFETY: it is registered, and has that many ids.
         let (snapshot, listed, own) = unsafe {
             let snapshot = &*self.0;
-            let listed: Vec<_> =
-                (0..snapshot.xcnt as usize).map(|n| *snapshot.xip.add(n)).collect();
+            // A standby lists them all as subtransactions. If that list overflows, it loses only true ones.
+            let (ids, count) = match snapshot.takenDuringRecovery {
+                true => (snapshot.subxip, snapshot.subxcnt as usize),
+                false => (snapshot.xip, snapshot.xcnt as usize),
+            };
+            let listed: Vec<_> = (0..count).map(|n| *ids.add(n)).collect();
             (snapshot, listed, pg_sys::GetTopTransactionIdIfAny())
         };
         let next = next_xid();

@@ -39,6 +39,12 @@ pub fn next_xid() -> Xid {
     Xid(unsafe { pg_sys::ReadNextFullTransactionId() }.value)
 }
 
+/// No snapshot of this server, now or later, has an earlier `xmin`.
+pub fn oldest_xmin() -> Xid {
+    // SAFETY: it takes its own lock, and needs no database.
+    next_xid().nearest(unsafe { pg_sys::GetOldestTransactionIdConsideredRunning() }.into())
+}
+
 /// Whether `xid` has logged its commit. It must be running, or some backend's `xmin` must be at or
 /// before it.
 pub fn has_committed(xid: Xid) -> bool {

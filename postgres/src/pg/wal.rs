@@ -110,7 +110,10 @@ pub fn write(wal_record: &WalRecord) -> Lsn {
         pg_sys::XLogBeginInsert();
         // An idle server would otherwise answer each of the relay's checkpoints with a record of its
         // own, which makes another checkpoint due.
-        if matches!(wal_record, WalRecord::Checkpoint { .. } | WalRecord::Heartbeat { .. }) {
+        if matches!(
+            wal_record,
+            WalRecord::Checkpoint { .. } | WalRecord::Heartbeat { .. } | WalRecord::Trim(_)
+        ) {
             pg_sys::XLogSetRecordFlags(pg_sys::XLOG_MARK_UNIMPORTANT as u8);
         }
         pg_sys::XLogRegisterData(bytes.as_mut_ptr().cast(), bytes.len() as _);

@@ -77,6 +77,7 @@ pub(super) fn is_shut_down() -> bool {
 /// also runs without `hot_standby`.
 pub fn register_standby() {
     if Path::new("standby.signal").exists() {
+        super::replication::track_upstream_sender();
         BackgroundWorkerBuilder::new("snapdex standby")
             .set_library("snapdex")
             .set_function("snapdex_standby")

@@ -5,11 +5,14 @@ use std::{fs, io};
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use snapdex_protocol::state_file;
+use snapdex_protocol::{requests, state_file};
 use snapdex_relay::wal_history::WalHistory;
 
 use super::wal_state::Checkpoint;
+use crate::folder::random;
 use crate::pg::unfinished_writers::UnfinishedWriters;
+use crate::pg::wal::{self, Lsn};
+use crate::wal_record::WalRecord;
 
 const FILE: &str = "snapdex/feed-4";
 
@@ -19,6 +22,22 @@ pub struct SavedFeed {
     pub checkpoint: Checkpoint,
     pub history: WalHistory,
     pub unfinished: UnfinishedWriters,
+}
+
+/// A standby's request for a new checkpoint.
+#[derive(Serialize, Deserialize)]
+pub struct GetSavedFeed;
+
+requests! {
+    GetSavedFeed = 143 => Option<SavedFeed>;
+}
+
+/// Durably logs a nonce for a checkpoint, and returns it with the end of its record.
+pub fn log_nonce() -> io::Result<(u64, Lsn)> {
+    let nonce = random()?;
+    let end = wal::write(&WalRecord::Checkpoint { nonce });
+    wal::flush(end);
+    Ok((nonce, end))
 }
 
 pub fn exists() -> bool {
@@ -55,6 +74,10 @@ mod format7 {
     pub const FILE: &str = "snapdex/feed-3";
 
     pub fn read() -> io::Result<Option<SavedFeed>> {
-        Ok(read_sound(FILE)?.map(|checkpoint| SavedFeed { checkpoint, history: WalHistory::default(), unfinished: UnfinishedWriters::default() }))
+        Ok(read_sound(FILE)?.map(|checkpoint| SavedFeed {
+            checkpoint,
+            history: WalHistory::default(),
+            unfinished: UnfinishedWriters::default(),
+        }))
     }
 }

@@ -13,8 +13,9 @@ use snapdex_protocol::to_database::{
     DatabaseError, HorizonLease, LeaseReply, PinSnapshot, SearchSnapshot,
 };
 
+use super::Relay;
 use super::main_thread::MainThread;
-use super::{Relay, unenrolled};
+use crate::pg::wal;
 use crate::pg::worker::Rebuilder;
 use crate::wal_record::WalRecord;
 
@@ -105,9 +106,8 @@ impl Database for Relay {
 
     async fn settle_horizon(&self) -> Result<Position, DatabaseError> {
         self.confirm_leadership().await?;
-        self.leases
-            .reach(self.ask(|main_thread| main_thread.log.wal_state.last_change).await)
-            .await;
+        let last_change = self.ask(|main_thread| main_thread.log.wal_state.last_change).await;
+        tokio::join!(self.leases.reach(last_change), self.await_standbys(last_change));
         self.ask(|main_thread| main_thread.advance_horizon()).await;
         Ok(self.feed.head())
     }
@@ -126,7 +126,8 @@ impl Database for Relay {
 
     /// The next checkpoint makes it durable.
     async fn trim_feed(&self, trim: FeedTrim) {
-        self.feed.trim(trim);
+        self.feed.trim(trim.clone());
+        self.ask(move |_| wal::write(&WalRecord::Trim(trim))).await;
     }
 
     async fn fail_build(&self, generation: Generation) {
@@ -191,18 +192,18 @@ impl Database for Relay {
             lock_waits: 0,
             awaits_catalogue: false,
             warnings: Vec::new(),
+            replication: Default::default(),
         };
         if !self.is_leading() {
             return waiting;
         }
-        let enrolled = self.claimant.standbys();
         self.ask(move |main_thread| {
             let processes = main_thread.poll_backends();
             let mut snapshots: Vec<_> = main_thread.open_snapshots().collect();
             snapshots.sort_by_key(|snapshot| snapshot.position);
             snapshots.truncate(MAX_REPORTED_SNAPSHOTS);
             let checking = main_thread.search_obstacle().filter(|_| main_thread.is_current);
-            let unenrolled = unenrolled::warning(&enrolled);
+            let unenrolled = main_thread.unenrolled_standbys();
             StoreReport {
                 present: main_thread.fresh().ok(),
                 snapshots,
@@ -210,6 +211,7 @@ impl Database for Relay {
                 lock_waits: processes.iter().filter(|it| it.waits_for_lock).count() as u64,
                 awaits_catalogue: !main_thread.is_current,
                 warnings: checking.map(String::from).into_iter().chain(unenrolled).collect(),
+                replication: main_thread.replication_status(),
                 ..waiting
             }
         })

@@ -22,6 +22,7 @@ use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
 use super::feed_log::DurableFeedLog;
+use super::promotion::Promotion;
 use super::recovery_check::RecoveryCheck;
 use super::wal_state::{ClusterOwnership, WalReplayState};
 use crate::epoch_obstacle::EpochObstacle;
@@ -99,8 +100,8 @@ impl EpochKeeper {
         recovery_check: Option<&RecoveryCheck>,
     ) -> io::Result<Option<Epoch>> {
         let began = Instant::now();
-        let is_successor =
-            log.wal_state.ownership == ClusterOwnership::Adopted && !log.wal_state.has_begun();
+        let is_successor = log.wal_state.ownership == ClusterOwnership::Adopted
+            && (!log.wal_state.has_begun() || Promotion::pending().is_some());
         self.shared.must_depose_primary.store(is_successor, SeqCst);
         let epoch = loop {
             worker::handle_signals();
@@ -111,7 +112,7 @@ impl EpochKeeper {
                 Err(obstacle) => obstacle,
             };
             // Backends give up when they see an obstacle, unless they can connect.
-            let can_serve = can_serve_despite(obstacle, &log.wal_state);
+            let can_serve = !is_successor && can_serve_despite(obstacle, &log.wal_state);
             self.shared.set_obstacle((!can_serve).then_some(obstacle));
             if can_serve {
                 if obstacle != EpochObstacle::Claiming || began.elapsed() >= OPTIONAL_GRANT_TIMEOUT
@@ -242,11 +243,10 @@ impl EpochKeeper {
 }
 
 /// Whether tables can be written without the epoch. Stale indexes need no node, so a restarted server
-/// that has no others goes on until the map refuses it. A promoted standby must first depose its
-/// primary.
+/// that has no others goes on until the map refuses it.
 fn can_serve_despite(obstacle: EpochObstacle, feed: &WalReplayState) -> bool {
     feed.ownership != ClusterOwnership::Adopted
-        || (obstacle == EpochObstacle::Claiming && feed.has_begun() && feed.capturing.is_empty())
+        || (obstacle == EpochObstacle::Claiming && feed.capturing.is_empty())
 }
 
 /// Ends the feed. The relay exits when it reads this, and in the next one every index is stale.

@@ -8,12 +8,12 @@
 //! nonce, which is flushed to the WAL before the file is written, and recovery must find it there.
 
 use std::io;
+use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::{self, Receiver, TryRecvError};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use parking_lot::Mutex;
 use snapdex_link::CommitFeed;
 use snapdex_mvcc::{FeedEvent, FeedRecord, Incarnation};
 use snapdex_protocol::record::{Epoch, Floor};
@@ -21,12 +21,14 @@ use snapdex_relay::wal_history::WalHistory;
 use tokio::runtime::Handle;
 
 use super::checkpoint_file::{self, SavedFeed};
-use super::wal_state::{Checkpoint, ClusterOwnership, STARTED_OVER, WalReplayState};
+use super::feed_replay::FeedReplay;
+use super::promotion::Promotion;
+use super::wal_state::{ClusterOwnership, STARTED_OVER, WalReplayState};
 use crate::catalogue::FeedId;
 use crate::folder::{Attachment, Folder, random};
 use crate::pg::shared_memory::RelaySharedCounters;
 use crate::pg::unfinished_writers::UnfinishedWriters;
-use crate::pg::wal::{self, DecodedRecord, Lsn, WalReader};
+use crate::pg::wal::{self, Lsn};
 use crate::pg::{ReplicationSlot, replication};
 use crate::run_marker;
 use crate::wal_record::WalRecord;
@@ -38,15 +40,8 @@ const TOUCH_INTERVAL: Duration = Duration::from_millis(50);
 const MIN_BURST_BYTES: u64 = 1 << 20;
 
 pub struct DurableFeedLog {
-    pub wal_state: WalReplayState,
-    pub feed: Arc<CommitFeed>,
+    replay: FeedReplay,
     pub slot: ReplicationSlot,
-    pub history: WalHistory,
-    /// The history's floor, for other threads.
-    pub floor: Arc<Mutex<Option<Floor>>>,
-    /// Where the last heartbeat that was read ends, and its time.
-    pub last_heartbeat: Option<(Lsn, Duration)>,
-    reader: WalReader,
     /// Where the last checkpoint's own record ends, and when it was begun.
     checkpointed: (Lsn, Instant),
     /// Receives that checkpoint's position once it has been written.
@@ -80,20 +75,38 @@ impl DurableFeedLog {
     ) -> io::Result<DurableFeedLog> {
         let slot = ReplicationSlot::acquire();
         let is_new = slot.is_none() && !checkpoint_file::exists() && !may_be_used;
-        let LostFeed { reason, slot, history } = match DurableFeedLog::recover(slot)? {
-            Ok(log) if folder.was_standby => {
-                LostFeed::new("this server was a standby", Some(log.slot))
+        let is_successor = folder.was_standby && folder.attachment != Attachment::Detached;
+        let recovered = match (folder.was_standby, is_successor) {
+            (false, _) => DurableFeedLog::recover(slot)?,
+            (true, false) => {
+                Err(LostFeed::new("this server was a standby that was not enrolled", slot))
+            }
+            (true, true) => DurableFeedLog::take_over(slot)?,
+        };
+        if folder.was_standby || (recovered.is_err() && Promotion::pending().is_some()) {
+            Promotion::begin(recovered.as_ref().err().map(|lost| lost.reason.as_str()))?;
+        }
+        let LostFeed { reason, slot, history } = match recovered {
+            Ok(mut log) if is_successor => {
+                // The old primary may have built an index after the end of this WAL.
+                wal::write(&WalRecord::Adopted);
+                log.flush_and_read();
+                checkpoint_file::write(&log.begin_checkpoint()?)?;
+                folder.update(|it| it.was_standby = false)?;
+                return Ok(log);
             }
             Ok(log) => return Ok(log),
             Err(lost) => lost,
         };
+        // Standbys must not go on with the old feed.
+        wal::flush(wal::write(&WalRecord::StartOver));
         if !is_new {
             pgrx::warning!("every Snapdex index must be rebuilt, because {reason}");
         }
         let used = shared.last_incarnation();
         let saved = checkpoint_file::read().ok().flatten();
-        let used =
-            saved.map_or(used, |it| it.checkpoint.wal_state.incarnation_start.incarnation.max(used));
+        let used = saved
+            .map_or(used, |it| it.checkpoint.wal_state.incarnation_start.incarnation.max(used));
         // The old checkpoint must not be found beside the new slot.
         checkpoint_file::invalidate()?;
         let is_successor = folder.was_standby && folder.attachment != Attachment::Detached;
@@ -105,7 +118,7 @@ impl DurableFeedLog {
         let feed = Arc::new(CommitFeed::default());
         let wal_state = WalReplayState::begin(FeedId(random()?), ownership, used, &feed);
         let slot = ReplicationSlot::create(slot);
-        let mut log = DurableFeedLog::new(wal_state, feed, slot, wal::end());
+        let mut log = DurableFeedLog::new(FeedReplay::new(wal_state, feed, wal::end()), slot);
         log.history = history;
         if is_successor {
             log.history = folder.history.clone();
@@ -127,9 +140,17 @@ impl DurableFeedLog {
         }
         let nonce = random()?;
         let above = epoch.map_or(Incarnation::default(), |it| Incarnation::before_epoch(it.number));
-        wal::flush(wal::write(&WalRecord::Incarnation { random: nonce, above }));
+        let promotion = Promotion::pending();
+        wal::flush(wal::write(&match promotion.is_some() && self.wal_state.has_begun() {
+            true => WalRecord::Promotion { random: nonce, above },
+            false => WalRecord::Incarnation { random: nonce, above },
+        }));
         self.read(|_, _| {});
         assert_eq!(self.wal_state.incarnation_start.nonce.random, nonce, "the WAL was not read");
+        if let Some(mut promotion) = promotion {
+            promotion.incarnation = Some(self.wal_state.incarnation_start.incarnation);
+            promotion.save()?;
+        }
         // A checkpoint that is being written must not replace this one.
         self.writing.take().map(|writing| writing.recv());
         checkpoint_file::write(&self.begin_checkpoint()?)
@@ -191,21 +212,11 @@ impl DurableFeedLog {
         Ok(())
     }
 
-    fn new(
-        wal_state: WalReplayState,
-        feed: Arc<CommitFeed>,
-        slot: ReplicationSlot,
-        start: Lsn,
-    ) -> DurableFeedLog {
+    fn new(replay: FeedReplay, slot: ReplicationSlot) -> DurableFeedLog {
         let never = (Lsn::default(), Instant::now());
         DurableFeedLog {
-            wal_state,
-            feed,
+            replay,
             slot,
-            history: WalHistory::default(),
-            floor: Arc::default(),
-            last_heartbeat: None,
-            reader: WalReader::new(start),
             checkpointed: never,
             writing: None,
             beaten: never,
@@ -228,75 +239,60 @@ impl DurableFeedLog {
                 return Ok(Err(LostFeed::new(reason, slot)));
             }
         };
-        let SavedFeed { checkpoint, history, unfinished } = saved;
-        let Checkpoint { lsn, nonce, wal_state, feed: image, .. } = checkpoint;
-        let feed = Arc::new(CommitFeed::default());
-        feed.restore(image, wal_state.incarnation_start.nonce);
-        let mut log = DurableFeedLog { history, ..DurableFeedLog::new(wal_state, feed, slot, lsn) };
-        log.reader.unfinished = unfinished;
+        Ok(DurableFeedLog::resume(saved, slot))
+    }
+
+    /// The same for a promoted standby, which has no slot and is on a new timeline.
+    fn take_over(slot: Option<ReplicationSlot>) -> io::Result<Result<DurableFeedLog, LostFeed>> {
+        let Some(saved) = checkpoint_file::read()? else {
+            return Ok(Err(LostFeed::new("its checkpoint is missing or damaged", slot)));
+        };
+        let slot = ReplicationSlot::create(slot);
+        // The check after a recovery needs the WAL from there.
+        wal::recovery_end().into_iter().for_each(|end| slot.advance(end));
+        let mut log = DurableFeedLog::resume(saved, slot);
+        if let Ok(log) = &mut log {
+            log.flush_and_read();
+        }
+        Ok(log)
+    }
+
+    fn resume(saved: SavedFeed, slot: ReplicationSlot) -> Result<DurableFeedLog, LostFeed> {
+        let nonce = saved.checkpoint.nonce;
+        let mut log = DurableFeedLog::new(FeedReplay::resume(saved), slot);
         let mut is_same_wal = false;
-        let reason = match log.try_read(|_, _| {}, |found| is_same_wal |= found == nonce) {
-            Ok(()) if is_same_wal => return Ok(Ok(log)),
+        let reason = match log.try_read(|_| {}, |found| is_same_wal |= found == nonce) {
+            Ok(()) if is_same_wal => return Ok(log),
             Ok(()) => "the WAL was reset or cut short, or this server is a copy".into(),
             Err(problem) => problem,
         };
         let mut history = WalHistory::default();
         if is_same_wal && reason == STARTED_OVER {
-            history = log.history;
+            history = log.history.clone();
             history.truncate(log.reader.position().0);
         }
-        Ok(Err(LostFeed { reason, slot: Some(log.slot), history }))
+        Err(LostFeed { reason, slot: Some(log.slot), history })
     }
 
     /// Extends the feed with all flushed WAL, and calls `committed` for each commit. Returns
     /// whether there was any new WAL. If the WAL is inconsistent the relay exits, and the next one
     /// begins a new feed.
-    pub fn read(&mut self, committed: impl FnMut(&FeedRecord, Xid)) -> bool {
+    pub fn read(&mut self, mut committed: impl FnMut(&FeedRecord, Xid)) -> bool {
         let before = self.reader.position();
-        if let Err(problem) = self.try_read(committed, |_| {}) {
+        let appended = |record: &FeedRecord| {
+            if let FeedEvent::Commit(commit) = &record.event {
+                committed(record, Xid(commit.writer.id));
+            }
+        };
+        if let Err(problem) = self.try_read(appended, |_| {}) {
             pgrx::error!("the Snapdex relay cannot go on: {problem}");
         }
         self.reader.position() > before
     }
 
-    /// Calls `committed` for each commit, and `checkpointed` with the nonce of each checkpoint.
-    fn try_read(
-        &mut self,
-        mut committed: impl FnMut(&FeedRecord, Xid),
-        mut checkpointed: impl FnMut(u64),
-    ) -> Result<(), String> {
-        let mut records = Vec::new();
-        self.reader.read(|record, end| {
-            match record {
-                DecodedRecord::Snapdex(WalRecord::Checkpoint { nonce }) => checkpointed(nonce),
-                DecodedRecord::Snapdex(WalRecord::Heartbeat { nonce, time }) => {
-                    nonce.inspect(|&nonce| self.history.record_nonce(nonce, end.0));
-                    self.last_heartbeat = Some((end, time));
-                }
-                DecodedRecord::Started(at) => self.history.record_start(at.0),
-                _ => {}
-            }
-            let record = self.wal_state.apply(record)?;
-            if let Some(FeedRecord { event: FeedEvent::Commit(_), .. }) = record {
-                self.history.record_change(end.0);
-            }
-            records.extend(record);
-            Ok(())
-        })?;
-        for record in &records {
-            if let FeedEvent::Commit(commit) = &record.event {
-                committed(record, Xid(commit.writer.id));
-            }
-        }
-        if !records.is_empty() {
-            self.feed.append(records, self.wal_state.head());
-        }
-        *self.floor.lock() = self.history.floor();
-        Ok(())
-    }
-
     /// Does whatever is due. If the caller `keeps_wal`, the slot stays where it is.
     pub fn maintain(&mut self, runtime: &Handle, keeps_wal: bool) {
+        self.trim(runtime);
         self.touch_marker_if_due();
         self.beat_if_due();
         self.checkpoint_if_due(runtime, keeps_wal);
@@ -348,8 +344,8 @@ impl DurableFeedLog {
             let (done, writing) = mpsc::channel();
             self.writing = Some(writing);
             let write = move || {
-                let written =
-                    checkpoint.and_then(|it| checkpoint_file::write(&it).map(|()| it.checkpoint.lsn));
+                let written = checkpoint
+                    .and_then(|it| checkpoint_file::write(&it).map(|()| it.checkpoint.lsn));
                 // If this fails, the old marker is still an original.
                 _ = run_marker::write();
                 done.send(written)
@@ -359,22 +355,31 @@ impl DurableFeedLog {
         }
     }
 
-    /// Returns a checkpoint to write, whose nonce is on disk in the WAL.
-    fn begin_checkpoint(&mut self) -> io::Result<SavedFeed> {
-        let nonce = random()?;
+    /// Returns a checkpoint, whose nonce is on disk in the WAL.
+    pub fn checkpoint(&mut self) -> io::Result<SavedFeed> {
         self.write_heartbeat(None);
-        let end = wal::write(&WalRecord::Checkpoint { nonce });
-        wal::flush(end);
-        self.checkpointed = (end, Instant::now());
+        let (nonce, end) = checkpoint_file::log_nonce()?;
         self.beaten.0 = end;
-        let checkpoint = Checkpoint {
-            timeline: wal::timeline(),
-            lsn: self.reader.position(),
-            nonce,
-            wal_state: self.wal_state.clone(),
-            feed: self.feed.image(),
-        };
-        Ok(SavedFeed { checkpoint, history: self.history.clone(), unfinished: self.reader.unfinished.clone() })
+        Ok(self.save(wal::timeline(), nonce))
+    }
+
+    /// The same, for the checkpoint that is to be written next.
+    fn begin_checkpoint(&mut self) -> io::Result<SavedFeed> {
+        self.checkpoint().inspect(|_| self.checkpointed = (self.beaten.0, Instant::now()))
+    }
+}
+
+impl Deref for DurableFeedLog {
+    type Target = FeedReplay;
+
+    fn deref(&self) -> &FeedReplay {
+        &self.replay
+    }
+}
+
+impl DerefMut for DurableFeedLog {
+    fn deref_mut(&mut self) -> &mut FeedReplay {
+        &mut self.replay
     }
 }
 

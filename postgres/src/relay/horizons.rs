@@ -34,6 +34,14 @@ impl MainThread {
         let open =
             self.holds.iter().map(|hold| hold.feed_snapshot.span()).chain(self.backends.spans());
         let open = open.chain(self.generations.spans());
+        let now = Instant::now();
+        let enrolled = self.relay.enrolled();
+        self.standbys.tick(self.log.wal_state.head(), now);
+        let of_standbys: Vec<_> =
+            self.standbys.needs(&enrolled, last, now).map(|it| it.1).collect();
+        let bounds = bounds.chain(of_standbys.iter().map(|needs| needs.position()));
+        let open = open.chain(of_standbys.iter().flat_map(|needs| needs.open().iter().cloned()));
+        let standbys = self.standbys.describe(&enrolled, last, now);
         let horizon = Horizon::new(bounds.fold(last_change, Position::min), open)
             .intersection(last)
             .limited(last);
@@ -41,7 +49,8 @@ impl MainThread {
             self.write_record(&WalRecord::Horizon(horizon));
         }
         let search = self.relay.leases.oldest_search(&self.relay.network);
-        let oldest = self.open_snapshots().chain(search).min_by_key(|it| it.position);
+        let oldest =
+            self.open_snapshots().chain(search).chain(standbys).min_by_key(|it| it.position);
         self.held_by = oldest.filter(|it| it.position < last_change);
     }
 

@@ -28,6 +28,7 @@ use snapdex_protocol::to_database::SearchSnapshot;
 use snapdex_relay::backend_snapshots::BackendSnapshots;
 use snapdex_relay::commit_order::CommitOrder;
 use snapdex_relay::held_snapshots::{HeldSnapshot, HeldSnapshots, SnapshotOwner};
+use snapdex_relay::standbys::Standbys;
 use snapdex_schema::Result;
 
 use super::Relay;
@@ -62,6 +63,7 @@ pub struct MainThread {
     pub generations: GenerationRegistry,
     pub holds: HeldSnapshots,
     pub backends: BackendSnapshots,
+    pub standbys: Standbys,
     /// The oldest snapshot that held back the last horizon.
     pub held_by: Option<OpenSnapshot>,
     pub latest: PgSnapshot,
@@ -101,7 +103,9 @@ impl MainThread {
             log.wal_state.highest_visible,
             log.wal_state.unseen_commits.clone(),
             transaction::has_committed,
-        );
+        )
+        .starting_at(log.wal_state.head());
+        let is_promoted = log.wal_state.incarnation_start.fork(log.wal_state.head()).is_some();
         let generations =
             GenerationRegistry::inherit(&log.wal_state.capturing, &log.wal_state.lost);
         let mut main_thread = MainThread {
@@ -113,6 +117,7 @@ impl MainThread {
             generations,
             holds: HeldSnapshots::new(pg::is_running),
             backends: BackendSnapshots::default(),
+            standbys: Standbys::new(Instant::now(), is_promoted),
             held_by: None,
             latest,
             edits_read: None,

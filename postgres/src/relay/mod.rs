@@ -10,18 +10,20 @@
 //!
 //! Only the main thread calls PostgreSQL. The other threads belong to Tokio.
 
-mod checkpoint_file;
+pub mod checkpoint_file;
 mod database;
 mod epoch;
 mod feed_log;
-mod frame_reader;
+pub mod feed_replay;
+pub mod frame_reader;
 mod generations;
 mod horizons;
 mod main_thread;
 mod memory;
-mod recovery_check;
+pub mod promotion;
+pub mod recovery_check;
 mod session;
-mod unenrolled;
+mod standbys;
 mod wal_state;
 mod writer;
 
@@ -50,6 +52,7 @@ use tokio::sync::oneshot;
 use self::epoch::EpochKeeper;
 use self::feed_log::DurableFeedLog;
 use self::main_thread::{MainThread, MainThreadJob};
+use self::promotion::Promotion;
 use self::recovery_check::RecoveryCheck;
 use crate::folder::Folder;
 use crate::membership::{Membership, start_runtime};
@@ -79,6 +82,8 @@ pub struct Relay {
     network: Network,
     feed: Arc<CommitFeed>,
     leases: HorizonLeases,
+    /// There is one if this server was a standby.
+    promotion: Mutex<Option<Promotion>>,
     unsent_replies: MemoryBudget,
     /// There is one only if the incarnation has the epoch.
     link: OnceLock<Link>,
@@ -214,6 +219,7 @@ fn serve(cluster: &Cluster) -> Result<std::convert::Infallible, Box<dyn Error>> 
         unsent_replies: MemoryBudget::new(memory::MAX_UNSENT_BYTES),
         network: member.network.clone(),
         link: OnceLock::new(),
+        promotion: Mutex::default(),
         committing: Mutex::default(),
         resuming: Default::default(),
         creating: Default::default(),
@@ -224,6 +230,8 @@ fn serve(cluster: &Cluster) -> Result<std::convert::Infallible, Box<dyn Error>> 
 
     let epoch = keeper.begin_incarnation(&mut log, recovery_check.as_ref())?;
     let main_thread = MainThread::new(relay.clone(), log, recovery_check, epoch);
+    *relay.promotion.lock() = Promotion::read();
+    runtime.spawn(promotion::count_lost_commits(relay.clone()));
     runtime.spawn(essential(accept(relay.clone(), backends)));
     shared.set_incarnation(Some(relay.incarnation()));
     pgrx::log!("the Snapdex relay serves as incarnation {}", relay.incarnation());
@@ -277,7 +285,7 @@ fn serve_nodes(
         server.lacks_port.store(false, SeqCst);
         let Membership { me, network, discovery, claimant } = member;
         let router = claimant.routes(discovery.routes(Router::of(me.id()), None));
-        let router = snapdex_link::routes(router, relay, &claimant);
+        let router = snapdex_link::routes(relay.standby_routes(router), relay, &claimant);
         let monitor = FailureDetector::new(me.id(), discovery.clone());
         let router = monitor
             .routes(router, || true)

@@ -100,9 +100,7 @@ impl RecoveryCheck {
     ) -> io::Result<Option<RecoveryCheck>> {
         let mut recovery = match state_file::read(Path::new(FILE)) {
             // The WAL cannot account for any page then, so every index is rebuilt.
-            Err(error) if error.kind() == io::ErrorKind::InvalidData => {
-                Some(Recovery::default())
-            }
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => Some(Recovery::default()),
             read => read?,
         };
         if recovery.is_none()
@@ -121,6 +119,13 @@ impl RecoveryCheck {
         }
         shared.has_noted_recovery.store(true, SeqCst);
         Ok(recovery.map(|recovery| RecoveryCheck { recovery, reading: None }))
+    }
+
+    /// Spares a standby the check at its promotion. Call it once its WAL has caught up with its files.
+    pub fn waive(shared: &RelaySharedCounters) {
+        if !shared.has_noted_recovery.swap(true, SeqCst) {
+            _ = fs::remove_file(FILE);
+        }
     }
 
     /// Whether the slot should keep the WAL that it needs. Without that it can only cost rebuilds,
@@ -158,7 +163,8 @@ impl RecoveryCheck {
             let is_spared = |path: &Path| time.is_some_and(|time| times.is_spared(path, time));
             let findings = match recovery.unlogged_commit {
                 Some(Xid(xid)) => Err(format!("only pg_xact has the commit of transaction {xid}")),
-                None => examine(&path, &recovery, is_spared).map_err(|it| format!("it cannot be read: {it}")),
+                None => examine(&path, &recovery, is_spared)
+                    .map_err(|it| format!("it cannot be read: {it}")),
             };
             CheckedTable { name, generation, file, findings, changed: BTreeSet::new() }
         };
@@ -200,7 +206,8 @@ impl RecoveryCheck {
 
 impl CheckedTable {
     fn credit(&mut self, change: &LoggedChange) {
-        let mut changed_before = change.changed_before.iter().filter(|(file, _)| *file == self.file);
+        let mut changed_before =
+            change.changed_before.iter().filter(|(file, _)| *file == self.file);
         if let Some((_, number)) = changed_before.find(|(_, it)| !self.changed.contains(it)) {
             self.findings = Err(format!("page {number} had a change that the WAL lacks"));
         }

@@ -160,17 +160,13 @@ impl WalReplayState {
                     .extend(commit.map(|commit| (xid, PendingCommit { commit, is_prepared })));
             }
             WalRecord::Incarnation { random, above } => {
-                self.pending_commits.retain(|_, pending_commits| pending_commits.is_prepared);
-                // A builder cannot be prepared, so these can never commit.
-                for generation in std::mem::take(&mut self.uncommitted_builds).keys() {
-                    self.capturing.remove(generation);
-                }
-                self.incarnation_start = IncarnationStart {
-                    incarnation: self.incarnation_start.incarnation.max(above).next(random),
-                    nonce: IncarnationNonce { since: self.next(), random },
-                    follows: self.incarnation_start.nonce,
-                };
-                return Ok(Some(FeedEvent::Incarnation(self.incarnation_start)));
+                return Ok(Some(self.begin_incarnation(random, above)));
+            }
+            WalRecord::Promotion { random, above } => {
+                let previous = self.incarnation_start.incarnation;
+                let event = self.begin_incarnation(random, above);
+                self.head.0 = self.incarnation_start.promotion_position(previous).0 - 1;
+                return Ok(Some(event));
             }
             WalRecord::Horizon(horizon) => {
                 self.horizon = horizon.clone();
@@ -188,13 +184,30 @@ impl WalReplayState {
                     self.uncommitted_builds.remove(generation);
                 }
             }
-            WalRecord::Checkpoint { .. } | WalRecord::Heartbeat { .. } => {}
+            WalRecord::Checkpoint { .. }
+            | WalRecord::Heartbeat { .. }
+            | WalRecord::Trim(_)
+            | WalRecord::Spooled { .. } => {}
             WalRecord::Lost(generation) => {
                 self.lost.extend(self.capturing.remove_entry(&generation))
             }
             WalRecord::StartOver => return Err(STARTED_OVER.into()),
         }
         Ok(None)
+    }
+
+    fn begin_incarnation(&mut self, random: u64, above: Incarnation) -> FeedEvent {
+        self.pending_commits.retain(|_, pending_commits| pending_commits.is_prepared);
+        // A builder cannot be prepared, so these can never commit.
+        for generation in std::mem::take(&mut self.uncommitted_builds).keys() {
+            self.capturing.remove(generation);
+        }
+        self.incarnation_start = IncarnationStart {
+            incarnation: self.incarnation_start.incarnation.max(above).next(random),
+            nonce: IncarnationNonce { since: self.next(), random },
+            follows: self.incarnation_start.nonce,
+        };
+        FeedEvent::Incarnation(self.incarnation_start)
     }
 
     fn commit(&mut self, xid: Xid) -> Result<Option<FeedEvent>, String> {

@@ -66,7 +66,8 @@ impl Writer {
         relay: &Relay,
         rolled_back: RolledBackCommands,
     ) -> Result<Option<Commit>> {
-        let Some(commit) = self.transaction.prepare().await? else { return Ok(None) };
+        let (commit, ()) = tokio::try_join!(self.transaction.prepare(), self.link.confirm_epoch())?;
+        let Some(commit) = commit else { return Ok(None) };
         relay.committing.lock().insert(self.xid, self.transaction);
         Ok(Some(Commit { rolled_back, ..commit }))
     }
@@ -75,6 +76,9 @@ impl Writer {
 /// Sends a prepared transaction's changes again, if they were sent in an earlier incarnation. That
 /// runs to its end even if nobody waits for it, or they could be sent twice.
 pub async fn resume(relay: &Arc<Relay>, xid: Xid) -> Result<()> {
+    if let Some(link) = relay.link.get() {
+        link.confirm_epoch().await?;
+    }
     let resumed = tokio::spawn(send_again(relay.clone(), xid)).await;
     resumed.map_err(|error| ErrorKind::Unavailable.because(error.to_string()))?
 }

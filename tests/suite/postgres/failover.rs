@@ -14,7 +14,7 @@ use crate::command_line::printed;
 const PROMOTE: &str = "SELECT pg_promote(wait_seconds => 120)";
 
 /// `items` has an index and 100 rows, which every standby has replayed.
-fn with_standbys(standbys: usize) -> Result<(Cluster, Sql)> {
+pub(super) fn with_standbys(standbys: usize) -> Result<(Cluster, Sql)> {
     let cluster = Cluster::options().postgres().standbys(standbys).start()?;
     let mut sql = cluster.sql_on("store-1")?;
     sql.run(
@@ -26,10 +26,21 @@ fn with_standbys(standbys: usize) -> Result<(Cluster, Sql)> {
     let end = sql.value("SELECT pg_current_wal_lsn()")?;
     let replayed = format!("FROM pg_stat_replication WHERE replay_lsn >= '{end}'");
     wait_until(&mut sql, &format!("SELECT count(*) = {standbys} {replayed}"))?;
+    wait_for_standbys(&cluster, standbys)?;
     Ok((cluster, sql))
 }
 
-fn promote(cluster: &Cluster, name: &str) -> Result<Sql> {
+/// Waits until this many standbys could take over without a rebuild.
+pub(super) fn wait_for_standbys(cluster: &Cluster, count: usize) -> Result<()> {
+    wait_for("the standbys to be ready", || {
+        let standbys = &cluster.status()?["replication"]["standbys"];
+        let each = standbys.as_array().context("there is no list")?.iter();
+        ensure!(each.filter(|it| it["can_take_over"] == true).count() == count, "{standbys}");
+        Ok(())
+    })
+}
+
+pub(super) fn promote(cluster: &Cluster, name: &str) -> Result<Sql> {
     let mut sql = cluster.sql_on(name)?;
     assert_eq!(sql.value(PROMOTE)?, "t");
     sql.run("SET snapdex.timeout = '100s'")?;
@@ -41,7 +52,7 @@ fn address(cluster: &Cluster, name: &str) -> Result<String> {
 }
 
 /// Every node must come to count this many rows, and none may give another count meanwhile.
-fn expect_only_count(cluster: &Cluster, rows: u64) -> Result<()> {
+pub(super) fn expect_only_count(cluster: &Cluster, rows: u64) -> Result<()> {
     (0..cluster.nodes().len()).try_for_each(|node| {
         let count = || cluster.http(node).get("/items/_count?timeout=1s")?.ok();
         assert_eq!(wait_for("an answer", count)?["count"], rows);
@@ -166,7 +177,12 @@ fn a_promoted_standby_waits_for_the_map_unless_it_is_told_not_to() -> Result<()>
     // These need no relay, but the old primary could go on answering without them too.
     new.run("SET snapdex.timeout = '300ms'")?;
     assert_fails(new.run("COMMIT PREPARED 'doubt'"), "57014", "grant it the epoch");
-    for statement in ["DROP TABLE spare", "SELECT snapdex.drop_index('spare')", "DELETE FROM snapdex.indexes", "TRUNCATE snapdex.indexes", "DROP EXTENSION snapdex CASCADE"] {
+    for statement in [
+        "DROP TABLE spare",
+        "SELECT snapdex.drop_index('spare')",
+        "DELETE FROM snapdex.indexes",
+        "TRUNCATE snapdex.indexes",
+    ] {
         assert_fails(new.run(statement), "57014", "grant it the epoch");
     }
     new.run("SET snapdex.timeout = '100s'")?;
@@ -178,6 +194,16 @@ fn a_promoted_standby_waits_for_the_map_unless_it_is_told_not_to() -> Result<()>
     assert_fails(new.search("items", "{}"), "57014", "stale");
     cluster.nodes().iter().try_for_each(|node| cluster.resume(&node.name))?;
     expect_only_count(&cluster, 60)
+}
+
+#[test]
+fn a_promoted_standby_cannot_drop_the_extension_without_the_epoch() -> Result<()> {
+    let (cluster, _) = with_standbys(1)?;
+    cluster.nodes().iter().try_for_each(|node| cluster.pause(&node.name))?;
+    let mut new = promote(&cluster, "store-2")?;
+    new.run("SET snapdex.timeout = '300ms'")?;
+    assert_fails(new.run("DROP EXTENSION snapdex CASCADE"), "57014", "");
+    Ok(())
 }
 
 #[test]
@@ -198,8 +224,9 @@ fn a_prepared_writer_holds_back_only_its_own_tables_rebuild() -> Result<()> {
 
 /// That is how Patroni restarts its leader.
 #[test]
-fn a_primary_that_is_restarted_as_a_standby_and_promoted_gets_its_indexes_back() -> Result<()> {
+fn a_primary_that_is_restarted_as_a_standby_and_promoted_keeps_its_indexes() -> Result<()> {
     let (cluster, mut sql) = with_standbys(0)?;
+    let cluster = cluster.forbidding_rebuilds();
     sql.run("DELETE FROM items WHERE id <= 40")?;
     let store = cluster.process("store-1")?;
     kill(Pid::from_raw(store.pid()?), Signal::SIGQUIT)?;
@@ -275,6 +302,29 @@ fn a_standby_that_is_not_enrolled_is_named_and_needs_adopting_after_its_promotio
     assert_ne!(cluster.http(0).get("/items/_count?timeout=1s")?.status, 200);
     printed(cluster.command(&["adopt", &own, "--accept-loss"])?)?;
     expect_only_count(&cluster, 60)
+}
+
+#[test]
+fn an_enrolled_standby_does_not_hide_the_one_that_it_streams_from() -> Result<()> {
+    let (mut cluster, mut primary) = with_standbys(1)?;
+    let own = twin_address(&cluster)?;
+    let setting = "snapdex.secret_file = 'missing'";
+    let mut middle = start_backup(&mut cluster, &own, &["--write-recovery-conf"], setting)?;
+    let port = middle.value("SHOW port")?;
+    let upstream = format!("host=127.0.0.1 port={port} user=postgres password={}", sql_password());
+    let mut enrolled = cluster.sql_on("store-2")?;
+    enrolled.run(&format!("ALTER SYSTEM SET primary_conninfo = '{upstream}'"))?;
+    enrolled.run("SELECT pg_reload_conf()")?;
+    for sql in [&mut middle, &mut primary] {
+        wait_until(sql, "SELECT count(*) = 1 FROM pg_stat_replication WHERE state = 'streaming'")?;
+    }
+    let pid = primary.value("SELECT pid FROM pg_stat_replication")?;
+    wait_for("the status to name only it", || {
+        let problems = cluster.status()?["problems"].to_string();
+        ensure!(problems.contains(&format!("pid {pid} ")), problems);
+        ensure!(problems.matches("not enrolled").count() == 1, problems);
+        Ok(())
+    })
 }
 
 #[test]

@@ -11,6 +11,7 @@ mod health;
 mod newer_tables;
 mod relay_limits;
 mod relay_start;
+mod repair;
 mod standbys_and_copies;
 mod subscriber;
 mod switchover;

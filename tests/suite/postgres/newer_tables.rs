@@ -134,7 +134,8 @@ fn a_page_whose_only_trace_was_its_lsn_is_found_out_although_it_is_written_again
 
     let mut sql = cluster.sql()?;
     sql.run("SET snapdex.timeout = '100s'")?;
-    for statement in [WAL_GAP, "INSERT INTO items VALUES (11)", "CHECKPOINT"] {
+    for statement in [WAL_GAP, "INSERT INTO items VALUES (11)", "REINDEX TABLE items", "CHECKPOINT"]
+    {
         sql.run(statement)?;
     }
     sql.run("ROLLBACK PREPARED 'check'")?;

@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use snapdex_mvcc::{
-    Commit, FeedBatch, FeedCursor, FeedEvent, FeedRecord, IncarnationNonce, Position, ShardId,
+    Commit, FeedBatch, FeedCursor, FeedEvent, FeedRecord, Fork, IncarnationNonce, Position, ShardId,
 };
 use snapdex_protocol::to_database::FeedReply;
 use tokio::sync::watch;
@@ -119,8 +119,12 @@ impl CommitFeed {
     }
 
     /// Deletes the records that are not needed.
-    pub fn trim(&self, trim: FeedTrim) {
+    pub fn trim(&self, mut trim: FeedTrim) {
         let image = &mut *self.image.lock();
+        // A replica whose checkpoint has lost commits needs the feed from the fork.
+        for position in trim.retained.values_mut().chain([&mut trim.through]) {
+            *position = image.fork_before(*position).map_or(*position, |fork| fork.at.position);
+        }
         let trimmed =
             image.trimmed.and(&FeedTrim { through: trim.through.min(image.head), ..trim });
         let before = std::mem::replace(&mut image.trimmed, trimmed);
@@ -172,10 +176,15 @@ impl CommitFeed {
         self.image.lock().records.weight_after(position)
     }
 
-    /// Whether `cursor` is known not to be in this feed. Only a leader's answer is final, since
-    /// another process may merely be behind.
+    /// Whether a reader at `cursor` can never follow this feed. Only a leader's answer is final,
+    /// since another process may merely be behind.
     pub(crate) fn lacks(&self, cursor: FeedCursor) -> bool {
         self.image.lock().lacks(cursor)
+    }
+
+    /// Whether `cursor` may be a place in this feed. One that a promotion has skipped is not.
+    pub fn contains(&self, cursor: FeedCursor) -> bool {
+        self.image.lock().contains(cursor)
     }
 
     /// Records that a node has reached `cursor`, which this feed lacks.
@@ -194,7 +203,7 @@ impl CommitFeed {
     }
 
     /// The records after `after`. If `shards` are given, commits that changed none of them are left
-    /// out.
+    /// out. A reader that has passed a fork gets the records from there on.
     pub(crate) fn read(&self, after: FeedCursor, mut shards: Option<Vec<ShardId>>) -> FeedReply {
         shards.iter_mut().for_each(|shards| shards.sort_unstable());
         let is_wanted = |commit: &Commit| match &shards {
@@ -202,6 +211,7 @@ impl CommitFeed {
             None => true,
         };
         let image = self.image.lock();
+        let after = image.fork_before(after.position).map_or(after, |fork| fork.at);
         let floors = shards.iter().flatten().map(|&shard| image.trimmed.floor(Some(shard)));
         let floor = floors.max().unwrap_or(image.trimmed.through);
         if image.lacks(after) {
@@ -237,7 +247,16 @@ impl CommitFeed {
 
 impl CommitFeedImage {
     fn lacks(&self, cursor: FeedCursor) -> bool {
-        cursor.position > self.head || self.history.contradicts(cursor)
+        !self.contains(cursor) && self.fork_before(cursor.position).is_none()
+    }
+
+    fn contains(&self, cursor: FeedCursor) -> bool {
+        cursor.position <= self.head && !self.history.contradicts(cursor)
+    }
+
+    /// The fork of the promotion that skipped `position`, if one did and its record is retained.
+    fn fork_before(&self, position: Position) -> Option<Fork> {
+        self.records.after(position).flatten().next()?.fork().filter(|fork| fork.skips(position))
     }
 
     fn remove_horizon(&mut self) {
@@ -359,6 +378,20 @@ mod tests {
                 assert!(has_diverged(abandoned, 3) && has_diverged(b, 13));
             }
         }
+    }
+
+    #[test]
+    fn a_reader_with_lost_commits_is_fed_from_the_fork_although_its_checkpoint_is_later() {
+        let (first, a) = takeover(at(0), 1, 1);
+        let (promotion, b) = takeover(a, 4, 1 << 33);
+        let feed = CommitFeed::default();
+        feed.append([first, commit(3, 0), promotion], b.position);
+        feed.trim(FeedTrim { through: Position(9), ..FeedTrim::default() });
+        let FeedReply::Batch(batch) = feed.read(a.at(Position(9)), None) else {
+            panic!("it was refused")
+        };
+        assert_eq!((batch.after, batch.through), (a.at(Position(3)), b));
+        assert!(!feed.contains(a.at(Position(9))));
     }
 
     #[test]

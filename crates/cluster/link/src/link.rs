@@ -19,6 +19,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::change_budget::{ChangeBudget, RewindAllowance};
 use crate::divergence::DivergenceDetector;
+use crate::epoch_confirmation::EpochConfirmation;
 use crate::group_commit::GroupCommit;
 use crate::loss_detection::{LossDetector, NodePoll};
 use crate::node_client::{NodeClient, PROGRESS_TIMEOUT};
@@ -26,7 +27,7 @@ use crate::rebuild_schedule::RebuildSchedule;
 use crate::replica_quota::ReplicaQuota;
 use crate::retention::FeedRetention;
 use crate::stream::ReplicationProgress;
-use crate::{Claimant, Database, Divergence, FeedTrim, Index, Transaction};
+use crate::{Claimant, Database, Divergence, FeedTrim, Index, LostCommitCounter, Transaction};
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
 const REBUILD_POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -46,6 +47,7 @@ struct SharedLinkState {
     database: Arc<dyn Database>,
     nodes: NodeClient,
     group_commit: Arc<GroupCommit>,
+    epoch_confirmation: EpochConfirmation,
     change_budget: Arc<ChangeBudget>,
     runtime: Handle,
     stopped: CancellationToken,
@@ -83,6 +85,7 @@ impl Link {
             database,
             nodes: NodeClient::new(claimant.discovery()),
             group_commit: Arc::new(GroupCommit::new()),
+            epoch_confirmation: EpochConfirmation::default(),
             change_budget: ChangeBudget::unlimited(),
             runtime: Handle::current(),
             stopped: CancellationToken::new(),
@@ -98,6 +101,8 @@ impl Link {
         let group_commit = link.0.group_commit.clone();
         link.spawn(async move { group_commit.run().await });
         if let Some(epoch) = link.0.epoch {
+            let shared = link.0.clone();
+            link.spawn(async move { shared.epoch_confirmation.run(epoch, &shared.nodes).await });
             link.spawn(link.clone().run(epoch));
         } else if held.is_some_and(|epoch| epoch.number < incarnation.epoch()) {
             // The epoch has run out of numbers for incarnations.
@@ -119,6 +124,29 @@ impl Link {
     /// Why this link changes no index, if the database does not hold its incarnation's epoch.
     pub fn refusal(&self) -> Option<Error> {
         self.0.held_epoch().err()
+    }
+
+    /// Fails if a standby had been granted the epoch before this was called. A database that has
+    /// standbys awaits it at each commit, beside [`Transaction::prepare`].
+    pub async fn confirm_epoch(&self) -> Result<()> {
+        // No standby can claim the epoch until this server has saved a map that names it.
+        let record = &self.0.claimant.discovery().saved.get().record;
+        if record.standbys.is_empty() && Some(record.epoch) == self.0.epoch {
+            return Ok(());
+        }
+        match self.0.stopped.run_until_cancelled(self.0.epoch_confirmation.confirm()).await {
+            Some(true) => Ok(()),
+            Some(false) | None => Err(ErrorKind::Unavailable.because(
+                "this server no longer holds the search cluster's epoch, and may have been deposed",
+            )),
+        }
+    }
+
+    /// Begins to count what was lost by the promotion that began the incarnation `promotion`.
+    pub fn count_lost_commits(&self, promotion: Incarnation) -> LostCommitCounter {
+        let mut indexes: Vec<_> = self.0.indexes.lock().values().cloned().collect();
+        indexes.retain(|index| incarnation_of(index.generation()).number() < promotion.number());
+        LostCommitCounter::new(promotion, indexes)
     }
 
     /// Ends the incarnation. Every caller that waits for a shard gets an error.

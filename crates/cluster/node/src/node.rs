@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use snapdex_mvcc::Position;
+use snapdex_mvcc::{LostCommits, Position, ShardId};
 use snapdex_protocol::Router;
 use snapdex_protocol::discovery::NodeDiscovery;
+use snapdex_protocol::failover::{ConfirmEpoch, ListLostCommits};
 use snapdex_protocol::maintenance::{CLEANUP_ROUND, CleanUp, CleanupProgress};
 use snapdex_protocol::map::ClusterMap;
 use snapdex_protocol::record::{Adopt, AskTerms, ChangeEnrolment, ClaimEpoch, RaiseFloors};
@@ -70,6 +71,10 @@ impl Node {
             .request_with(self, Node::watch_map)
             .request_with(self, Node::report)
             .request_with(self, Node::clean_up)
+            .request_with(self, Node::lost_commits)
+            .request_with(&self.coordinator, async |it, ConfirmEpoch(epoch)| {
+                it.database.check_epoch().confirms(epoch).await
+            })
             .message(move |CommitNotice { shard, logged }| {
                 shards.get(shard).inspect(|handle| handle.committed(logged));
             })
@@ -128,6 +133,15 @@ impl Node {
             map_group_nonce,
             awaited_witnesses: self.map_voter.witnesses.awaited(),
         }
+    }
+
+    async fn lost_commits(
+        self: Arc<Self>,
+        ListLostCommits(promotion): ListLostCommits,
+    ) -> Vec<(ShardId, Arc<LostCommits>)> {
+        let handles = self.shards.all();
+        let each = handles.iter().filter_map(|handle| Some((handle.shard, handle.lost_commits()?)));
+        each.filter(|(_, lost)| lost.incarnation == promotion).collect()
     }
 
     async fn clean_up(self: Arc<Self>, CleanUp { through }: CleanUp) -> CleanupProgress {

@@ -119,6 +119,7 @@ async fn gather_groups(discovery: &NodeDiscovery, me: MemberId) -> ClusterStatus
     let awaited = database_status::witness_problem(nodes.values());
     ClusterStatus {
         database: database_status::describe(&map),
+        replication: leader.map(|leader| leader.replication.clone()).unwrap_or_default(),
         cluster: cluster.name.clone(),
         health: shards.chain(health).min().unwrap_or(Health::Red),
         problems: awaited.into_iter().chain(locked_out).chain(broken).chain(warnings).collect(),

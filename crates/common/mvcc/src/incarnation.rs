@@ -19,7 +19,7 @@ use crate::{Incarnation, Position};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct IncarnationNonce {
     /// The position after the last one that earlier incarnations had reached. The incarnation's
-    /// record is there, unless reserved commits had to take effect first.
+    /// record is there, unless reserved commits had to take effect first, or it follows a [fork](crate::Fork).
     pub since: Position,
     /// A random number, generated when the incarnation began.
     pub random: u64,

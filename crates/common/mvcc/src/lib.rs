@@ -17,6 +17,7 @@
 //! This crate does no I/O, and does not depend on the kind of database.
 
 mod feed;
+mod fork;
 mod high_water_mark;
 mod horizon;
 mod ids;
@@ -25,6 +26,7 @@ mod snapshot;
 mod stream;
 
 pub use feed::{Commit, FeedBatch, FeedEvent, FeedRecord};
+pub use fork::{Fork, LostCommits};
 pub use high_water_mark::{HighWaterMark, HighWaterMarks};
 pub use horizon::Horizon;
 pub use ids::{Command, Generation, Incarnation, Position, Serial, ShardId, Stamp, Writer};

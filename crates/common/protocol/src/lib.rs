@@ -11,6 +11,7 @@ mod cluster;
 mod data_folder;
 pub mod discovery;
 mod essential_task;
+pub mod failover;
 pub mod failure_detector;
 pub mod fitness;
 mod identity;

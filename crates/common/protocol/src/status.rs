@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use snapdex_mvcc::{FeedCursor, Generation, Incarnation, Position, Serial, ShardId};
 
+use crate::failover::ReplicationStatus;
 use crate::map::BootId;
 use crate::membership::Membership;
 use crate::search_snapshot::SearchSnapshot;
@@ -20,6 +21,8 @@ pub struct ClusterStatus {
     pub position: Option<Position>,
     /// Which database the cluster follows.
     pub database: DatabaseStatus,
+    /// Its standbys, and its last failover.
+    pub replication: ReplicationStatus,
     /// The database's replicas.
     pub stores: Vec<MemberStatus>,
     /// The search nodes. Those with a `group` replicate the map.
@@ -281,6 +284,8 @@ pub struct StoreReport {
     pub awaits_catalogue: bool,
     /// What else an operator should know, such as a standby that could not take over.
     pub warnings: Vec<String>,
+    /// Its standbys, and its last failover.
+    pub replication: ReplicationStatus,
 }
 
 /// The automatic rebuild of a stale index.

@@ -36,7 +36,7 @@ impl ReplicaState {
     /// Applies the next changes of the stream.
     pub(crate) fn take(&mut self, changes: impl Iterator<Item = Change>, mapping: &Mapping) {
         if self.failure().is_none() {
-            let changes = changes.filter(|change| !self.is_too_late(change)).collect();
+            let changes = changes.filter(|change| !self.discard_if_late(change)).collect();
             let result = self.add(changes, mapping);
             self.fail_on(result);
         }
@@ -78,9 +78,17 @@ impl ReplicaState {
     }
 
     /// Whether the feed overtook the stream, and has said that the writer will never commit.
-    fn is_too_late(&self, change: &Change) -> bool {
-        matches!(change, Change::Version(stamp, _) | Change::SideRecord(stamp, _)
-            if stamp.writer.incarnation < self.progress.incarnation)
+    fn discard_if_late(&mut self, change: &Change) -> bool {
+        let writer = match *change {
+            Change::Version(stamp, _) | Change::SideRecord(stamp, _) => stamp.writer,
+            Change::Abort(writer) => writer,
+            Change::Backfill(_) | Change::BackfillComplete(_) => return false,
+        };
+        let is_late = writer.incarnation < self.progress.incarnation;
+        if is_late {
+            self.note_doubt(writer, !matches!(change, Change::Abort(_)));
+        }
+        is_late
     }
 
     fn add(&mut self, changes: Vec<Change>, mapping: &Mapping) -> Result<(), ApplyError> {
@@ -182,6 +190,8 @@ impl ReplicaState {
     fn begin_incarnation(&mut self, incarnation: Incarnation) {
         self.progress.incarnation = self.progress.incarnation.max(incarnation);
         self.progress.streams.forget_before(incarnation);
+        let unresolved = self.part_states.iter().flat_map(|it| it.unresolved.writers());
+        Vec::from_iter(unresolved).into_iter().for_each(|writer| self.note_doubt(writer, true));
         for part_state in &mut self.part_states {
             Arc::make_mut(part_state).unresolved.retain(|writer| writer.incarnation >= incarnation);
         }

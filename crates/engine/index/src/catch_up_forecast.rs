@@ -29,6 +29,10 @@ impl CatchUpForecast {
 
     /// Takes the batch of the feed that follows [`cursor`](Self::cursor).
     pub fn feed(&mut self, batch: &FeedBatch) -> Result<(), FeedGap> {
+        if let Some(fork) = batch.fork().filter(|fork| fork.skips(self.outcomes.received())) {
+            _ = self.outcomes.truncate(fork.at.position);
+            self.nonce = fork.at.nonce;
+        }
         self.outcomes.receive(self.shard, self.nonce, batch, usize::MAX)?;
         self.nonce = batch.through.nonce;
         Ok(())

@@ -70,10 +70,11 @@ impl Manifest {
 
     /// Reads and checks every file that it names. The state has no tail yet.
     pub fn load(&self, folder: &ReplicaFolder, mapping: &Arc<Mapping>) -> Result<ReplicaState> {
-        let load = |saved: &SavedPartState| saved.load(folder, mapping, &self.progress.horizon);
+        let load = |saved: &SavedPartState| saved.load(folder, mapping, &self.progress);
         let part_states = self.part_states.iter().map(|saved| load(saved).map(Arc::new));
         Ok(ReplicaState {
             overlays: Default::default(),
+            lost_commits: None,
             shard: self.shard,
             limits: ReplicaSizeThresholds::default(),
             progress: self.progress.clone(),

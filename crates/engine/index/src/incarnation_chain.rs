@@ -35,6 +35,12 @@ impl IncarnationChain {
         }
     }
 
+    /// Forgets the successors of `nonce`.
+    pub fn go_back_to(&mut self, nonce: IncarnationNonce) {
+        self.earlier = self.earlier.iter().copied().take_while(|&known| known != nonce).collect();
+        self.latest = nonce;
+    }
+
     /// Whether this history agrees with that of the incarnation `nonce` up to `position`. It does
     /// not if a restored database took over from that incarnation at or before `position`.
     pub fn shares(&self, nonce: IncarnationNonce, position: Position) -> bool {

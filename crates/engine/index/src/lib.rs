@@ -20,6 +20,7 @@
 //! | the state of a part's versions | `part_state`, `unresolved_changes` |
 //! | which dead versions must stay, and how old snapshots see them | `undo_log`, `visibility_delta`, `past_views` |
 //! | the net effect of a writer's changes, when it commits and when it searches | `commit_replay`, `own_changes` |
+//! | how the commits that a failover lost are undone | `failover` |
 //! | when a replica may answer, and with what | `state` |
 //! | how parts are sealed, merged and cleaned | `replica`, `job`, `rewrite`, `merge_policy`, `term_tables` |
 //! | what is on disk | `checkpoint`, `saved_part_state`, `folder` |
@@ -33,6 +34,7 @@ mod catch_up_forecast;
 mod checkpoint;
 mod commit_replay;
 mod error;
+mod failover;
 mod folder;
 mod incarnation_chain;
 mod job;

@@ -82,6 +82,15 @@ impl PartWithVisibility {
         self.unsaved.push_back(record);
     }
 
+    /// Undoes and forgets the commits after `position`, which the horizon must keep.
+    pub fn undo_after(&mut self, position: Position) {
+        self.undo_log.after(position).for_each(|record| record.delta.undo(&mut self.newest));
+        let stays = |record: &&Arc<UndoRecord>| record.position <= position;
+        self.undo_log = self.undo_log.iter().filter(stays).cloned().collect();
+        self.unsaved = self.unsaved.iter().filter(stays).cloned().collect();
+        self.past = PastViews::default();
+    }
+
     /// The commits after `position`, oldest first.
     pub fn unsaved_after(&self, position: Position) -> impl Iterator<Item = &Arc<UndoRecord>> {
         self.unsaved.iter().skip_while(move |record| record.position <= position)

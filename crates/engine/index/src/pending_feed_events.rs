@@ -67,6 +67,16 @@ impl PendingFeedEventQueue {
         Ok(())
     }
 
+    /// Forgets what was received after `position`, and returns the writers of the commits among that.
+    pub fn truncate(&mut self, position: Position) -> impl Iterator<Item = Writer> + use<> {
+        self.received = self.received.min(position);
+        let later = self.queue.split_off(self.queue.partition_point(|(at, _)| *at <= position));
+        later.into_iter().filter_map(|(_, outcome)| match outcome {
+            ShardFeedEvent::Commit { writer, .. } => Some(writer),
+            ShardFeedEvent::Incarnation(_) | ShardFeedEvent::Horizon(_) => None,
+        })
+    }
+
     /// Takes the next event, if the changes that it refers to have arrived.
     pub fn pop_ready(&mut self, streams: &StreamProgress) -> Option<(Position, ShardFeedEvent)> {
         self.queue.pop_front_if(|(_, outcome)| match outcome {

@@ -54,6 +54,9 @@ pub struct Replica {
     checkpointing: bool,
     /// The inputs and outputs of the merge that is running, if one is.
     merging: Vec<FileId>,
+    /// Whether the checkpoint that is running, and the merge, began with commits that have been undone.
+    is_checkpoint_outdated: bool,
+    is_merge_outdated: bool,
     /// Segments that were merged away, and that no checkpoint needs any more.
     obsolete_segments: Vec<PathBuf>,
     room: MergeRoom,
@@ -133,6 +136,8 @@ impl Replica {
             durable: Arc::new(manifest),
             checkpointing: false,
             merging: Vec::new(),
+            is_checkpoint_outdated: false,
+            is_merge_outdated: false,
             obsolete_segments: Vec::new(),
             room: MergeRoom::UNLIMITED,
             run_long: Arc::new(|step| step()),
@@ -262,9 +267,25 @@ impl Replica {
     /// Applies a batch of the feed, which may overlap earlier batches, and may include or omit the
     /// commits of other shards. The whole batch is rejected if it leaves a gap, if it is of another
     /// history, or while [`ReplicaSizeThresholds::queued_outcomes`] events are waiting for the log.
+    ///
+    /// If the batch has a promotion that skips the replica's position, the replica first goes back to
+    /// the fork, or fails.
     pub fn feed(&mut self, batch: &FeedBatch) -> Result<(), FeedGap> {
-        let FeedCursor { position, nonce } = self.cursor();
-        self.outcomes.receive(self.state.shard, nonce, batch, self.state.limits.queued_outcomes)?;
+        let position = self.received();
+        let mut nonce = self.cursor().nonce;
+        let mut limit = self.state.limits.queued_outcomes;
+        if let Some(fork) = batch.fork().filter(|fork| position < fork.resumes) {
+            if self.state.follow_fork(fork, &mut self.outcomes) {
+                self.is_checkpoint_outdated = self.checkpointing;
+                self.is_merge_outdated = !self.merging.is_empty();
+            }
+            // It must take the batch now, so that its position has not moved back.
+            if fork.skips(position) {
+                nonce = fork.at.nonce;
+                limit = usize::MAX;
+            }
+        }
+        self.outcomes.receive(self.state.shard, nonce, batch, limit)?;
         if self.received() > position {
             self.state.progress.incarnations.follow(batch.through.nonce);
         }
@@ -403,12 +424,18 @@ impl Replica {
         match done.report {
             JobResult::Merge(result) => {
                 self.merging.clear();
-                result?.replace_inputs(&mut self.state.part_states, &self.state.progress.horizon);
+                let is_outdated = std::mem::take(&mut self.is_merge_outdated);
+                if let Some(merged) = Some(result?).filter(|_| !is_outdated) {
+                    merged
+                        .replace_inputs(&mut self.state.part_states, &self.state.progress.horizon);
+                }
             }
             JobResult::Checkpoint(result) => {
                 self.checkpointing = false;
+                let is_outdated = std::mem::take(&mut self.is_checkpoint_outdated);
                 let (manifest, sealed) = result?;
-                for sealed in sealed {
+                // An outdated checkpoint is still sound on disk, but its tails must be sealed again.
+                for sealed in sealed.into_iter().filter(|_| !is_outdated) {
                     sealed
                         .replace_inputs(&mut self.state.part_states, &self.state.progress.horizon);
                 }

@@ -33,6 +33,7 @@ use snapdex_segment::{Part, Segment, View};
 use crate::error::{IndexError, Result};
 use crate::folder::{FileId, FileName, ReplicaFolder};
 use crate::part_state::PartWithVisibility;
+use crate::state::ReplicaProgress;
 use crate::undo_log::UndoRecord;
 use crate::unresolved_changes::UnresolvedChanges;
 
@@ -120,7 +121,7 @@ impl SavedPartState {
         &self,
         folder: &ReplicaFolder,
         mapping: &Arc<Mapping>,
-        horizon: &Horizon,
+        progress: &ReplicaProgress,
     ) -> Result<PartWithVisibility> {
         let path = folder.path(&FileName::Segment(self.id));
         let segment = Segment::open(&path, mapping.clone())
@@ -151,12 +152,23 @@ impl SavedPartState {
         visible.part().segment().into_iter().try_for_each(Segment::expect_intact)?;
         let mut part_state =
             PartWithVisibility::new(self.id, visible, checked(undo_log)?.collect(), unresolved);
+        // The origin can only end with lost commits, since it was written either before or after they
+        // were undone.
+        let is_lost = |record: &Arc<UndoRecord>| {
+            progress.forks.iter().any(|fork| fork.skips(record.position))
+        };
+        let first_lost = part_state.undo_log.iter().find(|it| is_lost(it)).map(|it| it.position);
+        if let Some(Position(first_lost)) = first_lost {
+            part_state.undo_after(Position(first_lost - 1));
+        }
 
         let filed = self.files.iter().map(|file| self.read(folder, file));
         for records in filed.chain([Ok(self.latest.clone())]) {
-            checked(records?)?.for_each(|record| part_state.record(record));
+            checked(records?)?
+                .filter(|it| !is_lost(it))
+                .for_each(|record| part_state.record(record));
             part_state.mark_saved(Position(u64::MAX));
-            part_state.trim(horizon);
+            part_state.trim(&progress.horizon);
         }
         Ok(part_state)
     }

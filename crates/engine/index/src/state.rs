@@ -18,8 +18,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use snapdex_mvcc::{
-    FeedBatch, FeedCursor, Horizon, Incarnation, OwnChanges, Position, Serial, ShardId, Snapshot,
-    Writer,
+    FeedBatch, FeedCursor, Fork, Horizon, Incarnation, LostCommits, OwnChanges, Position, Serial,
+    ShardId, Snapshot, Writer,
 };
 use snapdex_planted_bugs::Bug;
 use snapdex_segment::{Part, Segment, View, are_intact};
@@ -45,6 +45,7 @@ pub struct ReplicaState {
     /// Segments, any tails that are being sealed, and the tail.
     pub(crate) part_states: Vec<Arc<PartWithVisibility>>,
     pub(crate) overlays: OverlayCache,
+    pub(crate) lost_commits: Option<Arc<LostCommits>>,
 }
 
 /// How far the stream and the feed have been applied to the shard as a whole.
@@ -58,6 +59,8 @@ pub(crate) struct ReplicaProgress {
     pub incarnations: IncarnationChain,
     /// The snapshots that can still be answered.
     pub horizon: Arc<Horizon>,
+    /// The forks to which it has gone back. Its files may still have the commits that they skip.
+    pub forks: Arc<[Fork]>,
 }
 
 impl ReplicaProgress {
@@ -69,6 +72,7 @@ impl ReplicaProgress {
             incarnation: Incarnation::default(),
             incarnations: IncarnationChain::starting_with(start.nonce),
             horizon: Arc::default(),
+            forks: Arc::default(),
         }
     }
 
@@ -247,7 +251,9 @@ impl ReplicaState {
     fn proves_history(&self, snapshot: &Snapshot) -> Result<(), CatchUpError> {
         if self.progress.incarnations.shares(snapshot.nonce, snapshot.position) {
             Ok(())
-        } else if self.position < snapshot.nonce.since {
+        } else if self.position < snapshot.nonce.since
+            || snapshot.may_follow_fork_from(self.position)
+        {
             Err(CatchUpError::Behind)
         } else {
             Err(CatchUpError::Failed(RESTORED.into()))

@@ -73,6 +73,11 @@ impl CommitOrder {
         }
     }
 
+    /// The same, for an incarnation whose record is at `position`, as it is later after a promotion.
+    pub fn starting_at(self, position: Position) -> CommitOrder {
+        CommitOrder { start: position, ..self }
+    }
+
     /// Adds the feed's next commit.
     pub fn push(&mut self, position: Position, xid: Xid) {
         let highest =

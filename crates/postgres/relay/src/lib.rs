@@ -9,5 +9,6 @@ pub mod backend;
 pub mod backend_snapshots;
 pub mod commit_order;
 pub mod held_snapshots;
+pub mod standbys;
 pub mod wal_history;
 pub mod xid;

@@ -6,13 +6,16 @@ use std::time::Duration;
 use snapdex_protocol::record::{
     ApplyForEnrolment, ChangeEnrolment, ShareGrant, Standing, testimony_at,
 };
-use snapdex_protocol::{Member, Network};
+use snapdex_protocol::to_node::SearchAtSnapshot;
+use snapdex_protocol::{Member, Network, Request};
 use tokio::time::{sleep, timeout};
 
 use super::{Claimant, Server, Tenure};
 
 const GRANT_INTERVAL: Duration = Duration::from_millis(100);
 const APPLICATION_INTERVAL: Duration = Duration::from_millis(500);
+const FIRST_APPLICATION_INTERVAL: Duration = Duration::from_millis(100);
+const APPLICATION_TIMEOUT: Duration = Duration::from_secs(1);
 const MOVE_INTERVAL: Duration = Duration::from_millis(500);
 const MOVE_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -36,25 +39,40 @@ impl Claimant {
     pub(super) async fn apply(&self, tenure: Tenure, server: &dyn Server) {
         let process = &self.0.process;
         *self.0.grant.lock() = None;
+        let mut maps = self.0.discovery.map.subscribe();
         loop {
             let map = self.0.discovery.map.get();
-            let holder = map.record.holder_in(self.cluster().identity.id());
             let folder = server.folder().await;
             let mut enrolled = map.record.standbys.iter().filter(|it| it.floor.is_some());
             let is_enrolled =
                 enrolled.any(|it| it.has(&process.member) && Some(it.folder) == folder);
             self.stand(tenure, Standing::Standby { is_enrolled });
-            if let Some(seat) = holder.and_then(|holder| holder.seats.first())
-                && let Some((folder, floor)) = folder.zip(server.floor().await)
-            {
+            if let Some((folder, floor)) = folder.zip(server.floor().await) {
                 let application = ApplyForEnrolment { process: process.clone(), folder, floor };
-                let Member { address, .. } = &seat.member;
-                let callee = Some(seat.member.id());
-                let _ =
-                    Network::call_as_client(self.cluster(), address, callee, &application).await;
+                self.call_holder(&application, APPLICATION_TIMEOUT).await;
             }
-            sleep(APPLICATION_INTERVAL).await;
+            let pause = if is_enrolled { APPLICATION_INTERVAL } else { FIRST_APPLICATION_INTERVAL };
+            let epoch = map.record.epoch;
+            let _ = timeout(pause, maps.wait_for(|now| now.record.epoch != epoch)).await.is_ok();
         }
+    }
+
+    /// Asks the server that holds the epoch, if that answers within `limit`.
+    pub async fn call_holder<R: Request>(&self, request: &R, limit: Duration) -> Option<R::Reply> {
+        let map = self.0.discovery.map.get();
+        let holder = &map.record.holder_in(self.cluster().identity.id())?.seats.first()?.member;
+        let callee = Some(holder.id());
+        let calling =
+            Network::call_as_client_within(self.cluster(), &holder.address, callee, request, limit);
+        tokio::select! {
+            reply = calling => reply.ok(),
+            _ = self.0.discovery.map.wait_for(|now, _| now.record.epoch != map.record.epoch) => None,
+        }
+    }
+
+    /// Searches a generation at a snapshot of a standby, and returns the response's JSON.
+    pub async fn search(&self, search: &SearchAtSnapshot) -> snapdex_schema::Result<String> {
+        self.0.nodes.search(search).await
     }
 
     /// Asks the map to record this store's address, whenever the holder has it at another one. Its

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use snapdex_consensus::{Challenge, Entry, Group};
 use snapdex_index::{CatchUpError, CatchUpForecast, LongStepRunner, ReplicaState};
-use snapdex_mvcc::{Position, ShardId, Snapshot};
+use snapdex_mvcc::{LostCommits, Position, ShardId, Snapshot};
 use snapdex_protocol::latency::CommitStage;
 use snapdex_protocol::maintenance::CleanupProgress;
 use snapdex_protocol::map::{ClusterMap, ReplicaGroup};
@@ -34,7 +34,7 @@ pub type ForecastRequest = oneshot::Sender<(u64, CatchUpForecast)>;
 
 /// A handle on an open replica.
 pub struct ReplicaHandle {
-    shard: ShardId,
+    pub shard: ShardId,
     group: Group,
     published: watch::Receiver<PublishedReplicaState>,
     empty_range: EmptyFeedRange,
@@ -182,6 +182,11 @@ impl ReplicaHandle {
                 () = sleep_until(until) => return state,
             }
         }
+    }
+
+    /// See [`ReplicaState::lost_commits`].
+    pub fn lost_commits(&self) -> Option<Arc<LostCommits>> {
+        self.published.borrow().state.lost_commits()
     }
 
     /// Whether it has reached the last position that it was late for. It is only a hint for replica

@@ -275,8 +275,19 @@ impl Network {
         callee: Option<MemberId>,
         request: &R,
     ) -> io::Result<R::Reply> {
+        Network::call_as_client_within(cluster, address, callee, request, ONE_CALL_TIMEOUT).await
+    }
+
+    /// The same, but it gives up after `limit`.
+    pub async fn call_as_client_within<R: Request>(
+        cluster: &Cluster,
+        address: &str,
+        callee: Option<MemberId>,
+        request: &R,
+        limit: Duration,
+    ) -> io::Result<R::Reply> {
         let client = Cluster { identity: ClusterIdentity::default(), ..cluster.clone() };
-        timeout(ONE_CALL_TIMEOUT, Network::call_once(&client, address, callee, request)).await?
+        timeout(limit, Network::call_once(&client, address, callee, request)).await?
     }
 
     /// The cluster id of whatever answers as `member` at its address.

@@ -3,29 +3,44 @@
 //!
 //! To be enrolled it must show that it follows the holder, and not a copy of that. So it reads the
 //! WAL that has been replayed, in which the primary repeats its nonce, and gives that as its floor.
-//! It ends at the promotion, and the relay takes over.
+//!
+//! It also follows the feed, and tells the primary what cleanup must keep for it. It ends at the promotion,
+//! and the relay goes on with that feed.
+
+mod feed_follower;
+mod feedback;
 
 use std::error::Error;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
 use snapdex_link::{Role, Server};
-use snapdex_mvcc::Incarnation;
+use snapdex_mvcc::{Horizon, Incarnation};
 use snapdex_protocol::record::{Floor, FolderId, Standing};
 use snapdex_protocol::{Cluster, Router, essential};
+use snapdex_relay::standbys::StandbyFeed;
 use snapdex_schema::ErrorKind;
 
+use self::feed_follower::FeedFollower;
+use self::feedback::FeedbackSender;
 use crate::folder::{Attachment, Folder};
 use crate::membership::{self, Membership};
 use crate::pg::wal::{self, DecodedRecord, WalReader};
 use crate::pg::{ReplicationSlot, replication, shared_memory, transaction, worker};
-use crate::settings;
+use crate::relay::feed_replay::FeedReplay;
+use crate::relay::promotion::Promotion;
+use crate::relay::recovery_check::RecoveryCheck;
 use crate::wal_record::WalRecord;
+use crate::xid::{PgSnapshot, Xid};
+use crate::{settings, spool};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// A standby goes on applying for this long after it has stopped streaming, so that it can take over from a
+/// new primary to which it has yet to connect.
+const STREAMING_GRACE: Duration = Duration::from_secs(60);
 
 struct StandbyServer {
     folder: FolderId,
@@ -77,8 +92,20 @@ fn serve() -> Result<(), Box<dyn Error>> {
 
     let mut reader = WalReader::new(wal::recovery_end().expect("recovery has begun"));
     let mut nonce = None;
-    let mut was_streaming = false;
+    // The floor at which the last run ended, and the end of the record that ended it.
+    let mut ended_run = None;
+    let mut streamed: Option<Instant> = None;
+    let mut role = Role::Follower;
+    Promotion::forget();
+    let mut follower = FeedFollower::open(runtime.clone(), claimant.clone())?;
+    let mut feedback = FeedbackSender::new(runtime.clone(), claimant.clone());
     while transaction::is_standby() {
+        follower.fetch_if_due();
+        follower.read(|_| {})?;
+        feedback.send_if_due(|| follower.feed().map(report));
+        if follower.feed().is_some() && feedback.has_caught_up() {
+            RecoveryCheck::waive(shared);
+        }
         let mut history = folder.history.clone();
         reader.read(|record, end| {
             match record {
@@ -88,13 +115,19 @@ fn serve() -> Result<(), Box<dyn Error>> {
                 }
                 DecodedRecord::Started(at) => {
                     history.record_start(at.0);
-                    nonce = None;
+                    ended_run = nonce.take().map(|nonce| (Floor { position: at.0, nonce }, end));
+                }
+                DecodedRecord::Snapdex(WalRecord::Spooled { xid, offset, bytes }) => {
+                    // Without the file, its commit after a promotion costs a rebuild.
+                    spool::replay(xid, offset, &bytes)
+                        .unwrap_or_else(|error| pgrx::warning!("{error}"));
                 }
                 _ => {}
             }
             Ok(())
         })?;
         let floor = nonce.map(|nonce| Floor { position: reader.position().0, nonce });
+        let floor = floor.or(ended_run.filter(|&(_, end)| end == reader.position()).map(|it| it.0));
         // It applies as soon as it shows a floor, and may be promoted before it hears the outcome.
         let floor = floor.filter(|_| !map.get().is_placeholder());
         let attachment = match (claimant.standing(), folder.attachment) {
@@ -107,13 +140,23 @@ fn serve() -> Result<(), Box<dyn Error>> {
         }
         shared.must_depose_primary.store(attachment != Attachment::Detached, SeqCst);
         *server.floor.lock() = floor;
-        let is_streaming = replication::is_streaming();
-        if std::mem::replace(&mut was_streaming, is_streaming) != is_streaming {
-            claimant.set_role(if is_streaming { Role::Standby } else { Role::Follower });
+        streamed = replication::is_streaming().then(Instant::now).or(streamed);
+        let applies = streamed.is_some_and(|at| at.elapsed() < STREAMING_GRACE);
+        let due = if applies { Role::Standby } else { Role::Follower };
+        if std::mem::replace(&mut role, due) != due {
+            claimant.set_role(due);
         }
         pause();
     }
-    Ok(())
+    Ok(follower.hand_over()?)
+}
+
+fn report(replay: &mut FeedReplay) -> StandbyFeed {
+    let xmin = transaction::oldest_xmin();
+    replay.wal_state.record_visible(&PgSnapshot { xmin, xmax: Xid(u64::MAX), running: Vec::new() });
+    replay.reader.unfinished.forget_before(xmin);
+    spool::sweep(|xid| xid < xmin);
+    StandbyFeed { cursor: replay.feed.end(), needs: Horizon::new(replay.wal_state.last_change, []) }
 }
 
 /// The cluster, unless the server is promoted first or has no part in one. The secret's file may

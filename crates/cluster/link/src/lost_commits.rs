@@ -1,0 +1,88 @@
+//! Counts the commits that a failover lost. The new primary never had them, so only the replicas know, and
+//! each knows only those of its own shard.
+
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::time::Duration;
+
+use snapdex_mvcc::{Generation, Incarnation, ShardId};
+use snapdex_protocol::MemberId;
+use snapdex_protocol::failover::{FailoverReport, ListLostCommits};
+use snapdex_protocol::map::ReplicaGroup;
+
+use crate::{Claimant, Index};
+
+const TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The union of what the replicas have told so far.
+pub struct LostCommitCounter {
+    promotion: Incarnation,
+    indexes: Vec<Index>,
+    heard: HashSet<(ShardId, MemberId)>,
+    /// The shards of which some replica has been repaired.
+    repaired: BTreeSet<ShardId>,
+    failures: BTreeMap<Generation, String>,
+    undone: BTreeSet<u64>,
+    in_doubt: BTreeSet<u64>,
+    /// Whether no replica is left to hear from.
+    pub is_finished: bool,
+}
+
+impl LostCommitCounter {
+    pub(crate) fn new(promotion: Incarnation, indexes: Vec<Index>) -> Self {
+        let (heard, repaired, failures, undone, in_doubt, is_finished) = Default::default();
+        LostCommitCounter {
+            promotion,
+            indexes,
+            heard,
+            repaired,
+            failures,
+            undone,
+            in_doubt,
+            is_finished,
+        }
+    }
+
+    /// Asks the nodes that have not told all yet, and returns the totals so far.
+    pub async fn poll(&mut self, claimant: &Claimant) -> FailoverReport {
+        let discovery = claimant.discovery();
+        let map = discovery.map.get();
+        let shards = self.indexes.iter().flat_map(Index::streams).map(|stream| stream.shard());
+        let replicas = shards.flat_map(|shard| {
+            map.replica_nodes(ReplicaGroup::Shard(shard)).iter().map(move |&node| (shard, node))
+        });
+        let unheard = replicas.filter(|replica| !self.heard.contains(replica));
+        let awaited: HashSet<_> = unheard.map(|(_, node)| node).collect();
+        self.is_finished = awaited.is_empty();
+
+        let mut nodes = map.nodes();
+        nodes.retain(|node| awaited.contains(&node.id()));
+        let request = ListLostCommits(self.promotion);
+        for (node, replicas) in discovery.network.call_all(&nodes, &request, TIMEOUT).await {
+            for (shard, lost) in replicas {
+                self.heard.insert((shard, node));
+                self.undone.extend(&lost.undone);
+                self.in_doubt.extend(&lost.in_doubt);
+                match &lost.failure {
+                    Some(failure) => _ = self.failures.insert(shard.generation, failure.clone()),
+                    None => _ = self.repaired.insert(shard),
+                }
+            }
+        }
+
+        let is_repaired =
+            |index: &&Index| index.streams().iter().all(|it| self.repaired.contains(&it.shard()));
+        let unrepaired: Vec<_> = self.indexes.iter().filter(|index| !is_repaired(index)).collect();
+        let rebuild_reason = |index: &&Index| {
+            let is_gone = !map.routings.contains_key(&index.generation());
+            let dropped = is_gone.then_some("the old primary had replaced or dropped it");
+            let reason = self.failures.get(&index.generation()).map(String::as_str).or(dropped)?;
+            Some(format!("index {}: {reason}", index.definition().name))
+        };
+        FailoverReport {
+            is_complete: unrepaired.is_empty(),
+            lost_commits: self.undone.len() as u64,
+            transactions_in_doubt: self.in_doubt.difference(&self.undone).count() as u64,
+            rebuild_reasons: unrepaired.iter().filter_map(rebuild_reason).collect(),
+        }
+    }
+}
