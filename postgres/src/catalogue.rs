@@ -12,7 +12,9 @@ use snapdex_mvcc::Generation;
 use snapdex_schema::IndexDefinition;
 
 use crate::error::{no_index, raise, refuse};
-use crate::pg::{IndexesTable, Snapshot, TableId, TableIdentity, transaction};
+use crate::pg::{
+    IndexesTable, Partitions, Snapshot, TableId, TableIdentity, TableStorage, transaction,
+};
 use crate::projection::Projection;
 use crate::xid::{PgSnapshot, Xid};
 
@@ -48,6 +50,11 @@ pub struct IndexDescriptor {
     pub projection: Projection,
     /// The generation is exact only while the table has this identity.
     pub identity: TableIdentity,
+    /// And only while it has these partitions.
+    pub partitions: Partitions,
+    /// The last transaction that has made rows come or go with a whole partition. PostgreSQL shows
+    /// that to older snapshots too, and the generation does not.
+    pub repartitioned_by: Option<Xid>,
 }
 
 impl IndexDescriptor {
@@ -56,16 +63,27 @@ impl IndexDescriptor {
         TableIdentity::read(self.table, &self.projection.column_indexes(), snapshot)
     }
 
+    /// Where its table's rows are.
+    pub fn storages(&self) -> impl Iterator<Item = TableStorage> {
+        let own = (!self.identity.is_partitioned()).then_some(self.identity.storage);
+        own.into_iter().chain(self.partitions.values().filter_map(|partition| partition.storage))
+    }
+
     /// Whether the generation shows the table as `pg_snapshot` does. Positions in the feed cannot
     /// tell, since the feed lacks what was done to the table before it had an index.
     pub fn answers(&self, pg_snapshot: &PgSnapshot) -> bool {
-        pg_snapshot.includes(self.builder)
+        (pg_snapshot.includes(self.builder) && self.has_partitions_of(pg_snapshot))
             || (self.has_same_mapping && self.has_rows_before_commit(pg_snapshot))
     }
 
     /// Whether it has the rows of a snapshot that does not include its builder.
     pub fn has_rows_before_commit(&self, pg_snapshot: &PgSnapshot) -> bool {
         self.rebuilt_at.as_ref().is_some_and(|it| pg_snapshot.covers(it))
+            && self.has_partitions_of(pg_snapshot)
+    }
+
+    fn has_partitions_of(&self, pg_snapshot: &PgSnapshot) -> bool {
+        self.repartitioned_by.is_none_or(|xid| pg_snapshot.includes(xid))
     }
 }
 
@@ -90,6 +108,21 @@ pub fn read(snapshot: &Snapshot) -> Vec<CatalogueRow> {
 /// The table's row as it is now. The caller's lock on the table keeps it so.
 pub fn find(table: TableId) -> Option<CatalogueRow> {
     read(&Snapshot::latest()).into_iter().find(|entry| entry.table == table)
+}
+
+/// The descriptor in the table's row at `snapshot`.
+pub fn descriptor_at(table: TableId, snapshot: &Snapshot) -> Option<IndexDescriptor> {
+    read(snapshot).into_iter().find(|entry| entry.table == table)?.descriptor
+}
+
+/// Changes the descriptor in the table's row. A transaction that has locked only a partition may do
+/// so too, so this takes a lock of the row's own, and reads the row again.
+pub fn update(table: TableId, change: impl FnOnce(&mut IndexDescriptor)) {
+    IndexesTable::lock_row(table);
+    if let Some(mut descriptor) = descriptor_at(table, &Snapshot::latest()) {
+        change(&mut descriptor);
+        write(table, Some((&body(table), &descriptor)));
+    }
 }
 
 /// What `create_index` was given for the table. It can be megabytes long, so it is no part of an

@@ -62,5 +62,8 @@ pub fn stale(name: &str) -> Error {
 }
 
 pub fn too_early(name: &str) -> Error {
-    ErrorKind::NoIndex.because(format!("index [{name}] was created after this snapshot was taken"))
+    ErrorKind::NoIndex.because(format!(
+        "index [{name}] was created after this snapshot was taken, or its table's partitions have \
+         changed since; try again"
+    ))
 }

@@ -44,6 +44,7 @@ pub extern "C-unwind" fn _PG_init() {
         replaced: indexes::replaced,
         between_commands: backend::between_commands,
         moved: backend::record_moved,
+        dropping_tables: backend::partitions::before_drop,
         dropping_extension: backend::record_catalogue_change,
     });
 }
@@ -133,7 +134,10 @@ fn capture(
 #[pg_extern]
 fn truncated(call: FunctionCallInfo) {
     // SAFETY: it is this call's own.
-    indexes::replaced(unsafe { FunctionCall::new(call) }.truncated_table());
+    match unsafe { FunctionCall::new(call) }.truncated_table() {
+        (table, true) => indexes::truncating(table),
+        (table, false) => indexes::replaced(table),
+    }
 }
 
 #[pg_extern]

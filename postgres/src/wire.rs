@@ -51,6 +51,8 @@ pub enum Change {
 pub enum Call {
     /// Which generations need changes to a table: `Vec<CaptureTarget>`.
     Captures(TableId),
+    /// Answered with the `RewindAllowance`: how many changes a command may send in one go.
+    Allowance,
     /// Whether all changes so far were passed on: `()`.
     Check,
     /// Makes the writer's changes durable, and leaves its outcome to the WAL: `Option<Commit>`.

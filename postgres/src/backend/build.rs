@@ -9,9 +9,7 @@
 //! builder's own earlier changes go in the backfill, since they cannot be undone without undoing
 //! the build.
 //!
-//! The writers so far are found by their locks, and by their ids in the table's pages, because a
-//! cursor that fails releases its locks. So that pass must follow the start of the capture. It also
-//! checks for changes that this server has not made: see [`RunningTransactions`].
+//! A partitioned table's partitions are all scanned at B, one after the other.
 //!
 //! A REPEATABLE READ builder goes on reading at a snapshot from before B. It *rewinds* the backfill:
 //! it sends, as changes of its own that are never committed, whatever turns B's rows into those of
@@ -25,20 +23,19 @@ use snapdex_mvcc::{self as mvcc, Generation};
 use snapdex_schema::{IndexDefinition, PrimaryKey, Result};
 
 use super::connection::Connection;
+use super::heap::{Heap, versions};
 use super::index_changes::{BuiltGeneration, Rewind};
 use super::session::BackendSession;
 use crate::catalogue::{self, FeedId, IndexDescriptor};
-use crate::error::refuse;
 use crate::pg::transaction::{self, Isolation};
-use crate::pg::{
-    BuildProgress, PrimaryKeyCheck, RunningTransactions, Snapshot, Table, TableIdentity, Tid,
-};
+use crate::pg::{BuildProgress, LockMode, PartitionIdentity, Snapshot, Table, TableIdentity, Tid};
 use crate::projection::Projection;
 use crate::wire::{Call, Change, Request};
 
 const NOTICE_INTERVAL: Duration = Duration::from_secs(1);
 
-/// The inputs of a build. The caller's lock keeps other builds and every `ALTER` off the table.
+/// The inputs of a build. The caller's lock keeps other builds and every `ALTER` off the table
+/// and its partitions.
 pub struct IndexBuild<'a> {
     pub table: &'a Table,
     pub body: &'a str,
@@ -69,40 +66,22 @@ impl IndexBuild<'_> {
         session.transaction.is_creating = false;
         session.transaction.index_changes.record_begun(generation);
         let progress = BuildProgress::start(table.id());
-        let running = RunningTransactions::find(table).unwrap_or_else(|change| {
-            refuse!(
-                DATA_CORRUPTED,
-                "cannot index \"{}\", because its {change}; the table is newer than the WAL, as \
-                 it can be in a plain copy of a running server, so restore a proper backup, or \
-                 check its rows and copy them into a new table",
-                table.name()
-            );
-        });
-        table.id().wait_for_writers();
-        running.wait();
+        let heaps = table.heaps(LockMode::ShareUpdateExclusive).into_iter();
+        let heaps = Vec::from_iter(heaps.map(|heap| Heap::new(table.id(), heap, &projection)));
+        heaps.iter().for_each(Heap::wait_for_writers);
         transaction::next_command();
 
         let snapshot = Snapshot::latest();
         let connection = session.connection()?;
-        send_backfill(
-            connection,
-            table,
-            &snapshot,
-            &projection,
-            &definition.mapping.key,
-            &progress,
-        )?;
+        send_backfill(connection, &heaps, &snapshot, &definition.mapping.key, &progress)?;
         let scanned = snapshot.to_pg_snapshot();
         let (backfill, allowance) = connection.call(Call::CompleteBackfill(scanned.clone()))?;
         let rebuilt_at = predecessor.map(|_| scanned.clone());
-        let (rewind, rewind_refusal) =
-            match Difference::find(table, &projection, &snapshot, allowance) {
-                Ok(None) => (None, None),
-                Ok(Some(it)) => {
-                    (Some(it.rewind(session, generation, table, &projection, backfill)?), None)
-                }
-                Err(refusal) => (None, Some(refusal)),
-            };
+        let (rewind, rewind_refusal) = match Difference::find(&heaps, &snapshot, allowance) {
+            Ok(None) => (None, None),
+            Ok(Some(it)) => (Some(it.rewind(session, generation, backfill)?), None),
+            Err(refusal) => (None, Some(refusal)),
+        };
         let name = definition.name.clone();
         let built = BuiltGeneration {
             generation,
@@ -113,7 +92,7 @@ impl IndexBuild<'_> {
             rewind_refusal,
         };
         session.transaction.index_changes.record(table.id(), retired, Some(built));
-        session.transaction.captured_counts.reset(table.id());
+        heaps.iter().for_each(|heap| session.transaction.captured_counts.reset(heap.table.id()));
 
         let identity = TableIdentity::read(table.id(), &projection.column_indexes(), &snapshot);
         let descriptor = IndexDescriptor {
@@ -126,6 +105,8 @@ impl IndexBuild<'_> {
             definition: definition.into(),
             projection,
             identity: identity.expect("the table is locked"),
+            partitions: PartitionIdentity::read_all(table.id(), &snapshot),
+            repartitioned_by: None,
         };
         catalogue::write(table.id(), Some((body, &descriptor)));
         Ok(())
@@ -134,59 +115,49 @@ impl IndexBuild<'_> {
 
 fn send_backfill(
     connection: &mut Connection,
-    table: &Table,
+    heaps: &[Heap],
     snapshot: &Snapshot,
-    projection: &Projection,
     primary_key: &PrimaryKey,
     progress: &BuildProgress,
 ) -> Result<()> {
-    let mut scan = table.scan(snapshot);
-    let pages = u64::from(table.pages());
+    let pages: u64 = heaps.iter().map(|heap| u64::from(heap.table.pages())).sum();
+    let mut earlier_pages = 0;
     let mut rows = 0;
     let mut next_notice = Instant::now() + NOTICE_INTERVAL;
-    let mut keys = PrimaryKeyCheck::new(table, projection.key_columns());
-    while let Some(tuple) = scan.next() {
-        let row = projection.row(&tuple)?;
-        keys.add(&tuple, &row.key);
-        connection.queue(&Request::BackfillRow(projection.routing(&tuple)?, row));
-        connection.flush_if_full()?;
-        rows += 1;
-        if rows % 256 == 0 {
-            let expected = rows * pages / (u64::from(tuple.tuple_id().0) + 1);
-            progress.scanned(rows, expected);
-            if Instant::now() >= next_notice {
-                progress.notify(rows, expected);
-                next_notice = Instant::now() + NOTICE_INTERVAL;
+    for heap in heaps {
+        heap.read_rows(snapshot, primary_key, |page, routing, row| {
+            connection.queue(&Request::BackfillRow(routing, row));
+            rows += 1;
+            if rows % 256 == 0 {
+                let expected = rows * pages / (earlier_pages + u64::from(page) + 1);
+                progress.scanned(rows, expected);
+                if Instant::now() >= next_notice {
+                    progress.notify(rows, expected);
+                    next_notice = Instant::now() + NOTICE_INTERVAL;
+                }
             }
-        }
-    }
-    if let Some(damage) = keys.find_damage(primary_key) {
-        refuse!(
-            INDEX_CORRUPTED,
-            "cannot index \"{}\", because its primary key {damage}; the table or one of its SQL \
-             indexes is damaged, so delete any repeated rows and REINDEX it",
-            table.name()
-        );
+            connection.flush_if_full()
+        })?;
+        earlier_pages += u64::from(heap.table.pages());
     }
     Ok(())
 }
 
 /// The versions in which a transaction's only snapshot differs from a later one that was scanned.
-struct Difference {
+struct Difference<'a> {
     own: Snapshot,
-    only_own: Vec<Tid>,
-    only_scanned: Vec<Tid>,
+    only_own: Vec<(&'a Heap, Tid)>,
+    only_scanned: Vec<(&'a Heap, Tid)>,
 }
 
-impl Difference {
+impl<'a> Difference<'a> {
     /// Returns `None` if the transaction has no older snapshot. It fails if the allowance is too
     /// small, or the index cannot hold a row. The build itself needs neither.
     fn find(
-        table: &Table,
-        projection: &Projection,
+        heaps: &'a [Heap],
         scanned: &Snapshot,
         mut allowance: RewindAllowance,
-    ) -> Result<Option<Difference>> {
+    ) -> Result<Option<Difference<'a>>> {
         if transaction::isolation() == Isolation::ReadCommitted {
             return Ok(None);
         }
@@ -195,14 +166,27 @@ impl Difference {
         if own.to_pg_snapshot().covers(&scanned.to_pg_snapshot()) || own.cid() != scanned.cid() {
             return Ok(None);
         }
-        let mut only_own = Vec::new();
-        let mut only_scanned = Vec::new();
+        let mut difference = Difference { own, only_own: Vec::new(), only_scanned: Vec::new() };
+        for heap in heaps {
+            difference.add(heap, scanned, &mut allowance)?;
+        }
+        Ok(Some(difference))
+    }
+
+    fn add(
+        &mut self,
+        heap: &'a Heap,
+        scanned: &Snapshot,
+        allowance: &mut RewindAllowance,
+    ) -> Result<()> {
+        let Difference { own, only_own, only_scanned } = self;
+        let Heap { table, projection } = heap;
         // The two scans are merged, since each goes through the table in the order of its TIDs.
-        let mut own_versions = versions(table, &own).peekable();
+        let mut own_versions = versions(table, own).peekable();
         let mut scanned_versions = versions(table, scanned).peekable();
         loop {
             let order = match (own_versions.peek(), scanned_versions.peek()) {
-                (None, None) => break,
+                (None, None) => return Ok(()),
                 (Some((first, _)), Some((second, _))) => first.cmp(second),
                 (Some(_), None) => Ordering::Less,
                 (None, Some(_)) => Ordering::Greater,
@@ -214,17 +198,15 @@ impl Difference {
                 (Some((_, tid)), None) => {
                     projection.check(&table.version(tid))?;
                     allowance.spend(None)?;
-                    only_own.push(tid);
+                    only_own.push((heap, tid));
                 }
                 (None, Some((_, tid))) => {
                     allowance.spend(Some(&projection.key(&table.version(tid))?))?;
-                    only_scanned.push(tid);
+                    only_scanned.push((heap, tid));
                 }
                 _ => {}
             }
         }
-        drop((own_versions, scanned_versions));
-        Ok(Some(Difference { own, only_own, only_scanned }))
     }
 
     /// Sends the changes that let the transaction search `backfill` in place of its own snapshot.
@@ -232,31 +214,22 @@ impl Difference {
         self,
         session: &mut BackendSession,
         generation: Generation,
-        table: &Table,
-        projection: &Projection,
         backfill: mvcc::Snapshot,
     ) -> Result<Rewind> {
         let Difference { own, only_own, only_scanned } = self;
         let command =
             session.transaction.commands.stamp_rewind(own.cid(), transaction::subtransaction());
-        for tuple in only_scanned.into_iter().map(|tid| table.version(tid)) {
+        for (Heap { table, projection }, tid) in only_scanned {
+            let tuple = table.version(tid);
             let side_record =
                 Change::SideRecord(projection.routing(&tuple)?, projection.key(&tuple)?);
             session.send_stamped(generation, command, side_record)?;
         }
-        for tuple in only_own.into_iter().map(|tid| table.version(tid)) {
+        for (Heap { table, projection }, tid) in only_own {
+            let tuple = table.version(tid);
             let version = Change::Version(projection.routing(&tuple)?, projection.row(&tuple)?);
             session.send_stamped(generation, command, version)?;
         }
         Ok(Rewind { own: own.to_pg_snapshot(), backfill, command })
     }
-}
-
-/// The versions that a snapshot sees, each with its TID in a form that can be compared.
-fn versions<'a>(
-    table: &'a Table,
-    snapshot: &'a Snapshot,
-) -> impl Iterator<Item = ((u32, u16), Tid)> {
-    let mut scan = table.scan(snapshot);
-    std::iter::from_fn(move || scan.next().map(|tuple| (tuple.tuple_id(), tuple.tid()))).fuse()
 }

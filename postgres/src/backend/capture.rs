@@ -10,7 +10,7 @@ use snapdex_schema::Result;
 
 use super::connection::await_deposition;
 use super::session::BackendSession;
-use super::with_session;
+use super::{partitions, with_session};
 use crate::error::{OrRaise, refuse};
 use crate::pg::triggers;
 use crate::pg::{
@@ -23,11 +23,14 @@ use crate::wire::{CaptureTarget, Change};
 pub fn before_writing(id: TableId) {
     let Some(table) = Table::open(id, LockMode::Held) else { return };
     guard_catalogue(&table);
-    if !triggers::are_in_catalogue(id) {
+    // Of the partitioned tables in a tree, only the topmost has our triggers.
+    if !triggers::are_in_catalogue(if id.is_partitioned() { id.root() } else { id }) {
         return;
     }
     // The change could go to the old storage after that has been copied.
-    if pg::is_moving_rows() && id.is_locked(LockMode::Exclusive) {
+    if pg::is_moving_rows()
+        && id.with_partitions().iter().any(|it| it.is_locked(LockMode::Exclusive))
+    {
         refuse!(
             NOT_SUPPORTED,
             "cannot write \"{}\" while CLUSTER or VACUUM FULL moves its rows",
@@ -36,9 +39,10 @@ pub fn before_writing(id: TableId) {
     }
     with_session(|session| {
         session.transaction.captured_counts.watch(&table);
-        if !session.transaction.captured_counts.has_all(id) && needs_changes(session, id).or_raise()
-        {
-            session.transaction.captured_counts.expect_all(&table);
+        for heap in session.transaction.captured_counts.lagging_heaps(id) {
+            if needs_changes(session, heap).or_raise() {
+                session.transaction.captured_counts.expect_all(heap);
+            }
         }
     });
 }
@@ -87,6 +91,9 @@ pub fn stored(table: TableId, old: Option<Tid>, new: Option<Tid>) {
                 table.name()
             );
         }
+        if new.as_ref().is_some_and(Tuple::is_frozen) && table.is_partition() {
+            partitions::record_frozen_row(&captures);
+        }
         let cid = made_by.or(ended_by).unwrap_or_default();
         with_session(|session| send(session, &table, &captures, cid, old, new)).or_raise();
     }
@@ -96,7 +103,7 @@ pub fn stored(table: TableId, old: Option<Tid>, new: Option<Tid>) {
 pub(super) fn needs_changes(session: &mut BackendSession, table: TableId) -> Result<bool> {
     let captures = session.captures(table)?;
     let index_changes = &session.transaction.index_changes;
-    Ok(index_changes.replaced().all(|replaced| replaced != table)
+    Ok(!index_changes.is_replaced(table)
         && captures
             .iter()
             .filter(|capture| capture.generation != NO_GENERATION)
@@ -123,7 +130,9 @@ fn send(
         // A row that a lost index could not hold would make its rebuild fail. That does not matter
         // if this transaction has dropped or replaced the index.
         if *generation == NO_GENERATION {
-            if let Some(new) = new.as_ref().filter(|_| index_changes.of(table.id()).is_none()) {
+            if let Some(new) =
+                new.as_ref().filter(|_| index_changes.of(table.id().root()).is_none())
+            {
                 projection.check(new)?;
             }
             continue;
@@ -132,7 +141,7 @@ fn send(
         // The primary key can be missing or switched off for a while, so we check the outcome of
         // the write itself. A table that is being replaced will be scanned anyway.
         if let Some(new) = &new
-            && index_changes.replaced().all(|it| it != table.id())
+            && !index_changes.is_replaced(table.id())
             && !projection.has_unique_key(table, old.as_ref(), new)?
         {
             refuse!(

@@ -3,8 +3,10 @@
 use snapdex_mvcc::{Command, Generation, Snapshot};
 use snapdex_schema::Error;
 
+use super::partition_changes::PartitionChanges;
+use crate::catalogue::IndexDescriptor;
 use crate::pg::transaction::{self, Subtransaction};
-use crate::pg::{self, CommandId, LockMode, TableId, TableStorage};
+use crate::pg::{self, CommandId, LockMode, Partitions, TableId, TableStorage};
 use crate::xid::PgSnapshot;
 
 #[derive(Default)]
@@ -15,6 +17,7 @@ pub struct IndexChanges {
     begun: Vec<(Subtransaction, Generation)>,
     replacements: Vec<TableRewrite>,
     moves: Vec<TableStorageMove>,
+    pub partitions: PartitionChanges,
     /// The first subtransaction that changed the catalogue in some other way.
     other: Option<Subtransaction>,
 }
@@ -123,6 +126,11 @@ impl IndexChanges {
         unsettled.map(|it| it.table).filter(|table| table.is_locked(LockMode::Exclusive))
     }
 
+    /// Whether the table is one of those, or a partition of one.
+    pub fn is_replaced(&self, table: TableId) -> bool {
+        self.replaced().any(|it| it == table.root())
+    }
+
     pub fn record_moved(&mut self, table: TableId, from: TableStorage, to: TableStorage) {
         table.keep_locks();
         self.moves.push(TableStorageMove {
@@ -148,12 +156,22 @@ impl IndexChanges {
         moves.fold(storage, |storage, it| if it.from == storage { it.to } else { storage })
     }
 
+    /// The partitions that an index has recorded, with what this transaction has done to them.
+    pub fn expected_partitions(&self, index: &IndexDescriptor) -> Partitions {
+        let mut partitions = index.partitions.clone();
+        self.partitions.apply(index.generation, &mut partitions);
+        for (&id, partition) in &mut partitions {
+            partition.storage = partition.storage.map(|storage| self.follow_moves(id, storage));
+        }
+        partitions
+    }
+
     pub fn record_other(&mut self) {
         self.other.get_or_insert_with(transaction::subtransaction);
     }
 
     pub fn has_any(&self) -> bool {
-        self.other.is_some() || !self.index_changes.is_empty()
+        self.other.is_some() || !self.index_changes.is_empty() || self.partitions.has_any()
     }
 
     /// Forgets what a subtransaction did, and returns the generations that it made.
@@ -163,6 +181,7 @@ impl IndexChanges {
             replacement.settled_in.take_if(|within| *within >= subtransaction);
         }
         self.other.take_if(|within| *within >= subtransaction);
+        self.partitions.roll_back(subtransaction);
         self.moves.retain(|it| it.subtransaction < subtransaction);
         self.index_changes.retain(|edit| edit.subtransaction < subtransaction);
         let undone = self.begun.extract_if(.., |(within, _)| *within >= subtransaction);

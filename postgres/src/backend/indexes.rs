@@ -15,13 +15,18 @@ use snapdex_schema::IndexDefinition;
 use super::build::IndexBuild;
 use super::connection;
 use super::index_changes::IndexChanges;
-use super::{expect_named, record_catalogue_change, record_write, trigger_installer, with_session};
+use super::partitions::{self, Followed};
+use super::{
+    expect_named, record_catalogue_change, record_replaced, record_write, refuse_change,
+    trigger_installer, with_session,
+};
 use crate::catalogue::{self, CatalogueRow, IndexDescriptor};
 use crate::collation;
 use crate::error::{OrRaise, no_index, raise, refuse};
 use crate::pg::triggers::{self, TriggerState};
 use crate::pg::{
-    self, ChangedRowCounts, LockMode, Snapshot, Table, TableId, TableIdentity, transaction, wal,
+    self, ChangedRowCounts, LockMode, PartitionIdentity, Snapshot, Table, TableId, TableIdentity,
+    transaction, wal,
 };
 use crate::projection::{Projection, infer_mapping};
 use crate::wal_record::WalRecord;
@@ -41,7 +46,8 @@ pub fn create(name: &str, body: &str) {
 pub fn rebuild(name: &str, body: Option<&str>) {
     let id = find_own(name, "snapdex.rebuild_index");
     connection::await_epoch().or_raise();
-    let is_untouched = !id.is_locked(LockMode::Write) && !ChangedRowCounts::has_any(id);
+    let is_touched = |id: TableId| id.is_locked(LockMode::Write) || ChangedRowCounts::has_any(id);
+    let is_untouched = !id.with_partitions().into_iter().any(is_touched);
     let entry = || catalogue::find(id).unwrap_or_else(|| raise(no_index(name)));
     let body = |table: &Table| match body {
         Some(body) => infer_mapping(table, body).or_raise(),
@@ -85,10 +91,13 @@ pub fn drop(name: &str) {
     match catalogue::find(id) {
         Some(entry) => forget(&entry),
         // A first build that failed has left its triggers.
-        None if triggers::state(&table) != TriggerState::Absent => {}
+        None if triggers::state(&table) != TriggerState::Absent && !table.is_partition() => {}
         None => raise(no_index(name)),
     }
     triggers::remove(&table);
+    if id.is_partitioned() {
+        table.heaps(LockMode::Exclusive).iter().for_each(triggers::remove);
+    }
 }
 
 /// Makes every index stale, and begins a new feed that the cluster accepts regardless of earlier
@@ -104,8 +113,20 @@ pub fn start_over() {
     connection::await_next_relay(last).or_raise();
 }
 
+/// A partitioned table or a partition is locked, and about to be emptied.
+pub fn truncating(id: TableId) {
+    if id.root() == id {
+        record_replaced(id);
+    } else if !is_replaced(id) {
+        partitions::remove_with_partitions(id);
+    }
+}
+
 /// Replaces the index of a table that has just been emptied, or copied from an SQL index.
 pub fn replaced(id: TableId) {
+    if id.root() != id {
+        return partition_replaced(id);
+    }
     let table = Table::open(id, LockMode::Held).expect("its command has locked it");
     match catalogue::find(id) {
         Some(entry) => renew(&table, &entry),
@@ -115,6 +136,32 @@ pub fn replaced(id: TableId) {
             settle(id);
         }
     }
+}
+
+fn partition_replaced(id: TableId) {
+    // A command that empties many partitions has followed them all after the first.
+    if !partitions::is_up_to_date(id) {
+        follow_partitions(id.root());
+    }
+    with_session(|session| session.transaction.captured_counts.reset(id));
+}
+
+/// Follows a command that need not have locked the table itself.
+fn follow_partitions(id: TableId) {
+    if has_lost_partition_rows(id)
+        && let Some(table) = Table::open(id, LockMode::ShareUpdateExclusive)
+        && let Some(entry) = catalogue::find(id)
+    {
+        renew(&table, &entry);
+    }
+}
+
+/// Follows what has been done to the table's partitions, and returns whether that takes a rebuild.
+/// If the whole table is being replaced, that is left to the end of its command.
+fn has_lost_partition_rows(id: TableId) -> bool {
+    !is_replaced(id) && partitions::follow(id) == Followed::NeedsRebuild
+        // An unfinished ALTER TABLE may have rewritten only some of the partitions.
+        && !pg::is_nested_in_alteration()
 }
 
 /// Checks the indexed tables that a DDL command may just have changed.
@@ -127,8 +174,13 @@ pub fn altered() {
                 Some(table) => review(&table, &entry),
                 None => forget(&entry),
             }
+        } else if let Some(index) = &entry.descriptor
+            && with_session(|it| partitions::are_locked(index, &it.transaction.index_changes))
+        {
+            follow_partitions(entry.table);
         }
     }
+    pg::detached_tables().into_iter().for_each(partitions::after_detach);
 }
 
 /// Rebuilds an index if a label of an enum in it has been renamed. That changes the text of values
@@ -155,16 +207,38 @@ fn follow_enums(entry: &CatalogueRow) {
     }
 }
 
-/// Records the new storage of the tables whose rows the committing transaction has moved.
-pub fn record_moves() {
-    if !with_session(|session| session.transaction.index_changes.has_moves()) {
+/// Writes the committing transaction's moves and changes of partitions to the catalogue.
+pub fn before_commit() {
+    // Only `DETACH CONCURRENTLY` commits within such a command.
+    if pg::is_altering_or_truncating() {
+        let tables = catalogue::read(&Snapshot::latest()).into_iter().map(|entry| entry.table);
+        transaction::next_command();
+        tables
+            .filter(|it| it.is_locked(LockMode::ShareUpdateExclusive))
+            .for_each(follow_partitions);
+    }
+    let has_any = |it: &IndexChanges| it.has_moves() || it.partitions.has_any();
+    if !with_session(|session| has_any(&session.transaction.index_changes)) {
         return;
     }
-    for CatalogueRow { descriptor, .. } in catalogue::read(&Snapshot::latest()) {
-        let Some(old) = descriptor else { continue };
-        let identity =
-            with_session(|session| expected_identity(&old, &session.transaction.index_changes));
-        update_identity(&old, identity);
+    for old in catalogue::read(&Snapshot::latest()).into_iter().filter_map(|it| it.descriptor) {
+        with_session(|session| {
+            let changes = &mut session.transaction.index_changes;
+            let has_changed_rows = changes.partitions.has_changed_rows(old.generation);
+            if has_changed_rows
+                || expected_identity(&old, changes) != old.identity
+                || changes.expected_partitions(&old) != old.partitions
+            {
+                changes.record_other();
+                catalogue::update(old.table, |index| {
+                    index.identity = expected_identity(index, changes);
+                    index.partitions = changes.expected_partitions(index);
+                    if has_changed_rows {
+                        index.repartitioned_by = Some(transaction::xid());
+                    }
+                });
+            }
+        });
     }
 }
 
@@ -174,8 +248,15 @@ pub fn outdated(index_changes: &IndexChanges) -> Vec<IndexDescriptor> {
     let snapshot = Snapshot::latest();
     let descriptors = catalogue::read(&snapshot).into_iter().filter_map(|entry| entry.descriptor);
     descriptors
-        .filter(|it| it.table.is_locked(LockMode::ShareUpdateExclusive))
-        .filter(|it| it.identity_at(&snapshot) != Some(expected_identity(it, index_changes)))
+        .filter(|it| {
+            it.table.is_locked(LockMode::ShareUpdateExclusive)
+                || partitions::are_locked(it, index_changes)
+        })
+        .filter(|it| {
+            it.identity_at(&snapshot) != Some(expected_identity(it, index_changes))
+                || PartitionIdentity::read_all(it.table, &snapshot)
+                    != index_changes.expected_partitions(it)
+        })
         .collect()
 }
 
@@ -189,8 +270,7 @@ fn expected_identity(descriptor: &IndexDescriptor, index_changes: &IndexChanges)
 fn update_identity(old: &IndexDescriptor, identity: TableIdentity) {
     if identity != old.identity {
         record_catalogue_change();
-        let body = catalogue::body(old.table);
-        catalogue::write(old.table, Some((&body, &IndexDescriptor { identity, ..old.clone() })));
+        catalogue::update(old.table, |index| index.identity = identity);
     }
 }
 
@@ -207,7 +287,7 @@ fn review(table: &Table, entry: &CatalogueRow) {
     let mut expected =
         with_session(|session| expected_identity(old, &session.transaction.index_changes));
     let is_rewritten = found.storage != expected.storage;
-    if is_replaced(table) && !is_rewritten {
+    if is_replaced(table.id()) && !is_rewritten {
         // This command was run by the one that is rewriting the table, which has yet to finish.
         return;
     }
@@ -228,7 +308,9 @@ fn review(table: &Table, entry: &CatalogueRow) {
             (_, Ok((it, _))) if let Some(conflict) = collation::conflict(table, &it.mapping) => {
                 conflict
             }
-            (_, Ok(_)) if is_rewritten => return renew(table, entry),
+            (_, Ok(_)) if is_rewritten || has_lost_partition_rows(table.id()) => {
+                return renew(table, entry);
+            }
             (_, Ok((definition, projection)))
                 if definition == *old.definition && projection == old.projection =>
             {
@@ -242,21 +324,17 @@ fn review(table: &Table, entry: &CatalogueRow) {
             }
             _ => "the table's name, its key or a mapped column would change".into(),
         };
-    let name = &old.definition.name;
-    refuse!(
-        NOT_SUPPORTED,
-        "this would break index [{name}]: {problem}; call snapdex.drop_index first, and create it \
-         again afterwards"
-    );
+    refuse_change(old, &problem);
 }
 
-fn is_replaced(table: &Table) -> bool {
-    with_session(|session| session.transaction.index_changes.replaced().any(|it| it == table.id()))
+fn is_replaced(table: TableId) -> bool {
+    with_session(|session| session.transaction.index_changes.is_replaced(table))
 }
 
-/// Rebuilds the index of a table that is locked exclusively. A stale index stays stale.
+/// Rebuilds the index of a table that is locked. A stale index stays stale.
 fn renew(table: &Table, entry: &CatalogueRow) {
     if let Some(retired) = live_generation(entry).filter(|_| !table.is_taken_over()) {
+        prepare_partitions(table);
         build(table, &catalogue::body(entry.table), Some(retired), None);
     }
     settle(table.id());
@@ -309,7 +387,12 @@ pub(super) fn live_generation(entry: &CatalogueRow) -> Option<Generation> {
 /// Locks the table for a build, with its triggers in place. It must pass `check` before anything is
 /// done to it, and again once it is locked.
 fn lock_for_build(id: TableId, name: &str, check: impl Fn(&Table)) -> Table {
-    Table::peek(id, &check);
+    Table::peek(id, |table| {
+        check(table);
+        for partition in id.with_partitions().into_iter().skip(1) {
+            Table::peek(partition, |partition| expect_supported_partition(table, partition));
+        }
+    });
     with_session(|session| session.connection().map(|_| ())).or_raise();
     trigger_installer::install_triggers(id);
     let table = Table::open(id, LockMode::ShareUpdateExclusive).unwrap_or_else(|| {
@@ -317,8 +400,8 @@ fn lock_for_build(id: TableId, name: &str, check: impl Fn(&Table)) -> Table {
     });
     expect_named(id, name);
     expect_owned(id, name);
-    if is_replaced(&table) || (pg::is_altering_or_truncating() && id.is_locked(LockMode::Exclusive))
-    {
+    let is_exclusive = || id.with_partitions().iter().any(|it| it.is_locked(LockMode::Exclusive));
+    if is_replaced(id) || (pg::is_altering_or_truncating() && is_exclusive()) {
         // Its rows may still be the old ones, even if its columns already have their new types.
         refuse!(
             NOT_SUPPORTED,
@@ -329,7 +412,35 @@ fn lock_for_build(id: TableId, name: &str, check: impl Fn(&Table)) -> Table {
     with_session(|session| session.transaction.captured_counts.expect_all_before_build(&table));
     check(&table);
     triggers::install(&table);
+    prepare_partitions(&table);
     table
+}
+
+/// Locks the table's partitions for a build, with their triggers in place.
+fn prepare_partitions(table: &Table) {
+    if table.id().is_partitioned() {
+        for partition in table.heaps(LockMode::ShareUpdateExclusive) {
+            expect_supported_partition(table, &partition);
+            // The counts of a partition that has just been emptied are reset by the build.
+            if partition.is_in_use() && !is_replaced(table.id()) && partition.pages() > 0 {
+                with_session(|it| {
+                    it.transaction.captured_counts.expect_all_before_build(&partition)
+                });
+            }
+            triggers::install(&partition);
+        }
+    }
+}
+
+fn expect_supported_partition(table: &Table, partition: &Table) {
+    if let Some(reason) = partition.unsupported_storage_reason() {
+        refuse!(
+            NOT_SUPPORTED,
+            "cannot index \"{}\", because its partition \"{}\" {reason}",
+            table.name(),
+            partition.name()
+        );
+    }
 }
 
 /// Fails if some index has the table's name, in whatever schema.

@@ -14,8 +14,11 @@ pub mod capture;
 mod command_numbering;
 mod concurrent_overwrites;
 mod connection;
+mod heap;
 mod index_changes;
 pub mod indexes;
+mod partition_changes;
+pub mod partitions;
 pub mod rebuilder;
 pub mod searches;
 mod session;
@@ -26,6 +29,7 @@ pub mod uncaptured_write_check;
 use std::cell::{Cell, RefCell};
 
 use self::session::BackendSession;
+use crate::catalogue::IndexDescriptor;
 use crate::error::{OrRaise, refuse};
 use crate::pg::shared_memory::{self, CatalogueEditGuard, IncarnationCommitFence};
 use crate::pg::transaction::{self, Subtransaction};
@@ -58,6 +62,16 @@ fn expect_named(table: TableId, name: &str) {
     }
 }
 
+/// Fails the running command, which the index could not follow.
+fn refuse_change(index: &IndexDescriptor, problem: &str) -> ! {
+    let name = &index.definition.name;
+    refuse!(
+        NOT_SUPPORTED,
+        "this would break index [{name}]: {problem}; call snapdex.drop_index first, and create it \
+         again afterwards"
+    );
+}
+
 pub fn ending(ending: TransactionEvent) {
     if ending == TransactionEvent::Ended {
         let has_edited = COMMIT_GUARDS.try_with(|held| held.take().1.is_some()).unwrap_or(false);
@@ -73,14 +87,15 @@ pub fn ending(ending: TransactionEvent) {
         return;
     }
     uncaptured_write_check::before_commit();
-    indexes::record_moves();
+    indexes::before_commit();
     with_session(|session| {
         let has_index_changes = session.transaction.index_changes.has_any();
         if has_index_changes && ending == TransactionEvent::BeforePrepare {
             refuse!(
                 NOT_SUPPORTED,
                 "cannot PREPARE a transaction that has built, moved or dropped a Snapdex index, as \
-                 TRUNCATE and some forms of ALTER TABLE do; commit that by itself"
+                 TRUNCATE, commands on partitions and some forms of ALTER TABLE do; \
+                 commit that by itself"
             );
         }
         if has_index_changes {

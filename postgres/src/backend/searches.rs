@@ -73,6 +73,9 @@ pub fn export() -> String {
         if pg::has_altered_a_table() {
             own_drops.extend(indexes::outdated(index_changes).iter().map(|it| it.generation));
         }
+        let partitions = &index_changes.partitions;
+        let is_too_early = |&it: &_| !partitions.answers(it, &view.pg_snapshot, snapshot.cid());
+        own_drops.extend(partitions.generations().into_iter().filter(is_too_early));
         let own_indexes =
             index_changes.built().filter(|built| !own_drops.contains(&built.generation));
         let own_indexes = own_indexes.map(|built| {
@@ -150,14 +153,15 @@ fn ask(session: &mut BackendSession, table: &Table, body: &str) -> Result<String
     let snapshot = Snapshot::executing();
     let mut view = view(session, &snapshot, Some(table.id()));
     // Without a strong lock, this transaction cannot have changed the table's definition.
-    if table.id().is_locked(LockMode::ShareUpdateExclusive)
+    if (table.id().is_locked(LockMode::ShareUpdateExclusive)
+        || (pg::has_altered_a_table() && table.id().is_partitioned()))
         && indexes::outdated(&session.transaction.index_changes)
             .iter()
             .any(|it| it.table == table.id())
     {
         return Err(stale(&table.name()));
     }
-    session.transaction.captured_counts.expect_all(table);
+    session.transaction.captured_counts.expect_all(table.id());
     let target = match session.transaction.index_changes.of(table.id()) {
         None => {
             let new_mapping = new_mapping(&session.transaction, table.id(), &view.pg_snapshot);
@@ -178,6 +182,13 @@ fn ask(session: &mut BackendSession, table: &Table, body: &str) -> Result<String
     let pg_snapshot = view.pg_snapshot.clone();
     let (generation, response) =
         session.connection()?.call(Call::Search { target, view, body: body.into() })?;
+    if !session.transaction.index_changes.partitions.answers(
+        generation,
+        &pg_snapshot,
+        snapshot.cid(),
+    ) {
+        return Err(too_early(&table.name()));
+    }
     let answered = &mut session.transaction.answered;
     if answered.get(&table.id()).is_none_or(|(newest, _)| pg_snapshot.covers(newest)) {
         answered.insert(table.id(), (pg_snapshot, generation));
@@ -203,7 +214,7 @@ fn view(
     snapshot: &Snapshot,
     table: Option<TableId>,
 ) -> StatementSnapshot {
-    let is_asked = |changed| table.is_none_or(|table| table == changed);
+    let is_asked = |changed: TableId| table.is_none_or(|table| table == changed.root());
     if session.transaction.concurrent_overwrites.seen_by(snapshot).any(is_asked) {
         raise(ErrorKind::Unavailable.because(
             "could not search, because this statement has changed a row that a concurrent \

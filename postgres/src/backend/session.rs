@@ -16,12 +16,13 @@ use super::concurrent_overwrites::ConcurrentOverwrites;
 use super::connection::{Connection, StreamOffset, commit_timeout, lost, shared, short_timeout};
 use super::index_changes::IndexChanges;
 use super::uncaptured_rows::CapturedRowTotals;
+use crate::catalogue;
 use crate::error::refuse;
 use crate::pg::shared_memory::IncarnationCommitFence;
 use crate::pg::transaction::{self, Subtransaction};
 use crate::pg::{
-    CommandId, InvalidatedTables, NonBlockingOutput, Snapshot, SnapshotGuard, TableId,
-    TransactionEvent, wal,
+    self, CommandId, InvalidatedTables, LockMode, NonBlockingOutput, Snapshot, SnapshotGuard,
+    TableId, TransactionEvent, wal,
 };
 use crate::spool::PreparedTransactionSpool;
 use crate::wal_record::WalRecord;
@@ -108,9 +109,44 @@ impl BackendSession {
         if let Some(captures) = self.captures.get(&table) {
             return Ok(captures.clone());
         }
-        let captures: Rc<[CaptureTarget]> = self.connection()?.call(Call::Captures(table))?;
+        let captures: Rc<[CaptureTarget]> = match self.indexed_table(table) {
+            None => Rc::default(),
+            Some(root) if root == table => self.connection()?.call(Call::Captures(table))?,
+            Some(root) => {
+                let translate = |it: &CaptureTarget| CaptureTarget {
+                    generation: it.generation,
+                    projection: it.projection.for_heap(root, table),
+                };
+                self.captures(root)?.iter().map(translate).collect()
+            }
+        };
         self.captures.insert(table, captures.clone());
         Ok(captures)
+    }
+
+    /// The table whose index has the rows of `table`. Within a command on a partition, that is not
+    /// what PostgreSQL says: it has none from its removal until it is added, whenever it is attached.
+    fn indexed_table(&self, table: TableId) -> Option<TableId> {
+        let root = table.root();
+        if table.is_partitioned() || !table.is_locked(LockMode::ShareUpdateExclusive) {
+            return Some(root);
+        }
+        let index_changes = &self.transaction.index_changes;
+        let indexes = catalogue::read(&Snapshot::latest()).into_iter();
+        let holder = indexes
+            .filter_map(|row| row.descriptor)
+            .filter(|index| index_changes.expected_partitions(index).contains_key(&table))
+            .map(|index| index.table)
+            // A stale index goes on listing the partitions that it once had.
+            .filter(|&it| {
+                it == root || (pg::is_detaching(root) && it.is_locked(LockMode::Exclusive))
+            })
+            .max_by_key(|&it| it == root);
+        holder.or((root == table).then_some(table))
+    }
+
+    pub fn forget_captures(&mut self) {
+        self.captures.clear();
     }
 
     /// Makes the transaction a writer, if it is not one.
@@ -205,6 +241,9 @@ impl BackendSession {
             captured_counts,
             ..
         } = &mut self.transaction;
+        if index_changes.partitions.has_any() {
+            self.captures.clear();
+        }
         captured_counts.roll_back(subtransaction);
         concurrent_overwrites.roll_back(subtransaction);
         let from = commands.roll_back(subtransaction);

@@ -18,9 +18,15 @@ const FIRST_LOCK_TIMEOUT: Duration = Duration::from_millis(300);
 const MAX_DOUBLINGS: u32 = 4;
 const MAX_ATTEMPTS: u32 = 12;
 
+/// Installs the triggers of a table and of its leaf partitions, one table at a time.
+pub fn install_triggers(table: TableId) {
+    let all = table.with_partitions().into_iter();
+    all.filter(|&it| it == table || !it.is_partitioned()).for_each(install_by_worker);
+}
+
 /// Has a worker install the triggers, unless they exist or this transaction's own locks or
 /// uncommitted changes would block it.
-pub fn install_triggers(table: TableId) {
+fn install_by_worker(table: TableId) {
     for attempt in 0..MAX_ATTEMPTS {
         let trigger_state = Table::peek(table, triggers::state);
         if trigger_state.is_none_or(|trigger_state| trigger_state == TriggerState::Complete)

@@ -54,18 +54,17 @@ impl CapturedRowTotals {
 
     /// As [`CapturedRowTotals::expect_all`], for every table that the transaction has written.
     pub fn expect_all_tables(&self) {
-        for &id in self.0.keys().filter(|&&id| !self.has_all(id) && id.is_locked(LockMode::Write)) {
-            if let Some(table) = Table::open(id, LockMode::Held) {
-                self.expect_all(&table);
-            }
-        }
+        self.0
+            .keys()
+            .filter(|id| id.is_locked(LockMode::Write))
+            .for_each(|&id| self.expect_all(id));
     }
 
     /// As [`CapturedRowTotals::expect_all`], for a table that may have no index yet. Its owner's
     /// code can then run before a delete is captured too, so each kind of change must agree. That
     /// is asked only while a statement has the table open, since no change is pending otherwise.
     pub fn expect_all_before_build(&self, table: &Table) {
-        self.expect_all(table);
+        self.expect_all(table.id());
         if table.is_in_use() && ChangedRowCounts::of(table.id()) != self.so_far(table.id()) {
             refuse!(
                 NOT_SUPPORTED,
@@ -75,19 +74,33 @@ impl CapturedRowTotals {
         }
     }
 
-    /// Fails if the table has our triggers, and a change that they have yet to capture.
-    pub fn expect_all(&self, table: &Table) {
-        // With only some of its triggers, the index is stale.
-        if !self.has_all(table.id())
-            && triggers::are_in_catalogue(table.id())
-            && triggers::state(table) != TriggerState::Partial
-        {
-            refuse!(
-                NOT_SUPPORTED,
-                "cannot search or write \"{}\" from an expression of one of its SQL indexes, or \
-                 from a trigger's WHEN condition during COPY; do that in the trigger's function",
-                table.name()
-            );
+    /// The table itself or its partitions, if they have changes that have not been captured.
+    pub fn lagging_heaps(&self, table: TableId) -> Vec<TableId> {
+        if !table.is_partitioned() {
+            return Vec::from_iter((!self.has_all(table)).then_some(table));
+        }
+        let mut written = ChangedRowCounts::written_tables();
+        written.retain(|&heap| !self.has_all(heap) && heap.root() == table.root());
+        written
+    }
+
+    /// Fails if the table or one of its partitions has our triggers, and a change that they have
+    /// yet to capture.
+    pub fn expect_all(&self, table: TableId) {
+        let heaps = self.lagging_heaps(table).into_iter();
+        for heap in heaps.filter_map(|id| Table::open(id, LockMode::Held)) {
+            // With only some of its triggers, the index is stale.
+            if triggers::are_in_catalogue(heap.id())
+                && triggers::state(&heap) != TriggerState::Partial
+            {
+                refuse!(
+                    NOT_SUPPORTED,
+                    "cannot search or write \"{}\" from an expression of one of its SQL indexes, \
+                     or from a trigger's WHEN condition during COPY; do that in the trigger's \
+                     function",
+                    heap.name()
+                );
+            }
         }
     }
 

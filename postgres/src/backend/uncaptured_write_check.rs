@@ -14,7 +14,7 @@ use super::with_session;
 use crate::catalogue;
 use crate::error::{OrRaise, refuse};
 use crate::pg::triggers::{self, TriggerState};
-use crate::pg::{ChangedRowCounts, LockMode, Snapshot, Table, TableId};
+use crate::pg::{ChangedRowCounts, LockMode, PartitionIdentity, Snapshot, Table, TableId};
 
 /// Fails if the committing transaction has changed an indexed table without capturing the change.
 pub fn before_commit() {
@@ -34,7 +34,7 @@ pub fn before_commit() {
 
 /// Fails if the table is indexed. A statement is about to write it without our triggers.
 pub fn without_triggers(id: TableId) {
-    if triggers::are_in_catalogue(id) {
+    if triggers::are_in_catalogue(id) && !id.is_partitioned() {
         refuse_if_indexed(id);
     }
 }
@@ -53,9 +53,14 @@ fn refuse_if_indexed(id: TableId) {
 
 /// Whether the table's rows in `pg_trigger` differ from those that its index was built with.
 fn have_triggers_changed(id: TableId) -> bool {
-    let Some(descriptor) = catalogue::find(id).and_then(|entry| entry.descriptor) else {
-        return false;
-    };
-    let identity = descriptor.identity_at(&Snapshot::latest());
-    identity.is_some_and(|identity| identity.triggers != descriptor.identity.triggers)
+    let snapshot = Snapshot::latest();
+    let Some(index) = catalogue::descriptor_at(id.root(), &snapshot) else { return false };
+    if index.table == id {
+        return index
+            .identity_at(&snapshot)
+            .is_some_and(|it| it.triggers != index.identity.triggers);
+    }
+    let found = PartitionIdentity::read_all(index.table, &snapshot);
+    let expected = with_session(|it| it.transaction.index_changes.expected_partitions(&index));
+    found.get(&id).map(|it| &it.triggers) != expected.get(&id).map(|it| &it.triggers)
 }

@@ -9,6 +9,7 @@ use std::sync::OnceLock;
 use pgrx::pg_sys::{self, NodeTag, Oid};
 use pgrx::{is_a, pg_guard};
 
+use super::table_identity::PG_INHERITS;
 use super::transaction::{self, Subtransaction};
 use super::triggers::{self, TriggerState};
 use super::{
@@ -41,6 +42,8 @@ pub struct Hooks {
     pub between_commands: fn(),
     /// A table with our triggers has had its rows moved, unchanged, from one storage to another.
     pub moved: fn(TableId, TableStorage, TableStorage),
+    /// `DROP TABLE` has locked these tables, and has yet to delete anything.
+    pub dropping_tables: fn(&[TableId]),
     pub dropping_extension: fn(),
 }
 
@@ -78,6 +81,10 @@ struct RunningUtilityCommand {
     new_indexes: Vec<TableId>,
     /// Whether it bypassed our hook, so that we will not hear of its end.
     is_unannounced: bool,
+    /// For `DROP TABLE`, its list of names, until it begins to delete.
+    dropped_names: Option<*mut pg_sys::List>,
+    /// The tables that it has detached from their parents, or attached.
+    reparented: Vec<TableId>,
 }
 
 static INSTALLED: OnceLock<InstalledHooks> = OnceLock::new();
@@ -149,6 +156,18 @@ pub fn is_nested_in_alteration() -> bool {
         .with_borrow(|all| all.iter().rev().skip(1).any(|it| it.kind == NodeTag::T_AlterTableStmt))
 }
 
+/// The tables that the innermost command has detached from their parents.
+pub fn detached_tables() -> Vec<TableId> {
+    let tables = with_innermost(|it| it.reparented.clone()).unwrap_or_default();
+    tables.into_iter().filter(|&table| table.root() == table).collect()
+}
+
+/// Whether a command that has yet to finish has detached the table from its parent.
+pub fn is_detaching(table: TableId) -> bool {
+    COMMANDS.with_borrow(|all| all.iter().any(|it| it.reparented.contains(&table)))
+        && table.root() == table
+}
+
 /// How many utility commands are running, one within another.
 pub fn command_depth() -> usize {
     COMMANDS.with_borrow(Vec::len)
@@ -192,8 +211,8 @@ impl FunctionCall {
         }
     }
 
-    /// The table whose `TRUNCATE` fired this trigger.
-    pub fn truncated_table(&self) -> TableId {
+    /// The table whose `TRUNCATE` fired this trigger, and whether that has yet to empty it.
+    pub fn truncated_table(&self) -> (TableId, bool) {
         // SAFETY: the context's type is checked before it is used.
         unsafe {
             let context = (*self.0).context;
@@ -203,7 +222,10 @@ impl FunctionCall {
                 it.tg_event & pg_sys::TRIGGER_EVENT_OPMASK == pg_sys::TRIGGER_EVENT_TRUNCATE
                     && triggers::is_ours(&*it.tg_trigger)
             }) {
-                Some(trigger) => TableId((*trigger.tg_relation).rd_id.to_u32()),
+                Some(trigger) => (
+                    TableId((*trigger.tg_relation).rd_id.to_u32()),
+                    trigger.tg_event & pg_sys::TRIGGER_EVENT_BEFORE != 0,
+                ),
                 None => {
                     refuse!(
                         NO_PRIVILEGE,
@@ -295,6 +317,9 @@ unsafe extern "C-unwind" fn on_access(
     if access == pg_sys::ObjectAccessType::OAT_POST_CREATE && class == pg_sys::RelationRelationId {
         notice_unannounced_vacuum();
     }
+    if access == pg_sys::ObjectAccessType::OAT_DROP {
+        report_dropped_tables();
+    }
     // SAFETY: it only reads the catalogues.
     let is_ours = || object == unsafe { pg_sys::get_extension_oid(c"snapdex".as_ptr(), true) };
     if access == pg_sys::ObjectAccessType::OAT_DROP
@@ -309,6 +334,8 @@ unsafe extern "C-unwind" fn on_access(
         && with_innermost(|it| it.kind == NodeTag::T_ReindexStmt) == Some(true)
     {
         with_innermost(|it| it.new_indexes.push(TableId(object.to_u32())));
+    } else if access == pg_sys::ObjectAccessType::OAT_POST_ALTER && class == PG_INHERITS.into() {
+        with_innermost(|it| it.reparented.push(TableId(object.to_u32())));
     } else if access == pg_sys::ObjectAccessType::OAT_TRUNCATE {
         (installed().hooks.replacing)(TableId(object.to_u32()));
     } else if access == pg_sys::ObjectAccessType::OAT_POST_ALTER
@@ -322,6 +349,17 @@ unsafe extern "C-unwind" fn on_access(
         // `CLUSTER` is dropping the old storage, so the new one and its TOAST table are in place.
         (installed().hooks.replaced)(table);
     }
+}
+
+/// A table's own turn to be dropped comes too late to read it, as its TOAST table has gone by then.
+fn report_dropped_tables() {
+    let Some(names) = with_innermost(|it| it.dropped_names.take()).flatten() else { return };
+    // SAFETY: the running command has this list, of lists of strings.
+    let find = |name| unsafe { TableId::of_name_list(name) };
+    // SAFETY: as above.
+    let tables = unsafe { elements(names) }.into_iter().filter_map(find);
+    let locked = Vec::from_iter(tables.filter(|table| table.is_locked(LockMode::Exclusive)));
+    (installed().hooks.dropping_tables)(&locked);
 }
 
 /// Records a `VACUUM FULL` that an earlier hook runs without calling ours, as TimescaleDB's does.
@@ -401,6 +439,10 @@ unsafe extern "C-unwind" fn begin_command(command: *mut pg_sys::Node) -> usize {
     };
     // SAFETY: it is a node.
     let kind = unsafe { (*command).type_ };
+    // SAFETY: its type is checked first.
+    let drop =
+        (kind == NodeTag::T_DropStmt).then(|| unsafe { &*command.cast::<pg_sys::DropStmt>() });
+    let drop = drop.filter(|it| it.removeType == pg_sys::ObjectType::OBJECT_TABLE);
     (installed().hooks.between_commands)();
     snapshot::statement_begins();
     let subtransaction = transaction::subtransaction();
@@ -411,6 +453,8 @@ unsafe extern "C-unwind" fn begin_command(command: *mut pg_sys::Node) -> usize {
         copied_by_index: None,
         new_indexes: Vec::new(),
         is_unannounced: false,
+        dropped_names: drop.map(|it| it.objects),
+        reparented: Vec::new(),
     };
     COMMANDS.with_borrow_mut(|all| {
         all.push(command);

@@ -53,6 +53,15 @@ impl IndexesTable {
         IndexesTable::with(work)
     }
 
+    /// Locks a table's row against other callers of this, until the transaction ends.
+    pub fn lock_row(table: TableId) {
+        let Some(indexes) = IndexesTable::find() else { return };
+        // SAFETY: any object can be locked.
+        unsafe {
+            pg_sys::LockDatabaseObject(indexes.oid(), table.oid(), 0, LockMode::Exclusive as _)
+        }
+    }
+
     /// Makes sure that this transaction can read it without waiting, or returns false.
     pub fn try_lock() -> bool {
         // A transaction that creates the extension is visible before it has invalidated our caches.

@@ -21,6 +21,7 @@ mod invalidation;
 mod lock_reserve;
 mod logged_changes;
 mod managed_tables;
+mod partitions;
 mod planner;
 mod primary_key_check;
 mod progress;
@@ -52,14 +53,15 @@ pub use snapdex_relay::backend::{BackendProcess, BackendTransaction};
 pub use self::client_output::NonBlockingOutput;
 pub use self::future_changes::{RunningTransactions, updaters};
 pub use self::hooks::{
-    FunctionCall, Hooks, TransactionEvent, command_depth, install_hooks, is_altering_an_enum,
-    is_altering_or_truncating, is_moving_rows, is_nested_in_alteration, is_preloading,
-    reserve_settings, rewritten_table,
+    FunctionCall, Hooks, TransactionEvent, command_depth, detached_tables, install_hooks,
+    is_altering_an_enum, is_altering_or_truncating, is_detaching, is_moving_rows,
+    is_nested_in_alteration, is_preloading, reserve_settings, rewritten_table,
 };
 pub use self::indexes_table::IndexesTable;
 pub use self::invalidation::{InvalidatedTables, has_altered_a_table, listen_for_invalidations};
 pub use self::lock_reserve::try_reserve_locks;
 pub use self::logged_changes::LoggedChange;
+pub use self::partitions::{PartitionIdentity, Partitions};
 pub use self::planner::install_planner_hook;
 pub use self::primary_key_check::{PrimaryKeyCheck, is_only_row_with_key};
 pub use self::progress::BuildProgress;

@@ -7,7 +7,7 @@ use std::ffi::{CStr, c_int};
 
 use pgrx::pg_sys;
 
-use super::{LockMode, Table, TableId, transaction, version};
+use super::{LockMode, Table, TableId, version};
 
 /// PostgreSQL's `PgStat_SubXactStatus`, for which pgrx has no binding.
 #[repr(C)]
@@ -63,20 +63,24 @@ impl ChangedRowCounts {
         ChangedRowCounts::of(table) != ChangedRowCounts::default()
     }
 
-    /// The tables whose rows the committing transaction has changed, apart from system catalogues.
+    /// The tables whose rows this transaction has changed, apart from system catalogues.
     pub fn written_tables() -> Vec<TableId> {
-        assert!(!transaction::is_in_subtransaction(), "each subtransaction has its own list");
         let mut tables = Vec::new();
         // SAFETY: the list is this process's own, and lasts until the transaction has ended.
         unsafe {
             if pg_sys::GetTopTransactionIdIfAny() == pg_sys::InvalidTransactionId {
                 return tables;
             }
-            let statistics = pg_sys::ffi::pg_guard_ffi_boundary(|| pgstat_get_xact_stack_level(1));
-            let mut next = (*statistics).first_table;
-            while let Some(entry) = next.as_ref() {
-                tables.push(TableId(version::counted_table(&*entry.parent).to_u32()));
-                next = entry.next;
+            let depth = pg_sys::GetCurrentTransactionNestLevel();
+            let mut level =
+                pg_sys::ffi::pg_guard_ffi_boundary(|| pgstat_get_xact_stack_level(depth));
+            while let Some(statistics) = level.as_ref() {
+                let mut next = statistics.first_table;
+                while let Some(entry) = next.as_ref() {
+                    tables.push(TableId(version::counted_table(&*entry.parent).to_u32()));
+                    next = entry.next;
+                }
+                level = statistics.outer;
             }
         }
         tables.retain(|table| table.0 >= pg_sys::FirstNormalObjectId);

@@ -11,7 +11,7 @@ use super::managed_tables::{is_hypertable, is_managed_by_extension};
 use super::sql_type::SqlType;
 use super::transaction::RoleId;
 use super::tuple::{MappedColumn, Tid, Tuple};
-use super::{CommandId, Snapshot, c_string, elements, string, triggers, version};
+use super::{CommandId, Snapshot, TableStorage, c_string, elements, string, triggers, version};
 
 unsafe extern "C-unwind" {
     fn has_superclass(table: Oid) -> bool;
@@ -61,16 +61,27 @@ impl TableId {
     pub fn find(name: &str) -> Option<TableId> {
         let text = c_string(name);
         // SAFETY: the name outlives the calls, and the parsed one is PostgreSQL's own.
-        let oid = unsafe {
+        unsafe {
             if is_qualified_or_quoted(name) {
-                let parts = version::parse_name(&text);
-                let name = pg_sys::makeRangeVarFromNameList(parts);
-                let flags = pg_sys::RVROption::RVR_MISSING_OK;
-                pg_sys::RangeVarGetRelidExtended(name, LockMode::Held as _, flags, None, null_mut())
+                TableId::of_name_list(version::parse_name(&text))
             } else {
-                pg_sys::RelnameGetRelid(text.as_ptr())
+                TableId::if_valid(pg_sys::RelnameGetRelid(text.as_ptr()))
             }
-        };
+        }
+    }
+
+    /// # Safety
+    /// `parts` is a list of the strings in a qualified name.
+    pub(super) unsafe fn of_name_list(parts: *mut pg_sys::List) -> Option<TableId> {
+        let flags = pg_sys::RVROption::RVR_MISSING_OK;
+        // SAFETY: the caller guarantees this.
+        TableId::if_valid(unsafe {
+            let name = pg_sys::makeRangeVarFromNameList(parts);
+            pg_sys::RangeVarGetRelidExtended(name, LockMode::Held as _, flags, None, null_mut())
+        })
+    }
+
+    fn if_valid(oid: Oid) -> Option<TableId> {
         (oid != Oid::INVALID).then(|| TableId(oid.to_u32()))
     }
 
@@ -272,13 +283,30 @@ impl Table {
                     || !find_inheritance_children(oid, LockMode::Held as _).is_null()
             })
         };
-        if class.relkind as u8 == pg_sys::RELKIND_PARTITIONED_TABLE || class.relispartition {
-            Some("is partitioned, or a partition")
-        } else if class.relkind as u8 != pg_sys::RELKIND_RELATION
-            || oid.to_u32() < pg_sys::FirstNormalObjectId
+        if class.relispartition {
+            return Some("is a partition, and only the whole partitioned table can have an index");
+        }
+        self.unsupported_storage_reason().or_else(|| {
+            if class.relrowsecurity {
+                Some("has row-level security, which a search would bypass")
+            } else {
+                (!self.id().is_partitioned() && inherits())
+                    .then_some("inherits or is inherited from")
+            }
+        })
+    }
+
+    /// Those of the reasons that hold for a partition too.
+    pub fn unsupported_storage_reason(&self) -> Option<&'static str> {
+        let class = self.class();
+        let is_partitioned = self.id().is_partitioned();
+        if class.relkind as u8 == pg_sys::RELKIND_FOREIGN_TABLE {
+            Some("is a foreign table")
+        } else if (class.relkind as u8 != pg_sys::RELKIND_RELATION && !is_partitioned)
+            || self.id().0 < pg_sys::FirstNormalObjectId
         {
             Some("is not an ordinary table")
-        } else if !self.is_heap() {
+        } else if !self.is_heap() && !is_partitioned {
             Some("has another access method than heap")
         } else if class.relpersistence as u8 != pg_sys::RELPERSISTENCE_PERMANENT {
             Some("is unlogged or temporary")
@@ -286,13 +314,19 @@ impl Table {
             Some("keeps its rows in other tables, as a hypertable or a table of Citus does")
         } else if self.key_column_indexes().is_empty() {
             Some("has no primary key that is not DEFERRABLE")
-        } else if class.relrowsecurity {
-            Some("has row-level security, which a search would bypass")
         } else if triggers::has_earlier_condition(self) {
             Some("has an AFTER trigger with a WHEN condition, whose name sorts before Snapdex's")
         } else {
-            inherits().then_some("inherits or is inherited from")
+            None
         }
+    }
+
+    pub fn is_partition(&self) -> bool {
+        self.class().relispartition
+    }
+
+    pub fn storage(&self) -> TableStorage {
+        TableStorage::of(&self.class())
     }
 
     /// Whether another extension has taken over its rows, as Citus and TimescaleDB do.
@@ -430,7 +464,7 @@ impl Table {
         unsafe { version::attributes(self.relation().rd_att) }
     }
 
-    fn class(&self) -> pg_sys::FormData_pg_class {
+    pub(super) fn class(&self) -> pg_sys::FormData_pg_class {
         // SAFETY: an open relation has one.
         unsafe { *self.relation().rd_rel }
     }

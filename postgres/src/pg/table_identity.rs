@@ -18,9 +18,9 @@ use super::version::{self, CONRELID_COLUMN};
 use super::{LockMode, Snapshot, TableId, string};
 
 // PostgreSQL has fixed these OIDs, but pgrx has no names for them.
-const PG_INHERITS: u32 = 2611;
-const PG_INHERITS_CHILD_INDEX: u32 = 2680;
-const PG_INHERITS_PARENT_INDEX: u32 = 2187;
+pub(super) const PG_INHERITS: u32 = 2611;
+pub(super) const PG_INHERITS_CHILD_INDEX: u32 = 2680;
+pub(super) const PG_INHERITS_PARENT_INDEX: u32 = 2187;
 const PG_CONSTRAINT: u32 = 2606;
 const PG_CONSTRAINT_TABLE_INDEX: u32 = 2665;
 
@@ -61,7 +61,8 @@ pub struct TableIdentity {
     has_row_security: bool,
     /// Without `relhastriggers`, PostgreSQL ignores the table's rows in `pg_trigger`.
     has_triggers: bool,
-    /// Whether it inherits or is inherited from, or an extension keeps its rows.
+    /// Whether it inherits or is inherited from, or an extension keeps its rows. Its partitions
+    /// have identities of their own.
     has_rows_elsewhere: bool,
     /// The column numbers of the primary key, unless that is missing or deferrable.
     key: Vec<i16>,
@@ -102,6 +103,10 @@ impl DatabaseId {
 }
 
 impl TableIdentity {
+    pub fn is_partitioned(&self) -> bool {
+        self.kind == pg_sys::RELKIND_PARTITIONED_TABLE
+    }
+
     /// The table's identity at `snapshot`, for an index that reads the columns with these indexes.
     /// There is none if the snapshot sees no such table.
     pub fn read(
@@ -128,7 +133,8 @@ impl TableIdentity {
             has_row_security: class.relrowsecurity,
             has_triggers: class.relhastriggers,
             has_rows_elsewhere: is_related(PG_INHERITS_CHILD_INDEX, 1)
-                || is_related(PG_INHERITS_PARENT_INDEX, 2)
+                || (class.relkind as u8 != pg_sys::RELKIND_PARTITIONED_TABLE
+                    && is_related(PG_INHERITS_PARENT_INDEX, 2))
                 || is_managed_by_extension(table, snapshot),
             key: primary_key(table, snapshot),
             key_constraint: key_constraint(table, snapshot),
@@ -146,7 +152,7 @@ impl TableStorage {
         Some((TableStorage::of(&before), TableStorage::of(&after)))
     }
 
-    fn of(class: &pg_sys::FormData_pg_class) -> TableStorage {
+    pub(super) fn of(class: &pg_sys::FormData_pg_class) -> TableStorage {
         TableStorage {
             tablespace: class.reltablespace.to_u32(),
             relfilenode: class.relfilenode.to_u32(),
@@ -160,7 +166,10 @@ pub fn try_lock_system_catalogues() -> bool {
     RELAY_READS.into_iter().flatten().all(|&oid| TableId(oid).try_lock(LockMode::Read))
 }
 
-fn class(table: TableId, snapshot: pg_sys::Snapshot) -> Option<pg_sys::FormData_pg_class> {
+pub(super) fn class(
+    table: TableId,
+    snapshot: pg_sys::Snapshot,
+) -> Option<pg_sys::FormData_pg_class> {
     // SAFETY: the tuple is a row of `pg_class`, whose form has only columns of fixed size.
     let read = |tuple| Some(unsafe { form::<pg_sys::FormData_pg_class>(tuple).read() });
     let column = pg_sys::Anum_pg_class_oid;
@@ -257,7 +266,7 @@ fn key_constraint(table: TableId, snapshot: &Snapshot) -> Option<u32> {
     scan(PG_CONSTRAINT.into(), index, CONRELID_COLUMN, table.oid(), snapshot.0, read).pop()
 }
 
-fn triggers(table: TableId, snapshot: &Snapshot) -> Vec<(u32, u32)> {
+pub(super) fn triggers(table: TableId, snapshot: &Snapshot) -> Vec<(u32, u32)> {
     // SAFETY: the tuple is a row of `pg_trigger`. Freezing it leaves its raw `xmin` as it was.
     let read = |tuple: HeapTuple| unsafe {
         let trigger = form::<pg_sys::FormData_pg_trigger>(tuple);

@@ -93,6 +93,12 @@ pub fn next_command() {
     unsafe { pg_sys::CommandCounterIncrement() }
 }
 
+/// The current command, which then counts as having written, so that the next has a higher id.
+pub fn use_command() -> super::CommandId {
+    // SAFETY: we are in a transaction.
+    super::CommandId(unsafe { pg_sys::GetCurrentCommandId(true) })
+}
+
 /// Forces the commit record to disk before the commit becomes visible, whatever
 /// `synchronous_commit` is.
 pub fn commit_synchronously() {

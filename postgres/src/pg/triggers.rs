@@ -31,12 +31,24 @@ pub(super) const ARGUMENT: &str = "snapdex";
 /// No SQL text gives a call of one of our functions this format, which only affects display.
 pub(super) const CALL_FORMAT: pg_sys::CoercionForm::Type = pg_sys::CoercionForm::COERCE_SQL_SYNTAX;
 /// Each argument has exactly the function's type, so no overload can be chosen instead.
-const TRIGGERS: [(&str, &str); 4] = [
-    ("INSERT", "ROW WHEN (snapdex.capture(NEW.tableoid, NULL::pg_catalog.tid, NEW.ctid))"),
-    ("UPDATE", "ROW WHEN (snapdex.capture(NEW.tableoid, OLD.ctid, NEW.ctid))"),
-    ("DELETE", "ROW WHEN (snapdex.capture(OLD.tableoid, OLD.ctid, NULL::pg_catalog.tid))"),
-    ("TRUNCATE", "STATEMENT"),
+const TRIGGERS: [Trigger; 5] = [
+    (
+        "insert",
+        "AFTER INSERT",
+        "ROW WHEN (snapdex.capture(NEW.tableoid, NULL::pg_catalog.tid, NEW.ctid))",
+    ),
+    ("update", "AFTER UPDATE", "ROW WHEN (snapdex.capture(NEW.tableoid, OLD.ctid, NEW.ctid))"),
+    (
+        "delete",
+        "AFTER DELETE",
+        "ROW WHEN (snapdex.capture(OLD.tableoid, OLD.ctid, NULL::pg_catalog.tid))",
+    ),
+    ("truncate", "AFTER TRUNCATE", "STATEMENT"),
+    ("before_truncate", "BEFORE TRUNCATE", "STATEMENT"),
 ];
+
+/// A name, an event, and what follows `FOR EACH`.
+type Trigger = (&'static str, &'static str, &'static str);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum TriggerState {
@@ -73,10 +85,20 @@ pub(super) fn forget(table: Option<TableId>) {
 pub fn state(table: &Table) -> TriggerState {
     match ours(table) {
         all if all.is_empty() => TriggerState::Absent,
-        all if all.iter().filter(|(_, always)| *always).count() == TRIGGERS.len() => {
+        all if all.iter().filter(|(_, always)| *always).count() == needed(table).len() => {
             TriggerState::Complete
         }
         _ => TriggerState::Partial,
+    }
+}
+
+/// A partitioned table has no rows of its own. A partition's must be read before it is truncated.
+fn needed(table: &Table) -> &'static [Trigger] {
+    let class = table.class();
+    match (class.relkind as u8, class.relispartition) {
+        (pg_sys::RELKIND_PARTITIONED_TABLE, _) => &TRIGGERS[3..],
+        (_, true) => &TRIGGERS,
+        (_, false) => &TRIGGERS[..4],
     }
 }
 
@@ -91,16 +113,17 @@ pub fn install(table: &Table) {
 
 fn replace(table: &Table) {
     // A statement that is writing the table already would not use them.
-    // SAFETY: the table is open, once.
-    unsafe { pg_sys::CheckTableNotInUse(table.0, c"snapdex.create_index".as_ptr()) };
+    if table.is_in_use() {
+        // SAFETY: the table is open.
+        unsafe { pg_sys::CheckTableNotInUse(table.0, c"snapdex.create_index".as_ptr()) };
+    }
     expect_own_function("snapdex.capture", &[pg_sys::OIDOID, pg_sys::TIDOID, pg_sys::TIDOID]);
     expect_own_function("snapdex.truncated", &[]);
     remove(table);
-    for (event, each) in TRIGGERS {
+    for (name, event, each) in needed(table) {
         let text = c_string(&format!(
-            "CREATE TRIGGER \"{PREFIX}{}\" AFTER {event} ON t FOR EACH {each} \
-             EXECUTE FUNCTION snapdex.truncated('{ARGUMENT}')",
-            event.to_lowercase()
+            "CREATE TRIGGER \"{PREFIX}{name}\" {event} ON t FOR EACH {each} \
+             EXECUTE FUNCTION snapdex.truncated('{ARGUMENT}')"
         ));
         // SAFETY: that is one CREATE TRIGGER, whose condition is missing or is a call. Its
         // table is ignored in favour of the one passed.

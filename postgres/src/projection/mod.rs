@@ -11,7 +11,7 @@ use snapdex_schema::{
     Column, ColumnType, Document, ErrorKind, IndexDefinition, Key, Mapping, Result, Row, Value,
 };
 
-use crate::pg::{self, Attribute, MappedColumn, Table, Tuple};
+use crate::pg::{self, Attribute, MappedColumn, Table, TableId, Tuple};
 
 /// The column need not be mapped, and then the limit on a row does not cover it.
 const MAX_ROUTING_BYTES: usize = 4 << 20;
@@ -77,6 +77,19 @@ impl Projection {
             )));
         }
         Ok((definition, projection))
+    }
+
+    /// The same columns of `table` in one of its heaps, which may have them in another order.
+    pub fn for_heap(&self, table: TableId, heap: TableId) -> Projection {
+        let mut it = self.clone();
+        if heap != table {
+            for column in it.key.iter_mut().chain(&mut it.routing).chain(&mut it.columns) {
+                // No table has that many columns, so reading a missing one is an error.
+                column.column_index =
+                    table.column_index_in(heap, column.column_index).unwrap_or(u16::MAX);
+            }
+        }
+        it
     }
 
     pub fn key_columns(&self) -> &[MappedColumn] {

@@ -19,7 +19,7 @@ use snapdex_schema::{ErrorKind, Result};
 use crate::catalogue::{CatalogueRow, FeedId, IndexDescriptor};
 use crate::error::{no_index, stale, too_early};
 use crate::pg::transaction::RoleId;
-use crate::pg::{DatabaseId, Snapshot, TableId};
+use crate::pg::{DatabaseId, PartitionIdentity, Snapshot, TableId};
 use crate::projection::Projection;
 use crate::wal_record::Capture;
 use crate::wire::{CaptureTarget, NewMapping};
@@ -142,8 +142,10 @@ impl GenerationRegistry {
 
     /// Calls every index stale whose table, at `snapshot`, is not the one that it was built for.
     pub fn verify(&mut self, snapshot: &Snapshot) {
-        let differs =
-            |it: &mut IndexDescriptor| it.identity_at(snapshot).as_ref() != Some(&it.identity);
+        let differs = |it: &mut IndexDescriptor| {
+            it.identity_at(snapshot).as_ref() != Some(&it.identity)
+                || PartitionIdentity::read_all(it.table, snapshot) != it.partitions
+        };
         for IndexDescriptor { table, .. } in self.served.extract_if(.., differs) {
             self.stale.extend(table.name().map(|name| (table, name)));
         }
@@ -204,7 +206,7 @@ impl GenerationRegistry {
     }
 
     pub fn serves(&self, table: TableId) -> bool {
-        self.served.iter().any(|it| it.table == table)
+        self.served.iter().any(|it| it.table == table || it.partitions.contains_key(&table))
     }
 
     /// The names of the indexes of these tables, and of those that are being built for `owner`.

@@ -152,11 +152,11 @@ impl RecoveryCheck {
         let times = FileTimes::before_recovery();
         // A later build has checked its table itself.
         let earlier = indexes.filter(|index| index.builder < next_xid || end == Lsn(0));
-        let describe = |index: &IndexDescriptor| {
-            let file = TableFile::of(index.identity.storage);
-            (index.definition.name.clone(), index.generation, file, file.path())
+        let describe = |index: &'a IndexDescriptor| {
+            let files = index.storages().map(TableFile::of);
+            files.map(|file| (index.definition.name.clone(), index.generation, file, file.path()))
         };
-        let tables: Vec<_> = earlier.map(describe).collect();
+        let tables: Vec<_> = earlier.flat_map(describe).collect();
         let (done, reading) = mpsc::channel();
         self.reading = Some(reading);
         let read = move |(name, generation, file, path): (_, _, _, PathBuf)| {

@@ -141,6 +141,7 @@ impl RelaySession {
                     self.relay.ask(move |main_thread| main_thread.generations.captures(table));
                 frame(number, Ok(captures.await))
             }
+            Call::Allowance => frame(number, self.link().map(Link::rewind_allowance)),
             Call::Check => frame(number, self.check()),
             Call::Prepare(rolled_back) => frame(number, self.prepare(rolled_back).await),
             Call::Resume(xid) => frame(number, writer::resume(&self.relay, xid).await),
