@@ -13,7 +13,7 @@ use super::table_identity::PG_INHERITS;
 use super::transaction::{self, Subtransaction};
 use super::triggers::{self, TriggerState};
 use super::{
-    ChangedRowCounts, LockMode, Table, TableId, TableStorage, elements, indexes_table, planner,
+    ChangedRowCounts, LockMode, Table, TableId, TableStorage, all_triggers, elements, indexes_table, planner,
     snapshot, string, toast_index, version,
 };
 use crate::error::refuse;
@@ -497,6 +497,7 @@ unsafe extern "C-unwind" fn on_utility(
         before_command((*planned).utilityStmt);
         let planned = import_token(planned);
         let planned = indexes_table::without_forced_truncation(planned);
+        let planned = all_triggers::sparing_ours(planned);
         let depth = begin_command((*planned).utilityStmt);
         let imports = snapshot_argument((*planned).utilityStmt).is_some();
         let next = installed().next_utility.unwrap_or(standard_ProcessUtility);

@@ -11,6 +11,7 @@
 //!
 //! What differs between versions of PostgreSQL is in [`version`] and nowhere else.
 
+mod all_triggers;
 mod client_output;
 mod collation;
 mod future_changes;

@@ -13,7 +13,7 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
-use std::ffi::CStr;
+use std::ffi::{CStr, CString};
 use std::ptr::null_mut;
 
 use pgrx::pg_sys::{self, Oid};
@@ -215,6 +215,13 @@ pub(super) fn has_earlier_condition(table: &Table) -> bool {
             && !trigger.tgqual.is_null()
             && !is_ours(trigger)
     })
+}
+
+/// The names of the table's internal triggers that are not ours, such as those of foreign keys.
+pub(super) fn other_internal_names(table: &Table) -> Vec<CString> {
+    let others = all(table).iter().filter(|it| it.tgisinternal && !is_ours(it));
+    // SAFETY: every trigger has a name.
+    others.map(|it| unsafe { CStr::from_ptr(it.tgname) }.into()).collect()
 }
 
 pub(super) fn is_ours(trigger: &pg_sys::Trigger) -> bool {
