@@ -9,6 +9,7 @@ mod dev;
 mod failover;
 mod health;
 mod newer_tables;
+mod partitions;
 mod relay_limits;
 mod relay_start;
 mod repair;

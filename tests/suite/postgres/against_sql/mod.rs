@@ -2,7 +2,8 @@
 //!
 //! Every request is drawn as two texts, JSON and SQL, so the expected answer owes nothing to our
 //! parser or our formulas. Both are asked within one REPEATABLE READ transaction that has edits of its
-//! own, while another session commits others.
+//! own, while another session commits others. Half of the tables are partitioned, and both sessions
+//! then replace partitions too.
 //!
 //! `SNAPDEX_SEEDS=100..200` chooses the seeds. Each makes a table and asks 500 requests.
 
@@ -12,6 +13,7 @@ mod columns;
 mod filters;
 mod hits;
 mod metrics;
+mod partitions;
 mod table;
 mod values;
 
@@ -35,7 +37,7 @@ const SEEDS_AT_ONCE: usize = 4;
 fn random_requests_get_the_answers_of_sql() -> Result<()> {
     let cluster = Cluster::options().postgres().start()?;
     cluster.sql()?.run(columns::TYPES)?;
-    let seeds = Vec::from_iter(seeds(0..columns::KEYS.len() as u64));
+    let seeds = Vec::from_iter(seeds(0..2 * columns::KEYS.len() as u64));
     rayon::ThreadPoolBuilder::new().num_threads(SEEDS_AT_ONCE).build()?.install(|| {
         seeds.par_iter().try_for_each(|&seed| {
             compare(&cluster, seed).with_context(|| format!("SNAPDEX_SEEDS={seed}..{}", seed + 1))
@@ -53,11 +55,21 @@ fn compare(cluster: &Cluster, seed: u64) -> Result<()> {
     reader.run("SET jit = off; SET TimeZone = 'UTC'")?;
     writer.run("SET TimeZone = 'UTC'")?;
     let table = Table::create(&mut writer, seed, random)?;
-    for _ in 0..TRANSACTIONS_PER_SEED {
+    for transaction in 0..TRANSACTIONS_PER_SEED {
         reader.run("BEGIN ISOLATION LEVEL REPEATABLE READ")?;
+        if table.is_partitioned {
+            // The reader has yet to take its snapshot.
+            partitions::replace_one(&table, &mut writer, transaction, random)?;
+        }
         table.edit(&mut reader, Rows::Even, random)?;
-        let token = reader.value("SELECT snapdex.snapshot()")?;
-        table.edit(&mut writer, Rows::Odd, random)?;
+        let mut token = reader.value("SELECT snapdex.snapshot()")?;
+        // The reader's locks would hold the writer up.
+        if table.is_partitioned && random.random() {
+            partitions::replace_one_under_savepoint(&table, &mut reader, random)?;
+            token = reader.value("SELECT snapdex.snapshot()")?;
+        } else {
+            table.edit(&mut writer, Rows::Odd, random)?;
+        }
         for _ in 0..REQUESTS_PER_TRANSACTION {
             let request = Request::draw(random);
             let mut body = request.json();

@@ -7,6 +7,7 @@ use serde_json::{Map, Value, json};
 use snapdex_tests::Sql;
 
 use super::columns::{COLUMNS, Column, KEYS, Key};
+use super::partitions;
 
 /// Each row has a number `n` below this, which is not mapped.
 pub const ROWS: u32 = 120;
@@ -14,6 +15,7 @@ pub const ROWS: u32 = 120;
 pub struct Table {
     pub name: String,
     pub key: &'static Key,
+    pub is_partitioned: bool,
 }
 
 /// The rows that a session may edit, so that two sessions never conflict.
@@ -26,10 +28,21 @@ pub enum Rows {
 impl Table {
     /// Half of its rows come from the build, and half are captured.
     pub fn create(sql: &mut Sql, seed: u64, random: &mut StdRng) -> Result<Table> {
-        let table = Table { name: format!("t{seed}"), key: &KEYS[seed as usize % KEYS.len()] };
+        let table = Table {
+            name: format!("t{seed}"),
+            key: &KEYS[seed as usize % KEYS.len()],
+            is_partitioned: seed as usize / KEYS.len() % 2 == 1,
+        };
         let name = &table.name;
         let columns = Vec::from_iter(COLUMNS.iter().map(Column::definition)).join(", ");
-        sql.run(&format!("CREATE TABLE {name} (n integer, {columns}, {})", table.key.definition))?;
+        let create =
+            format!("CREATE TABLE {name} (n integer, {columns}, {})", table.key.definition);
+        if table.is_partitioned {
+            sql.run(&format!("{create} PARTITION BY RANGE ({})", table.key.columns))?;
+            partitions::create(&table, sql)?;
+        } else {
+            sql.run(&create)?;
+        }
         sql.run(&table.insert(0..ROWS / 2, random))?;
         let mut properties = Map::new();
         for column in COLUMNS {
