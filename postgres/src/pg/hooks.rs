@@ -13,8 +13,8 @@ use super::table_identity::PG_INHERITS;
 use super::transaction::{self, Subtransaction};
 use super::triggers::{self, TriggerState};
 use super::{
-    ChangedRowCounts, LockMode, Table, TableId, TableStorage, all_triggers, elements, indexes_table, planner,
-    snapshot, string, toast_index, version,
+    ChangedRowCounts, LockMode, Table, TableId, TableStorage, all_triggers, elements,
+    indexes_table, planner, snapshot, string, toast_index, version,
 };
 use crate::error::refuse;
 
