@@ -81,6 +81,7 @@ in the history, at the commit that its page names. Many things have since been r
 - [Getting a feed out of PostgreSQL](postgres-feed.md)
 - [Capturing PostgreSQL's changes](postgres-capture.md)
 - [Failing closed beside PostgreSQL](postgres-identity.md)
+- [Partitioned tables](partitioned-tables.md)
 - [PostgreSQL and the map's epoch](postgres-epochs.md)
 - [What an index costs a PostgreSQL commit](postgres-commit-cost.md)
 

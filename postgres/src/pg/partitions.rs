@@ -12,7 +12,7 @@ use super::system_catalogue::{form, scan};
 use super::table_identity::{
     self, PG_INHERITS, PG_INHERITS_CHILD_INDEX, PG_INHERITS_PARENT_INDEX, TableStorage,
 };
-use super::{LockMode, Snapshot, Table, TableId};
+use super::{LockMode, Snapshot, Table, TableId, version};
 
 /// A table's partitions at every level.
 pub type Partitions = BTreeMap<TableId, PartitionIdentity>;
@@ -134,7 +134,7 @@ fn children(parent: TableId, snapshot: pg_sys::Snapshot) -> Vec<(TableId, u32)> 
     // SAFETY: the tuple is a row of `pg_inherits`. Freezing it leaves its raw `xmin` as it was.
     let read = |tuple: HeapTuple| unsafe {
         let row = &*form::<Inherits>(tuple);
-        let xmin = pg_sys::HeapTupleHeaderGetRawXmin((*tuple).t_data);
+        let xmin = version::raw_xmin((*tuple).t_data);
         (!row.is_detach_pending).then(|| (TableId(row.child.to_u32()), xmin.into()))
     };
     let index = PG_INHERITS_PARENT_INDEX;
