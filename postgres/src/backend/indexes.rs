@@ -146,6 +146,10 @@ fn partition_replaced(id: TableId) {
     with_session(|session| session.transaction.captured_counts.reset(id));
 }
 
+fn has_locked_partitions(index: &IndexDescriptor) -> bool {
+    with_session(|session| partitions::are_locked(index, &session.transaction.index_changes))
+}
+
 /// Follows a command that need not have locked the table itself.
 fn follow_partitions(id: TableId) {
     if has_lost_partition_rows(id)
@@ -174,9 +178,7 @@ pub fn altered() {
                 Some(table) => review(&table, &entry),
                 None => forget(&entry),
             }
-        } else if let Some(index) = &entry.descriptor
-            && with_session(|it| partitions::are_locked(index, &it.transaction.index_changes))
-        {
+        } else if entry.descriptor.as_ref().is_some_and(has_locked_partitions) {
             follow_partitions(entry.table);
         }
     }
@@ -211,11 +213,10 @@ fn follow_enums(entry: &CatalogueRow) {
 pub fn before_commit() {
     // Only `DETACH CONCURRENTLY` commits within such a command.
     if pg::is_altering_or_truncating() {
-        let tables = catalogue::read(&Snapshot::latest()).into_iter().map(|entry| entry.table);
         transaction::next_command();
-        tables
-            .filter(|it| it.is_locked(LockMode::ShareUpdateExclusive))
-            .for_each(follow_partitions);
+        let indexes =
+            catalogue::read(&Snapshot::latest()).into_iter().filter_map(|it| it.descriptor);
+        indexes.filter(has_locked_partitions).for_each(|index| follow_partitions(index.table));
     }
     let has_any = |it: &IndexChanges| it.has_moves() || it.partitions.has_any();
     if !with_session(|session| has_any(&session.transaction.index_changes)) {

@@ -79,6 +79,12 @@ fn a_partition_whose_changes_would_not_fit_costs_a_rebuild() -> Result<()> {
          CREATE TABLE large (LIKE items)",
     )?;
     create_index(&mut sql)?;
+    wait_for("the relay to learn the nodes' limit", || {
+        let outcome = sql.run("BEGIN; INSERT INTO items SELECT generate_series(-40000, -1); SELECT snapdex.snapshot()");
+        sql.run("ROLLBACK")?;
+        ensure!(outcome.is_err_and(|it| sqlstate(&it) == Some("53000")), "it was not refused");
+        Ok(())
+    })?;
     let mut run = |command: &str, rows: u64| {
         let before = generation(&cluster)?;
         sql.run(command)?;
