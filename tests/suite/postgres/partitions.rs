@@ -124,13 +124,20 @@ fn repeat(mut sql: Sql, step: Step, seed: u64, progress: &Progress) -> Result<()
             || progress.commands.iter().any(|count| count.load(SeqCst) < COMMANDS_PER_KIND))
     {
         match step(&mut sql, random, progress) {
-            Err(error) if sqlstate(&error).is_some_and(|code| CONFLICTS.contains(&code)) => {
+            Err(error) if is_conflict(&error) => {
                 sql.run("ROLLBACK")?;
             }
             outcome => outcome?,
         }
     }
     Ok(())
+}
+
+/// With or without an index, PostgreSQL gives the second error to a REPEATABLE READ upsert that has
+/// waited for `DETACH CONCURRENTLY` to finish.
+fn is_conflict(error: &anyhow::Error) -> bool {
+    sqlstate(error).is_some_and(|code| CONFLICTS.contains(&code))
+        || error.root_cause().to_string() == "ERROR: invalid arbiter index list"
 }
 
 fn write(sql: &mut Sql, random: &mut StdRng, _: &Progress) -> Result<()> {
