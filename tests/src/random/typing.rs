@@ -141,7 +141,7 @@ impl Random {
         let kind = self.pick(&["wildcard", "wildcard", "regexp", "regexp", "prefix", "term"]);
         let value = match kind {
             "wildcard" => self.blur(&word, &["*", "*", "?"]),
-            "regexp" => self.regexp(&word),
+            "regexp" => self.several(1, 2, |random| random.regexp(&word)).join("&"),
             "prefix" => self.cut_short(&word),
             _ => word,
         };

@@ -24,8 +24,8 @@ use crate::limits::{MAX_AUTOMATON_BYTES, MAX_TERM_PATTERN_CHARS};
 pub struct TermPattern(Arc<Compiled>);
 
 struct Compiled {
-    /// In the syntax of the `regex` crate.
-    regex: String,
+    /// A term must match them all. They are in the syntax of the `regex` crate.
+    regexes: Vec<String>,
     dfa: dense::DFA<Vec<u32>>,
     start: StateID,
 }
@@ -82,12 +82,15 @@ impl TermPattern {
         };
         let given = written(str::to_owned, "?", "*");
         check_length(&given)?;
-        Self::compile(&given, &written(regex_syntax::escape, ".", ".*"), any_case)
+        Self::compile(&given, &[written(regex_syntax::escape, ".", ".*")], any_case)
     }
 
-    fn compile(given: &str, regex: &str, any_case: bool) -> Result<TermPattern> {
-        let regex = format!("(?s{}:{regex})", if any_case { "i" } else { "" });
-        let Ok(syntax) = regex_syntax::parse(&regex) else {
+    fn compile(given: &str, regexes: &[String], any_case: bool) -> Result<TermPattern> {
+        let flags = if any_case { "si" } else { "s" };
+        let regexes = Vec::from_iter(regexes.iter().map(|regex| format!("(?{flags}:{regex})")));
+        let Some(syntax) =
+            regexes.iter().map(|it| regex_syntax::parse(it).ok()).collect::<Option<Vec<_>>>()
+        else {
             refuse!("[{given}] is not a valid regular expression");
         };
         let limit = Some(MAX_AUTOMATON_BYTES);
@@ -100,7 +103,8 @@ impl TermPattern {
             .accelerate(false)
             .dfa_size_limit(limit)
             .determinize_size_limit(limit);
-        let nfa = thompson::Compiler::new().configure(nfa_options).build_from_hir(&syntax).ok();
+        let nfa =
+            thompson::Compiler::new().configure(nfa_options).build_many_from_hir(&syntax).ok();
         let determinize =
             |it| dense::Builder::new().configure(dfa_options).build_from_nfa(&it).ok();
         let Some(dfa) = nfa.and_then(determinize) else {
@@ -111,7 +115,7 @@ impl TermPattern {
         };
         let start = dfa.start_state(&start::Config::new().anchored(Anchored::Yes));
         let start = start.expect("the automaton was built for anchored searches");
-        Ok(TermPattern(Arc::new(Compiled { regex, dfa, start })))
+        Ok(TermPattern(Arc::new(Compiled { regexes, dfa, start })))
     }
 
     pub(crate) fn size_bytes(&self) -> usize {
@@ -139,7 +143,9 @@ impl TermPattern {
     /// Whether a term that ends in this state is in the set.
     #[inline]
     pub fn accepts(&self, state: PatternState) -> bool {
-        self.0.dfa.is_match_state(self.0.dfa.next_eoi_state(state.0))
+        let dfa = &self.0.dfa;
+        let end = dfa.next_eoi_state(state.0);
+        dfa.is_match_state(end) && dfa.match_len(end) == dfa.pattern_len()
     }
 }
 
@@ -158,7 +164,7 @@ fn push_literal(regex: &mut String, character: char) {
 
 impl PartialEq for TermPattern {
     fn eq(&self, other: &Self) -> bool {
-        self.0.regex == other.0.regex
+        self.0.regexes == other.0.regexes
     }
 }
 
@@ -166,12 +172,12 @@ impl Eq for TermPattern {}
 
 impl Hash for TermPattern {
     fn hash<H: Hasher>(&self, state: &mut H) {
-        self.0.regex.hash(state);
+        self.0.regexes.hash(state);
     }
 }
 
 impl fmt::Debug for TermPattern {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0.regex.fmt(f)
+        self.0.regexes.fmt(f)
     }
 }

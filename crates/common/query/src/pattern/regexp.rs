@@ -44,15 +44,18 @@ impl RegexpFlags {
     }
 }
 
-pub(super) fn translate(pattern: &str, flags: RegexpFlags) -> Result<String> {
-    let mut translator = Translator { pattern, rest: pattern, flags, regex: String::new() };
+/// A term must match each of the results. There are several if the pattern has `&`.
+pub(super) fn translate(pattern: &str, flags: RegexpFlags) -> Result<Vec<String>> {
+    let mut translator =
+        Translator { pattern, rest: pattern, flags, regex: String::new(), operands: Vec::new() };
     if !pattern.is_empty() {
         translator.alternatives(0)?;
     }
     if !translator.rest.is_empty() {
         refuse!("the regular expression [{pattern}] closes a bracket that is not open");
     }
-    Ok(translator.regex)
+    translator.operands.push(translator.regex);
+    Ok(translator.operands)
 }
 
 struct Translator<'a> {
@@ -60,6 +63,8 @@ struct Translator<'a> {
     rest: &'a str,
     flags: RegexpFlags,
     regex: String,
+    /// What came before each `&`.
+    operands: Vec<String>,
 }
 
 impl<'a> Translator<'a> {
@@ -67,14 +72,24 @@ impl<'a> Translator<'a> {
         if depth > MAX_DEPTH {
             refuse!("a regular expression has brackets deeper than the limit of {MAX_DEPTH}");
         }
+        let mut has_alternatives = false;
+        let mut has_intersection = false;
         loop {
             self.repeated(depth)?;
+            if has_intersection && (has_alternatives || depth > 0) {
+                refuse!(
+                    "the regular expression [{}] cannot have [&] in brackets or beside [|]",
+                    self.pattern
+                );
+            }
             if self.rest.is_empty() || self.rest.starts_with(')') {
                 return Ok(());
             } else if self.eat('|') {
+                has_alternatives = true;
                 self.regex.push('|');
             } else if self.flags.has('&') && self.eat('&') {
-                return self.unsupported('&');
+                has_intersection = true;
+                self.operands.push(std::mem::take(&mut self.regex));
             }
         }
     }

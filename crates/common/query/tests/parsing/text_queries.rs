@@ -51,7 +51,7 @@ fn mistakes_and_missing_features_are_named() {
         ("a \"red", "[\"red]"),
         ("colour:red", "[colour] is not mapped"),
         ("stock:many", "[many]"),
-        ("/a&b/", "[&]"),
+        ("/(a&b)c/", "[&]"),
         ("/<1-5>/", "[<]"),
     ];
     for (text, named) in cases {
