@@ -69,6 +69,25 @@ fn a_copy_that_keeps_its_marker_is_found_out_by_its_pages() -> Result<()> {
     expect_index_refused("page 0 has an LSN at which the WAL has no change to it", |_| Ok(()))
 }
 
+#[test]
+fn a_copy_is_found_out_by_the_pages_of_any_partition() -> Result<()> {
+    let (cluster, mut sql) = with_quiet_items()?;
+    sql.run(
+        "CREATE TABLE whole (LIKE items INCLUDING ALL) PARTITION BY LIST (id);
+         CREATE TABLE zero PARTITION OF whole FOR VALUES IN (0)",
+    )?;
+    sql.run("SELECT snapdex.create_index('whole')")?;
+    sql.run("ALTER TABLE whole ATTACH PARTITION items DEFAULT")?;
+    assert!(cluster.command(&["cleanup"])?.status.success());
+    let change = |sql: &mut Sql| sql.run("BEGIN; DELETE FROM whole WHERE id <= 3; ROLLBACK");
+    start_copy_with(&cluster, change, restore_keeping_marker)?;
+    wait_for("the check to find the page", || {
+        let log = cluster.log("store-1")?;
+        anyhow::ensure!(log.contains(CHECK_WARNING) && log.contains("page 0 has"), "it has not");
+        Ok(())
+    })
+}
+
 /// Neither the marker nor the floor can have moved on.
 #[test]
 fn a_copy_is_found_out_although_the_relay_was_paused_until_the_crash() -> Result<()> {
