@@ -82,6 +82,7 @@ in the history, at the commit that its page names. Many things have since been r
 - [Capturing PostgreSQL's changes](postgres-capture.md)
 - [Failing closed beside PostgreSQL](postgres-identity.md)
 - [Partitioned tables](partitioned-tables.md)
+- [Small transactions on a logical subscriber](subscriber-commits.md)
 - [PostgreSQL and the map's epoch](postgres-epochs.md)
 - [What an index costs a PostgreSQL commit](postgres-commit-cost.md)
 

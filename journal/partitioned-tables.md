@@ -13,6 +13,9 @@ Large tables are partitioned, and were refused. They need one index, so that sco
 
 Only the last was built. Its changes count against `--change-memory`, so a command counts the rows first, and rebuilds if they would not fit.
 
+With five partitions of 100,000 rows, debug nodes and an overloaded machine, one run gave 9.1 s for the build, 0.72 s for `ATTACH`, and 0.24 to 0.28 s for each way of removing a partition.
+With 500 partitions of ten rows, creating, dropping or truncating one took 18 to 50 ms. The first build took 11 s, probably because a worker is started for each partition's triggers.
+
 ## What was not obvious
 
 - A table's own `OAT_DROP` is too late to read it: its TOAST table has gone, and a key or routing value can be there. The rows are read at the command's first `OAT_DROP` instead.

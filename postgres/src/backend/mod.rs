@@ -103,11 +103,7 @@ pub fn ending(ending: TransactionEvent) {
         }
         let fence = session.prepare(ending).or_raise();
         if fence.is_some() || has_index_changes {
-            // A subscription applies one transaction at a time, so it could share no flush. The
-            // relay flushes for it, but only when a snapshot needs that.
-            if has_index_changes || !transaction::is_replication_worker() {
-                transaction::commit_synchronously();
-            }
+            transaction::commit_synchronously();
             COMMIT_GUARDS.set((
                 fence,
                 shared_memory::get().filter(|_| has_index_changes).map(|shared| shared.edit()),

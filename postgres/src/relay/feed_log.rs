@@ -290,11 +290,6 @@ impl DurableFeedLog {
         self.reader.position() > before
     }
 
-    /// Forces all the WAL so far to disk.
-    pub fn flush(&mut self) {
-        wal::flush(self.write_heartbeat(None));
-    }
-
     /// Does whatever is due. If the caller `keeps_wal`, the slot stays where it is.
     pub fn maintain(&mut self, runtime: &Handle, keeps_wal: bool) {
         self.trim(runtime);

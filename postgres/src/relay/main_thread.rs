@@ -7,8 +7,7 @@
 //!   take the jobs ─► take the latest snapshot ─► read the WAL ─► the catalogue ─► the jobs
 //! ```
 //!
-//! A writer's commit is on disk before any snapshot includes it, unless a subscription made it, and
-//! the third step then flushes it. So after that step the feed
+//! A writer's commit is on disk before any snapshot includes it. So after the third step the feed
 //! has every commit that the latest snapshot includes, and all that any job's own snapshot does.
 //!
 //! Every search and every commit depends on this thread, so it never queues for a lock. If it
@@ -312,7 +311,7 @@ impl MainThread {
                 .is_some_and(|changed| changed.any(|table| self.generations.serves(table)));
             let snapshot = pg::Snapshot::executing();
             self.latest = snapshot.to_pg_snapshot();
-            self.read_visible_commits();
+            self.read_wal();
             self.is_current = self.refresh_generations(&snapshot, edits_ended);
             self.advance_recovery_check();
             jobs.into_iter().for_each(|job| job(self));
@@ -370,18 +369,6 @@ impl MainThread {
         self.drop_generations(&unwanted);
     }
 
-    /// Extends the feed with every commit that the latest snapshot includes.
-    fn read_visible_commits(&mut self) {
-        self.read_wal();
-        let has_ended = |&xid: &Xid| self.latest.includes(xid);
-        if self.relay.committing.lock().keys().any(has_ended) {
-            self.log.flush();
-            self.read_wal();
-            // These have ended, and the WAL has shown no commit. Dropping them tells the shards.
-            self.relay.committing.lock().retain(|&xid, _| !self.latest.includes(xid));
-        }
-    }
-
     fn read_wal(&mut self) -> bool {
         self.log.read(|record, xid| {
             self.commit_order.push(record.position, xid);
@@ -392,6 +379,8 @@ impl MainThread {
     }
 
     fn maintain(&mut self) {
+        // These have ended, and the WAL has shown no commit. Dropping them tells the shards.
+        self.relay.committing.lock().retain(|&xid, _| !self.latest.includes(xid));
         self.log.wal_state.record_visible(&self.latest);
         self.log.unfinished().forget_before(self.latest.xmin);
         spool::sweep(|xid| self.latest.includes(xid));

@@ -37,31 +37,6 @@ fn a_subscriber_indexes_what_it_is_sent() -> Result<()> {
     Ok(())
 }
 
-/// The WAL writer hardly ever flushes here, so the subscription's commits are visible before they
-/// are on disk.
-#[test]
-fn a_search_sees_what_a_subscription_has_committed_asynchronously() -> Result<()> {
-    let (source, _) = with_items(0)?;
-    restart_with(&source, "wal_level = logical")?;
-    let mut publisher = source.sql()?;
-    publisher.run("CREATE PUBLICATION shop FOR TABLE items")?;
-
-    let (cluster, mut sql) = with_items(0)?;
-    create_index(&mut sql)?;
-    sql.run("ALTER SYSTEM SET wal_writer_delay = '10s'")?;
-    sql.run("SELECT pg_reload_conf()")?;
-    sql.run(&format!(
-        "CREATE SUBSCRIPTION shop CONNECTION '{}' PUBLICATION shop WITH (copy_data = false)",
-        source.connection_string()
-    ))?;
-    for id in 1..=10 {
-        publisher.run(&format!("INSERT INTO items VALUES ({id}, 'apple', 10)"))?;
-        wait_until(&mut sql, &format!("SELECT count(*) = {id} FROM items"))?;
-        assert_eq!(sql.checked_search("items", "{}")?["hits"]["total"]["value"], id);
-    }
-    Ok(())
-}
-
 /// Makes an SQL index whose expression updates the row that is being inserted, if its price is 40.
 /// The sequence counts those attempts, even if they are rolled back.
 const SLY_INDEX: &str = "
