@@ -15,6 +15,7 @@ mod both;
 mod compare;
 mod differences;
 mod endpoints;
+mod highlight;
 mod manual;
 mod table;
 mod typing;

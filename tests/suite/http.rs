@@ -61,7 +61,7 @@ fn a_bad_search_is_400_or_22023_and_names_its_fault() -> Result<()> {
         (r#"{"query": {"term": {"price": "dear"}}}"#, "dear"),
         (r#"{"query": {"term": {"colour": "red"}}}"#, "colour"),
         (r#"{"query": {"match": {"title": {"query": "red", "fuzziness": -2}}}}"#, "fuzziness"),
-        (r#"{"highlight": {}}"#, "highlight"),
+        (r#"{"rescore": {}}"#, "rescore"),
         (r#"{"from": 10000, "size": 1}"#, "10000"),
         (r#"{"aggs": {"a": {"histogram": {"field": "price", "interval": 0.001}}}}"#, "buckets"),
     ] {

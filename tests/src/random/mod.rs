@@ -9,6 +9,7 @@
 
 mod aggregations;
 mod grouping;
+mod highlight;
 mod hit_members;
 mod queries;
 mod query_strings;

@@ -24,6 +24,8 @@ impl Random {
         let sources = [json!(false), json!(["t*", "price"]), json!({"excludes": ["notes"]})];
         self.maybe_one_of(0.6, &mut body, "_source", &sources);
         self.add_hit_members(&mut body);
+        let highlighted = ["title", "notes", "tags", "*"];
+        self.maybe(0.15, &mut body, "highlight", |random| random.highlight(&highlighted));
         let depth = self.below(3);
         self.maybe(0.65, &mut body, "aggs", |random| random.aggregations(depth));
         body

@@ -108,6 +108,11 @@ impl Analyzer {
         Ok(tokens)
     }
 
+    /// Visits a text's tokens until `each` breaks off. Returns the gap after the last one.
+    pub fn each_token(&self, text: &str, each: &mut dyn FnMut(Token) -> ControlFlow<()>) -> u32 {
+        self.run(text, each).gap.get()
+    }
+
     /// How many tokens a text has. It stops counting once there are more than `most`.
     pub fn count_tokens(&self, text: &str, most: usize) -> usize {
         let mut count = 0;

@@ -1,6 +1,7 @@
 //! The total, and the page of hits.
 
-use snapdex_query::{Request, Scalar, SortBy, SortKey, SortMode, iso_8601};
+use snapdex_highlight::Highlighter;
+use snapdex_query::{Request, Scalar, SortBy, SortKey, SortMode, SourceColumn, iso_8601};
 use snapdex_schema::{ColumnType, Document, FieldType, Key, Mapping, Row, Value};
 
 use crate::hit_fields;
@@ -81,12 +82,14 @@ impl<'a> HitCollector<'a> {
 
 impl Hit {
     fn source(&self, request: &Request, mapping: &Mapping) -> Option<JsonObject> {
-        request.source.as_ref().map(|columns| {
-            columns.iter().fold(JsonObject::default(), |source, wanted| {
-                let column = mapping.column(wanted.id);
-                let whole = print_stored(&self.row.values[wanted.id.index()], column.kind);
-                source.with_some(&column.name, wanted.wanted(&column.name, &whole))
-            })
+        request.source.as_ref().map(|columns| self.columns(columns, mapping))
+    }
+
+    fn columns(&self, columns: &[SourceColumn], mapping: &Mapping) -> JsonObject {
+        columns.iter().fold(JsonObject::default(), |source, wanted| {
+            let column = mapping.column(wanted.id);
+            let whole = print_stored(&self.row.values[wanted.id.index()], column.kind);
+            source.with_some(&column.name, wanted.wanted(&column.name, &whole))
         })
     }
 
@@ -115,6 +118,17 @@ impl Hit {
                 hit_fields::print(members, &Document::new(mapping, &self.row), &id),
             )
             .with_some("sort", request.sort_values.then(|| json::array(sort)))
+            .with_some("highlight", self.highlight(request, mapping))
+    }
+
+    /// A highlight depends on one row alone, so the index's own highlighter makes it.
+    fn highlight(&self, request: &Request, mapping: &Mapping) -> Option<JsonObject> {
+        let fetched = self.columns(&request.fetched, mapping).to_string();
+        let fields = Highlighter::new(request, mapping).fragments(&fetched, &|_| Ok(()));
+        let fields = fields.ok().filter(|fields| !fields.is_empty())?;
+        Some(fields.iter().fold(JsonObject::default(), |all, (name, fragments)| {
+            all.with(name, json::array(fragments.iter().map(|it| json::string(it))))
+        }))
     }
 }
 

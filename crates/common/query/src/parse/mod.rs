@@ -7,6 +7,7 @@ mod composite;
 mod field;
 mod full_text_queries;
 mod fuzziness;
+mod highlight;
 mod histogram;
 mod hit_members;
 mod hits;
@@ -27,7 +28,7 @@ use crate::{Body, Query, Request, SortBy};
 
 const MEMBERS: &str = "query post_filter size from sort search_after _source aggs aggregations \
     track_scores typed_keys pit timeout track_total_hits allow_partial_search_results \
-    explain profile request_cache rest_total_hits_as_int stats min_score suggest";
+    explain profile request_cache rest_total_hits_as_int stats min_score suggest highlight";
 
 impl Request {
     /// Binds a body to a mapping. Date math counts from `now_micros`.
@@ -68,6 +69,7 @@ impl Request {
             sort: sort.keys,
             search_after: sort.after,
             source: hits::source(context, options.get("_source"))?,
+            highlight: Vec::new(),
             fetched: Vec::new(),
             hit_members: Default::default(),
             is_total_a_number: body.is_total_a_number()?,
@@ -76,6 +78,11 @@ impl Request {
             uses_cache: options.read("request_cache", flag)?.unwrap_or(true),
         };
         hit_members::add_to(&mut request, context, options)?;
+        if let Some(value) = options.get("highlight") {
+            let fields = highlight::parse(context, value, &request.query)?;
+            fields.iter().for_each(|field| request.fetch(mapping, field.id));
+            request.highlight = fields;
+        }
         Ok(request)
     }
 }

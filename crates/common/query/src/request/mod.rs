@@ -2,6 +2,7 @@
 
 mod aggregation;
 mod expansion;
+mod highlight;
 mod hit_members;
 mod queries;
 mod query;
@@ -11,6 +12,7 @@ mod term_filter;
 
 pub use aggregation::*;
 pub use expansion::{Expansion, Fuzzy};
+pub use highlight::{FragmentBounds, HighlightOptions, HighlightedField};
 pub use hit_members::{HitField, HitMembers};
 pub use query::{Bool, ConstantScore, Query, SpanPath, Spans, SpansKind};
 pub use scalar::{Range, Scalar, past_prefix};
@@ -51,6 +53,8 @@ pub struct Request {
     pub search_after: Option<Vec<Option<Scalar>>>,
     /// The columns of each hit's `_source`, in the mapping's order. `None` leaves `_source` out.
     pub source: Option<Vec<SourceColumn>>,
+    /// The fields whose matches are marked in each hit.
+    pub highlight: Vec<HighlightedField>,
     /// The columns that the rest of each hit is made from, whatever `_source` shows.
     pub fetched: Vec<SourceColumn>,
     /// What else each hit shows.

@@ -25,7 +25,8 @@ pub struct Range {
 }
 
 impl Range {
-    pub(crate) fn contains(&self, value: &Scalar) -> bool {
+    /// Whether a value is inside.
+    pub fn contains(&self, value: &Scalar) -> bool {
         self.from.as_ref().is_none_or(|from| from <= value)
             && self.to.as_ref().is_none_or(|to| value < to)
     }

@@ -16,7 +16,7 @@ fn refusals_name_their_cause() {
         ("{} {}", "trailing"),
         (r#"{"size": 1, "size": 2}"#, "[size]"),
         (r#"{"$serde_json::private::RawValue": "{}"}"#, "reserved"),
-        (r#"{"highlight": {}}"#, "[highlight]"),
+        (r#"{"rescore": {}}"#, "[rescore]"),
         (r#"{"size": -1}"#, "[size]"),
         (r#"{"size": 1, "from": 10000}"#, "10000"),
         (r#"{"_source": ["colour"]}"#, "[colour]"),

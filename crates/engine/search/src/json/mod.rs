@@ -1,6 +1,7 @@
 //! The answer, and its form as an OpenSearch response.
 
 mod aggregations;
+mod highlight;
 mod hit_fields;
 mod metrics;
 mod response;

@@ -3,12 +3,14 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use snapdex_highlight::Highlighter;
 use snapdex_query::limits::MAX_RESPONSE_BYTES;
 use snapdex_query::{Request, SortBy, SortKey};
 use snapdex_schema::{Key, Mapping, Result};
 use snapdex_segment::number_to_double;
 
 use super::aggregations::write_all;
+use super::highlight::write_highlight;
 use super::hit_fields::write_fields;
 use super::size_guard::SizeGuard;
 use crate::json_writer::{JsonWriter, number_text, score_text};
@@ -105,12 +107,16 @@ impl SearchResult {
             false => json.name("total").raw(format_args!(r#"{{"value":{total},"relation":"eq"}}"#)),
         }
         write_score(json.name("max_score"), self.hits.max_score);
+        let highlighter = Highlighter::new(request, mapping);
         json.name("hits").array(|json| {
             for hit in &self.hits.best {
                 if !guard.allows(json.size_bytes()) {
                     break;
                 }
-                json.object(|json| write_hit(json, hit, request, mapping, index));
+                json.object(|json| {
+                    write_hit(json, hit, request, mapping, index);
+                    write_highlight(json, hit, &highlighter, guard);
+                });
             }
         });
     }

@@ -36,6 +36,16 @@ impl<'a> SizeGuard<'a> {
         self.refusal.get().is_none()
     }
 
+    /// Runs slow work for a response of this size so far. The work is given a check, to
+    /// call with the bytes that it needs. If it fails, so does the response.
+    pub fn run<T>(
+        &self,
+        size_bytes: usize,
+        work: impl FnOnce(&dyn Fn(usize) -> Result<()>) -> Result<T>,
+    ) -> Option<T> {
+        work(&|more| (self.check)(size_bytes + more)).map_err(|error| self.refusal.set(error)).ok()
+    }
+
     /// The response, unless it was refused and is therefore incomplete.
     pub fn finish(self, response: String) -> Result<String> {
         self.allows(response.len());

@@ -1,0 +1,99 @@
+//! Finds the tokens of a field's values that the clauses match.
+
+use std::borrow::Cow;
+use std::cell::Cell;
+use std::ops::ControlFlow;
+
+use foldhash::HashMap;
+use snapdex_query::HighlightOptions;
+use snapdex_schema::{FieldId, Mapping, Result};
+
+use crate::clauses::Clauses;
+use crate::phrases;
+
+const TOKENS_BETWEEN_CHECKS: usize = 1024;
+const BYTES_PER_MATCH: usize = 4 * size_of::<Match>();
+
+/// A token that is to be marked.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Match {
+    /// Which of the field's values has it.
+    pub value: usize,
+    pub start: usize,
+    pub end: usize,
+    /// Matches with the same number count as one term when fragments are scored.
+    pub term: usize,
+}
+
+/// The matches, in the order of the text.
+pub fn find(
+    texts: &[Cow<str>],
+    clauses: &Clauses,
+    mapping: &Mapping,
+    field: FieldId,
+    options: &HighlightOptions,
+    check: &dyn Fn(usize) -> Result<()>,
+) -> Result<Vec<Match>> {
+    // For each pattern, its tokens and their positions.
+    let mut tokens = vec![Vec::new(); clauses.len()];
+    let mut positions = vec![Vec::new(); clauses.len()];
+    let mut other_terms: HashMap<String, usize> = HashMap::default();
+    let kept = Cell::new(0);
+    let check = || check(kept.get() * BYTES_PER_MATCH);
+    let mut add = |text: &str, position: u64, value, start, end| {
+        for pattern in clauses.matching(text) {
+            let new = clauses.len() + other_terms.len();
+            let term = clauses.exact(text);
+            let term = term.unwrap_or_else(|| *other_terms.entry(text.into()).or_insert(new));
+            tokens[pattern].push(Match { value, start, end, term });
+            positions[pattern].push(position);
+            kept.update(|it| it + 1);
+        }
+    };
+
+    let (mut position, mut offset, mut count) = (0, 0, 0_usize);
+    let mut outcome = Ok(());
+    for (value, text) in texts.iter().enumerate() {
+        let units = text.encode_utf16().count();
+        if let Some(analyzer) = mapping.analyzer(field) {
+            let gap = analyzer.each_token(text, &mut |token| {
+                if count.is_multiple_of(TOKENS_BETWEEN_CHECKS) {
+                    outcome = check();
+                }
+                if outcome.is_err() || offset + token.offsets.start > options.max_offset {
+                    return ControlFlow::Break(());
+                }
+                count += 1;
+                position += u64::from(token.increment);
+                add(
+                    &token.term,
+                    position,
+                    value,
+                    token.offsets.start,
+                    token.offsets.end.min(units),
+                );
+                ControlFlow::Continue(())
+            });
+            outcome.clone()?;
+            position += u64::from(gap) + u64::from(mapping.position_gap(field));
+        } else if offset <= options.max_offset {
+            add(text, value as u64, value, 0, units);
+        }
+        offset += units + 1;
+    }
+
+    let mut matches = Vec::new();
+    for phrase in &clauses.phrases {
+        check()?;
+        phrases::find(phrase, &positions, &mut |pattern, at| matches.push(tokens[pattern][at]));
+        matches.sort();
+        matches.dedup();
+    }
+    for &term in &clauses.anywhere {
+        matches.extend(tokens[term].iter().map(|&token| Match { term, ..token }));
+    }
+    matches.retain(|it| it.start < it.end);
+    matches.sort();
+    matches.dedup();
+    Ok(matches)
+}
