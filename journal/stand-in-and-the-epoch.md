@@ -36,3 +36,16 @@ The model had three voters, and treated a witness as something that cannot forge
 If a store moved while the whole map was lost, the nodes waited for it at its old address before they founded the map again, and its peers refused it until a map had recorded the move.
 We first kept the simulation from drawing that, which was no fix. A map is now founded once most stores answer with maps of their own. Every store was asked only in case it alone knew of a node with a live map, and
 most stores now [save each move of the voters](bugs/old-voter-forgets-a-move-of-the-map.md) before it happens. A new cluster still waits for all its stores.
+One stall is left. If a store moves while the whole map is lost, the nodes wait for it at its old address before they found the map again, and its peers refuse it until a map has recorded the move.
+Restarting the nodes with its new address should end that. The manual says to move stores from green, and with fewer than three nodes the simulation now does.
+
+## Rejoining now takes two waits in a row
+
+Seed 9 of `commits_resume_when_two_of_three_members_fail` missed its 5 s by a hair: one node was down and another came back empty. A trace of another seed showed why. A shard attests only against a
+confirmed snapshot, which needs the map to have rejoined first, so the two waits that used to overlap now add up. Over 90 seeds such a restart stopped commits for up to 4.6 s.
+
+Both pauses between attestations went from 500 to 100 ms, and the worst of those seeds then took 4.4 s, which is within chance.
+
+The guess that the waits were for silent members was wrong. A trace of each group's status showed that an attestation took 0.3 s. The rest was an election timeout: the member that rejoins moves up
+one term, the survivor learns that from a refused pre-vote, and it then waited 1.2 s for an election that nobody was holding. A member that knows that there is no leader now keeps its short timeout
+through one such term. The time to the third commit after the restart fell from 4.9 s at worst over 41 seeds to 3.4 s over 61. The two waits are still in a row.

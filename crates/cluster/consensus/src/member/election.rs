@@ -53,7 +53,9 @@ impl ElectionTimer {
 
     pub fn follow(&mut self, raft: &Raft<GroupLog>) {
         if raft.term != self.term {
-            (self.term, self.has_short_timeout) = (raft.term, false);
+            // A member that rejoins moves up to a term in which there is no election to wait for.
+            self.has_short_timeout &= self.leaderless_terms == 0 && raft.vote == raft::INVALID_ID;
+            self.term = raft.term;
             self.leaderless_terms += 1;
             self.voters.clear();
         }
