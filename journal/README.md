@@ -107,3 +107,4 @@ in the history, at the commit that its page names. Many things have since been r
 - [Names that a newcomer can guess](names.md)
 - [Comparing with real SQL](comparing-with-sql.md)
 - [Analysers that give OpenSearch's terms](analysis.md)
+- [Highlighting](highlighting.md)

@@ -15,6 +15,10 @@ pub const KINDS: &[KindDefinition] = &[
         page(json!({"match": {"body": text}}))
     }),
     ("phrase", 2, |s| page(json!({"match_phrase": {"body": s.words("body", 2..=4)}}))),
+    ("highlighted", 2, |s| {
+        json!({"query": {"match": {"body": s.words("body", 1..=3)}}, "_source": ["title"],
+            "highlight": {"fields": {"body": {}}}})
+    }),
     ("multi_match", 4, |s| {
         page(json!({"multi_match": {
             "query": s.words("title", 2..=4), "fields": ["title^3", "body"], "tie_breaker": 0.3,
