@@ -98,7 +98,7 @@ fn prose(most_words: usize, random: &mut Random) -> String {
     let mut follows_stop = false;
     text.retain(|it| {
         follows_stop = it == '.' || follows_stop && !it.is_alphanumeric();
-        !(follows_stop && "$&/<".contains(it))
+        !(follows_stop && "$&/<(".contains(it))
     });
     text
 }

@@ -19,7 +19,8 @@ static SENTENCE_END: LazyLock<Regex> = LazyLock::new(|| {
     let spaces = format!("[{space}{ignored}]*");
     let endings = [
         format!(r"[{stop}][{stop}{closing}]*{spaces}\u2029?"),
-        format!(r"[.\uff0e][{closing}]*[{space}]{spaces}([\p{{L}}--\p{{Ll}}])"),
+        format!(r"[.\uff0e][{closing}]*[{space}]([\p{{L}}--\p{{Ll}}])"),
+        format!(r#"[.\uff0e][{closing}]*(?:[{space}]{{2,}}|["'])(\p{{L}})"#),
         format!(r"[.\uff0e][{closing}]*{spaces}((?:{opening}[{ignored}]*)+\p{{L}})"),
         format!(r"[\u0964\u0965]{spaces}|\u2029"),
     ];
@@ -81,7 +82,7 @@ impl<'a> Text<'a> {
         self.sentences.get_or_init(|| {
             self.boundaries(|rest| {
                 let found = SENTENCE_END.captures(rest)?;
-                let next = found.get(1).or(found.get(2));
+                let next = found.iter().skip(1).flatten().next();
                 Some(next.map_or(found.get(0)?.end(), |next| next.start()))
             })
         })
