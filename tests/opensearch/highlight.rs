@@ -12,7 +12,7 @@ const REQUESTS_PER_SEED: usize = 300;
 const FIELDS: [&str; 7] =
     ["body", "body", "body.english", "body.prefixes", "notes", "all", "attrs.colour"];
 const WORDS: &str = "boot boots Boots leather Leather the The of a running runs red RED café Café \
-    hand-made O'Neill 3.5 $40 100% 4x4 U.S. e.g. <b> naïve 𝒜lpha 東京 ブーツ snake_case";
+    hand-made O'Neill 3.5 $40 100% 4x4 U.S. e.g. <b> naïve 👢 東京 ブーツ snake_case";
 const SEPARATORS: [&str; 14] =
     [". ", ". ", ", ", "! ", "? ", ".\n", "\n\n", " (", ") ", ".\" ", "... ", " & ", "/", "。"];
 
@@ -24,7 +24,7 @@ fn prose_is_highlighted_as_opensearch_highlights_it() -> Result<()> {
     for seed in seeds(0..4) {
         let random = &mut Random::new(seed);
         let table = format!("t{seed}");
-        load(&cluster, &opensearch, &table, random)?;
+        let rows = load(&cluster, &opensearch, &table, random)?;
         for _ in 0..REQUESTS_PER_SEED {
             let field = random.pick(&FIELDS);
             let mut should = Vec::from_iter((0..=random.below(2)).map(|_| query(field, random)));
@@ -37,7 +37,9 @@ fn prose_is_highlighted_as_opensearch_highlights_it() -> Result<()> {
             highlighted += usize::from(ours.values().any(Value::is_object));
             if let Some((id, theirs)) = theirs.iter().find(|(id, it)| ours.get(*id) != Some(it)) {
                 let ours = json!(ours.get(id));
-                failures.push(format!("seed {seed}: {body}\n  ours: {ours}\ntheirs: {theirs}"));
+                let row = &rows[id.trim_matches('"').parse::<usize>()? - 1];
+                failures
+                    .push(format!("seed {seed}: {body}\n{row}\n  ours: {ours}\ntheirs: {theirs}"));
             }
         }
     }
@@ -53,7 +55,7 @@ fn load(
     opensearch: &OpenSearch,
     table: &str,
     random: &mut Random,
-) -> Result<()> {
+) -> Result<Vec<Value>> {
     let mut index = json!({
         "settings": {"analysis": {
             "tokenizer": {"prefixes":
@@ -81,7 +83,8 @@ fn load(
     ))?;
     // OpenSearch highlights what `copy_to` has copied only if it is stored.
     index["mappings"]["properties"]["all"]["store"] = true.into();
-    opensearch.load(table, &index, (1..).map(|id: usize| id.to_string()).zip(rows))
+    opensearch.load(table, &index, (1..).map(|id: usize| id.to_string()).zip(rows.clone()))?;
+    Ok(rows)
 }
 
 fn word(random: &mut Random) -> &'static str {

@@ -33,6 +33,7 @@ enum TermSet<'a> {
     Range(&'a Range),
     Pattern(&'a TermPattern),
     Fuzzy(&'a Fuzzy),
+    Sorted(&'a [Scalar]),
 }
 
 impl<'a> Clauses<'a> {
@@ -68,13 +69,11 @@ impl<'a> Clauses<'a> {
     fn add(&mut self, query: &'a Query, counts: &dyn Fn(&FieldId) -> bool) {
         match query {
             Query::Word { field, word, .. } if counts(field) => self.add_term(word),
-            Query::Terms { field, values } if counts(field) => {
-                for value in values {
-                    if let Scalar::Text(term) = value {
-                        self.add_term(term);
-                    }
-                }
-            }
+            Query::Terms { field, values } if counts(field) => match &values[..] {
+                [Scalar::Text(term)] => self.add_term(term),
+                [Scalar::Text(_), ..] => self.add_set(TermSet::Sorted(values)),
+                _ => {}
+            },
             Query::Range { field, range } if counts(field) => self.add_set(TermSet::Range(range)),
             Query::Pattern { field, pattern } if counts(field) => {
                 self.add_set(TermSet::Pattern(pattern));
@@ -171,6 +170,7 @@ impl TermSet<'_> {
             TermSet::Range(range) => range.contains(&Scalar::Text(term.into())),
             TermSet::Pattern(pattern) => pattern.matches(term),
             TermSet::Fuzzy(fuzzy) => fuzzy.edits_to(term).is_some(),
+            TermSet::Sorted(values) => values.binary_search(&Scalar::Text(term.into())).is_ok(),
         }
     }
 }
