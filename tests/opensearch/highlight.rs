@@ -116,8 +116,13 @@ fn query(field: &str, random: &mut Random) -> Value {
         json!({"terms": {field: ["red", "boot", "leather"]}}),
         json!({"bool": {"filter": {"match": {field: text}}, "must_not": {"term": {field: "40"}}}}),
         json!({"match_phrase": {field: text}}),
+        json!({"match": {field: {"query": text, "fuzziness": "AUTO"}}}),
+        json!({"match_phrase": {field: {"query": text, "slop": 3}}}),
+        json!({"match_bool_prefix": {field: format!("{text} {start}")}}),
+        json!({"match_phrase_prefix": {field: format!("{} {start}", word(random))}}),
     ];
-    random.pick(&choices)
+    // A keyword has no unfinished phrases.
+    random.pick(&choices[..choices.len() - if field == "attrs.colour" { 2 } else { 0 }])
 }
 
 /// Each hit's `highlight`, by its `_id`.

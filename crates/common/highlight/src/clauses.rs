@@ -117,7 +117,7 @@ impl<'a> Clauses<'a> {
             paths.iter().map(|it| path(it, is_open)).collect()
         });
         let steps = steps.collect();
-        self.add_phrase(steps, 0);
+        self.add_phrase(steps, spans.slop);
     }
 
     fn add_phrase(&mut self, mut steps: Vec<Vec<Path>>, slop: u32) {
