@@ -27,8 +27,7 @@ fn prose_is_highlighted_as_opensearch_highlights_it() -> Result<()> {
         let rows = load(&cluster, &opensearch, &table, random)?;
         for _ in 0..REQUESTS_PER_SEED {
             let field = random.pick(&FIELDS);
-            let mut should = Vec::from_iter((0..=random.below(2)).map(|_| query(field, random)));
-            should.dedup();
+            let should = Vec::from_iter((0..=random.below(2)).map(|_| query(field, random)));
             let body = json!({"query": {"bool": {"should": should}}, "size": ROWS,
                 "_source": false, "highlight": random.highlight(&[field])});
             let ours = highlights(&cluster.http(0), &table, &body)?;
@@ -101,7 +100,7 @@ fn prose(most_words: usize, random: &mut Random) -> String {
     let mut follows_stop = false;
     text.retain(|it| {
         follows_stop = it == '.' || follows_stop && !it.is_alphanumeric();
-        !(follows_stop && "$&/<(".contains(it))
+        !(follows_stop && "$&/<(👢".contains(it))
     });
     text
 }

@@ -9,7 +9,8 @@ use snapdex_schema::FieldId;
 pub struct Clauses<'a> {
     terms: HashMap<&'a str, usize>,
     sets: Vec<(TermSet<'a>, usize)>,
-    /// The patterns that are marked wherever they are.
+    /// The patterns that are marked wherever they are, ascending. As in Lucene, a set is there as often
+    /// as the query has it.
     pub anywhere: Vec<usize>,
     pub phrases: Vec<Phrase>,
 }
@@ -42,7 +43,8 @@ impl<'a> Clauses<'a> {
         let mut clauses = Clauses::default();
         clauses.add(query, &|field| only.is_none_or(|only| only == *field));
         clauses.anywhere.sort_unstable();
-        clauses.anywhere.dedup();
+        let is_set = |pattern: &usize| clauses.sets.iter().any(|(_, it)| it == pattern);
+        clauses.anywhere.dedup_by(|a, b| a == b && !is_set(a));
         clauses
     }
 

@@ -45,7 +45,7 @@ pub fn best(texts: &[Cow<str>], matches: &[Match], options: &HighlightOptions) -
         offset += text.len() + 1;
     }
     if fragments.len() > options.max_fragments || options.is_by_score {
-        let in_text = frequencies(matches);
+        let in_text = frequencies(matches, |_| 1);
         fragments.iter_mut().for_each(|it| it.score = it.bm25(&in_text, offset - 1));
         // Of two with one score, the later is kept but the earlier is shown first.
         fragments.sort_by(|a, b| b.score.total_cmp(&a.score).then(b.offset.cmp(&a.offset)));
@@ -66,9 +66,9 @@ fn opening(texts: &[Cow<str>], options: &HighlightOptions) -> Option<String> {
     Fragment { text, units: 0..end, offset: 0, matches: &[], score: 0.0 }.print(options)
 }
 
-fn frequencies(matches: &[Match]) -> BTreeMap<usize, f32> {
+fn frequencies(matches: &[Match], weight: fn(&Match) -> usize) -> BTreeMap<usize, f32> {
     let mut frequencies = BTreeMap::new();
-    matches.iter().for_each(|it| *frequencies.entry(it.term).or_default() += 1.0);
+    matches.iter().for_each(|it| *frequencies.entry(it.term).or_default() += weight(it) as f32);
     frequencies
 }
 
@@ -125,7 +125,7 @@ impl Fragment<'_> {
             let idf = (1.0 + (rows + 0.5) / (f64::from(in_text[&term]) + 0.5)).ln() as f32;
             f64::from(frequency / (frequency + norm) * ((K1 + 1.0) * idf))
         };
-        let sum: f64 = frequencies(self.matches).into_iter().map(of_term).sum();
+        let sum: f64 = frequencies(self.matches, |it| it.weight).into_iter().map(of_term).sum();
         let earliness = 1.0 + 1.0 / f64::from(MEAN_LENGTH + self.offset as f32).ln() as f32;
         (sum * f64::from(earliness)) as f32
     }

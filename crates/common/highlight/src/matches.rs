@@ -23,6 +23,8 @@ pub struct Match {
     pub end: usize,
     /// Matches with the same number count as one term when fragments are scored.
     pub term: usize,
+    /// How many times it counts in its fragment.
+    pub weight: usize,
 }
 
 /// The matches, in the order of the text.
@@ -45,7 +47,7 @@ pub fn find(
             let new = clauses.len() + other_terms.len();
             let term = clauses.exact(text);
             let term = term.unwrap_or_else(|| *other_terms.entry(text.into()).or_insert(new));
-            tokens[pattern].push(Match { value, start, end, term });
+            tokens[pattern].push(Match { value, start, end, term, weight: 1 });
             positions[pattern].push(position);
             kept.update(|it| it + 1);
         }
@@ -89,8 +91,9 @@ pub fn find(
         matches.sort();
         matches.dedup();
     }
-    for &term in &clauses.anywhere {
-        matches.extend(tokens[term].iter().map(|&token| Match { term, ..token }));
+    for repeats in clauses.anywhere.chunk_by(usize::eq) {
+        let (term, weight) = (repeats[0], repeats.len());
+        matches.extend(tokens[term].iter().map(|&token| Match { term, weight, ..token }));
     }
     matches.retain(|it| it.start < it.end);
     matches.sort();
