@@ -1,10 +1,10 @@
-//! The table `snapdex.indexes`, which is the only record of which indexes exist.
+//! The table `snapdex.indexes`, which is the only record of which indexes a database has.
 //!
 //! Because it is a table, it commits and rolls back with the transaction that changed it. A row can
 //! outlive its index, in a dump or a copy of the server. The row is then *stale*, and can only be
 //! used to rebuild the index.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -12,8 +12,10 @@ use snapdex_mvcc::Generation;
 use snapdex_schema::IndexDefinition;
 
 use crate::error::{no_index, raise, refuse};
+use crate::index_name::{IndexName, Naming};
 use crate::pg::{
-    IndexesTable, Partitions, Snapshot, TableId, TableIdentity, TableStorage, transaction,
+    DatabaseId, IndexesTable, PartitionIdentity, Partitions, Snapshot, TableId, TableIdentity,
+    TableStorage, transaction,
 };
 use crate::projection::Projection;
 use crate::xid::{PgSnapshot, Xid};
@@ -23,14 +25,31 @@ use crate::xid::{PgSnapshot, Xid};
 pub struct FeedId(pub u64);
 
 /// A row of `snapdex.indexes`.
+#[derive(Serialize, Deserialize)]
 pub struct CatalogueRow {
     pub table: TableId,
-    /// Missing if the row came from a dump, cannot be read, or is of another release.
+    pub name: IndexName,
+    /// Missing if the row came from a dump or a template, cannot be read, or is of another release.
     pub descriptor: Option<IndexDescriptor>,
-    /// The generation that it names, even if that is of another release.
+    /// The generation that it names, even if that is of another release. A row from a dump or a
+    /// template names none.
     pub generation: Option<Generation>,
     /// The feed that the generation was built for.
     pub feed_id: Option<FeedId>,
+}
+
+/// What a transaction has done to a database's catalogue, or to the tables in it.
+#[derive(Serialize, Deserialize)]
+pub enum CatalogueChange {
+    Rows {
+        /// The tables that now have one of these [checked](CatalogueRow::checked) `rows`, or none.
+        tables: BTreeSet<TableId>,
+        rows: Vec<CatalogueRow>,
+        /// Other tables' generations that no longer match them.
+        outdated: BTreeSet<Generation>,
+    },
+    /// The whole catalogue must be read again.
+    Unknown,
 }
 
 /// The generation that serves an index. Every release begins it with the same three members.
@@ -55,6 +74,46 @@ pub struct IndexDescriptor {
     /// The last transaction that has made rows come or go with a whole partition. PostgreSQL shows
     /// that to older snapshots too, and the generation does not.
     pub repartitioned_by: Option<Xid>,
+    /// A rename changes this. The definition keeps the name that the index had at its build.
+    pub name: IndexName,
+}
+
+impl CatalogueRow {
+    /// Whether it has a descriptor, and its table still has the identity and the partitions in that.
+    pub fn matches_table(&self, snapshot: &Snapshot) -> bool {
+        let descriptor = self.descriptor.as_ref();
+        descriptor.is_some_and(|it| {
+            it.identity_at(snapshot).as_ref() == Some(&it.identity)
+                && PartitionIdentity::read_all(it.table, snapshot) == it.partitions
+        })
+    }
+
+    /// Whether a label of an enum in the index has been renamed since its build.
+    pub fn has_other_labels(&self, snapshot: &Snapshot) -> bool {
+        let Some(old) = &self.descriptor else { return false };
+        old.identity_at(snapshot).is_some_and(|it| it.renamed_labels != old.identity.renamed_labels)
+    }
+
+    /// The row as the relay needs it: without its descriptor unless that matches its table, and not at
+    /// all if the table is gone.
+    pub fn checked(mut self, snapshot: &Snapshot) -> Option<CatalogueRow> {
+        if !self.matches_table(snapshot) {
+            self.table.name()?;
+            self.descriptor = None;
+        }
+        Some(self)
+    }
+}
+
+impl CatalogueChange {
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("plain data always encodes")
+    }
+
+    /// The WAL may have one from another release, whose descriptors are different.
+    pub fn decode(bytes: &[u8]) -> CatalogueChange {
+        postcard::from_bytes(bytes).unwrap_or(CatalogueChange::Unknown)
+    }
 }
 
 impl IndexDescriptor {
@@ -90,16 +149,23 @@ impl IndexDescriptor {
 /// One entry for each table that has a row at `snapshot`. Without the extension there are none.
 pub fn read(snapshot: &Snapshot) -> Vec<CatalogueRow> {
     let mut entries = BTreeMap::<TableId, CatalogueRow>::new();
-    for (table, bytes) in IndexesTable::with(|it| it.descriptors(snapshot)).unwrap_or_default() {
+    for (table, text, bytes) in
+        IndexesTable::with(|it| it.descriptors(snapshot)).unwrap_or_default()
+    {
         let descriptor = postcard::from_bytes::<IndexDescriptor>(&bytes).ok();
         // Restoring a dump can add rows beside the one that we wrote, which alone names this table.
         if entries.get(&table).is_none_or(|other| other.generation.is_none()) {
             let head = postcard::from_bytes::<(FeedId, TableId, Generation)>(&bytes).ok();
-            let head = head.filter(|head| head.1 == table);
+            // A copy of a database has its template's rows, even with their `xmin`s.
+            let is_copy =
+                descriptor.as_ref().is_some_and(|it| it.identity.database != DatabaseId::current());
+            let head = head.filter(|head| head.1 == table && !is_copy);
             let (feed_id, generation) = head.map(|head| (head.0, head.2)).unzip();
             let descriptor =
-                descriptor.filter(|it| it.table == table && it.definition.mapping.is_current());
-            entries.insert(table, CatalogueRow { table, descriptor, generation, feed_id });
+                descriptor.filter(|it| head.is_some() && it.definition.mapping.is_current());
+            let naming = descriptor.as_ref().map_or(Naming::Table, |it| it.name.naming);
+            let name = IndexName { text, naming };
+            entries.insert(table, CatalogueRow { table, name, descriptor, generation, feed_id });
         }
     }
     entries.into_values().collect()
@@ -121,25 +187,26 @@ pub fn update(table: TableId, change: impl FnOnce(&mut IndexDescriptor)) {
     IndexesTable::lock_row(table);
     if let Some(mut descriptor) = descriptor_at(table, &Snapshot::latest()) {
         change(&mut descriptor);
-        write(table, Some((&body(table), &descriptor)));
+        write(table, Some((&descriptor.name.text, &body(table), Some(&descriptor))));
     }
 }
 
 /// What `create_index` was given for the table. It can be megabytes long, so it is no part of an
-/// [`CatalogueRow`]: the relay reads all of those every second, and so does every DDL command.
+/// [`CatalogueRow`]: every DDL command reads all of those.
 pub fn body(table: TableId) -> String {
     let body = IndexesTable::with(|it| it.body(table, &Snapshot::latest())).flatten();
     body.unwrap_or_else(|| raise(no_index(&table.name().unwrap_or_default())))
 }
 
-/// Replaces the table's row, or deletes it.
-pub fn write(table: TableId, row: Option<(&str, &IndexDescriptor)>) {
+/// Replaces the table's row by one with this name, body and descriptor, or deletes it. The caller must
+/// have that announced to the relay.
+pub fn write(table: TableId, row: Option<(&str, &str, Option<&IndexDescriptor>)>) {
     transaction::expect_no_lazy_vacuum();
     let written = IndexesTable::with_write_lock(|indexes| {
         indexes.delete(table);
-        if let Some((body, descriptor)) = row {
-            let bytes = postcard::to_stdvec(descriptor).expect("plain data always encodes");
-            indexes.insert(table, &descriptor.definition.name, body, &bytes);
+        if let Some((name, body, descriptor)) = row {
+            let encode = |it| postcard::to_stdvec(it).expect("plain data always encodes");
+            indexes.insert(table, name, body, &descriptor.map(encode).unwrap_or_default());
         }
     });
     if written.is_none() {

@@ -45,7 +45,9 @@ pub extern "C-unwind" fn _PG_init() {
         between_commands: backend::between_commands,
         moved: backend::record_moved,
         dropping_tables: backend::partitions::before_drop,
-        dropping_extension: backend::record_catalogue_change,
+        dropping_extension: backend::dropping_extension,
+        renaming_label: backend::announcements::note_renamed_label,
+        created_database: backend::rebuilder::created_database,
     });
 }
 
@@ -65,6 +67,18 @@ pub extern "C-unwind" fn snapdex_trigger_installer(_argument: pg_sys::Datum) {
 #[unsafe(no_mangle)]
 pub extern "C-unwind" fn snapdex_rebuilder(_argument: pg_sys::Datum) {
     backend::rebuilder::run();
+}
+
+#[pg_guard]
+#[unsafe(no_mangle)]
+pub extern "C-unwind" fn snapdex_copy_builder(_argument: pg_sys::Datum) {
+    backend::rebuilder::build_copies();
+}
+
+#[pg_guard]
+#[unsafe(no_mangle)]
+pub extern "C-unwind" fn snapdex_catalogue_reader(_argument: pg_sys::Datum) {
+    backend::catalogue_reader::run();
 }
 
 #[pg_guard]

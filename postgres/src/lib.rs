@@ -25,6 +25,7 @@ mod file_times;
 mod folder;
 #[allow(unsafe_code)]
 mod functions;
+mod index_name;
 mod membership;
 #[allow(unsafe_code)]
 mod pg;

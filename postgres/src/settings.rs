@@ -32,7 +32,7 @@ pub enum SettingsError {
 /// Registers the settings. Call it only while the library is being preloaded.
 pub fn define() {
     for (name, about, setting) in [
-        (c"snapdex.database", c"The one database whose tables can be indexed.", &DATABASE),
+        (c"snapdex.database", c"The database whose name is no part of index names.", &DATABASE),
         (c"snapdex.cluster", c"The search cluster's name.", &CLUSTER),
         (c"snapdex.secret_file", c"The file that holds its secret.", &SECRET_FILE),
         (c"snapdex.nodes", c"Some of its nodes, as NAME=HOST:PORT with commas between.", &NODES),

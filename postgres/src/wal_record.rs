@@ -10,7 +10,7 @@ use snapdex_mvcc::{Commit, Generation, Horizon, Incarnation};
 use snapdex_schema::IndexDefinition;
 
 use crate::pg::transaction::RoleId;
-use crate::pg::{DatabaseId, TableId};
+use crate::pg::{DatabaseId, ServerTable, TableId};
 use crate::projection::Projection;
 use crate::xid::Xid;
 
@@ -63,6 +63,8 @@ pub enum WalRecord {
         offset: u64,
         bytes: Vec<u8>,
     },
+    /// An encoded [`CatalogueChange`](crate::catalogue::CatalogueChange), if this transaction commits.
+    CatalogueChanged(Xid, DatabaseId, Vec<u8>),
 }
 
 /// All that a relay must know to send a generation its changes, without reading any catalogue.
@@ -75,4 +77,10 @@ pub struct Capture {
     pub builder: Xid,
     pub definition: Arc<IndexDefinition>,
     pub projection: Projection,
+}
+
+impl Capture {
+    pub fn server_table(&self) -> ServerTable {
+        ServerTable { database: self.database, table: self.table }
+    }
 }

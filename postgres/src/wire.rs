@@ -10,8 +10,9 @@ use snapdex_mvcc::{Command, Generation, Incarnation, RolledBackCommands, Snapsho
 use snapdex_protocol::to_database::IndexCatalogueEntry;
 use snapdex_schema::{IndexDefinition, Key, Row, Value};
 
+use crate::catalogue::CatalogueRow;
 use crate::pg::transaction::RoleId;
-use crate::pg::{BackendTransaction, TableId};
+use crate::pg::{BackendTransaction, DatabaseId, TableId};
 use crate::projection::Projection;
 use crate::xid::{PgSnapshot, Xid};
 
@@ -24,12 +25,16 @@ pub enum Request {
     /// Comes first. A relay of another incarnation disconnects.
     Hello {
         incarnation: Incarnation,
+        /// Every table that a later request names is in this database.
+        database: DatabaseId,
     },
     /// The changes that follow are this writer's.
     Begin(Xid),
     Change(Generation, Command, Change),
     /// A row of the build that the last [`Call::Create`] began, and its routing value.
     BackfillRow(Value, Row),
+    /// A checked row of the catalogue, for [`Call::CompleteCatalogue`].
+    CatalogueRow(Box<CatalogueRow>),
     /// The commands from this one on are undone, with any build that was under way.
     RolledBack(Command),
     /// The transaction needs its snapshots no longer.
@@ -88,6 +93,14 @@ pub enum Call {
     },
     /// Completes the backfill, as this snapshot saw it: `(Snapshot, RewindAllowance)`.
     CompleteBackfill(PgSnapshot),
+    /// Says that the rows so far are the whole catalogue at this snapshot: `()`.
+    CompleteCatalogue {
+        snapshot: PgSnapshot,
+        /// The transactions that may have announced a change before it was taken, and not ended.
+        committing: Vec<Xid>,
+    },
+    /// Which other database has an index that is called so over HTTP: `Option<String>`.
+    DatabaseWithIndex(String),
 }
 
 /// A generation that needs a table's changes, and the columns that it reads.

@@ -113,8 +113,19 @@ impl ClusterHttpClient {
 
     /// Opens a SQL session on the leading store.
     pub async fn session(&self) -> Result<tokio_postgres::Client> {
+        self.session_with(self.login.clone()).await
+    }
+
+    /// The same, in another of PostgreSQL's databases.
+    pub async fn session_in(&self, database: &str) -> Result<tokio_postgres::Client> {
+        self.session_with(self.login.clone().dbname(database).clone()).await
+    }
+
+    async fn session_with(
+        &self,
+        mut login: tokio_postgres::Config,
+    ) -> Result<tokio_postgres::Client> {
         ensure!(!self.stores.is_empty(), "no store's address is known; give --sql");
-        let mut login = self.login.clone();
         if self.stores.len() > 1 {
             // A standby of PostgreSQL takes sessions too.
             login.target_session_attrs(TargetSessionAttrs::ReadWrite);

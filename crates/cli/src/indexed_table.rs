@@ -1,15 +1,31 @@
 //! Finds the table that an index is of. On the stand-in it has the index's name. PostgreSQL's may
-//! be in any schema, and another schema may have a table of that name.
+//! be in any database and schema, and have any name.
 
 use anyhow::Result;
+use snapdex_protocol::status::{ClusterStatus, IndexedTable};
 use tokio_postgres::Client;
+
+use crate::cluster_http_client::ClusterHttpClient;
 
 /// Whether the database is PostgreSQL. On the stand-in, asking would abort an open transaction.
 pub async fn is_postgres(session: &Client) -> bool {
     session.batch_execute("SELECT 1 FROM pg_collation").await.is_ok()
 }
 
-/// The name by which this session of PostgreSQL knows the table, if it has such an index.
+/// A session in the database of the index that has this name over HTTP, and the name by which that
+/// session knows its table. There is none on the stand-in, or if the nodes cannot say.
+pub async fn connect(client: &ClusterHttpClient, index: &str) -> Result<Option<(Client, String)>> {
+    let Ok(status) = client.get("/_status").await else { return Ok(None) };
+    let mut tables = serde_json::from_value::<ClusterStatus>(status)?.tables.into_iter();
+    let Some(IndexedTable { database, oid, .. }) = tables.find(|it| it.index == index) else {
+        return Ok(None);
+    };
+    let session = client.session_in(&database).await?;
+    let name = session.query_one("SELECT $1::oid::regclass::text", &[&oid]).await?.try_get(0)?;
+    Ok(Some((session, name)))
+}
+
+/// The name by which this session of PostgreSQL knows the table, if its database has such an index.
 pub async fn find_in_postgres(session: &Client, index: &str) -> Result<Option<String>> {
     // A table that was renamed after a restore from a dump keeps its row under its former name.
     let query =

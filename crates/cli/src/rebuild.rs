@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use clap::Args;
 
+use crate::cluster_http_client::ClusterHttpClient;
 use crate::cluster_location::ClusterLocation;
 use crate::indexed_table;
 use crate::terminal::{say, spinner};
@@ -17,7 +18,7 @@ use crate::terminal::{say, spinner};
 /// searched afterwards.
 #[derive(Args)]
 pub struct Arguments {
-    /// The table, which needs no schema. Its index has the same name
+    /// The table, which needs no schema, or the index's name over HTTP
     table: String,
     /// A new create-index body, to change the mapping or the number of shards
     #[arg(long, value_name = "FILE")]
@@ -31,16 +32,8 @@ pub async fn run(Arguments { table, body, location }: Arguments) -> Result<()> {
         std::fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))
     };
     let body = body.map(read).transpose()?;
-    let session = location.client()?.session().await?;
-    // A name that may have a schema or quotes is left to SQL, so that no table called `shop.items`
-    // can stand in for the one in `shop`.
-    let found = if !table.contains(['.', '"']) && indexed_table::is_postgres(&session).await {
-        let found = indexed_table::find_in_postgres(&session, &table).await;
-        found.with_context(|| format!("cannot rebuild {table}"))?
-    } else {
-        None
-    };
-    let relation = found.as_ref().unwrap_or(&table);
+    let found = find(&location.client()?, &table).await;
+    let (session, relation) = &found.with_context(|| format!("cannot rebuild {table}"))?;
     let spinner = spinner("Rebuilding");
     let rebuilt = match body {
         Some(body) => {
@@ -52,4 +45,25 @@ pub async fn run(Arguments { table, body, location }: Arguments) -> Result<()> {
     rebuilt.with_context(|| format!("cannot rebuild {table}"))?;
     say(format_args!("The index {table} has been built again."));
     Ok(())
+}
+
+/// A session in the table's database, and the table's name there.
+async fn find(client: &ClusterHttpClient, name: &str) -> Result<(tokio_postgres::Client, String)> {
+    let session = client.session().await?;
+    if !indexed_table::is_postgres(&session).await {
+        return Ok((session, name.into()));
+    }
+    // A name that may have a schema or quotes is first left to SQL, so that no table called
+    // `shop.items` can stand in for the one in `shop`.
+    let relation = if name.contains(['.', '"']) {
+        let query =
+            "SELECT 1 WHERE $1 LIKE '%\"%' OR to_regnamespace(split_part($1, '.', 1)) IS NOT NULL";
+        session.query_opt(query, &[&name]).await.ok().flatten().map(|_| name.to_owned())
+    } else {
+        indexed_table::find_in_postgres(&session, name).await?
+    };
+    Ok(match relation {
+        Some(relation) => (session, relation),
+        None => indexed_table::connect(client, name).await?.unwrap_or((session, name.into())),
+    })
 }

@@ -22,11 +22,13 @@ use snapdex_link::RewindAllowance;
 use snapdex_mvcc::{self as mvcc, Generation};
 use snapdex_schema::{IndexDefinition, PrimaryKey, Result};
 
+use super::announcements;
 use super::connection::Connection;
 use super::heap::{Heap, versions};
 use super::index_changes::{BuiltGeneration, Rewind};
 use super::session::BackendSession;
 use crate::catalogue::{self, FeedId, IndexDescriptor};
+use crate::index_name::IndexName;
 use crate::pg::transaction::{self, Isolation};
 use crate::pg::{BuildProgress, LockMode, PartitionIdentity, Snapshot, Table, TableIdentity, Tid};
 use crate::projection::Projection;
@@ -39,6 +41,7 @@ const NOTICE_INTERVAL: Duration = Duration::from_secs(1);
 pub struct IndexBuild<'a> {
     pub table: &'a Table,
     pub body: &'a str,
+    pub index_name: IndexName,
     pub definition: IndexDefinition,
     pub projection: Projection,
     /// The generation that it replaces.
@@ -49,9 +52,16 @@ pub struct IndexBuild<'a> {
 
 impl IndexBuild<'_> {
     pub fn run(self, session: &mut BackendSession) -> Result<()> {
-        let IndexBuild { table, body, definition, projection, retired, predecessor } = self;
+        let IndexBuild { table, body, index_name, definition, projection, retired, predecessor } =
+            self;
         let owner = table.id().owner().expect("the table is locked");
-        let indexed = catalogue::read(&Snapshot::latest()).into_iter().map(|row| row.table);
+        let rows = catalogue::read(&Snapshot::latest());
+        let is_superuser =
+            match rows.iter().any(|it| it.table == table.id() && it.generation.is_some()) {
+                true => transaction::is_superuser(),
+                false => transaction::builds_as_superuser(owner),
+            };
+        let indexed = rows.into_iter().map(|row| row.table);
         let owned = indexed.filter(|other| other.owner() == Some(owner)).collect();
         session.transaction.is_creating = true;
         let (generation, feed_id): (Generation, FeedId) =
@@ -61,7 +71,7 @@ impl IndexBuild<'_> {
                 projection: projection.clone(),
                 owner,
                 owned,
-                is_superuser: transaction::is_superuser(),
+                is_superuser,
             })?;
         session.transaction.is_creating = false;
         session.transaction.index_changes.record_begun(generation);
@@ -107,8 +117,9 @@ impl IndexBuild<'_> {
             identity: identity.expect("the table is locked"),
             partitions: PartitionIdentity::read_all(table.id(), &snapshot),
             repartitioned_by: None,
+            name: index_name,
         };
-        catalogue::write(table.id(), Some((body, &descriptor)));
+        announcements::write_row(table.id(), Some((body, &descriptor)));
         Ok(())
     }
 }

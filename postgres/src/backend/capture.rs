@@ -10,7 +10,7 @@ use snapdex_schema::Result;
 
 use super::connection::await_deposition;
 use super::session::BackendSession;
-use super::{partitions, with_session};
+use super::{announcements, partitions, with_session};
 use crate::error::{OrRaise, refuse};
 use crate::pg::triggers;
 use crate::pg::{
@@ -50,6 +50,9 @@ pub fn before_writing(id: TableId) {
 /// Fails if the table is `snapdex.indexes`, and the role that is about to change it is no superuser.
 /// A forged row could give one table another's index, and `pg_write_all_data` needs no grant.
 pub(super) fn guard_catalogue(table: &Table) {
+    if pg::is_source_of_identity(table.id()) && transaction::is_superuser() {
+        announcements::note_unknown_change();
+    }
     if !IndexesTable::is(table) {
         return;
     }
@@ -58,6 +61,7 @@ pub(super) fn guard_catalogue(table: &Table) {
     }
     // Deleting or changing a row drops its index, which a deposed primary must not go on serving.
     await_deposition().or_raise();
+    announcements::note_unknown_change();
 }
 
 /// Captures a row that the executor has handed over.

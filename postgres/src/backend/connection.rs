@@ -20,7 +20,7 @@ use crate::epoch_obstacle::EpochObstacle;
 use crate::error::refuse;
 use crate::pg::shared_memory::{self, RelaySharedCounters};
 use crate::pg::transaction::{self, waiting};
-use crate::pg::worker;
+use crate::pg::{DatabaseId, worker};
 use crate::settings;
 use crate::wire::{self, Call, MAX_FRAME_BYTES, Request};
 
@@ -68,10 +68,9 @@ pub fn commit_timeout() -> Duration {
     settings::timeout().min(transaction::statement_timeout().unwrap_or(Duration::MAX))
 }
 
-/// Whether a relay is serving this database just now.
+/// Whether a relay is serving just now.
 pub fn has_relay() -> bool {
     shared_memory::get().is_some_and(|shared| shared.incarnation().is_some())
-        && transaction::database_name() == settings::database()
 }
 
 /// The error for a writer whose relay has stopped, and has lost the writer's changes.
@@ -99,7 +98,7 @@ impl Connection {
             last_call: 0,
             is_broken: false,
         };
-        connection.queue(&Request::Hello { incarnation });
+        connection.queue(&Request::Hello { incarnation, database: DatabaseId::current() });
         Some(connection)
     }
 
@@ -259,10 +258,7 @@ pub fn await_epoch() -> Result<()> {
 /// commits which change an indexed table, or may, and need no relay otherwise.
 pub fn await_deposition() -> Result<()> {
     let is_over = |shared: &RelaySharedCounters| !shared.must_depose_primary.load(SeqCst);
-    if shared_memory::get().is_none_or(is_over)
-        || transaction::is_standby()
-        || transaction::database_name() != settings::database()
-    {
+    if shared_memory::get().is_none_or(is_over) || transaction::is_standby() {
         return Ok(());
     }
     await_unless_refused(|shared| is_over(shared).then_some(()))
@@ -322,13 +318,6 @@ pub fn expect_relay() {
     }
     if transaction::is_standby() {
         refuse!(NOT_SUPPORTED, "a standby cannot use Snapdex's indexes; connect to the primary");
-    }
-    let served = settings::database();
-    if transaction::database_name() != served {
-        refuse!(
-            NOT_SUPPORTED,
-            "Snapdex serves only the database \"{served}\"; see the setting snapdex.database"
-        );
     }
     // A relay that is running has read the secret, whatever has happened to its file since.
     if !has_relay()

@@ -3,13 +3,13 @@
 //! There is no list of harmful commands. After any command, we describe again each indexed table
 //! that the transaction has locked strongly enough to alter. If the index's definition would
 //! change, the command is refused. If the command rewrote the table or replaced its primary key,
-//! the index is rebuilt instead.
+//! or renamed a column, the index is rebuilt instead.
 //!
 //! None of this is needed for an answer to be right. If a command goes unnoticed here, the table no
 //! longer has the [`TableIdentity`] that its index recorded, and the index is stale.
 
 use snapdex_mvcc::Generation;
-use snapdex_query::InferredBody;
+use snapdex_query::{InferredBody, rename_column};
 use snapdex_schema::IndexDefinition;
 
 use super::build::IndexBuild;
@@ -17,12 +17,13 @@ use super::connection;
 use super::index_changes::IndexChanges;
 use super::partitions::{self, Followed};
 use super::{
-    expect_named, record_catalogue_change, record_replaced, record_write, refuse_change,
-    trigger_installer, with_session,
+    announcements, expect_named, naming, record_catalogue_change, record_replaced, record_write,
+    refuse_change, restores, trigger_installer, with_session,
 };
 use crate::catalogue::{self, CatalogueRow, IndexDescriptor};
 use crate::collation;
 use crate::error::{OrRaise, no_index, raise, refuse};
+use crate::index_name::IndexName;
 use crate::pg::triggers::{self, TriggerState};
 use crate::pg::{
     self, ChangedRowCounts, LockMode, PartitionIdentity, Snapshot, Table, TableId, TableIdentity,
@@ -35,7 +36,7 @@ pub fn create(name: &str, body: &str) {
     let id = find_own(name, "snapdex.create_index");
     connection::await_epoch().or_raise();
     let table = lock_for_build(id, name, |table| {
-        expect_unique_name(table);
+        expect_no_index(table);
         describe(table, &infer_mapping(table, body).or_raise().body);
     });
     build(&table, &announce(infer_mapping(&table, body).or_raise()), None, None);
@@ -170,6 +171,7 @@ fn has_lost_partition_rows(id: TableId) -> bool {
 
 /// Checks the indexed tables that a DDL command may just have changed.
 pub fn altered() {
+    restores::follow_new_table();
     for entry in catalogue::read(&Snapshot::latest()) {
         if pg::is_altering_an_enum() {
             follow_enums(&entry);
@@ -178,6 +180,11 @@ pub fn altered() {
                 Some(table) => review(&table, &entry),
                 None => forget(&entry),
             }
+        } else if naming::has_former_schema(entry.table, &entry.name)
+            && let Some(table) = Table::open(entry.table, LockMode::ShareUpdateExclusive)
+            && let Some(entry) = catalogue::find(entry.table)
+        {
+            review(&table, &entry);
         } else if entry.descriptor.as_ref().is_some_and(has_locked_partitions) {
             follow_partitions(entry.table);
         }
@@ -188,11 +195,7 @@ pub fn altered() {
 /// Rebuilds an index if a label of an enum in it has been renamed. That changes the text of values
 /// without a write, and takes no lock on the table.
 fn follow_enums(entry: &CatalogueRow) {
-    let is_outdated = |entry: &CatalogueRow| {
-        let Some(old) = &entry.descriptor else { return false };
-        let found = old.identity_at(&Snapshot::latest());
-        found.is_some_and(|it| it.renamed_labels != old.identity.renamed_labels)
-    };
+    let is_outdated = |entry: &CatalogueRow| entry.has_other_labels(&Snapshot::latest());
     if is_outdated(entry)
         && live_generation(entry).is_some()
         && let Some(table) = Table::open(entry.table, LockMode::Exclusive)
@@ -231,7 +234,7 @@ pub fn before_commit() {
                 || changes.expected_partitions(&old) != old.partitions
             {
                 changes.record_other();
-                catalogue::update(old.table, |index| {
+                announcements::update_row(old.table, |index| {
                     index.identity = expected_identity(index, changes);
                     index.partitions = changes.expected_partitions(index);
                     if has_changed_rows {
@@ -268,10 +271,13 @@ fn expected_identity(descriptor: &IndexDescriptor, index_changes: &IndexChanges)
     identity
 }
 
-fn update_identity(old: &IndexDescriptor, identity: TableIdentity) {
-    if identity != old.identity {
+fn update_row(old: &IndexDescriptor, identity: TableIdentity, name: IndexName) {
+    if identity != old.identity || name != old.name {
         record_catalogue_change();
-        catalogue::update(old.table, |index| index.identity = identity);
+        announcements::update_row(old.table, |index| {
+            index.identity = identity;
+            index.name = name;
+        });
     }
 }
 
@@ -284,6 +290,10 @@ fn review(table: &Table, entry: &CatalogueRow) {
     let Some(old) = entry.descriptor.as_ref().filter(|_| is_followed) else {
         return settle(table.id());
     };
+    if restores::has_dropped_key(table) {
+        retire(entry);
+        return restores::suspend(entry);
+    }
     let found = old.identity_at(&Snapshot::latest()).expect("the table is locked");
     let mut expected =
         with_session(|session| expected_identity(old, &session.transaction.index_changes));
@@ -298,34 +308,62 @@ fn review(table: &Table, entry: &CatalogueRow) {
         found.key_constraint != expected.key_constraint && !pg::is_nested_in_alteration();
     // The table must still be indexable, and the index's body must still mean the same columns.
     // After a rewrite the columns may differ, because the index is rebuilt anyway.
-    let problem =
-        match (table.unsupported_reason(), Projection::parse(table, &catalogue::body(entry.table)))
+    let mut body = catalogue::body(entry.table);
+    let renamed = old.identity.renamed_columns(&found);
+    for (from, to) in &renamed {
+        body = rename_column(&body, &old.definition.mapping, from, to).or_raise();
+    }
+    let problem = match (table.unsupported_reason(), Projection::parse(table, &body)) {
+        (Some(unsupported_reason), _) => format!("the table then {unsupported_reason}"),
+        _ if trigger_state == TriggerState::Partial => {
+            "it needs all its triggers, always enabled".into()
+        }
+        (_, Err(error)) => error.reason,
+        (_, Ok((it, _))) if let Some(conflict) = collation::conflict(table, &it.mapping) => {
+            conflict
+        }
+        (_, Ok(_)) if !renamed.is_empty() => {
+            if table.is_in_use() || pg::is_nested_in_alteration() {
+                "a column cannot be renamed while a statement or a cursor uses its table".into()
+            } else {
+                return follow_renamed_columns(table, entry, &body, found);
+            }
+        }
+        (_, Ok(_)) if is_rewritten || has_lost_partition_rows(table.id()) => {
+            return renew(table, entry);
+        }
+        (_, Ok((definition, projection)))
+            if IndexDefinition { name: old.definition.name.clone(), ..definition.clone() }
+                == *old.definition
+                && projection == old.projection =>
         {
-            (Some(unsupported_reason), _) => format!("the table then {unsupported_reason}"),
-            _ if trigger_state == TriggerState::Partial => {
-                "it needs all its triggers, always enabled".into()
-            }
-            (_, Err(error)) => error.reason,
-            (_, Ok((it, _))) if let Some(conflict) = collation::conflict(table, &it.mapping) => {
-                conflict
-            }
-            (_, Ok(_)) if is_rewritten || has_lost_partition_rows(table.id()) => {
+            if has_new_key {
                 return renew(table, entry);
             }
-            (_, Ok((definition, projection)))
-                if definition == *old.definition && projection == old.projection =>
-            {
-                if has_new_key {
-                    return renew(table, entry);
-                }
-                // A column may have another type that is stored in the same way, as `varchar` and
-                // `text` are. Any other difference remains, and makes the index stale.
-                expected.columns = found.columns;
-                return update_identity(old, expected);
-            }
-            _ => "the table's name, its key or a mapped column would change".into(),
-        };
+            // A column may have another type that is stored in the same way, as `varchar` and
+            // `text` are. Any other difference remains, and makes the index stale.
+            expected.columns = found.columns;
+            expected.name = found.name;
+            return update_row(old, expected, naming::choose(table, &body));
+        }
+        _ => "the table's key or a mapped column would change".into(),
+    };
     refuse_change(old, &problem);
+}
+
+/// Rebuilds an index from a body that has the new names. A stale one only gets the body.
+fn follow_renamed_columns(table: &Table, entry: &CatalogueRow, body: &str, found: TableIdentity) {
+    match (live_generation(entry), entry.descriptor.clone()) {
+        (None, Some(mut stale)) => {
+            stale.identity.columns = found.columns;
+            announcements::write_row(entry.table, Some((body, &stale)));
+        }
+        (retired, _) => {
+            prepare_partitions(table);
+            build(table, body, retired, None);
+        }
+    }
+    settle(table.id());
 }
 
 fn is_replaced(table: TableId) -> bool {
@@ -358,24 +396,38 @@ fn build(
     retired: Option<Generation>,
     predecessor: Option<&IndexDefinition>,
 ) {
-    let (definition, projection) = describe(table, body);
-    let build = IndexBuild { table, body, predecessor, definition, projection, retired };
+    let (mut definition, projection) = describe(table, body);
+    let index_name = naming::choose(table, body);
+    definition.name = index_name.in_database(&transaction::database_name());
+    let build =
+        IndexBuild { table, body, index_name, predecessor, definition, projection, retired };
     with_session(|session| build.run(session)).or_raise();
-    // The nodes find an index by its name alone, and a table may have been renamed since its last
-    // build. This check comes last because the relay refuses only a name that is still being built.
-    let name = table.name();
-    let mut others =
-        catalogue::read(&Snapshot::latest()).into_iter().filter_map(|it| it.descriptor);
-    if others.any(|other| other.table != table.id() && other.definition.name == name) {
-        refuse!(DUPLICATE_TABLE, "index [{name}] already exists, for a table in another schema");
+    // The relay refuses a name in this database only while it is being built, and another such build
+    // may have committed since the name was chosen.
+    let rows = catalogue::read(&Snapshot::latest());
+    let own = rows.iter().find(|it| it.table == table.id()).expect("it has just been written");
+    if rows
+        .iter()
+        .any(|it| it.table != own.table && it.name == own.name && it.table.name().is_some())
+    {
+        refuse!(
+            DUPLICATE_TABLE,
+            "another table has just got an index [{}]; try again",
+            own.name.text
+        );
     }
 }
 
 fn forget(entry: &CatalogueRow) {
+    retire(entry);
+    announcements::write_row(entry.table, None);
+}
+
+/// Records that no generation serves the table any more.
+fn retire(entry: &CatalogueRow) {
     let retired = entry.descriptor.as_ref().map(|descriptor| descriptor.generation);
     with_session(|session| session.transaction.index_changes.record(entry.table, retired, None));
     settle(entry.table);
-    catalogue::write(entry.table, None);
 }
 
 /// The entry's generation, unless it is stale.
@@ -444,11 +496,9 @@ fn expect_supported_partition(table: &Table, partition: &Table) {
     }
 }
 
-/// Fails if some index has the table's name, in whatever schema.
-fn expect_unique_name(table: &Table) {
-    let name = table.name();
-    let entries = catalogue::read(&Snapshot::latest());
-    if entries.iter().any(|it| it.table.name().as_ref() == Some(&name)) {
+fn expect_no_index(table: &Table) {
+    if let Some(row) = catalogue::find(table.id()) {
+        let name = row.name.text;
         refuse!(
             DUPLICATE_TABLE,
             "index [{name}] already exists; call snapdex.rebuild_index to replace it"

@@ -9,17 +9,21 @@
 //! the WAL stays invisible. A backend starts no threads, and each of its waits has a timeout and
 //! can be cancelled. A backend that touches no indexed table never waits for Snapdex.
 
+pub mod announcements;
 mod build;
 pub mod capture;
+pub mod catalogue_reader;
 mod command_numbering;
 mod concurrent_overwrites;
 mod connection;
 mod heap;
 mod index_changes;
 pub mod indexes;
+mod naming;
 mod partition_changes;
 pub mod partitions;
 pub mod rebuilder;
+mod restores;
 pub mod searches;
 mod session;
 pub mod trigger_installer;
@@ -34,7 +38,10 @@ use crate::error::{OrRaise, refuse};
 use crate::pg::shared_memory::{self, CatalogueEditGuard, IncarnationCommitFence};
 use crate::pg::transaction::{self, Subtransaction};
 use crate::pg::triggers::{self, TriggerState};
-use crate::pg::{CommandId, LockMode, Table, TableId, TableStorage, TransactionEvent};
+use crate::pg::{
+    self, CommandId, DatabaseId, LockMode, Table, TableId, TableStorage, TransactionEvent, wal,
+};
+use crate::wal_record::WalRecord;
 use crate::{catalogue, spool};
 
 thread_local! {
@@ -64,7 +71,7 @@ fn expect_named(table: TableId, name: &str) {
 
 /// Fails the running command, which the index could not follow.
 fn refuse_change(index: &IndexDescriptor, problem: &str) -> ! {
-    let name = &index.definition.name;
+    let name = &index.name.text;
     refuse!(
         NOT_SUPPORTED,
         "this would break index [{name}]: {problem}; call snapdex.drop_index first, and create it \
@@ -74,20 +81,19 @@ fn refuse_change(index: &IndexDescriptor, problem: &str) -> ! {
 
 pub fn ending(ending: TransactionEvent) {
     if ending == TransactionEvent::Ended {
-        let has_edited = COMMIT_GUARDS.try_with(|held| held.take().1.is_some()).unwrap_or(false);
+        _ = COMMIT_GUARDS.try_with(Cell::take);
+        announcements::forget();
         with_session_if_free(BackendSession::end);
-        if has_edited {
-            session::await_catalogue_read();
-        }
         return;
     }
     // A process that is terminated inside `with_session` still drops its temporary tables, in a
     // transaction of their own. That one cannot have written an indexed table.
     if SESSION.with(|session| session.try_borrow_mut().is_err()) {
-        return;
+        return COMMIT_GUARDS.set((None, announce_catalogue_change()));
     }
     uncaptured_write_check::before_commit();
     indexes::before_commit();
+    COMMIT_GUARDS.set((None, announce_catalogue_change()));
     with_session(|session| {
         let has_index_changes = session.transaction.index_changes.has_any();
         if has_index_changes && ending == TransactionEvent::BeforePrepare {
@@ -104,12 +110,20 @@ pub fn ending(ending: TransactionEvent) {
         let fence = session.prepare(ending).or_raise();
         if fence.is_some() || has_index_changes {
             transaction::commit_synchronously();
-            COMMIT_GUARDS.set((
-                fence,
-                shared_memory::get().filter(|_| has_index_changes).map(|shared| shared.edit()),
-            ));
+            COMMIT_GUARDS.set((fence, COMMIT_GUARDS.take().1));
         }
     });
+}
+
+/// Logs what the committing transaction has done to the catalogue, if anything.
+fn announce_catalogue_change() -> Option<CatalogueEditGuard> {
+    let shared = shared_memory::get()?;
+    let change = announcements::take()?;
+    let xid = transaction::xid();
+    let guard = shared.edit(xid);
+    wal::write(&WalRecord::CatalogueChanged(xid, DatabaseId::current(), change.encode()));
+    transaction::commit_synchronously();
+    Some(guard)
 }
 
 pub fn rolled_back(subtransaction: Subtransaction) {
@@ -119,7 +133,9 @@ pub fn rolled_back(subtransaction: Subtransaction) {
 /// Makes sure that the shards have the transaction's changes, and keep them until it has committed.
 pub fn committing_prepared(name: &str) {
     // A standby has no spool, so it cannot tell which transactions have written indexed tables.
-    connection::await_deposition().or_raise();
+    if pg::has_extension() {
+        connection::await_deposition().or_raise();
+    }
     // PostgreSQL refuses it in a subtransaction, whose abort would not release the fence.
     if transaction::can_prepare()
         && !transaction::is_in_subtransaction()
@@ -138,6 +154,12 @@ pub fn record_write() {
 /// Records that `snapdex.indexes` changes without an index being built or dropped.
 pub fn record_catalogue_change() {
     with_session(|session| session.transaction.index_changes.record_other());
+}
+
+pub fn dropping_extension() {
+    record_catalogue_change();
+    announcements::note_unknown_change();
+    restores::forget();
 }
 
 pub fn record_moved(table: TableId, from: TableStorage, to: TableStorage) {

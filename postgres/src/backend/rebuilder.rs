@@ -1,20 +1,77 @@
-//! The background worker that rebuilds an index which the cluster has lost.
+//! The background workers that build indexes which nobody has asked for: those that the cluster has
+//! lost, and those of a restored dump or a copied database.
 //!
 //! The relay runs one at a time, so each wait has a limit. After a failure the link decides when to
 //! try again.
 
 use std::time::Duration;
 
-use super::indexes;
+use super::{connection, indexes, trigger_installer};
 use crate::catalogue;
-use crate::pg::{LockMode, Table, worker};
+use crate::pg::database_worker::{
+    DatabaseWorker, WorkerKind, connect_for_task, in_brief_transaction,
+};
+use crate::pg::triggers::{self, TriggerState};
+use crate::pg::{Database, LockMode, Snapshot, Table, TableId, transaction, worker};
 
 /// This is longer than the default `deadlock_timeout`, after which an autovacuum makes way.
 const TABLE_LOCK_TIMEOUT: Duration = Duration::from_secs(3);
+const TRIGGER_LOCK_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// The worker's entry point.
+/// The entry point of the worker that the relay starts for one table.
 pub fn run() {
-    worker::rebuilder_main(|id, writer_timeout| {
+    let [table, writer_timeout_ms] = connect_for_task();
+    rebuild(TableId(table), Duration::from_millis(writer_timeout_ms.into()));
+}
+
+/// Commits `CREATE DATABASE`, and waits until the indexes that came with its template are built. If
+/// that fails, the relay has them built later.
+pub fn created_database(name: &str) {
+    if !connection::has_relay() {
+        return;
+    }
+    transaction::commit_and_begin();
+    let created = Database::list(&Snapshot::latest()).into_iter().find(|it| it.name == name);
+    if let Some(database) = created
+        && let Ok(worker) = DatabaseWorker::start(WorkerKind::CopyBuilder, database.id, &[])
+    {
+        worker.wait();
+    }
+}
+
+/// The entry point of the worker that `CREATE DATABASE` starts.
+pub fn build_copies() {
+    let [] = connect_for_task();
+    for row in worker::in_transaction(|| catalogue::read(&Snapshot::executing())) {
+        if !rebuild(row.table, TABLE_LOCK_TIMEOUT) {
+            return;
+        }
+    }
+}
+
+/// Returns whether the worker can go on to another table.
+fn rebuild(id: TableId, writer_timeout: Duration) -> bool {
+    // A restored table has no triggers. If the build added them, writers would wait for its end.
+    let heaps = worker::in_transaction(|| {
+        let is_ready =
+            |it: &Table| it.unsupported_reason().is_none() && catalogue::find(id).is_some();
+        match Table::peek(id, is_ready) {
+            Some(true) => trigger_installer::tables_with_triggers(id),
+            _ => Vec::new(),
+        }
+    });
+    let add_triggers = |heap: TableId| {
+        if Table::peek(heap, triggers::state) == Some(TriggerState::Absent) {
+            let table = Table::open(heap, LockMode::ShareRowExclusive);
+            table.filter(|_| catalogue::find(id).is_some()).inspect(triggers::install);
+        }
+    };
+    if !heaps.into_iter().all(|it| in_brief_transaction(TRIGGER_LOCK_TIMEOUT, || add_triggers(it)))
+    {
+        pgrx::warning!("cannot rebuild an index yet, because its table {} is locked", id.0);
+        return false;
+    }
+    worker::in_transaction(|| {
         worker::set_lock_timeout(TABLE_LOCK_TIMEOUT);
         let Some(_table) = Table::open(id, LockMode::ShareUpdateExclusive) else { return };
         worker::set_lock_timeout(writer_timeout);
@@ -23,4 +80,5 @@ pub fn run() {
             indexes::rebuild(&id.qualified_name(), None);
         }
     });
+    true
 }

@@ -29,8 +29,6 @@ use crate::wal_record::WalRecord;
 use crate::wire::{Call, CaptureTarget, Change, Request};
 use crate::xid::{PgSnapshot, Xid};
 
-const CATALOGUE_READ_TIMEOUT: Duration = Duration::from_secs(1);
-
 #[derive(Default)]
 pub struct BackendSession {
     connection: Option<Connection>,
@@ -303,15 +301,5 @@ impl BackendSession {
         }
         self.transaction.tokens.retain(|(unseen, _)| !should_remove(*unseen));
         are_any
-    }
-}
-
-/// Waits briefly for the relay to read the catalogue, which this session has just changed. The next
-/// command could otherwise lock the relay out first, as a `VACUUM FULL` of the database does.
-pub fn await_catalogue_read() {
-    if let Some(mut connection) = shared().incarnation().and_then(Connection::to) {
-        // The relay brings its catalogue up to date before it does any job.
-        let nothing = Call::Close { tokens: vec![], builds: vec![] };
-        let _ = connection.call_within::<()>(nothing, CATALOGUE_READ_TIMEOUT);
     }
 }

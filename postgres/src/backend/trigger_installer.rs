@@ -11,8 +11,11 @@
 use std::time::Duration;
 
 use crate::error::refuse;
+use crate::pg::database_worker::{
+    DatabaseWorker, WorkerKind, connect_for_task, in_brief_transaction,
+};
 use crate::pg::triggers::{self, TriggerState};
-use crate::pg::{self, LockMode, Table, TableId, worker};
+use crate::pg::{self, DatabaseId, LockMode, Table, TableId};
 
 const FIRST_LOCK_TIMEOUT: Duration = Duration::from_millis(300);
 const MAX_DOUBLINGS: u32 = 4;
@@ -20,8 +23,13 @@ const MAX_ATTEMPTS: u32 = 12;
 
 /// Installs the triggers of a table and of its leaf partitions, one table at a time.
 pub fn install_triggers(table: TableId) {
+    tables_with_triggers(table).into_iter().for_each(install_by_worker);
+}
+
+/// The tables that need triggers if this one is indexed.
+pub fn tables_with_triggers(table: TableId) -> Vec<TableId> {
     let all = table.with_partitions().into_iter();
-    all.filter(|&it| it == table || !it.is_partitioned()).for_each(install_by_worker);
+    all.filter(|&it| it == table || !it.is_partitioned()).collect()
 }
 
 /// Has a worker install the triggers, unless they exist or this transaction's own locks or
@@ -39,15 +47,17 @@ fn install_by_worker(table: TableId) {
             // This wait blocks no other session, and PostgreSQL's deadlock detector sees it.
             table.wait_for_writers();
         }
-        if !worker::run_trigger_installer(
-            table,
-            FIRST_LOCK_TIMEOUT * (1 << attempt.min(MAX_DOUBLINGS)),
-        ) {
+        let timeout = FIRST_LOCK_TIMEOUT * (1 << attempt.min(MAX_DOUBLINGS));
+        let task = [table.0, timeout.as_millis() as u32];
+        let Ok(worker) =
+            DatabaseWorker::start(WorkerKind::TriggerInstaller, DatabaseId::current(), &task)
+        else {
             pgrx::warning!(
                 "no worker is free, so writers will wait for this build; raise max_worker_processes"
             );
             return;
-        }
+        };
+        worker.wait();
     }
     refuse!(
         LOCK_NOT_AVAILABLE,
@@ -57,7 +67,8 @@ fn install_by_worker(table: TableId) {
 
 /// The worker's entry point.
 pub fn run() {
-    worker::trigger_installer_main(|table| {
-        _ = Table::open(table, LockMode::ShareRowExclusive).inspect(triggers::install)
+    let [table, timeout_ms] = connect_for_task();
+    in_brief_transaction(Duration::from_millis(timeout_ms.into()), || {
+        Table::open(TableId(table), LockMode::ShareRowExclusive).inspect(triggers::install);
     });
 }

@@ -45,6 +45,9 @@ pub struct Hooks {
     /// `DROP TABLE` has locked these tables, and has yet to delete anything.
     pub dropping_tables: fn(&[TableId]),
     pub dropping_extension: fn(),
+    pub renaming_label: fn(),
+    /// `CREATE DATABASE` has made one with this name, and has yet to commit.
+    pub created_database: fn(&str),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -85,6 +88,8 @@ struct RunningUtilityCommand {
     dropped_names: Option<*mut pg_sys::List>,
     /// The tables that it has detached from their parents, or attached.
     reparented: Vec<TableId>,
+    /// For `CREATE TABLE`, the first relation that it has made itself.
+    created_table: Option<TableId>,
 }
 
 static INSTALLED: OnceLock<InstalledHooks> = OnceLock::new();
@@ -166,6 +171,11 @@ pub fn detached_tables() -> Vec<TableId> {
 pub fn is_detaching(table: TableId) -> bool {
     COMMANDS.with_borrow(|all| all.iter().any(|it| it.reparented.contains(&table)))
         && table.root() == table
+}
+
+/// The table that the innermost command has made, if that is a `CREATE TABLE`.
+pub fn created_table() -> Option<TableId> {
+    with_innermost(|it| it.created_table).flatten()
 }
 
 /// How many utility commands are running, one within another.
@@ -336,6 +346,11 @@ unsafe extern "C-unwind" fn on_access(
         with_innermost(|it| it.new_indexes.push(TableId(object.to_u32())));
     } else if access == pg_sys::ObjectAccessType::OAT_POST_ALTER && class == PG_INHERITS.into() {
         with_innermost(|it| it.reparented.push(TableId(object.to_u32())));
+    } else if access == pg_sys::ObjectAccessType::OAT_POST_CREATE
+        && class == pg_sys::RelationRelationId
+        && with_innermost(|it| it.kind == NodeTag::T_CreateStmt) == Some(true)
+    {
+        with_innermost(|it| *it.created_table.get_or_insert(TableId(object.to_u32())));
     } else if access == pg_sys::ObjectAccessType::OAT_TRUNCATE {
         (installed().hooks.replacing)(TableId(object.to_u32()));
     } else if access == pg_sys::ObjectAccessType::OAT_POST_ALTER
@@ -455,6 +470,7 @@ unsafe extern "C-unwind" fn begin_command(command: *mut pg_sys::Node) -> usize {
         is_unannounced: false,
         dropped_names: drop.map(|it| it.objects),
         reparented: Vec::new(),
+        created_table: None,
     };
     COMMANDS.with_borrow_mut(|all| {
         all.push(command);
@@ -469,6 +485,18 @@ unsafe extern "C-unwind" fn end_command(depth: usize) {
     (installed().hooks.between_commands)();
     // SAFETY: it takes null.
     unsafe { end_statement(null_mut()) };
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn report_new_database(command: *mut pg_sys::Node) {
+    // SAFETY: the node's type is checked before it is used.
+    unsafe {
+        if is_a(command, NodeTag::T_CreatedbStmt)
+            && let Some(name) = string((*command.cast::<pg_sys::CreatedbStmt>()).dbname)
+        {
+            (installed().hooks.created_database)(&name);
+        }
+    }
 }
 
 /// A utility command has no registered snapshot, so the statements within one do not count.
@@ -515,6 +543,7 @@ unsafe extern "C-unwind" fn on_utility(
             report_import();
         }
         end_command(depth);
+        report_new_database((*planned).utilityStmt);
     }
 }
 
@@ -576,6 +605,10 @@ unsafe extern "C-unwind" fn before_command(command: *mut pg_sys::Node) {
             || (is_a(command, NodeTag::T_CopyStmt) && (*command.cast::<pg_sys::CopyStmt>()).is_from)
         {
             record_write();
+        } else if is_a(command, NodeTag::T_AlterEnumStmt)
+            && !(*command.cast::<pg_sys::AlterEnumStmt>()).oldVal.is_null()
+        {
+            (hooks.renaming_label)();
         }
     }
 }

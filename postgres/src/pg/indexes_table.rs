@@ -89,9 +89,13 @@ impl IndexesTable {
             .then(|| TableId(table.to_u32()))
     }
 
-    /// Each row's table and descriptor. A descriptor that does not count is empty.
-    pub fn descriptors(&self, snapshot: &Snapshot) -> Vec<(TableId, Vec<u8>)> {
-        self.rows(snapshot, |tuple| Some((table_of(tuple)?, descriptor_of(tuple)?)))
+    /// Each row's table, name and descriptor. A descriptor that does not count is empty.
+    pub fn descriptors(&self, snapshot: &Snapshot) -> Vec<(TableId, String, Vec<u8>)> {
+        self.rows(snapshot, |tuple| {
+            // SAFETY: that is the column's type.
+            let name = String::from_utf8(unsafe { bytes(tuple.raw(3)?) }).ok()?;
+            Some((table_of(tuple)?, name, descriptor_of(tuple)?))
+        })
     }
 
     /// The body in the table's row that has a descriptor, or else in its last.
@@ -209,7 +213,7 @@ fn try_lock_storage(id: TableId) -> Option<TableId> {
     }
     let toast = id.toast()?;
     // A superuser may have changed the table's option, and `VACUUM` does not lock the TOAST table.
-    // But the relay must not wait once it has been told that it can read.
+    // But a catalogue reader must not wait once it has been told that it can read.
     let may_pass = toast.is_locked(LockMode::Read) || !id.is_being_shortened();
     if !(may_pass && toast.try_lock(LockMode::Read)) {
         return None;

@@ -23,6 +23,7 @@ pub enum InvalidatedTables {
 
 thread_local! {
     static PENDING: RefCell<Option<InvalidatedTables>> = const { RefCell::new(None) };
+    static HAVE_DATABASES_CHANGED: Cell<bool> = const { Cell::new(false) };
     /// The last transaction that had a strong lock on a table when that was invalidated.
     static ALTERER: Cell<Option<BackendTransaction>> = const { Cell::new(None) };
 }
@@ -47,13 +48,29 @@ pub fn has_altered_a_table() -> bool {
     ALTERER.get() == Some(super::current_backend())
 }
 
+/// Whether `pg_database` may have changed since the last call.
+pub fn have_databases_changed() -> bool {
+    HAVE_DATABASES_CHANGED.take()
+}
+
 pub fn listen_for_invalidations() {
     // SAFETY: the library is being loaded, and is never unloaded.
     unsafe {
         pg_sys::CacheRegisterRelcacheCallback(Some(on_invalidation), Datum::null());
         let labels = pg_sys::SysCacheIdentifier::ENUMOID as _;
         pg_sys::CacheRegisterSyscacheCallback(labels, Some(on_enum_invalidation), Datum::null());
+        let databases = pg_sys::SysCacheIdentifier::DATABASEOID as _;
+        pg_sys::CacheRegisterSyscacheCallback(
+            databases,
+            Some(on_database_invalidation),
+            Datum::null(),
+        );
     }
+}
+
+#[pg_guard]
+extern "C-unwind" fn on_database_invalidation(_argument: Datum, _cache: i32, _hash: u32) {
+    HAVE_DATABASES_CHANGED.set(true);
 }
 
 /// Renaming a label changes every table that has the enum, and invalidates none of them.

@@ -14,6 +14,8 @@
 mod all_triggers;
 mod client_output;
 mod collation;
+mod database;
+pub mod database_worker;
 mod future_changes;
 pub mod heap_page;
 mod hooks;
@@ -52,14 +54,17 @@ use pgrx::pg_sys;
 pub use snapdex_relay::backend::{BackendProcess, BackendTransaction};
 
 pub use self::client_output::NonBlockingOutput;
+pub use self::database::{Database, DatabaseId, ServerTable};
 pub use self::future_changes::{RunningTransactions, updaters};
 pub use self::hooks::{
-    FunctionCall, Hooks, TransactionEvent, command_depth, detached_tables, install_hooks,
-    is_altering_an_enum, is_altering_or_truncating, is_detaching, is_moving_rows,
+    FunctionCall, Hooks, TransactionEvent, command_depth, created_table, detached_tables,
+    install_hooks, is_altering_an_enum, is_altering_or_truncating, is_detaching, is_moving_rows,
     is_nested_in_alteration, is_preloading, reserve_settings, rewritten_table,
 };
 pub use self::indexes_table::IndexesTable;
-pub use self::invalidation::{InvalidatedTables, has_altered_a_table, listen_for_invalidations};
+pub use self::invalidation::{
+    InvalidatedTables, has_altered_a_table, have_databases_changed, listen_for_invalidations,
+};
 pub use self::lock_reserve::try_reserve_locks;
 pub use self::logged_changes::LoggedChange;
 pub use self::partitions::{PartitionIdentity, Partitions};
@@ -76,7 +81,8 @@ pub use self::sql_type::SqlType;
 pub use self::table::{Attribute, LockMode, Table, TableId};
 pub use self::table_file::TableFile;
 pub use self::table_identity::{
-    DatabaseId, TableIdentity, TableStorage, has_own_catalogue_rows, try_lock_system_catalogues,
+    TableIdentity, TableStorage, has_own_catalogue_rows, is_source_of_identity, lock_enum_labels,
+    try_lock_system_catalogues,
 };
 pub use self::trigger_fast_path::{ChangedRow, install_trigger_fast_path};
 pub use self::tuple::{MappedColumn, Tid, Tuple};
@@ -86,6 +92,11 @@ pub use self::tuple::{MappedColumn, Tid, Tuple};
 fn is_in_extension(class: pg_sys::Oid, object: pg_sys::Oid) -> bool {
     // SAFETY: it only reads the catalogues.
     extension().is_some_and(|ours| unsafe { pg_sys::getExtensionOfObject(class, object) } == ours)
+}
+
+/// Whether the extension has been created in this database.
+pub fn has_extension() -> bool {
+    extension().is_some()
 }
 
 /// The extension's OID, if it has been created in this database.

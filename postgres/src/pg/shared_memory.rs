@@ -22,10 +22,7 @@ pub struct RelaySharedCounters {
     incarnation: AtomicU64,
     /// How many relays have been started since one last served.
     starts: AtomicU32,
-    /// How many transactions that change the catalogue have come to their commit, and have ended.
-    edits_begun: AtomicU64,
-    edits_ended: AtomicU64,
-    /// Raised whenever a generation starts or stops capturing.
+    /// Raised whenever a generation starts or stops capturing, or may be about to.
     captures: AtomicU64,
     /// The highest `xmin` of any pin so far, open or not.
     newest_pin: AtomicU64,
@@ -65,6 +62,8 @@ pub struct IncarnationCommitFence {
 pub(super) struct ProcessSlot {
     /// The id that it holds a fence for, or 0.
     fence: AtomicU64,
+    /// The id of its transaction, if that is announcing a change to the catalogue, or 0.
+    edit: AtomicU64,
     /// Whether its last statement left it no snapshot but the one that guards its tokens.
     pub has_only_tokens: AtomicBool,
 }
@@ -79,8 +78,8 @@ pub struct FenceHolder {
     pub waits_for_standby: bool,
 }
 
-/// Tells the relay that the catalogue may change at any moment, until this is dropped.
-pub struct CatalogueEditGuard(&'static RelaySharedCounters);
+/// Lists this process in [`catalogue_editors`], until it is dropped.
+pub struct CatalogueEditGuard(&'static AtomicU64);
 
 static SHARED: AtomicPtr<RelaySharedCounters> = AtomicPtr::new(null_mut());
 static NEXT_HOOKS: OnceLock<(pg_sys::shmem_request_hook_type, pg_sys::shmem_startup_hook_type)> =
@@ -147,17 +146,10 @@ impl RelaySharedCounters {
         Some(fence).filter(|_| self.incarnation() == Some(incarnation))
     }
 
-    pub fn edit(&'static self) -> CatalogueEditGuard {
-        self.edits_begun.fetch_add(1, SeqCst);
-        CatalogueEditGuard(self)
-    }
-
-    pub fn edits_begun(&self) -> u64 {
-        self.edits_begun.load(SeqCst)
-    }
-
-    pub fn edits_ended(&self) -> u64 {
-        self.edits_ended.load(SeqCst)
+    pub fn edit(&self, xid: Xid) -> CatalogueEditGuard {
+        own_slot().edit.store(xid.0, SeqCst);
+        self.captures_changed();
+        CatalogueEditGuard(&own_slot().edit)
     }
 
     pub fn record_pin(&self, xmin: Xid) {
@@ -176,7 +168,7 @@ impl RelaySharedCounters {
 
     /// Increases whenever a backend's cached capture targets may be out of date.
     pub fn captures_version(&self) -> u64 {
-        self.captures.load(SeqCst) + self.edits_begun()
+        self.captures.load(SeqCst)
     }
 }
 
@@ -188,7 +180,7 @@ impl Drop for IncarnationCommitFence {
 
 impl Drop for CatalogueEditGuard {
     fn drop(&mut self) {
-        self.0.edits_ended.fetch_add(1, SeqCst);
+        self.0.store(0, SeqCst);
     }
 }
 
@@ -213,6 +205,11 @@ pub fn fence_holders() -> Vec<FenceHolder> {
         }
     };
     slots().iter().enumerate().filter_map(describe).collect()
+}
+
+/// The transactions that have announced a change to some catalogue, and may not have ended.
+pub fn catalogue_editors() -> Vec<Xid> {
+    slots().iter().map(|slot| Xid(slot.edit.load(SeqCst))).filter(|xid| xid.0 != 0).collect()
 }
 
 pub(super) fn own_slot() -> &'static ProcessSlot {

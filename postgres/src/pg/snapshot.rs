@@ -1,6 +1,7 @@
 //! PostgreSQL's snapshots: this process's own, and what can be seen of other processes'.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::mem::offset_of;
 use std::ptr::null_mut;
 use std::sync::atomic::Ordering::SeqCst;
@@ -9,6 +10,7 @@ use std::sync::atomic::fence;
 use pgrx::pg_sys::{self, TransactionId};
 use snapdex_relay::backend::{BackendProcess, BackendTransaction};
 
+use super::DatabaseId;
 use super::shared_memory::{self, own_slot};
 use super::transaction::next_xid;
 use super::version;
@@ -300,21 +302,39 @@ pub fn import_snapshot(
     Ok(())
 }
 
-/// The other processes that may search, at one instant.
-pub fn processes() -> Vec<BackendProcess> {
+/// Makes `VACUUM` respect this process's snapshots in every database. It must be connected to none.
+pub(super) fn hold_vacuum_in_every_database() {
+    // SAFETY: the flags and their copy are changed together, under the lock, as a WAL sender does.
+    unsafe {
+        pg_sys::LWLockAcquire(process_array_lock(), pg_sys::LWLockMode::LW_EXCLUSIVE);
+        let own = pg_sys::MyProc;
+        (*own).statusFlags |= pg_sys::PROC_AFFECTS_ALL_HORIZONS as u8;
+        *(*pg_sys::ProcGlobal).statusFlags.add((*own).pgxactoff as usize) = (*own).statusFlags;
+        pg_sys::LWLockRelease(process_array_lock());
+    }
+}
+
+fn process_array_lock() -> *mut pg_sys::LWLock {
     /// Its place in `lwlocknames.h`, which has been the same in every version.
     const PROC_ARRAY_LOCK: usize = 4;
+    // SAFETY: the array has that entry.
+    unsafe { &raw mut (*pg_sys::MainLWLockArray.add(PROC_ARRAY_LOCK)).lock }
+}
+
+/// The processes that are connected to these databases, at one instant.
+pub fn processes(databases: &BTreeSet<DatabaseId>) -> Vec<BackendProcess> {
     let next = next_xid();
     // SAFETY: the array has `allProcCount` entries, and each field is read in one piece. With the
     // lock held exclusively, no snapshot is being taken or passed from one process to another.
     unsafe {
-        let lock = &raw mut (*pg_sys::MainLWLockArray.add(PROC_ARRAY_LOCK)).lock;
+        let lock = process_array_lock();
         let all = pg_sys::ProcGlobal;
         let describe = |at: usize| {
             let it = (*all).allProcs.add(at);
             let pid = (&raw const (*it).pid).read_volatile();
             let xmin = (&raw const (*it).xmin).read_volatile();
-            let is_ours = (&raw const (*it).databaseId).read_volatile() == pg_sys::MyDatabaseId;
+            let database = (&raw const (*it).databaseId).read_volatile();
+            let is_ours = databases.contains(&DatabaseId(database.to_u32()));
             let is_vacuum = u32::from((*it).statusFlags) & pg_sys::PROC_IN_VACUUM != 0;
             // A statement takes its snapshot before any hook can clear the flag, so that counts
             // only while the backend waits for its client. It is therefore read second.
@@ -323,7 +343,7 @@ pub fn processes() -> Vec<BackendProcess> {
             fence(SeqCst);
             let slot = shared_memory::slots().get(at);
             let has_only_tokens = is_idle && slot.is_some_and(|it| it.has_only_tokens.load(SeqCst));
-            (is_ours && pid != 0 && it != pg_sys::MyProc && !is_vacuum).then(|| BackendProcess {
+            (is_ours && pid != 0 && !is_vacuum).then(|| BackendProcess {
                 backend: BackendTransaction { pid, transaction: version::local_transaction(it) },
                 xmin: (xmin != TransactionId::INVALID && !has_only_tokens)
                     .then(|| next.nearest(xmin.into())),

@@ -95,6 +95,12 @@ impl TableId {
         unsafe { string(pg_sys::get_rel_name(self.oid())) }
     }
 
+    /// Its schema's name, unless it has been dropped.
+    pub fn schema_name(self) -> Option<String> {
+        // SAFETY: it returns null or a string.
+        unsafe { string(pg_sys::get_namespace_name(pg_sys::get_rel_namespace(self.oid()))) }
+    }
+
     /// Its name with its schema, as SQL would write it. The caller must have locked it.
     pub fn qualified_name(self) -> String {
         // SAFETY: the table exists, so each of these returns a string.

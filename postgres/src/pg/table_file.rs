@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use pgrx::pg_sys;
 
-use super::{TableStorage, version};
+use super::{Database, TableStorage, version};
 
 /// The main fork of a relation, as the WAL names it.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -15,12 +15,10 @@ pub struct TableFile {
 }
 
 impl TableFile {
-    /// The file of a table in this database.
-    pub fn of(storage: TableStorage) -> TableFile {
-        // SAFETY: they are set when the session begins.
-        let (database, usual) = unsafe { (pg_sys::MyDatabaseId, pg_sys::MyDatabaseTableSpace) };
-        let tablespace = if storage.tablespace == 0 { usual.to_u32() } else { storage.tablespace };
-        TableFile { tablespace, database: database.to_u32(), number: storage.relfilenode }
+    pub fn of(database: &Database, storage: TableStorage) -> TableFile {
+        let tablespace =
+            if storage.tablespace == 0 { database.tablespace } else { storage.tablespace };
+        TableFile { tablespace, database: database.id.0, number: storage.relfilenode }
     }
 
     pub(super) fn at(block: &pg_sys::DecodedBkpBlock) -> TableFile {

@@ -15,7 +15,7 @@ use super::sql_type::bytes;
 use super::system_catalogue::{form, scan};
 use super::triggers::ARGUMENT;
 use super::version::{self, CONRELID_COLUMN};
-use super::{LockMode, Snapshot, TableId, string};
+use super::{DatabaseId, LockMode, Snapshot, TableId, string};
 
 // PostgreSQL has fixed these OIDs, but pgrx has no names for them.
 pub(super) const PG_INHERITS: u32 = 2611;
@@ -24,8 +24,8 @@ pub(super) const PG_INHERITS_PARENT_INDEX: u32 = 2187;
 const PG_CONSTRAINT: u32 = 2606;
 const PG_CONSTRAINT_TABLE_INDEX: u32 = 2665;
 
-/// The system catalogues and indexes that the relay reads, directly or to refill a cache.
-const RELAY_READS: [&[u32]; 14] = [
+/// The system catalogues and indexes that a catalogue reader reads, directly or to refill a cache.
+const CATALOGUES: [&[u32]; 14] = [
     &[1259, 2662, 2663], // pg_class
     &[1249, 2659],       // pg_attribute
     &[2610, 2678, 2679], // pg_index
@@ -42,20 +42,16 @@ const RELAY_READS: [&[u32]; 14] = [
     &[3501, 3503], // pg_enum
 ];
 
-/// A database's OID.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct DatabaseId(pub u32);
-
 /// Everything about a table that must stay the same for its index to stay exact.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct TableIdentity {
     /// A copy of a database has the same table OIDs and file numbers as the original.
-    database: DatabaseId,
+    pub database: DatabaseId,
     /// Truncating or rewriting a table gives it new storage.
     pub storage: TableStorage,
     /// The columns that the index reads.
     pub columns: Vec<ColumnIdentity>,
-    name: String,
+    pub name: String,
     kind: u8,
     persistence: u8,
     has_row_security: bool,
@@ -92,14 +88,6 @@ pub struct ColumnIdentity {
     type_oid: u32,
     type_modifier: i32,
     collation: u32,
-}
-
-impl DatabaseId {
-    /// The database that this process is connected to.
-    pub fn current() -> DatabaseId {
-        // SAFETY: it is set when the session begins.
-        DatabaseId(unsafe { pg_sys::MyDatabaseId }.to_u32())
-    }
 }
 
 impl TableIdentity {
@@ -141,6 +129,14 @@ impl TableIdentity {
             triggers: triggers(table, snapshot),
         })
     }
+
+    /// The former and the present name of each column that is called otherwise in `later`.
+    pub fn renamed_columns<'a>(&'a self, later: &'a Self) -> Vec<(&'a str, &'a str)> {
+        let pairs = self.columns.iter().zip(&later.columns);
+        // Dropping a column changes its name too.
+        let renamed = pairs.filter(|(old, new)| old.name != new.name && new.type_oid != 0);
+        renamed.map(|(old, new)| (old.name.as_str(), new.name.as_str())).collect()
+    }
 }
 
 impl TableStorage {
@@ -160,10 +156,21 @@ impl TableStorage {
     }
 }
 
-/// Locks the system catalogues that the relay reads, until the transaction ends. It gives up and
+/// Locks the system catalogues that a catalogue reader reads, until the transaction ends. It gives up and
 /// returns false instead of waiting, as it would have to behind a `VACUUM FULL`.
 pub fn try_lock_system_catalogues() -> bool {
-    RELAY_READS.into_iter().flatten().all(|&oid| TableId(oid).try_lock(LockMode::Read))
+    CATALOGUES.into_iter().flatten().all(|&oid| TableId(oid).try_lock(LockMode::Read))
+}
+
+/// Whether an identity is read from this system catalogue.
+pub fn is_source_of_identity(table: TableId) -> bool {
+    CATALOGUES.iter().any(|catalogue| catalogue[0] == table.0)
+}
+
+/// Takes a lock that stands for the labels of all this database's enums, until the transaction ends.
+pub fn lock_enum_labels(mode: LockMode) {
+    // SAFETY: any object can be locked.
+    unsafe { pg_sys::LockDatabaseObject(pg_sys::EnumRelationId, Oid::INVALID, 0, mode as _) }
 }
 
 pub(super) fn class(

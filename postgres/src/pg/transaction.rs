@@ -6,7 +6,7 @@ use std::time::Duration;
 use pgrx::pg_sys;
 pub use snapdex_relay::backend::RoleId;
 
-use super::{c_string, string};
+use super::{DatabaseId, c_string, string};
 use crate::error::refuse;
 use crate::xid::Xid;
 
@@ -31,6 +31,24 @@ pub enum Isolation {
 pub fn xid() -> Xid {
     // SAFETY: it raises an error outside a transaction.
     Xid(unsafe { pg_sys::GetTopFullTransactionId() }.value)
+}
+
+/// Whether it has an id, as any transaction does that has written something.
+pub fn has_xid() -> bool {
+    // SAFETY: it reads this process's own state.
+    unsafe { pg_sys::GetTopTransactionIdIfAny() != pg_sys::TransactionId::INVALID }
+}
+
+/// Commits, and begins another transaction. It is for a command that no transaction block may contain.
+pub fn commit_and_begin() {
+    // SAFETY: such a command is at the top level, where `VACUUM` does the same.
+    unsafe {
+        if pg_sys::ActiveSnapshotSet() {
+            pg_sys::PopActiveSnapshot();
+        }
+        pg_sys::CommitTransactionCommand();
+        pg_sys::StartTransactionCommand();
+    }
 }
 
 /// The id that the next transaction to need one will get.
@@ -123,11 +141,21 @@ pub fn can_prepare() -> bool {
     unsafe { max_prepared_xacts > 0 }
 }
 
-/// The id of the transaction that was prepared under this name. It calls the function behind the
-/// view `pg_prepared_xacts`, since a query would need a privilege and a snapshot.
+/// The id of the transaction that was prepared under this name.
 pub fn prepared_xid(name: &str) -> Option<Xid> {
+    prepared().into_iter().find(|(_, other, _)| other == name).map(|(xid, ..)| xid)
+}
+
+pub fn prepared_in_this_database() -> impl Iterator<Item = Xid> {
+    let own = prepared().into_iter().filter(|(.., database)| *database == DatabaseId::current());
+    own.map(|(xid, ..)| xid)
+}
+
+/// The prepared transactions, with their names. It calls the function behind the view
+/// `pg_prepared_xacts`, since a query would need a privilege and a snapshot.
+fn prepared() -> Vec<(Xid, String, DatabaseId)> {
     // SAFETY: the function returns one row for each call, whose first columns are an id and a text,
-    // and neither is null. It is called until it is done.
+    // and whose fifth is an OID. None is null. It is called until it is done.
     unsafe {
         let mut function = pg_sys::FmgrInfo::default();
         pg_sys::fmgr_info(pg_sys::F_PG_PREPARED_XACT.into(), &mut function);
@@ -142,16 +170,16 @@ pub fn prepared_xid(name: &str) -> Option<Xid> {
             resultinfo: rows.cast(),
             ..Default::default()
         };
-        let mut found = None;
+        let mut found = Vec::new();
         loop {
             let row = pg_sys::pg_prepared_xact(&mut call);
             if (*rows).isDone == pg_sys::ExprDoneCond::ExprEndResult {
                 break;
             }
             let column = |number| pg_sys::GetAttributeByNum(row.cast_mut_ptr(), number, &mut false);
-            if string(pg_sys::text_to_cstring(column(2).cast_mut_ptr())).as_deref() == Some(name) {
-                found = Some(next_xid().nearest(column(1).value() as u32));
-            }
+            let xid = next_xid().nearest(column(1).value() as u32);
+            let name = string(pg_sys::text_to_cstring(column(2).cast_mut_ptr()));
+            found.push((xid, name.unwrap_or_default(), DatabaseId(column(5).value() as u32)));
         }
         pg_sys::FreeExprContext((*rows).econtext, true);
         found
@@ -167,6 +195,23 @@ pub fn session_role() -> RoleId {
 pub fn is_superuser() -> bool {
     // SAFETY: it reads the catalogues, in a transaction.
     unsafe { pg_sys::superuser() }
+}
+
+/// Whether the limit on one owner's replicas is lifted for a table's first generation. A worker that
+/// builds a copy's index acts for the table's owner.
+pub fn builds_as_superuser(owner: RoleId) -> bool {
+    // SAFETY: these read this process's own state and the catalogues, in a transaction.
+    is_superuser()
+        && unsafe {
+            pg_sys::MyBackendType != pg_sys::BackendType::B_BG_WORKER
+                || pg_sys::superuser_arg(owner.0.into())
+        }
+}
+
+/// Whether the session has the settings with which every dump begins.
+pub fn is_restoring_a_dump() -> bool {
+    // SAFETY: they are this process's own variables.
+    unsafe { !pg_sys::check_function_bodies && !pg_sys::row_security }
 }
 
 pub fn is_parallel_worker() -> bool {

@@ -1,5 +1,4 @@
-//! Background workers: the relay, the trigger installer that adds a table's triggers, the
-//! rebuilder of a lost index, and the one that enrols a standby.
+//! The background workers that last: the relay, and the one that enrols a standby.
 
 use std::cell::Cell;
 use std::ffi::{CStr, c_int};
@@ -10,14 +9,10 @@ use std::ptr::null;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use pgrx::bgworkers::{
-    BackgroundWorker, BackgroundWorkerBuilder, BackgroundWorkerStatus, BgWorkerStartTime,
-    DynamicBackgroundWorker,
-};
-use pgrx::pg_sys::{self, Oid};
-use pgrx::{PgMemoryContexts, PgSqlErrorCode, PgTryBuilder};
+use pgrx::bgworkers::{BackgroundWorker, BackgroundWorkerBuilder, BgWorkerStartTime};
+use pgrx::pg_sys;
 
-use super::{TableId, c_string, shared_memory, version};
+use super::{c_string, shared_memory, snapshot, version};
 use crate::run_marker;
 
 const RESTART_DELAY: Duration = Duration::from_secs(1);
@@ -32,7 +27,7 @@ unsafe extern "C-unwind" {
 /// Registers the relay, which PostgreSQL starts once the server takes writes, and again whenever it
 /// stops.
 pub fn register_relay() {
-    // `pg_upgrade` starts servers of its own, and must be able to drop the served database in them.
+    // `pg_upgrade` starts servers of its own, whose WAL and slots must stay as they are.
     // SAFETY: it is set from the command line.
     if unsafe { pg_sys::IsBinaryUpgrade } {
         return;
@@ -110,99 +105,26 @@ pub fn before_exit(work: impl FnOnce() + 'static) {
     unsafe { pg_sys::before_shmem_exit(Some(on_exit), pg_sys::Datum::null()) };
 }
 
-/// Runs the trigger installer for `table` with this lock timeout, and waits for it to exit. Returns
-/// false if no worker slot is free.
-pub fn run_trigger_installer(table: TableId, timeout: Duration) -> bool {
-    // SAFETY: these are set when the session begins.
-    let (database, pid) = unsafe { (pg_sys::MyDatabaseId.to_u32(), pg_sys::MyProcPid) };
-    let task = format!("{database} {} {}", table.0, timeout.as_millis());
-    let trigger_installer = builder("snapdex trigger installer", "snapdex_trigger_installer")
-        .set_extra(&task)
-        .set_notify_pid(pid);
-    let has_run = trigger_installer
-        .load_dynamic()
-        .is_ok_and(|trigger_installer| trigger_installer.wait_for_shutdown().is_ok());
-    // SAFETY: any function may. Taking a lock that we have already would not process them.
-    unsafe { pg_sys::AcceptInvalidationMessages() };
-    has_run
-}
-
-/// The trigger installer's main function. It runs one transaction, which ends quietly on a lock
-/// timeout.
-pub fn trigger_installer_main(work: fn(TableId)) {
-    let task: Vec<u32> = BackgroundWorker::get_extra().split(' ').flat_map(str::parse).collect();
-    let [database, table, timeout_ms] = task[..] else {
-        unreachable!("run_trigger_installer wrote those")
-    };
-    install_signal_handlers();
-    // SAFETY: this is a worker that has not connected yet.
-    unsafe { pg_sys::BackgroundWorkerInitializeConnectionByOid(database.into(), Oid::INVALID, 0) };
-    set_lock_timeout(Duration::from_millis(timeout_ms.into()));
-    // This is how soon an autovacuum is told to make way.
-    set(c"deadlock_timeout", c"100ms");
-    set(c"synchronous_commit", c"local");
-    set(c"default_transaction_read_only", c"off");
-    // The process then exits, which aborts the transaction.
-    PgTryBuilder::new(|| in_transaction(|| work(TableId(table))))
-        .catch_when(PgSqlErrorCode::ERRCODE_LOCK_NOT_AVAILABLE, |_| ())
-        .execute();
-}
-
-/// A worker that rebuilds one table's index.
-pub struct Rebuilder(DynamicBackgroundWorker);
-
-impl Rebuilder {
-    /// It waits this long for each transaction that wrote the table before the build began.
-    pub fn start(table: TableId, writer_timeout: Duration) -> Result<Rebuilder, String> {
-        // SAFETY: it is set when the relay connects.
-        let database = unsafe { pg_sys::MyDatabaseId.to_u32() };
-        let task = format!("{database} {} {}", table.0, writer_timeout.as_millis());
-        let builder = builder("snapdex rebuilder", "snapdex_rebuilder").set_extra(&task);
-        // SAFETY: the handle is allocated in this context, so it outlives the transaction.
-        let worker =
-            unsafe { PgMemoryContexts::TopMemoryContext.switch_to(|_| builder.load_dynamic()) };
-        worker.map(Rebuilder).map_err(|_| "no worker is free; raise max_worker_processes".into())
-    }
-
-    pub fn is_running(&self) -> bool {
-        matches!(self.0.pid(), Ok(_) | Err(BackgroundWorkerStatus::NotYetStarted))
-    }
-}
-
-/// The rebuilder's main function. It runs one transaction, and logs the error if that fails.
-pub fn rebuilder_main(work: fn(TableId, Duration)) {
-    let task: Vec<u32> = BackgroundWorker::get_extra().split(' ').flat_map(str::parse).collect();
-    let [database, table, timeout_ms] = task[..] else {
-        unreachable!("Rebuilder::start wrote those")
-    };
-    install_signal_handlers();
-    // SAFETY: this is a worker that has not connected yet.
-    unsafe { pg_sys::BackgroundWorkerInitializeConnectionByOid(database.into(), Oid::INVALID, 0) };
-    set(c"search_path", c"pg_catalog");
-    set(c"default_transaction_isolation", c"read committed");
-    set(c"default_transaction_read_only", c"off");
-    in_transaction(|| work(TableId(table), Duration::from_millis(timeout_ms.into())));
-}
-
 /// Limits each of this worker's later waits for a lock.
 pub fn set_lock_timeout(timeout: Duration) {
     set(c"lock_timeout", &c_string(&timeout.as_millis().to_string()));
 }
 
-/// Connects the relay to its database. It fails instead of waiting long for a lock, since it cannot
-/// release the WAL while it waits.
-pub fn begin_relay(database: &str) {
+/// Connects the relay to the shared catalogues alone. It fails instead of waiting long for a lock,
+/// since it cannot release the WAL while it waits.
+pub fn begin_relay() {
     unsafe extern "C-unwind" fn on_exit(_: c_int, _: pg_sys::Datum) {
         shared_memory::get().inspect(|shared| shared.set_incarnation(None));
     }
     set_lock_timeout(CONNECTION_LOCK_TIMEOUT);
     // SAFETY: this is a worker that has not connected yet, and the strings are copied.
     unsafe {
-        pg_sys::BackgroundWorkerInitializeConnection(c_string(database).as_ptr(), null(), 0);
+        pg_sys::BackgroundWorkerInitializeConnection(null(), null(), 0);
         pg_sys::before_shmem_exit(Some(on_exit), pg_sys::Datum::null());
         set(c"default_transaction_isolation", c"read committed");
         set(c"lock_timeout", c"0");
     }
+    snapshot::hold_vacuum_in_every_database();
 }
 
 /// Does what signals have asked for since the last call. The process ends here if it was told to,
@@ -235,7 +157,7 @@ pub fn in_transaction<T>(work: impl FnOnce() -> T) -> T {
     BackgroundWorker::transaction(AssertUnwindSafe(work))
 }
 
-fn builder(name: &str, function: &str) -> BackgroundWorkerBuilder {
+pub(super) fn builder(name: &str, function: &str) -> BackgroundWorkerBuilder {
     BackgroundWorkerBuilder::new(name)
         .set_library("snapdex")
         .set_function(function)
@@ -257,7 +179,7 @@ pub fn install_signal_handlers() {
     }
 }
 
-fn set(name: &CStr, value: &CStr) {
+pub(super) fn set(name: &CStr, value: &CStr) {
     let context = pg_sys::GucContext::PGC_SUSET;
     let source = pg_sys::GucSource::PGC_S_OVERRIDE;
     // SAFETY: both strings are copied.

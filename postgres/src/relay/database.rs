@@ -15,8 +15,8 @@ use snapdex_protocol::to_database::{
 
 use super::Relay;
 use super::main_thread::MainThread;
+use crate::pg::database_worker::{DatabaseWorker, WorkerKind};
 use crate::pg::wal;
-use crate::pg::worker::Rebuilder;
 use crate::wal_record::WalRecord;
 
 /// A report lists no more snapshots than this, oldest first.
@@ -43,7 +43,7 @@ impl Database for Relay {
     }
 
     async fn fresh(&self) -> Result<SearchSnapshot, DatabaseError> {
-        Ok(self.grant(|main_thread| main_thread.fresh()).await?)
+        Ok(self.grant(None, |main_thread| main_thread.fresh()).await?)
     }
 
     /// Nodes confirm the epoch themselves. This must not wait for a snapshot, which a lock on the
@@ -59,12 +59,14 @@ impl Database for Relay {
     ) -> Result<SearchSnapshot, DatabaseError> {
         let token = token.to_owned();
         Ok(self
-            .grant(move |main_thread| main_thread.resolve(&token, keep_alive.unwrap_or_default()))
+            .grant(None, move |main_thread| {
+                main_thread.resolve(&token, keep_alive.unwrap_or_default())
+            })
             .await?)
     }
 
     async fn pin(&self, request: PinSnapshot) -> Result<String, DatabaseError> {
-        let pin = self.grant(move |main_thread| {
+        let pin = self.grant(None, move |main_thread| {
             let grant = main_thread.fresh()?;
             let token =
                 main_thread.holds.pin(main_thread.latest.clone(), grant.snapshot, request)?;
@@ -144,27 +146,31 @@ impl Database for Relay {
     }
 
     async fn indexes_to_rebuild(&self) -> Vec<String> {
-        self.ask(|main_thread| main_thread.generations.lost().map(|it| it.1.clone()).collect())
-            .await
+        self.ask(|it| it.generations.to_rebuild().values().cloned().collect()).await
     }
 
     async fn rebuild(&self, index: &str) -> Result<(), String> {
         let index = index.to_owned();
         let start = move |main_thread: &mut MainThread| {
-            let table = main_thread.generations.lost().find(|it| it.1 == index).map(|it| it.0);
-            let lost: BTreeSet<_> = main_thread.generations.lost().map(|it| it.0).collect();
+            let due = main_thread.generations.to_rebuild();
+            let table = due.iter().find(|(_, name)| **name == index).map(|(&table, _)| table);
+            let lost: BTreeSet<_> = due.keys().copied().collect();
             let tried = &mut main_thread.tried_rebuilds;
             tried.retain(|table| lost.contains(table));
             tried.extend(table);
             let timeout = if lost.is_subset(tried) { WRITER_TIMEOUT } else { FIRST_WRITER_TIMEOUT };
-            main_thread.rebuilder = table.map(|it| Rebuilder::start(it, timeout)).transpose()?;
+            let started = table.map(|it| {
+                let task = [it.table.0, timeout.as_millis() as u32];
+                DatabaseWorker::start(WorkerKind::Rebuilder, it.database, &task)
+            });
+            main_thread.rebuilder = started.transpose()?;
             Ok::<_, String>(table)
         };
         let Some(table) = self.ask(start).await? else { return Ok(()) };
-        while self.ask(|it| it.rebuilder.as_ref().is_some_and(Rebuilder::is_running)).await {
+        while self.ask(|it| it.rebuilder.as_mut().is_some_and(DatabaseWorker::is_running)).await {
             tokio::time::sleep(REBUILDER_POLL_INTERVAL).await;
         }
-        match self.ask(move |it| it.generations.lost().any(|lost| lost.0 == table)).await {
+        match self.ask(move |it| it.generations.to_rebuild().contains_key(&table)).await {
             true => Err("see what the snapdex rebuilder wrote in PostgreSQL's log".into()),
             false => Ok(()),
         }
@@ -183,6 +189,7 @@ impl Database for Relay {
             membership: Membership::initial(&[self.network.cluster().stores[0].id()]),
         };
         let waiting = StoreReport {
+            tables: Vec::new(),
             group,
             present: None,
             snapshots: Vec::new(),
@@ -197,19 +204,21 @@ impl Database for Relay {
         if !self.is_leading() {
             return waiting;
         }
-        self.ask(move |main_thread| {
+        self.ask_after_readers(move |main_thread| {
             let processes = main_thread.poll_backends();
             let mut snapshots: Vec<_> = main_thread.open_snapshots().collect();
             snapshots.sort_by_key(|snapshot| snapshot.position);
             snapshots.truncate(MAX_REPORTED_SNAPSHOTS);
-            let checking = main_thread.search_obstacle().filter(|_| main_thread.is_current);
+            let awaits_catalogue = !main_thread.has_read_searched_databases();
+            let checking = main_thread.search_obstacle(None).filter(|_| !awaits_catalogue);
             let unenrolled = main_thread.unenrolled_standbys();
             StoreReport {
+                tables: main_thread.generations.tables(&main_thread.catalogues),
                 present: main_thread.fresh().ok(),
                 snapshots,
                 cleanup: Some(main_thread.cleanup_status()),
                 lock_waits: processes.iter().filter(|it| it.waits_for_lock).count() as u64,
-                awaits_catalogue: !main_thread.is_current,
+                awaits_catalogue,
                 warnings: checking.map(String::from).into_iter().chain(unenrolled).collect(),
                 replication: main_thread.replication_status(),
                 ..waiting

@@ -3,8 +3,6 @@
 //! A feed that has a live index is served only with the epoch. Until the map grants that, the relay
 //! begins no incarnation, so no indexed table can be written, and backends learn why from shared
 //! memory. An incarnation has one epoch or none, so the relay starts again whenever that changes.
-//!
-//! All of this concerns the server, and not the database that the relay is connected to.
 
 use std::io;
 use std::sync::atomic::Ordering::SeqCst;

@@ -66,15 +66,10 @@ impl LostFeed {
 }
 
 impl DurableFeedLog {
-    /// Recovers the state of earlier incarnations, or begins a new feed. `may_be_used` is false if
-    /// the catalogue shows no sign of an earlier one.
-    pub fn open(
-        folder: &mut Folder,
-        may_be_used: bool,
-        shared: &RelaySharedCounters,
-    ) -> io::Result<DurableFeedLog> {
+    /// Recovers the state of earlier incarnations, or begins a new feed.
+    pub fn open(folder: &mut Folder, shared: &RelaySharedCounters) -> io::Result<DurableFeedLog> {
         let slot = ReplicationSlot::acquire();
-        let is_new = slot.is_none() && !checkpoint_file::exists() && !may_be_used;
+        let is_new = slot.is_none() && !checkpoint_file::exists();
         let is_successor = folder.was_standby && folder.attachment != Attachment::Detached;
         let recovered = match (folder.was_standby, is_successor) {
             (false, _) => DurableFeedLog::recover(slot)?,

@@ -10,6 +10,7 @@ use snapdex_protocol::record::Floor;
 use snapdex_relay::wal_history::WalHistory;
 use tokio::runtime::Handle;
 
+use super::catalogues::Announcements;
 use super::checkpoint_file::SavedFeed;
 use super::wal_state::{Checkpoint, WalReplayState};
 use crate::pg::wal::{DecodedRecord, Lsn, Timeline, WalReader};
@@ -18,6 +19,7 @@ use crate::wal_record::WalRecord;
 pub struct FeedReplay {
     pub wal_state: WalReplayState,
     pub feed: Arc<CommitFeed>,
+    pub announcements: Announcements,
     pub history: WalHistory,
     /// The history's floor, for other threads.
     pub floor: Arc<Mutex<Option<Floor>>>,
@@ -33,6 +35,7 @@ impl FeedReplay {
         FeedReplay {
             wal_state,
             feed,
+            announcements: Announcements::default(),
             history: WalHistory::default(),
             floor: Arc::default(),
             last_heartbeat: None,
@@ -83,6 +86,7 @@ impl FeedReplay {
                 DecodedRecord::Started(at) => self.history.record_start(at.0),
                 _ => {}
             }
+            self.announcements.observe(&record);
             let record = self.wal_state.apply(record)?;
             if let Some(FeedRecord { event: FeedEvent::Commit(_), .. }) = record {
                 self.history.record_change(end.0);

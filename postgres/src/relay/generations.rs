@@ -1,6 +1,6 @@
 //! Which generation serves each table, and which need its changes.
 //!
-//! This follows the catalogue, as of the main thread's latest snapshot. A generation captures from
+//! This follows the catalogues, as of the main thread's latest snapshot. A generation captures from
 //! before its backfill is scanned until no row names it and its builder has ended, or until its
 //! table no longer has the identity that the row records.
 //!
@@ -10,16 +10,21 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
+use std::time::Instant;
 
 use snapdex_link::failed_build_error;
 use snapdex_mvcc::{Generation, Position};
+use snapdex_protocol::status::IndexedTable;
 use snapdex_protocol::to_database::{IndexCatalogueEntry, NO_GENERATION};
 use snapdex_schema::{ErrorKind, Result};
 
-use crate::catalogue::{CatalogueRow, FeedId, IndexDescriptor};
+use super::catalogues::{CatalogueCopy, Catalogues};
+use super::index_names::IndexNames;
+use super::wal_state::WalReplayState;
+use crate::catalogue::IndexDescriptor;
 use crate::error::{no_index, stale, too_early};
 use crate::pg::transaction::RoleId;
-use crate::pg::{DatabaseId, PartitionIdentity, Snapshot, TableId};
+use crate::pg::{DatabaseId, ServerTable, TableId};
 use crate::projection::Projection;
 use crate::wal_record::Capture;
 use crate::wire::{CaptureTarget, NewMapping};
@@ -27,20 +32,27 @@ use crate::xid::{PgSnapshot, Xid};
 
 #[derive(Default)]
 pub struct GenerationRegistry {
-    served: Vec<IndexDescriptor>,
-    /// The tables whose rows are stale, with their names.
-    stale: Vec<(TableId, String)>,
+    served: BTreeMap<ServerTable, ServedIndex>,
+    /// The tables whose rows are stale.
+    stale: BTreeSet<ServerTable>,
     /// Those of them whose generations the cluster has lost.
-    lost: BTreeMap<TableId, Projection>,
-    /// Those of them that were built for an earlier feed, as before a promotion.
-    of_earlier_feeds: BTreeSet<TableId>,
+    lost: BTreeMap<ServerTable, Projection>,
+    /// Those of them that are rebuilt automatically, with their indexes' names.
+    to_rebuild: BTreeMap<ServerTable, String>,
+    pub names: IndexNames,
     builds: Vec<PendingBuild>,
+}
+
+struct ServedIndex {
+    descriptor: IndexDescriptor,
+    /// The table's owner at the build.
+    owner: RoleId,
 }
 
 /// A generation whose builder had not ended when the catalogue was last read, if it has been.
 pub struct PendingBuild {
     builder: Xid,
-    table: TableId,
+    table: ServerTable,
     owner: RoleId,
     name: String,
     capture: CaptureTarget,
@@ -78,7 +90,7 @@ impl PendingBuild {
     ) -> PendingBuild {
         PendingBuild {
             builder: capture.builder,
-            table: capture.table,
+            table: capture.server_table(),
             owner: capture.owner,
             name: capture.definition.name.clone(),
             capture: CaptureTarget { generation, projection: capture.projection.clone() },
@@ -94,61 +106,67 @@ impl GenerationRegistry {
         capturing: &BTreeMap<Generation, Capture>,
         lost: &BTreeMap<Generation, Capture>,
     ) -> GenerationRegistry {
-        let is_ours = |capture: &Capture| capture.database == DatabaseId::current();
-        let builds = capturing.iter().filter(|(_, it)| is_ours(it)).map(|(&generation, it)| {
+        let builds = capturing.iter().map(|(&generation, it)| {
             PendingBuild::new(generation, it, BackfillSnapshot::Released, BuildStage::Committing)
         });
-        let lost = lost.values().filter(|it| is_ours(it));
         GenerationRegistry {
             builds: builds.collect(),
-            lost: lost.map(|it| (it.table, it.projection.clone())).collect(),
+            lost: lost.values().map(|it| (it.server_table(), it.projection.clone())).collect(),
             ..GenerationRegistry::default()
         }
     }
 
-    /// Whether some builder has ended, so that the catalogue must be read again.
-    pub fn awaits_catalogue(&self, latest: &PgSnapshot) -> bool {
-        self.builds.iter().any(|build| latest.includes(build.builder))
+    /// The databases in which some builder has ended since they were last followed.
+    pub fn with_ended_builders(&self, latest: &PgSnapshot) -> impl Iterator<Item = DatabaseId> {
+        let ended = self.builds.iter().filter(|build| latest.includes(build.builder));
+        ended.map(|build| build.table.database)
     }
 
-    /// Applies the catalogue as `latest` sees it. Only a generation that `has_every_change`, having
-    /// received every change, can serve. Call [`GenerationRegistry::verify`] before using the
-    /// result. It forgets those of the `lost` generations that no row names.
+    /// Applies a database's catalogue as `latest` sees it. There is no `copy` if it has been dropped.
+    /// Only a generation that has received every change can serve. It forgets the lost generations
+    /// that no row names.
     pub fn follow(
         &mut self,
-        entries: Vec<CatalogueRow>,
+        database: DatabaseId,
+        copy: Option<&CatalogueCopy>,
         latest: &PgSnapshot,
-        feed_id: FeedId,
-        has_every_change: impl Fn(&IndexDescriptor) -> bool,
-        lost: &mut BTreeMap<Generation, Capture>,
+        WalReplayState { feed_id, capturing, lost, .. }: &mut WalReplayState,
     ) {
-        let earlier = entries.iter().filter(|it| it.feed_id.is_some_and(|it| it != feed_id));
-        self.of_earlier_feeds = earlier.map(|it| it.table).collect();
-        (self.lost, *lost) = entries
-            .iter()
-            .filter_map(|entry| lost.remove_entry(&entry.generation?))
-            .map(|(generation, it)| ((it.table, it.projection.clone()), (generation, it)))
-            .unzip();
-        self.served.clear();
-        self.stale.clear();
-        self.builds.retain(|build| !latest.includes(build.builder));
-        for CatalogueRow { table, descriptor, .. } in entries {
-            match descriptor.filter(&has_every_change) {
-                Some(descriptor) => self.served.push(descriptor),
-                None => self.stale.extend(table.name().map(|name| (table, name))),
+        self.names.follow(database, copy);
+        self.served.retain(|table, _| table.database != database);
+        self.stale.retain(|table| table.database != database);
+        self.lost.retain(|table, _| table.database != database);
+        self.to_rebuild.retain(|table, _| table.database != database);
+        self.builds.retain(|it| it.table.database != database || !latest.includes(it.builder));
+        let mut own_lost: BTreeMap<_, _> =
+            lost.extract_if(.., |_, it| it.database == database).collect();
+        let Some(copy) = copy else { return };
+        for (&table, row) in copy.rows.iter().flatten() {
+            let table = ServerTable { database, table };
+            if let Some(descriptor) = row.descriptor.as_ref().filter(|it| it.feed_id == *feed_id)
+                && let Some(capture) = capturing.get(&descriptor.generation)
+                && capture.server_table() == table
+            {
+                let descriptor = descriptor.clone();
+                self.served.insert(table, ServedIndex { descriptor, owner: capture.owner });
+                continue;
+            }
+            self.stale.insert(table);
+            if let Some((generation, capture)) =
+                row.generation.and_then(|it| own_lost.remove_entry(&it))
+            {
+                self.lost.insert(table, capture.projection.clone());
+                lost.insert(generation, capture);
+            }
+            if self.lost.contains_key(&table) || row.feed_id != Some(*feed_id) {
+                self.to_rebuild.insert(table, row.name.in_database(&copy.database.name));
             }
         }
     }
 
-    /// Calls every index stale whose table, at `snapshot`, is not the one that it was built for.
-    pub fn verify(&mut self, snapshot: &Snapshot) {
-        let differs = |it: &mut IndexDescriptor| {
-            it.identity_at(snapshot).as_ref() != Some(&it.identity)
-                || PartitionIdentity::read_all(it.table, snapshot) != it.partitions
-        };
-        for IndexDescriptor { table, .. } in self.served.extract_if(.., differs) {
-            self.stale.extend(table.name().map(|name| (table, name)));
-        }
+    /// The generations of a database that serve, or are being built.
+    pub fn of_database(&self, database: DatabaseId) -> Vec<Generation> {
+        self.wanted().filter(|(table, _)| table.database == database).map(|it| it.1).collect()
     }
 
     /// Gives up a generation that the cluster has lost, and returns whether there was one whose
@@ -159,9 +177,10 @@ impl GenerationRegistry {
                 && build.stage == BuildStage::Committing
                 && latest.includes(build.builder)
         };
-        if let Some(it) = self.served.extract_if(.., |it| it.generation == generation).next() {
-            self.stale.push((it.table, it.definition.name.clone()));
-            self.lost.insert(it.table, it.projection);
+        let is_lost =
+            |_: &ServerTable, it: &mut ServedIndex| it.descriptor.generation == generation;
+        if let Some((table, it)) = self.served.extract_if(.., is_lost).next() {
+            self.lost.insert(table, it.descriptor.projection);
         } else if let Some(build) = self.builds.extract_if(.., has_ended).next() {
             self.lost.insert(build.table, build.capture.projection);
         } else {
@@ -170,12 +189,10 @@ impl GenerationRegistry {
         true
     }
 
-    /// The tables whose indexes the cluster has lost or that are of an earlier feed, with their
-    /// names. Only these are rebuilt automatically.
-    pub fn lost(&self) -> impl Iterator<Item = &(TableId, String)> {
-        self.stale.iter().filter(|(table, _)| {
-            self.lost.contains_key(table) || self.of_earlier_feeds.contains(table)
-        })
+    /// The tables whose indexes the cluster has lost, or that are from an earlier feed, a dump or a
+    /// template, with those indexes' names. Only these are rebuilt automatically.
+    pub fn to_rebuild(&self) -> &BTreeMap<ServerTable, String> {
+        &self.to_rebuild
     }
 
     /// Fails the build of `generation`, and returns whether there was one that could still fail.
@@ -201,19 +218,25 @@ impl GenerationRegistry {
         Ok(())
     }
 
-    pub fn served(&self) -> impl Iterator<Item = &IndexDescriptor> {
-        self.served.iter()
+    pub fn served(&self) -> impl Iterator<Item = (DatabaseId, &IndexDescriptor)> {
+        self.served.iter().map(|(table, it)| (table.database, &it.descriptor))
     }
 
-    pub fn serves(&self, table: TableId) -> bool {
-        self.served.iter().any(|it| it.table == table || it.partitions.contains_key(&table))
-    }
-
-    /// The names of the indexes of these tables, and of those that are being built for `owner`.
-    pub fn names_of(&self, owner: RoleId, tables: &[TableId]) -> Vec<String> {
-        let served = self.served.iter().filter(|it| tables.contains(&it.table));
+    /// The names that the indexes of `owner` were built under, given its `tables` in one database.
+    pub fn names_of(&self, owner: RoleId, database: DatabaseId, tables: &[TableId]) -> Vec<String> {
+        let served = self.served.iter().filter(|(table, it)| match table.database == database {
+            true => tables.contains(&table.table),
+            false => it.owner == owner,
+        });
+        let served = served.map(|(_, it)| &it.descriptor.definition.name);
         let builds = self.builds.iter().filter(|build| build.owner == owner);
-        served.map(|it| &it.definition.name).chain(builds.map(|it| &it.name)).cloned().collect()
+        served.chain(builds.map(|it| &it.name)).cloned().collect()
+    }
+
+    /// A database other than `own` that has or builds an index with this name.
+    pub fn other_database_with(&self, name: &str, own: DatabaseId) -> Option<DatabaseId> {
+        let builds = self.builds.iter().filter(|it| it.name == name).map(|it| it.table);
+        self.names.tables(name).chain(builds).map(|it| it.database).find(|&it| it != own)
     }
 
     /// Starts capturing for a build, unless another table's index has its name.
@@ -221,7 +244,9 @@ impl GenerationRegistry {
         let is_rival = |other: &PendingBuild| {
             other.name == build.name && other.table != build.table && other.builder != build.builder
         };
-        if self.builds.iter().any(is_rival) {
+        let is_taken = self.other_database_with(&build.name, build.table.database).is_some()
+            && self.names.tables(&build.name).all(|table| table != build.table);
+        if is_taken || self.builds.iter().any(is_rival) {
             return Err(ErrorKind::Invalid
                 .because(format!("another table's index [{}] is being built", build.name)));
         }
@@ -269,8 +294,8 @@ impl GenerationRegistry {
         self.builds.retain(|build| build.capture.generation != generation);
     }
 
-    pub fn captures(&self, table: TableId) -> Vec<CaptureTarget> {
-        let served = self.served.iter().filter(|it| it.table == table);
+    pub fn captures(&self, table: ServerTable) -> Vec<CaptureTarget> {
+        let served = self.descriptor(table).into_iter();
         let served = served.map(|it| CaptureTarget {
             generation: it.generation,
             projection: it.projection.clone(),
@@ -289,7 +314,7 @@ impl GenerationRegistry {
     /// The generation that shows `table` as a statement sees it.
     pub fn serving(
         &self,
-        table: TableId,
+        table: ServerTable,
         name: &str,
         pg_snapshot: &PgSnapshot,
         new_mapping: NewMapping,
@@ -298,38 +323,65 @@ impl GenerationRegistry {
             [NewMapping::Allowed, NewMapping::OnlyOf(it.generation)].contains(&new_mapping)
                 && it.has_rows_before_commit(pg_snapshot)
         };
-        match self.served.iter().find(|it| it.table == table) {
+        match self.descriptor(table) {
             Some(it) if it.answers(pg_snapshot) || may_stand_in(it) => Ok(it.generation),
             Some(_) => Err(too_early(name)),
-            None if self.stale.iter().any(|(it, _)| *it == table) => Err(stale(name)),
+            None if self.stale.contains(&table) => Err(stale(name)),
             None => Err(no_index(name)),
         }
     }
 
-    /// The indexes, as the nodes receive them with a snapshot.
-    pub fn entries(&self, pg_snapshot: &PgSnapshot) -> impl Iterator<Item = IndexCatalogueEntry> {
-        let served = self.served.iter().map(|it| IndexCatalogueEntry {
-            name: it.definition.name.clone(),
-            aliases: it.definition.aliases.clone(),
-            generation: it.generation,
-            since: Position(if it.answers(pg_snapshot) { 0 } else { u64::MAX }),
-            instead: None,
-            rewind_refusal: None,
+    /// The indexes, as the nodes receive them with a snapshot that was `opened` then. Those of a
+    /// database that cannot be read count as stale, so that it holds up no other.
+    pub fn entries(
+        &self,
+        pg_snapshot: &PgSnapshot,
+        opened: Instant,
+        catalogues: &Catalogues,
+    ) -> impl Iterator<Item = IndexCatalogueEntry> {
+        let unread = self.builds.iter().filter(|it| {
+            !catalogues.is_read(it.table.database) && self.names.tables(&it.name).next().is_none()
         });
-        let stale = |(_, name): &(_, String)| IndexCatalogueEntry {
-            name: name.clone(),
-            aliases: Vec::new(),
-            generation: NO_GENERATION,
-            since: Position(0),
-            instead: None,
-            rewind_refusal: None,
-        };
-        served.chain(self.stale.iter().map(stale))
+        let former = self.names.changed_since(opened);
+        let has_index =
+            |(_, table): &(_, _)| self.served.contains_key(table) || self.stale.contains(table);
+        let renamed =
+            former.clone().into_iter().filter(has_index).map(|(name, it)| (name, Some(it)));
+        let unchanged = self.names.iter().filter(move |(name, _)| !former.contains_key(name));
+        renamed.chain(unchanged).chain(unread.map(|it| (&it.name, None))).map(|(name, table)| {
+            let table = table.filter(|it| catalogues.is_read(it.database));
+            let served = table.and_then(|table| self.descriptor(table));
+            IndexCatalogueEntry {
+                name: name.clone(),
+                aliases: table.and_then(|it| catalogues.aliases(it)).unwrap_or_default(),
+                generation: served.map_or(NO_GENERATION, |it| it.generation),
+                since: Position(if served.is_none_or(|it| it.answers(pg_snapshot)) {
+                    0
+                } else {
+                    u64::MAX
+                }),
+                instead: None,
+                rewind_refusal: None,
+            }
+        })
     }
 
-    /// Whether the generation serves a table, or is being built.
-    pub fn wants(&self, generation: Generation) -> bool {
-        self.served.iter().any(|it| it.generation == generation)
-            || self.builds.iter().any(|build| build.capture.generation == generation)
+    /// The table that each name means.
+    pub fn tables(&self, catalogues: &Catalogues) -> Vec<IndexedTable> {
+        let describe = |(index, table): (&String, Option<ServerTable>)| {
+            let database = catalogues.get(table?.database)?.database.name.clone();
+            Some(IndexedTable { index: index.clone(), database, oid: table?.table.0 })
+        };
+        self.names.iter().filter_map(describe).collect()
+    }
+
+    /// The generations that serve a table, or are being built.
+    pub fn wanted(&self) -> impl Iterator<Item = (ServerTable, Generation)> {
+        let served = self.served.iter().map(|(&table, it)| (table, it.descriptor.generation));
+        served.chain(self.builds.iter().map(|build| (build.table, build.capture.generation)))
+    }
+
+    fn descriptor(&self, table: ServerTable) -> Option<&IndexDescriptor> {
+        self.served.get(&table).map(|it| &it.descriptor)
     }
 }

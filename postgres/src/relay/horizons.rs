@@ -56,7 +56,7 @@ impl MainThread {
 
     /// Records which backends have snapshots now, and returns them all.
     pub fn poll_backends(&mut self) -> Vec<pg::BackendProcess> {
-        let processes = pg::processes();
+        let processes = pg::processes(&self.searched_databases());
         let latest = self.settled();
         self.backends
             .record_poll(&processes, latest, |xmin| self.commit_order.before_any_from(xmin));

@@ -4,16 +4,15 @@
 //! It runs the queued jobs in rounds:
 //!
 //! ```text
-//!   take the jobs ─► take the latest snapshot ─► read the WAL ─► the catalogue ─► the jobs
+//!   take the jobs ─► take the latest snapshot ─► read the WAL ─► the catalogues ─► the jobs
 //! ```
 //!
 //! A writer's commit is on disk before any snapshot includes it. So after the third step the feed
 //! has every commit that the latest snapshot includes, and all that any job's own snapshot does.
 //!
-//! Every search and every commit depends on this thread, so it never queues for a lock. If it
-//! cannot read the catalogue at once, it goes on with what it read last. Only if that is known to
-//! be out of date do searches wait, and commits go on even then. A new relay has read nothing, so it
-//! goes on with the captures that the WAL lists.
+//! Every search and every commit depends on this thread, so it never queues for a lock. Until a
+//! database's catalogue has been read, searches of it wait, and its commits go on with the captures
+//! that the WAL lists.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -32,20 +31,21 @@ use snapdex_relay::standbys::Standbys;
 use snapdex_schema::Result;
 
 use super::Relay;
+use super::catalogues::Catalogues;
 use super::epoch::EpochKeeper;
 use super::feed_log::DurableFeedLog;
 use super::generations::GenerationRegistry;
 use super::memory::MemoryWatchdog;
 use super::recovery_check::RecoveryCheck;
-use super::wal_state::{ClusterOwnership, WalReplayState};
-use crate::catalogue::IndexDescriptor;
+use super::wal_state::ClusterOwnership;
 use crate::epoch_obstacle::EpochObstacle;
+use crate::pg::database_worker::DatabaseWorker;
 use crate::pg::{
-    self, BackendTransaction, IndexesTable, InvalidatedTables, TableId, transaction, wal, worker,
+    self, BackendTransaction, Database, DatabaseId, ServerTable, transaction, wal, worker,
 };
+use crate::spool;
 use crate::wal_record::WalRecord;
 use crate::xid::{PgSnapshot, Xid};
-use crate::{catalogue, spool};
 
 /// When no job is queued, the WAL is polled at the first interval while it grows, and otherwise at
 /// the second.
@@ -67,15 +67,9 @@ pub struct MainThread {
     /// The oldest snapshot that held back the last horizon.
     pub held_by: Option<OpenSnapshot>,
     pub latest: PgSnapshot,
-    /// How many edits had ended before the snapshot with which the catalogue was last read.
-    edits_read: Option<u64>,
-    /// Whether to read the catalogue although no edit has been announced.
-    wants_catalogue: bool,
-    /// Whether some indexed table may have changed since its identity was last checked.
-    must_verify: bool,
-    /// Whether `generations` is up to date with the latest snapshot. No search is allowed
-    /// otherwise.
-    pub is_current: bool,
+    pub catalogues: Catalogues,
+    /// Whether `pg_database` may have changed since it was last read.
+    must_list_databases: bool,
     /// Whether it holds the entries of the lock table that the next relay will need.
     has_lock_reserve: bool,
     /// The epoch under which this incarnation began.
@@ -83,13 +77,13 @@ pub struct MainThread {
     /// No search is allowed while there is one.
     recovery_check: Option<RecoveryCheck>,
     /// The worker of the last automatic rebuild.
-    pub rebuilder: Option<worker::Rebuilder>,
+    pub rebuilder: Option<DatabaseWorker>,
     /// The tables whose automatic rebuilds have been tried, and have not succeeded.
-    pub tried_rebuilds: BTreeSet<TableId>,
+    pub tried_rebuilds: BTreeSet<ServerTable>,
 }
 
 impl MainThread {
-    /// Reads the catalogue if it can, and starts the link if this server holds an `epoch`.
+    /// Takes over the captures that the WAL lists, and starts the link if this server holds an `epoch`.
     pub fn new(
         relay: Arc<Relay>,
         mut log: DurableFeedLog,
@@ -106,6 +100,8 @@ impl MainThread {
         )
         .starting_at(log.wal_state.head());
         let is_promoted = log.wal_state.incarnation_start.fork(log.wal_state.head()).is_some();
+        // Those have no generations to inherit, and a later database may have the OID of one.
+        log.announcements.take_dropped_databases();
         let generations =
             GenerationRegistry::inherit(&log.wal_state.capturing, &log.wal_state.lost);
         let mut main_thread = MainThread {
@@ -120,10 +116,8 @@ impl MainThread {
             standbys: Standbys::new(Instant::now(), is_promoted),
             held_by: None,
             latest,
-            edits_read: None,
-            wants_catalogue: false,
-            must_verify: false,
-            is_current: false,
+            catalogues: Catalogues::new(),
+            must_list_databases: true,
             has_lock_reserve: false,
             rebuilder: None,
             tried_rebuilds: BTreeSet::new(),
@@ -158,6 +152,9 @@ impl MainThread {
             if now >= next_signals {
                 worker::handle_signals();
                 memory.check();
+                if self.run_catalogue_readers() {
+                    pause = BUSY_POLL_INTERVAL;
+                }
                 keeper.maintain(&mut self.log, self.epoch);
                 let keeps_wal = self.recovery_check.as_ref().is_some_and(RecoveryCheck::keeps_wal);
                 self.log.maintain(&self.relay.runtime, keeps_wal);
@@ -196,13 +193,20 @@ impl MainThread {
         Ok(feed_snapshot)
     }
 
-    /// Why no snapshot may be searched just now, if so.
-    pub fn search_obstacle(&self) -> Option<&'static str> {
-        if !self.is_current {
+    /// Why no snapshot may be searched just now, if so: in a backend's database, or by the nodes.
+    pub fn search_obstacle(&self, database: Option<DatabaseId>) -> Option<&'static str> {
+        let is_unread = match database {
+            Some(database) => !self.catalogues.is_read(database),
+            None => {
+                self.catalogues.default_database.is_some_and(|it| self.catalogues.is_due(it))
+                    || self.awaits_readers()
+            }
+        };
+        if is_unread {
             Some(
                 "an indexed table may have changed, and a lock on snapdex.indexes or a system \
-                 catalogue, or a full lock table, keeps the Snapdex relay from checking it; see \
-                 pg_locks",
+                 catalogue, a full lock table or the lack of a free worker keeps the Snapdex relay \
+                 from checking it; see pg_locks and max_worker_processes",
             )
         } else if self.recovery_check.is_some() {
             Some(
@@ -214,18 +218,42 @@ impl MainThread {
         }
     }
 
+    /// Whether a database that is known to have indexes is about to be read. If none has a generation,
+    /// as after a promotion, any may have stale indexes.
+    pub fn awaits_readers(&self) -> bool {
+        let wal_state = &self.log.wal_state;
+        self.catalogues.awaited().any(|database| {
+            wal_state.capturing.is_empty()
+                || wal_state.has_generations(database)
+                || self.catalogues.default_database == Some(database)
+        })
+    }
+
+    /// The databases whose backends may search.
+    pub fn searched_databases(&self) -> BTreeSet<DatabaseId> {
+        let indexed = self.log.wal_state.indexed_databases();
+        indexed.chain(self.catalogues.default_database).collect()
+    }
+
+    pub fn has_read_searched_databases(&self) -> bool {
+        self.log.wal_state.indexed_databases().all(|it| self.catalogues.is_read(it))
+            && self.catalogues.default_database.is_none_or(|it| !self.catalogues.is_due(it))
+    }
+
     /// The latest snapshot, with the indexes that it sees.
     pub fn fresh(&self) -> Result<SearchSnapshot> {
         let snapshot = self.to_feed_snapshot(&self.latest)?;
-        let indexes = Arc::new(self.generations.entries(&self.latest).collect());
+        let indexes = Arc::new(
+            self.generations.entries(&self.latest, Instant::now(), &self.catalogues).collect(),
+        );
         Ok(SearchSnapshot { snapshot, indexes, pinned_index: None })
     }
 
     /// A token's snapshot, with the indexes that it sees.
     pub fn resolve(&self, token: &str, keep_alive: Duration) -> Result<SearchSnapshot> {
-        let HeldSnapshot { pg_snapshot, feed_snapshot, holder, .. } =
+        let HeldSnapshot { pg_snapshot, feed_snapshot, holder, since } =
             self.holds.find(token, keep_alive)?;
-        let committed = self.generations.entries(pg_snapshot);
+        let committed = self.generations.entries(pg_snapshot, *since, &self.catalogues);
         let (indexes, pinned_index) = match holder {
             SnapshotOwner::Pin { index, .. } => (committed.collect(), Some(index.clone())),
             SnapshotOwner::Importer { .. } => (committed.collect(), None),
@@ -239,11 +267,6 @@ impl MainThread {
             indexes: Arc::new(indexes),
             pinned_index,
         })
-    }
-
-    /// Makes the next round read the catalogue. A dump's rows come into it by `COPY`, unannounced.
-    pub fn request_catalogue_read(&mut self) {
-        self.wants_catalogue = true;
     }
 
     /// Keeps `VACUUM` away from what the pins can see. Call it before telling anybody of a new
@@ -281,6 +304,10 @@ impl MainThread {
         if self.generations.mark_stale(generation, &self.latest) {
             self.write_record(&WalRecord::Lost(generation));
             self.drop_generations(&[generation]);
+            let database = self.log.wal_state.lost.get(&generation).map(|it| it.database);
+            if let Some(database) = database.filter(|&it| self.catalogues.is_read(it)) {
+                self.follow_catalogue(database);
+            }
         }
     }
 
@@ -303,59 +330,74 @@ impl MainThread {
     }
 
     fn round(&mut self, jobs: impl IntoIterator<Item = MainThreadJob>) {
-        let edits_ended = self.relay.shared.edits_ended();
         worker::in_transaction(|| {
-            // These came when the transaction began or earlier, so the snapshot sees their causes.
-            // Any that come while we take locks are left for the next round.
-            self.must_verify |= InvalidatedTables::take()
-                .is_some_and(|changed| changed.any(|table| self.generations.serves(table)));
+            // This was heard when the transaction began or earlier, so the snapshot sees its cause.
+            self.must_list_databases |= pg::have_databases_changed();
             let snapshot = pg::Snapshot::executing();
             self.latest = snapshot.to_pg_snapshot();
             self.read_wal();
-            self.is_current = self.refresh_generations(&snapshot, edits_ended);
+            self.refresh_databases(&snapshot);
+            self.refresh_generations();
             self.advance_recovery_check();
             jobs.into_iter().for_each(|job| job(self));
         });
     }
 
-    /// Brings `generations` up to the latest snapshot, and returns false if a lock is in the way of
-    /// that. `edits_ended` was read before the snapshot was taken.
-    fn refresh_generations(&mut self, snapshot: &pg::Snapshot, edits_ended: u64) -> bool {
-        // The catalogue must be read again if a change to it has reached its commit since the last
-        // read, or if a builder has ended. Identities must be checked after any invalidation.
-        let must_read = self.edits_read != Some(self.relay.shared.edits_begun())
-            || self.generations.awaits_catalogue(&self.latest);
-        let is_current = !must_read && !self.must_verify;
-        if (is_current && !self.wants_catalogue) || !pg::try_lock_system_catalogues() {
-            return is_current;
+    fn refresh_databases(&mut self, snapshot: &pg::Snapshot) {
+        for database in self.log.announcements.take_dropped_databases() {
+            // The WAL's state has forgotten these by itself, but the link has not.
+            self.drop_generations(&self.generations.of_database(database));
+            self.catalogues.forget(database);
+            self.follow_catalogue(database);
+            // It may only have moved to another tablespace.
+            self.must_list_databases = true;
         }
-        if (must_read || self.wants_catalogue) && IndexesTable::try_lock() {
-            let WalReplayState { feed_id, capturing, lost, .. } = &mut self.log.wal_state;
-            let has_every_change = |it: &IndexDescriptor| {
-                it.feed_id == *feed_id && capturing.contains_key(&it.generation)
-            };
-            self.generations.follow(
-                catalogue::read(snapshot),
-                &self.latest,
-                *feed_id,
-                has_every_change,
-                lost,
-            );
-            self.edits_read = Some(edits_ended);
-        } else if must_read {
-            return false;
+        if self.must_list_databases
+            && let Some(databases) = Database::try_list(snapshot)
+        {
+            self.catalogues.list(databases, self.log.wal_state.indexed_databases().collect());
+            self.must_list_databases = false;
         }
-        self.generations.verify(snapshot);
-        self.wants_catalogue = false;
-        self.must_verify = false;
-        self.drop_unwanted_generations();
-        true
+    }
+
+    /// Brings `generations` up to the latest snapshot, in the databases that have been read.
+    pub fn refresh_generations(&mut self) {
+        self.catalogues.follow(&mut self.log.announcements, &self.latest);
+        let mut changed = self.catalogues.take_changed();
+        let with_ended_builders = self.generations.with_ended_builders(&self.latest);
+        changed.extend(with_ended_builders.filter(|&it| self.catalogues.is_read(it)));
+        if !changed.is_empty() {
+            changed.into_iter().for_each(|database| self.follow_catalogue(database));
+            self.drop_unwanted_generations();
+        }
+    }
+
+    /// A database that is yet to be read keeps its generations, and one that is gone loses them.
+    fn follow_catalogue(&mut self, database: DatabaseId) {
+        let copy = self.catalogues.get(database);
+        if copy.is_none_or(|copy| copy.rows.is_some()) {
+            self.generations.follow(database, copy, &self.latest, &mut self.log.wal_state);
+        }
+        // A restore has got further, so its next attempt need not wait for the failures so far.
+        if let Some((copy, link)) = copy.zip(self.relay.link.get()) {
+            let unbuilt = copy.rows.iter().flatten().filter(|(_, row)| row.generation.is_none());
+            unbuilt.for_each(|(_, row)| {
+                link.reset_rebuild_delay(&row.name.in_database(&copy.database.name))
+            });
+        }
+    }
+
+    /// Returns whether one is running.
+    fn run_catalogue_readers(&mut self) -> bool {
+        self.catalogues.run_readers(|database| self.log.wal_state.has_generations(database))
     }
 
     fn advance_recovery_check(&mut self) {
-        let Some(check) = self.recovery_check.as_mut().filter(|_| self.is_current) else { return };
+        let is_ready = self.recovery_check.is_some() && self.has_read_searched_databases();
+        let Some(check) = self.recovery_check.as_mut().filter(|_| is_ready) else { return };
         if !check.has_begun() {
-            check.begin(self.generations.served(), &self.relay.runtime);
+            let with_database = |(id, index)| Some((&self.catalogues.get(id)?.database, index));
+            check.begin(self.generations.served().filter_map(with_database), &self.relay.runtime);
         } else if let Some(failures) = check.failures(&self.log.slot) {
             failures.into_iter().for_each(|generation| self.mark_stale(generation));
             self.recovery_check.take().into_iter().for_each(RecoveryCheck::finish);
@@ -365,7 +407,8 @@ impl MainThread {
     /// Generations that were dropped or have become stale stop capturing, for good.
     fn drop_unwanted_generations(&mut self) {
         let capturing = self.log.wal_state.capturing.keys().copied();
-        let unwanted: Vec<_> = capturing.filter(|&it| !self.generations.wants(it)).collect();
+        let wanted: BTreeSet<_> = self.generations.wanted().map(|(_, it)| it).collect();
+        let unwanted: Vec<_> = capturing.filter(|it| !wanted.contains(it)).collect();
         self.drop_generations(&unwanted);
     }
 
@@ -388,8 +431,9 @@ impl MainThread {
             pgrx::error!("the Snapdex relay starts again, because it has used up its generations");
         }
         self.has_lock_reserve = self.has_lock_reserve || pg::try_reserve_locks();
-        self.request_catalogue_read();
         self.holds.sweep();
+        let oldest = self.holds.iter().map(|hold| hold.since).min();
+        self.generations.names.forget_before(oldest.unwrap_or_else(Instant::now));
         self.hold_vacuum();
         self.advance_horizon();
     }

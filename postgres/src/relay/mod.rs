@@ -10,6 +10,7 @@
 //!
 //! Only the main thread calls PostgreSQL. The other threads belong to Tokio.
 
+mod catalogues;
 pub mod checkpoint_file;
 mod database;
 mod epoch;
@@ -18,6 +19,7 @@ pub mod feed_replay;
 pub mod frame_reader;
 mod generations;
 mod horizons;
+mod index_names;
 mod main_thread;
 mod memory;
 pub mod promotion;
@@ -57,9 +59,9 @@ use self::recovery_check::RecoveryCheck;
 use crate::folder::Folder;
 use crate::membership::{Membership, start_runtime};
 use crate::pg::shared_memory::{self, RelaySharedCounters};
-use crate::pg::{self, IndexesTable, Snapshot, transaction, worker};
+use crate::pg::{DatabaseId, Snapshot, transaction, worker};
 use crate::xid::Xid;
-use crate::{catalogue, disk_space, run_marker, settings, spool, wire};
+use crate::{disk_space, run_marker, settings, spool, wire};
 
 const MAX_THREADS: usize = 2;
 const RETRY_DELAY: Duration = Duration::from_millis(10);
@@ -67,6 +69,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(10);
 const STARTS_PER_WAL_RELEASE: u32 = 5;
 const WAL_RELEASE_INTERVAL: Duration = Duration::from_secs(5);
 const FENCE_LOCK_TIMEOUT: Duration = Duration::from_secs(2);
+const READERS_TIMEOUT: Duration = Duration::from_millis(500);
 const SEARCH_OBSTACLE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// What the relay's threads share.
@@ -121,22 +124,49 @@ impl Relay {
     }
 
     /// As [`Relay::ask`], for a job that gives out a snapshot to search at. It waits for a round in
-    /// which the main thread knows which indexes are exact.
-    async fn grant<T, F>(&self, mut job: F) -> snapdex_schema::Result<T>
+    /// which the main thread knows which indexes are exact: those of a backend's database, or with
+    /// `None`, those that the nodes may ask for.
+    async fn grant<T, F>(&self, database: Option<DatabaseId>, job: F) -> snapdex_schema::Result<T>
     where
         T: Send + 'static,
         F: FnOnce(&mut MainThread) -> snapdex_schema::Result<T> + Send + 'static,
     {
-        let deadline = Instant::now() + SEARCH_OBSTACLE_TIMEOUT;
+        let is_ready = move |it: &MainThread| it.search_obstacle(database).is_none();
+        let grant = move |it: &mut MainThread| match it.search_obstacle(database) {
+            None => job(it),
+            Some(obstacle) => Err(ErrorKind::Unavailable.because(obstacle)),
+        };
+        self.ask_when(is_ready, SEARCH_OBSTACLE_TIMEOUT, grant).await
+    }
+
+    /// As [`Relay::ask`], for a job that is better done with the catalogues, but can do without.
+    async fn ask_after_readers<T, F>(&self, job: F) -> T
+    where
+        T: Send + 'static,
+        F: FnOnce(&mut MainThread) -> T + Send + 'static,
+    {
+        self.ask_when(|it| !it.awaits_readers(), READERS_TIMEOUT, job).await
+    }
+
+    /// Runs a job in the first round that is ready for it, or else after `timeout`.
+    async fn ask_when<T, F>(
+        &self,
+        is_ready: impl Fn(&MainThread) -> bool + Copy + Send + 'static,
+        timeout: Duration,
+        mut job: F,
+    ) -> T
+    where
+        T: Send + 'static,
+        F: FnOnce(&mut MainThread) -> T + Send + 'static,
+    {
+        let deadline = Instant::now() + timeout;
         loop {
-            let attempt = move |main_thread: &mut MainThread| match main_thread.search_obstacle() {
-                None => Ok(job(main_thread)),
-                Some(obstacle) => Err((job, obstacle)),
+            let attempt = move |it: &mut MainThread| {
+                if is_ready(it) || Instant::now() >= deadline { Ok(job(it)) } else { Err(job) }
             };
             match self.ask(attempt).await {
                 Ok(outcome) => return outcome,
-                Err((not_run, _)) if Instant::now() < deadline => job = not_run,
-                Err((_, obstacle)) => return Err(ErrorKind::Unavailable.because(obstacle)),
+                Err(not_run) => job = not_run,
             }
             tokio::time::sleep(RETRY_DELAY).await;
         }
@@ -169,11 +199,11 @@ fn serve(cluster: &Cluster) -> Result<std::convert::Infallible, Box<dyn Error>> 
     worker::install_signal_handlers();
 
     let shared = shared_memory::get().expect("the library was preloaded");
-    // Whatever keeps relays from serving, such as a dropped database, must not fill the disk.
+    // Whatever keeps relays from serving, such as a lock, must not fill the disk.
     if shared.count_start().is_multiple_of(STARTS_PER_WAL_RELEASE) {
         DurableFeedLog::release_wal()?;
     }
-    worker::begin_relay(&settings::database());
+    worker::begin_relay();
     shared.set_incarnation(None);
     shared.set_obstacle(None);
     while shared.has_standby_worker.load(SeqCst) {
@@ -181,10 +211,6 @@ fn serve(cluster: &Cluster) -> Result<std::convert::Infallible, Box<dyn Error>> 
         worker::handle_signals();
     }
     await_fences()?;
-    let may_be_used = worker::in_transaction(|| {
-        let can_read = pg::try_lock_system_catalogues() && IndexesTable::try_lock();
-        !can_read || !catalogue::read(&Snapshot::executing()).is_empty()
-    });
     let _ = std::fs::remove_file(wire::SOCKET);
     let backends = UnixListener::bind(wire::SOCKET)?;
     spool::make_folder()?;
@@ -193,7 +219,7 @@ fn serve(cluster: &Cluster) -> Result<std::convert::Infallible, Box<dyn Error>> 
     let latest = worker::in_transaction(|| Snapshot::executing().to_pg_snapshot());
     spool::sweep(|xid| latest.includes(xid) || xid >= transaction::next_xid());
     let mut folder = Folder::open(&cluster.stores[0].address)?;
-    let mut log = DurableFeedLog::open(&mut folder, may_be_used, shared)?;
+    let mut log = DurableFeedLog::open(&mut folder, shared)?;
     let recovery_check = RecoveryCheck::due(shared, &mut log)?;
     if run_marker::is_copied()? {
         log.lose_every_index();

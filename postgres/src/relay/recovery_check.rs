@@ -38,7 +38,7 @@ use crate::pg::heap_page::{HeapPage, PAGE_BYTES, PAGES_PER_FILE, PageChanges};
 use crate::pg::shared_memory::RelaySharedCounters;
 use crate::pg::unfinished_writers::{UnfinishedWriters, is_marked_committed};
 use crate::pg::wal::{self, Lsn};
-use crate::pg::{self, LoggedChange, ReplicationSlot, TableFile, transaction, worker};
+use crate::pg::{self, Database, LoggedChange, ReplicationSlot, TableFile, transaction, worker};
 use crate::xid::Xid;
 
 /// It exists from the first relay after a recovery until the check is over.
@@ -144,16 +144,16 @@ impl RecoveryCheck {
     /// Begins to read the tables of these indexes.
     pub fn begin<'a>(
         &mut self,
-        indexes: impl Iterator<Item = &'a IndexDescriptor>,
+        indexes: impl Iterator<Item = (&'a Database, &'a IndexDescriptor)>,
         runtime: &Handle,
     ) {
         let Recovery { end, next_xid, time, .. } = self.recovery;
         let recovery = self.recovery.clone();
         let times = FileTimes::before_recovery();
         // A later build has checked its table itself.
-        let earlier = indexes.filter(|index| index.builder < next_xid || end == Lsn(0));
-        let describe = |index: &'a IndexDescriptor| {
-            let files = index.storages().map(TableFile::of);
+        let earlier = indexes.filter(|(_, index)| index.builder < next_xid || end == Lsn(0));
+        let describe = |(database, index): (&'a Database, &'a IndexDescriptor)| {
+            let files = index.storages().map(|storage| TableFile::of(database, storage));
             files.map(|file| (index.definition.name.clone(), index.generation, file, file.path()))
         };
         let tables: Vec<_> = earlier.flat_map(describe).collect();

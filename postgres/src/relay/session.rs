@@ -17,6 +17,7 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::Relay;
+use super::catalogues::CatalogueRows;
 use super::frame_reader::FrameReader;
 use super::generations::{BackfillSnapshot, BuildStage, PendingBuild};
 use super::main_thread::MainThread;
@@ -24,7 +25,7 @@ use super::memory::UnsentReplies;
 use super::writer::{self, Writer};
 use crate::catalogue::FeedId;
 use crate::pg::transaction::RoleId;
-use crate::pg::{BackendTransaction, DatabaseId, TableId};
+use crate::pg::{BackendTransaction, DatabaseId, ServerTable, TableId};
 use crate::projection::Projection;
 use crate::wal_record::{Capture, WalRecord};
 use crate::wire::{self, Call, Request, SearchTarget, StatementSnapshot};
@@ -40,6 +41,9 @@ const MAX_UNREAD_BYTES: usize = 1 << 20;
 
 struct RelaySession {
     relay: Arc<Relay>,
+    database: DatabaseId,
+    /// The rows that a catalogue reader has sent so far.
+    catalogue: CatalogueRows,
     /// Its tokens, each with the first command that it does not see.
     tokens: Vec<(Command, Token)>,
     xid: Xid,
@@ -54,13 +58,14 @@ struct RelaySession {
 pub async fn serve(relay: Arc<Relay>, socket: UnixStream) {
     let (requests, mut replies) = socket.into_split();
     let mut requests = FrameReader::new(requests);
-    match requests.next().await {
-        Ok(Some(Request::Hello { incarnation }))
-            if incarnation.number() == relay.incarnation().number() => {}
-        _ => return,
+    let Ok(Some(Request::Hello { incarnation, database })) = requests.next().await else { return };
+    if incarnation.number() != relay.incarnation().number() {
+        return;
     }
     let mut session = RelaySession {
         relay,
+        database,
+        catalogue: CatalogueRows::new(),
         tokens: Vec::new(),
         xid: Xid(0),
         builder: None,
@@ -120,6 +125,7 @@ impl RelaySession {
                     self.backfill = Err(error);
                 }
             }
+            Request::CatalogueRow(row) => _ = self.catalogue.insert(row.table, *row),
             Request::RolledBack(from) => {
                 self.release(Some(from));
                 self.abandon_backfill();
@@ -135,10 +141,12 @@ impl RelaySession {
 
     /// The reply's frame.
     async fn answer(&mut self, number: u64, call: Call) -> Vec<u8> {
+        let database = self.database;
         match call {
             Call::Captures(table) => {
+                let table = ServerTable { database, table };
                 let captures =
-                    self.relay.ask(move |main_thread| main_thread.generations.captures(table));
+                    self.relay.ask_after_readers(move |it| it.generations.captures(table));
                 frame(number, Ok(captures.await))
             }
             Call::Allowance => frame(number, self.link().map(Link::rewind_allowance)),
@@ -170,6 +178,22 @@ impl RelaySession {
                 frame(number, created.await)
             }
             Call::CompleteBackfill(scanned) => frame(number, self.complete_backfill(scanned).await),
+            Call::CompleteCatalogue { snapshot, committing } => {
+                let rows = std::mem::take(&mut self.catalogue);
+                let complete = move |main_thread: &mut MainThread| {
+                    main_thread.catalogues.complete(database, rows, &snapshot, committing);
+                    main_thread.refresh_generations();
+                    Ok(())
+                };
+                frame(number, self.relay.ask(complete).await)
+            }
+            Call::DatabaseWithIndex(name) => {
+                let find = move |main_thread: &mut MainThread| {
+                    let other = main_thread.generations.other_database_with(&name, database)?;
+                    Some(main_thread.catalogues.get(other)?.database.name.clone())
+                };
+                frame(number, Ok(self.relay.ask_after_readers(find).await))
+            }
         }
     }
 
@@ -220,32 +244,25 @@ impl RelaySession {
         body: Arc<str>,
     ) -> Result<Vec<u8>> {
         let mut lost = None;
-        let mut has_reread_catalogue = false;
         loop {
             let locate = self.locate(&view)?;
             let target = target.clone();
             let pg_snapshot = view.pg_snapshot.clone();
-            let found = self.relay.grant(move |main_thread| {
+            let database = self.database;
+            let found = self.relay.grant(Some(database), move |main_thread| {
                 let snapshot = locate(main_thread)?;
                 match target {
                     SearchTarget::Committed(table, name, new_mapping) => {
                         let generations = &main_thread.generations;
-                        Ok((
-                            generations.serving(table, &name, &pg_snapshot, new_mapping)?,
-                            snapshot,
-                        ))
+                        let table = ServerTable { database, table };
+                        let generation =
+                            generations.serving(table, &name, &pg_snapshot, new_mapping)?;
+                        Ok((generation, main_thread.catalogues.index_name(table), snapshot))
                     }
-                    SearchTarget::Own(generation) => Ok((generation, snapshot)),
+                    SearchTarget::Own(generation) => Ok((generation, None, snapshot)),
                 }
             });
-            let (generation, snapshot) = match found.await {
-                Err(error) if error.kind == ErrorKind::NoIndex && !has_reread_catalogue => {
-                    self.relay.ask(MainThread::request_catalogue_read).await;
-                    has_reread_catalogue = true;
-                    continue;
-                }
-                found => found?,
-            };
+            let (generation, index, snapshot) = found.await?;
             if lost == Some(generation) {
                 return Err(ErrorKind::Unavailable
                     .because("the nodes have lost this index; run `snapdex rebuild`"));
@@ -253,7 +270,7 @@ impl RelaySession {
             let link = self.link()?.clone();
             let body = body.clone();
             let searching = async move {
-                let response = link.search(generation, snapshot, &body).await?;
+                let response = link.search(index, generation, snapshot, &body).await?;
                 Ok::<_, Error>(frame(number, Ok((generation, response))))
             };
             // The set cancels the search if the backend gives the call up.
@@ -351,8 +368,12 @@ impl RelaySession {
     ) -> Result<(Generation, FeedId)> {
         let relay = self.relay.clone();
         let _alone = relay.creating.lock().await;
+        let database = self.database;
         let look = move |main_thread: &mut MainThread| {
-            (main_thread.link_for_build(), main_thread.generations.names_of(owner, &owned))
+            (
+                main_thread.link_for_build(),
+                main_thread.generations.names_of(owner, database, &owned),
+            )
         };
         let (link, owned) = relay.ask(look).await;
         let index = link?.create_generation(definition, (!is_superuser).then_some(&owned)).await?;
@@ -365,7 +386,6 @@ impl RelaySession {
                 position: main_thread.settled(),
                 xmin: main_thread.latest.xmin,
             };
-            let database = DatabaseId::current();
             let capture = Capture { database, table, owner, builder, definition, projection };
             let build = PendingBuild::new(generation, &capture, backfill, BuildStage::Open);
             let begun = main_thread.generations.begin(build);

@@ -18,6 +18,7 @@ use snapdex_mvcc::{
 };
 
 use crate::catalogue::FeedId;
+use crate::pg::DatabaseId;
 use crate::pg::wal::{DecodedRecord, Lsn, Timeline};
 use crate::wal_record::{Capture, WalRecord};
 use crate::xid::{PgSnapshot, Xid};
@@ -112,6 +113,15 @@ impl WalReplayState {
         self.incarnation_start.nonce != IncarnationNonce::default()
     }
 
+    /// The database of each generation that is capturing or lost.
+    pub fn indexed_databases(&self) -> impl Iterator<Item = DatabaseId> {
+        self.capturing.values().chain(self.lost.values()).map(|capture| capture.database)
+    }
+
+    pub fn has_generations(&self, database: DatabaseId) -> bool {
+        self.indexed_databases().any(|it| it == database)
+    }
+
     /// The last position.
     pub fn head(&self) -> Position {
         self.head
@@ -141,6 +151,7 @@ impl WalReplayState {
             // Another database can take its name, and even its OID.
             DecodedRecord::DatabaseDropped(dropped) => {
                 self.capturing.retain(|_, capture| capture.database != dropped);
+                self.lost.retain(|_, capture| capture.database != dropped);
                 None
             }
             DecodedRecord::Started(_) => None,
@@ -187,7 +198,8 @@ impl WalReplayState {
             WalRecord::Checkpoint { .. }
             | WalRecord::Heartbeat { .. }
             | WalRecord::Trim(_)
-            | WalRecord::Spooled { .. } => {}
+            | WalRecord::Spooled { .. }
+            | WalRecord::CatalogueChanged(..) => {}
             WalRecord::Lost(generation) => {
                 self.lost.extend(self.capturing.remove_entry(&generation))
             }

@@ -75,6 +75,8 @@ impl FeedFollower {
             return Ok(());
         }
         replay.trim(&self.runtime);
+        // A standby keeps no copy of the catalogues.
+        replay.announcements = Default::default();
         if self.awaited_nonce.take_if(|nonce| nonces.contains(nonce)).is_some() {
             pgrx::log!("this standby follows Snapdex's feed");
             self.nonce_timeout = FIRST_NONCE_TIMEOUT;

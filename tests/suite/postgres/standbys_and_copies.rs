@@ -11,6 +11,7 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use snapdex_tests::{Cluster, FaultShim, Sql, postgres_command, wait_for};
 
+use super::databases::{total, total_over_http};
 use super::{assert_fails, create_index, wait_until, with_items};
 use crate::command_line::printed;
 
@@ -85,7 +86,7 @@ fn a_primary_that_becomes_a_standby_gives_up_its_slot() -> Result<()> {
 }
 
 #[test]
-fn an_upgraded_server_takes_writes_and_is_refused_until_it_is_indexed_again() -> Result<()> {
+fn an_upgraded_server_takes_writes_and_is_indexed_again() -> Result<()> {
     let (cluster, mut sql) = with_items(10)?;
     create_index(&mut sql)?;
     let programs = sql.value("SELECT setting FROM pg_config WHERE name = 'BINDIR'")?;
@@ -149,24 +150,9 @@ fn a_restored_dump_takes_writes_and_is_refused_until_it_is_indexed_again() -> Re
 
     let mut sql = cluster.sql()?;
     sql.run("DELETE FROM items WHERE id = 1")?;
-    assert_fails(sql.search("items", "{}"), "57014", "rebuild_index");
-    sql.run("SELECT snapdex.rebuild_index('items')")?;
+    assert_eq!(wait_for("a build", || total(&mut sql, "items"))?, 9);
     sql.run("DELETE FROM items WHERE id = 2")?;
     assert_eq!(sql.search("items", "{}")?["hits"]["total"]["value"], 8);
-    cluster.verify("items")
-}
-
-#[test]
-fn another_database_of_the_server_is_refused() -> Result<()> {
-    let (cluster, mut sql) = with_items(10)?;
-    create_index(&mut sql)?;
-    sql.run("CREATE DATABASE other")?;
-
-    let mut other = Sql::connect(&format!("{} dbname=other", cluster.connection_string()))?;
-    other.run("CREATE TABLE items (id bigint PRIMARY KEY); INSERT INTO items VALUES (1)")?;
-    let search = other.run("CREATE EXTENSION snapdex").and_then(|_| other.search("items", "{}"));
-    assert_fails(search, "0A000", "snapdex.database");
-    other.run("TRUNCATE items; DROP TABLE items")?;
     cluster.verify("items")
 }
 
@@ -177,36 +163,24 @@ fn replace_with_an_older_copy(options: &str) -> Result<()> {
     drop(sql);
     let mut admin = Sql::connect(&format!("{} dbname=template1", cluster.connection_string()))?;
     admin.run("SET allow_system_table_mods = on")?;
-    // The relay is connected to the database, and comes back a second after it has been stopped.
-    let mut without_sessions = |statement: &str| {
-        wait_for(statement, || {
-            admin.run(
-                "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = 'postgres'",
-            )?;
-            admin.run(statement).map(drop)
-        })
-    };
-    without_sessions("CREATE DATABASE copy TEMPLATE postgres")?;
+    admin.run("CREATE DATABASE copy TEMPLATE postgres")?;
     cluster.sql()?.run("DELETE FROM items WHERE id = 1")?;
-    without_sessions("DROP DATABASE postgres")?;
-    without_sessions(&format!("CREATE DATABASE postgres TEMPLATE copy {options}"))?;
+    admin.run("DROP DATABASE postgres")?;
+    admin.run(&format!("CREATE DATABASE postgres TEMPLATE copy {options}"))?;
 
     let mut sql = cluster.sql()?;
-    assert_fails(sql.search("items", "{}"), "57014", "rebuild_index");
-    let fresh = cluster.http(0).get("/items/_count?timeout=2s")?;
-    assert_ne!(fresh.status, 200, "{}", fresh.text);
-    sql.run("SELECT snapdex.rebuild_index('items')")?;
+    assert_eq!(total_over_http(&cluster, "items")?, 10);
     assert_eq!(sql.checked_search("items", "{}")?["hits"]["total"]["value"], 10);
     Ok(())
 }
 
 #[test]
-fn a_database_that_is_replaced_by_its_copy_has_stale_indexes() -> Result<()> {
+fn a_database_that_is_replaced_by_its_copy_has_the_rows_of_the_copy() -> Result<()> {
     replace_with_an_older_copy("")
 }
 
 #[test]
-fn a_database_that_is_replaced_under_the_same_oid_has_stale_indexes() -> Result<()> {
+fn a_database_that_is_replaced_under_the_same_oid_has_the_rows_of_the_copy() -> Result<()> {
     replace_with_an_older_copy("OID 5")
 }
 
@@ -233,31 +207,6 @@ fn data_that_is_restored_into_its_own_database_leaves_one_exact_index() -> Resul
     assert_eq!(sql.checked_search("items", "{}")?["hits"]["total"]["value"], 0);
     assert_eq!(sql.value("SELECT count(*) FROM snapdex.indexes")?, "1");
     cluster.verify("items")
-}
-
-#[test]
-fn a_restore_that_first_drops_the_primary_key_works_once_the_index_is_dropped() -> Result<()> {
-    let (cluster, mut sql) = with_items(10)?;
-    create_index(&mut sql)?;
-    let connection = cluster.connection_string();
-    let folder = tempfile::tempdir()?;
-    let dump = folder.path().join("dump");
-    let mut save = postgres_command("pg_dump");
-    printed(save.args(["-Fc", "--table=items", &connection, "-f"]).arg(&dump).output()?)?;
-    sql.run("DELETE FROM items WHERE id = 1")?;
-    let restore = || {
-        let mut restore = postgres_command("pg_restore");
-        restore.args(["--clean", "--single-transaction", "-d", &connection]).arg(&dump).output()
-    };
-
-    assert!(String::from_utf8(restore()?.stderr)?.contains("call snapdex.drop_index first"));
-    assert_eq!(sql.checked_search("items", "{}")?["hits"]["total"]["value"], 9);
-
-    sql.run("SELECT snapdex.drop_index('items')")?;
-    printed(restore()?)?;
-    create_index(&mut sql)?;
-    assert_eq!(sql.checked_search("items", "{}")?["hits"]["total"]["value"], 10);
-    Ok(())
 }
 
 /// A new feed's positions begin at the clock's time.

@@ -29,7 +29,7 @@ const DIFFERENCES_SHOWN: usize = 20;
 /// two are equal, 1 if they differ, and 2 if they could not be compared.
 #[derive(Args)]
 pub struct Arguments {
-    /// The table. Its index has the same name
+    /// The index, as it is called over HTTP. That is usually its table's name
     table: String,
     #[command(flatten)]
     location: ClusterLocation,

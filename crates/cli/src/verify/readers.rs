@@ -63,12 +63,17 @@ impl<'a> TableAndIndex<'a> {
         let properties = mapping["properties"].as_object().filter(|_| has_source);
         let columns: Vec<_> = properties.into_iter().flat_map(|all| all.keys().cloned()).collect();
 
-        let session = client.session().await?;
+        let (session, relation) = match indexed_table::connect(client, table).await? {
+            Some((session, relation)) => (session, Some(relation)),
+            None => (client.session().await?, None),
+        };
         let is_postgres = indexed_table::is_postgres(&session).await;
         session.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ").await?;
         let token = session.query_one("SELECT snapdex.snapshot()", &[]).await?.try_get(0)?;
 
-        let relation = if is_postgres {
+        let relation = if let Some(relation) = relation {
+            relation
+        } else if is_postgres {
             let found = indexed_table::find_in_postgres(&session, table).await?;
             found.context("the database has no such index")?
         } else {

@@ -270,19 +270,28 @@ impl Link {
     }
 
     /// Searches a generation at `snapshot`, which the feed has reached and the caller holds open.
-    /// Returns the response's JSON.
+    /// Returns the response's JSON. `index` is its present name, if it may have been renamed.
     pub async fn search(
         &self,
+        index: Option<String>,
         generation: Generation,
         snapshot: Snapshot,
         body: &str,
     ) -> Result<String> {
-        self.0.nodes.search(&SearchAtSnapshot { generation, body: body.into(), snapshot }).await
+        self.0
+            .nodes
+            .search(&SearchAtSnapshot { index, generation, body: body.into(), snapshot })
+            .await
     }
 
     /// The automatic rebuilds that are running or waiting.
     pub fn rebuilds(&self) -> Vec<RebuildStatus> {
         self.0.rebuilds.lock().status(Instant::now())
+    }
+
+    /// Has the next automatic rebuild of an index start soon, however many there have been.
+    pub fn reset_rebuild_delay(&self, index: &str) {
+        self.0.rebuilds.lock().reset_delay(index, Instant::now());
     }
 
     /// Takes a first look at the nodes, for at most a few seconds. A database that may have been

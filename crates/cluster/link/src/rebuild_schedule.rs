@@ -52,6 +52,15 @@ impl RebuildSchedule {
         }
     }
 
+    /// Forgets an index's attempts so far.
+    pub fn reset_delay(&mut self, name: &str, now: Instant) {
+        let Some(rebuild) = self.0.get_mut(name) else { return };
+        rebuild.delay = FIRST_DELAY;
+        if let RebuildPhase::Waiting { until } = &mut rebuild.phase {
+            *until = (now + FIRST_DELAY).min(*until);
+        }
+    }
+
     /// The index that has been due for longest, if any is. Call [`Self::finish`] for it.
     pub fn start_next(&mut self, now: Instant) -> Option<String> {
         let due = self.0.iter_mut().filter_map(|(name, rebuild)| match rebuild.phase {

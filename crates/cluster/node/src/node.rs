@@ -182,7 +182,7 @@ impl Node {
     }
 
     async fn answer_for_sql(&self, search: SearchAtSnapshot) -> Result<String> {
-        let SearchAtSnapshot { generation, body, snapshot } = search;
+        let SearchAtSnapshot { index, generation, body, snapshot } = search;
         let body = self.coordinator.parse(&body)?;
         if body.pit()?.is_some() {
             return Err(ErrorKind::Invalid.because(
@@ -191,8 +191,10 @@ impl Node {
             ));
         }
         let deadline = Deadline::after(body.timeout()?);
-        let answered =
-            self.coordinator.search_at(generation, &body, snapshot, now_micros(), deadline).await?;
+        let answered = self
+            .coordinator
+            .search_at(index.as_deref(), generation, &body, snapshot, now_micros(), deadline)
+            .await?;
         Ok(answered.json)
     }
 }

@@ -68,7 +68,8 @@ async fn gather_groups(discovery: &NodeDiscovery, me: MemberId) -> ClusterStatus
     let map = discovery.map.get();
 
     let builder = StatusBuilder { network, map: &map, nodes: &nodes, position };
-    let indexes: Vec<_> = map.routings.values().map(|routing| builder.index(routing)).collect();
+    let indexes: Vec<_> =
+        map.routings.values().map(|routing| builder.index(routing, present)).collect();
     let store_groups =
         cluster.stores.iter().map(|store| Some(stores.get(&store.id())?.group.clone()));
     let map_groups =
@@ -121,6 +122,7 @@ async fn gather_groups(discovery: &NodeDiscovery, me: MemberId) -> ClusterStatus
         database: database_status::describe(&map),
         replication: leader.map(|leader| leader.replication.clone()).unwrap_or_default(),
         cluster: cluster.name.clone(),
+        tables: leader.map_or(Vec::new(), |leader| leader.tables.clone()),
         health: shards.chain(health).min().unwrap_or(Health::Red),
         problems: awaited.into_iter().chain(locked_out).chain(broken).chain(warnings).collect(),
         position,
@@ -151,7 +153,7 @@ fn locked_catalogue(Member { name, .. }: &Member) -> ClusterProblem {
         "Searches wait and then fail, because the relay of {name} cannot check that the indexes \
          still match their tables. A lock on snapdex.indexes or a system catalogue is in its way, \
          or PostgreSQL's lock table is full. Find the session in pg_locks, and let it finish or \
-         end it."
+         end it. If there is none, raise max_worker_processes."
     );
     let members = vec![name.clone()];
     ClusterProblem { kind: ProblemKind::Catalogue, members, health: Health::Red, message }
@@ -259,9 +261,10 @@ impl StatusBuilder<'_> {
         if is_placed { Health::Green } else { Health::Yellow }
     }
 
-    fn index(&self, routing: &IndexRouting) -> IndexStatus {
+    fn index(&self, routing: &IndexRouting, present: Option<&SearchSnapshot>) -> IndexStatus {
+        let name = present.and_then(|present| present.name_of(routing.generation));
         IndexStatus {
-            name: routing.definition.name.clone(),
+            name: name.unwrap_or(&routing.definition.name).into(),
             generation: routing.generation,
             shards: routing.iter().map(|(shard, _)| self.shard(shard)).collect(),
         }

@@ -68,6 +68,11 @@ impl SearchSnapshot {
         }
     }
 
+    /// The name of the index that a generation serves. Its definition has the name from its build.
+    pub fn name_of(&self, generation: Generation) -> Option<&str> {
+        self.indexes.iter().find(|it| it.generation == generation).map(|it| it.name.as_str())
+    }
+
     /// The generation that serves the index `name` at this snapshot.
     pub fn generation(&self, name: &str) -> Result<Generation> {
         match self.indexes.iter().find(|entry| entry.name == name) {

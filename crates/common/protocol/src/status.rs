@@ -29,6 +29,8 @@ pub struct ClusterStatus {
     pub nodes: Vec<MemberStatus>,
     /// The generations in the map, those being built among them.
     pub indexes: Vec<IndexStatus>,
+    /// Where each index's table is, if the database is PostgreSQL.
+    pub tables: Vec<IndexedTable>,
     /// The replicas that are on their way to or from a node.
     pub moves: Vec<MoveStatus>,
     /// Whether no move is under way or due.
@@ -263,9 +265,22 @@ pub struct NodeReport {
     pub awaited_witnesses: Vec<String>,
 }
 
+/// The table of an index, in a PostgreSQL server.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct IndexedTable {
+    /// The index's name over HTTP.
+    pub index: String,
+    /// The name of the table's database.
+    pub database: String,
+    /// The table's OID in that database.
+    pub oid: u32,
+}
+
 /// A store's report about itself.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StoreReport {
+    /// Where each index's table is, if this is PostgreSQL.
+    pub tables: Vec<IndexedTable>,
     /// Its part in the database's group. It is `leading` only once it takes sessions.
     pub group: GroupReport,
     /// Its present snapshot and indexes, if it leads.

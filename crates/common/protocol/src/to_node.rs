@@ -141,6 +141,8 @@ pub struct GetNodeReport {
 /// Runs a search at a snapshot that the database holds open. The reply is the response's JSON.
 #[derive(Serialize, Deserialize)]
 pub struct SearchAtSnapshot {
+    /// The index's name, for the response, if that is not the one in the generation's definition.
+    pub index: Option<String>,
     /// The generation to search.
     pub generation: Generation,
     /// The request's JSON.

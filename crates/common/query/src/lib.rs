@@ -37,7 +37,8 @@ pub use analyze::analyze;
 pub use body::{Body, PointInTime, parse_duration};
 pub use calendar::{CalendarUnit, DateBucketing, DateInterval};
 pub use definition::{
-    InferredBody, check_definition, infer_mapping, mapping_json, parse_definition,
+    InferredBody, check_definition, index_name_setting, infer_mapping, mapping_json,
+    parse_definition, rename_column,
 };
 pub use format::{Format, iso_8601};
 pub use json::read_object;

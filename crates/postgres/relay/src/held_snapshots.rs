@@ -44,7 +44,8 @@ pub struct HeldSnapshot {
     pub feed_snapshot: Snapshot,
     /// Who holds it.
     pub holder: SnapshotOwner,
-    since: Instant,
+    /// When it was opened.
+    pub since: Instant,
 }
 
 /// Who holds a snapshot.

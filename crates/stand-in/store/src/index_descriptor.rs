@@ -128,7 +128,13 @@ pub fn parse_definition(schema: &Schema, body: &str) -> Result<IndexDefinition> 
     };
     let columns: Vec<_> = schema.columns.iter().map(describe).collect();
     let body = query::infer_mapping(&columns, body)?.body;
-    Ok(query::parse_definition(&schema.name, &[&columns[schema.key].name], &columns, &body)?)
+    let definition =
+        query::parse_definition(&schema.name, &[&columns[schema.key].name], &columns, &body)?;
+    if definition.name != schema.name {
+        let reason = "[index_name] needs PostgreSQL; on the stand-in an index has its table's name";
+        return Err(snapdex_schema::ErrorKind::Invalid.because(reason).into());
+    }
+    Ok(definition)
 }
 
 fn column_type(kind: rows::ColumnType) -> ColumnType {

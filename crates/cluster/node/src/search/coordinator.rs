@@ -230,9 +230,10 @@ impl Coordinator {
         }
     }
 
-    /// Searches a generation at a snapshot that is known to be open.
+    /// Searches a generation at a snapshot that is known to be open. The response calls it `index`.
     pub async fn search_at(
         &self,
+        index: Option<&str>,
         generation: Generation,
         body: &Body,
         snapshot: Snapshot,
@@ -241,8 +242,15 @@ impl Coordinator {
     ) -> Result<Response> {
         let mut routing = self.routing(generation, deadline).await?;
         let caches = self.leaves.local.shared.caches.clone();
-        let request =
-            Arc::new(ParsedIndexRequest::new(body, routing.clone(), now_micros, deadline, caches)?);
+        let new_name = index.filter(|&it| it != routing.definition.name).map(String::from);
+        let request = Arc::new(ParsedIndexRequest::new(
+            body,
+            routing.clone(),
+            new_name,
+            now_micros,
+            deadline,
+            caches,
+        )?);
         let snapshot = Arc::new(snapshot);
         loop {
             let plan = SearchPlan::new(&self.leaves, &routing, body, &request, snapshot.clone());

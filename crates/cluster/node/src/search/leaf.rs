@@ -95,12 +95,17 @@ impl Leaf {
         remote: RemoteLeafRequest,
         routing: impl Future<Output = Option<Arc<IndexRouting>>>,
     ) -> Result<LeafResponse, LeafError> {
-        let RemoteLeafRequest { request, body, now_micros, timeout } = remote;
+        let RemoteLeafRequest { request, body, new_name, now_micros, timeout } = remote;
         let shards = request.shards.clone();
         let deadline = Deadline::resume(request.age, timeout);
         let searching = async {
-            let source =
-                RequestSource::Remote { body, routing: routing.await?, now_micros, deadline };
+            let source = RequestSource::Remote {
+                body,
+                routing: routing.await?,
+                new_name,
+                now_micros,
+                deadline,
+            };
             Some(self.search(request, source).await)
         };
         let outcome = timeout_at(deadline.instant(), searching).await.ok().flatten();

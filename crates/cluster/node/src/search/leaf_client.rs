@@ -69,6 +69,7 @@ impl LeafClient {
         let remote = RemoteLeafRequest {
             request,
             body: body(),
+            new_name: bound.new_name.clone(),
             now_micros: bound.now_micros,
             timeout: bound.deadline.remaining() + TIMEOUT_SLACK,
         };

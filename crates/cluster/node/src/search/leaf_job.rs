@@ -25,6 +25,7 @@ pub enum RequestSource {
     Remote {
         body: Arc<str>,
         routing: Arc<IndexRouting>,
+        new_name: Option<String>,
         now_micros: i64,
         deadline: Deadline,
     },
@@ -93,10 +94,11 @@ impl RequestSource {
     fn bind(self, shared: &SharedLeafResources) -> Result<Arc<ParsedIndexRequest>> {
         match self {
             RequestSource::Local(request) => Ok(request),
-            RequestSource::Remote { body, routing, now_micros, deadline } => {
+            RequestSource::Remote { body, routing, new_name, now_micros, deadline } => {
                 let body = shared.parse_cache.parse(&body)?;
                 let caches = shared.caches.clone();
-                ParsedIndexRequest::new(&body, routing, now_micros, deadline, caches).map(Arc::new)
+                ParsedIndexRequest::new(&body, routing, new_name, now_micros, deadline, caches)
+                    .map(Arc::new)
             }
         }
     }

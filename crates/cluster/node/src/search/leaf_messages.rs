@@ -63,6 +63,7 @@ pub struct RemoteLeafRequest {
     pub request: LeafRequest,
     /// The search's JSON, which the leaf parses within the same limits as the root did.
     pub body: Arc<str>,
+    pub new_name: Option<String>,
     pub now_micros: i64,
     pub timeout: Duration,
 }

@@ -20,6 +20,8 @@ pub struct ParsedIndexRequest {
     /// The value of `now` in the request, which is the same on every node.
     pub now_micros: i64,
     pub deadline: Deadline,
+    /// The index's name, if it has been renamed since its build.
+    pub new_name: Option<String>,
     /// Its replicas may have moved since.
     routing: Arc<IndexRouting>,
     pit_id: Option<String>,
@@ -41,13 +43,14 @@ impl ParsedIndexRequest {
     pub fn new(
         body: &Body,
         routing: Arc<IndexRouting>,
+        new_name: Option<String>,
         now_micros: i64,
         deadline: Deadline,
         caches: Arc<SearchCaches>,
     ) -> Result<ParsedIndexRequest> {
         let parsed = Request::parse(body, &routing.definition.mapping, now_micros)?;
         let pit_id = body.pit()?.map(|pit| pit.id);
-        Ok(ParsedIndexRequest { parsed, now_micros, deadline, routing, pit_id, caches })
+        Ok(ParsedIndexRequest { parsed, now_micros, deadline, new_name, routing, pit_id, caches })
     }
 
     pub fn mapping(&self) -> &Mapping {
@@ -79,7 +82,7 @@ impl ParsedIndexRequest {
         answer: &SearchResult,
         check: &dyn Fn(usize) -> Result<()>,
     ) -> Result<Response> {
-        let index = &self.routing.definition.name;
+        let index = self.new_name.as_ref().unwrap_or(&self.routing.definition.name);
         let shards = self.routing.definition.shards;
         let took = self.deadline.age();
         let pit_id = self.pit_id.as_deref();

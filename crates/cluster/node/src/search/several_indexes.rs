@@ -51,7 +51,9 @@ impl Coordinator {
     ) -> Result<Response> {
         match *searches {
             [(generation, body)] => {
-                self.search_at(generation, body, at.into_snapshot(generation), now_micros, deadline)
+                let index = at.name_of(generation).map(String::from);
+                let snapshot = at.into_snapshot(generation);
+                self.search_at(index.as_deref(), generation, body, snapshot, now_micros, deadline)
                     .await
             }
             [_, _, ..] if searches.len() <= MAX_INDEXES => {
@@ -83,8 +85,16 @@ impl Coordinator {
         let page = |place: usize| async move {
             let (generation, body) = searches[place];
             let snapshot = at.clone().into_snapshot(generation);
-            self.search_at(generation, &body.for_hits_up_to_page()?, snapshot, now_micros, deadline)
-                .await
+            let body = body.for_hits_up_to_page()?;
+            self.search_at(
+                at.name_of(generation),
+                generation,
+                &body,
+                snapshot,
+                now_micros,
+                deadline,
+            )
+            .await
         };
         let pages = stream::iter(0..searches.len()).map(page).buffered(MAX_CONCURRENT_INDEXES);
         let pages: Vec<_> = pages.try_collect().await?;

@@ -4,6 +4,7 @@ mod analysis_options;
 mod fields;
 mod inference;
 mod mapping_json;
+mod renaming;
 mod similarity;
 
 use serde_json::{Map, Value, json};
@@ -13,12 +14,13 @@ use snapdex_schema::{
 
 pub use self::inference::{InferredBody, infer_mapping};
 pub use self::mapping_json::mapping_json;
+pub use self::renaming::rename_column;
 use crate::json::read_object;
 use crate::limits::{MAX_FIELDS, MAX_KEYS, MAX_SHARDS};
 use crate::options::{JsonOptions, count, descending, fits, flag, object, text};
 
 const SETTINGS: &str = "number_of_shards number_of_replicas routing_column sort.field sort.order \
-    requests.cache.enable";
+    requests.cache.enable index_name";
 
 /// Settings that tune OpenSearch and change no answer.
 const IGNORED_SETTINGS: &[&str] = &[
@@ -65,7 +67,7 @@ pub fn parse_definition(
         }
     };
     Ok(IndexDefinition {
-        name: table.to_owned(),
+        name: settings.read("index_name", text)?.map_or(Ok(table), checked_name)?.to_owned(),
         aliases: Vec::new(),
         shards: within("number_of_shards", 1, MAX_SHARDS, 1)?,
         replicas: within("number_of_replicas", 0, IndexDefinition::MAX_REPLICAS, 2)?,
@@ -73,6 +75,33 @@ pub fn parse_definition(
         caches_counts: settings.read("requests.cache.enable", flag)?.unwrap_or(true),
         mapping,
     })
+}
+
+/// The body's `settings.index_name`, if it has one.
+pub fn index_name_setting(body: &str) -> Result<Option<String>> {
+    let mut flat = Map::new();
+    if let Some(Value::Object(settings)) = read_object(body)?.get("settings") {
+        flatten("", settings, &mut flat)?;
+    }
+    Ok(flat.get("index_name").and_then(Value::as_str).map(String::from))
+}
+
+/// OpenSearch's rule, which keeps a name apart from endpoints, patterns and lists of names.
+fn checked_name(name: &str) -> Result<&str> {
+    let is_forbidden = |it: char| {
+        it.is_whitespace() || it.is_control() || it.is_uppercase() || "\\/*?\"<>|,#:".contains(it)
+    };
+    if ["", ".", ".."].contains(&name)
+        || name.len() > 255
+        || name.starts_with(['_', '-', '+'])
+        || name.contains(is_forbidden)
+    {
+        refuse!(
+            "[index_name] must have 1 to 255 bytes, no capital letter, no space and none of \
+             \\/*?\"<>|,#: and must not be . or .. or begin with _, - or +"
+        );
+    }
+    Ok(name)
 }
 
 /// Refuses a definition that [`parse_definition`] cannot have made. The engine relies on these

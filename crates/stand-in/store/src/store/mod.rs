@@ -281,6 +281,7 @@ impl snapdex_link::Database for Store {
         let obstacle = group.obstacle.or(is_refusing.then_some(RejoinObstacle::CommitsMissing));
         let voting = self.replica.has_caught_up();
         StoreReport {
+            tables: Vec::new(),
             group: GroupReport { leading, voting, obstacle, ..group },
             present: self.leader().ok().map(|leader| leader.present()),
             snapshots: self.open_snapshots(),

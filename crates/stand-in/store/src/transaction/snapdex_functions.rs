@@ -127,7 +127,7 @@ impl StoreTransaction {
             // A generation that was dropped meanwhile may lack some of our changes, although the
             // nodes still answer for it.
             let outcome = match self.leader.captures.has(generation) {
-                true => self.leader.link.search(generation, snapshot, body).await,
+                true => self.leader.link.search(None, generation, snapshot, body).await,
                 false => Err(no_index(name)),
             };
             let error = match outcome {

@@ -1,0 +1,13 @@
+import uuid
+
+from django.db import models
+
+
+class Product(models.Model):
+    id = models.UUIDField(primary_key=True, default=uuid.uuid4)
+    title = models.CharField(max_length=200)
+    price = models.DecimalField(max_digits=10, decimal_places=2)
+    attributes = models.JSONField(default=dict)
+
+    def __str__(self) -> str:
+        return self.title

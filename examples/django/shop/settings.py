@@ -1,0 +1,16 @@
+"""Settings for development. The server and the role come from PGHOST, PGUSER and so on."""
+
+import os
+import secrets
+
+DEBUG = True
+# The shop signs nothing that must outlive the process.
+SECRET_KEY = secrets.token_urlsafe()
+INSTALLED_APPS = ["shop"]
+ROOT_URLCONF = "shop.urls"
+DATABASES = {
+    "default": {
+        "ENGINE": "django.db.backends.postgresql",
+        "NAME": os.environ.get("PGDATABASE", "shop"),
+    }
+}

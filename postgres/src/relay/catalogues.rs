@@ -1,0 +1,265 @@
+//! The relay's copy of each database's catalogue, as of the main thread's latest snapshot.
+//!
+//! A connection would keep its database from being dropped or copied, so the relay has none.
+//!
+//! ```text
+//!   unread ── a worker reads all rows at some snapshot ──► read ◄─┐
+//!      ▲                                                    │ └───┘ a commit announces some rows
+//!      └──────────── a commit announces an unknown change ──┘
+//! ```
+//!
+//! An announcement is in the WAL before its commit, which is on disk before any snapshot includes it.
+//! So a copy that has been read never lags. None of this is durable, and each relay reads every
+//! database again, since one may have changed while the library was not loaded.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use crate::catalogue::{CatalogueChange, CatalogueRow};
+use crate::pg::database_worker::{DatabaseWorker, WorkerKind};
+use crate::pg::wal::DecodedRecord;
+use crate::pg::{Database, DatabaseId, ServerTable, TableId, transaction};
+use crate::wal_record::WalRecord;
+use crate::xid::{PgSnapshot, Xid};
+use crate::{index_name, settings};
+
+const FIRST_RETRY_DELAY: Duration = Duration::from_millis(50);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+const READER_TIMEOUT: Duration = Duration::from_secs(30);
+
+pub type CatalogueRows = BTreeMap<TableId, CatalogueRow>;
+
+/// What the WAL has said about catalogues, and the copies do not have yet.
+#[derive(Default)]
+pub struct Announcements {
+    uncommitted: BTreeMap<Xid, (DatabaseId, CatalogueChange)>,
+    /// In the order of their commits.
+    committed: Vec<(Xid, (DatabaseId, CatalogueChange))>,
+    dropped_databases: Vec<DatabaseId>,
+}
+
+pub struct Catalogues {
+    copies: BTreeMap<DatabaseId, CatalogueCopy>,
+    /// The databases whose copies have changed or gone since [`Catalogues::take_changed`].
+    changed: BTreeSet<DatabaseId>,
+    /// The databases that are to be read.
+    unread: BTreeMap<DatabaseId, UnreadDatabase>,
+    /// Transactions that may have announced a change before this relay began to read the WAL. A
+    /// reader cannot tell which database one is in, so it can be listed with several.
+    unheard: BTreeSet<(Xid, DatabaseId)>,
+    /// No transaction from this one on can have done that.
+    first_heard: Xid,
+    /// The one that `snapdex.database` names.
+    pub default_database: Option<DatabaseId>,
+    reader: Option<(DatabaseWorker, Instant)>,
+}
+
+pub struct CatalogueCopy {
+    pub database: Database,
+    /// There are none until it has been read.
+    pub rows: Option<CatalogueRows>,
+}
+
+struct UnreadDatabase {
+    /// The changes that have become visible meanwhile. A reader's snapshot may lack some.
+    changes: Vec<(Xid, CatalogueChange)>,
+    failures: u32,
+    due: Instant,
+}
+
+impl Announcements {
+    pub fn observe(&mut self, record: &DecodedRecord) {
+        match record {
+            DecodedRecord::Snapdex(WalRecord::CatalogueChanged(xid, database, change)) => {
+                self.uncommitted.insert(*xid, (*database, CatalogueChange::decode(change)));
+            }
+            DecodedRecord::Committed(xid) => {
+                self.committed.extend(self.uncommitted.remove_entry(xid))
+            }
+            DecodedRecord::DatabaseDropped(dropped) => {
+                self.committed.retain(|(_, (database, _))| database != dropped);
+                self.dropped_databases.push(*dropped);
+            }
+            // Ids can be used again after a crash.
+            DecodedRecord::Started(_) => *self = Announcements::default(),
+            _ => {}
+        }
+    }
+
+    /// The databases whose files have been removed since the last call.
+    pub fn take_dropped_databases(&mut self) -> Vec<DatabaseId> {
+        std::mem::take(&mut self.dropped_databases)
+    }
+}
+
+impl Catalogues {
+    /// Call it once the relay reads the WAL.
+    pub fn new() -> Catalogues {
+        Catalogues {
+            copies: BTreeMap::new(),
+            changed: BTreeSet::new(),
+            unread: BTreeMap::new(),
+            unheard: BTreeSet::new(),
+            first_heard: transaction::next_xid(),
+            default_database: None,
+            reader: None,
+        }
+    }
+
+    pub fn get(&self, database: DatabaseId) -> Option<&CatalogueCopy> {
+        self.copies.get(&database)
+    }
+
+    pub fn is_read(&self, database: DatabaseId) -> bool {
+        self.get(database).is_some_and(|copy| copy.rows.is_some())
+    }
+
+    /// What a table's index is called over HTTP.
+    pub fn index_name(&self, table: ServerTable) -> Option<String> {
+        let copy = self.get(table.database)?;
+        Some(copy.rows.as_ref()?.get(&table.table)?.name.in_database(&copy.database.name))
+    }
+
+    /// Its aliases. They have its database's name before them too, or a copy would have its template's.
+    pub fn aliases(&self, table: ServerTable) -> Option<Vec<String>> {
+        let copy = self.get(table.database)?;
+        let descriptor = copy.rows.as_ref()?.get(&table.table)?.descriptor.as_ref()?;
+        let aliases = descriptor.definition.aliases.iter();
+        Some(aliases.map(|alias| index_name::qualify(&copy.database.name, alias)).collect())
+    }
+
+    /// Whether it is to be read.
+    pub fn is_due(&self, database: DatabaseId) -> bool {
+        self.unread.contains_key(&database)
+    }
+
+    /// The databases that are about to be read, as far as is known. No attempt has failed yet.
+    pub fn awaited(&self) -> impl Iterator<Item = DatabaseId> {
+        self.unread.iter().filter(|(_, unread)| unread.failures == 0).map(|(&id, _)| id)
+    }
+
+    pub fn take_changed(&mut self) -> BTreeSet<DatabaseId> {
+        std::mem::take(&mut self.changed)
+    }
+
+    /// Takes in the rows of `pg_database`. One that allows no connections is read only if it is
+    /// among the `indexed`, which have generations.
+    pub fn list(&mut self, databases: Vec<Database>, indexed: BTreeSet<DatabaseId>) {
+        let default_name = settings::database();
+        self.default_database = databases.iter().find(|it| it.name == default_name).map(|it| it.id);
+        let mut former = std::mem::take(&mut self.copies);
+        for database in databases {
+            let id = database.id;
+            let copy = former.remove(&id);
+            if copy.as_ref().is_none_or(|copy| copy.database != database) {
+                self.changed.insert(id);
+            }
+            let rows = copy.and_then(|copy| copy.rows);
+            if rows.is_none() && (database.allows_connections || indexed.contains(&id)) {
+                self.unread.entry(id).or_default();
+            }
+            self.copies.insert(id, CatalogueCopy { database, rows });
+        }
+        let gone = former.into_keys().chain(indexed).filter(|id| !self.copies.contains_key(id));
+        Vec::from_iter(gone).into_iter().for_each(|id| self.forget(id));
+    }
+
+    /// Applies the announcements of the transactions that `latest` includes. The WAL must have been
+    /// read since that was taken.
+    pub fn follow(&mut self, announcements: &mut Announcements, latest: &PgSnapshot) {
+        announcements.uncommitted.retain(|&xid, _| !latest.includes(xid));
+        let visible = announcements.committed.extract_if(.., |(xid, _)| latest.includes(*xid));
+        for (xid, (database, change)) in visible {
+            self.unheard.retain(|(other, _)| *other != xid);
+            self.apply(database, xid, change);
+        }
+        let ended: Vec<_> = self.unheard.extract_if(.., |&(xid, _)| latest.includes(xid)).collect();
+        for (xid, database) in ended {
+            self.apply(database, xid, CatalogueChange::Unknown);
+        }
+    }
+
+    /// Takes in all the rows that a reader saw at `snapshot`, while `committing` were at their commits.
+    pub fn complete(
+        &mut self,
+        database: DatabaseId,
+        rows: CatalogueRows,
+        snapshot: &PgSnapshot,
+        committing: Vec<Xid>,
+    ) {
+        let Some(copy) = self.copies.get_mut(&database) else { return };
+        let Some(unread) = self.unread.remove(&database) else { return };
+        copy.rows = Some(rows);
+        self.changed.insert(database);
+        let is_unheard = |&xid: &Xid| xid < self.first_heard && !snapshot.includes(xid);
+        self.unheard.extend(committing.into_iter().filter(is_unheard).map(|xid| (xid, database)));
+        for (xid, change) in unread.changes.into_iter().filter(|it| !snapshot.includes(it.0)) {
+            self.apply(database, xid, change);
+        }
+    }
+
+    /// Starts a reader if one is due, and returns whether one is running. The databases that are
+    /// `urgent` come first.
+    pub fn run_readers(&mut self, is_urgent: impl Fn(DatabaseId) -> bool) -> bool {
+        if let Some((reader, started)) = &mut self.reader {
+            if reader.is_running() && started.elapsed() < READER_TIMEOUT {
+                return true;
+            }
+            // A database that became unread after its reader had started has not failed.
+            let unread = self.unread.get_mut(&reader.database);
+            unread.into_iter().filter(|it| it.due <= *started).for_each(UnreadDatabase::fail);
+            self.reader = None;
+        }
+        let now = Instant::now();
+        let due = self.unread.iter_mut().filter(|(_, unread)| unread.due <= now);
+        let next = due.min_by_key(|&(&id, ref unread)| {
+            (unread.failures, Some(id) != self.default_database, !is_urgent(id))
+        });
+        if let Some((&database, unread)) = next {
+            match DatabaseWorker::start(WorkerKind::CatalogueReader, database, &[]) {
+                Ok(reader) => self.reader = Some((reader, now)),
+                Err(_) => unread.fail(),
+            }
+        }
+        self.reader.is_some()
+    }
+
+    fn apply(&mut self, database: DatabaseId, xid: Xid, change: CatalogueChange) {
+        // The reader of a database that is yet to be listed will see the change.
+        let Some(copy) = self.copies.get_mut(&database) else { return };
+        self.changed.insert(database);
+        match (&mut copy.rows, change) {
+            (Some(known), CatalogueChange::Rows { tables, rows, outdated }) => {
+                for row in known.values_mut() {
+                    row.descriptor.take_if(|it| outdated.contains(&it.generation));
+                }
+                known.retain(|table, _| !tables.contains(table));
+                known.extend(rows.into_iter().map(|row| (row.table, row)));
+            }
+            (_, change) => {
+                copy.rows = None;
+                self.unread.entry(database).or_default().changes.push((xid, change));
+            }
+        }
+    }
+
+    pub fn forget(&mut self, database: DatabaseId) {
+        self.copies.remove(&database);
+        self.unread.remove(&database);
+        self.changed.insert(database);
+    }
+}
+
+impl Default for UnreadDatabase {
+    fn default() -> UnreadDatabase {
+        UnreadDatabase { changes: Vec::new(), failures: 0, due: Instant::now() }
+    }
+}
+
+impl UnreadDatabase {
+    fn fail(&mut self) {
+        let delay = FIRST_RETRY_DELAY.saturating_mul(2_u32.saturating_pow(self.failures));
+        self.due = Instant::now() + delay.min(MAX_RETRY_DELAY);
+        self.failures = self.failures.saturating_add(1);
+    }
+}

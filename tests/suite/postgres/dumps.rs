@@ -1,0 +1,97 @@
+//! After a dump has been restored, its indexes are built with no further step.
+
+use anyhow::{Result, ensure};
+use snapdex_tests::{Cluster, postgres_command, wait_for};
+
+use super::databases::{connect, total, total_over_http};
+use super::{create_index, with_items};
+use crate::command_line::printed;
+
+/// Runs commands in a new folder. `$DB` is the connection string of the database `postgres`.
+fn shell(cluster: &Cluster, commands: &str) -> Result<()> {
+    let folder = tempfile::tempdir()?;
+    let mut shell = postgres_command("bash");
+    shell.current_dir(&folder).env("DB", cluster.connection_string());
+    let output = shell.args(["-eo", "pipefail", "-c", commands]).output()?;
+    ensure!(output.status.success() && output.stderr.is_empty(), "{commands}: {output:?}");
+    Ok(())
+}
+
+/// A cluster whose `items` has 10 rows, and `eu.items`, which refers to that, has 3.
+fn with_two_indexes() -> Result<Cluster> {
+    let (cluster, mut sql) = with_items(10)?;
+    sql.run("DROP FUNCTION snapdex.scan")?;
+    create_index(&mut sql)?;
+    sql.run(
+        "CREATE SCHEMA eu; CREATE TABLE eu.items (id serial PRIMARY KEY, item bigint REFERENCES items);
+         INSERT INTO eu.items (item) VALUES (1), (2), (3); SELECT snapdex.create_index('eu.items')",
+    )?;
+    Ok(cluster)
+}
+
+#[test]
+fn into_new_databases() -> Result<()> {
+    let cluster = with_two_indexes()?;
+    for (name, restore) in [
+        ("plain", r#"pg_dump "$DB" | psql -X -v ON_ERROR_STOP=1 "$DB dbname=plain""#),
+        ("jobs", r#"pg_dump -Fc "$DB" -f dump; pg_restore --jobs 4 -d "$DB dbname=jobs" dump"#),
+        ("single", r#"pg_dump -Fc "$DB" | pg_restore -1 -d "$DB dbname=single""#),
+    ] {
+        cluster.sql()?.run(&format!("CREATE DATABASE {name}"))?;
+        shell(&cluster, restore)?;
+        let mut restored = connect(&cluster, name)?;
+        restored.run("DELETE FROM items WHERE id = 10")?;
+        assert_eq!(wait_for("a build", || total(&mut restored, "items"))?, 9);
+        let other = format!("{name}.eu.items");
+        assert_eq!(wait_for("a build", || total_over_http(&cluster, &other))?, 3);
+        printed(cluster.command(&["verify", &format!("{name}.items")])?)?;
+    }
+    assert_eq!(total_over_http(&cluster, "items")?, 10);
+    Ok(())
+}
+
+#[test]
+fn over_their_own_database() -> Result<()> {
+    let cluster = with_two_indexes()?;
+    for (options, restore) in [
+        ("-Fc", r#"pg_restore --clean -d "$DB" dump"#),
+        ("-Fc", r#"pg_restore --clean --if-exists --single-transaction -d "$DB" dump"#),
+        ("-Fd", r#"pg_restore --clean --jobs 4 -d "$DB" dump"#),
+        ("-Fc", r#"pg_restore --clean --create -d "$DB dbname=template1" dump"#),
+        ("--clean", r#"psql -X -v ON_ERROR_STOP=1 "$DB" -f dump"#),
+        ("-Fc --table='*.items'", r#"pg_restore --clean --jobs 2 -d "$DB" dump"#),
+        ("-Fc --table='*.items'", r#"pg_restore --clean --single-transaction -d "$DB" dump"#),
+    ] {
+        let change = r#"psql -X "$DB" -c 'DELETE FROM eu.items; DELETE FROM items WHERE id = 1'"#;
+        shell(&cluster, &format!(r#"pg_dump {options} "$DB" -f dump; {change}; {restore}"#))?;
+        // Until its rebuild an index fails, so its first answer must be right.
+        for (index, rows) in [("items", 10), ("eu.items", 3)] {
+            assert_eq!(wait_for(restore, || total_over_http(&cluster, index))?, rows, "{restore}");
+        }
+        assert_eq!(cluster.sql()?.value("SELECT count(*) FROM snapdex.indexes")?, "2");
+    }
+    printed(cluster.command(&["verify", "items"])?).map(drop)
+}
+
+#[test]
+fn a_partitioned_table_is_renamed_restored_and_copied() -> Result<()> {
+    let cluster = Cluster::options().postgres().start()?;
+    let mut sql = cluster.sql()?;
+    sql.run(
+        "DROP FUNCTION snapdex.scan;
+         CREATE TABLE parted (id bigint PRIMARY KEY, name text) PARTITION BY RANGE (id);
+         CREATE TABLE low PARTITION OF parted FOR VALUES FROM (0) TO (5);
+         CREATE TABLE high PARTITION OF parted DEFAULT;
+         INSERT INTO parted SELECT generate_series(1, 10); SELECT snapdex.create_index('parted')",
+    )?;
+    sql.run("ALTER TABLE parted RENAME name TO title; ALTER TABLE parted RENAME TO items")?;
+    assert_eq!(total_over_http(&cluster, "items")?, 10);
+    sql.run("CREATE DATABASE restored")?;
+    shell(&cluster, r#"pg_dump -Fc "$DB" -f dump; pg_restore -j 4 -d "$DB dbname=restored" dump"#)?;
+    assert_eq!(wait_for("a build", || total_over_http(&cluster, "restored.items"))?, 10);
+    sql.run("CREATE DATABASE copy TEMPLATE restored")?;
+    connect(&cluster, "copy")?.run("TRUNCATE low")?;
+    assert_eq!(total_over_http(&cluster, "copy.items")?, 6);
+    assert_eq!(total_over_http(&cluster, "restored.items")?, 10);
+    Ok(())
+}
