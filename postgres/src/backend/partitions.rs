@@ -73,7 +73,10 @@ pub fn follow(table: TableId) -> Followed {
     }
     let removed = || expected.iter().filter(|(id, _)| !found.contains_key(id));
     // Even a rebuild needs this, since other sessions take them for partitions until the commit.
-    removed().for_each(|(&id, _)| shut_out_writers(id));
+    if removed().filter(|(id, _)| shut_out_writers(**id)).count() > 0 {
+        // They may have been truncated or moved during the wait.
+        return follow(table);
+    }
     let has_changed = |(id, identity)| found.get(id).is_some_and(|it| it != identity);
     if is_abandoned || expected.iter().any(has_changed) {
         return Followed::NeedsRebuild;
@@ -191,13 +194,16 @@ fn record(generation: Generation, change: PartitionChange) {
 }
 
 /// Makes a partition's writers wait for the commit, and then ask again where their changes go. Only
-/// `DETACH CONCURRENTLY` has not locked it.
-fn shut_out_writers(partition: TableId) {
+/// `DETACH CONCURRENTLY` has not locked it. Returns whether it took a lock.
+fn shut_out_writers(partition: TableId) -> bool {
+    if partition.is_locked(LockMode::ShareRowExclusive) {
+        return false;
+    }
     // Unlike the wait for the lock, this one holds up no new writer.
     partition.wait_for_writers();
-    if Table::open(partition, LockMode::ShareRowExclusive).is_some() {
-        partition.invalidate();
-    }
+    Table::open(partition, LockMode::ShareRowExclusive)
+        .inspect(|_| partition.invalidate())
+        .is_some()
 }
 
 fn remove(index: &IndexDescriptor, id: TableId, identity: &PartitionIdentity) -> Followed {

@@ -107,6 +107,32 @@ fn a_partition_whose_changes_would_not_fit_costs_a_rebuild() -> Result<()> {
     cluster.verify("items").map(drop)
 }
 
+/// PostgreSQL adds no constraint to a hash partition that it detaches, and so does not lock the leaf.
+#[test]
+fn a_concurrent_detach_that_waits_for_a_truncation_costs_no_rebuild() -> Result<()> {
+    let cluster = Cluster::options().postgres().start()?;
+    let mut sql = cluster.sql()?;
+    sql.run(
+        "CREATE TABLE items (id bigint PRIMARY KEY, name text, price bigint) PARTITION BY HASH (id);
+         CREATE TABLE branch PARTITION OF items FOR VALUES WITH (MODULUS 1, REMAINDER 0)
+             PARTITION BY LIST (id);
+         CREATE TABLE leaf PARTITION OF branch DEFAULT;
+         INSERT INTO items VALUES (1)",
+    )?;
+    create_index(&mut sql)?;
+    let built = generation(&cluster)?;
+    sql.run("BEGIN; TRUNCATE leaf; INSERT INTO leaf VALUES (2)")?;
+    let mut other = cluster.sql()?;
+    let detach =
+        thread::spawn(move || other.run("ALTER TABLE items DETACH PARTITION branch CONCURRENTLY"));
+    wait_until(&mut sql, "SELECT bool_or(NOT granted) FROM pg_locks")?;
+    sql.run("COMMIT")?;
+    detach.join().unwrap()?;
+    assert_eq!(sql.checked_search("items", "{}")?["hits"]["total"]["value"], 0);
+    assert_eq!(generation(&cluster)?, built);
+    Ok(())
+}
+
 /// The generation that serves the index, once it is the only one.
 fn generation(cluster: &Cluster) -> Result<String> {
     wait_for("old generations to be dropped", || {
