@@ -85,9 +85,13 @@ impl Fuzzy {
     /// One less the edits per character of the shorter text, if a term is near enough. It can be
     /// negative.
     pub fn similarity_to(&self, term: &str) -> Option<f32> {
-        let edits = self.edits_to(term)?;
+        self.edits_to(term).map(|edits| self.similarity_at(edits, term))
+    }
+
+    /// The same, for a term that is known to be so many edits away.
+    pub fn similarity_at(&self, edits: u8, term: &str) -> f32 {
         let shorter = self.word.chars().count().min(term.chars().count());
-        Some(if edits == 0 { 1.0 } else { 1.0 - f32::from(edits) / shorter as f32 })
+        if edits == 0 { 1.0 } else { 1.0 - f32::from(edits) / shorter as f32 }
     }
 
     /// How many edits turn the word into a term, unless that is too many.

@@ -51,7 +51,8 @@ impl FuzzyMatcher {
             Some(cached) => (cached.terms_read, cached.near.clone()),
             None => (0, Vec::new()),
         };
-        let candidates = if terms.len() - first < MIN_TERMS_FOR_AUTOMATON {
+        let candidates = if terms.len() - first < MIN_TERMS_FOR_AUTOMATON && self.0.get().is_none()
+        {
             (first..terms.len()).map(Ordinal).collect()
         } else {
             let (prefix, rest) = fuzzy.word.split_at(fuzzy.prefix_bytes);
@@ -62,7 +63,7 @@ impl FuzzyMatcher {
         for ordinal in candidates {
             let text = terms.text(ordinal)?;
             part.deadline.spend(text.len())?;
-            near.extend(fuzzy.similarity_to(&text).map(|similarity| (ordinal, similarity)));
+            near.extend(self.similarity(fuzzy, &text).map(|similarity| (ordinal, similarity)));
         }
         let heap_bytes = fuzzy.word.len() + size_of_val(&near[..]);
         let part = view.part().id();
@@ -70,6 +71,18 @@ impl FuzzyMatcher {
         let entry = Arc::new(entry);
         slot.inspect(|slot| slot.insert(entry.clone(), heap_bytes));
         Ok(entry)
+    }
+
+    /// An automaton of the whole word counts edits many times faster than comparing the texts does.
+    fn similarity(&self, fuzzy: &Fuzzy, term: &str) -> Option<f32> {
+        let (prefix, rest) = fuzzy.word.split_at(fuzzy.prefix_bytes);
+        let Some(automaton) = self.0.get().filter(|_| rest.len() <= MAX_AUTOMATON_CHARS) else {
+            return fuzzy.similarity_to(term);
+        };
+        let Distance::Exact(edits) = automaton.eval(term.strip_prefix(prefix)?) else {
+            return None;
+        };
+        Some(fuzzy.similarity_at(edits, term))
     }
 }
 

@@ -348,9 +348,11 @@ impl<'a> BlockMaxScorer<'a> {
             let TermScorer { cursor, formula, max_score } = &mut self.terms[term];
             let ScoredPostings { frequencies, scores, .. } = &mut self.block;
             cursor.frequencies(docs, frequencies);
-            scores.clear();
-            formula.apply(docs, frequencies, scores)?;
-            self.scores.iter_mut().zip(&*scores).for_each(|(sum, score)| *sum += score);
+            if frequencies.iter().any(|&frequency| frequency > 0) {
+                scores.clear();
+                formula.apply(docs, frequencies, scores)?;
+                self.scores.iter_mut().zip(&*scores).for_each(|(sum, score)| *sum += score);
+            }
             still_possible -= *max_score;
             self.keep(docs, |_, score| score >= needed - still_possible);
         }

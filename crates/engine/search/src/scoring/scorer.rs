@@ -86,7 +86,11 @@ impl<'a> Scorer<'a> {
             Scorer::Constant(score) => scores.resize(docs.len(), *score),
             Scorer::Term(cursor, formula, frequencies) => {
                 cursor.frequencies(docs, frequencies);
-                formula.apply(docs, frequencies, scores)?;
+                // A word with typos stands for many terms, most of which are in none of the docs.
+                match frequencies.iter().all(|&frequency| frequency == 0) {
+                    true => scores.resize(docs.len(), 0.0),
+                    false => formula.apply(docs, frequencies, scores)?,
+                }
             }
             Scorer::Phrase(phrase, formula) => {
                 formula.apply(docs, &phrase.frequencies(docs, deadline)?, scores)?;

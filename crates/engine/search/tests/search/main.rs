@@ -2,6 +2,7 @@
 
 mod aggregation;
 mod analysed_text;
+mod automata;
 mod cache;
 mod cached_hits;
 mod edge_cases;

@@ -24,7 +24,7 @@ use self::layout::{SegmentInfo, SegmentLayout};
 pub(crate) use self::reader::SegmentReader;
 use crate::block_cache::{BlockCache, CachedFile, Priority};
 use crate::error::{ReadError, SegmentError};
-use crate::terms::TermHashTable;
+use crate::terms::{LazyTermTrie, TermHashTable};
 
 /// One immutable, checksummed file. It can still be read once its name is removed.
 pub struct Segment {
@@ -36,6 +36,7 @@ pub struct Segment {
     file_watch: FileModificationWatch,
     /// For each field.
     tables: OnceLock<Vec<Option<TermHashTable>>>,
+    tries: Vec<LazyTermTrie>,
 }
 
 impl Segment {
@@ -57,6 +58,7 @@ impl Segment {
             layout: SegmentLayout::read(directory, &info)?,
             file: CachedFile::open(BlockCache::global(), blocks).map_err(SegmentError::io(path))?,
             size_bytes,
+            tries: mapping.iter().map(|_| LazyTermTrie::default()).collect(),
             mapping,
             path: path.into(),
             file_watch,

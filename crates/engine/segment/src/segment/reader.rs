@@ -101,7 +101,15 @@ impl<'a> SegmentReader<'a> {
         let DictionaryLayout { len, texts, sparse_index, lists } = terms.dictionary;
         let lists = PostingLists { len, lists: self.strings(lists) };
         let table = self.segment.tables.get().and_then(|tables| tables[field.index()].as_ref());
-        TermDictionary::sealed(len, self.strings(texts), self.ints(sparse_index), lists, table)
+        let trie = self.segment.tries.get(field.index());
+        TermDictionary::sealed(
+            len,
+            self.strings(texts),
+            self.ints(sparse_index),
+            lists,
+            table,
+            trie,
+        )
     }
 
     /// Keywords that are nearly unique get no table, since it would grow as the docs do.

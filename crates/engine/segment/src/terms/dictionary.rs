@@ -16,6 +16,7 @@ use smallvec::SmallVec;
 use super::hash_table::TermHashTable;
 use super::postings::{Postings, PostingsChunk};
 use super::postings_format::{PostingLists, PostingSource};
+use super::trie::{LazyTermTrie, TermTrie};
 use crate::block_cache::BlockSet;
 use crate::column::{PackedInts, StringArray, partition_point, text_of};
 use crate::error::ReadError;
@@ -28,7 +29,7 @@ type TermBounds<'a> = (Bound<&'a [u8]>, Bound<&'a [u8]>);
 #[derive(Clone, Copy)]
 pub struct TermDictionary<'a> {
     len: u32,
-    texts: StringArray<'a>,
+    pub(super) texts: StringArray<'a>,
     index: TermIndex<'a>,
 }
 
@@ -40,6 +41,7 @@ enum TermIndex<'a> {
         sparse_index: PackedInts<'a>,
         lists: PostingLists<'a>,
         table: Option<&'a TermHashTable>,
+        trie: Option<&'a LazyTermTrie>,
     },
 }
 
@@ -60,6 +62,7 @@ impl<'a> TermDictionary<'a> {
             PackedInts::default(),
             PostingLists::default(),
             None,
+            None,
         )
     }
 
@@ -73,8 +76,14 @@ impl<'a> TermDictionary<'a> {
         sparse_index: PackedInts<'a>,
         lists: PostingLists<'a>,
         table: Option<&'a TermHashTable>,
+        trie: Option<&'a LazyTermTrie>,
     ) -> Self {
-        TermDictionary { len, texts, index: TermIndex::Sealed { sparse_index, lists, table } }
+        TermDictionary { len, texts, index: TermIndex::Sealed { sparse_index, lists, table, trie } }
+    }
+
+    pub(super) fn trie(&self) -> Result<Option<&'a TermTrie>, ReadError> {
+        let TermIndex::Sealed { trie: Some(trie), .. } = self.index else { return Ok(None) };
+        trie.get(&self.texts, self.len)
     }
 
     /// How many there are. Ordinals run from 0 up to this.

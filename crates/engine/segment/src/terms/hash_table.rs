@@ -18,8 +18,8 @@ use crate::ids::Ordinal;
 static LIMIT_BYTES: AtomicUsize = AtomicUsize::new(usize::MAX);
 static USED_BYTES: AtomicUsize = AtomicUsize::new(0);
 
-/// Sets how much memory the hash tables of all segments' terms may take. There is no limit at first.
-/// It affects speed, and never an answer.
+/// Sets how much memory the hash tables and tries of all segments' terms may take. There is no limit
+/// at first. It affects speed, and never an answer.
 pub fn limit_term_tables(max_bytes: usize) {
     LIMIT_BYTES.store(max_bytes, Relaxed);
 }
@@ -28,18 +28,18 @@ pub fn limit_term_tables(max_bytes: usize) {
 pub(crate) struct TermHashTable {
     ordinals: HashTable<Ordinal>,
     hasher: RandomState,
+    _memory: TableMemory,
 }
 
 impl TermHashTable {
     /// A table of the first `len` texts, which are distinct, if the limit leaves room for it.
     pub fn of(texts: StringArray<'_>, len: u32) -> Result<Option<Self>, ReadError> {
         let ordinals = HashTable::with_capacity(len as usize);
-        let size_bytes = ordinals.allocation_size();
-        let mut table = TermHashTable { ordinals, hasher: RandomState::default() };
-        if USED_BYTES.fetch_add(size_bytes, Relaxed) + size_bytes > LIMIT_BYTES.load(Relaxed) {
+        let Some(_memory) = TableMemory::reserve(ordinals.allocation_size()) else {
             return Ok(None);
-        }
-        let TermHashTable { ordinals, hasher } = &mut table;
+        };
+        let mut table = TermHashTable { ordinals, hasher: RandomState::default(), _memory };
+        let TermHashTable { ordinals, hasher, .. } = &mut table;
         for ordinal in (0..len).map(Ordinal) {
             let hash = texts.with(ordinal.index(), |text| hasher.hash_one(text))?;
             ordinals.insert_unique(hash, ordinal, |_| unreachable!("the table never grows"));
@@ -64,8 +64,24 @@ impl TermHashTable {
     }
 }
 
-impl Drop for TermHashTable {
+/// A share of the limit on the tables of terms, which is given back when it is dropped.
+pub(super) struct TableMemory(usize);
+
+impl TableMemory {
+    pub fn reserve(size_bytes: usize) -> Option<TableMemory> {
+        let used_bytes = USED_BYTES.fetch_add(size_bytes, Relaxed) + size_bytes;
+        Some(TableMemory(size_bytes)).filter(|_| used_bytes <= LIMIT_BYTES.load(Relaxed))
+    }
+
+    pub fn shrink_to(&mut self, size_bytes: usize) {
+        let freed_bytes = self.0.saturating_sub(size_bytes);
+        USED_BYTES.fetch_sub(freed_bytes, Relaxed);
+        self.0 -= freed_bytes;
+    }
+}
+
+impl Drop for TableMemory {
     fn drop(&mut self) {
-        USED_BYTES.fetch_sub(self.ordinals.allocation_size(), Relaxed);
+        self.shrink_to(0);
     }
 }

@@ -1,15 +1,20 @@
 //! Finds the terms of a dictionary that an automaton accepts, like Lucene's `Terms.intersect`.
 //!
-//! In a sorted dictionary, a term resumes from the states of the prefix that it shares with the term
-//! before. When the automaton rejects a prefix, all the terms that start so are skipped.
+//! The automaton follows a segment's [trie](super::trie) as far as that goes, and then reads the terms
+//! below each leaf that it has reached. In a long run of sorted terms, it skips all those that start
+//! with a prefix that it has rejected.
+
+use std::ops::Range;
 
 use super::TermDictionary;
-use crate::column::partition_point;
+use super::trie::{TermTrie, end_of_run};
 use crate::error::ReadError;
 use crate::ids::Ordinal;
 
-/// The caller hears of the progress after about this many bytes of terms.
-const BYTES_PER_BATCH: usize = 16 << 10;
+/// With fewer terms left in a run, reading them is quicker than skipping some.
+const MIN_TERMS_TO_SKIP: usize = 16;
+/// The cache misses of this many runs overlap.
+const RUNS_PER_BATCH: usize = 32;
 
 /// A deterministic automaton over the UTF-8 of terms.
 pub trait TermAutomaton {
@@ -26,68 +31,103 @@ pub trait TermAutomaton {
     fn accepts(&self, state: Self::State) -> bool;
 }
 
+/// Consecutive terms whose first `depth` bytes lead to one state.
+struct Run<State> {
+    terms: Range<u32>,
+    depth: usize,
+    state: State,
+}
+
 impl TermDictionary<'_> {
-    /// The accepted terms from `first` on, by ascending ordinal. `progress` is given the number of
-    /// bytes read since its last call, and can end a long scan by returning an error.
+    /// The accepted terms from `first` on, by ascending ordinal. `progress` is told about how many
+    /// steps the automaton takes, and can end a long scan by returning an error.
     pub fn intersect<E: From<ReadError>>(
         &self,
         automaton: &impl TermAutomaton,
         first: Ordinal,
         mut progress: impl FnMut(usize) -> Result<(), E>,
     ) -> Result<Vec<Ordinal>, E> {
+        let runs = match self.trie()?.filter(|_| first.0 == 0) {
+            Some(trie) => follow(automaton, trie, &mut progress)?,
+            None => vec![Run { terms: first.0..self.len(), depth: 0, state: automaton.start() }],
+        };
         let mut accepted = Vec::new();
-        // Each byte that the automaton has taken of the last term, and the state after it.
-        let mut path = Vec::new();
-        let mut read_bytes = 0;
-        let mut next = first;
-        while next.0 < self.len() {
-            let outcome = self.with_bytes(next, |term| {
-                path.truncate(shared_length(&path, term));
-                let mut state = path.last().map_or_else(|| automaton.start(), |last| last.1);
-                for &byte in &term[path.len()..] {
-                    state = automaton.step(state, byte).ok_or(byte)?;
-                    path.push((byte, state));
-                }
-                Ok(automaton.accepts(state))
-            })?;
-            if outcome == Ok(true) {
-                accepted.push(next);
-            }
-            next = match outcome {
-                Err(rejected) if self.is_sorted() => self.end_of_run(next, |term| {
-                    term.get(path.len()) == Some(&rejected)
-                        && shared_length(&path, term) == path.len()
-                })?,
-                _ => Ordinal(next.0 + 1),
-            };
-            read_bytes += path.len() + 1;
-            if read_bytes >= BYTES_PER_BATCH {
-                progress(std::mem::take(&mut read_bytes))?;
+        for runs in runs.chunks(RUNS_PER_BATCH) {
+            self.prefetch_texts(
+                runs.iter().map(|run| Ordinal(run.terms.start)).filter(|it| it.0 < self.len()),
+            )?;
+            for run in runs {
+                self.read_run(automaton, run, &mut accepted, &mut progress)?;
             }
         }
-        progress(read_bytes)?;
+        accepted.sort();
         Ok(accepted)
     }
 
-    /// The first term after the run that starts at `first`. Most runs are short, so it gallops.
-    fn end_of_run(
+    fn read_run<A: TermAutomaton, E: From<ReadError>>(
         &self,
-        first: Ordinal,
-        is_in_run: impl Fn(&[u8]) -> bool,
-    ) -> Result<Ordinal, ReadError> {
-        let is_in_run = |at: usize| self.with_bytes(Ordinal(at as u32), &is_in_run);
-        let len = self.len() as usize;
-        let mut inside = first.index();
-        let mut stride = 1;
-        while inside + stride < len && is_in_run(inside + stride)? {
-            inside += stride;
-            stride *= 2;
+        automaton: &A,
+        run: &Run<A::State>,
+        accepted: &mut Vec<Ordinal>,
+        progress: &mut impl FnMut(usize) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let mut terms = run.terms.clone();
+        let mut rejected = Vec::new();
+        while !terms.is_empty() {
+            let may_skip = terms.len() >= MIN_TERMS_TO_SKIP && self.is_sorted();
+            rejected.clear();
+            let steps = self.with_bytes(Ordinal(terms.start), |term| {
+                let mut state = run.state;
+                for (at, &byte) in term.iter().enumerate().skip(run.depth) {
+                    let Some(next) = automaton.step(state, byte) else {
+                        if may_skip {
+                            rejected.extend_from_slice(&term[..=at]);
+                        }
+                        return at;
+                    };
+                    state = next;
+                }
+                accepted.extend(automaton.accepts(state).then_some(Ordinal(terms.start)));
+                term.len()
+            })?;
+            progress(steps)?;
+            terms.start = match rejected.is_empty() {
+                true => terms.start + 1,
+                false => end_of_run(&self.texts, terms.clone(), |it| it.starts_with(&rejected))?,
+            };
         }
-        Ok(Ordinal(partition_point(inside + 1..len.min(inside + stride), is_in_run)? as u32))
+        Ok(())
     }
 }
 
-#[inline]
-fn shared_length<State>(path: &[(u8, State)], term: &[u8]) -> usize {
-    path.iter().zip(term).take_while(|(step, byte)| step.0 == **byte).count()
+/// The runs of terms that are left when the automaton has gone through the trie. It goes level by
+/// level, so it reads the nodes in the order in which they are stored.
+fn follow<A: TermAutomaton, E>(
+    automaton: &A,
+    trie: &TermTrie,
+    progress: &mut impl FnMut(usize) -> Result<(), E>,
+) -> Result<Vec<Run<A::State>>, E> {
+    let mut runs = Vec::new();
+    let mut level = vec![(0, automaton.start())];
+    let mut next_level = Vec::new();
+    let mut depth = 0;
+    while !level.is_empty() {
+        progress(level.len())?;
+        for (node, state) in level.drain(..) {
+            let children = trie.children(node);
+            let mut terms = trie.nodes[node].terms.clone();
+            // If the node has children, only a term that ends at the node comes before theirs.
+            terms.end = trie.nodes[children.clone()].first().map_or(terms.end, |it| it.terms.start);
+            if !terms.is_empty() {
+                runs.push(Run { terms, depth, state });
+            }
+            let labelled = children.clone().zip(&trie.labels[children]);
+            next_level.extend(
+                labelled.filter_map(|(child, &label)| Some((child, automaton.step(state, label)?))),
+            );
+        }
+        std::mem::swap(&mut level, &mut next_level);
+        depth += 1;
+    }
+    Ok(runs)
 }

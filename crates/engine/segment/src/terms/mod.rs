@@ -10,6 +10,7 @@ mod positions;
 mod postings;
 mod postings_format;
 mod range_postings;
+mod trie;
 
 pub use column_sketch::ColumnSketch;
 pub use dictionary::TermDictionary;
@@ -24,3 +25,4 @@ pub(crate) use postings_format::{
     DecodeBuffers, PositionRuns, Posting, PostingLists, PostingSource, PostingsWriter,
 };
 pub use range_postings::RangePostings;
+pub(crate) use trie::LazyTermTrie;
