@@ -10,7 +10,7 @@ use std::sync::{Arc, OnceLock};
 use levenshtein_automata::{DFA, Distance, LevenshteinAutomatonBuilder, SINK_STATE};
 use snapdex_query::Fuzzy;
 use snapdex_schema::{FieldId, Result};
-use snapdex_segment::{Ordinal, PartId, TermAutomaton, TermDictionary, View};
+use snapdex_segment::{Ordinal, PartId, TermAutomaton, View};
 
 use crate::cache::IndexCacheHandle;
 use crate::matching::QueryCompiler;
@@ -18,11 +18,13 @@ use crate::matching::QueryCompiler;
 /// The automaton follows only this many characters, which already rule out nearly every term.
 const MAX_AUTOMATON_CHARS: usize = 16;
 /// Comparing a word with fewer terms than this is quicker than building its automaton.
-const MIN_TERMS_FOR_AUTOMATON: u32 = 256;
+const MIN_TERMS_FOR_AUTOMATON: usize = 256;
 
 /// Matches one word. Its automaton is built only if some part needs it.
-#[derive(Default)]
-pub(super) struct FuzzyMatcher(OnceCell<DFA>);
+pub(super) struct FuzzyMatcher {
+    fuzzy: Fuzzy,
+    automaton: OnceCell<DFA>,
+}
 
 /// The terms that are near a word, among the first `terms_read` of a part.
 pub(super) struct NearTerms {
@@ -30,67 +32,73 @@ pub(super) struct NearTerms {
     field: FieldId,
     fuzzy: Fuzzy,
     terms_read: u32,
-    /// Each with its similarity, by ascending ordinal.
-    near: Vec<(Ordinal, f32)>,
+    /// Each with its number of edits, by ascending ordinal.
+    near: Vec<(Ordinal, u8)>,
 }
 
 impl FuzzyMatcher {
+    pub fn new(fuzzy: Fuzzy) -> Self {
+        FuzzyMatcher { fuzzy, automaton: OnceCell::new() }
+    }
+
+    /// The near terms among at least the first `end` of a part.
     pub fn near_terms(
         &self,
-        fuzzy: &Fuzzy,
         field: FieldId,
+        end: u32,
         (part, view): (QueryCompiler, &View),
         cache: IndexCacheHandle,
     ) -> Result<Arc<NearTerms>> {
+        let fuzzy = &self.fuzzy;
         let terms = part.reader.terms(field);
         let key = (view.part().address(), field, fuzzy);
         let slot = cache.slot(key, u64::MAX);
         let fits = |it: &NearTerms| (it.part.address(), it.field, &it.fuzzy) == key;
-        let (first, mut near) = match slot.as_ref().and_then(|slot| slot.find(fits)) {
-            Some(cached) if cached.terms_read >= terms.len() => return Ok(cached),
-            Some(cached) => (cached.terms_read, cached.near.clone()),
-            None => (0, Vec::new()),
+        let (unread, mut near) = match slot.as_ref().and_then(|slot| slot.find(fits)) {
+            Some(cached) if cached.terms_read >= end => return Ok(cached),
+            Some(cached) => (cached.terms_read..end, cached.near.clone()),
+            None => (0..end, Vec::new()),
         };
-        let candidates = if terms.len() - first < MIN_TERMS_FOR_AUTOMATON && self.0.get().is_none()
+        let candidates = if unread.len() < MIN_TERMS_FOR_AUTOMATON && self.automaton.get().is_none()
         {
-            (first..terms.len()).map(Ordinal).collect()
+            unread.map(Ordinal).collect()
         } else {
             let (prefix, rest) = fuzzy.word.split_at(fuzzy.prefix_bytes);
-            let rest = self.0.get_or_init(|| automaton(fuzzy, rest));
+            let rest = self.automaton.get_or_init(|| automaton(fuzzy, rest));
             let automaton = FuzzyAutomaton { prefix: prefix.as_bytes(), rest };
-            terms.intersect(&automaton, Ordinal(first), |bytes| part.deadline.spend(bytes))?
+            terms.intersect(&automaton, unread, |steps| part.deadline.spend(steps))?
         };
         for ordinal in candidates {
             let text = terms.text(ordinal)?;
             part.deadline.spend(text.len())?;
-            near.extend(self.similarity(fuzzy, &text).map(|similarity| (ordinal, similarity)));
+            near.extend(self.edits_to(&text).map(|edits| (ordinal, edits)));
         }
         let heap_bytes = fuzzy.word.len() + size_of_val(&near[..]);
         let part = view.part().id();
-        let entry = NearTerms { part, field, fuzzy: fuzzy.clone(), terms_read: terms.len(), near };
-        let entry = Arc::new(entry);
+        let entry =
+            Arc::new(NearTerms { part, field, fuzzy: fuzzy.clone(), terms_read: end, near });
         slot.inspect(|slot| slot.insert(entry.clone(), heap_bytes));
         Ok(entry)
     }
 
     /// An automaton of the whole word counts edits many times faster than comparing the texts does.
-    fn similarity(&self, fuzzy: &Fuzzy, term: &str) -> Option<f32> {
-        let (prefix, rest) = fuzzy.word.split_at(fuzzy.prefix_bytes);
-        let Some(automaton) = self.0.get().filter(|_| rest.len() <= MAX_AUTOMATON_CHARS) else {
-            return fuzzy.similarity_to(term);
+    fn edits_to(&self, term: &str) -> Option<u8> {
+        let (prefix, rest) = self.fuzzy.word.split_at(self.fuzzy.prefix_bytes);
+        let Some(automaton) = self.automaton.get().filter(|_| rest.len() <= MAX_AUTOMATON_CHARS)
+        else {
+            return self.fuzzy.edits_to(term);
         };
-        let Distance::Exact(edits) = automaton.eval(term.strip_prefix(prefix)?) else {
-            return None;
-        };
-        Some(fuzzy.similarity_at(edits, term))
+        match automaton.eval(term.strip_prefix(prefix)?) {
+            Distance::Exact(edits) => Some(edits),
+            Distance::AtLeast(_) => None,
+        }
     }
 }
 
 impl NearTerms {
-    /// Those that a dictionary has. The entry may be of a later state of a tail.
-    pub fn within(&self, terms: &TermDictionary) -> impl Iterator<Item = (Ordinal, f32)> {
-        let len = terms.len();
-        self.near.iter().copied().take_while(move |(ordinal, _)| ordinal.0 < len)
+    /// Those among the first `end` terms. The entry may even be of a later state of a tail.
+    pub fn before(&self, end: u32) -> impl Iterator<Item = (Ordinal, u8)> {
+        self.near.iter().copied().take_while(move |(ordinal, _)| ordinal.0 < end)
     }
 }
 

@@ -1,12 +1,11 @@
 //! Finds the first few terms of some kind that a leaf's visible rows have.
 
-use std::borrow::Cow;
 use std::cmp::Ordering;
 use std::ops::Bound;
 
 use snapdex_query::{Expansion, Fuzzy};
 use snapdex_schema::{FieldId, Result};
-use snapdex_segment::{Ordinal, View};
+use snapdex_segment::{Ordinal, TermDictionary, View};
 
 use super::fuzzy::FuzzyMatcher;
 use crate::cache::{IndexCacheHandle, visible_among};
@@ -53,84 +52,35 @@ impl<'a> TermLookup<'a> {
     /// Makes some sorted lookups in the parts of a leaf.
     pub fn find_all(
         lookups: &[Self],
-        parts: &[(QueryCompiler, &View)],
+        parts: &[OpenPart],
         cache: IndexCacheHandle,
     ) -> Result<Vec<FoundTerms>> {
         let mut all = Vec::with_capacity(lookups.len());
         for of_word in lookups.chunk_by(|a, b| a.sought == b.sought) {
-            let matcher = FuzzyMatcher::default();
-            for lookup in of_word {
-                let mut found = FoundTerms::default();
-                for &part in parts {
-                    lookup.add_part(&mut found, part, &matcher, cache)?;
-                }
-                all.push(found);
-            }
-        }
-        Ok(all)
-    }
-
-    fn add_part(
-        &self,
-        found: &mut FoundTerms,
-        (part, view): (QueryCompiler, &View),
-        matcher: &FuzzyMatcher,
-        cache: IndexCacheHandle,
-    ) -> Result<()> {
-        let totals = view.totals(part.mapping.token_counter(self.field))?;
-        found.field_docs += totals.docs;
-        found.field_length += totals.length;
-        let terms = part.reader.terms(self.field);
-        // Returns whether the term is early enough in the order.
-        let mut offer = |ordinal, text: Cow<str>, similarity| -> Result<bool> {
-            part.deadline.spend(16 + text.len())?;
-            let place = found.terms.binary_search_by(|it| it.compare(similarity, &text));
-            if place == Err(self.max_terms) {
-                return Ok(false);
-            }
-            let postings = terms.postings(ordinal)?;
-            match (place, visible_among(part, (self.field, &text), postings, view, cache)?) {
-                (Ok(place), docs) => found.terms[place].docs += docs,
-                (Err(_), 0) => {}
-                (Err(place), docs) => {
-                    found.terms.insert(place, FoundTerm { text: text.into(), similarity, docs });
-                    found.terms.truncate(self.max_terms);
-                }
-            }
-            Ok(true)
-        };
-        match self.sought {
-            SoughtTerms::Exact(term) => {
-                terms.find(term)?.map(|ordinal| offer(ordinal, term.into(), 1.0)).transpose()?;
-            }
-            SoughtTerms::Near(fuzzy) => {
-                let near = matcher.near_terms(fuzzy, self.field, (part, view), cache)?;
-                for (ordinal, similarity) in near.within(&terms) {
-                    offer(ordinal, terms.text(ordinal)?, similarity)?;
-                }
-            }
-            SoughtTerms::Prefix(prefix) => match terms.count_before(prefix.as_bytes())? {
-                Some(first) => {
-                    for ordinal in (first..terms.len()).map(Ordinal) {
-                        let text = terms.text(ordinal)?;
-                        if !text.starts_with(prefix) || !offer(ordinal, text, 1.0)? {
-                            break;
-                        }
+            let new = |lookup| TermCollector::new(lookup, parts, cache);
+            let mut collectors = of_word.iter().map(new).collect::<Result<Vec<_>>>()?;
+            let mut in_each_part = |add: &dyn Fn(&mut TermCollector, OpenPart) -> Result<()>| {
+                collectors
+                    .iter_mut()
+                    .try_for_each(|it| parts.iter().try_for_each(|&part| add(it, part)))
+            };
+            match of_word[0].sought {
+                SoughtTerms::Exact(term) => in_each_part(&|it, part| it.add_exact(term, part))?,
+                SoughtTerms::Prefix(start) => in_each_part(&|it, part| it.add_prefix(start, part))?,
+                SoughtTerms::Near(fuzzy) => {
+                    // The terms with one edit are far cheaper to find, and may leave little room.
+                    let is_limited = of_word.iter().all(|it| it.max_terms < usize::MAX);
+                    let first = if is_limited { fuzzy.max_edits.min(1) } else { fuzzy.max_edits };
+                    for max_edits in first..=fuzzy.max_edits {
+                        let matcher = FuzzyMatcher::new(Fuzzy { max_edits, ..fuzzy.clone() });
+                        let min_edits = if max_edits == first { 0 } else { max_edits };
+                        in_each_part(&|it, part| it.add_near(fuzzy, &matcher, min_edits, part))?;
                     }
                 }
-                None => {
-                    let end = snapdex_query::past_prefix(prefix);
-                    let end = end.as_deref().map_or(Bound::Unbounded, Bound::Excluded);
-                    terms.between(Bound::Included(prefix), end, |read, ordinals| {
-                        for &ordinal in ordinals {
-                            offer(ordinal, terms.text(ordinal)?, 1.0)?;
-                        }
-                        part.deadline.spend(read)
-                    })?;
-                }
-            },
+            }
+            all.extend(collectors.into_iter().map(|collector| collector.found));
         }
-        Ok(())
+        Ok(all)
     }
 
     /// Adds what another leaf has found.
@@ -147,6 +97,108 @@ impl<'a> TermLookup<'a> {
             is_same
         });
         all.terms.truncate(self.max_terms);
+    }
+}
+
+type OpenPart<'a> = (QueryCompiler<'a>, &'a View);
+
+/// The first terms of one lookup, among those of the parts so far. A term that has been pushed out
+/// never comes back, so the counts of the others are whole.
+struct TermCollector<'a> {
+    field: FieldId,
+    max_terms: usize,
+    cache: IndexCacheHandle<'a>,
+    found: FoundTerms,
+}
+
+impl<'a> TermCollector<'a> {
+    fn new(lookup: &TermLookup, parts: &[OpenPart], cache: IndexCacheHandle<'a>) -> Result<Self> {
+        let mut found = FoundTerms::default();
+        for (part, view) in parts {
+            let totals = view.totals(part.mapping.token_counter(lookup.field))?;
+            found.field_docs += totals.docs;
+            found.field_length += totals.length;
+        }
+        Ok(TermCollector { field: lookup.field, max_terms: lookup.max_terms, cache, found })
+    }
+
+    fn add_exact(&mut self, term: &str, part: OpenPart) -> Result<()> {
+        let terms = part.0.reader.terms(self.field);
+        terms
+            .find(term)?
+            .map(|ordinal| self.offer((&terms, ordinal), 1.0, part))
+            .transpose()
+            .map(drop)
+    }
+
+    fn add_prefix(&mut self, prefix: &str, part: OpenPart) -> Result<()> {
+        let terms = part.0.reader.terms(self.field);
+        let Some(first) = terms.count_before(prefix.as_bytes())? else {
+            let end = snapdex_query::past_prefix(prefix);
+            let end = end.as_deref().map_or(Bound::Unbounded, Bound::Excluded);
+            return terms.between(Bound::Included(prefix), end, |read, ordinals| {
+                part.0.deadline.spend(read)?;
+                ordinals.iter().try_for_each(|&it| self.offer((&terms, it), 1.0, part).map(drop))
+            });
+        };
+        for ordinal in (first..terms.len()).map(Ordinal) {
+            let has_prefix = terms.bytes(ordinal)?.starts_with(prefix.as_bytes());
+            if !has_prefix || !self.offer((&terms, ordinal), 1.0, part)? {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds the terms that a matcher finds with at least `min_edits`.
+    fn add_near(
+        &mut self,
+        fuzzy: &Fuzzy,
+        matcher: &FuzzyMatcher,
+        min_edits: u8,
+        part: OpenPart,
+    ) -> Result<()> {
+        let terms = part.0.reader.terms(self.field);
+        let best_similarity = fuzzy.similarity_at(min_edits, &fuzzy.word);
+        let end = match self.found.terms.get(self.max_terms - 1) {
+            Some(last) if last.similarity > best_similarity => return Ok(()),
+            Some(last) if last.similarity == best_similarity => {
+                terms.count_before(last.text.as_bytes())?.map_or(u32::MAX, |before| before + 1)
+            }
+            _ => u32::MAX,
+        };
+        let end = end.min(terms.len());
+        let near = matcher.near_terms(self.field, end, part, self.cache)?;
+        for (ordinal, edits) in near.before(end).filter(|&(_, edits)| edits >= min_edits) {
+            self.offer((&terms, ordinal), fuzzy.similarity_at(edits, &terms.text(ordinal)?), part)?;
+        }
+        Ok(())
+    }
+
+    /// Counts a term's visible docs, and returns whether it is early enough in the order.
+    fn offer(
+        &mut self,
+        (terms, ordinal): (&TermDictionary, Ordinal),
+        similarity: f32,
+        (part, view): OpenPart,
+    ) -> Result<bool> {
+        let text = terms.text(ordinal)?;
+        part.deadline.spend(16 + text.len())?;
+        let found = &mut self.found.terms;
+        let place = found.binary_search_by(|it| it.compare(similarity, &text));
+        if place == Err(self.max_terms) {
+            return Ok(false);
+        }
+        let postings = terms.postings(ordinal)?;
+        match (place, visible_among(part, (self.field, &text), postings, view, self.cache)?) {
+            (Ok(place), docs) => found[place].docs += docs,
+            (Err(_), 0) => {}
+            (Err(place), docs) => {
+                found.insert(place, FoundTerm { text: text.into(), similarity, docs });
+                found.truncate(self.max_terms);
+            }
+        }
+        Ok(true)
     }
 }
 

@@ -11,7 +11,7 @@ pub(super) fn fitting_terms(
     pattern: &TermPattern,
     deadline: &Deadline,
 ) -> Result<Vec<Ordinal>> {
-    terms.intersect(&PatternAutomaton(pattern), Ordinal(0), |bytes| deadline.spend(bytes))
+    terms.intersect(&PatternAutomaton(pattern), 0..terms.len(), |steps| deadline.spend(steps))
 }
 
 struct PatternAutomaton<'a>(&'a TermPattern);

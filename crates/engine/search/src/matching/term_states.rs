@@ -51,7 +51,10 @@ impl<'a> TermStates<'a> {
 
     /// The ordinal of any term of the part.
     pub fn find(&self, reader: &PartReader, field: FieldId, term: &str) -> Result<Option<Ordinal>> {
-        Ok(match self.terms.binary_search(&(field, term)) {
+        // Terms are short and mostly differ at once, so a loop is quicker than a call of `memcmp`.
+        let order =
+            |it: &(FieldId, &str)| it.0.cmp(&field).then_with(|| it.1.bytes().cmp(term.bytes()));
+        Ok(match self.terms.binary_search_by(order) {
             Ok(place) => self.ordinals[place],
             Err(_) => reader.terms(field).find(term)?,
         })

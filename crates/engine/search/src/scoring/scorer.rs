@@ -68,7 +68,7 @@ impl<'a> Scorer<'a> {
     /// A scorer for docs that may or may not match `query`.
     fn optional(query: &Query, weights: &QueryWeights, part: QueryCompiler<'a>) -> Result<Self> {
         let scorer = Scorer::new(query, weights, part)?;
-        Ok(match ScoreKind::of(query).needs_a_filter() {
+        Ok(match ScoreKind::of(query).needs_a_filter() && !is_disjunction(query) {
             true => Scorer::Filtered(part.filter(query)?, Box::new(scorer)),
             false => scorer,
         })
@@ -113,6 +113,12 @@ impl<'a> Scorer<'a> {
         }
         Ok(())
     }
+}
+
+/// Whether a doc that the query does not match has none of its clauses, and so scores 0 anyway.
+fn is_disjunction(query: &Query) -> bool {
+    matches!(query, Query::Bool(it) if it.minimum_should_match == 1
+        && [&it.must, &it.filter, &it.must_not].iter().all(|clauses| clauses.is_empty()))
 }
 
 fn sum(

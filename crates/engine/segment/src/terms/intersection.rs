@@ -39,17 +39,17 @@ struct Run<State> {
 }
 
 impl TermDictionary<'_> {
-    /// The accepted terms from `first` on, by ascending ordinal. `progress` is told about how many
+    /// The accepted terms among some ordinals, by ascending ordinal. `progress` is told about how many
     /// steps the automaton takes, and can end a long scan by returning an error.
     pub fn intersect<E: From<ReadError>>(
         &self,
         automaton: &impl TermAutomaton,
-        first: Ordinal,
+        among: Range<u32>,
         mut progress: impl FnMut(usize) -> Result<(), E>,
     ) -> Result<Vec<Ordinal>, E> {
-        let runs = match self.trie()?.filter(|_| first.0 == 0) {
-            Some(trie) => follow(automaton, trie, &mut progress)?,
-            None => vec![Run { terms: first.0..self.len(), depth: 0, state: automaton.start() }],
+        let runs = match self.trie()? {
+            Some(trie) => follow(automaton, trie, among, &mut progress)?,
+            None => vec![Run { terms: among, depth: 0, state: automaton.start() }],
         };
         let mut accepted = Vec::new();
         for runs in runs.chunks(RUNS_PER_BATCH) {
@@ -105,6 +105,7 @@ impl TermDictionary<'_> {
 fn follow<A: TermAutomaton, E>(
     automaton: &A,
     trie: &TermTrie,
+    among: Range<u32>,
     progress: &mut impl FnMut(usize) -> Result<(), E>,
 ) -> Result<Vec<Run<A::State>>, E> {
     let mut runs = Vec::new();
@@ -116,15 +117,24 @@ fn follow<A: TermAutomaton, E>(
         for (node, state) in level.drain(..) {
             let children = trie.children(node);
             let mut terms = trie.nodes[node].terms.clone();
+            if terms.start >= among.end {
+                break;
+            }
             // If the node has children, only a term that ends at the node comes before theirs.
             terms.end = trie.nodes[children.clone()].first().map_or(terms.end, |it| it.terms.start);
+            let terms = terms.start.max(among.start)..terms.end.min(among.end);
             if !terms.is_empty() {
                 runs.push(Run { terms, depth, state });
             }
-            let labelled = children.clone().zip(&trie.labels[children]);
-            next_level.extend(
-                labelled.filter_map(|(child, &label)| Some((child, automaton.step(state, label)?))),
-            );
+            // Which children pass cannot be predicted, so each is written and perhaps overwritten.
+            let mut kept = next_level.len();
+            next_level.resize(kept + children.len(), (0, state));
+            for (child, &label) in children.clone().zip(&trie.labels[children]) {
+                let next = automaton.step(state, label);
+                next_level[kept] = (child, next.unwrap_or(state));
+                kept += usize::from(next.is_some());
+            }
+            next_level.truncate(kept);
         }
         std::mem::swap(&mut level, &mut next_level);
         depth += 1;
