@@ -109,3 +109,4 @@ in the history, at the commit that its page names. Many things have since been r
 - [Comparing with real SQL](comparing-with-sql.md)
 - [Analysers that give OpenSearch's terms](analysis.md)
 - [Highlighting](highlighting.md)
+- [Typos that no invisible row can steer](typos.md)
