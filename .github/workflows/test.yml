@@ -43,4 +43,5 @@ jobs:
       - run: rustup toolchain install "$RUSTUP_TOOLCHAIN" --profile minimal --component clippy,rustfmt
       - uses: actions/setup-java@v4
         with: { distribution: temurin, java-version: 21 }
+      - uses: mamba-org/setup-micromamba@v2
       - run: tests/run

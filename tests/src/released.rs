@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 
 use anyhow::{Result, ensure};
 
-use crate::{Cluster, Options, extension};
+use crate::{Cluster, Options, extension, postgres_version};
 
 /// The folder with that release's binary and extension: `$SNAPDEX_RELEASED`, or else one that is
 /// built from this repository's history.
@@ -35,6 +35,13 @@ impl Options {
 }
 
 impl Cluster {
+    /// Starts the last release beside PostgreSQL, unless it did not run on the version under test.
+    pub fn released_on_postgres() -> Result<Option<Cluster>> {
+        (postgres_version() == 15)
+            .then(|| Cluster::options().postgres().released().start())
+            .transpose()
+    }
+
     /// Runs this workspace's `dev` on the folders of the last release's, which must have ended.
     pub fn upgrade(&mut self) -> Result<()> {
         self.options.binary = None;

@@ -117,7 +117,8 @@ fn an_upgraded_server_takes_writes_and_is_indexed_again() -> Result<()> {
     let run = |program: &str, arguments: &str| {
         let mut command = Command::new(format!("{programs}/{program}"));
         command.args(arguments.split(' ')).args(["--username=postgres", "--no-sync"]);
-        printed(command.current_dir(&work).uid(owner.uid()).gid(owner.gid()).output()?)
+        let output = command.current_dir(&work).uid(owner.uid()).gid(owner.gid()).output()?;
+        printed(output.clone()).map_err(|error| error.context(format!("{output:?}")))
     };
     run("initdb", "--pgdata=new --locale=C --encoding=UTF8 --auth=trust")?;
     let [old, new] = ["data", "new"].map(|name| work.path().join(name));

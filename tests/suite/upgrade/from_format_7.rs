@@ -61,7 +61,7 @@ fn the_stand_in_and_its_nodes_are_upgraded_after_a_crash() -> Result<()> {
 
 #[test]
 fn postgres_and_its_nodes_are_upgraded_after_a_crash() -> Result<()> {
-    let mut cluster = Cluster::options().postgres().released().start()?;
+    let Some(mut cluster) = Cluster::released_on_postgres()? else { return Ok(()) };
     fill(&cluster)?;
     cluster.kill_all()?;
     cluster.upgrade()?;
@@ -70,7 +70,7 @@ fn postgres_and_its_nodes_are_upgraded_after_a_crash() -> Result<()> {
 
 #[test]
 fn postgres_keeps_a_prepared_transaction_and_an_index_that_ignores_a_collation() -> Result<()> {
-    let mut cluster = Cluster::options().postgres().released().start()?;
+    let Some(mut cluster) = Cluster::released_on_postgres()? else { return Ok(()) };
     let mut sql = fill(&cluster)?;
     sql.run("CREATE TABLE towns (id bigint PRIMARY KEY, name text COLLATE \"sv-x-icu\")")?;
     sql.run(r#"SELECT snapdex.create_index('towns', '{"mappings": {"properties": {"name": {"type": "keyword"}}}}')"#)?;
