@@ -24,6 +24,7 @@ use snapdex_tests::random::{Random, next_page};
 
 const SEEDS: Range<u64> = 0..200;
 const SEARCHES_PER_SEED: usize = 40;
+const RESTRICTIONS_PER_SEED: usize = 3;
 
 #[test]
 fn search_gives_the_oracles_response() {
@@ -48,6 +49,23 @@ fn try_seed(seed: u64) -> usize {
         with_hits += usize::from(response["hits"]["total"]["value"] != 0);
         if let Some(next) = next_page(&body, &response) {
             index.compare(&mut random, &next, seed);
+        }
+    }
+    for _ in 0..RESTRICTIONS_PER_SEED {
+        let restriction = random.search()["query"].take();
+        let alone = Body::parse(&serde_json::json!({"query": restriction}).to_string()).unwrap();
+        if !Request::parse(&alone, &index.mapping, 0).unwrap().expansions().is_empty() {
+            assert!(
+                Request::parse(&Body::default().restricted_to(restriction), &index.mapping, 0)
+                    .is_err()
+            );
+            continue;
+        }
+        // The second search finds the narrowed views in the cache.
+        for _ in 0..2 {
+            let mut body = random.search();
+            body["restriction"] = restriction.clone();
+            index.compare(&mut random, &body, seed);
         }
     }
     with_hits
@@ -117,17 +135,21 @@ impl RandomIndex {
         let expected = snapdex_oracle::scan(&request, mapping, "t", &self.rows);
 
         let mut leaves = vec![Vec::new(); 1 + random.below(7)];
-        for view in &self.views {
+        let cache = self.caches.of_index(0, true);
+        let views = snapdex_search::restrict(
+            &request,
+            mapping,
+            self.views.clone(),
+            cache,
+            distant_deadline(),
+        )
+        .unwrap();
+        for view in &views {
             let leaf = random.below(leaves.len());
             leaves[leaf].push(view.clone());
         }
-        let whole = snapdex_search::search_locally(
-            &request,
-            mapping,
-            &self.views,
-            self.caches.of_index(0, true),
-            distant_deadline(),
-        );
+        let whole =
+            snapdex_search::search_locally(&request, mapping, &views, cache, distant_deadline());
         for (leaves, answer) in
             [(1, whole), (leaves.len(), self.search_in_rounds(&request, &leaves))]
         {

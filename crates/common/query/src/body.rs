@@ -159,9 +159,19 @@ impl Body {
 
     /// Turns the body of a `_count` into the search whose total is that count.
     pub fn into_count(mut self) -> Result<Body> {
-        JsonOptions::of("_count", &self.members, "query pit timeout request_cache")?;
+        JsonOptions::of("_count", &self.members, "query restriction pit timeout request_cache")?;
         self.members.insert("size".to_owned(), 0.into());
         Ok(self)
+    }
+
+    /// The same search of only the rows that match `query`. Nothing in the body can widen that.
+    pub fn restricted_to(mut self, query: Value) -> Body {
+        let both = match self.get("restriction") {
+            Some(own) => json!({"bool": {"filter": [query, own]}}),
+            None => query,
+        };
+        self.members.insert("restriction".to_owned(), both);
+        self
     }
 
     /// Text that parses back to the same body.

@@ -30,6 +30,7 @@ mod parse;
 mod parse_cache;
 mod pattern;
 mod request;
+mod row_condition;
 mod source;
 mod suggest;
 
@@ -46,5 +47,6 @@ pub use options::{check_pattern, fits};
 pub use parse_cache::AggregationParseCache;
 pub use pattern::{PatternState, TermPattern};
 pub use request::*;
+pub use row_condition::{ColumnTest, RowCondition};
 pub use source::{SourceColumn, array_value, real_json};
 pub use suggest::{CountAnswer, CountQuestion, Suggest, SuggestProgress, TermCounts};

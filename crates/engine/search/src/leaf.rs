@@ -69,7 +69,8 @@ impl MatchesBetweenRounds {
 }
 
 impl<'a> LeafSearch<'a> {
-    /// Creates a leaf search. It fails with `Unavailable` once the deadline has passed.
+    /// Creates a leaf search over views that have been [restricted](crate::restrict). It fails with
+    /// `Unavailable` once the deadline has passed.
     pub fn new(
         request: &'a Request,
         mapping: &'a Mapping,

@@ -60,6 +60,6 @@ pub use terms::{
     BlockMax, ColumnSketch, Impact, Positions, Postings, PostingsChunk, RangePostings,
     TermAutomaton, TermDictionary, count_through, limit_term_tables,
 };
-pub use view::{FieldTotals, View};
+pub use view::{DetachedView, FieldTotals, View};
 pub use view_diff_log::ViewId;
 pub use write::{DocMap, SegmentWriter, write};

@@ -16,7 +16,7 @@ use crate::bitmap;
 use crate::error::ReadError;
 use crate::ids::Doc;
 use crate::paged_bitmap::{PAGE_DOCS, PAGE_WORDS, PagedBitmap};
-use crate::part::Part;
+use crate::part::{Part, PartId};
 use crate::simd::vectorised;
 use crate::terms::{Postings, PostingsChunk};
 use crate::view_diff_log::{ViewDiffLog, ViewId};
@@ -28,6 +28,13 @@ const MAX_DOCS_TO_CACHE: usize = 1000;
 #[derive(Clone, Debug)]
 pub struct View {
     part: Part,
+    visible: Arc<VisibleDocs>,
+}
+
+/// A view that does not keep its segment alive, and so can be cached.
+#[derive(Debug)]
+pub struct DetachedView {
+    segment: PartId,
     visible: Arc<VisibleDocs>,
 }
 
@@ -297,6 +304,20 @@ impl View {
     /// The part.
     pub fn part(&self) -> &Part {
         &self.part
+    }
+
+    /// The view without its part, unless that is a tail or could not be read.
+    pub fn detach(&self) -> Option<DetachedView> {
+        (self.part.segment().is_some() && self.visible.are_totals_known.is_ok())
+            .then(|| DetachedView { segment: self.part.id(), visible: self.visible.clone() })
+    }
+}
+
+impl DetachedView {
+    /// The view again, given its segment.
+    pub fn attach(&self, part: &Part) -> View {
+        assert_eq!(self.segment.address(), part.address(), "a view cannot move to another part");
+        View { part: part.clone(), visible: self.visible.clone() }
     }
 }
 

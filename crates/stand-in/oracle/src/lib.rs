@@ -70,6 +70,33 @@ impl TableRows for Vec<Row> {
     }
 }
 
+/// The rows that match a request's restriction.
+struct RestrictedRows<'a> {
+    rows: &'a dyn TableRows,
+    mapping: &'a Mapping,
+    restriction: Option<&'a snapdex_query::Query>,
+}
+
+impl TableRows for RestrictedRows<'_> {
+    fn chunks(&self) -> usize {
+        self.rows.chunks()
+    }
+
+    fn visit(&self, chunk: usize, each: &mut dyn FnMut(Row)) {
+        self.rows.visit(chunk, &mut |row| {
+            let matches =
+                |query| RowMatcher::new(&Document::new(self.mapping, &row)).matches(query);
+            if self.restriction.is_none_or(matches) {
+                each(row);
+            }
+        });
+    }
+
+    fn may_continue(&self) -> Result<()> {
+        self.rows.may_continue()
+    }
+}
+
 /// Small, so that even a test's rows are spread over threads and merged.
 const VEC_CHUNK_ROWS: usize = 64;
 
@@ -80,6 +107,7 @@ pub fn scan(
     index_name: &str,
     rows: &impl TableRows,
 ) -> Result<String> {
+    let rows = &RestrictedRows { rows, mapping, restriction: request.restriction.as_ref() };
     let mut vocabulary = Vocabulary::needed_by(request);
     if !vocabulary.needs_no_rows() {
         let add = |vocabulary: &mut Vocabulary, row| {

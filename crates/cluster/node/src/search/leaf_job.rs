@@ -65,7 +65,11 @@ impl LeafJob {
         let LeafJob { shared, request, source, states, context, .. } = self;
         let (bound, views, saved_matches) = match context {
             Some(context) => (context.request, context.views, Some(context.saved_matches)),
-            None => (source.bind(&shared)?, views_at(&states, &request)?, None),
+            None => {
+                let bound = source.bind(&shared)?;
+                let views = bound.restrict(views_at(&states, &request)?, permit.clone())?;
+                (bound, views, None)
+            }
         };
         let LeafWork::Round { round, .. } = request.work else {
             return Ok(LeafResponse::Whole(bound.answer(&views, permit)?));

@@ -57,6 +57,11 @@ impl ParsedIndexRequest {
         &self.routing.definition.mapping
     }
 
+    /// Narrows a snapshot's views to the rows that the request may see.
+    pub fn restrict(&self, views: Vec<View>, permit: CorePermit) -> Result<Vec<View>> {
+        snapdex_search::restrict(&self.parsed, self.mapping(), views, self.cache(), permit)
+    }
+
     /// Creates the engine's search over this leaf's views.
     pub fn leaf_search<'a>(&'a self, views: &'a [View], permit: CorePermit) -> LeafSearch<'a> {
         LeafSearch::new(&self.parsed, self.mapping(), views, self.cache(), permit)

@@ -14,7 +14,8 @@ use snapdex_schema::{FieldType, IndexDefinition, Value};
 pub fn shards_to_visit(request: &Request, index: &IndexDefinition) -> Vec<u16> {
     let pruned = shards_with_matches(&request.query, index)
         .filter(|_| snapdex_search::depends_only_on_matches(request));
-    match pruned {
+    let allowed = request.restriction.as_ref().and_then(|it| shards_with_matches(it, index));
+    match pruned.into_iter().chain(allowed).reduce(|a, b| &a & &b) {
         None => (0..index.shards).collect(),
         Some(shards) if shards.is_empty() => vec![0],
         Some(shards) => shards.into_iter().collect(),
@@ -103,6 +104,8 @@ mod tests {
         assert_eq!(by_seller(either.clone()), [one.min(two), one.max(two)]);
         let all = json!({"bool": {"filter": [either, term("seller", 2), term("title", "red")]}});
         assert_eq!(by_seller(all), [two]);
+        let scored = json!({"query": term("title", "red"), "restriction": term("seller", 2)});
+        assert_eq!(visited("seller", scored), [two]);
         assert_eq!(visited("id", json!({"query": {"ids": {"values": ["2"]}}})), [two]);
     }
 

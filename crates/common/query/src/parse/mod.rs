@@ -20,6 +20,7 @@ mod ranges;
 mod suggest;
 mod terms;
 
+use serde_json::Value;
 use snapdex_schema::{Mapping, Result};
 
 use self::field::ParseContext;
@@ -28,7 +29,8 @@ use crate::{Body, Query, Request, SortBy};
 
 const MEMBERS: &str = "query post_filter size from sort search_after _source aggs aggregations \
     track_scores typed_keys pit timeout track_total_hits allow_partial_search_results \
-    explain profile request_cache rest_total_hits_as_int stats min_score suggest highlight";
+    explain profile request_cache rest_total_hits_as_int stats min_score suggest highlight \
+    restriction";
 
 impl Request {
     /// Binds a body to a mapping. Date math counts from `now_micros`.
@@ -60,6 +62,8 @@ impl Request {
                 .read("min_score", finite)?
                 .map(|it| it as f32)
                 .filter(|&it| it > 0.0),
+            restriction: options
+                .read("restriction", |_, it| restriction(it, mapping, now_micros))?,
             similarities: similarities.filter(|&(_, it)| it != Default::default()).collect(),
             from,
             size,
@@ -93,4 +97,18 @@ fn default_query(body: &Body, options: JsonOptions) -> Query {
         body.known.is_some() || options.get("aggs").or(options.get("aggregations")).is_some();
     let only_suggests = options.get("suggest").is_some() && !has_aggregations;
     if only_suggests { Query::None } else { query::constant(Query::All, 1.0) }
+}
+
+/// It has limits of its own, since the caller may not have written it.
+fn restriction(value: &Value, mapping: &Mapping, now_micros: i64) -> Result<Query> {
+    fn expands(query: &Query) -> bool {
+        matches!(query, Query::Expansion(_)) || query.children().any(expands)
+    }
+    let restriction = query::filter(&ParseContext::new(mapping, now_micros, false), value)?;
+    if expands(&restriction) {
+        refuse!(
+            "[restriction] cannot have a query whose terms depend on other rows, such as a fuzzy one"
+        );
+    }
+    Ok(restriction)
 }

@@ -34,6 +34,8 @@ pub struct Request {
     pub post_filter: Option<Query>,
     /// A row that scores less does not match, for the hits or the aggregations. It is above 0.
     pub min_score: Option<f32>,
+    /// The search is answered as if the index had only the rows that match this.
+    pub restriction: Option<Query>,
     /// The fields whose parameters of BM25 are not the usual ones, in order.
     pub similarities: Vec<(FieldId, Bm25Parameters)>,
     /// How many hits to skip.

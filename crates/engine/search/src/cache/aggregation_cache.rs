@@ -132,8 +132,8 @@ impl<'a> AggregationCache<'a> {
         let mut opened = AggregationCache {
             cache,
             views,
-            full_slot: cache.slot((cache.index, full_key), recent_docs)?,
-            recent_slot: cache.slot((query_key, shards), recent_docs)?,
+            full_slot: cache.slot((cache.index, cache.restriction_key, full_key), recent_docs)?,
+            recent_slot: cache.slot((cache.restriction_key, query_key, shards), recent_docs)?,
             entries: [None, None],
             has_changed: [false; 2],
             corrections: DocSetCorrections::default(),

@@ -108,6 +108,8 @@ pub struct IndexCacheHandle<'a> {
     index: u64,
     /// Whether cache entries are read and written. Global ordinals are used either way.
     is_enabled: bool,
+    /// A hash of the request's restriction, so that each tenant has its own cached aggregations.
+    restriction_key: u64,
 }
 
 impl SearchCaches {
@@ -129,7 +131,7 @@ impl SearchCaches {
     /// A handle for the index with this number. If two indexes had the same number, searches would
     /// be slower but still correct.
     pub fn of_index(&self, index: u64, is_enabled: bool) -> IndexCacheHandle<'_> {
-        IndexCacheHandle { caches: self, index, is_enabled }
+        IndexCacheHandle { caches: self, index, is_enabled, restriction_key: 0 }
     }
 
     /// Changes the most memory for all cache entries, and evicts those that no longer fit.
@@ -153,7 +155,11 @@ impl SearchCaches {
 impl IndexCacheHandle<'_> {
     /// This handle, disabled if the request forbids caching.
     pub(crate) fn for_request(self, request: &Request) -> Self {
-        IndexCacheHandle { is_enabled: self.is_enabled && request.uses_cache, ..self }
+        IndexCacheHandle {
+            is_enabled: self.is_enabled && request.uses_cache,
+            restriction_key: request.restriction.as_ref().map_or(0, key::of_query),
+            ..self
+        }
     }
 
     pub(crate) fn limits(&self) -> &CacheLimits {
