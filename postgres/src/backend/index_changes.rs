@@ -193,6 +193,13 @@ impl IndexChanges {
         self.index_changes.iter().rfind(|edit| edit.table == table)
     }
 
+    /// The table that one of its generations was built for.
+    pub fn table_of(&self, built: &BuiltGeneration) -> TableId {
+        let is_it = |it: &BuiltGeneration| it.generation == built.generation;
+        let edit = self.index_changes.iter().find(|edit| edit.built.as_ref().is_some_and(is_it));
+        edit.expect("this transaction has built it").table
+    }
+
     pub fn retired(&self) -> impl Iterator<Item = Generation> {
         self.index_changes.iter().filter_map(|edit| edit.retired)
     }

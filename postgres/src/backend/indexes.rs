@@ -344,6 +344,7 @@ fn review(table: &Table, entry: &CatalogueRow) {
             // `text` are. Any other difference remains, and makes the index stale.
             expected.columns = found.columns;
             expected.name = found.name;
+            expected.has_row_security = found.has_row_security;
             return update_row(old, expected, naming::choose(table, &body));
         }
         _ => "the table's key or a mapped column would change".into(),

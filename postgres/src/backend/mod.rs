@@ -24,6 +24,7 @@ mod partition_changes;
 pub mod partitions;
 pub mod rebuilder;
 mod restores;
+mod row_security;
 pub mod searches;
 mod session;
 pub mod trigger_installer;

@@ -2,14 +2,14 @@
 
 use serde::Deserialize;
 use snapdex_link::Token;
-use snapdex_mvcc::Position;
+use snapdex_mvcc::{Generation, Position};
 use snapdex_protocol::to_database::IndexCatalogueEntry;
 use snapdex_query::limits::MAX_BODY_BYTES;
 use snapdex_schema::{ErrorKind, Result};
 
 use super::connection::{has_relay, shared, short_timeout};
 use super::session::{BackendSession, TransactionState};
-use super::{expect_named, indexes, with_session};
+use super::{expect_named, indexes, row_security, with_session};
 use crate::error::{OrRaise, no_index, raise, refuse, stale, too_early};
 use crate::pg::transaction::{self, Isolation};
 use crate::pg::{self, ImportError, LockMode, Snapshot, Table, TableId};
@@ -36,7 +36,8 @@ pub fn search(name: &str, body: &str) -> String {
     let table = Table::open(id, LockMode::Read).unwrap_or_else(|| raise(no_index(name)));
     expect_named(id, name);
     expect_readable(id, name);
-    with_session(|session| ask(session, &table, body)).or_raise()
+    let search = |body: &str| with_session(|session| ask(session, &table, body));
+    row_security::search_visible_rows(&table, body, search).or_raise()
 }
 
 /// Check again once the table is locked, since the privilege can be revoked during the wait.
@@ -87,6 +88,7 @@ pub fn export() -> String {
                 since: Position(if answers.is_some() { 0 } else { u64::MAX }),
                 instead: answers.flatten().cloned().map(Box::new),
                 rewind_refusal: built.rewind_refusal.clone().map(Box::new),
+                has_row_security: index_changes.table_of(built).has_row_security(),
             }
         });
         let own_indexes = own_indexes.collect();
@@ -149,7 +151,7 @@ pub fn imported() {
     }
 }
 
-fn ask(session: &mut BackendSession, table: &Table, body: &str) -> Result<String> {
+fn ask(session: &mut BackendSession, table: &Table, body: &str) -> Result<(Generation, String)> {
     let snapshot = Snapshot::executing();
     let mut view = view(session, &snapshot, Some(table.id()));
     // Without a strong lock, this transaction cannot have changed the table's definition.
@@ -193,7 +195,7 @@ fn ask(session: &mut BackendSession, table: &Table, body: &str) -> Result<String
     if answered.get(&table.id()).is_none_or(|(newest, _)| pg_snapshot.covers(newest)) {
         answered.insert(table.id(), (pg_snapshot, generation));
     }
-    Ok(response)
+    Ok((generation, response))
 }
 
 /// A new mapping may answer only at a snapshot that belongs to one statement, and only if no other

@@ -26,6 +26,7 @@ mod logged_changes;
 mod managed_tables;
 mod partitions;
 mod planner;
+mod policies;
 mod primary_key_check;
 mod progress;
 pub mod replication;

@@ -27,7 +27,11 @@ type ReadResult<T = Value> = Result<T, &'static str>;
 
 impl SqlType {
     pub(super) fn of(attribute: &pg_sys::FormData_pg_attribute) -> SqlType {
-        let (id, modifier) = base_type(attribute.atttypid, attribute.atttypmod);
+        SqlType::of_type(attribute.atttypid, attribute.atttypmod)
+    }
+
+    pub(super) fn of_type(id: Oid, modifier: i32) -> SqlType {
+        let (id, modifier) = base_type(id, modifier);
         if let Some(element) = built_in(id, modifier) {
             return SqlType { element, is_array: false };
         }
@@ -50,7 +54,24 @@ impl SqlType {
     pub(super) unsafe fn read(self, datum: Datum) -> ReadResult {
         // SAFETY: the caller guarantees this.
         unsafe {
-            if self.is_array { read_array(self.element, datum) } else { read(self.element, datum) }
+            match self.is_array {
+                true => Ok(snapdex_query::array_value(self.element, self.read_each(datum)?)),
+                false => read(self.element, datum),
+            }
+        }
+    }
+
+    /// Reads an array's elements, or any other value as a list of one.
+    ///
+    /// # Safety
+    /// The datum has this type.
+    pub(super) unsafe fn read_each(self, datum: Datum) -> ReadResult<Vec<Value>> {
+        // SAFETY: the caller guarantees this.
+        unsafe {
+            match self.is_array {
+                true => read_array(self.element, datum),
+                false => Ok(vec![read(self.element, datum)?]),
+            }
         }
     }
 }
@@ -184,7 +205,7 @@ fn date(units: i64, greatest: i64, unit_micros: i64) -> ReadResult {
 ///
 /// # Safety
 /// The datum is an array of this type.
-unsafe fn read_array(kind: ColumnType, datum: Datum) -> ReadResult {
+unsafe fn read_array(kind: ColumnType, datum: Datum) -> ReadResult<Vec<Value>> {
     // SAFETY: the caller guarantees this. The array is taken apart into `count` elements, with the
     // layout that the catalogue gives for their type.
     in_own_memory(|| unsafe {
@@ -209,8 +230,7 @@ unsafe fn read_array(kind: ColumnType, datum: Datum) -> ReadResult {
         );
         let element =
             |at| if *nulls.add(at) { Ok(Value::Null) } else { read(kind, *datums.add(at)) };
-        let elements = (0..count as usize).map(element).collect::<ReadResult<Vec<_>>>()?;
-        Ok(snapdex_query::array_value(kind, elements))
+        (0..count as usize).map(element).collect()
     })
 }
 

@@ -193,7 +193,7 @@ impl TableId {
     }
 
     /// Its row in `pg_class`, which needs no lock on it.
-    fn class(self) -> Option<pg_sys::FormData_pg_class> {
+    pub(super) fn class(self) -> Option<pg_sys::FormData_pg_class> {
         // SAFETY: the cache returns null or such a row, which is copied before it is released.
         unsafe {
             let cache = pg_sys::SysCacheIdentifier::RELOID as _;
@@ -293,12 +293,7 @@ impl Table {
             return Some("is a partition, and only the whole partitioned table can have an index");
         }
         self.unsupported_storage_reason().or_else(|| {
-            if class.relrowsecurity {
-                Some("has row-level security, which a search would bypass")
-            } else {
-                (!self.id().is_partitioned() && inherits())
-                    .then_some("inherits or is inherited from")
-            }
+            (!self.id().is_partitioned() && inherits()).then_some("inherits or is inherited from")
         })
     }
 

@@ -54,7 +54,8 @@ pub struct TableIdentity {
     pub name: String,
     kind: u8,
     persistence: u8,
-    has_row_security: bool,
+    /// The nodes go by this, so an index whose table gains it unnoticed must be stale.
+    pub has_row_security: bool,
     /// Without `relhastriggers`, PostgreSQL ignores the table's rows in `pg_trigger`.
     has_triggers: bool,
     /// Whether it inherits or is inherited from, or an extension keeps its rows. Its partitions

@@ -111,6 +111,14 @@ impl Projection {
         self.all_columns().map(|column| column.column_index).collect()
     }
 
+    /// The name by which its mapping knows the column with this index, if that is mapped or in the key.
+    pub fn name_in<'a>(&self, mapping: &'a Mapping, column_index: u16) -> Option<&'a str> {
+        let mapped = self.columns.iter().zip(mapping.columns.iter().map(|column| &column.name));
+        let key = self.key.iter().zip(mapping.key.columns.iter().map(|(name, _)| name));
+        let (_, name) = mapped.chain(key).find(|(it, _)| it.column_index == column_index)?;
+        Some(name)
+    }
+
     fn all_columns(&self) -> impl Iterator<Item = &MappedColumn> {
         self.key.iter().chain(&self.routing).chain(&self.columns)
     }

@@ -362,6 +362,7 @@ impl GenerationRegistry {
                 }),
                 instead: None,
                 rewind_refusal: None,
+                has_row_security: served.is_some_and(|it| it.identity.has_row_security),
             }
         })
     }

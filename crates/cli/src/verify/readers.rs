@@ -219,8 +219,9 @@ fn cursor(relation: &str, key: &[(&String, &Type)], values: &[(&String, &Type)])
         values.iter().map(|(name, kind)| TableValue::selection(&format!("t.{name}"), kind));
     let selected = Vec::from_iter(key.iter().map(text).chain(values)).join(", ");
     let order = Vec::from_iter(key.iter().map(ordered)).join(", ");
+    // A role that is subject to policies then gets an error, instead of a part of the table.
     format!(
-        "SET LOCAL timezone = 'UTC'; SET LOCAL datestyle = 'ISO';
+        "SET LOCAL timezone = 'UTC'; SET LOCAL datestyle = 'ISO'; SET LOCAL row_security = off;
          DECLARE pages CURSOR FOR SELECT {selected} FROM {relation} t ORDER BY {order}"
     )
 }

@@ -38,6 +38,8 @@ pub struct IndexCatalogueEntry {
     /// What a snapshot before `since` is told, if the transaction built the index and could not
     /// rewind it to that snapshot.
     pub rewind_refusal: Option<Box<Error>>,
+    /// Whether its table has row-level security, which only a search in SQL can obey.
+    pub has_row_security: bool,
 }
 
 impl IndexCatalogueEntry {

@@ -28,6 +28,8 @@ pub enum ErrorKind {
     Overloaded,
     /// A shard or the database could not prove in time that it is caught up.
     Unavailable,
+    /// The caller's key does not allow it.
+    Forbidden,
 }
 
 impl ErrorKind {
@@ -43,6 +45,7 @@ impl ErrorKind {
             Self::NoIndex | Self::SnapshotClosed => 404,
             Self::Overloaded => 429,
             Self::Unavailable => 503,
+            Self::Forbidden => 403,
         }
     }
 
@@ -54,6 +57,7 @@ impl ErrorKind {
             Self::SnapshotClosed => "72000",
             Self::Overloaded => "53000",
             Self::Unavailable => "57014",
+            Self::Forbidden => "42501",
         }
     }
 
@@ -65,6 +69,7 @@ impl ErrorKind {
             Self::SnapshotClosed => "search_context_missing_exception",
             Self::Overloaded => "rejected_execution_exception",
             Self::Unavailable => "unavailable_shards_exception",
+            Self::Forbidden => "security_exception",
         }
     }
 }

@@ -31,7 +31,7 @@ enum SettingKind {
 }
 
 /// Names and defaults. Clients are told whenever one of the first [`REPORTED`] changes.
-const KNOWN: [(&str, &str, SettingKind); 33] = [
+const KNOWN: [(&str, &str, SettingKind); 34] = [
     ("application_name", "", SettingKind::Text),
     ("client_encoding", "UTF8", SettingKind::Encoding),
     ("DateStyle", "ISO, MDY", SettingKind::DefaultOnly),
@@ -62,6 +62,7 @@ const KNOWN: [(&str, &str, SettingKind); 33] = [
     ("jit", "off", SettingKind::Boolean),
     ("maintenance_work_mem", "64MB", SettingKind::Text),
     ("max_parallel_workers_per_gather", "0", SettingKind::Text),
+    ("row_security", "on", SettingKind::Boolean),
     ("search_path", "\"$user\", public", SettingKind::Text),
     ("synchronous_commit", "on", SettingKind::Text),
     ("transaction_deferrable", "off", SettingKind::Boolean),

@@ -66,6 +66,7 @@ pub fn catalogue_entry(table: &Table) -> Option<IndexCatalogueEntry> {
     };
     let since = answers_since.unwrap_or(Position(attachment.since.0));
     Some(IndexCatalogueEntry {
+        has_row_security: false,
         name: table.schema().name.clone(),
         aliases,
         generation,

@@ -22,7 +22,7 @@ use snapdex_protocol::{Credential, Secret};
 use subtle::ConstantTimeEq;
 
 use super::cors::WebOrigin;
-use super::request::{error_json, json};
+use super::request::{AdminKey, error_json, json};
 
 /// What a client may do. Each right includes the ones before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -108,7 +108,7 @@ pub async fn guard(
         *request.body_mut() = Body::empty();
         request.headers_mut().remove(header::CONTENT_ENCODING);
     }
-    match access.check(request.headers(), right) {
+    match access.admit(&mut request, right) {
         Ok(()) => next.run(request).await,
         Err(refusal) => refusal.into_response(),
     }
@@ -137,6 +137,16 @@ impl AccessControl {
             loopback_host: is_loopback.then(|| host.into()),
             origins,
         })
+    }
+
+    /// Fails unless the request has the right, and marks it if it has the admin key.
+    pub fn admit<B>(&self, request: &mut Request<B>, needed: Right) -> Result<(), Refusal> {
+        self.check(request.headers(), needed)?;
+        let key = request.headers().get(header::AUTHORIZATION);
+        if key.and_then(|key| self.right_of(key)) == Some(Right::Admin) {
+            request.extensions_mut().insert(AdminKey);
+        }
+        Ok(())
     }
 
     /// Fails unless a request with these headers has the right.

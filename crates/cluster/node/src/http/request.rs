@@ -37,6 +37,7 @@ pub struct HttpRequest {
     pub body: String,
     /// The address that it came from, if the router has served it.
     pub client: Option<IpAddr>,
+    has_admin_key: bool,
     pretty: bool,
     filter_path: Option<FilterPath>,
 }
@@ -47,6 +48,10 @@ pub struct IndexOptions {
     pub ignores_missing: bool,
     pub allows_none: bool,
 }
+
+/// Marks a request that came with the admin key.
+#[derive(Clone)]
+pub struct AdminKey;
 
 /// An error that is to be sent to the client.
 pub struct HttpError(Error);
@@ -71,6 +76,7 @@ impl HttpRequest {
     pub async fn read(index: Option<String>, request: Request) -> Result<Self, HttpError> {
         let Query(mut parameters) =
             Query::try_from_uri(request.uri()).map_err(|e| invalid(e.body_text()))?;
+        let has_admin_key = request.extensions().get::<AdminKey>().is_some();
         let client = request.extensions().get().copied();
         let body = timeout(TRANSFER_TIMEOUT, read(request.into_body())).await.map_err(|_| {
             invalid(format!("the body did not arrive within {TRANSFER_TIMEOUT:?}"))
@@ -88,6 +94,7 @@ impl HttpRequest {
             parameters,
             body,
             client,
+            has_admin_key,
             pretty,
             filter_path,
         })
@@ -96,7 +103,12 @@ impl HttpRequest {
     /// The indexes in the path.
     pub fn selector(&self) -> IndexSelector<'_> {
         let IndexOptions { ignores_missing, allows_none } = self.index_options;
-        IndexSelector { names: self.index.as_deref(), ignores_missing, allows_none }
+        IndexSelector {
+            names: self.index.as_deref(),
+            ignores_missing,
+            allows_none,
+            bypasses_row_security: self.has_admin_key,
+        }
     }
 
     /// The body, within the limits on a search's. A blank one is `{}`.

@@ -100,12 +100,12 @@ async fn route(
     node: &Arc<Node>,
     router: &TowerToHyperService<Router>,
     access: &AccessControl,
-    request: Request<Incoming>,
+    mut request: Request<Incoming>,
 ) -> Response {
     let Some(index) = plainly_searched(&request).map(String::from) else {
         return router.call(request).await.into_response();
     };
-    if let Err(refusal) = access.check(request.headers(), Right::Search) {
+    if let Err(refusal) = access.admit(&mut request, Right::Search) {
         return refusal.into_response();
     }
     let reply = match HttpRequest::read(Some(index), request.map(Body::new)).await {

@@ -22,12 +22,19 @@ pub struct IndexSelector<'a> {
     pub ignores_missing: bool,
     /// `allow_no_indices`: whether there may be no index at all.
     pub allows_none: bool,
+    /// Whether the caller may see the rows that row-level security hides.
+    pub bypasses_row_security: bool,
 }
 
 impl IndexSelector<'_> {
     /// The same request's selector for other names, all of which must exist.
     pub fn of<'n>(self, names: &'n str) -> IndexSelector<'n> {
-        IndexSelector { names: Some(names), ignores_missing: false, allows_none: false }
+        IndexSelector {
+            names: Some(names),
+            ignores_missing: false,
+            allows_none: false,
+            bypasses_row_security: self.bypasses_row_security,
+        }
     }
 
     /// The selected indexes, by name, with the generations that serve them.
@@ -37,6 +44,14 @@ impl IndexSelector<'_> {
 
     /// The generation of one index. Every request over HTTP gets its generations here.
     pub fn generation(self, at: &SearchSnapshot, index: &str) -> Result<Generation> {
+        let is_secured =
+            |entry: &IndexCatalogueEntry| entry.has_row_security && entry.name == index;
+        if !self.bypasses_row_security && at.indexes.iter().any(is_secured) {
+            return Err(ErrorKind::Forbidden.because(format!(
+                "index [{index}] needs the admin key, because its table has row-level security; \
+                 snapdex.search in SQL obeys the caller's policies"
+            )));
+        }
         at.generation(index)
     }
 

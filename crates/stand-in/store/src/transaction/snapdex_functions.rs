@@ -181,6 +181,7 @@ impl StoreTransaction {
             let position = snapshot.position().max(build.backfill_snapshot.position());
             let instead = Some(Box::new(mvcc::Snapshot::at(mvcc::Position(position.0))));
             Some(IndexCatalogueEntry {
+                has_row_security: false,
                 since: mvcc::Position(build.answers_since.0),
                 instead,
                 rewind_refusal: build.rewind_refusal.clone().map(Box::new),
