@@ -19,7 +19,6 @@ const MAX_RESPONSE_BYTES: usize = 200_000;
 /// One request, and the differences that it has met so far.
 pub struct Comparison<'a> {
     pub table: &'a Table<'a>,
-    parameters: &'a str,
     /// As Snapdex is sent it.
     pub body: &'a Value,
     allowed: BTreeSet<Difference>,
@@ -51,13 +50,8 @@ pub struct AggregationPair<'a> {
 /// Sends Snapdex and OpenSearch their bodies, and returns their responses if those agree. A request
 /// for very many buckets is not compared, since OpenSearch runs out of memory before it refuses one.
 pub fn search(table: &Table, parameters: &str, bodies: &[Value; 2]) -> Result<Option<Agreement>> {
-    let mut comparison = Comparison {
-        table,
-        parameters,
-        body: &bodies[0],
-        allowed: BTreeSet::new(),
-        is_partial: false,
-    };
+    let mut comparison =
+        Comparison { table, body: &bodies[0], allowed: BTreeSet::new(), is_partial: false };
     let ours = table.search_snapdex(parameters, &bodies[0])?;
     if ours.text.len() > MAX_RESPONSE_BYTES || ours.status == 400 && ours.text.contains("65535") {
         return Ok(None);
@@ -77,7 +71,7 @@ pub fn search(table: &Table, parameters: &str, bodies: &[Value; 2]) -> Result<Op
             comparison.allow(outcome, "errors", &ours["error"], &theirs["error"])?;
         }
     } else {
-        comparison.hits(&ours["hits"], &theirs["hits"])?;
+        comparison.hits(&ours["hits"], &theirs["hits"], &bodies[0], parameters)?;
         let has_no_rows = ours["hits"]["total"]["value"] == 0;
         let results = [&ours["aggregations"], &theirs["aggregations"]];
         comparison.aggregations(&bodies[0]["aggs"], results, has_no_rows)?;
@@ -110,9 +104,19 @@ impl Comparison<'_> {
         Ok(())
     }
 
-    fn hits(&mut self, ours: &Value, theirs: &Value) -> Result<()> {
+    /// Compares the hits of a search, a bucket or a group, which has these options.
+    fn hits(
+        &mut self,
+        ours: &Value,
+        theirs: &Value,
+        options: &Value,
+        parameters: &str,
+    ) -> Result<()> {
+        let keys = sort_keys(options, parameters);
         if ours["total"] != theirs["total"] {
-            return self.allow(None, "totals", &ours["total"], &theirs["total"]);
+            let why = differences::of_total(options, &ours["total"], &theirs["total"]);
+            self.is_partial = true;
+            return self.allow(why, "totals", &ours["total"], &theirs["total"]);
         }
         let [our_hits, their_hits] = [ours, theirs].map(|it| items(&it["hits"]));
         let brief = |hits: &[Value]| {
@@ -125,31 +129,51 @@ impl Comparison<'_> {
         };
         if our_hits.len() != their_hits.len() || !our_hits.iter().zip(their_hits).all(is_same) {
             self.is_partial = true;
-            let why = differences::of_hits(self)?;
+            let why = differences::of_hits(self, &keys)?;
             return self.allow(why, "hits", &brief(our_hits), &brief(their_hits));
         }
         if !is_same_score(&ours["max_score"], &theirs["max_score"]) {
             let why = differences::of_max_score(self, &ours["max_score"], &theirs["max_score"]);
             self.allow(why, "best scores", &ours["max_score"], &theirs["max_score"])?;
         }
-        let keys = self.sort_keys();
+
         for (ours, theirs) in our_hits.iter().zip(their_hits) {
             for name in ["_source", "fields", "_version"] {
                 if !is_same_json(&ours[name], &theirs[name]) {
                     self.allow(None, name, &ours[name], &theirs[name])?;
                 }
             }
+            // OpenSearch's own explanation of a function does not always add up to its score.
+            if theirs.get("_explanation").is_some() && !theirs["_score"].is_null() {
+                ensure!(is_same_score(&ours["_explanation"]["value"], &theirs["_score"]), "{ours}");
+            }
+
+            for inner in items(&options["collapse"]["inner_hits"]) {
+                if options.get("min_score").is_some() {
+                    // OpenSearch does not apply it to inner hits.
+
+                    self.allowed.insert(Difference::Counts);
+                    break;
+                }
+                let name = inner["name"].as_str().context("no name")?;
+                let [ours, theirs] = [ours, theirs].map(|hit| &hit["inner_hits"][name]["hits"]);
+                self.hits(ours, theirs, inner, "").with_context(|| format!("in [{name}]"))?;
+            }
             let [ours, theirs] = [ours, theirs].map(|hit| items(&hit["sort"]));
             if ours.len() != theirs.len() {
                 self.allow(
-                    differences::of_sort_length(&keys, ours),
+                    differences::of_sort_length(options, &keys, ours),
                     "sort values",
                     &ours.into(),
                     &theirs.into(),
                 )?;
             }
             for ((key, ours), theirs) in keys.iter().zip(ours).zip(theirs) {
-                let is_same = if key.0 == "_score" { is_same_score } else { is_same_json };
+                let is_same = if matches!(&*key.0, "_score" | "_geo_distance") {
+                    is_same_score
+                } else {
+                    is_same_json
+                };
                 if !is_same(ours, theirs) {
                     self.allow(
                         differences::of_sort_value(&key.0, ours, theirs),
@@ -161,17 +185,6 @@ impl Comparison<'_> {
             }
         }
         Ok(())
-    }
-
-    /// The name and the options of each sort key, of the body and then of the URL.
-    pub fn sort_keys(&self) -> Vec<(String, Value)> {
-        let of_body = items(&self.body["sort"]).iter().flat_map(|key| key.as_object().cloned());
-        let of_url = self.parameters.split('&').filter_map(|it| it.strip_prefix("sort="));
-        let of_url = of_url.flat_map(|keys| keys.split(',')).map(|key| match key.split_once(':') {
-            Some((name, order)) => (name.to_owned(), serde_json::json!({"order": order})),
-            None => (key.to_owned(), Value::Null),
-        });
-        of_body.flatten().chain(of_url).collect()
     }
 
     /// Compares the aggregations that are members of two objects.
@@ -209,6 +222,9 @@ impl Comparison<'_> {
         let mut members = request.as_object().into_iter().flatten();
         let (kind, options) =
             members.find(|(name, _)| *name != "aggs" && *name != "meta").context("no kind")?;
+        if kind == "top_hits" {
+            return self.hits(&results[0]["hits"], &results[1]["hits"], options, "");
+        }
         let subs = &request["aggs"];
         let heads = results.map(|result| without_subs(result, subs));
         let mut pair = AggregationPair { kind, options, subs, heads, has_no_rows, parent_rows };
@@ -228,6 +244,17 @@ impl Comparison<'_> {
         }
         Ok(())
     }
+}
+
+/// The name and the options of each sort key, of the body and then of the URL.
+fn sort_keys(options: &Value, parameters: &str) -> Vec<(String, Value)> {
+    let of_body = items(&options["sort"]).iter().flat_map(|key| key.as_object().cloned());
+    let of_url = parameters.split('&').filter_map(|it| it.strip_prefix("sort="));
+    let of_url = of_url.flat_map(|keys| keys.split(',')).map(|key| match key.split_once(':') {
+        Some((name, order)) => (name.to_owned(), serde_json::json!({"order": order})),
+        None => (key.to_owned(), Value::Null),
+    });
+    of_body.flatten().chain(of_url).collect()
 }
 
 /// The buckets of an aggregation, whether it has a list of them, has them by name, or is one itself.

@@ -58,6 +58,8 @@ const ITS_OWN_REFUSALS: &[&str] = &[
     "[terms] unknown field [format]",
     "exceeds the maximum print width",
     "array_index_out_of_bounds_exception",
+    // A `top_hits` that is collected breadth-first can lack its scorer.
+    "Scorable.score()",
     // It counts the buckets inside terms that it then leaves out.
     "too_many_buckets_exception",
     // The `missing` of a sort by a boolean or a date must be a number.
@@ -73,14 +75,12 @@ const MAX_EXACT_DIGEST_VALUES: u64 = 35;
 /// The body that asks OpenSearch what `body` asks Snapdex.
 pub fn for_opensearch(body: &Value, allowed: &mut BTreeSet<Difference>) -> Value {
     let mut body = body.clone();
-    for key in body.get_mut("sort").and_then(Value::as_array_mut).into_iter().flatten() {
-        if let Some(options) = key.get("_id") {
-            // Its documents were loaded in the order of their keys.
-            *key = json!({"_doc": options});
-            allowed.insert(Difference::OrderOfIds);
-        }
-    }
     body["track_total_hits"] = true.into();
+    let only_suggests = body.get("suggest").is_some() && body.get("aggs").is_none();
+    if body.get("collapse").is_some() && body.get("query").is_none() && !only_suggests {
+        // Without one, inner hits score 0.
+        body["query"] = json!({"match_all": {}});
+    }
     if body.get("post_filter").is_none() {
         // Without one, the total of an `exists` leaves out hits whose text has no terms.
         body["post_filter"] = json!({"match_all": {}});
@@ -92,6 +92,14 @@ pub fn for_opensearch(body: &Value, allowed: &mut BTreeSet<Difference>) -> Value
         }
     }
     each_object(&mut body, &mut |options| {
+        for key in options.get_mut("sort").and_then(Value::as_array_mut).into_iter().flatten() {
+            if let Some(options) = key.get("_id") {
+                // Its documents were loaded in the order of their keys.
+                *key = json!({"_doc": options});
+                allowed.insert(Difference::OrderOfIds);
+            }
+        }
+
         if options["terms"]["min_doc_count"].as_u64() > Some(1) {
             // Or its shard could send only terms that are then left out.
             options["terms"]["shard_size"] = 2000.into();
@@ -282,10 +290,16 @@ pub fn of_refusal(ours: &Value, theirs: &Value) -> Option<Difference> {
         .then_some(Difference::FewerRefusals)
 }
 
+/// OpenSearch does not count the inner hits that a sort lets it skip, and can skip too many.
+pub fn of_total(options: &Value, ours: &Value, theirs: &Value) -> Option<Difference> {
+    let are_sorted_inner_hits = options.get("name").and(options.get("sort")).is_some();
+    (are_sorted_inner_hits && theirs["value"].as_u64() <= ours["value"].as_u64())
+        .then_some(Difference::Counts)
+}
+
 /// The pages have other hits. That is excused if scores decide the order, and every row has nearly
 /// the same score on both sides, but some row not quite the same.
-pub fn of_hits(comparison: &Comparison) -> Result<Option<Difference>> {
-    let keys = comparison.sort_keys();
+pub fn of_hits(comparison: &Comparison, keys: &[(String, Value)]) -> Result<Option<Difference>> {
     if !keys.is_empty() && keys.iter().all(|(name, _)| name != "_score") {
         return Ok(None);
     }
@@ -314,9 +328,12 @@ pub fn of_max_score(comparison: &Comparison, ours: &Value, theirs: &Value) -> Op
 }
 
 /// Only one side's hits have `sort`.
-pub fn of_sort_length(keys: &[(String, Value)], ours: &[Value]) -> Option<Difference> {
-    let is_default =
-        matches!(keys, [(name, options)] if name == "_score" && options["order"] != "asc");
+pub fn of_sort_length(
+    options: &Value,
+    keys: &[(String, Value)],
+    ours: &[Value],
+) -> Option<Difference> {
+    let is_default = matches!(keys, [(name, key)] if name == "_score" && (key["order"] != "asc" || options.get("collapse").is_some()));
     (is_default && ours.len() == 1).then_some(Difference::ResponseMembers)
 }
 
@@ -355,6 +372,15 @@ pub fn of_aggregation(pair: &AggregationPair, results: [&Value; 2]) -> Option<Di
     }
     let has_negative_date = pair.heads[0].to_string().contains(r#"_as_string":"-"#);
     if pair.options["field"] == "listed" && has_negative_date {
+        return Some(Difference::Dates);
+    }
+    let has_negative_epoch = |bucket: &&Value| {
+        let mut parts = items(&pair.options["terms"]).iter().zip(items(&bucket["key"]));
+        parts.any(|(of, part)| {
+            of["field"] == "listed" && part.as_str().is_some_and(|it| it.starts_with('-'))
+        })
+    };
+    if buckets(results[0]).iter().any(has_negative_epoch) {
         return Some(Difference::Dates);
     }
     let is_unused_missing =

@@ -86,6 +86,7 @@ pub(crate) fn column(name: &str, type_name: &str) -> Column {
         "date" => ColumnType::Date,
         "json" => ColumnType::Json,
         "jsonb" => ColumnType::Jsonb,
+        "point" => ColumnType::Point,
         _ => ColumnType::Unsupported,
     };
     Column { is_array: element != type_name, ..Column::new(name, kind) }
@@ -134,6 +135,10 @@ fn value(kind: ColumnType, cell: &str) -> Result<Value> {
         Timestamptz | Timestamp | Date => Value::Date(micros(text)?),
         Char => Value::Text(text.trim_end_matches(' ').into()),
         Text | Citext | Uuid | Enum | Inet | Cidr => Value::Text(text.into()),
+        Point => {
+            let (x, y) = text.trim_matches(['(', ')']).split_once(',').context("not a point")?;
+            snapdex_schema::GeoPoint::column_value(x.parse()?, y.parse()?)
+        }
         Unsupported => bail!("{json} cannot be indexed"),
     })
 }

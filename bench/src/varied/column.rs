@@ -52,6 +52,8 @@ pub enum ValueDistribution {
     },
     /// A keyword that no other row has.
     Unique,
+    /// A point near one of some hundred towns, of which the first are the largest.
+    Place,
     /// A foreign key. Sparse ones are spread over 53 bits, and dense ones count from 1.
     Id {
         distinct: u64,
@@ -105,6 +107,7 @@ impl Column {
         match self.values {
             ValueDistribution::Text { .. }
             | ValueDistribution::Keyword { .. }
+            | ValueDistribution::Place
             | ValueDistribution::Unique => "text",
             ValueDistribution::Keywords { .. } => "text[]",
             ValueDistribution::Id { .. }
@@ -140,6 +143,7 @@ impl Column {
             }
             ValueDistribution::Boolean { .. } => "boolean",
             ValueDistribution::Date { .. } => "date",
+            ValueDistribution::Place => "geo_point",
         };
         json!({"type": field_type})
     }
@@ -169,6 +173,15 @@ impl Column {
             ValueDistribution::Keyword { ranks, .. } => self.keyword(ranks.draw(random)).into(),
             ValueDistribution::Keywords { ranks, max, .. } => {
                 (0..random.within(0..=*max)).map(|_| self.keyword(ranks.draw(random))).collect()
+            }
+            ValueDistribution::Place => {
+                let towns = random.within(1..=300);
+                let mut town = Random::new(random.below(towns));
+                let mut degrees = |least: u64| {
+                    town.within(100 * least..=100 * (least + 20)) as f64 / 100.0
+                        + 0.1 * standard_normal(random)
+                };
+                format!("{:.5},{:.5}", degrees(38), degrees(0)).into()
             }
             ValueDistribution::Unique => format!("{:016x}", random.bits()).into(),
             ValueDistribution::Id { ranks, is_sparse: false, .. } => {

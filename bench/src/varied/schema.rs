@@ -230,6 +230,7 @@ impl RandomColumnFactory {
             boolean("active", 95),
             boolean("free_shipping", self.0.within(10..=50)),
             date("created_at", 1_500, self.0.percent(50)),
+            Column::new("location", ValueDistribution::Place).null_percent(5),
         ]
     }
 

@@ -8,7 +8,7 @@ use std::ptr::null_mut;
 use pgrx::PgMemoryContexts;
 use pgrx::pg_sys::{self, Datum, Oid};
 use serde::{Deserialize, Serialize};
-use snapdex_schema::{ColumnType, MAX_DATE_MICROS, Value, decimal_units};
+use snapdex_schema::{ColumnType, GeoPoint, MAX_DATE_MICROS, Value, decimal_units};
 
 /// From 1970, where an index counts from, to 2000, where PostgreSQL does.
 const EPOCH_MICROS: i64 = 946_684_800_000_000;
@@ -108,6 +108,7 @@ fn built_in(id: Oid, modifier: i32) -> Option<ColumnType> {
         pg_sys::DATEOID => ColumnType::Date,
         pg_sys::JSONOID => ColumnType::Json,
         pg_sys::JSONBOID => ColumnType::Jsonb,
+        pg_sys::POINTOID => ColumnType::Point,
         // A column that has been dropped has no type.
         Oid::INVALID => ColumnType::Unsupported,
         _ => return None,
@@ -169,6 +170,11 @@ unsafe fn read(kind: ColumnType, datum: Datum) -> ReadResult {
         ColumnType::Date => date((bits as i32).into(), i32::MAX.into(), DAY_MICROS)?,
         ColumnType::Json => Value::Json(stored()?),
         ColumnType::Jsonb => Value::Json(printed(pg_sys::F_JSONB_OUT)?),
+        ColumnType::Point => {
+            // SAFETY: a `point` is two doubles, passed by reference.
+            let [x, y] = unsafe { datum.cast_mut_ptr::<[f64; 2]>().read_unaligned() };
+            GeoPoint::column_value(x, y)
+        }
         ColumnType::Unsupported => return Err("a value of this type"),
     })
 }

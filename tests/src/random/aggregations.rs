@@ -32,6 +32,9 @@ impl Random {
     }
 
     fn aggregation(&mut self, depth: usize) -> Value {
+        if self.chance(0.07) {
+            return json!({"top_hits": self.hits_of_a_group()});
+        }
         if self.chance(if depth == 0 { 0.6 } else { 0.2 }) {
             return if self.chance(0.2) { self.distribution() } else { self.metric() };
         }
@@ -76,7 +79,7 @@ impl Random {
         let field = self.pick(COUNTABLE);
         let mut options = self.of_field(field, true);
         self.maybe_one_of(0.7, &mut options, "size", &[1, 2, 3, 5, 30, 1_000_000]);
-        if self.chance(0.25) {
+        if self.chance(0.25) && options["format"] != IN_SECONDS {
             self.filter_terms(&mut options, field);
         }
         self.maybe_one_of(0.25, &mut options, "min_doc_count", &[0, 0, 2, 5]);
@@ -217,7 +220,7 @@ fn figures(subs: &Value) -> Vec<String> {
         } else if sub.get("filter").or(sub.get("missing")).is_some() {
             paths.push(name.clone());
             paths.extend(figures(&sub["aggs"]).iter().map(|path| format!("{name}>{path}")));
-        } else if sub.get("aggs").is_none() {
+        } else if sub.get("aggs").or(sub.get("top_hits")).is_none() {
             paths.push(name.clone());
         }
     }

@@ -1,4 +1,4 @@
-//! Random `multi_terms`, `percentiles` and `extended_stats`, and filters on the values of `terms`.
+//! Random hits by group, `multi_terms`, distributions, and filters on the values of `terms`.
 
 use serde_json::{Value, json};
 
@@ -44,6 +44,40 @@ impl Random {
         self.maybe_one_of(0.2, &mut options, "min_doc_count", &[2, 5]);
         self.maybe(0.5, &mut options, "order", |random| random.order(subs));
         json!({"multi_terms": options})
+    }
+
+    /// The options of a `top_hits`, or of `inner_hits`.
+    pub(super) fn hits_of_a_group(&mut self) -> Value {
+        let mut options = json!({"_source": self.pick(&[json!(false), json!(["brand", "price"])])});
+        self.maybe_one_of(0.7, &mut options, "size", &[1, 1, 2, 10]);
+        self.maybe_one_of(0.15, &mut options, "from", &[1, 4]);
+        self.maybe(0.6, &mut options, "sort", |random| random.several(1, 2, Self::sort_key));
+        self.maybe_one_of(0.15, &mut options, "track_scores", &[true]);
+        options
+    }
+
+    pub(super) fn collapse(&mut self) -> Value {
+        // OpenSearch refuses the last three.
+        let fields = [
+            "brand", "brand", "colour", "stock", "views", "weight", "price", "listed", "sold",
+            "tags",
+        ];
+        let fields = &fields[..if self.is_within_opensearch { 7 } else { 10 }];
+        let mut options = json!({"field": self.pick(fields)});
+        self.maybe(0.5, &mut options, "inner_hits", |random| {
+            let mut all = random.several(1, 2, Self::hits_of_a_group);
+            for (inner, name) in all.iter_mut().zip(["first", "second"]) {
+                inner["name"] = name.into();
+                random.maybe(
+                    0.2,
+                    inner,
+                    "collapse",
+                    |random| json!({"field": random.pick(fields)}),
+                );
+            }
+            all
+        });
+        options
     }
 
     /// A `percentiles` or an `extended_stats`.

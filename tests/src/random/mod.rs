@@ -13,6 +13,7 @@ mod highlight;
 mod hit_members;
 mod queries;
 mod query_strings;
+mod ranking;
 mod searches;
 mod suggest;
 mod table;

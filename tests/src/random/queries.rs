@@ -31,6 +31,12 @@ pub(super) fn to_seconds(bounds: &mut Value) {
 impl Random {
     /// A query with at most `depth` levels of compound ones.
     pub fn query(&mut self, depth: usize) -> Value {
+        if self.chance(0.05) {
+            return self.geo_query();
+        }
+        if depth > 0 && self.chance(0.12) {
+            return self.function_score(depth - 1);
+        }
         match self.below(20) {
             0..=3 => return self.typed_query(),
             4 | 5 => return self.query_string(),

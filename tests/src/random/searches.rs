@@ -21,6 +21,8 @@ impl Random {
         self.maybe_one_of(0.15, &mut body, "from", &[1, 7, 150]);
         self.maybe(0.5, &mut body, "sort", |random| random.several(1, 3, Self::sort_key));
         self.maybe_one_of(0.1, &mut body, "track_scores", &[true]);
+        self.maybe_one_of(0.05, &mut body, "explain", &[true]);
+        self.maybe(0.12, &mut body, "collapse", Self::collapse);
         let sources = [json!(false), json!(["t*", "price"]), json!({"excludes": ["notes"]})];
         self.maybe_one_of(0.6, &mut body, "_source", &sources);
         self.add_hit_members(&mut body);
@@ -53,9 +55,12 @@ impl Random {
         (parameters.join("&"), self.search())
     }
 
-    fn sort_key(&mut self) -> Value {
+    pub(super) fn sort_key(&mut self) -> Value {
         let mut options = json!({});
         self.maybe_one_of(0.7, &mut options, "order", &["asc", "desc"]);
+        if self.chance(0.08) {
+            return self.distance_sort(options);
+        }
         if self.chance(0.3) {
             return json!({self.pick(&["_score", "_id"]): options});
         }
@@ -79,6 +84,7 @@ impl Random {
 /// The search that goes on after a response's last hit and last composite bucket, if it has either.
 pub fn next_page(body: &Value, response: &Value) -> Option<Value> {
     let last_hit = response["hits"]["hits"].as_array()?.last().and_then(|hit| hit.get("sort"));
+    let last_hit = last_hit.filter(|_| body.get("collapse").is_none());
     let last_bucket = response.pointer("/aggregations/page/after_key");
     last_hit.or(last_bucket)?;
     let mut next = body.clone();

@@ -8,7 +8,7 @@ use super::Random;
 use crate::oracle::column;
 
 /// The columns after the key `id`, in the order of a row's values: name, SQL type and field type.
-pub const COLUMNS: [(&str, &str, &str); 11] = [
+pub const COLUMNS: [(&str, &str, &str); 12] = [
     ("title", "text", "text"),
     ("notes", "text", "text"),
     ("brand", "text", "keyword"),
@@ -20,6 +20,7 @@ pub const COLUMNS: [(&str, &str, &str); 11] = [
     ("price", "numeric(38,2)", "scaled_float"),
     ("sold", "boolean", "boolean"),
     ("listed", "timestamptz", "date"),
+    ("place", "text", "geo_point"),
 ];
 
 pub(super) const TEXTS: &[&str] = &["title", "title", "notes"];

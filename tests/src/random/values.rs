@@ -111,6 +111,7 @@ impl Random {
                 Value::Decimal(size * self.pick(&[1, 1, -1]))
             }
             "price" => Value::Decimal((rank * 35 - 70).into()),
+            "place" => Value::Text(self.place()),
             "sold" => Value::Bool(self.chance(0.3)),
             "listed" if extreme => {
                 Value::Date(self.pick(&[-1, 0, -30_000_000_000_000_500, LAST_DAY_OF_9999_MICROS]))
@@ -143,7 +144,7 @@ impl Random {
     }
 
     /// A number below `variety`, low ones being the most likely.
-    fn rank(&mut self) -> i64 {
+    pub(super) fn rank(&mut self) -> i64 {
         (self.rng.random::<f64>().powi(3) * f64::from(self.variety)) as i64
     }
 }

@@ -30,7 +30,9 @@ pub const KINDS: &[KindDefinition] = &[
 ];
 
 fn column<'a>(s: &mut RequestSampler<'a>, is_suitable: fn(&Column) -> bool) -> &'a Column {
-    s.pick(&Vec::from_iter(s.schema.columns.iter().filter(|column| is_suitable(column))))
+    let columns =
+        s.schema.columns.iter().filter(|it| !matches!(it.values, ValueDistribution::Place));
+    s.pick(&Vec::from_iter(columns.filter(|column| is_suitable(column))))
 }
 
 fn is_group(column: &Column) -> bool {

@@ -7,6 +7,7 @@
 mod articles;
 mod dashboards;
 mod grammar;
+mod ranking;
 mod reports;
 mod shop;
 mod typing;
@@ -22,9 +23,10 @@ use super::schema::{Schema, TableName};
 type KindDefinition = (&'static str, u32, fn(&mut RequestSampler) -> Value);
 
 /// Each family of kinds, with the table that it searches, or `None` for all of them.
-const FAMILIES: [(&str, Option<TableName>, &[KindDefinition]); 7] = [
+const FAMILIES: [(&str, Option<TableName>, &[KindDefinition]); 8] = [
     ("shop", Some(TableName::Products), shop::KINDS),
     ("typing", Some(TableName::Products), typing::KINDS),
+    ("ranking", Some(TableName::Products), ranking::KINDS),
     ("dashboard", Some(TableName::Events), dashboards::KINDS),
     ("workload", Some(TableName::Events), workloads::KINDS),
     ("report", Some(TableName::Orders), reports::KINDS),

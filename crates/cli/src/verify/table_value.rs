@@ -48,6 +48,7 @@ impl TableValue {
             | Type::NUMERIC
             | Type::TIMESTAMPTZ
             | Type::TIMESTAMP
+            | Type::POINT
             | Type::DATE
             | Type::TEXT
             | Type::VARCHAR => column,
@@ -110,6 +111,12 @@ impl FromSql<'_> for TableValue {
             Type::FLOAT8 => TableValue::Double(f64::from_sql(kind, raw)?),
             Type::FLOAT4 => TableValue::Real(f32::from_sql(kind, raw)?),
             Type::NUMERIC => numeric(raw).ok_or("a numeric is malformed")?,
+            Type::POINT => {
+                let (x, y) = raw.split_at(raw.len() / 2);
+                TableValue::Plain(
+                    serde_json::json!({"lat": f64::from_sql(kind, y)?, "lon": f64::from_sql(kind, x)?}),
+                )
+            }
             Type::JSON => TableValue::Plain(serde_json::from_slice(raw)?),
             _ => match kind.kind() {
                 Kind::Array(_) => TableValue::Array(Vec::from_sql(kind, raw)?),

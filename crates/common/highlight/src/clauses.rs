@@ -102,6 +102,7 @@ impl<'a> Clauses<'a> {
                 let wanted = it.must.iter().chain(&it.filter).chain(&it.should);
                 wanted.for_each(|query| self.add(query, counts));
             }
+            Query::FunctionScore(it) => self.add(&it.query, counts),
             _ => query.children().for_each(|query| self.add(query, counts)),
         }
     }

@@ -22,7 +22,9 @@ mod calendar;
 mod decimal;
 mod definition;
 mod derived_bodies;
+mod explanation;
 mod format;
+mod hashing;
 mod json;
 pub mod limits;
 mod options;
@@ -41,6 +43,7 @@ pub use definition::{
     InferredBody, check_definition, index_name_setting, infer_mapping, mapping_json,
     parse_definition, rename_column,
 };
+pub use explanation::{Explanation, ScoreEvidence, TermEvidence, explain};
 pub use format::{Format, iso_8601};
 pub use json::read_object;
 pub use options::{check_pattern, fits};

@@ -25,6 +25,8 @@ pub const MAX_ANALYZED_TOKENS: usize = 10_000;
 pub const MAX_TERMS: usize = 65_536;
 /// The most that `from + size` may be.
 pub const MAX_RESULT_WINDOW: usize = 10_000;
+/// The same in `top_hits` and `inner_hits`.
+pub const MAX_INNER_RESULT_WINDOW: usize = 1000;
 /// The keys of one `sort` or `order`, and the sources of one `composite`.
 pub const MAX_KEYS: usize = 16;
 /// The aggregations in a request, at all levels.

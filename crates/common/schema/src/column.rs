@@ -71,6 +71,8 @@ pub enum ColumnType {
     Json,
     /// `jsonb`.
     Jsonb,
+    /// `point`, taken as a longitude and a latitude.
+    Point,
 }
 
 impl ColumnId {
@@ -96,6 +98,15 @@ impl Column {
         self.kind.key_type().filter(|_| !self.is_array)
     }
 
+    /// The [field types](ColumnType::field_types) that can index it. An array of fractions can be `[lon, lat]`.
+    pub fn field_types(&self, scaling_factor: Option<f64>) -> Vec<FieldType> {
+        let mut types = self.kind.field_types(scaling_factor);
+        if self.is_array && types.contains(&FieldType::Double) && !self.kind.is_json() {
+            types.push(FieldType::GeoPoint);
+        }
+        types
+    }
+
     /// Whether a row may have `value` in this column.
     pub fn holds(&self, value: &Value) -> bool {
         use ColumnType::*;
@@ -104,7 +115,7 @@ impl Column {
             (Value::Texts(_), is_array) => is_array && self.kind.is_string(),
             (Value::Json(_), true) => !self.kind.is_string(),
             (_, true) => false,
-            (Value::Json(_), _) => matches!(self.kind, WideNumeric | Json | Jsonb),
+            (Value::Json(_), _) => matches!(self.kind, WideNumeric | Json | Jsonb | Point),
             (Value::Bool(_), _) => self.kind == Boolean,
             (Value::Int(_), _) => matches!(self.kind, BigInt | Integer | SmallInt),
             (Value::Double(_), _) => matches!(self.kind, Double | Real),
@@ -117,6 +128,7 @@ impl Column {
     /// Whether the column's values can be read back, unchanged, from a field of this type.
     pub(crate) fn is_recoverable_from(&self, field: FieldType) -> bool {
         match self.kind {
+            _ if field == FieldType::GeoPoint => false,
             kind if self.is_array => kind.is_string() && field == FieldType::Keyword,
             ColumnType::WideNumeric | ColumnType::Json | ColumnType::Jsonb => false,
             ColumnType::Numeric { scale } => {
@@ -131,7 +143,7 @@ impl ColumnType {
     /// The types that can be indexed, for messages.
     pub const NAMES: &str = "text, varchar, char, citext, uuid, enums, inet, cidr, smallint, \
         integer, bigint, real, double precision, numeric, boolean, timestamptz, timestamp, date, \
-        json and jsonb, with their arrays and domains";
+        point, json and jsonb, with their arrays and domains";
     /// The types that a primary key's columns can have, for messages.
     pub const KEY_NAMES: &str = "smallint, integer, bigint, text, varchar, char, citext, uuid, an \
         enum, inet, cidr, boolean, timestamptz, timestamp or date";
@@ -166,7 +178,7 @@ impl ColumnType {
             Timestamptz => KeyType::Timestamptz,
             Timestamp => KeyType::Timestamp,
             Date => KeyType::Date,
-            Unsupported | Double | Real | Numeric { .. } | WideNumeric | Json | Jsonb => {
+            Unsupported | Double | Real | Numeric { .. } | WideNumeric | Json | Jsonb | Point => {
                 return None;
             }
         })
@@ -193,7 +205,8 @@ impl ColumnType {
             ColumnType::Real => vec![Float, Double],
             ColumnType::Numeric { scale } => vec![scaled(scale), Double],
             ColumnType::WideNumeric => vec![Double, by_factor()],
-            ColumnType::Text | ColumnType::Citext => vec![Text, Keyword],
+            ColumnType::Text | ColumnType::Citext => vec![Text, Keyword, GeoPoint],
+            ColumnType::Point => vec![GeoPoint],
             ColumnType::Char => vec![Keyword, Text],
             ColumnType::Uuid | ColumnType::Enum | ColumnType::Inet | ColumnType::Cidr => {
                 vec![Keyword]
@@ -201,7 +214,19 @@ impl ColumnType {
             ColumnType::Boolean => vec![Boolean],
             ColumnType::Timestamptz | ColumnType::Timestamp | ColumnType::Date => vec![Date],
             ColumnType::Json | ColumnType::Jsonb => {
-                vec![Keyword, Text, Long, Integer, Short, Double, Float, by_factor(), Boolean, Date]
+                vec![
+                    Keyword,
+                    Text,
+                    Long,
+                    Integer,
+                    Short,
+                    Double,
+                    Float,
+                    by_factor(),
+                    Boolean,
+                    Date,
+                    GeoPoint,
+                ]
             }
         }
     }
@@ -229,6 +254,7 @@ impl ColumnType {
             FieldType::Float => ColumnType::Real,
             FieldType::ScaledFloat { scale, .. } => ColumnType::Numeric { scale },
             FieldType::Boolean => ColumnType::Boolean,
+            FieldType::GeoPoint => ColumnType::Point,
             FieldType::Date => ColumnType::Timestamptz,
         }
     }

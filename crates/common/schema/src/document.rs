@@ -6,7 +6,7 @@ use std::cell::OnceCell;
 use crate::json::{self, Members};
 use crate::scalar_text::{print_decimal, read_number};
 use crate::{
-    ColumnType, ErrorKind, Field, FieldId, FieldType, Mapping, Origin, Result, Row, Value,
+    ColumnType, ErrorKind, Field, FieldId, FieldType, GeoPoint, Mapping, Origin, Result, Row, Value,
 };
 
 /// A row, with its mapping.
@@ -115,6 +115,14 @@ impl<'a> Document<'a> {
             let json = field.origins.first().and_then(|origin| self.source_json(origin));
             return json.map_or(FieldValues::None, FieldValues::Text);
         }
+        if field.kind == FieldType::GeoPoint {
+            let mut numbers =
+                self.points(field).into_iter().map(|it| Number::Exact(it.encode().into()));
+            return match field.is_multi_valued && numbers.len() > 0 {
+                true => FieldValues::Numbers(numbers.collect()),
+                false => numbers.next().map_or(FieldValues::None, FieldValues::Number),
+            };
+        }
         let mut texts = Vec::new();
         field.origins.iter().for_each(|origin| self.add_texts(origin, &mut texts));
         let mut numbers = texts.iter().filter_map(|text| read_number(text, field.kind));
@@ -129,6 +137,32 @@ impl<'a> Document<'a> {
         }
     }
 
+    /// The values of a `geo_point`, before they are rounded to be stored.
+    pub fn points(&self, field: &Field) -> Vec<GeoPoint> {
+        let mut points = Vec::new();
+        for origin in &field.origins {
+            let mut add =
+                |json: &str| GeoPoint::find_all(&json.parse().unwrap_or_default(), &mut points);
+            match self.value(origin) {
+                Value::Json(json) if origin.path.is_empty() => add(json),
+                Value::Json(json) => {
+                    json::visit(self.objects_of(origin, json), &origin.path, &mut add)
+                }
+                _ => {
+                    let mut texts = Vec::new();
+                    self.add_texts(origin, &mut texts);
+                    points.extend(texts.iter().filter_map(|text| GeoPoint::from_text(text)));
+                }
+            }
+        }
+        points
+    }
+
+    fn objects_of(&self, origin: &Origin, json: &'a str) -> &[Members<'a>] {
+        let cells = || self.row.values.iter().map(|_| OnceCell::new()).collect();
+        self.objects.get_or_init(cells)[origin.column.index()].get_or_init(|| json::objects(json))
+    }
+
     /// Adds the text of each value at a place.
     fn add_texts(&self, origin: &Origin, texts: &mut Vec<Cow<'a, str>>) {
         match self.value(origin) {
@@ -136,10 +170,9 @@ impl<'a> Document<'a> {
                 texts.extend(json::elements(json).filter_map(json::scalar_text))
             }
             Value::Json(json) => {
-                let cells = || self.row.values.iter().map(|_| OnceCell::new()).collect();
-                let cell = &self.objects.get_or_init(cells)[origin.column.index()];
-                let mut add = |element| texts.extend(json::scalar_text(element));
-                json::visit(cell.get_or_init(|| json::objects(json)), &origin.path, &mut add);
+                let mut add =
+                    |value| texts.extend(json::elements(value).filter_map(json::scalar_text));
+                json::visit(self.objects_of(origin, json), &origin.path, &mut add);
             }
             Value::Texts(all) => texts.extend(all.iter().flatten().map(Cow::from)),
             Value::Text(text) => texts.push(text.into()),

@@ -67,6 +67,8 @@ pub enum FieldType {
     /// words, and no request can name it. One with no origin is a
     /// [token counter](FieldOptions::token_counter).
     Source,
+    /// A [place](crate::GeoPoint), stored as one integer.
+    GeoPoint,
 }
 
 /// The options of a field, besides its type.
@@ -190,6 +192,7 @@ impl Field {
             | FieldType::Short
             | FieldType::ScaledFloat { .. }
             | FieldType::Boolean
+            | FieldType::GeoPoint
             | FieldType::Date => FieldStorage::Integer,
         }
     }
@@ -238,6 +241,7 @@ impl FieldType {
             FieldType::ScaledFloat { .. } => "scaled_float",
             FieldType::Boolean => "boolean",
             FieldType::Date => "date",
+            FieldType::GeoPoint => "geo_point",
             FieldType::Source => "_source",
         }
     }
@@ -281,6 +285,7 @@ impl FieldType {
             | FieldType::Double
             | FieldType::Float
             | FieldType::Boolean
+            | FieldType::GeoPoint
             | FieldType::Source => 0,
         }
     }

@@ -27,12 +27,12 @@ pub(crate) fn objects(json: &str) -> Vec<Members<'_>> {
     elements(json).filter_map(|element| serde_json::from_str(element).ok()).collect()
 }
 
-/// Visits the [`elements`] at a path. As in OpenSearch, `a.b` is found both in `{"a": {"b": 1}}` and
+/// Visits the values at a path. As in OpenSearch, `a.b` is found both in `{"a": {"b": 1}}` and
 /// in `{"a.b": 1}`, and an array of objects has the values of them all.
 pub(crate) fn visit<'a>(parents: &[Members<'a>], path: &str, each: &mut impl FnMut(&'a str)) {
     for members in parents {
         if let Some(value) = members.get(path) {
-            elements(value.get()).for_each(&mut *each);
+            each(value.get());
         }
         for (dot, _) in path.match_indices('.') {
             if let Some(inner) = members.get(&path[..dot]) {

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use crate::json::{self, Members};
 use crate::scalar_text::read_number;
-use crate::{ColumnType, FieldId, FieldType, Mapping, Number, Origin};
+use crate::{ColumnType, FieldId, FieldType, GeoPoint, Mapping, Number, Origin};
 
 /// Some columns of a row, as `_source` prints them.
 pub struct PrintedRow<'a> {
@@ -28,20 +28,29 @@ impl<'a> PrintedRow<'a> {
         self.texts(id).iter().filter_map(|text| read_number(text, kind)).collect()
     }
 
+    /// The values of a `geo_point`, in order.
+    pub fn points(&self, id: FieldId) -> Vec<GeoPoint> {
+        let mut points = Vec::new();
+        self.visit(id, |value| GeoPoint::find_all(&value.parse().unwrap_or_default(), &mut points));
+        points
+    }
+
+    /// Visits the JSON values that a field reads.
+    fn visit(&self, id: FieldId, mut each: impl FnMut(&'a str)) {
+        for Origin { column, path } in &self.mapping.field(id).origins {
+            match self.columns.get(&self.mapping.column(*column).name) {
+                Some(value) if path.is_empty() => each(value.get()),
+                Some(value) => json::visit(&json::objects(value.get()), path, &mut each),
+                None => {}
+            }
+        }
+    }
+
     /// The text of each of a field's values, in order. Keywords are as the index has them.
     pub fn texts(&self, id: FieldId) -> Vec<Cow<'a, str>> {
         let field = self.mapping.field(id);
         let mut texts = Vec::new();
-        let mut add = |element| texts.extend(json::scalar_text(element));
-        for Origin { column, path } in &field.origins {
-            let Some(value) = self.columns.get(&self.mapping.column(*column).name) else {
-                continue;
-            };
-            match path.is_empty() {
-                true => json::elements(value.get()).for_each(&mut add),
-                false => json::visit(&json::objects(value.get()), path, &mut add),
-            }
-        }
+        self.visit(id, |value| texts.extend(json::elements(value).filter_map(json::scalar_text)));
         if !field.options.changes_values() {
             return texts;
         }

@@ -15,6 +15,8 @@ pub(crate) enum BucketingKind<'a> {
     Metric(MetricKind),
     /// Nor have percentiles, of which there are this many.
     Percentiles(usize),
+    /// Nor has a `top_hits`, which ranks this many.
+    Hits(usize),
     /// One bucket, which is not printed in a `buckets` list and does not count towards the limit.
     SingleBucket,
     /// This many buckets, which the request lists.
@@ -55,6 +57,7 @@ impl<'a> BucketingKind<'a> {
     pub fn of(kind: &'a AggregationKind) -> Self {
         match kind {
             AggregationKind::Metric(metric) => BucketingKind::Metric(metric.kind),
+            AggregationKind::TopHits(it) => BucketingKind::Hits(it.request.from + it.request.size),
             AggregationKind::Percentiles(it) => BucketingKind::Percentiles(it.percents.len()),
             AggregationKind::Filter(_) | AggregationKind::Global => BucketingKind::SingleBucket,
             AggregationKind::Filters(it) => BucketingKind::FixedBuckets(it.queries.len()),
@@ -128,6 +131,7 @@ pub(crate) fn key_fields<'a>(kind: &'a AggregationKind) -> SmallVec<[GroupKeyFie
         AggregationKind::Metric(_)
         | AggregationKind::Filter(_)
         | AggregationKind::Percentiles(_)
+        | AggregationKind::TopHits(_)
         | AggregationKind::Global
         | AggregationKind::Filters(_)
         | AggregationKind::Ranges(_) => SmallVec::new(),

@@ -25,6 +25,7 @@ use crate::matching::{Filter, LazyMatches, QueryCompiler, TermOrdinals, find_amo
 use crate::messages::{
     AggregationReply, AggregationRequests, HitsRequest, LocallyScoredHits, RoundRequest,
     RoundResponse, StatisticsSource, TermFindings, TermStatistics, TermsRequest, TopHits,
+    malformed,
 };
 use crate::scoring::{ScoredTerms, scoring_at_least};
 use crate::suggest;
@@ -229,6 +230,7 @@ impl<'a> LeafSearch<'a> {
         let is_plain = !terms.has_words() || matches!(request.query, Query::Word { .. });
         let may_count = is_plain
             && request.aggregations.is_empty()
+            && request.collapse.is_none()
             && request.post_filter.is_none()
             && request.min_score.is_none();
         let matcher = CachingMatcher::new(&request.query, self.mapping, self.views, self.cache)
@@ -301,7 +303,7 @@ impl<'a> LeafSearch<'a> {
     /// The parts that have matches which can be hits.
     fn parts_with_candidates(
         &self,
-    ) -> impl Iterator<Item = ((&View, &LazyDocSet), &HitCandidates)> {
+    ) -> impl Iterator<Item = ((&'a View, &LazyDocSet), &HitCandidates)> {
         let matches = self.matches.iter().flat_map(|matches| matches.rows().parts());
         matches.zip(self.candidates.iter().flatten()).filter(|(_, part)| part.count > 0)
     }
@@ -359,18 +361,40 @@ impl<'a> LeafSearch<'a> {
         if requests.list.is_empty() {
             return Ok(Vec::new());
         }
-        let matches = match self.matches.take() {
-            Some(matches) => matches,
-            None => MatchAggregator::new(&self.request.query, self.find_matches()?),
+        let LeafSearch { request, mapping, views, cache, .. } = *self;
+        let mut of_hits;
+        let (aggregator, aggregations) = if requests.are_of_inner_hits {
+            of_hits = MatchAggregator::new(&request.query, self.possible_hits()?);
+            (&mut of_hits, std::slice::from_ref(request.inner_hits().ok_or_else(malformed)?))
+        } else {
+            let matches = match self.matches.take() {
+                Some(matches) => matches,
+                None => MatchAggregator::new(&request.query, self.find_matches()?),
+            };
+            (self.matches.insert(matches), &request.aggregations[..])
         };
-        let LeafSearch { mapping, views, cache, ref deadline, .. } = *self;
-        self.matches.insert(matches).reply_to(
-            &self.request.aggregations,
-            requests,
-            cache,
-            AggregationContext { mapping, views, cache, deadline },
+        let statistics = self.statistics.as_deref().unwrap_or_default();
+        let context = AggregationContext {
+            request,
+            statistics,
+            mapping,
             views,
-        )
+            cache,
+            deadline: &self.deadline,
+        };
+        aggregator.reply_to(aggregations, requests, cache, context, views)
+    }
+
+    /// The matches that pass `post_filter`.
+    fn possible_hits(&mut self) -> Result<LeafDocs<'a>> {
+        if self.candidates.is_none() {
+            self.find(&ScoredTerms::of(self.request), false)?;
+        }
+        let mut rows = LeafDocs::default();
+        for ((view, matches), part) in self.parts_with_candidates() {
+            rows.add(view, part.narrowed.as_ref().unwrap_or(matches).clone());
+        }
+        Ok(rows)
     }
 
     fn find_matches(&self) -> Result<LeafDocs<'a>> {

@@ -26,6 +26,7 @@ mod aggregation_shape;
 mod cache;
 mod column_encoding;
 mod deadline;
+mod doc_numbers;
 mod doc_set;
 mod exact_sum;
 mod expansion;

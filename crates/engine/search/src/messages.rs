@@ -8,10 +8,10 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use snapdex_query::{
-    Aggregation, AggregationKind, CountAnswer, CountQuestion, Metric, MetricKind, OrderBy,
+    Aggregation, AggregationKind, CountAnswer, CountQuestion, Metric, MetricKind, OrderBy, Request,
     ValuesSource,
 };
-use snapdex_schema::{Error, ErrorKind, FieldType, Mapping};
+use snapdex_schema::{Error, ErrorKind, FieldType, Mapping, Result};
 
 use crate::aggregation_shape::GroupingRules;
 use crate::metric_state::MetricState;
@@ -117,7 +117,7 @@ pub(crate) struct TopHits {
 }
 
 /// One hit, as a leaf sends it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Hit {
     /// Its sort values, and then its key.
     pub ordered_key: OrderedKey,
@@ -126,6 +126,10 @@ pub(crate) struct Hit {
     pub source: String,
     /// The columns that the request [fetches](snapdex_query::Request::fetched), as JSON.
     pub fetched: String,
+    /// Its `_explanation` as JSON, if that is wanted.
+    pub explanation: String,
+    /// Its value of the field that hits are collapsed by, if they are.
+    pub group: OrderedKey,
 }
 
 /// A leaf's best hits by its own statistics: see `hits::local_scoring`. The ordered keys lack their
@@ -151,6 +155,8 @@ pub(crate) struct AggregationRequests {
     pub list: Vec<AggregationRequest>,
     /// The most groups that any one reply may list.
     pub group_limit: usize,
+    /// Whether these are about the request's `inner_hits`, in place of its aggregations.
+    pub are_of_inner_hits: bool,
 }
 
 /// What the root asks about one aggregation, in one parent bucket.
@@ -185,6 +191,8 @@ pub(crate) enum AggregationRequest {
     /// An [`AggregationReply::Prefixes`] for each of these ascending prefixes, about the numbers that
     /// have it. If there are none, one about all numbers.
     CountPrefixes(Vec<NumberPrefix>),
+    /// The leaf's best [`AggregationReply::Hits`].
+    Hits,
 }
 
 /// A leaf's reply to one [`AggregationRequest`].
@@ -196,6 +204,7 @@ pub(crate) enum AggregationReply {
     Page(GroupPage),
     Numbers(DistinctNumbersPage),
     Prefixes(PrefixCounts),
+    Hits(TopHits),
     /// Replaces top groups or a distinct count: the root must read the groups in pages instead.
     TooManyGroups,
 }
@@ -326,6 +335,30 @@ pub(crate) fn are_plain_numbers(values: &ValuesSource, mapping: &Mapping) -> boo
     values.missing.is_none() && !matches!(kind, FieldType::Keyword | FieldType::ScaledFloat { .. })
 }
 
+impl TopHits {
+    /// The page that a request asks for, from each leaf's best hits.
+    pub fn page(leaves: Vec<TopHits>, request: &Request) -> Result<TopHits> {
+        let total = leaves.iter().map(|leaf| leaf.total).fold(0, u64::saturating_add);
+        let max_score = leaves.iter().flat_map(|leaf| leaf.max_score).reduce(f32::max);
+        let mut best: Vec<_> = leaves.into_iter().flat_map(|leaf| leaf.best).collect();
+        // Ordered keys tie only if the snapshot sees a key twice, and even then it has just one
+        // answer.
+        fn rank(hit: &Hit) -> impl Ord {
+            (&hit.ordered_key, &hit.source, hit.score.to_bits(), &hit.group)
+        }
+        best.sort_unstable_by(|a, b| rank(a).cmp(&rank(b)));
+        if request.collapse.is_some() {
+            let mut seen = foldhash::HashSet::default();
+            best.retain(|hit| seen.insert(hit.group.clone()));
+        }
+        let best: Vec<Hit> = best.into_iter().skip(request.from).take(request.size).collect();
+        match best.iter().all(|hit| hit.ordered_key.has_values(request.sort.len() + 1)) {
+            true => Ok(TopHits { total, max_score, best, has_more: false }),
+            false => Err(malformed()),
+        }
+    }
+}
+
 impl RoundRequest {
     /// How many requests about aggregations it has.
     pub fn aggregation_request_count(&self) -> usize {
@@ -342,6 +375,7 @@ impl RoundResponse {
         let groups = self.replies.iter().map(|reply| match reply {
             AggregationReply::TopGroups(top) => top.groups.len(),
             AggregationReply::Page(page) => page.groups.len(),
+            AggregationReply::Hits(hits) => hits.best.len(),
             AggregationReply::Prefixes(list) => list.counts.len(),
             AggregationReply::Count(_)
             | AggregationReply::Metric(_)

@@ -43,6 +43,8 @@ pub struct RootSearch<'a> {
     hit_reducer: HitReducer<'a>,
     /// An error if the request itself lists too many buckets.
     aggregation_reducer: Result<AggregationReducer<'a>>,
+    /// All of the result but its `inner_hits`, while those are being collected.
+    result: Option<SearchResult>,
 }
 
 /// What follows a round.
@@ -79,6 +81,7 @@ impl<'a> RootSearch<'a> {
             suggest_reducer: SuggestReducer::new(request),
             hit_reducer: HitReducer::new(request, leaves, expands),
             aggregation_reducer,
+            result: None,
         };
         let reducer = root.aggregation_reducer.as_ref().ok().filter(|_| !expands);
         let round = root.round(reducer.map(AggregationReducer::requests).unwrap_or_default());
@@ -142,13 +145,29 @@ impl<'a> RootSearch<'a> {
         if !self.suggest_reducer.questions.is_empty() {
             self.asked = (0..self.leaves).collect();
         }
-        if self.asked.is_empty() {
+        if !self.asked.is_empty() {
+            return Ok(RoundOutcome::NextRound(self.round(requests)));
+        }
+        if let Some(result) = self.result.take() {
             return Ok(RoundOutcome::Done(SearchResult {
-                suggest: self.suggest_reducer.json.clone()?,
-                hits: self.hit_reducer.take()?,
-                states: aggregation_reducer.take(),
+                inner_hits: aggregation_reducer.take(),
+                ..result
             }));
         }
+        let result = SearchResult {
+            suggest: self.suggest_reducer.json.clone()?,
+            hits: self.hit_reducer.take()?,
+            states: aggregation_reducer.take(),
+            inner_hits: Vec::new(),
+        };
+        let Some(inner_hits) = self.request.inner_hits().filter(|_| !result.hits.best.is_empty())
+        else {
+            return Ok(RoundOutcome::Done(result));
+        };
+        aggregation_reducer.begin_inner_hits(inner_hits, &result.hits)?;
+        let requests = aggregation_reducer.requests();
+        self.result = Some(result);
+        self.asked = (0..self.leaves).collect();
         Ok(RoundOutcome::NextRound(self.round(requests)))
     }
 }

@@ -11,6 +11,7 @@ use snapdex_query::{Aggregation, AggregationKind};
 use snapdex_schema::{ErrorKind, Result};
 
 use crate::buckets::{self, BucketKey};
+use crate::hits::HitCollector;
 use crate::matching::RowMatcher;
 use crate::metric::MetricState;
 use crate::{TableRows, values};
@@ -25,11 +26,12 @@ pub struct Bucket {
     pub states: Vec<AggregationState>,
 }
 
-/// What one aggregation has counted. A metric uses only `metric_state`, and the others only
-/// `buckets`.
+/// What one aggregation has counted. A metric uses only `metric_state`, a `top_hits` only `hits`, and
+/// the others only `buckets`.
 #[derive(Default)]
 pub struct AggregationState {
     pub metric_state: MetricState,
+    pub hits: HitCollector,
     pub buckets: BTreeMap<BucketKey, Bucket>,
 }
 
@@ -49,6 +51,7 @@ impl Bucket {
         self.count += other.count;
         for (state, other) in self.states.iter_mut().zip(other.states) {
             state.metric_state.merge(other.metric_state);
+            state.hits.merge(other.hits);
             for (bucket_key, bucket) in other.buckets {
                 match state.buckets.entry(bucket_key) {
                     Entry::Occupied(entry) => entry.into_mut().merge(bucket),
@@ -65,7 +68,13 @@ impl<'a> BucketCounter<'a> {
     }
 
     /// Counts a row in a bucket that has these sub-aggregations.
-    pub fn add(&self, bucket: &mut Bucket, subs: &[Aggregation], row: &RowMatcher) -> Result<()> {
+    pub fn add(
+        &self,
+        bucket: &mut Bucket,
+        subs: &[Aggregation],
+        row: &RowMatcher,
+        score: f32,
+    ) -> Result<()> {
         bucket.count += 1;
         for (sub, state) in subs.iter().zip(&mut bucket.states) {
             if let AggregationKind::Metric(metric) = &sub.kind {
@@ -82,8 +91,11 @@ impl<'a> BucketCounter<'a> {
                     }
                 }
             }
+            if let AggregationKind::TopHits(it) = &sub.kind {
+                state.hits.add(&it.request, row.row, score);
+            }
             for bucket_key in buckets::of(row, &sub.kind)? {
-                self.add_to(state, sub, bucket_key, row)?;
+                self.add_to(state, sub, bucket_key, row, score)?;
             }
         }
         Ok(())
@@ -98,7 +110,7 @@ impl<'a> BucketCounter<'a> {
     ) -> Result<()> {
         for (aggregation, state) in aggregations.iter().zip(&mut all.states) {
             if let AggregationKind::Global = aggregation.kind {
-                self.add_to(state, aggregation, BucketKey::Place(0), row)?;
+                self.add_to(state, aggregation, BucketKey::Place(0), row, 1.0)?;
             }
         }
         Ok(())
@@ -110,9 +122,15 @@ impl<'a> BucketCounter<'a> {
         Aggregation { kind, subs, .. }: &Aggregation,
         bucket_key: BucketKey,
         row: &RowMatcher,
+        score: f32,
     ) -> Result<()> {
         let before = state.buckets.len();
-        self.add(state.buckets.entry(bucket_key).or_insert_with(|| Bucket::new(subs)), subs, row)?;
+        self.add(
+            state.buckets.entry(bucket_key).or_insert_with(|| Bucket::new(subs)),
+            subs,
+            row,
+            score,
+        )?;
         if matches!(kind, AggregationKind::Composite(page) if state.buckets.len() > page.size) {
             state.buckets.pop_last();
         }

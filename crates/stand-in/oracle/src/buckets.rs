@@ -45,9 +45,10 @@ pub fn of(matcher: &RowMatcher, kind: &AggregationKind) -> Result<Vec<BucketKey>
     }
     let row = matcher.row;
     Ok(match kind {
-        AggregationKind::Metric(_) | AggregationKind::Percentiles(_) | AggregationKind::Global => {
-            Vec::new()
-        }
+        AggregationKind::Metric(_)
+        | AggregationKind::Percentiles(_)
+        | AggregationKind::TopHits(_)
+        | AggregationKind::Global => Vec::new(),
         AggregationKind::MultiTerms(terms) => tuples(row, terms)?,
         AggregationKind::Filter(query) => places([matcher.matches(query)].into_iter()),
         AggregationKind::Filters(filters) => {

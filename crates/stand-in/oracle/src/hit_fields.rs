@@ -11,9 +11,13 @@ pub fn print(members: &HitMembers, row: &Document, id: &str) -> Option<JsonObjec
         members.has_id_field.then(|| JsonObject::default().with("_id", json::array([id])));
     for field in &members.fields {
         let mapped = row.mapping.field(field.id);
-        let values = values(row, field);
-        if !values.is_empty() {
-            let printed = values.iter().map(|value| print_value(value, field, mapped.kind));
+        let printed: Vec<_> = match mapped.kind == FieldType::GeoPoint {
+            true => row.points(mapped).into_iter().map(|it| field.point_json(it)).collect(),
+            false => {
+                values(row, field).iter().map(|it| print_value(it, field, mapped.kind)).collect()
+            }
+        };
+        if !printed.is_empty() {
             fields = Some(fields.unwrap_or_default().with(&mapped.name, json::array(printed)));
         }
     }

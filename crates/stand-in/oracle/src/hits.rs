@@ -1,48 +1,58 @@
 //! The total, and the page of hits.
 
 use snapdex_highlight::Highlighter;
-use snapdex_query::{Request, Scalar, SortBy, SortKey, SortMode, SourceColumn, iso_8601};
+use std::collections::BTreeSet;
+
+use snapdex_query::{
+    BucketHits, Query, Request, Scalar, SortBy, SortKey, SortMode, SourceColumn, explain, iso_8601,
+};
 use snapdex_schema::{ColumnType, Document, FieldType, Key, Mapping, Row, Value};
 
+use crate::geo;
 use crate::hit_fields;
 use crate::json::{self, JsonObject, NULL};
+use crate::matching::{RowMatcher, ScoredRow};
+use crate::table_statistics::TableStatistics;
 use crate::values::{self, OrderedValue};
 
-pub struct HitCollector<'a> {
-    request: &'a Request,
-    mapping: &'a Mapping,
-    after: Option<Vec<OrderedValue>>,
+#[derive(Clone, Default)]
+pub struct HitCollector {
     total: u64,
     max_score: Option<f32>,
     /// The best `from + size` so far, among others.
     best: Vec<Hit>,
 }
 
+#[derive(Clone)]
 struct Hit {
     rank: Vec<OrderedValue>,
     score: f32,
+    /// Present if hits are collapsed.
+    group: Option<OrderedValue>,
     row: Row,
 }
 
-impl<'a> HitCollector<'a> {
-    pub fn new(request: &'a Request, mapping: &'a Mapping) -> Self {
-        let after = request.search_after.as_ref().map(|values| {
-            request.sort.iter().zip(values).map(|(key, value)| ranked(key, value.clone())).collect()
-        });
-        HitCollector { request, mapping, after, total: 0, max_score: None, best: Vec::new() }
-    }
+/// Prints the hits of a search, and those of its buckets.
+pub struct HitPrinter<'a> {
+    pub search: &'a Request,
+    pub mapping: &'a Mapping,
+    pub statistics: &'a TableStatistics,
+    pub index_name: &'a str,
+}
 
-    pub fn add(&mut self, document: &Document, score: f32) {
+impl HitCollector {
+    pub fn add(&mut self, request: &Request, document: &Document, score: f32) {
         self.total += 1;
         self.max_score = self.max_score.into_iter().chain([score]).reduce(f32::max);
-        let rank =
-            self.request.sort.iter().map(|key| ranked(key, sort_value(key, document, score)));
-        let rank: Vec<OrderedValue> = rank.collect();
-        if self.after.as_ref().is_none_or(|after| rank > *after) {
-            self.best.push(Hit { rank, score, row: document.row.clone() });
+        let rank_by = |key| ranked(key, sort_value(key, document, score));
+        let rank: Vec<OrderedValue> = request.sort.iter().map(rank_by).collect();
+        let after = request.sort.iter().zip(request.search_after.iter().flatten());
+        if rank > after.map(|(key, value)| ranked(key, value.clone())).collect() {
+            let group = request.collapse.as_ref().map(|it| rank_by(&it.key));
+            self.best.push(Hit { rank, score, group, row: document.row.clone() });
         }
-        if self.best.len() > 2 * (self.request.from + self.request.size) {
-            self.trim();
+        if self.best.len() > 2 * (request.from + request.size) {
+            self.trim(request, document.mapping);
         }
     }
 
@@ -50,33 +60,77 @@ impl<'a> HitCollector<'a> {
         self.total += other.total;
         self.max_score = self.max_score.into_iter().chain(other.max_score).reduce(f32::max);
         self.best.extend(other.best);
-        self.trim();
     }
 
-    fn trim(&mut self) {
+    fn trim(&mut self, request: &Request, mapping: &Mapping) {
         // Only a snapshot that sees one key twice gets as far as comparing `_source`.
-        let source = |hit: &Hit| hit.source(self.request, self.mapping).map(|s| s.to_string());
+        let source = |hit: &Hit| hit.source(request, mapping).map(|s| s.to_string());
         self.best.sort_by(|a, b| {
             (&a.rank, &a.row.key)
                 .cmp(&(&b.rank, &b.row.key))
                 .then_with(|| source(a).cmp(&source(b)))
                 .then(a.score.total_cmp(&b.score))
+                .then_with(|| a.group.cmp(&b.group))
         });
-        self.best.truncate(self.request.from + self.request.size);
+        let mut groups = BTreeSet::new();
+        self.best.retain(|hit| hit.group.clone().is_none_or(|group| groups.insert(group)));
+        self.best.truncate(request.from + request.size);
     }
 
-    pub fn print(mut self, index_name: &str) -> JsonObject {
-        self.trim();
-        let max_score = self.max_score.filter(|_| self.request.max_score);
-        let page = self.best.iter().skip(self.request.from);
-        let total = match self.request.is_total_a_number {
-            true => self.total.to_string(),
-            false => format!(r#"{{"value":{},"relation":"eq"}}"#, self.total),
-        };
-        JsonObject::default().with("total", total).with("max_score", print_score(max_score)).with(
-            "hits",
-            json::array(page.map(|hit| hit.print(self.request, self.mapping, index_name))),
+    fn page(mut self, request: &Request, mapping: &Mapping) -> Vec<Hit> {
+        self.trim(request, mapping);
+        self.best.into_iter().skip(request.from).collect()
+    }
+
+    /// The group of each hit on the page.
+    pub fn groups(&self, request: &Request, mapping: &Mapping) -> Vec<OrderedValue> {
+        self.clone().page(request, mapping).into_iter().flat_map(|hit| hit.group).collect()
+    }
+}
+
+impl HitPrinter<'_> {
+    /// `inner_hits` is empty, or has an item for each hit.
+    pub fn of_search(&self, hits: HitCollector, inner_hits: &[JsonObject]) -> JsonObject {
+        self.print(hits, self.search, &self.search.query, inner_hits)
+    }
+
+    pub fn of_bucket(&self, hits: HitCollector, of: &BucketHits) -> JsonObject {
+        self.print(
+            hits,
+            &of.request,
+            if of.is_global { &of.request.query } else { &self.search.query },
+            &[],
         )
+    }
+
+    fn print(
+        &self,
+        hits: HitCollector,
+        request: &Request,
+        query: &Query,
+        inner_hits: &[JsonObject],
+    ) -> JsonObject {
+        let max_score = hits.max_score.filter(|_| request.max_score);
+        let total = match self.search.is_total_a_number {
+            true => hits.total.to_string(),
+            false => format!(r#"{{"value":{},"relation":"eq"}}"#, hits.total),
+        };
+        let page = hits.page(request, self.mapping).into_iter().enumerate().map(|(place, hit)| {
+            hit.print(request, self.mapping, self.index_name)
+                .with_some("_explanation", request.explain.then(|| self.explanation(&hit, query)))
+                .with_some("inner_hits", inner_hits.get(place))
+        });
+        JsonObject::default()
+            .with("total", total)
+            .with("max_score", print_score(max_score))
+            .with("hits", json::array(page))
+    }
+
+    fn explanation(&self, hit: &Hit, query: &Query) -> String {
+        let document = Document::new(self.mapping, &hit.row);
+        let explanation =
+            explain(query, self.mapping, &ScoredRow(RowMatcher::new(&document), self.statistics));
+        explanation.ok().flatten().expect("a hit matches its query").to_json()
     }
 }
 
@@ -98,6 +152,9 @@ impl Hit {
         let sort_value = |(key, rank): (&SortKey, &OrderedValue)| match &key.by {
             SortBy::Score => print_score(Some(self.score)),
             SortBy::Id => id.clone(),
+            SortBy::Distance(_) => {
+                rank.value().map_or(NULL.to_owned(), |it| json::scalar(it, FieldType::Double))
+            }
             SortBy::Unmapped => NULL.to_owned(),
             SortBy::Field { values, .. } => rank.value().map_or(NULL.to_owned(), |value| {
                 let kind = mapping.field(values.field).kind;
@@ -136,6 +193,7 @@ fn sort_value(key: &SortKey, row: &Document, score: f32) -> Option<Scalar> {
     match (&key.by, &row.row.key) {
         (SortBy::Score, _) => Some(Scalar::double(score.into())),
         (SortBy::Unmapped, _) => None,
+        (SortBy::Distance(sort), _) => Some(Scalar::double(geo::sort_value(row, sort))),
         (SortBy::Id, Key::Int(id)) => Some(Scalar::Int((*id).into())),
         (SortBy::Id, Key::Text(id)) => Some(Scalar::Text(id.clone())),
         (SortBy::Field { values, mode }, _) => reduce(&values::of(row, values), *mode),

@@ -18,6 +18,8 @@ mod aggregate;
 mod buckets;
 mod calendar;
 mod expansion;
+mod function_score;
+mod geo;
 mod hit_fields;
 mod hits;
 mod json;
@@ -31,12 +33,12 @@ mod vocabulary;
 mod words;
 
 use rayon::prelude::*;
-use snapdex_query::Request;
 use snapdex_query::limits::{MAX_RESPONSE_BYTES, response_too_large};
+use snapdex_query::{Aggregation, Collapse, Request, SortBy, SortKey};
 use snapdex_schema::{Document, Mapping, Result, Row};
 
 use crate::aggregate::{Bucket, BucketCounter};
-use crate::hits::HitCollector;
+use crate::hits::{HitCollector, HitPrinter};
 use crate::json::JsonObject;
 use crate::matching::{RowMatcher, scored_terms};
 use crate::print_aggregations::AggregationPrinter;
@@ -127,19 +129,20 @@ pub fn scan(
         statistics = fold(rows, || statistics.clone(), add, TableStatistics::merge)?;
     }
 
+    let score = |row: &RowMatcher| {
+        row.score(&request.query, &statistics).filter(|&score| request.min_score <= Some(score))
+    };
+    let may_be_a_hit = |row: &RowMatcher| request.post_filter.iter().all(|it| row.matches(it));
     let counter = BucketCounter::new(rows);
-    let start = || (HitCollector::new(request, mapping), Bucket::new(&request.aggregations));
+    let start = || (HitCollector::default(), Bucket::new(&request.aggregations));
     let add = |(hits, all): &mut (HitCollector, Bucket), row| {
         let document = Document::new(mapping, &row);
         let matcher = RowMatcher::new(&document);
         counter.add_to_globals(all, &request.aggregations, &matcher)?;
-        let Some(score) = matcher.score(&request.query, &statistics) else { return Ok(()) };
-        if request.min_score.is_some_and(|least| score < least) {
-            return Ok(());
-        }
-        counter.add(all, &request.aggregations, &matcher)?;
-        if request.post_filter.as_ref().is_none_or(|filter| matcher.matches(filter)) {
-            hits.add(&document, score);
+        let Some(score) = score(&matcher) else { return Ok(()) };
+        counter.add(all, &request.aggregations, &matcher, score)?;
+        if may_be_a_hit(&matcher) {
+            hits.add(request, &document, score);
         }
         Ok(())
     };
@@ -148,13 +151,16 @@ pub fn scan(
         all.merge(more);
     })?;
 
+    let printer = &HitPrinter { search: request, mapping, statistics: &statistics, index_name };
+    let score_of_hit = |row: &RowMatcher| score(row).filter(|_| may_be_a_hit(row));
+    let inner_hits = inner_hits(&hits, printer, rows, score_of_hit)?;
     let mut response = JsonObject::default()
         .with("took", 0)
         .with("timed_out", false)
         .with("_shards", r#"{"total":1,"successful":1,"skipped":0,"failed":0}"#)
-        .with("hits", hits.print(index_name));
+        .with("hits", printer.of_search(hits, &inner_hits));
     if !request.aggregations.is_empty() {
-        let report = AggregationPrinter::new(mapping, &statistics, rows);
+        let report = AggregationPrinter::new(printer, rows);
         let aggregations = report.subs(JsonObject::default(), &request.aggregations, &all)?;
         response = response.with("aggregations", aggregations);
     }
@@ -164,6 +170,43 @@ pub fn scan(
     Some(response.to_string())
         .filter(|it| it.len() <= MAX_RESPONSE_BYTES)
         .ok_or_else(response_too_large)
+}
+
+/// The `inner_hits` of each hit, if they are asked for. That takes one more pass over the rows.
+fn inner_hits(
+    hits: &HitCollector,
+    printer: &HitPrinter,
+    rows: &impl TableRows,
+    score_of_hit: impl Fn(&RowMatcher) -> Option<f32> + Sync,
+) -> Result<Vec<JsonObject>> {
+    let HitPrinter { search, mapping, .. } = *printer;
+    let Some(Collapse {
+        key: SortKey { by: SortBy::Field { values, .. }, .. },
+        inner_hits: Some(Aggregation { subs, .. }),
+    }) = search.collapse.as_deref()
+    else {
+        return Ok(Vec::new());
+    };
+    let groups = hits.groups(search, mapping);
+    let counter = BucketCounter::new(rows);
+    let start = || Vec::from_iter(groups.iter().map(|_| Bucket::new(subs)));
+    let add = |buckets: &mut Vec<Bucket>, row| {
+        let document = Document::new(mapping, &row);
+        let matcher = RowMatcher::new(&document);
+        let Some(score) = score_of_hit(&matcher) else { return Ok(()) };
+        let own = values::of(&document, values);
+        for (group, bucket) in groups.iter().zip(buckets) {
+            if group.value().map_or(own.is_empty(), |value| own.contains(value)) {
+                counter.add(bucket, subs, &matcher, score)?;
+            }
+        }
+        Ok(())
+    };
+    let buckets = fold(rows, start, add, |all, more| {
+        all.iter_mut().zip(more).for_each(|(bucket, more)| bucket.merge(more))
+    })?;
+    let report = AggregationPrinter::new(printer, rows);
+    buckets.iter().map(|bucket| report.subs(JsonObject::default(), subs, bucket)).collect()
 }
 
 /// Adds every row to one of a few states, a thread for each, and merges those.

@@ -4,12 +4,13 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::slice;
 
-use snapdex_query::{ConstantScore, Query, Scalar};
-use snapdex_schema::{Document, FieldId, FieldStorage};
+use snapdex_query::{ConstantScore, Query, Scalar, ScoreEvidence, ScoreFunction, TermEvidence};
+use snapdex_schema::{Document, FieldId, FieldStorage, Result};
 
 use crate::table_statistics::TableStatistics;
 use crate::values::{self, is_within};
 use crate::words::Words;
+use crate::{function_score, geo};
 
 /// Tests one row against queries.
 pub struct RowMatcher<'a> {
@@ -47,6 +48,10 @@ impl<'a> RowMatcher<'a> {
                 self.with_words(*field, |it| it.frequency(spans)) > 0.0
             }
             Query::Constant { filter, .. } => matches(filter),
+            Query::FunctionScore(it) => matches(&it.query),
+            Query::Geo { field, area } => {
+                geo::points(self.row, *field).into_iter().any(|it| geo::is_within(it, area))
+            }
             Query::Bool(clauses) => {
                 clauses.must.iter().chain(&clauses.filter).all(matches)
                     && !clauses.must_not.iter().any(matches)
@@ -75,6 +80,11 @@ impl<'a> RowMatcher<'a> {
                 statistics.bm25(*field, &weighed, *boost, words.frequency(spans), words.length())
             }),
             Query::Constant { score: ConstantScore::Given(score), .. } => *score,
+            Query::FunctionScore(it) => {
+                let applied =
+                    it.functions.iter().filter_map(|it| Some((self.function(it)?, it.weight)));
+                function_score::score(it, score(&it.query)?, &Vec::from_iter(applied))
+            }
             &Query::Constant { score: ConstantScore::Boolean { field, value, boost }, .. } => {
                 statistics.bm25(field, &[value.to_string()], boost, 1.0, 1)
             }
@@ -92,10 +102,15 @@ impl<'a> RowMatcher<'a> {
             | Query::Terms { .. }
             | Query::Range { .. }
             | Query::Exists(_)
+            | Query::Geo { .. }
             | Query::Pattern { .. }
             | Query::Expansion(_)
             | Query::Ids(_) => 0.0,
         })
+    }
+
+    fn function(&self, function: &ScoreFunction) -> Option<f64> {
+        function_score::value(function, self.row).filter(|_| self.matches(&function.filter))
     }
 
     /// The words of a `text` field, or the values of any other.
@@ -120,6 +135,23 @@ impl<'a> RowMatcher<'a> {
     }
 }
 
+/// A row whose score is being explained.
+pub struct ScoredRow<'a>(pub RowMatcher<'a>, pub &'a TableStatistics);
+
+impl ScoreEvidence for ScoredRow<'_> {
+    fn score(&self, query: &Query) -> Result<Option<f32>> {
+        Ok(self.0.score(query, self.1))
+    }
+
+    fn term(&self, field: FieldId, term: &str) -> Result<TermEvidence> {
+        Ok(self.0.with_words(field, |words| self.1.evidence(field, term, words)))
+    }
+
+    fn function(&self, function: &ScoreFunction) -> Result<Option<f64>> {
+        Ok(self.0.function(function))
+    }
+}
+
 /// The terms whose statistics the scores of a query depend on.
 pub fn scored_terms(query: &Query) -> Vec<(FieldId, String)> {
     match query {
@@ -134,12 +166,14 @@ pub fn scored_terms(query: &Query) -> Vec<(FieldId, String)> {
             spans.scored.iter().map(|word| (*field, word.clone())).collect()
         }
         Query::Bool(it) => it.must.iter().chain(&it.should).flat_map(scored_terms).collect(),
+        Query::FunctionScore(it) => scored_terms(&it.query),
         Query::DisMax { queries, .. } => queries.iter().flat_map(scored_terms).collect(),
         Query::All
         | Query::None
         | Query::Terms { .. }
         | Query::Range { .. }
         | Query::Exists(_)
+        | Query::Geo { .. }
         | Query::Ids(_)
         | Query::Pattern { .. }
         | Query::Expansion(_)

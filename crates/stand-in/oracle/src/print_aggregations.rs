@@ -14,12 +14,14 @@ use snapdex_schema::{FieldType, Mapping, Result};
 use crate::TableRows;
 use crate::aggregate::{AggregationState, Bucket};
 use crate::buckets::{self, BucketKey, too_many};
+use crate::hits::HitPrinter;
 use crate::json::{self, JsonObject, NULL};
 use crate::metric::{MetricState, MetricValue};
 use crate::table_statistics::TableStatistics;
 use crate::values::OrderedValue;
 
 pub struct AggregationPrinter<'a> {
+    hits: &'a HitPrinter<'a>,
     mapping: &'a Mapping,
     statistics: &'a TableStatistics,
     rows: &'a dyn TableRows,
@@ -35,14 +37,11 @@ struct BucketsByKey<'a> {
 }
 
 impl<'a> AggregationPrinter<'a> {
-    pub fn new(
-        mapping: &'a Mapping,
-        statistics: &'a TableStatistics,
-        rows: &'a dyn TableRows,
-    ) -> Self {
+    pub fn new(hits: &'a HitPrinter<'a>, rows: &'a dyn TableRows) -> Self {
         AggregationPrinter {
-            mapping,
-            statistics,
+            hits,
+            mapping: hits.mapping,
+            statistics: hits.statistics,
             rows,
             buckets_left: Cell::new(MAX_BUCKETS),
             results_left: Cell::new(MAX_RESULTS),
@@ -73,6 +72,11 @@ impl<'a> AggregationPrinter<'a> {
         match &aggregation.kind {
             AggregationKind::Metric(metric) => Ok(self.metric(out, metric, &state.metric_state)),
             AggregationKind::Percentiles(it) => self.percentiles(out, it, &state.metric_state),
+            AggregationKind::TopHits(it) => {
+                (0..it.request.from + it.request.size)
+                    .try_for_each(|_| take_one(&self.results_left))?;
+                Ok(out.with("hits", self.hits.of_bucket(state.hits.clone(), it)))
+            }
             AggregationKind::MultiTerms(terms) => self.multi_terms(out, terms, all),
             AggregationKind::Filter(_) | AggregationKind::Global => {
                 let bucket = all.get(&BucketKey::Place(0));

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use snapdex_query::{
-    Aggregation, AggregationKind, Request, Scalar, Spans, SpansKind, ValuesSource,
+    Aggregation, AggregationKind, Request, Scalar, Spans, SpansKind, TermEvidence, ValuesSource,
 };
 use snapdex_schema::{Bm25Parameters, Document, FieldId};
 
@@ -39,6 +39,17 @@ impl TableStatistics {
         }
         statistics.add_aggregations(&request.aggregations);
         statistics
+    }
+
+    pub fn evidence(&self, field: FieldId, term: &str, words: &Words) -> TermEvidence {
+        let text = &self.texts[&field];
+        TermEvidence {
+            frequency: words.terms().filter(|it| *it == term).count() as u64,
+            length: words.length() as u64,
+            term_rows: text.rows_with[term],
+            field_rows: text.rows_with_words,
+            field_length: text.words,
+        }
     }
 
     pub fn needs_no_rows(&self) -> bool {

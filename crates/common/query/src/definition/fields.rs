@@ -212,7 +212,7 @@ fn field_type(name: &str, options: JsonOptions, column: &Column) -> Result<Field
     let scaling_factor = options.read("scaling_factor", finite)?;
     let wanted = text("type", options.require("type")?)?;
     let wanted = if wanted == AS_YOU_TYPE { "text" } else { wanted };
-    let possible = column.kind.field_types(scaling_factor);
+    let possible = column.field_types(scaling_factor);
     let Some(&kind) = possible.iter().find(|&&kind| kind.name() == wanted) else {
         let names: Vec<_> = possible.into_iter().map(FieldType::name).collect();
         refuse!(

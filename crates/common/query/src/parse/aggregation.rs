@@ -6,7 +6,7 @@ use serde_json::{Map, Value};
 use snapdex_schema::{FieldType, Mapping, Result};
 
 use super::field::ParseContext;
-use super::{composite, histogram, percentiles, query, ranges, terms};
+use super::{composite, grouped_hits, histogram, percentiles, query, ranges, terms};
 use crate::cached_aggregations::BoundAggregations;
 use crate::options::{JsonOptions, finite, flag, object, repeated, text};
 use crate::{Aggregation, AggregationKind, Body, Bool, Filters, Metric, MetricKind, Query};
@@ -74,10 +74,15 @@ fn aggregation(context: &ParseContext, name: &str, value: &Value) -> Result<Aggr
         }
         (None, _) => refuse!("the aggregation [{name}] needs a type, such as [terms]"),
     };
-    let subs = below(context, members)?;
+    let mut subs = below(context, members)?;
     let kind = kind(context, kind_name, body, &subs)?;
-    if matches!(kind, AggregationKind::Metric(_) | AggregationKind::Percentiles(_))
-        && !subs.is_empty()
+    if let AggregationKind::Global = kind {
+        mark_as_global(&mut subs);
+    }
+    if matches!(
+        kind,
+        AggregationKind::Metric(_) | AggregationKind::Percentiles(_) | AggregationKind::TopHits(_)
+    ) && !subs.is_empty()
     {
         refuse!("the [{kind_name}] aggregation [{name}] cannot have sub-aggregations");
     }
@@ -117,6 +122,7 @@ fn kind(
         "stats" => metric(MetricKind::Stats),
         "extended_stats" => metric(MetricKind::ExtendedStats { sigma: sigma(&body["sigma"])? }),
         "percentiles" => percentiles::parse(context, body).map(AggregationKind::Percentiles),
+        "top_hits" => grouped_hits::top_hits(context, body),
         "global" => JsonOptions::new(kind, body, "").map(|_| AggregationKind::Global),
         "missing" => missing(context, body).map(AggregationKind::Filter),
         "filter" => query::filter(context, body).map(AggregationKind::Filter),
@@ -144,6 +150,15 @@ fn metric(context: &ParseContext, name: &str, kind: MetricKind, body: &Value) ->
     let counts = matches!(kind, MetricKind::ValueCount | MetricKind::Cardinality);
     field.must_be(counts || !field.is_string(), name)?;
     Ok(Metric { kind, values, format: field.format.filter(|_| !counts) })
+}
+
+fn mark_as_global(aggregations: &mut [Aggregation]) {
+    for Aggregation { kind, subs, .. } in aggregations {
+        if let AggregationKind::TopHits(hits) = kind {
+            hits.is_global = true;
+        }
+        mark_as_global(subs);
+    }
 }
 
 fn sigma(given: &Value) -> Result<f64> {

@@ -29,7 +29,9 @@ pub struct ParseContext<'a> {
     pub field_patterns: RequestItemLimit,
     pub expanded_terms: RequestItemLimit,
     pub automaton_bytes: RequestItemLimit,
-    now_micros: i64,
+    /// Whether the next `function_score` may have a `min_score`.
+    pub takes_min_score: Cell<bool>,
+    pub now_micros: i64,
 }
 
 /// A limit on how many of something a whole request may have.
@@ -81,6 +83,7 @@ impl<'a> ParseContext<'a> {
         ParseContext {
             mapping,
             typed_keys,
+            takes_min_score: Cell::new(false),
             clauses: count_limit("clauses", MAX_CLAUSES),
             aggregations: count_limit("aggregations", MAX_AGGREGATIONS),
             multi_match_bytes: count_limit(
@@ -171,7 +174,8 @@ impl ResolvedField<'_> {
     }
 
     pub fn is_number(&self) -> bool {
-        !self.is_string() && !matches!(self.kind, FieldType::Boolean | FieldType::Date)
+        !self.is_string()
+            && !matches!(self.kind, FieldType::Boolean | FieldType::Date | FieldType::GeoPoint)
     }
 
     /// Whether a query for one of its two values is scored by BM25.
@@ -212,6 +216,12 @@ impl ResolvedField<'_> {
     pub fn values(&self, missing: Option<&Value>) -> Result<ValuesSource> {
         if self.kind == FieldType::Text {
             refuse!("the text field [{}] cannot be sorted or aggregated; use a keyword", self.name);
+        }
+        if self.kind == FieldType::GeoPoint {
+            refuse!(
+                "the geo_point [{}] cannot be aggregated, and is sorted by [_geo_distance]",
+                self.name
+            );
         }
         if let Some(missing) = missing {
             repeated("missing", text("missing", missing)?)?;
@@ -317,6 +327,7 @@ impl ResolvedField<'_> {
             FieldType::ScaledFloat { scale, .. } => {
                 FlooredDecimal::read(given, scale).map(ParsedValue::Units)
             }
+            FieldType::GeoPoint => None,
             FieldType::Double => given.parse().ok().map(ParsedValue::Double),
             FieldType::Boolean => {
                 Some(ParsedValue::Units(FlooredDecimal::exactly(flag(self.name, value)?)))

@@ -7,6 +7,7 @@ use snapdex_schema::{ColumnId, FieldType, Result};
 
 use super::clauses::field_options;
 use super::field::{ParseContext, ResolvedField};
+use super::geo;
 use crate::limits::{MAX_KEYS, MAX_SOURCE_NAMES};
 use crate::options::{JsonOptions, array, check_pattern, choice, descending, list, object, text};
 use crate::source::{SourceColumn, SourceFilter, leads_into};
@@ -51,6 +52,9 @@ fn sort_key<'a>(
     name: &str,
     options: &Value,
 ) -> Result<(SortKey, Option<ResolvedField<'a>>)> {
+    if name == "_geo_distance" {
+        return Ok((geo::sort_key(context, options)?, None));
+    }
     let options = field_options(options, "order");
     if let "_score" | "_id" | "_doc" = name {
         let known = if name == "_id" { "order missing unmapped_type" } else { "order" };
@@ -121,13 +125,16 @@ fn search_after(
                 let score = given.parse::<f32>().ok().filter(|score| score.is_finite());
                 score.map(|score| Scalar::double(score.into()))
             }
+            SortBy::Distance(_) => given.parse().ok().map(Scalar::double),
             _ if primary.is_integer() => {
                 given.parse::<i64>().ok().map(|key| Scalar::Int(key.into()))
             }
             _ => primary.parse(given).map(|key| Scalar::Text(key.to_string())),
         };
         if scalar.is_none() {
-            refuse!("[search_after] needs a number for _score or this index's _id, not [{given}]");
+            refuse!(
+                "[search_after] needs a number for a score or a distance, or this index's _id, not [{given}]"
+            );
         }
         Ok(scalar)
     };

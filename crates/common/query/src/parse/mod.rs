@@ -6,7 +6,10 @@ mod clauses;
 mod composite;
 mod field;
 mod full_text_queries;
+mod function_score;
 mod fuzziness;
+mod geo;
+mod grouped_hits;
 mod highlight;
 mod histogram;
 mod hit_members;
@@ -30,16 +33,14 @@ use crate::{Body, Query, Request, SortBy};
 const MEMBERS: &str = "query post_filter size from sort search_after _source aggs aggregations \
     track_scores typed_keys pit timeout track_total_hits allow_partial_search_results \
     explain profile request_cache rest_total_hits_as_int stats min_score suggest highlight \
-    restriction";
+    restriction collapse";
 
 impl Request {
     /// Binds a body to a mapping. Date math counts from `now_micros`.
     pub fn parse(body: &Body, mapping: &Mapping, now_micros: i64) -> Result<Request> {
         let options =
             JsonOptions::checked("_search", &body.members, &[MEMBERS, hit_members::OPTIONS])?;
-        for name in ["explain", "profile"] {
-            options.only(name, "false")?;
-        }
+        options.only("profile", "false")?;
         body.pit()?;
         body.timeout()?;
         let context = &ParseContext::new(mapping, now_micros, options.flag("typed_keys")?);
@@ -51,6 +52,10 @@ impl Request {
         }
         let track_scores = options.flag("track_scores")?;
         let best_first = matches!(sort.keys[0].by, SortBy::Score) && sort.keys[0].descending;
+        let min_scores = [
+            options.read("min_score", finite)?,
+            function_score::outermost_min_score(context, options.get("query"))?,
+        ];
         let parse_query = |_: &str, value| query::parse(context, value, 1.0);
         let similarities = mapping.iter().map(|(id, field)| (id, field.options.bm25));
         let mut request = Request {
@@ -58,8 +63,10 @@ impl Request {
                 .read("query", parse_query)?
                 .unwrap_or_else(|| default_query(body, options)),
             post_filter: options.read("post_filter", |_, value| query::filter(context, value))?,
-            min_score: options
-                .read("min_score", finite)?
+            min_score: min_scores
+                .into_iter()
+                .flatten()
+                .reduce(f64::max)
                 .map(|it| it as f32)
                 .filter(|&it| it > 0.0),
             restriction: options
@@ -75,6 +82,8 @@ impl Request {
             source: hits::source(context, options.get("_source"))?,
             highlight: Vec::new(),
             fetched: Vec::new(),
+            collapse: None,
+            explain: options.flag("explain")?,
             hit_members: Default::default(),
             is_total_a_number: body.is_total_a_number()?,
             aggregations: aggregation::of_body(context, body)?,
@@ -83,10 +92,9 @@ impl Request {
         };
         hit_members::add_to(&mut request, context, options)?;
         if let Some(value) = options.get("highlight") {
-            let fields = highlight::parse(context, value, &request.query)?;
-            fields.iter().for_each(|field| request.fetch(mapping, field.id));
-            request.highlight = fields;
+            request.set_highlight(mapping, highlight::parse(context, value, &request.query)?);
         }
+        grouped_hits::add_collapse(&mut request, context, options)?;
         Ok(request)
     }
 }

@@ -6,6 +6,7 @@ use snapdex_schema::{FieldType, Result};
 use super::clauses::{self, RangeBounds, boolean_term, boosted, field_options, term, times};
 use super::field::{ParseContext, ResolvedField};
 use super::{full_text_queries, fuzziness, pattern_queries, query_string};
+use super::{function_score, geo};
 use crate::limits::MAX_TERMS;
 use crate::options::{JsonOptions, array, finite, flag, list, object, single, text};
 use crate::pattern::WildcardPart;
@@ -34,6 +35,8 @@ pub fn parse(context: &ParseContext, query: &Value, boost: f32) -> Result<Query>
         "terms" => terms(context, body, boost),
         "range" => range(context, body, boost),
         "bool" => boolean(context, body, boost),
+        "geo_distance" | "geo_bounding_box" => geo::query(context, kind, body, boost),
+        "function_score" => function_score::parse(context, body, boost, parse),
         "dis_max" => dis_max(context, body, boost),
         "boosting" => boosting(context, body, boost),
         "exists" => {
@@ -103,6 +106,15 @@ fn boosting(context: &ParseContext, body: &Value, boost: f32) -> Result<Query> {
     let options = JsonOptions::new("boosting", body, "positive negative negative_boost boost")?;
     let boost = boosted(options, boost)?;
     let factor = finite("negative_boost", options.require("negative_boost")?)?;
+    if function_score::is_within(options.require("positive")?) {
+        // Boosts do not scale the values of functions, so the whole score must be multiplied.
+        let positive = parse(context, options.require("positive")?, 1.0)?;
+        let negative = filter(context, options.require("negative")?)?;
+        return Ok(function_score::weighted(
+            positive,
+            [(Query::All, boost), (negative, times(1.0, factor)?)],
+        ));
+    }
     let positive = |factor| -> Result<Bool> {
         let must = vec![parse(context, options.require("positive")?, times(boost, factor)?)?];
         Ok(Bool { must, ..Bool::default() })

@@ -4,7 +4,7 @@
 //! divide them among buckets, and give each bucket's rows to their sub-aggregations. A row with
 //! several values is in each of their buckets once.
 
-use super::{Nulls, Query, Range, Scalar, Spread, TermFilter, ValuesSource};
+use super::{BucketHits, Nulls, Query, Range, Scalar, Spread, TermFilter, ValuesSource};
 use crate::decimal::print_like_double;
 use crate::format::java_number;
 use crate::{DateBucketing, Format};
@@ -29,6 +29,8 @@ pub enum AggregationKind {
     Metric(Metric),
     /// The values at some ranks.
     Percentiles(Percentiles),
+    /// The best rows.
+    TopHits(Box<BucketHits>),
     /// One bucket, printed in place, of all the rows, whatever the query. Only at the top level.
     Global,
     /// One bucket, printed in place, of the rows that match.

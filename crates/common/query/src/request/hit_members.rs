@@ -1,8 +1,9 @@
 //! What each hit shows besides its score, its sort values and its `_source`.
 
-use snapdex_schema::FieldId;
+use snapdex_schema::{FieldId, GeoPoint};
 
 use crate::Format;
+use crate::format::java_number;
 
 /// The optional members of a hit.
 #[derive(Clone, Debug, Default)]
@@ -28,4 +29,18 @@ pub struct HitField {
     pub is_sorted: bool,
     /// If set, each value is a string in this format. A date always has one.
     pub format: Option<Format>,
+}
+
+impl HitField {
+    /// A point as JSON: GeoJSON, or if the values are sorted, a text of what is stored.
+    pub fn point_json(&self, point: GeoPoint) -> String {
+        if !self.is_sorted {
+            return format!(
+                r#"{{"type":"Point","coordinates":[{:?},{:?}]}}"#,
+                point.lon, point.lat
+            );
+        }
+        let GeoPoint { lat, lon } = GeoPoint::decode(point.encode());
+        format!("{:?}", [lat, lon].map(|it| java_number(&format!("{it:?}"))).join(", "))
+    }
 }

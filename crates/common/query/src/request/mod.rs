@@ -2,6 +2,9 @@
 
 mod aggregation;
 mod expansion;
+mod function_score;
+mod geo;
+mod grouped_hits;
 mod highlight;
 mod hit_members;
 mod queries;
@@ -12,6 +15,9 @@ mod term_filter;
 
 pub use aggregation::*;
 pub use expansion::{Expansion, Fuzzy};
+pub use function_score::*;
+pub use geo::{DistanceSort, GeoArea, GeoBox};
+pub use grouped_hits::{BucketHits, Collapse};
 pub use highlight::{FragmentBounds, HighlightOptions, HighlightedField};
 pub use hit_members::{HitField, HitMembers};
 pub use query::{Bool, ConstantScore, Query, SpanPath, Spans, SpansKind};
@@ -26,7 +32,7 @@ use snapdex_schema::{Bm25Parameters, FieldId, FieldType, Mapping};
 use crate::{Format, SourceColumn, Suggest};
 
 /// One search.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Request {
     /// Which rows match, and how they score. Aggregations see all of its matches.
     pub query: Query,
@@ -63,6 +69,10 @@ pub struct Request {
     pub hit_members: HitMembers,
     /// Whether `hits.total` is a number, and not an object.
     pub is_total_a_number: bool,
+    /// If set, only the first row of each group is a hit. It does not change the total.
+    pub collapse: Option<Box<Collapse>>,
+    /// Whether each hit has an `_explanation`.
+    pub explain: bool,
     /// The top-level aggregations, in the order asked.
     pub aggregations: Arc<[Aggregation]>,
     /// Corrections of some texts. They depend on all visible rows, and not on the query.
@@ -79,6 +89,11 @@ impl Request {
                 self.fetched.push(SourceColumn::whole(origin.column));
             }
         }
+    }
+
+    pub(crate) fn set_highlight(&mut self, mapping: &Mapping, fields: Vec<HighlightedField>) {
+        fields.iter().for_each(|field| self.fetch(mapping, field.id));
+        self.highlight = fields;
     }
 
     /// The parameters with which a field is scored.
@@ -126,6 +141,8 @@ pub enum SortBy {
     Id,
     /// A field that the index does not have, so that no row has a value.
     Unmapped,
+    /// The distance of a `geo_point`: in `search_after`, a [`Scalar::Double`].
+    Distance(Box<DistanceSort>),
     /// A field that is not `text`.
     Field {
         /// The row's values.
@@ -148,6 +165,22 @@ pub enum SortMode {
     Avg,
     /// The middle one, or the mean of the middle two.
     Median,
+}
+
+impl SortMode {
+    /// The one double that stands for several, which it puts in order.
+    #[inline]
+    pub fn reduce(self, doubles: &mut [f64]) -> Option<f64> {
+        let last = doubles.len().checked_sub(1)?;
+        doubles.sort_unstable_by(f64::total_cmp);
+        Some(match self {
+            SortMode::Min => doubles[0],
+            SortMode::Max => doubles[last],
+            SortMode::Sum => doubles.iter().sum(),
+            SortMode::Avg => doubles.iter().sum::<f64>() / doubles.len() as f64,
+            SortMode::Median => doubles[last / 2].midpoint(doubles[last.div_ceil(2)]),
+        })
+    }
 }
 
 /// Where a missing value sorts.

@@ -8,13 +8,14 @@ use std::slice::{from_mut, from_ref};
 
 use snapdex_schema::{FieldId, Key};
 
-use super::{Expansion, Range, Scalar};
+use super::{Expansion, FunctionScore, GeoArea, Range, Scalar};
 use crate::TermPattern;
 
 /// A set of rows, each with an `f32` score.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub enum Query {
     /// Every row.
+    #[default]
     All,
     /// No row.
     None,
@@ -80,6 +81,15 @@ pub enum Query {
         /// The score.
         score: ConstantScore,
     },
+    /// Rows with a point in the area.
+    Geo {
+        /// A `geo_point`.
+        field: FieldId,
+        /// The area.
+        area: GeoArea,
+    },
+    /// A query whose scores are changed by functions.
+    FunctionScore(Box<FunctionScore>),
     /// A boolean combination.
     Bool(Bool),
     /// Rows that match any of the queries. The score is the best score plus a fraction of the
@@ -102,6 +112,7 @@ macro_rules! leaf_queries {
             | Query::Pattern { .. }
             | Query::Expansion(_)
             | Query::Exists(_)
+            | Query::Geo { .. }
             | Query::Ids(_)
             | Query::Word { .. }
             | Query::Phrase { .. }
@@ -120,24 +131,34 @@ impl Query {
 
     /// The queries directly inside this one, scored or not.
     pub fn children(&self) -> impl Iterator<Item = &Query> {
+        let mut functions: &[_] = &[];
         let lists: [&[Query]; 4] = match self {
             Query::Constant { filter, .. } => [from_ref(filter), &[], &[], &[]],
             Query::Bool(it) => [&it.must, &it.filter, &it.should, &it.must_not],
             Query::DisMax { queries, .. } => [queries, &[], &[], &[]],
+            Query::FunctionScore(it) => {
+                functions = &it.functions;
+                [from_ref(&it.query), &[], &[], &[]]
+            }
             leaf_queries!() => Default::default(),
         };
-        lists.into_iter().flatten()
+        lists.into_iter().flatten().chain(functions.iter().map(|it| &it.filter))
     }
 
     /// Like [`children`](Self::children), for changing them.
     pub fn children_mut(&mut self) -> impl Iterator<Item = &mut Query> {
+        let mut functions: &mut [_] = &mut [];
         let lists: [&mut [Query]; 4] = match self {
             Query::Constant { filter, .. } => [from_mut(filter), &mut [], &mut [], &mut []],
             Query::Bool(it) => [&mut it.must, &mut it.filter, &mut it.should, &mut it.must_not],
             Query::DisMax { queries, .. } => [queries, &mut [], &mut [], &mut []],
+            Query::FunctionScore(it) => {
+                functions = &mut it.functions;
+                [from_mut(&mut it.query), &mut [], &mut [], &mut []]
+            }
             leaf_queries!() => Default::default(),
         };
-        lists.into_iter().flatten()
+        lists.into_iter().flatten().chain(functions.iter_mut().map(|it| &mut it.filter))
     }
 }
 

@@ -6,6 +6,7 @@ use snapdex_schema::FieldType;
 
 use super::Scalar;
 use crate::TermPattern;
+use crate::hashing::{hash_text, mix};
 
 /// A test of a bucket's key.
 #[derive(Clone, Debug, Hash)]
@@ -62,16 +63,12 @@ impl Hash for ValueSet {
 
 /// The hash that OpenSearch takes of the value as it stores it, so that the partitions are the same.
 fn partition_hash(value: &Scalar, field: FieldType) -> i64 {
-    const TEXT_SEED: u32 = 31;
     let sortable = |double: f64| {
         let bits = double.to_bits() as i64;
         bits ^ (bits >> 63 & i64::MAX)
     };
     let stored = match (value, field) {
-        (Scalar::Text(text), _) => {
-            let hash = murmur3::murmur3_32(&mut text.as_bytes(), TEXT_SEED);
-            return (hash.expect("memory can be read") as i32).into();
-        }
+        (Scalar::Text(text), _) => return hash_text(text.as_bytes()).into(),
         (&Scalar::Double(double), _) => sortable(double),
         (&Scalar::Int(units), FieldType::ScaledFloat { scale, .. }) => {
             sortable(units as f64 / 10u128.pow(scale.into()) as f64)
@@ -79,9 +76,5 @@ fn partition_hash(value: &Scalar, field: FieldType) -> i64 {
         (&Scalar::Int(micros), FieldType::Date) => micros.div_euclid(1000) as i64,
         (&Scalar::Int(integer), _) => integer as i64,
     };
-    // David Stafford's ninth variant of MurmurHash3's finaliser.
-    let mut bits = stored as u64;
-    bits = (bits ^ bits >> 32).wrapping_mul(0x4cd6_944c_5cc2_0b6d);
-    bits = (bits ^ bits >> 29).wrapping_mul(0xfc12_c5b1_9d32_59e9);
-    (bits ^ bits >> 32) as i64
+    mix(stored as u64) as i64
 }

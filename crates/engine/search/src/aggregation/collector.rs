@@ -8,7 +8,7 @@ use std::hash::Hash;
 use std::mem::{Discriminant, discriminant};
 
 use foldhash::HashMap;
-use snapdex_query::{Aggregation, Query};
+use snapdex_query::{Aggregation, AggregationKind, Query};
 use snapdex_schema::{FieldId, Mapping, Result};
 use snapdex_segment::{Doc, look_up};
 
@@ -73,8 +73,11 @@ fn grouped_arrays(of: &Aggregation, mapping: &Mapping) -> Vec<FieldId> {
 /// it is subtracted in another block than it was added in. A row that is grouped by several arrays
 /// breaks the rule: when it is alone, its combinations beyond the page are left out. The work for it
 /// is also bounded only if it is visible, and a baseline has rows that are not.
+/// Nor can a row be taken out of a `top_hits`.
 pub(super) fn is_correctable(of: &Aggregation, mapping: &Mapping) -> bool {
-    grouped_arrays(of, mapping).len() <= 1 && of.subs.iter().all(|sub| is_correctable(sub, mapping))
+    !matches!(of.kind, AggregationKind::TopHits(_))
+        && grouped_arrays(of, mapping).len() <= 1
+        && of.subs.iter().all(|sub| is_correctable(sub, mapping))
 }
 
 /// Reads the requests of a round while the collectors are built.

@@ -16,6 +16,7 @@ use snapdex_query::{Aggregation, AggregationKind, Query};
 use snapdex_schema::Result;
 use snapdex_segment::View;
 
+use super::bucket_hits::BucketHitsCollector;
 use super::collection_pass::CollectionPass;
 use super::collector::{
     AggregationCollector, AggregationNode, CollectorPlanner, ReplyBuilder, is_correctable,
@@ -206,7 +207,7 @@ fn new_collector<'a>(
     planner: &mut CollectorPlanner<'a, '_>,
 ) -> Result<Box<dyn AggregationCollector<'a> + 'a>> {
     use AggregationKind::{
-        Filter, Filters, Global, Metric, MultiTerms, Percentiles, Ranges, Terms,
+        Filter, Filters, Global, Metric, MultiTerms, Percentiles, Ranges, Terms, TopHits,
     };
     let context = planner.context;
     Ok(match (request, &of.kind) {
@@ -237,6 +238,7 @@ fn new_collector<'a>(
         (AggregationRequest::FixedBuckets, Filter(query)) => {
             Box::new(FilterBucketsCollector::new(of, slice::from_ref(query), planner))
         }
+        (AggregationRequest::Hits, TopHits(it)) => Box::new(BucketHitsCollector::new(it, context)?),
         (AggregationRequest::FixedBuckets, Global) => {
             Box::new(FilterBucketsCollector::new(of, &[Query::All], planner))
         }

@@ -17,6 +17,7 @@
 //! | [`selected_groups`] | the contents of the groups that the root has selected | by [`group_by`], among those groups only |
 //! | [`range_buckets`], [`filter_buckets`] | buckets that the request lists | by comparing; by running the query |
 //! | [`metric`] | counts, sums, minimums and maximums | it is the parent bucket |
+//! | [`bucket_hits`] | the best rows | the same |
 //! | [`number_prefixes`] | counts by leading bits, for `percentiles` | the same |
 //!
 //! Buckets are collected breadth-first, like Elasticsearch's `collect_mode: breadth_first`. A
@@ -34,6 +35,7 @@
 //!
 //! `CONTRIBUTING.md` lists the steps for adding an aggregation.
 
+mod bucket_hits;
 mod collection_pass;
 mod collector;
 mod column_readers;

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use snapdex_query::Query;
+use snapdex_query::{Query, Request};
 use snapdex_schema::{Mapping, Result};
 use snapdex_segment::{Doc, PartReader, View, look_up};
 
@@ -11,6 +11,7 @@ use crate::cache::IndexCacheHandle;
 use crate::deadline::Deadline;
 use crate::doc_set::DocSet;
 use crate::matching::{QueryCompiler, find_among};
+use crate::messages::TermStatistics;
 
 /// A query's place among the distinct ones of a round.
 pub(super) type FilterId = usize;
@@ -18,6 +19,9 @@ pub(super) type FilterId = usize;
 /// The views, mapping, cache and deadline that all collectors of a leaf use.
 #[derive(Clone, Copy)]
 pub(crate) struct AggregationContext<'a> {
+    pub request: &'a Request,
+    /// Those of the request's scored terms in the whole index, if any bucket needs scores.
+    pub statistics: &'a [TermStatistics],
     pub mapping: &'a Mapping,
     pub views: &'a [View],
     pub cache: IndexCacheHandle<'a>,

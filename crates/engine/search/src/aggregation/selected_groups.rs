@@ -1,7 +1,7 @@
 //! Collects sub-aggregations inside the groups that the root has selected, or counts only those
 //! groups.
 
-use snapdex_query::{Aggregation, AggregationKind, Terms, ValuesSource};
+use snapdex_query::{Aggregation, ValuesSource};
 use snapdex_schema::{Field, FieldType, Result};
 
 use super::collector::{AggregationCollector, CollectorPlanner, PredefinedBuckets, ReplyBuilder};
@@ -49,11 +49,8 @@ impl<'a> SelectedGroupsCollector<'a> {
     fn find_candidates(&self, scan: &PartScanInfo) -> Result<Option<DocSet>> {
         /// Finding a term costs about as much as grouping this many rows.
         const ROWS_PER_TERM: u64 = 256;
-        let AggregationKind::Terms(Terms { values: ValuesSource { field, missing: None }, .. }) =
-            self.of.kind
-        else {
-            return Ok(None);
-        };
+        let [level] = &self.groups.levels[..] else { return Ok(None) };
+        let &ValuesSource { field, missing: None } = level.source.values else { return Ok(None) };
         let ordered_keys = self.ordered_keys.iter().copied().flatten();
         let Field { kind: FieldType::Keyword, is_multi_valued: array, .. } =
             *scan.context.mapping.field(field)
@@ -67,6 +64,11 @@ impl<'a> SelectedGroupsCollector<'a> {
         }
         let terms = scan.reader.terms(field);
         let mut text = Vec::new();
+        if level.source.keeps_nulls()
+            && ordered_keys.clone().any(|it| it.first_text(&mut text).is_none())
+        {
+            return Ok(None);
+        }
         let ordinals =
             ordered_keys.filter_map(|it| terms.find(it.first_text(&mut text)?).transpose());
         let ordinals = ordinals.collect::<Result<Vec<_>, _>>()?;

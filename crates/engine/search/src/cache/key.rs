@@ -26,6 +26,8 @@ pub fn of_query(query: &Query) -> u64 {
         Query::Phrase { field, words: terms, .. } => hash((7u8, field, terms)),
         Query::Spans { field, spans, .. } => hash((10u8, field, &spans.steps, spans.slop)),
         Query::Constant { filter, .. } => of_query(filter),
+        Query::FunctionScore(it) => of_query(&it.query),
+        Query::Geo { field, area } => hash((20u8, field, area)),
         Query::DisMax { queries, .. } => at_least(1, queries),
         Query::Bool(it) => {
             let forbidden = it.must_not.iter().map(|query| hash((8u8, of_query(query))));
@@ -61,9 +63,10 @@ pub(super) fn has_postings_already(query: &Query, mapping: &Mapping) -> bool {
             values.len() == 1 && matches!(kind, FieldType::Text | FieldType::Keyword)
         }
         Query::Pattern { .. } | Query::Expansion(_) => false,
-        Query::Range { .. } | Query::Exists(_) | Query::Phrase { .. } => false,
+        Query::Range { .. } | Query::Exists(_) | Query::Geo { .. } | Query::Phrase { .. } => false,
         Query::Spans { spans, .. } => spans.kind == SpansKind::Synonyms,
         Query::Constant { filter, .. } => has_postings_already(filter, mapping),
+        Query::FunctionScore(it) => has_postings_already(&it.query, mapping),
         Query::DisMax { queries, .. } => queries.iter().all(|it| has_postings_already(it, mapping)),
         Query::Bool(bool) => {
             let required: Vec<_> = bool.must.iter().chain(&bool.filter).collect();
@@ -112,6 +115,8 @@ impl CacheKey {
             Query::Phrase { field, words: terms, .. } => (field, terms).hash(self),
             Query::Spans { field, spans, .. } => (field, &spans.steps, spans.slop).hash(self),
             Query::Constant { filter, .. } => self.add_query(filter),
+            Query::FunctionScore(it) => self.add_query(&it.query),
+            Query::Geo { field, area } => (field, area).hash(self),
             Query::DisMax { queries, .. } => self.add_queries(queries),
             Query::Bool(bool) => {
                 bool.minimum_should_match.hash(self);
@@ -129,6 +134,8 @@ impl CacheKey {
             (std::mem::discriminant(by), descending, *nulls == Nulls::First).hash(self);
             if let SortBy::Field { values: ValuesSource { field, missing }, mode } = by {
                 (field, missing, mode).hash(self);
+            } else if let SortBy::Distance(distance) = by {
+                distance.hash(self);
             }
         }
     }

@@ -28,7 +28,8 @@ use crate::scoring::ScoredTerms;
 /// Whether a search begins with this round.
 pub(crate) fn is_needed(request: &Request) -> bool {
     !request.expansions().is_empty()
-        || (request.min_score.is_some() && !ScoredTerms::of(request).is_empty())
+        || ((request.min_score.is_some() || request.needs_scores_in_buckets())
+            && !ScoredTerms::of(request).is_empty())
 }
 
 /// A request's distinct lookups, in an order that every node agrees on.

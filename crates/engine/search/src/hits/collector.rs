@@ -7,13 +7,16 @@
 use std::cmp::Ordering;
 use std::slice::from_ref;
 
+use foldhash::HashMap;
 use smallvec::SmallVec;
 use snapdex_query::{Nulls, Query, Request, SortBy, SortKey};
 use snapdex_schema::{Mapping, Result};
 use snapdex_segment::{Doc, View};
 
+use super::collapse::GroupLeaders;
+use super::lazy_scores::LazyScores;
 use super::pruning::{PartMatches, offer_by_field, offer_by_score};
-use super::sort_column::{BY_PRIMARY_KEY, LazyScores, SortColumn, SortValue, ordered_keys};
+use super::sort_column::{BY_PRIMARY_KEY, SortColumn, SortValue, ordered_keys, ordered_keys_by};
 use super::sorted_docs_cache::SortedDocsCache;
 use super::source_json::write_sources;
 use super::top_k::{SortBoundary, TopK};
@@ -22,11 +25,11 @@ use crate::cache::IndexCacheHandle;
 use crate::deadline::Deadline;
 use crate::doc_set::DocSet;
 use crate::lazy_doc_set::LazyDocSet;
-use crate::matching::{Filter, LazyMatches};
+use crate::matching::{Filter, LazyMatches, QueryCompiler};
 use crate::messages::{Hit, TopHits};
 use crate::ordered_key::OrderedKey;
 use crate::scoring::{
-    QueryWeights, ScoreKind, ScoreTiers, TopScoreTier, clauses_with_terms, max_score, needs_scores,
+    QueryWeights, ScoreKind, ScoreTiers, TopScoreTier, clauses_with_terms, explain_doc, max_score,
 };
 
 const BY_SCORE: &SortKey =
@@ -47,9 +50,11 @@ pub(crate) struct TopHitsCollector<'a> {
     /// The query that gives the scores.
     scored: &'a Query,
     sort: &'a [SortKey],
+    /// The key of the groups, if only the best of each is wanted.
+    collapse: Option<&'a SortKey>,
     after: Option<Vec<SortValue<'a>>>,
     k: usize,
-    best: Vec<CandidateHit<'a>>,
+    best: Vec<CandidateHit<&'a View>>,
     /// The sort values of the k-th best hit, once there are that many.
     threshold: Option<Vec<SortValue<'a>>>,
     max_score: Option<f32>,
@@ -58,11 +63,27 @@ pub(crate) struct TopHitsCollector<'a> {
     best_by_score: Option<Box<TopHitsCollector<'a>>>,
 }
 
-struct CandidateHit<'a> {
+struct CandidateHit<V> {
     ordered_key: OrderedKey,
+    /// It is empty unless hits are collapsed.
+    group: OrderedKey,
     score: f32,
-    view: &'a View,
+    view: V,
     doc: Doc,
+}
+
+impl<V> CandidateHit<V> {
+    fn with_view<W>(self, view: impl FnOnce(V) -> W) -> CandidateHit<W> {
+        let CandidateHit { ordered_key, group, score, doc, .. } = self;
+        CandidateHit { ordered_key, group, score, view: view(self.view), doc }
+    }
+}
+
+/// What a collector has found so far, in a form that borrows nothing. Views are given by index.
+#[derive(Default)]
+pub(crate) struct SuspendedHits {
+    best: Vec<CandidateHit<usize>>,
+    max_score: Option<f32>,
 }
 
 impl<'a> TopHitsCollector<'a> {
@@ -73,13 +94,14 @@ impl<'a> TopHitsCollector<'a> {
         cache: IndexCacheHandle<'a>,
         k: usize,
     ) -> Self {
-        let scored = if needs_scores(request) { &request.query } else { &Query::All };
+        let scored = if request.needs_scores() { &request.query } else { &Query::All };
         let collector = |sort, k| TopHitsCollector {
             request,
             weights,
             cache,
             scored,
             sort,
+            collapse: None,
             after: None,
             k,
             best: Vec::new(),
@@ -98,7 +120,25 @@ impl<'a> TopHitsCollector<'a> {
             sorted_docs_cache: (has_constant_score(scored) && request.min_score.is_none())
                 .then(|| SortedDocsCache::new(request, cache, k))
                 .flatten(),
+            collapse: request.collapse.as_ref().map(|it| &it.key),
             ..collector(&request.sort, k)
+        }
+    }
+
+    /// Continues from where another collector of the same request and views stopped.
+    pub fn resume(mut self, hits: SuspendedHits, views: &'a [View]) -> Self {
+        self.best = hits.best.into_iter().map(|it| it.with_view(|place| &views[place])).collect();
+        self.max_score = hits.max_score;
+        self.best_by_score.iter_mut().for_each(|it| it.max_score = hits.max_score);
+        self.shrink_to_k();
+        self
+    }
+
+    pub fn suspend(self, views: &[View]) -> SuspendedHits {
+        let place = |view| views.element_offset(view).expect("hits are from the leaf's views");
+        SuspendedHits {
+            best: self.best.into_iter().map(|it| it.with_view(place)).collect(),
+            max_score: self.max_score,
         }
     }
 
@@ -109,6 +149,9 @@ impl<'a> TopHitsCollector<'a> {
             self.max_score = best_by_score.max_score;
         }
         match max_score(self.scored, &[]) {
+            score if self.collapse.is_some() => {
+                self.collect_set(matches, score.filter(|_| has_constant_score(self.scored)))
+            }
             Some(score) if has_constant_score(self.scored) => {
                 self.collect_by_fields(matches, score)
             }
@@ -208,7 +251,10 @@ impl<'a> TopHitsCollector<'a> {
     /// worked. If not, no hit of this part has been taken.
     fn collect_top_tier(&mut self, matches: PartMatches<'a, '_>) -> Result<bool> {
         let PartMatches { view, part, .. } = matches;
-        let Some(tier) = TopScoreTier::of(self.scored).filter(|_| self.after.is_none()) else {
+        let is_new_part = !self.best.iter().any(|candidate| std::ptr::eq(candidate.view, view));
+        let Some(tier) =
+            TopScoreTier::of(self.scored).filter(|_| self.after.is_none() && is_new_part)
+        else {
             return Ok(false);
         };
         let is_enough = |collector: &Self| collector.min_score() > Some(tier.runner_up);
@@ -259,6 +305,14 @@ impl<'a> TopHitsCollector<'a> {
             self.after.as_deref().map(|values| boundary(values, Ordering::Greater)).transpose()?;
         let threshold =
             self.threshold.as_deref().map(|values| boundary(values, Ordering::Less)).transpose()?;
+        if let Some(key) = self.collapse {
+            let mut leaders = GroupLeaders::new(self.k, columns, open(key)?, after, threshold);
+            matches.docs.all()?.each_block(part.deadline, |docs| leaders.offer(docs))?;
+            let docs = leaders.finish();
+            let scores = scores().of(&docs)?.to_vec();
+            self.max_score = self.max_score.into_iter().chain(scores.clone()).reduce(f32::max);
+            return self.add_candidates(matches, docs, scores);
+        }
         let mut top = TopK::new(self.k, columns, after, threshold);
 
         let is_by_score = constant_score.is_none() && begins_with_best_score(self.sort);
@@ -292,14 +346,27 @@ impl<'a> TopHitsCollector<'a> {
         let max_score = constant_score.or(best_key.map(|key| first_column.score_of_key(key)));
         drop(top);
         self.max_score = self.max_score.into_iter().chain(max_score).reduce(f32::max);
+        self.add_candidates(matches, docs, best_scores)
+    }
+
+    fn add_candidates(
+        &mut self,
+        PartMatches { view, part, .. }: PartMatches<'a, '_>,
+        docs: Vec<Doc>,
+        scores: Vec<f32>,
+    ) -> Result<()> {
         if docs.is_empty() {
             return Ok(());
         }
 
         part.deadline.spend(docs.len())?;
-        let ordered_keys = ordered_keys(self.sort, part, &docs, &best_scores)?;
-        for ((ordered_key, score), doc) in ordered_keys.into_iter().zip(best_scores).zip(docs) {
-            self.best.push(CandidateHit { ordered_key, score, view, doc });
+        let ordered_keys = ordered_keys(self.sort, part, &docs, &scores)?;
+        let groups =
+            self.collapse.map(|key| ordered_keys_by([key], part, &docs, &[])).transpose()?;
+        let mut groups = groups.into_iter().flatten();
+        for ((ordered_key, score), doc) in ordered_keys.into_iter().zip(scores).zip(docs) {
+            let group = groups.next().unwrap_or_default();
+            self.best.push(CandidateHit { ordered_key, group, score, view, doc });
         }
         // Waiting for a few more hits keeps the cost of cutting back constant for each hit.
         if self.threshold.is_none() || self.best.len() > self.k + self.k / 4 {
@@ -340,15 +407,34 @@ impl<'a> TopHitsCollector<'a> {
 
     /// Keeps the best k hits and any that tie with the last, which becomes the threshold.
     fn shrink_to_k(&mut self) {
+        if self.collapse.is_some() {
+            let leaders = self.leaders();
+            let mut leads =
+                Vec::from_iter(self.best.iter().map(|it| *leaders[&it.group] == it.ordered_key))
+                    .into_iter();
+            self.best.retain(|_| leads.next() == Some(true));
+        }
         if let Some(last) = self.k.checked_sub(1).and_then(|last| self.nth_ordered_key(last)) {
             self.best.retain(|candidate| candidate.ordered_key <= last);
             self.threshold = Some(last.values().map(SortValue::of_decoded).collect());
         }
     }
 
+    /// The ordered key of each group's best hit.
+    fn leaders(&self) -> HashMap<&OrderedKey, &OrderedKey> {
+        let mut leaders = HashMap::default();
+        for CandidateHit { group, ordered_key, .. } in &self.best {
+            let leader = leaders.entry(group).or_insert(ordered_key);
+            *leader = ordered_key.min(leader);
+        }
+        leaders
+    }
+
     fn nth_ordered_key(&self, nth: usize) -> Option<OrderedKey> {
-        let mut ordered_keys: Vec<_> =
-            self.best.iter().map(|candidate| &candidate.ordered_key).collect();
+        let mut ordered_keys: Vec<_> = match self.collapse {
+            Some(_) => self.leaders().into_values().collect(),
+            None => self.best.iter().map(|candidate| &candidate.ordered_key).collect(),
+        };
         (nth < ordered_keys.len())
             .then(|| OrderedKey::clone(ordered_keys.select_nth_unstable(nth).1))
     }
@@ -362,17 +448,17 @@ impl<'a> TopHitsCollector<'a> {
         mapping: &Mapping,
         deadline: &Deadline,
     ) -> Result<TopHits> {
-        if self.best.len() > self.k {
+        if self.best.len() > self.k || self.collapse.is_some() {
             self.shrink_to_k();
         }
         let page_start = if skipped > 0 { self.nth_ordered_key(skipped) } else { None };
         let (before_page, on_page): (Vec<_>, Vec<_>) = (self.best.into_iter())
             .partition(|it| page_start.as_ref().is_some_and(|start| it.ordered_key < *start));
-        let hit = |it: &CandidateHit| Hit {
+        let hit = |it: &CandidateHit<_>| Hit {
+            group: it.group.clone(),
             ordered_key: it.ordered_key.clone(),
             score: it.score,
-            source: String::new(),
-            fetched: String::new(),
+            ..Hit::default()
         };
         let mut best: Vec<_> = on_page.iter().chain(&before_page).map(hit).collect();
         if self.request.source.is_some() || !self.request.fetched.is_empty() {
@@ -385,6 +471,11 @@ impl<'a> TopHitsCollector<'a> {
                 let reader = of_part[0].view.part().reader();
                 write_sources(self.request, mapping, &reader, &docs, hits, deadline)?;
             }
+        }
+        for (hit, candidate) in best.iter_mut().zip(&on_page).filter(|_| self.request.explain) {
+            let reader = candidate.view.part().reader();
+            let part = QueryCompiler::new(mapping, &reader, deadline);
+            hit.explanation = explain_doc(self.scored, self.weights, part, candidate.doc)?;
         }
         let is_short = self.k < wanted(self.request);
         let has_more = is_short && (self.k..total as usize).contains(&best.len());
@@ -405,7 +496,10 @@ fn begins_with_best_score(sort: &[SortKey]) -> bool {
 fn has_constant_score(query: &Query) -> bool {
     match ScoreKind::of(query) {
         ScoreKind::Zero | ScoreKind::Constant(_) => true,
-        ScoreKind::Bm25 { .. } | ScoreKind::Spans { .. } | ScoreKind::DisMax { .. } => false,
+        ScoreKind::Bm25 { .. }
+        | ScoreKind::Spans { .. }
+        | ScoreKind::Functions(_)
+        | ScoreKind::DisMax { .. } => false,
         ScoreKind::Sum { must, should } => should.is_empty() && must.iter().all(has_constant_score),
     }
 }

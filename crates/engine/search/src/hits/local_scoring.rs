@@ -40,7 +40,7 @@ use crate::matching::QueryCompiler;
 use crate::messages::{DocScoreInputs, Hit, LocallyScoredHits, malformed};
 use crate::ordered_key::{OrderedKey, number_of_double};
 use crate::scoring::{
-    CHAMPION_MARGIN, QueryWeights, ScoredTerms, read_inputs, rescore, upper_bound,
+    CHAMPION_MARGIN, QueryWeights, ScoreKind, ScoredTerms, read_inputs, rescore, upper_bound,
 };
 
 /// How far the threshold lies below the last hit, as a fraction of its score. It must exceed the
@@ -96,6 +96,9 @@ pub(crate) fn is_possible(request: &Request, terms: &ScoredTerms) -> bool {
         && request.search_after.is_none()
         && terms.len() <= MAX_TERMS
         && !terms.has_booleans()
+        && !request.explain
+        && request.collapse.is_none()
+        && !ScoreKind::of(&request.query).has_functions()
 }
 
 impl<'a> LocalScoreCollector<'a> {
@@ -271,8 +274,7 @@ impl LocallyScoredCandidates<'_> {
             hits.extend(of_part.iter().map(|it| Hit {
                 ordered_key: it.ordered_key.clone(),
                 score: it.score,
-                source: String::new(),
-                fetched: String::new(),
+                ..Hit::default()
             }));
             if self.request.source.is_some() || !self.request.fetched.is_empty() {
                 let docs: Vec<_> = of_part.iter().map(|it| it.doc).collect();

@@ -13,22 +13,28 @@
 //! - [`top_k`] keeps a part's best docs, and a *threshold* that the k-th best of them sets. It reads
 //!   a later sort key only for the docs that tie on the earlier ones.
 //! - [`pruning`] uses the threshold to skip blocks of docs, by zone maps or by bounds on scores.
+//! - [`collapse`] takes the place of those two if only the best doc of each group is wanted.
 //! - [`collector`] combines the parts, and gives each one the threshold that the others have reached.
 //! - [`reducer`] runs on the root, and combines the leaves' hits into the page.
 
+mod collapse;
 mod collector;
+mod distances;
+mod lazy_scores;
 mod local_scoring;
 mod pruning;
 mod reducer;
 mod sort_column;
+mod sort_key_encoding;
 mod sort_mode;
 mod sorted_docs_cache;
+mod sorted_postings;
 mod source_json;
 mod top_k;
 
 use snapdex_query::Request;
 
-pub(crate) use self::collector::TopHitsCollector;
+pub(crate) use self::collector::{SuspendedHits, TopHitsCollector};
 pub(crate) use self::local_scoring::LocalScoreCollector;
 pub(crate) use self::pruning::PartMatches;
 pub(crate) use self::reducer::HitReducer;

@@ -8,13 +8,14 @@ use snapdex_query::{Bool, Query, Request};
 use snapdex_schema::Result;
 use snapdex_segment::{Doc, NumericColumn, View, ZoneMap};
 
-use super::sort_column::{LazyScores, TopKGranularity};
+use super::lazy_scores::LazyScores;
+use super::sort_column::TopKGranularity;
 use super::top_k::{ScoreCollector, TopK};
 use crate::cache::IndexCacheHandle;
 use crate::doc_set::DocSet;
 use crate::lazy_doc_set::LazyDocSet;
 use crate::matching::{Filter, LazyMatches, QueryCompiler};
-use crate::scoring::{BlockMaxScorer, QueryWeights};
+use crate::scoring::{BlockMaxScorer, QueryWeights, ScoreKind};
 
 /// With fewer matches than this, reading bounds costs more than it saves.
 const MIN_MATCHES_TO_PRUNE: u64 = 256;
@@ -281,7 +282,7 @@ pub(super) fn offer_by_score(
         return top.offer_scored(&docs, &scores);
     }
     let mut scores = LazyScores::new(query, weights, part);
-    if count < MIN_MATCHES_TO_PRUNE {
+    if count < MIN_MATCHES_TO_PRUNE || ScoreKind::of(query).has_functions() {
         let offer = |docs: &[Doc]| top.offer_scored(docs, scores.of(docs)?);
         return matches.docs.all()?.each_block(part.deadline, offer);
     }

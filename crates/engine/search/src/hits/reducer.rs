@@ -14,7 +14,7 @@ use snapdex_schema::Result;
 
 use super::{local_scoring, wanted};
 use crate::messages::{
-    Hit, HitsRequest, RoundResponse, StatisticsSource, TermStatistics, TopHits, malformed,
+    HitsRequest, RoundResponse, StatisticsSource, TermStatistics, TopHits, malformed,
 };
 use crate::ordered_key::OrderedKey;
 use crate::scoring::ScoredTerms;
@@ -47,7 +47,7 @@ enum HitsPhase {
 impl<'a> HitReducer<'a> {
     pub fn new(request: &'a Request, leaves: usize, leaves_know_statistics: bool) -> Self {
         let terms = ScoredTerms::of(request);
-        let hits = likely_hits(wanted(request), 1.0 / leaves as f64);
+        let hits = first_hits(request, 1.0 / leaves as f64);
         let phase = if leaves == 1 || leaves_know_statistics || terms.is_empty() {
             HitsPhase::Ranking(hits)
         } else if local_scoring::is_possible(request, &terms) {
@@ -94,7 +94,7 @@ impl<'a> HitReducer<'a> {
             _ if self.open.is_empty() => HitsPhase::Done,
             HitsPhase::Counting { provisional_hits: 0 } => {
                 let most = self.leaves.iter().map(|leaf| leaf.total).max().unwrap_or(0);
-                HitsPhase::Ranking(likely_hits(wanted, most as f64 / self.total() as f64))
+                HitsPhase::Ranking(first_hits(self.request, most as f64 / self.total() as f64))
             }
             HitsPhase::Counting { .. } => HitsPhase::Ranking(wanted),
             HitsPhase::Ranking(hits) if hits < wanted => HitsPhase::Ranking(wanted),
@@ -162,29 +162,18 @@ impl<'a> HitReducer<'a> {
     /// The page, once no leaf is open.
     pub fn take(&mut self) -> Result<TopHits> {
         assert!(self.open.is_empty(), "a leaf may still have a hit for the page");
-        let Request { from, size, sort, .. } = self.request;
-        let total = self.total();
-        let max_score = self.leaves.iter().flat_map(|leaf| leaf.max_score).reduce(f32::max);
-        let mut best: Vec<_> = self.leaves.drain(..).flat_map(|leaf| leaf.best).collect();
-        // Ordered keys tie only if the snapshot sees a key twice, and even then it has just one
-        // answer.
-        best.sort_unstable_by(|a, b| {
-            (&a.ordered_key, &a.source, a.score.to_bits()).cmp(&(
-                &b.ordered_key,
-                &b.source,
-                b.score.to_bits(),
-            ))
-        });
-        let best: Vec<Hit> = best.into_iter().skip(*from).take(*size).collect();
-        match best.iter().all(|hit| hit.ordered_key.has_values(sort.len() + 1)) {
-            true => Ok(TopHits { total, max_score, best, has_more: false }),
-            false => Err(malformed()),
-        }
+        TopHits::page(std::mem::take(&mut self.leaves), self.request)
     }
 
     fn total(&self) -> u64 {
         self.leaves.iter().map(|leaf| leaf.total).fold(0, u64::saturating_add)
     }
+}
+
+/// How many hits a leaf is asked for at first. If hits are collapsed, all leaves may have the same
+/// groups, so each must send a whole page.
+fn first_hits(request: &Request, part: f64) -> usize {
+    if request.collapse.is_some() { wanted(request) } else { likely_hits(wanted(request), part) }
 }
 
 /// How many of `wanted` hits to request from a leaf that has the fraction `part` of the matches.

@@ -15,22 +15,27 @@
 
 use std::borrow::Cow;
 use std::cmp::Ordering;
-use std::ops::{Range, RangeInclusive};
+use std::ops::RangeInclusive;
 
 use snapdex_query::{Nulls, Query, Scalar, SortBy, SortKey, SortMode};
 use snapdex_schema::{FieldId, FieldType, Result};
 use snapdex_segment::{
-    Doc, KeyColumn, KeyRef, KeywordColumn, NumericColumn, Ordinal, RangePostings, TermDictionary,
-    ZoneMap, abbreviate, is_whole_text, number_to_double, vectorised,
+    Doc, KeyColumn, KeyRef, KeywordColumn, NumericColumn, Ordinal, TermDictionary, ZoneMap,
+    abbreviate, is_whole_text, number_to_double, vectorised,
 };
 
+use super::distances::Distances;
+use super::lazy_scores::LazyScores;
+use super::sort_key_encoding::{
+    GREATEST_VALUE_KEY, LEAST_VALUE_KEY, NEGATIVE_ZERO, SortKeyEncoding, saturate,
+};
 use super::sort_mode::ReducedNumbers;
+use super::sorted_postings::{PostingLists, SortedPostingLists};
 use crate::column_encoding::numbers_in;
 use crate::deadline::Deadline;
-use crate::doc_set::DocSet;
+use crate::doc_numbers::DocNumbers;
 use crate::matching::{Filter, QueryCompiler};
 use crate::ordered_key::{DecodedValue, OrderedKey, number_of, number_of_double};
-use crate::scoring::{QueryWeights, Scorer};
 
 /// The primary key breaks every tie.
 pub(super) const BY_PRIMARY_KEY: &SortKey =
@@ -50,7 +55,7 @@ pub(super) enum TopKGranularity {
 
 /// The value that a doc is sorted by. A number is what a column holds, so it may stand for a
 /// double.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
 pub(super) enum SortValue<'a> {
     Null,
     Number(i128),
@@ -68,18 +73,6 @@ pub(super) struct SortColumn<'a> {
     owners: Vec<u32>,
 }
 
-/// A column's lists of postings, in the order of the sort. A doc with a value is in the list of
-/// that value, and a list's *rank* is its place in that order.
-pub(super) struct SortedPostingLists<'a> {
-    lists: PostingLists<'a>,
-    encoding: SortKeyEncoding,
-}
-
-enum PostingLists<'a> {
-    Terms(TermDictionary<'a>),
-    Bands(RangePostings<'a>),
-}
-
 enum SortValueSource<'a> {
     Scores(LazyScores<'a>),
     Numbers {
@@ -87,6 +80,7 @@ enum SortValueSource<'a> {
         is_double: bool,
     },
     NumberLists(ReducedNumbers<'a>),
+    Distances(Distances<'a>),
     /// A doc with several keywords is sorted by its largest or by its smallest.
     Keywords {
         keywords: KeywordColumn<'a>,
@@ -99,36 +93,6 @@ enum SortValueSource<'a> {
     Nothing,
 }
 
-/// A query's scores in one part. They are computed only for the docs that are asked about.
-pub(super) struct LazyScores<'a> {
-    query: &'a Query,
-    weights: &'a QueryWeights<'a>,
-    part: QueryCompiler<'a>,
-    /// The scorer, and the last doc that it has passed.
-    scorer: Option<(Scorer<'a>, Doc)>,
-    scores: Vec<f32>,
-}
-
-impl<'a> LazyScores<'a> {
-    pub fn new(query: &'a Query, weights: &'a QueryWeights<'a>, part: QueryCompiler<'a>) -> Self {
-        LazyScores { query, weights, part, scorer: None, scores: Vec::new() }
-    }
-
-    /// The scores of some ascending docs.
-    pub fn of(&mut self, docs: &[Doc]) -> Result<&[f32]> {
-        debug_assert!(docs.is_sorted());
-        let Some((first, &last)) = docs.first().zip(docs.last()) else { return Ok(&[]) };
-        // A scorer only moves forwards, so going back takes a new one.
-        let mut scorer = match self.scorer.take() {
-            Some((scorer, passed)) if passed < *first => scorer,
-            _ => Scorer::new(self.query, self.weights, self.part)?,
-        };
-        scorer.score(docs, &mut self.scores, self.part.deadline)?;
-        self.scorer = Some((scorer, last));
-        Ok(&self.scores)
-    }
-}
-
 impl<'a> SortColumn<'a> {
     /// The column of a field or of the primary key. The score has [another](Self::of_scores).
     pub fn open(sort_key: &'a SortKey, part: QueryCompiler<'a>) -> Result<Option<Self>> {
@@ -138,6 +102,10 @@ impl<'a> SortColumn<'a> {
             SortBy::Score => return Ok(None),
             SortBy::Id => (SortValueSource::PrimaryKeys(reader.keys()), reader.keys().zone_map()),
             SortBy::Unmapped => (SortValueSource::Nothing, None),
+            SortBy::Distance(sort) => {
+                let points = DocNumbers::open(reader, sort.field, part.deadline);
+                (SortValueSource::Distances(Distances { sort, points }), None)
+            }
             SortBy::Field { values, mode } => {
                 missing = SortValue::of_scalar(values.missing.as_ref());
                 let kind = part.mapping.field(values.field).kind;
@@ -204,6 +172,21 @@ impl<'a> SortColumn<'a> {
         self.zone_map.is_some_and(|zones| zones.coarse().is_some())
     }
 
+    /// Like [`keys`](Self::keys), except that a key beyond `last` may be replaced by a later one.
+    pub fn keys_up_to(
+        &mut self,
+        docs: &[Doc],
+        last: Option<i64>,
+        keys: &mut Vec<i64>,
+    ) -> Result<()> {
+        if let (SortValueSource::Distances(distances), Some(last)) = (&self.source, last)
+            && !self.sort_key.descending
+        {
+            return distances.read(docs, number_to_double(last), keys);
+        }
+        self.keys(docs, keys)
+    }
+
     /// Replaces `keys` with those of `docs`.
     pub fn keys(&mut self, docs: &[Doc], keys: &mut Vec<i64>) -> Result<()> {
         let encoding = self.encoding();
@@ -236,6 +219,10 @@ impl<'a> SortColumn<'a> {
                         *key = if numbers.has(doc)? { *key } else { missing_key };
                     }
                 }
+            }
+            SortValueSource::Distances(distances) => {
+                distances.read(docs, f64::INFINITY, keys)?;
+                encoding.apply(keys);
             }
             SortValueSource::NumberLists(lists) => {
                 keys.clear();
@@ -347,6 +334,7 @@ impl<'a> SortColumn<'a> {
             ),
             SortValueSource::Keywords { .. }
             | SortValueSource::NumberLists(_)
+            | SortValueSource::Distances(_)
             | SortValueSource::Scores(_)
             | SortValueSource::Nothing
             | SortValueSource::PrimaryKeys(_) => return None,
@@ -446,7 +434,8 @@ impl<'a> SortColumn<'a> {
             SortValueSource::Scores(_)
             | SortValueSource::Numbers { .. }
             | SortValueSource::Nothing
-            | SortValueSource::NumberLists(_) => false,
+            | SortValueSource::NumberLists(_)
+            | SortValueSource::Distances(_) => false,
         };
         match key {
             i64::MIN | i64::MAX => true,
@@ -466,6 +455,11 @@ impl<'a> SortColumn<'a> {
                     number
                 })
             }),
+            SortValueSource::Distances(distances) => {
+                let mut numbers = Vec::new();
+                distances.read(&[doc], f64::INFINITY, &mut numbers)?;
+                Some(SortValue::Number(numbers[0].into()))
+            }
             SortValueSource::NumberLists(lists) => {
                 lists.get(doc, &mut Vec::new())?.map(SortValue::Number)
             }
@@ -507,59 +501,6 @@ impl<'a> SortColumn<'a> {
     }
 }
 
-impl SortedPostingLists<'_> {
-    pub fn len(&self) -> usize {
-        match &self.lists {
-            PostingLists::Terms(terms) => terms.len() as usize,
-            PostingLists::Bands(bands) => bands.len(),
-        }
-    }
-
-    pub fn are_bands(&self) -> bool {
-        matches!(self.lists, PostingLists::Bands(_))
-    }
-
-    /// The keys of a list's values.
-    pub fn keys(&self, rank: usize) -> Result<RangeInclusive<i64>> {
-        let place = self.place(rank);
-        let ends = match &self.lists {
-            PostingLists::Terms(_) => [place as i64; 2],
-            PostingLists::Bands(bands) => {
-                <[_; 2]>::from(bands.bounds(place)?.into_inner()).map(saturate)
-            }
-        };
-        let [a, b] = ends.map(|number| self.encoding.key(number));
-        Ok(a.min(b)..=a.max(b))
-    }
-
-    pub fn doc_count(&self, rank: usize) -> Result<u64> {
-        let place = self.place(rank);
-        Ok(match &self.lists {
-            PostingLists::Terms(terms) => terms.doc_count(Ordinal(place as u32))?.into(),
-            PostingLists::Bands(bands) => bands.doc_count(place..place + 1)?,
-        })
-    }
-
-    /// The union of the lists with these ranks. `postings` is their total length.
-    pub fn docs(&self, ranks: Range<usize>, postings: u64, part: QueryCompiler) -> Result<DocSet> {
-        let QueryCompiler { reader, deadline, .. } = part;
-        let places = ranks.map(|rank| self.place(rank));
-        match &self.lists {
-            PostingLists::Terms(terms) => {
-                let ordinals = places.map(|place| Ordinal(place as u32));
-                DocSet::of_terms(reader.len(), postings, (terms, ordinals), deadline)
-            }
-            PostingLists::Bands(bands) => {
-                DocSet::of_bands(reader.len(), postings, (bands, places), deadline)
-            }
-        }
-    }
-
-    fn place(&self, rank: usize) -> usize {
-        if self.encoding.inversion == 0 { rank } else { self.len() - 1 - rank }
-    }
-}
-
 /// Visits the ranges on a field that every match of a query is in.
 fn each_required_range(query: &Query, of: FieldId, each: &mut impl FnMut(&snapdex_query::Range)) {
     if let Query::Range { field, range } = query
@@ -580,10 +521,20 @@ pub(super) fn ordered_keys(
     docs: &[Doc],
     scores: &[f32],
 ) -> Result<Vec<OrderedKey>> {
+    ordered_keys_by(sort.iter().chain([BY_PRIMARY_KEY]), part, docs, scores)
+}
+
+/// The same, of just these sort keys.
+pub(super) fn ordered_keys_by<'k>(
+    sort_keys: impl IntoIterator<Item = &'k SortKey>,
+    part: QueryCompiler,
+    docs: &[Doc],
+    scores: &[f32],
+) -> Result<Vec<OrderedKey>> {
     let mut ordered_keys = vec![OrderedKey::default(); docs.len()];
     // Reading a column at a time lets the cache misses of different docs overlap.
     let mut values = Vec::with_capacity(docs.len());
-    for sort_key in sort.iter().chain([BY_PRIMARY_KEY]) {
+    for sort_key in sort_keys {
         match SortColumn::open(sort_key, part)? {
             Some(column) => {
                 if column.is_primary_key() {
@@ -607,48 +558,6 @@ pub(super) fn ordered_keys(
         }
     }
     Ok(ordered_keys)
-}
-
-/// The keys of values lie between these two, which leaves the ends of `i64` for NULL.
-const LEAST_VALUE_KEY: i64 = i64::MIN + 1;
-const GREATEST_VALUE_KEY: i64 = i64::MAX - 1;
-
-/// What a column of doubles holds for −0, which sorts as 0.
-const NEGATIVE_ZERO: i64 = -1;
-
-/// Turns the integers of a column into keys.
-#[derive(Clone, Copy)]
-struct SortKeyEncoding {
-    /// All ones for a descending sort, and otherwise zero.
-    inversion: i64,
-    /// Ordinals are multiplied by four, which leaves keys for texts that the part does not have.
-    shift: u32,
-    is_double: bool,
-}
-
-impl SortKeyEncoding {
-    #[inline(always)]
-    fn key(self, number: i64) -> i64 {
-        let number = if self.is_double && number == NEGATIVE_ZERO { 0 } else { number };
-        let clamped = number.clamp(LEAST_VALUE_KEY >> self.shift, GREATEST_VALUE_KEY >> self.shift);
-        (clamped << self.shift) ^ self.inversion
-    }
-
-    #[inline]
-    fn key_of_score(self, score: f32) -> i64 {
-        number_of_double(score.into()) as i64 ^ self.inversion
-    }
-
-    fn apply(self, numbers: &mut [i64]) {
-        vectorised(
-            #[inline(always)]
-            || numbers.iter_mut().for_each(|number| *number = self.key(*number)),
-        );
-    }
-}
-
-fn saturate(number: i128) -> i64 {
-    number.clamp(i64::MIN.into(), i64::MAX.into()) as i64
 }
 
 /// The keyword that a doc is sorted by, or [`Ordinal::NULL`] if it has none.

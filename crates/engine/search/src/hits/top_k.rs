@@ -112,7 +112,7 @@ impl<'a> TopK<'a> {
             return Ok(());
         }
         let mut keys = std::mem::take(&mut self.columns.keys);
-        self.columns.list[0].keys(docs, &mut keys)?;
+        self.columns.list[0].keys_up_to(docs, first_key(&self.threshold), &mut keys)?;
         self.take_block(docs, &keys);
         self.columns.keys = keys;
         self.admit_block()

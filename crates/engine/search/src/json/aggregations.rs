@@ -4,7 +4,7 @@ use std::cell::RefCell;
 
 use foldhash::HashMap;
 use snapdex_query::{
-    Aggregation, AggregationKind, Composite, Format, Histogram, MultiTerms, Ranges, Terms,
+    Aggregation, AggregationKind, Composite, Format, Histogram, MultiTerms, Ranges, Request, Terms,
 };
 use snapdex_schema::{FieldType, Mapping};
 
@@ -12,12 +12,24 @@ use super::metrics::{write_metric, write_percentiles};
 use super::size_guard::SizeGuard;
 use crate::histogram_steps::{key_of, key_text};
 use crate::json_writer::{JsonWriter, number_text};
+use crate::messages::TopHits;
 use crate::ordered_key::DecodedValue;
 use crate::reduce::{AggregationReduceState, Bucket};
 
 /// The keys of histograms' steps, as a number and in its format. A histogram inside a thousand
 /// buckets has the same ones in all of them.
 type HistogramKeyCache = RefCell<HashMap<(*const Histogram, i128), (String, Option<String>)>>;
+
+/// Writes the member `hits`.
+type WriteHits<'a> = &'a dyn Fn(&mut JsonWriter, &TopHits, &Request);
+
+/// What all the aggregations of a response are written with.
+struct Shared<'a> {
+    mapping: &'a Mapping,
+    keys: HistogramKeyCache,
+    guard: &'a SizeGuard<'a>,
+    write_hits: WriteHits<'a>,
+}
 
 /// Writes a member for each aggregation.
 pub(super) fn write_all(
@@ -26,22 +38,25 @@ pub(super) fn write_all(
     aggregations: &[Aggregation],
     mapping: &Mapping,
     guard: &SizeGuard,
+    write_hits: WriteHits,
 ) {
-    write_level(json, states, aggregations, mapping, &HistogramKeyCache::default(), guard);
+    write_level(
+        json,
+        states,
+        aggregations,
+        &Shared { mapping, keys: HistogramKeyCache::default(), guard, write_hits },
+    );
 }
 
 fn write_level(
     json: &mut JsonWriter,
     states: &[AggregationReduceState],
     of: &[Aggregation],
-    mapping: &Mapping,
-    keys: &HistogramKeyCache,
-    guard: &SizeGuard,
+    shared: &Shared,
 ) {
     for (state, aggregation) in states.iter().zip(of) {
-        json.name(&aggregation.name).object(|json| {
-            AggregationWriter { state, aggregation, mapping, keys, guard }.write(json)
-        });
+        let writer = AggregationWriter { state, aggregation, mapping: shared.mapping, shared };
+        json.name(&aggregation.name).object(|json| writer.write(json));
     }
 }
 
@@ -72,8 +87,7 @@ struct AggregationWriter<'a> {
     state: &'a AggregationReduceState,
     aggregation: &'a Aggregation,
     mapping: &'a Mapping,
-    keys: &'a HistogramKeyCache,
-    guard: &'a SizeGuard<'a>,
+    shared: &'a Shared<'a>,
 }
 
 impl AggregationWriter<'_> {
@@ -85,6 +99,11 @@ impl AggregationWriter<'_> {
         match &self.aggregation.kind {
             AggregationKind::Metric(metric) => write_metric(json, metric, self.mapping, &figure),
             AggregationKind::Percentiles(it) => write_percentiles(json, it, self.mapping, &figure),
+            AggregationKind::TopHits(it) => {
+                if let AggregationReduceState::Hits(Some(hits)) = self.state {
+                    (self.shared.write_hits)(json, hits, &it.request);
+                }
+            }
             AggregationKind::MultiTerms(terms) => self.multi_terms(json, terms),
             AggregationKind::Filter(_) | AggregationKind::Global => {
                 self.state.buckets().iter().for_each(|bucket| self.contents(json, bucket));
@@ -176,7 +195,7 @@ impl AggregationWriter<'_> {
         let both = |key: String| (key.clone(), histogram.format.as_ref().map(|it| it.print(&key)));
         let name = |_: usize, bucket: &Bucket| histogram.bucket_name(&key(step(bucket)));
         self.buckets(json, histogram.keyed.then_some(name), |json, _, bucket| {
-            let mut keys = self.keys.borrow_mut();
+            let mut keys = self.shared.keys.borrow_mut();
             let step = step(bucket);
             let (number, string) = keys.entry((histogram, step)).or_insert_with(|| both(key(step)));
             if let Some(string) = string {
@@ -232,7 +251,7 @@ impl AggregationWriter<'_> {
     ) {
         let write_each = |json: &mut JsonWriter| {
             for (at, bucket) in self.state.buckets().iter().enumerate() {
-                if !self.guard.allows(json.size_bytes()) {
+                if !self.shared.guard.allows(json.size_bytes()) {
                     break;
                 }
                 if let Some(name) = &names {
@@ -253,14 +272,7 @@ impl AggregationWriter<'_> {
     fn contents(self, json: &mut JsonWriter, bucket: &Bucket) {
         json.name("doc_count").integer(bucket.count);
         if !bucket.subs.is_empty() {
-            write_level(
-                json,
-                &bucket.subs,
-                &self.aggregation.subs,
-                self.mapping,
-                self.keys,
-                self.guard,
-            );
+            write_level(json, &bucket.subs, &self.aggregation.subs, self.shared);
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use snapdex_query::{HitField, HitMembers, real_json};
-use snapdex_schema::{FieldType, Mapping, Number, PrintedRow};
+use snapdex_schema::{FieldType, GeoPoint, Mapping, Number, PrintedRow};
 
 use crate::json_writer::{JsonWriter, number_text};
 use crate::ordered_key::number_of_double;
@@ -12,6 +12,7 @@ use crate::ordered_key::number_of_double;
 enum Values<'a> {
     Texts(Vec<Cow<'a, str>>),
     Numbers(Vec<Number>),
+    Points(Vec<GeoPoint>),
 }
 
 /// Writes `fields`, unless it would be empty. `fetched` has the hit's columns.
@@ -39,6 +40,9 @@ pub(super) fn write_fields(
             let mapped = mapping.field(field.id);
             json.name(&mapped.name).array(|json| match values {
                 Values::Texts(texts) => texts.iter().for_each(|text| json.string(text)),
+                Values::Points(points) => {
+                    points.iter().for_each(|&it| json.text(&field.point_json(it)))
+                }
                 Values::Numbers(numbers) => {
                     numbers.into_iter().for_each(|it| write_number(json, it, field, mapped.kind))
                 }
@@ -55,6 +59,9 @@ fn values<'a>(row: &PrintedRow<'a>, field: &HitField, mapping: &Mapping) -> Opti
             texts.dedup();
         }
         return (!texts.is_empty()).then_some(Values::Texts(texts));
+    }
+    if mapping.field(field.id).kind == FieldType::GeoPoint {
+        return Some(row.points(field.id)).filter(|it| !it.is_empty()).map(Values::Points);
     }
     let mut numbers = row.numbers(field.id);
     if field.is_sorted {

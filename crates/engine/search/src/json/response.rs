@@ -5,8 +5,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use snapdex_highlight::Highlighter;
 use snapdex_query::limits::MAX_RESPONSE_BYTES;
-use snapdex_query::{Request, SortBy, SortKey};
-use snapdex_schema::{Key, Mapping, Result};
+use snapdex_query::{Aggregation, AggregationKind, Request, SortBy, SortKey};
+use snapdex_schema::{FieldType, Key, Mapping, Result};
 use snapdex_segment::number_to_double;
 
 use super::aggregations::write_all;
@@ -16,7 +16,7 @@ use super::size_guard::SizeGuard;
 use crate::json_writer::{JsonWriter, number_text, score_text};
 use crate::messages::{Hit, TopHits};
 use crate::ordered_key::{DecodedValue, OrderedKey};
-use crate::reduce::AggregationReduceState;
+use crate::reduce::{AggregationReduceState, Bucket};
 
 /// The whole result of a search.
 #[derive(Debug)]
@@ -25,6 +25,8 @@ pub struct SearchResult {
     /// The response's `suggest`, as JSON.
     pub(crate) suggest: Option<String>,
     pub(crate) states: Vec<AggregationReduceState>,
+    /// If there are `inner_hits`, one state with a bucket for each hit.
+    pub(crate) inner_hits: Vec<AggregationReduceState>,
 }
 
 /// What a response says that does not come from the rows.
@@ -66,6 +68,14 @@ impl SearchResult {
         check: &dyn Fn(usize) -> Result<()>,
     ) -> Result<String> {
         let guard = SizeGuard::new(check);
+        let hits_writer = HitsWriter {
+            mapping,
+            index: metadata.index,
+            is_total_a_number: request.is_total_a_number,
+            guard: &guard,
+        };
+        let write_hits =
+            |json: &mut _, hits: &_, request: &_| hits_writer.write(json, hits, request, &[]);
         let hits_bytes: usize = self.hits.best.iter().map(|hit| hit.source.len() + 128).sum();
         let expected_bytes = hits_bytes + 256 + 1024 * self.states.len();
         let mut json = JsonWriter::with_capacity(expected_bytes.min(MAX_RESPONSE_BYTES));
@@ -79,11 +89,18 @@ impl SearchResult {
                 r#"{{"total":{0},"successful":{0},"skipped":0,"failed":0}}"#,
                 metadata.shards
             ));
-            json.name("hits")
-                .object(|json| self.write_hits(json, request, mapping, metadata.index, &guard));
+            let inner_hits = self.inner_hits.first().map_or(&[][..], |it| it.buckets());
+            hits_writer.write(json, &self.hits, request, inner_hits);
             if !request.aggregations.is_empty() {
                 json.name("aggregations").object(|json| {
-                    write_all(json, &self.states, &request.aggregations, mapping, &guard)
+                    write_all(
+                        json,
+                        &self.states,
+                        &request.aggregations,
+                        mapping,
+                        &guard,
+                        &write_hits,
+                    )
                 });
             }
             if let Some(suggest) = &self.suggest {
@@ -92,30 +109,68 @@ impl SearchResult {
         });
         guard.finish(json.finish())
     }
+}
 
-    fn write_hits(
+/// Writes the hits of a search, of a bucket or of a collapsed group.
+struct HitsWriter<'a> {
+    mapping: &'a Mapping,
+    index: &'a str,
+    is_total_a_number: bool,
+    guard: &'a SizeGuard<'a>,
+}
+
+impl HitsWriter<'_> {
+    /// `inner_hits` is empty, or has a bucket for each hit.
+    fn write(
         &self,
         json: &mut JsonWriter,
+        hits: &TopHits,
         request: &Request,
-        mapping: &Mapping,
-        index: &str,
-        guard: &SizeGuard,
+        inner_hits: &[Bucket],
     ) {
-        let total = self.total();
-        match request.is_total_a_number {
+        json.name("hits").object(|json| self.write_members(json, hits, request, inner_hits));
+    }
+
+    fn write_inner_hits(&self, json: &mut JsonWriter, of: &Aggregation, bucket: &Bucket) {
+        for (sub, state) in of.subs.iter().zip(&bucket.subs) {
+            if let (AggregationKind::TopHits(it), AggregationReduceState::Hits(Some(hits))) =
+                (&sub.kind, state)
+            {
+                json.name(&sub.name).object(|json| self.write(json, hits, &it.request, &[]));
+            }
+        }
+    }
+
+    fn write_members(
+        &self,
+        json: &mut JsonWriter,
+        hits: &TopHits,
+        request: &Request,
+        inner_hits: &[Bucket],
+    ) {
+        let HitsWriter { mapping, index, guard, .. } = *self;
+        let total = hits.total;
+        match self.is_total_a_number {
             true => json.name("total").integer(total),
             false => json.name("total").raw(format_args!(r#"{{"value":{total},"relation":"eq"}}"#)),
         }
-        write_score(json.name("max_score"), self.hits.max_score);
         let highlighter = Highlighter::new(request, mapping);
+        write_score(json.name("max_score"), hits.max_score);
         json.name("hits").array(|json| {
-            for hit in &self.hits.best {
+            for (place, hit) in hits.best.iter().enumerate() {
                 if !guard.allows(json.size_bytes()) {
                     break;
                 }
                 json.object(|json| {
                     write_hit(json, hit, request, mapping, index);
                     write_highlight(json, hit, &highlighter, guard);
+                    if request.explain {
+                        json.name("_explanation").text(&hit.explanation);
+                    }
+                    if let Some((of, bucket)) = request.inner_hits().zip(inner_hits.get(place)) {
+                        json.name("inner_hits")
+                            .object(|json| self.write_inner_hits(json, of, bucket));
+                    }
                 });
             }
         });
@@ -152,6 +207,9 @@ fn write_sort_value(json: &mut JsonWriter, value: DecodedValue, key: &SortKey, m
                 Some(string) => json.string(&string),
                 None => json.number(&number),
             }
+        }
+        (SortBy::Distance(_), DecodedValue::Number(distance)) => {
+            json.number(&number_text(distance, FieldType::Double))
         }
         (SortBy::Score, DecodedValue::Number(score)) => {
             write_score(json, Some(number_to_double(score as i64) as f32));

@@ -6,11 +6,12 @@
 use std::borrow::Cow;
 use std::ops::{Bound, RangeInclusive};
 
-use snapdex_query::{Bool, Query, Range, Scalar};
+use snapdex_query::{Bool, GeoArea, Query, Range, Scalar};
 use snapdex_schema::{FieldId, FieldStorage, FieldType, Key, Mapping, Result};
 use snapdex_segment::{NumberLists, Ordinal, PartReader, Postings, RangeFilter};
 
 use super::filter::Filter;
+use super::geo::GeoFilter;
 use super::pattern::fitting_terms;
 use super::phrase::PhraseMatcher;
 use super::postings_cursor::PostingsCursor;
@@ -19,6 +20,7 @@ use super::term_states::TermStates;
 use super::value_filters::{KeywordSetFilter, NumberRangeFilter, NumberSetFilter, overlaps};
 use crate::column_encoding::{numbers_equal_to, numbers_in};
 use crate::deadline::Deadline;
+use crate::doc_numbers::DocNumbers;
 use crate::doc_set::DocSet;
 use crate::messages::malformed;
 use crate::ordered_key::number_of;
@@ -81,6 +83,8 @@ impl<'a> QueryCompiler<'a> {
             }
             Query::Constant { filter, .. } => self.filter(filter)?,
             Query::Bool(bool) => self.bool(bool)?,
+            Query::FunctionScore(it) => self.filter(&it.query)?,
+            Query::Geo { field, area } => self.geo(*field, *area)?,
             Query::DisMax { queries, .. } => Filter::at_least(1, self.filters(queries)?),
         })
     }
@@ -155,6 +159,13 @@ impl<'a> QueryCompiler<'a> {
             self.deadline.spend(read)
         })?;
         self.ordinals(field, found)
+    }
+
+    fn geo(self, field: FieldId, area: GeoArea) -> Result<Filter<'a>> {
+        let filter = GeoFilter::new(DocNumbers::open(self.reader, field, self.deadline), area);
+        let (least, most) = filter.bounds.latitudes().into_inner();
+        let latitudes = Range { from: Some(Scalar::Int(least)), to: Some(Scalar::Int(most + 1)) };
+        Ok(Filter::and(vec![self.range(field, &latitudes)?, Filter::Geo(Box::new(filter))]))
     }
 
     fn exists(self, field: FieldId) -> Filter<'a> {

@@ -14,6 +14,7 @@ use std::borrow::Cow;
 use snapdex_schema::Result;
 use snapdex_segment::{Doc, LengthColumn, and_not, count_bits, push_bits, set_bits};
 
+use super::geo::GeoFilter;
 use super::phrase::PhraseMatcher;
 use super::postings_cursor::PostingsCursor;
 use super::spans::SpanMatcher;
@@ -38,6 +39,7 @@ pub(crate) enum Filter<'a> {
     Keywords(Box<KeywordSetFilter<'a>>),
     Numbers(Box<NumberSetFilter<'a>>),
     Range(Box<NumberRangeFilter<'a>>),
+    Geo(Box<GeoFilter<'a>>),
     /// A text that is not NULL.
     HasText(LengthColumn<'a>),
     /// A keyword with a value.
@@ -135,7 +137,7 @@ impl<'a> Filter<'a> {
     fn effort(&self) -> u8 {
         match self {
             Filter::Phrase(_) | Filter::Spans(_) => 3,
-            Filter::Keywords(_) | Filter::Numbers(_) => 2,
+            Filter::Keywords(_) | Filter::Numbers(_) | Filter::Geo(_) => 2,
             Filter::Range(_) => 1,
             Filter::Not(filter) => filter.effort(),
             Filter::And(clauses) | Filter::AtLeast(_, clauses) => {
@@ -167,6 +169,7 @@ impl<'a> Filter<'a> {
             Filter::Set(set, _) => set.retain(docs),
             Filter::Keywords(set) => set.retain(docs, deadline)?,
             Filter::Numbers(set) => set.retain(docs)?,
+            Filter::Geo(area) => area.retain(docs)?,
             Filter::Range(range) => range.filter.retain(docs)?,
             Filter::HasText(lengths) => Doc::try_retain(docs, |doc| lengths.has(doc))?,
             Filter::HasKeyword(lengths) => {

@@ -15,6 +15,7 @@
 mod compile;
 mod count;
 mod filter;
+mod geo;
 mod lazy_matches;
 mod numeric_range;
 mod pattern;

@@ -24,8 +24,8 @@ use crate::aggregation_shape::BucketingKind;
 use crate::deadline::Deadline;
 use crate::histogram_steps::check_keys;
 use crate::messages::{
-    AggregationReply, AggregationRequests, GroupColumns, MERGE_BYTES_PER_GROUP, TopGroups,
-    add_up_groups, malformed,
+    AggregationReply, AggregationRequests, GroupColumns, Hit, MERGE_BYTES_PER_GROUP, TopGroups,
+    TopHits, add_up_groups, malformed,
 };
 use crate::ordered_key::OrderedKey;
 
@@ -40,6 +40,7 @@ pub(crate) struct AggregationReducer<'a> {
     states: Vec<AggregationReduceState>,
     context: RoundRequestPlanner<'a>,
     groups_per_round: usize,
+    is_of_inner_hits: bool,
 }
 
 struct RoundRequestPlanner<'a> {
@@ -64,14 +65,41 @@ impl<'a> AggregationReducer<'a> {
         };
         let states = context.open_all(aggregations)?;
         let groups_per_round = GROUPS_PER_ROUND.min(merge_bytes / MERGE_BYTES_PER_GROUP);
-        Ok(AggregationReducer { aggregations, states, context, groups_per_round })
+        Ok(AggregationReducer {
+            aggregations,
+            states,
+            context,
+            groups_per_round,
+            is_of_inner_hits: false,
+        })
+    }
+
+    /// Starts again, with the `inner_hits` of the groups on a page.
+    pub fn begin_inner_hits(&mut self, inner_hits: &'a Aggregation, page: &TopHits) -> Result<()> {
+        self.context.budget = ResponseSizeBudget::default();
+        let bucket = |hit: &Hit| {
+            Ok(Bucket {
+                ordered_key: hit.group.clone(),
+                count: 0,
+                subs: self.context.open_all(&inner_hits.subs)?,
+            })
+        };
+        let buckets = page.best.iter().map(bucket).collect::<Result<_>>()?;
+        self.states = vec![AggregationReduceState::Selected { buckets, others: 0 }];
+        self.aggregations = std::slice::from_ref(inner_hits);
+        self.is_of_inner_hits = true;
+        Ok(())
     }
 
     pub fn requests(&self) -> AggregationRequests {
         let mut builder = RequestListBuilder::new(self.context.mapping, self.context.leaves);
         builder.request_all(&self.states, self.aggregations);
         let group_limit = self.groups_per_round / (builder.portions * self.context.leaves).max(1);
-        AggregationRequests { list: builder.list, group_limit: group_limit.max(MIN_GROUP_LIMIT) }
+        AggregationRequests {
+            list: builder.list,
+            group_limit: group_limit.max(MIN_GROUP_LIMIT),
+            are_of_inner_hits: self.is_of_inner_hits,
+        }
     }
 
     /// Takes each leaf's replies to the last [`requests`](Self::requests).
@@ -110,6 +138,10 @@ impl RoundRequestPlanner<'_> {
             BucketingKind::Percentiles(count) => {
                 self.budget.add_results(count)?;
                 return Ok(AggregationReduceState::Percentiles(Default::default()));
+            }
+            BucketingKind::Hits(count) => {
+                self.budget.add_results(count)?;
+                return Ok(AggregationReduceState::Hits(None));
             }
             BucketingKind::SingleBucket => {
                 return Ok(fixed(vec![self.open_all(&aggregation.subs)?]));
@@ -158,6 +190,11 @@ impl RoundRequestPlanner<'_> {
             }
             AggregationReduceState::Distinct(cursor, count) => {
                 *count += cursor.absorb(replies.pages()?)?.len() as u64
+            }
+            AggregationReduceState::Hits(hits) => {
+                let AggregationKind::TopHits(it) = &of.kind else { return Err(malformed()) };
+                *hits = Some(TopHits::page(replies.hits()?, &it.request)?);
+                deadline.spend(self.leaves * it.request.size)?;
             }
             AggregationReduceState::Percentiles(selection) => {
                 let AggregationKind::Percentiles(it) = &of.kind else { return Err(malformed()) };

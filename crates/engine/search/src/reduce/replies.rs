@@ -6,8 +6,8 @@ use snapdex_query::Aggregation;
 use snapdex_schema::Result;
 
 use crate::messages::{
-    AggregationReply, DistinctNumbersPage, GroupPage, GroupResult, TopGroups, inline_metrics,
-    malformed,
+    AggregationReply, DistinctNumbersPage, GroupPage, GroupResult, TopGroups, TopHits,
+    inline_metrics, malformed,
 };
 use crate::metric_state::MetricState;
 use crate::ordered_key::OrderedKey;
@@ -101,6 +101,13 @@ impl LeafReplies {
         };
         let lists = self.0.iter_mut().map(|leaf| list(leaf.next())).collect::<Result<Vec<_>>>()?;
         Ok(PrefixCounts::add_up(&lists))
+    }
+
+    pub fn hits(&mut self) -> Result<Vec<TopHits>> {
+        let hits = |reply| {
+            if let Some(AggregationReply::Hits(it)) = reply { Ok(it) } else { Err(malformed()) }
+        };
+        self.0.iter_mut().map(|leaf| hits(leaf.next())).collect()
     }
 
     pub fn finish(self) -> Result<()> {

@@ -58,6 +58,7 @@ impl<'a> RequestListBuilder<'a> {
                 self.list.push(AggregationRequest::DistinctNumbers { after: cursor.last_number() });
             }
             AggregationReduceState::Distinct(cursor, _) => self.page(cursor, usize::MAX, 1),
+            AggregationReduceState::Hits(_) => self.list.push(AggregationRequest::Hits),
             AggregationReduceState::Percentiles(selection) => {
                 let prefixes = selection.open_prefixes();
                 self.portions += prefixes.len().max(1);

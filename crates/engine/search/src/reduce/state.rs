@@ -7,7 +7,7 @@ use snapdex_schema::{ErrorKind, Mapping, Result};
 
 use super::paging::PageCursor;
 use super::percentiles::PercentileSelection;
-use crate::messages::{GroupResult, inline_metrics};
+use crate::messages::{GroupResult, TopHits, inline_metrics};
 use crate::metric_state::{MetricState, MetricValue};
 use crate::ordered_key::OrderedKey;
 
@@ -23,6 +23,8 @@ pub(crate) enum AggregationReduceState {
     /// A `cardinality`, with the values counted so far.
     Distinct(PageCursor, u64),
     Percentiles(PercentileSelection),
+    /// A `top_hits`, before and after the leaves have replied.
+    Hits(Option<TopHits>),
     /// Buckets that the request spells out.
     Fixed {
         buckets: Vec<Bucket>,
@@ -78,6 +80,7 @@ impl AggregationReduceState {
         match self {
             AggregationReduceState::Skipped
             | AggregationReduceState::Metric(Some(_))
+            | AggregationReduceState::Hits(Some(_))
             | AggregationReduceState::Distinct(PageCursor::Finished, _) => true,
             AggregationReduceState::Percentiles(selection) => selection.is_complete(),
             AggregationReduceState::Fixed { buckets, counted: true }
@@ -87,6 +90,7 @@ impl AggregationReduceState {
             AggregationReduceState::Metric(None)
             | AggregationReduceState::SingleLeafDistinct
             | AggregationReduceState::Distinct(PageCursor::After(_), _)
+            | AggregationReduceState::Hits(None)
             | AggregationReduceState::Fixed { counted: false, .. }
             | AggregationReduceState::Selecting(_) => false,
         }
@@ -101,6 +105,7 @@ impl AggregationReduceState {
             | AggregationReduceState::SingleLeafDistinct
             | AggregationReduceState::Distinct(..)
             | AggregationReduceState::Percentiles(_)
+            | AggregationReduceState::Hits(_)
             | AggregationReduceState::Selecting(_) => &[],
         }
     }

@@ -411,6 +411,7 @@ impl<'q> ScoringClauses<'q> {
         self.count += 1;
         match ScoreKind::of(query) {
             ScoreKind::Zero => {}
+            ScoreKind::Functions(_) => unreachable!("the scores of functions have no bounds"),
             ScoreKind::Constant(score) => self.constants += score,
             ScoreKind::Bm25 { field, terms, boost } => {
                 *self.boosts.entry((field, terms)).or_default() += boost;

@@ -5,6 +5,8 @@
 
 mod bm25;
 mod champion_list;
+mod explanation;
+mod function_score;
 mod max_score;
 mod min_score;
 mod rescoring;
@@ -15,10 +17,11 @@ mod statistics;
 
 pub(crate) use bm25::Bm25;
 pub(crate) use champion_list::CHAMPION_MARGIN;
+pub(crate) use explanation::explain_doc;
 pub(crate) use max_score::BlockMaxScorer;
 pub(crate) use min_score::scoring_at_least;
 pub(crate) use rescoring::{read_inputs, rescore, upper_bound};
 pub(crate) use score_kind::ScoreKind;
 pub(crate) use score_tiers::{ScoreTiers, TopScoreTier, clauses_with_terms, max_score};
 pub(crate) use scorer::Scorer;
-pub(crate) use statistics::{QueryWeights, ScoredTerms, needs_scores};
+pub(crate) use statistics::{QueryWeights, ScoredTerms};

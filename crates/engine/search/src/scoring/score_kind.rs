@@ -5,7 +5,7 @@
 
 use std::slice::from_ref;
 
-use snapdex_query::{Bool, ConstantScore, Query, Spans};
+use snapdex_query::{Bool, ConstantScore, FunctionScore, Query, Spans};
 use snapdex_schema::FieldId;
 
 /// Where the score of a query comes from.
@@ -23,6 +23,8 @@ pub(crate) enum ScoreKind<'a> {
     Sum { must: &'a [Query], should: &'a [Query] },
     /// The best score among `queries`, plus `tie_breaker` times the others.
     DisMax { queries: &'a [Query], tie_breaker: f32 },
+    /// Another query's score, combined with functions of the doc's values.
+    Functions(&'a FunctionScore),
 }
 
 impl<'a> ScoreKind<'a> {
@@ -36,6 +38,7 @@ impl<'a> ScoreKind<'a> {
             | Query::Pattern { .. }
             | Query::Expansion(_)
             | Query::Exists(_)
+            | Query::Geo { .. }
             | Query::Ids(_) => ScoreKind::Zero,
             Query::Constant { score: ConstantScore::Given(score), .. } => {
                 ScoreKind::Constant(score)
@@ -50,6 +53,7 @@ impl<'a> ScoreKind<'a> {
             }
             Query::Spans { field, ref spans, boost } => ScoreKind::Spans { field, spans, boost },
             Query::Bool(Bool { ref must, ref should, .. }) => ScoreKind::Sum { must, should },
+            Query::FunctionScore(ref it) => ScoreKind::Functions(it),
             Query::DisMax { ref queries, tie_breaker } => {
                 ScoreKind::DisMax { queries, tie_breaker }
             }
@@ -62,6 +66,7 @@ impl<'a> ScoreKind<'a> {
         let (required, optional): (&[Query], &[Query]) = match self {
             ScoreKind::Sum { must, should } => (must, should),
             ScoreKind::DisMax { queries, .. } => (&[], queries),
+            ScoreKind::Functions(it) => (from_ref(&it.query), &[]),
             ScoreKind::Zero
             | ScoreKind::Constant(_)
             | ScoreKind::Bm25 { .. }
@@ -71,11 +76,18 @@ impl<'a> ScoreKind<'a> {
         required.chain(optional.iter().map(|clause| (clause, true)))
     }
 
+    /// Whether any part of the score comes from functions. Nothing in the index bounds those, so every
+    /// match must then be scored.
+    pub fn has_functions(self) -> bool {
+        matches!(self, ScoreKind::Functions(_))
+            || self.clauses().any(|(clause, _)| ScoreKind::of(clause).has_functions())
+    }
+
     /// Whether its formula can give a score to a doc that the query does not match. Where such a
     /// query is optional, each doc must first be tested against it.
     pub fn needs_a_filter(self) -> bool {
         match self {
-            ScoreKind::Constant(_) | ScoreKind::Sum { .. } => true,
+            ScoreKind::Constant(_) | ScoreKind::Sum { .. } | ScoreKind::Functions(_) => true,
             ScoreKind::Zero
             | ScoreKind::Bm25 { .. }
             | ScoreKind::Spans { .. }

@@ -148,6 +148,7 @@ pub(crate) fn clauses_with_terms(query: &Query) -> Vec<&Query> {
         ScoreKind::Sum { .. }
         | ScoreKind::Bm25 { .. }
         | ScoreKind::Spans { .. }
+        | ScoreKind::Functions(_)
         | ScoreKind::DisMax { .. } => vec![query],
         ScoreKind::Zero | ScoreKind::Constant(_) => Vec::new(),
     }
@@ -179,7 +180,10 @@ pub(crate) fn max_score(query: &Query, failed: &[&Query]) -> Option<f32> {
         _ if failed.iter().any(|&clause| std::ptr::eq(clause, query)) => Some(0.0),
         ScoreKind::Zero => Some(0.0),
         ScoreKind::Constant(score) => Some(score),
-        ScoreKind::Bm25 { .. } | ScoreKind::Spans { .. } | ScoreKind::DisMax { .. } => None,
+        ScoreKind::Bm25 { .. }
+        | ScoreKind::Spans { .. }
+        | ScoreKind::Functions(_)
+        | ScoreKind::DisMax { .. } => None,
         ScoreKind::Sum { must, should } => {
             let add = |sum: f64, clause| Some(sum + f64::from(max_score(clause, failed)?));
             must.iter().chain(should).try_fold(0.0, add).map(|sum| sum as f32)

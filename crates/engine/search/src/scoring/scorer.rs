@@ -8,6 +8,7 @@ use snapdex_schema::Result;
 use snapdex_segment::Doc;
 
 use super::bm25::Bm25Scorer;
+use super::function_score::FunctionScorer;
 use super::score_kind::ScoreKind;
 use super::statistics::QueryWeights;
 use crate::deadline::Deadline;
@@ -22,6 +23,7 @@ pub(crate) enum Scorer<'a> {
     Sum(Vec<Scorer<'a>>),
     /// The best clause's score, plus this fraction of the others'.
     DisMax(Vec<Scorer<'a>>, f32),
+    Functions(Box<Scorer<'a>>, FunctionScorer<'a>),
     /// A scorer that is only right for the docs that pass the filter.
     Filtered(Filter<'a>, Box<Scorer<'a>>),
 }
@@ -53,6 +55,10 @@ impl<'a> Scorer<'a> {
                     weights.spans_bm25(field, spans, boost),
                     part.reader.lengths(field),
                 ),
+            ),
+            ScoreKind::Functions(it) => Scorer::Functions(
+                Box::new(Scorer::new(&it.query, weights, part)?),
+                FunctionScorer::new(it, part)?,
             ),
             ScoreKind::Sum { must: [only], should: [] } => Scorer::new(only, weights, part)?,
             ScoreKind::Sum { must, should } => {
@@ -97,6 +103,10 @@ impl<'a> Scorer<'a> {
             }
             Scorer::Spans(spans, formula) => {
                 formula.apply_fractions(docs, &spans.frequencies(docs, deadline)?, scores)?;
+            }
+            Scorer::Functions(query, functions) => {
+                query.score(docs, scores, deadline)?;
+                functions.apply(docs, scores)?;
             }
             Scorer::Sum(clauses) => sum(clauses, docs, scores, deadline)?,
             Scorer::DisMax(clauses, tie_breaker) => {

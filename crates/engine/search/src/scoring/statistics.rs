@@ -5,7 +5,7 @@
 
 use std::borrow::Cow;
 
-use snapdex_query::{ConstantScore, Expansion, Query, Request, Scalar, SortBy, Spans, SpansKind};
+use snapdex_query::{ConstantScore, Expansion, Query, Request, Scalar, Spans, SpansKind};
 use snapdex_schema::{FieldId, Result};
 use snapdex_segment::View;
 
@@ -15,12 +15,6 @@ use super::score_kind::ScoreKind;
 use crate::cache::{CachingMatcher, IndexCacheHandle, visible_docs};
 use crate::matching::{QueryCompiler, TermOrdinals, TermStates};
 use crate::messages::{TermStatistics, malformed};
-
-/// Whether the hits' order or their printing depends on scores.
-pub(crate) fn needs_scores(request: &Request) -> bool {
-    let sorts_by_score = request.sort.iter().any(|key| matches!(key.by, SortBy::Score));
-    request.size > 0 && (request.scores || request.max_score || sorts_by_score)
-}
 
 /// The terms whose statistics a request needs, in an order that every node agrees on.
 pub(crate) struct ScoredTerms<'a> {
@@ -39,7 +33,10 @@ pub(crate) struct QueryWeights<'a> {
 impl<'a> ScoredTerms<'a> {
     pub fn of(request: &'a Request) -> Self {
         let mut terms = ScoredTerms { request, words: Vec::new(), booleans: Vec::new() };
-        if needs_scores(request) || request.min_score.is_some() {
+        if request.needs_scores()
+            || request.needs_scores_in_buckets()
+            || request.min_score.is_some()
+        {
             terms.collect(&request.query);
         }
         terms.words.sort_unstable();
@@ -210,6 +207,8 @@ impl QueryWeights<'_> {
             *score = ConstantScore::Given(bm25.score(1, 1));
         } else if let Query::Bool(bool) = query {
             bool.must.iter_mut().chain(&mut bool.should).for_each(|it| self.give_scores(it));
+        } else if let Query::FunctionScore(it) = query {
+            self.give_scores(&mut it.query);
         } else if let Query::DisMax { queries, .. } = query {
             queries.iter_mut().for_each(|it| self.give_scores(it));
         }
@@ -250,7 +249,7 @@ impl QueryWeights<'_> {
         Bm25::new(boost, terms).with(self.terms.request.bm25_parameters(field))
     }
 
-    fn statistics_of(
+    pub(super) fn statistics_of(
         &self,
         field: FieldId,
         terms: &[String],

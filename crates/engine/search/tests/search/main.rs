@@ -7,6 +7,7 @@ mod cache;
 mod cached_hits;
 mod edge_cases;
 mod exact_numbers;
+mod grouping;
 mod hit_pruning;
 mod layout_equivalence;
 mod limits;

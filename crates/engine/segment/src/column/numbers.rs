@@ -238,7 +238,9 @@ pub(crate) fn number_of(number: Number) -> i128 {
 pub(crate) fn value_of(number: i128, kind: FieldType) -> Value {
     match kind {
         FieldType::Boolean => Value::Bool(number != 0),
-        FieldType::Long | FieldType::Integer | FieldType::Short => Value::Int(number as i64),
+        FieldType::GeoPoint | FieldType::Long | FieldType::Integer | FieldType::Short => {
+            Value::Int(number as i64)
+        }
         FieldType::Date => Value::Date(number as i64),
         FieldType::Double | FieldType::Float => Value::Double(number_to_double(number as i64)),
         FieldType::ScaledFloat { .. } => Value::Decimal(number),

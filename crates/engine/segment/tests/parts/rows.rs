@@ -65,7 +65,9 @@ pub fn rows(key: &PrimaryKey, most: usize) -> impl Strategy<Value = Vec<Row>> + 
 
 fn value(field: &Field, variety: RandomRowVariety) -> BoxedStrategy<Value> {
     let value = match field.kind {
-        FieldType::Text | FieldType::Source => text().prop_map(Value::Text).boxed(),
+        FieldType::Text | FieldType::Source | FieldType::GeoPoint => {
+            text().prop_map(Value::Text).boxed()
+        }
         FieldType::Keyword if !field.is_multi_valued => keyword().prop_map(Value::Text).boxed(),
         FieldType::Keyword => {
             vec(prop::option::weighted(0.8, keyword()), 0..5).prop_map(Value::Texts).boxed()

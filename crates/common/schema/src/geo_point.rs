@@ -1,0 +1,144 @@
+//! A place on the Earth: the ways in which it is written, how it is stored, and distances.
+//!
+//! The trigonometry is `libm`'s, which gives the same bits on every processor.
+
+use serde_json::Value as Json;
+
+use crate::Value;
+
+/// The stored coordinates are multiples of these, about 5 and 9 millimetres, as in Lucene.
+const LAT_STEP: f64 = 180.0 / (1u64 << 32) as f64;
+const LON_STEP: f64 = 360.0 / (1u64 << 32) as f64;
+
+/// A latitude and a longitude, in degrees.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct GeoPoint {
+    /// From −90 to 90.
+    pub lat: f64,
+    /// From −180 to 180.
+    pub lon: f64,
+}
+
+impl GeoPoint {
+    /// The Earth's mean radius.
+    pub const RADIUS_METRES: f64 = 6_371_008.771_4;
+
+    /// The point, if there is one with these coordinates.
+    pub fn new(lat: f64, lon: f64) -> Option<GeoPoint> {
+        (lat.abs() <= 90.0 && lon.abs() <= 180.0).then_some(GeoPoint { lat, lon })
+    }
+
+    /// How a row carries PostgreSQL's `point(x, y)`.
+    pub fn column_value(x: f64, y: f64) -> Value {
+        Value::Json(serde_json::json!({"lat": y, "lon": x}).to_string())
+    }
+
+    /// Reads `lat,lon`, PostgreSQL's `(lon,lat)`, `POINT (lon lat)` or a geohash.
+    pub fn from_text(text: &str) -> Option<GeoPoint> {
+        let of = |lat: &str, lon: &str| {
+            GeoPoint::new(lat.trim().parse().ok()?, lon.trim().parse().ok()?)
+        };
+        let Some((word, inside)) = text.trim().strip_suffix(')').and_then(|it| it.split_once('('))
+        else {
+            let mut parts = text.split(',');
+            let first = parts.next()?;
+            return parts.next().map_or_else(|| of_geohash(first.trim()), |lon| of(first, lon));
+        };
+        let is_point = word.is_empty() || word.trim().eq_ignore_ascii_case("point");
+        let mut parts = inside.split([',', ' ']).filter(|part| !part.is_empty());
+        let lon = parts.next().filter(|_| is_point)?;
+        of(parts.next()?, lon)
+    }
+
+    /// Reads a text, `[lon, lat]`, `{"lat", "lon"}` or a GeoJSON point.
+    pub fn from_json(json: &Json) -> Option<GeoPoint> {
+        let degrees = |it: &Json| it.as_f64().or_else(|| it.as_str()?.trim().parse().ok());
+        match json {
+            Json::String(text) => GeoPoint::from_text(text),
+            Json::Array(items) => GeoPoint::new(items.get(1)?.as_f64()?, items[0].as_f64()?),
+            _ if json["type"].as_str().is_some_and(|it| it.eq_ignore_ascii_case("point"))
+                && json["coordinates"].is_array() =>
+            {
+                GeoPoint::from_json(&json["coordinates"])
+            }
+            _ => {
+                let member =
+                    |names: &[&str]| degrees(names.iter().find_map(|name| json.get(name))?);
+                GeoPoint::new(member(&["lat", "latitude"])?, member(&["lon", "lng", "longitude"])?)
+            }
+        }
+    }
+
+    /// Adds a JSON value if it is a point, and otherwise the points among its elements.
+    pub(crate) fn find_all(json: &Json, found: &mut Vec<GeoPoint>) {
+        match GeoPoint::from_json(json) {
+            Some(point) => found.push(point),
+            None => json.as_array().into_iter().flatten().for_each(|it| Self::find_all(it, found)),
+        }
+    }
+
+    /// The number that a field stores. Its high half is the latitude, so numbers order by that.
+    pub fn encode(self) -> i64 {
+        let lat = (self.lat / LAT_STEP).floor() as i32;
+        let lon = (self.lon / LON_STEP).floor() as i32;
+        i64::from(lat) << 32 | i64::from(lon as u32)
+    }
+
+    /// The point that a stored number stands for.
+    #[inline]
+    pub fn decode(number: i64) -> GeoPoint {
+        GeoPoint {
+            lat: f64::from((number >> 32) as i32) * LAT_STEP,
+            lon: f64::from(number as i32) * LON_STEP,
+        }
+    }
+
+    /// The distance along a great circle, by the haversine formula.
+    pub fn metres_to(self, other: GeoPoint) -> f64 {
+        let haversine = |degrees: f64| {
+            let sine = libm::sin(degrees.to_radians() / 2.0);
+            sine * sine
+        };
+        let cosines = libm::cos(self.lat.to_radians()) * libm::cos(other.lat.to_radians());
+        let sum = haversine(other.lat - self.lat) + cosines * haversine(other.lon - self.lon);
+        2.0 * Self::RADIUS_METRES * libm::asin(sum.sqrt().min(1.0))
+    }
+}
+
+/// The south-west corner of a geohash's cell.
+fn of_geohash(hash: &str) -> Option<GeoPoint> {
+    const DIGITS: &str = "0123456789bcdefghjkmnpqrstuvwxyz";
+    // The bits halve the longitudes and the latitudes in turn.
+    let mut corner = [-180.0, -90.0];
+    let mut size = [360.0, 180.0];
+    for (place, character) in hash.chars().enumerate() {
+        let digit = DIGITS.find(character)?;
+        for bit in 0..5 {
+            let axis = (place + bit) % 2;
+            size[axis] /= 2.0;
+            corner[axis] += size[axis] * (digit >> (4 - bit) & 1) as f64;
+        }
+    }
+    GeoPoint::new(corner[1], corner[0]).filter(|_| (1..=12).contains(&hash.len()))
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn every_spelling_is_the_same_point() {
+        let spellings = json!([
+            " 54.5 , -2.25", "(-2.25,54.5)", "Point (-2.25 54.5)", [-2.25, 54.5, 100],
+            {"lat": "54.5", "lon": " -2.25"}, {"lat": 54.5, "lng": -2.25},
+            {"type": "Point", "coordinates": [-2.25, 54.5]},
+            "", "91,0", "unknown", "LINE(1 2)", [1], {"lat": 1}, null, "NaN,0",
+        ]);
+        let mut found = Vec::new();
+        GeoPoint::find_all(&spellings, &mut found);
+        assert_eq!(found, [GeoPoint { lat: 54.5, lon: -2.25 }; 7]);
+        assert_eq!(GeoPoint::from_text("u1"), GeoPoint::new(50.625, 0.0));
+    }
+}
