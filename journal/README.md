@@ -112,3 +112,4 @@ in the history, at the commit that its page names. Many things have since been r
 - [Typos that no invisible row can steer](typos.md)
 - [PostgreSQL 15 to 18, and other extensions' hooks](postgres-versions.md)
 - [Row-level security](row-security.md)
+- [Exact percentiles, hits by group, and functions of scores](ranking-and-grouping.md)
