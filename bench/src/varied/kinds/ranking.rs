@@ -92,11 +92,9 @@ pub const KINDS: &[KindDefinition] = &[
         json!({"query": all_of([near]), "size": 24, "aggs": {"categories": top("category", 10)}})
     }),
     ("within_box", 2, |s| {
-        let [one, other] = [(); 2].map(|()| s.value("location"));
-        let [south, north] =
-            if one.as_str() < other.as_str() { [one, other] } else { [other, one] };
-        let inside =
-            json!({"geo_bounding_box": {"location": {"top_right": north, "bottom_left": south}}});
+        let [bottom, left] = [38..=55, 0..=17].map(|degrees| s.random.within(degrees));
+        let edges = json!({"bottom": bottom, "top": bottom + 3, "left": left, "right": left + 3});
+        let inside = json!({"geo_bounding_box": {"location": edges}});
         json!({"query": all_of([inside, s.term("category")]), "size": 24, "aggs": {"brands": top("brand", 10)}})
     }),
     ("nearest_first", 2, |s| {
