@@ -17,6 +17,7 @@ mod differences;
 mod endpoints;
 mod highlight;
 mod manual;
+mod mappings;
 mod table;
 mod typing;
 

@@ -88,6 +88,8 @@ pub struct FieldOptions {
     /// In a `search_as_you_type` field, how many words each term has: 1 in the field itself, and 2 to
     /// 4 in the fields that follow it. In any other field it is 0.
     pub shingle_size: u8,
+    /// How requests write a date, unless they say otherwise.
+    pub format: Option<String>,
     /// The name of the normalizer of a keyword.
     pub normalizer: Option<String>,
     /// A keyword with more UTF-16 units is left out.

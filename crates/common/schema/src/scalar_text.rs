@@ -72,7 +72,7 @@ pub fn print_infinite_date(micros: i64) -> Option<&'static str> {
 }
 
 /// ISO 8601, in UTC unless it has an offset, or else milliseconds since 1970.
-pub(crate) fn read_date(text: &str) -> Option<i64> {
+pub fn read_date(text: &str) -> Option<i64> {
     let micros = decimal_units(text, 3).or_else(|| read_iso_8601(text));
     let micros = micros.and_then(|it| i64::try_from(it).ok());
     micros

@@ -10,7 +10,7 @@ const OF_TEXT: &str = "analyzer search_analyzer search_quote_analyzer position_i
     term_vector index_options fielddata";
 const OF_KEYWORD: &str = "normalizer ignore_above";
 /// The names of all these options, in groups.
-pub const OPTIONS: [&str; 3] = [OF_TEXT, OF_KEYWORD, "index copy_to norms similarity"];
+pub const OPTIONS: [&str; 3] = [OF_TEXT, OF_KEYWORD, "index copy_to norms similarity format"];
 
 /// A larger gap would soon run a long array out of positions.
 const MAX_POSITION_GAP: usize = 10_000;
@@ -76,6 +76,7 @@ pub fn print(options: &FieldOptions, property: &mut Value) {
         ("similarity", json!(options.similarity)),
         ("normalizer", json!(options.normalizer)),
         ("ignore_above", json!(options.ignore_above)),
+        ("format", json!(options.format)),
         ("index", json!(options.is_unindexed.then_some(false))),
         ("copy_to", json!(Some(&options.copy_to).filter(|targets| !targets.is_empty()))),
     ];

@@ -5,7 +5,7 @@ use snapdex_schema::{
     Column, ColumnId, ColumnType, Field, FieldType, Mapping, Origin, PrimaryKey, Result,
 };
 
-use super::{analysis_options, column};
+use super::{analysis_options, column, date_format};
 use crate::limits::MAX_FIELDS;
 use crate::options::{JsonOptions, choice, finite, flag, object, text};
 use crate::source::leads_into;
@@ -183,6 +183,7 @@ impl MappingReader<'_> {
         let mut field_options = analysis_options::read(name, kind, options)?;
         field_options.is_bytewise = is_bytewise(options)?;
         field_options.is_stored = options.flag("store")?;
+        field_options.format = date_format::read(name, kind, column, options)?;
         if column.kind == ColumnType::Citext && kind == FieldType::Keyword {
             field_options.normalizer.get_or_insert_with(|| "lowercase".into());
         }

@@ -7,7 +7,10 @@ use serde_json::{Map, Value, json};
 use snapdex_schema::{Column, ColumnType, FieldType, Result};
 
 use super::fields::RESERVED_NAMES;
+use super::templates::Templates;
 use crate::json::read_object;
+use crate::options::{member, object};
+use crate::source::leads_into;
 
 /// A body for `create_index` that has a mapping.
 pub struct InferredBody {
@@ -17,22 +20,43 @@ pub struct InferredBody {
     pub notices: Vec<String>,
 }
 
-/// Adds a mapping of all the columns that can be indexed to a body that has no `properties`.
+/// Adds a mapping of all the columns that can be indexed to a body that has no `properties`. A body
+/// that has `dynamic_templates`, or `dynamic` set to true, gets the columns that it has not mapped.
 pub fn infer_mapping(columns: &[Column], body: &str) -> Result<InferredBody> {
     let mut members = read_object(body)?;
     let mut notices = Vec::new();
     let mappings = members.entry("mappings").or_insert(json!({})).as_object_mut();
-    let Some(mappings) = mappings.filter(|it| !it.contains_key("properties")) else {
+    let is_open = |it: &&mut Map<_, _>| {
+        !it.contains_key("properties") || it.contains_key("dynamic_templates") || says_dynamic(it)
+    };
+    let Some(mappings) = mappings.filter(is_open) else {
         return Ok(InferredBody { body: body.to_owned(), notices });
     };
-    let mut properties = Map::new();
-    for column in columns {
+    if says_dynamic(mappings) {
+        mappings.shift_remove("dynamic");
+    }
+    // No type is ever guessed from a value.
+    mappings.retain(|name, _| name != "date_detection" && name != "numeric_detection");
+    let is_dynamic = !mappings.contains_key("dynamic") || !mappings.contains_key("properties");
+    let templates = mappings.shift_remove("dynamic_templates").unwrap_or(json!([]));
+    let templates = Templates::read(&templates)?;
+    let given = member(mappings, "properties").map(|it| object("properties", it)).transpose()?;
+    let mut properties = given.cloned().unwrap_or_default();
+    for column in columns.iter().filter(|_| is_dynamic) {
         let name = &column.name;
-        let Some(property) = property(column) else {
+        for (path, property) in templates.of_members(column)? {
+            if !is_mapped(&properties, path) {
+                properties.insert(path.into(), property);
+            }
+        }
+        if properties.keys().any(|it| it == name || column.kind.is_json() && leads_into(it, name)) {
+            continue;
+        }
+        let Some(property) = property(column, &templates) else {
             notices.push(format!("column [{name}] cannot be indexed, and is left out"));
             continue;
         };
-        if column.kind == ColumnType::WideNumeric {
+        if column.kind == ColumnType::WideNumeric && property["type"] == "double" {
             notices.push(format!(
                 "column [{name}] has no declared precision of at most 38 digits, so it is indexed as \
                  a double, which may round; to keep it exact, map it as a scaled_float"
@@ -44,10 +68,23 @@ pub fn infer_mapping(columns: &[Column], body: &str) -> Result<InferredBody> {
     Ok(InferredBody { body: Value::from(members).to_string(), notices })
 }
 
-fn property(column: &Column) -> Option<Value> {
+fn says_dynamic(mappings: &Map<String, Value>) -> bool {
+    member(mappings, "dynamic").is_some_and(|it| it == true || it == "true")
+}
+
+fn is_mapped(properties: &Map<String, Value>, path: &str) -> bool {
+    properties.iter().any(|(name, property)| {
+        let members = property["properties"].as_object().filter(|_| leads_into(path, name));
+        name == path || members.is_some_and(|members| is_mapped(members, &path[name.len() + 1..]))
+    })
+}
+
+fn property(column: &Column, templates: &Templates) -> Option<Value> {
     let kind = *column.kind.field_types(None).first()?;
-    Some(match kind {
-        _ if RESERVED_NAMES.contains(&column.name.as_str()) => return None,
+    if RESERVED_NAMES.contains(&column.name.as_str()) {
+        return None;
+    }
+    Some(templates.of_column(column, kind).unwrap_or_else(|| match kind {
         // Its members are not known: the rows that show them may be rolled back.
         _ if column.kind.is_json() => json!({"type": "object"}),
         FieldType::Text if column.is_array => json!({"type": "keyword"}),
@@ -56,5 +93,5 @@ fn property(column: &Column) -> Option<Value> {
             json!({"type": "text", "fields": {"keyword": {"type": "keyword", "ignore_above": 256}}})
         }
         kind => json!({"type": kind.name()}),
-    })
+    }))
 }

@@ -1,11 +1,13 @@
 //! The body of `create_index`, checked against the table that it is for.
 
 mod analysis_options;
+mod date_format;
 mod fields;
 mod inference;
 mod mapping_json;
 mod renaming;
 mod similarity;
+mod templates;
 
 use serde_json::{Map, Value, json};
 use snapdex_schema::{

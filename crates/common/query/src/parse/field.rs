@@ -146,7 +146,9 @@ impl<'a> ParseContext<'a> {
         };
         let field @ snapdex_schema::Field { name, kind, options, .. } = self.mapping.field(id);
         let style = match (kind, format) {
-            (FieldType::Date, _) => Some(FormatKind::Date(DateFormat::new(format, zone)?)),
+            (FieldType::Date, _) => {
+                Some(FormatKind::Date(DateFormat::new(format.or(options.format.as_deref()), zone)?))
+            }
             (FieldType::Boolean, None) => Some(FormatKind::Boolean),
             (_, None) => None,
             (FieldType::Text | FieldType::Keyword | FieldType::Boolean, Some(_)) => {

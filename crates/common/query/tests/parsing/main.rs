@@ -6,9 +6,10 @@ mod dates;
 mod definitions;
 mod parse_cache;
 mod queries;
+mod templates;
 mod text_queries;
 
-use snapdex_query::{AggregationParseCache, Body, Request, parse_definition};
+use snapdex_query::{AggregationParseCache, Body, Request, infer_mapping, parse_definition};
 use snapdex_schema::{Column, ColumnType, ErrorKind, IndexDefinition, Result};
 
 /// 2027-01-04T10:30:00Z, a Monday.
@@ -27,12 +28,9 @@ fn define(body: &str) -> Result<IndexDefinition> {
         ("tags", ColumnType::Text),
         ("attrs", ColumnType::Jsonb),
     ];
-    parse_definition(
-        "t",
-        &["id"],
-        &columns.map(|(name, kind)| Column { is_array: name == "tags", ..Column::new(name, kind) }),
-        body,
-    )
+    let columns =
+        columns.map(|(name, kind)| Column { is_array: name == "tags", ..Column::new(name, kind) });
+    parse_definition("t", &["id"], &columns, &infer_mapping(&columns, body)?.body)
 }
 
 /// Every body is read through the parse cache too, which must make no difference.
