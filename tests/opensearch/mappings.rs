@@ -38,7 +38,7 @@ fn templates_and_date_formats_give_the_fields_that_opensearch_has() -> Result<()
                 "months": {"date_histogram": {"field": "sold", "calendar_interval": "month"}}}}),
     ];
     expect_all(searches.iter().map(|body| {
-        let response = both.compare(&format!("POST /t/_search {body}"))?;
+        let response = both.compare(&format!("POST /t/_search?_source=false {body}"))?;
         assert_eq!(response["hits"]["total"]["value"], 1, "{body}");
         Ok(())
     }))

@@ -1,7 +1,9 @@
 //! What a query looks for in a text. All its clauses count, except those that exclude rows.
 
 use foldhash::HashMap;
-use snapdex_query::{Expansion, Fuzzy, Query, Range, Scalar, SpanPath, Spans, TermPattern};
+use snapdex_query::{
+    Expansion, Fuzzy, Query, Range, Scalar, SpanPath, Spans, SpansKind, TermPattern,
+};
 use snapdex_schema::FieldId;
 
 /// The terms and phrases of a query. Each term, or set of terms, is a *pattern* with a number.
@@ -119,16 +121,14 @@ impl<'a> Clauses<'a> {
             let is_open = ends_with_prefix && at + 1 == spans.steps.len();
             paths.iter().map(|it| path(it, is_open)).collect()
         });
-        let steps = steps.collect();
-        self.add_phrase(steps, spans.slop);
+        let steps: Vec<Vec<Path>> = steps.collect();
+        match spans.kind {
+            SpansKind::Synonyms => self.anywhere.extend(steps[0].iter().map(|path| path[0].1)),
+            SpansKind::Phrase => self.add_phrase(steps, spans.slop),
+        }
     }
 
     fn add_phrase(&mut self, mut steps: Vec<Vec<Path>>, slop: u32) {
-        if let [paths] = &steps[..]
-            && paths.iter().all(|path| path.len() == 1)
-        {
-            return self.anywhere.extend(paths.iter().map(|path| path[0].1));
-        }
         // As in Lucene, the gap that a stop word leaves may be anywhere in the phrase, or nowhere.
         let mut allowed = slop;
         for paths in &mut steps {
