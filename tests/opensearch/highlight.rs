@@ -115,7 +115,7 @@ fn query(field: &str, random: &mut Random) -> Value {
         json!({"terms": {field: ["red", "boot", "leather"]}}),
         json!({"bool": {"filter": {"match": {field: text}}, "must_not": {"term": {field: "40"}}}}),
         json!({"match_phrase": {field: text}}),
-        json!({"match": {field: {"query": text, "fuzziness": "AUTO"}}}),
+        json!({"match": {field: {"query": text.split(' ').next(), "fuzziness": "AUTO"}}}),
         json!({"match_phrase": {field: {"query": text, "slop": 3}}}),
         json!({"match_bool_prefix": {field: format!("{text} {start}")}}),
         json!({"match_phrase_prefix": {field: format!("{} {start}", word(random))}}),
