@@ -69,7 +69,7 @@ fn refusals_name_their_cause() {
         (json!({"settings": {"number_of_replicas": 63}}), "from 0 to 62"),
         (json!({"settings": {"analysis": {"analyzer": {"a": 1}}}}), "analysis"),
         (json!({"settings": {"routing_column": "colour"}}), "[colour]"),
-        (json!({"settings": {"sort.field": "stock"}}), "[stock]"),
+        (json!({"settings": {"sort.field": "stock"}, "mappings": {"properties": {}}}), "[stock]"),
         (json!({"mappings": {"properties": {"colour": {"type": "text"}}}}), "[colour]"),
         (json!({"mappings": {"properties": {"id": {"type": "integer"}}}}), "long"),
         (json!({"mappings": {"properties": {"tags": {"type": "long"}}}}), "keyword"),
