@@ -224,7 +224,9 @@ fn repeat_keys(cluster: &Cluster) -> Result<Sql> {
     let body = json!({"mappings": {"collation": "C", "properties": sample_table::fields()}});
     sql.run(&format!("SELECT snapdex.create_index('shop', '{body}')"))?;
     // In Danish "aa" comes after "z", so a new session looks for these keys in the wrong place.
-    sql.run("UPDATE pg_collation SET colliculocale = 'da' WHERE collname = 'words'")?;
+    let locale =
+        if snapdex_tests::postgres_version() < 17 { "colliculocale" } else { "colllocale" };
+    sql.run(&format!("UPDATE pg_collation SET {locale} = 'da' WHERE collname = 'words'"))?;
     let mut sql = cluster.sql()?;
     sql.run("INSERT INTO shop VALUES ('aa', 'new', 2), ('aal', 'new', 2)")?;
     Ok(sql)
