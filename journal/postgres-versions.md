@@ -8,6 +8,7 @@ These compile and are wrong, so read them again for each new version:
 | 16 | `pgstat_fetch_stat_beentry` went, and its nearest namesake takes a backend's id instead of a position | would name the wrong standbys | headers |
 | 17 | `find_tabstat_entry` returns a copy without `trans` | the audit of captured rows counted nothing | source |
 | 17 | `transaction_timeout` also ends background workers | would restart the relay | source |
+| 17 | `REINDEX` fires event triggers | ours made it wait for locks on catalogues | an existing test |
 | 17.2 | `PgStat_EntryRef` gained a member in a minor release | so 17.0 and 17.1 do not compile | source |
 | 18 | `pg_constraint.conrelid` is column 9 | the key's constraint would not be found | headers |
 | 18 | generated columns are virtual by default | they would be indexed as NULL | release notes |

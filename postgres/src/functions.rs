@@ -165,8 +165,11 @@ fn rewriting(call: FunctionCallInfo) {
 fn altered(call: FunctionCallInfo) {
     // SAFETY: it is this call's own.
     unsafe { FunctionCall::new(call) }.expect_event_trigger();
-    backend::record_write();
-    indexes::altered();
+    // Since PostgreSQL 17 a `REINDEX` comes here too, and it changes nothing that an index reads.
+    if !pg::is_reindexing() {
+        backend::record_write();
+        indexes::altered();
+    }
 }
 
 /// An argument of type `text`. It is taken as bytes, because the database may have another encoding.

@@ -155,6 +155,11 @@ pub fn is_altering_an_enum() -> bool {
     with_innermost(|it| it.kind == NodeTag::T_AlterEnumStmt) == Some(true)
 }
 
+/// Whether the innermost command is a `REINDEX`.
+pub fn is_reindexing() -> bool {
+    with_innermost(|it| it.kind == NodeTag::T_ReindexStmt) == Some(true)
+}
+
 /// Whether the innermost command was run by an `ALTER TABLE` that has yet to finish.
 pub fn is_nested_in_alteration() -> bool {
     COMMANDS
@@ -341,7 +346,7 @@ unsafe extern "C-unwind" fn on_access(
         triggers::before_drop(object);
     } else if access == pg_sys::ObjectAccessType::OAT_POST_CREATE
         && class == pg_sys::RelationRelationId
-        && with_innermost(|it| it.kind == NodeTag::T_ReindexStmt) == Some(true)
+        && is_reindexing()
     {
         with_innermost(|it| it.new_indexes.push(TableId(object.to_u32())));
     } else if access == pg_sys::ObjectAccessType::OAT_POST_ALTER && class == PG_INHERITS.into() {
