@@ -113,3 +113,4 @@ in the history, at the commit that its page names. Many things have since been r
 - [PostgreSQL 15 to 18, and other extensions' hooks](postgres-versions.md)
 - [Row-level security](row-security.md)
 - [Exact percentiles, hits by group, and functions of scores](ranking-and-grouping.md)
+- [Scrolls, several indexes and other people's front ends](front-ends.md)

@@ -44,4 +44,6 @@ jobs:
       - uses: actions/setup-java@v4
         with: { distribution: temurin, java-version: 21 }
       - uses: mamba-org/setup-micromamba@v2
+      - uses: actions/setup-node@v4
+        with: { node-version: 22 }
       - run: tests/run

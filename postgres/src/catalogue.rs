@@ -29,6 +29,8 @@ pub struct FeedId(pub u64);
 pub struct CatalogueRow {
     pub table: TableId,
     pub name: IndexName,
+    /// They outlast the descriptor, so that a search of an alias does not pass over a stale index.
+    pub aliases: Vec<String>,
     /// Missing if the row came from a dump or a template, cannot be read, or is of another release.
     pub descriptor: Option<IndexDescriptor>,
     /// The generation that it names, even if that is of another release. A row from a dump or a
@@ -159,13 +161,18 @@ pub fn read(snapshot: &Snapshot) -> Vec<CatalogueRow> {
             // A copy of a database has its template's rows, even with their `xmin`s.
             let is_copy =
                 descriptor.as_ref().is_some_and(|it| it.identity.database != DatabaseId::current());
+            let aliases =
+                descriptor.as_ref().map_or(Vec::new(), |it| it.definition.aliases.clone());
             let head = head.filter(|head| head.1 == table && !is_copy);
             let (feed_id, generation) = head.map(|head| (head.0, head.2)).unzip();
             let descriptor =
                 descriptor.filter(|it| head.is_some() && it.definition.mapping.is_current());
             let naming = descriptor.as_ref().map_or(Naming::Table, |it| it.name.naming);
             let name = IndexName { text, naming };
-            entries.insert(table, CatalogueRow { table, name, descriptor, generation, feed_id });
+            entries.insert(
+                table,
+                CatalogueRow { table, name, aliases, descriptor, generation, feed_id },
+            );
         }
     }
     entries.into_values().collect()

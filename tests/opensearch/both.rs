@@ -26,14 +26,30 @@ impl BothSystems {
         [self.cluster.http(0), self.opensearch.http().clone()]
     }
 
-    /// Creates a table and both indexes. `rows` are in the order of their keys, which are their `key`s.
+    /// Creates a table and both indexes.
     pub fn create(&self, name: &str, columns: &str, body: &Value, rows: &Value) -> Result<()> {
+        self.create_in_snapdex(name, columns, body, rows)?;
+        self.create_in_opensearch(name, body, rows)
+    }
+
+    /// Creates a table and its index. Each row has its primary key as `key`.
+    pub fn create_in_snapdex(
+        &self,
+        name: &str,
+        columns: &str,
+        body: &Value,
+        rows: &Value,
+    ) -> Result<()> {
         let mut sql = self.cluster.sql()?;
         sql.run(&format!(
             "CREATE TABLE {name} (key bigint PRIMARY KEY, {columns});
              INSERT INTO {name} SELECT * FROM json_populate_recordset(NULL::{name}, $json${rows}$json$)"
         ))?;
-        sql.run(&format!("SELECT snapdex.create_index('{name}', $json${body}$json$)"))?;
+        sql.run(&format!("SELECT snapdex.create_index('{name}', $json${body}$json$)")).map(drop)
+    }
+
+    /// The rows must be in the order of their keys.
+    pub fn create_in_opensearch(&self, name: &str, body: &Value, rows: &Value) -> Result<()> {
         let document = |row: &Value| {
             let mut source = row.clone();
             source.as_object_mut().map(|members| members.shift_remove("key"));

@@ -45,6 +45,7 @@ fn create_shop(
     stock: Value,
 ) -> Result<()> {
     let mut body = json!({
+        "aliases": {"shops": {}, format!("old_{name}"): {}},
         "settings": {"number_of_shards": 3, "number_of_replicas": 0},
         "mappings": {"properties": {
             "title": {"type": "text", "store": true, "copy_to": "all",

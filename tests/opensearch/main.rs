@@ -15,6 +15,7 @@ mod both;
 mod compare;
 mod differences;
 mod endpoints;
+mod frameworks;
 mod highlight;
 mod manual;
 mod mappings;

@@ -12,7 +12,7 @@ const MANUAL: &str = include_str!("../../docs/search.md");
 
 /// The differences that random requests never meet. Each has its row's name, a request, a place in
 /// the response, and what Snapdex and OpenSearch have there.
-fn examples() -> [(&'static str, Value, &'static str, [Value; 2]); 9] {
+fn examples() -> [(&'static str, Value, &'static str, [Value; 2]); 10] {
     let total = "/hits/total/value";
     let hours = json!({"field": "at", "calendar_interval": "hour", "format": "yyyy"});
     [
@@ -22,6 +22,7 @@ fn examples() -> [(&'static str, Value, &'static str, [Value; 2]); 9] {
             total,
             [json!(1), json!(0)],
         ),
+        ("versions", json!({"version": true}), "/hits/hits/1/_version", [json!(1), json!(2)]),
         ("special doubles", json!({"query": {"term": {"x": 0}}}), total, [json!(1), json!(0)]),
         (
             "weeks",
@@ -88,13 +89,15 @@ fn the_differences_that_random_requests_miss_are_real() -> Result<()> {
         &body,
         [
             ("1".into(), json!({"at": at, "x": -0.0, "t": "été chaud chaut"})),
+            ("2".into(), json!({})),
             ("2".into(), json!({"t": "chaud"})),
         ],
     )?;
     let cluster = Cluster::options().postgres().start()?;
     cluster.sql()?.run(&format!(
         "CREATE TABLE t (id bigint PRIMARY KEY, at timestamptz, x double precision, t text);
-         INSERT INTO t VALUES (1, '{at}', '-0', 'été chaud chaut'), (2, NULL, NULL, 'chaud')"
+         INSERT INTO t VALUES (1, '{at}', '-0', 'été chaud chaut'), (2, NULL, NULL, NULL);
+         UPDATE t SET t = 'chaud' WHERE id = 2"
     ))?;
     cluster.sql()?.run(&format!("SELECT snapdex.create_index('t', '{body}')"))?;
     for (name, request, place, expected) in examples() {

@@ -102,8 +102,10 @@ fn expect_all_the_money(http: &Http) -> Result<()> {
         scrolled.extend(hits(&page));
         page = ask("/_search/scroll", &next_page(&page))?;
     }
-    let searched = hits(&ask("/bank_a,bank_b/_search", "")?);
-    for rows in [serde_json::from_value(rows["docs"].clone())?, scrolled, searched] {
+    let searched =
+        ask("/bank_a,bank_b/_search", r#"{"aggs": {"a": {"sum": {"field": "balance"}}}}"#)?;
+    ensure!(searched["aggregations"]["a"]["value"] == 1000, "{searched}");
+    for rows in [serde_json::from_value(rows["docs"].clone())?, scrolled, hits(&searched)] {
         let sum: Option<i64> = rows.iter().map(|row| row["_source"]["balance"].as_i64()).sum();
         ensure!(rows.len() == 10 && sum == Some(1000), "{rows:?}");
     }

@@ -77,18 +77,18 @@ fn python(program: &str) -> Result<()> {
     run(client(python, &cluster)?.arg(program)).map(drop)
 }
 
-fn programs() -> PathBuf {
+pub fn programs() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("clients")
 }
 
-fn installed(name: &str) -> Result<PathBuf> {
+pub fn installed(name: &str) -> Result<PathBuf> {
     let path = programs().join("../../target/clients").join(name);
     ensure!(path.exists(), "{name} is missing; run tests/clients/install");
     Ok(path)
 }
 
 /// A command that is told where the cluster is.
-fn client(program: impl AsRef<Path>, cluster: &Cluster) -> Result<Command> {
+pub fn client(program: impl AsRef<Path>, cluster: &Cluster) -> Result<Command> {
     let leader = cluster.store_leader()?;
     let mut stores = cluster.stores();
     stores.sort_by_key(|store| store.name == leader);
@@ -105,7 +105,7 @@ fn client(program: impl AsRef<Path>, cluster: &Cluster) -> Result<Command> {
 }
 
 /// What a command prints, provided that it succeeds.
-fn run(command: &mut Command) -> Result<String> {
+pub fn run(command: &mut Command) -> Result<String> {
     let name = format!("{:?}", command.get_program());
     let output = command.output().with_context(|| format!("cannot run {name}; see tests/run"))?;
     let [stdout, stderr] = [&output.stdout, &output.stderr].map(|out| String::from_utf8_lossy(out));

@@ -28,7 +28,7 @@ use super::heap::{Heap, versions};
 use super::index_changes::{BuiltGeneration, Rewind};
 use super::session::BackendSession;
 use crate::catalogue::{self, FeedId, IndexDescriptor};
-use crate::index_name::IndexName;
+use crate::index_name::{IndexName, qualify};
 use crate::pg::transaction::{self, Isolation};
 use crate::pg::{BuildProgress, LockMode, PartitionIdentity, Snapshot, Table, TableIdentity, Tid};
 use crate::projection::Projection;
@@ -93,9 +93,11 @@ impl IndexBuild<'_> {
             Err(refusal) => (None, Some(refusal)),
         };
         let name = definition.name.clone();
+        let database = transaction::database_name();
         let built = BuiltGeneration {
             generation,
             name,
+            aliases: definition.aliases.iter().map(|alias| qualify(&database, alias)).collect(),
             cid: snapshot.cid(),
             scanned,
             rewind,

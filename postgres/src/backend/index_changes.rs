@@ -54,6 +54,7 @@ pub struct IndexChange {
 pub struct BuiltGeneration {
     pub generation: Generation,
     pub name: String,
+    pub aliases: Vec<String>,
     /// The command that put it in the catalogue.
     pub cid: CommandId,
     /// The snapshot that was scanned.

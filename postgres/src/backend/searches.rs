@@ -83,7 +83,7 @@ pub fn export() -> String {
             let answers = built.answers(&view.pg_snapshot, snapshot.cid());
             IndexCatalogueEntry {
                 name: built.name.clone(),
-                aliases: Vec::new(),
+                aliases: built.aliases.clone(),
                 generation: built.generation,
                 since: Position(if answers.is_some() { 0 } else { u64::MAX }),
                 instead: answers.flatten().cloned().map(Box::new),

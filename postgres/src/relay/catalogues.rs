@@ -123,8 +123,7 @@ impl Catalogues {
     /// Its aliases. They have its database's name before them too, or a copy would have its template's.
     pub fn aliases(&self, table: ServerTable) -> Option<Vec<String>> {
         let copy = self.get(table.database)?;
-        let descriptor = copy.rows.as_ref()?.get(&table.table)?.descriptor.as_ref()?;
-        let aliases = descriptor.definition.aliases.iter();
+        let aliases = copy.rows.as_ref()?.get(&table.table)?.aliases.iter();
         Some(aliases.map(|alias| index_name::qualify(&copy.database.name, alias)).collect())
     }
 

@@ -51,7 +51,8 @@ pub async fn run(Arguments { table, location }: Arguments) -> Result<ExitCode> {
         findings.note_orphans(&serde_json::from_value(client.get("/_status").await?)?, &table);
         ensure!(
             sides.has_source() || findings.differences > 0,
-            "the index has the table's keys, but it keeps no _source, so its values cannot be compared"
+            "the index has the table's keys, but it keeps no _source, or only part of it, so \
+             its values cannot be compared"
         );
         anyhow::Ok(findings)
     };

@@ -59,7 +59,7 @@ impl<'a> TableAndIndex<'a> {
             .map_or(slice::from_ref(&meta["key_column"]), Vec::as_slice);
         let key = key.iter().map(|name| name.as_str().context("the mapping names no key"));
         let key = key.collect::<Result<Vec<_>>>()?;
-        let has_source = mapping["_source"]["enabled"] != false;
+        let has_source = mapping["_source"].is_null();
         let properties = mapping["properties"].as_object().filter(|_| has_source);
         let columns: Vec<_> = properties.into_iter().flat_map(|all| all.keys().cloned()).collect();
 

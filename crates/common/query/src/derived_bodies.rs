@@ -5,7 +5,7 @@ use snapdex_schema::Result;
 
 use crate::Body;
 use crate::json::read_member;
-use crate::options::list;
+use crate::options::{list, text};
 
 /// The members whose answers do not depend on the page.
 const BESIDE_HITS: [&str; 3] = ["aggs", "aggregations", "suggest"];
@@ -50,13 +50,30 @@ impl Body {
 
     /// Refuses what cannot be put together from the answers of several indexes.
     pub fn expect_to_suit_several_indexes(&self) -> Result<()> {
-        if self.known.is_some() {
-            refuse!("[aggs] is not supported in a search of several indexes");
+        const PLACE: &str = "in a search of several indexes";
+        if self.members_of_aggregations().any(|(name, _)| name == "top_hits") {
+            refuse!("[top_hits] is not supported {PLACE}");
         }
-        self.expect_none_of(
-            &["collapse", "suggest", "aggs", "aggregations"],
-            "in a search of several indexes",
-        )
+        self.expect_none_of(&["collapse", "suggest"], PLACE)
+    }
+
+    /// The `field` of every aggregation.
+    pub fn aggregated_fields(&self) -> Vec<&str> {
+        let fields = self.members_of_aggregations().filter(|&(name, _)| name == "field");
+        fields.filter_map(|(name, field)| text(name, field).ok()).collect()
+    }
+
+    /// The members of all the objects within `aggs`.
+    fn members_of_aggregations(&self) -> impl Iterator<Item = (&String, &Value)> {
+        let cached = self.known.as_ref().map(|known| &known.tree);
+        let mut unread = Vec::from_iter(cached.or(self.get("aggs")).or(self.get("aggregations")));
+        let values = std::iter::from_fn(move || {
+            let value = unread.pop()?;
+            unread.extend(value.as_array().into_iter().flatten());
+            unread.extend(value.as_object().into_iter().flat_map(|members| members.values()));
+            Some(value)
+        });
+        values.filter_map(Value::as_object).flatten()
     }
 
     /// The search for all the hits up to the end of the page.

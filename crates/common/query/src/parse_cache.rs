@@ -45,8 +45,10 @@ impl AggregationParseCache {
         if let Some(known) = self.0.read().get(text) {
             return Some(known.clone());
         }
-        // Date math begins with `now`, which an escape could hide.
-        if text.len() > MAX_TEXT_BYTES || text.contains("now") || text.contains("\\u00") {
+        // Date math begins with `now`, which an escape or a `wrapper` could hide.
+        if text.len() > MAX_TEXT_BYTES
+            || ["now", "\\u00", "wrapper"].iter().any(|it| text.contains(it))
+        {
             return None;
         }
         let tree = read_member(text).filter(Value::is_object)?;

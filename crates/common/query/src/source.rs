@@ -5,10 +5,11 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use serde_json::Value as Json;
-use snapdex_schema::{Column, ColumnId, ColumnType, Value, print_decimal};
+use snapdex_schema::{Column, ColumnId, ColumnType, Result, Value, print_decimal};
 
 use crate::iso_8601;
-use crate::options::fits;
+use crate::limits::MAX_SOURCE_NAMES;
+use crate::options::{check_pattern, fits, text};
 
 /// One column of a hit's `_source`.
 #[derive(Clone, Debug)]
@@ -31,7 +32,20 @@ pub(crate) fn leads_into(path: &str, name: &str) -> bool {
     path.strip_prefix(name).is_some_and(|rest| rest.starts_with('.'))
 }
 
+/// Reads a list of `includes` or `excludes`.
+pub(crate) fn source_patterns(values: &[Json]) -> Result<Vec<&str>> {
+    if values.len() > MAX_SOURCE_NAMES {
+        refuse!("[_source] has {} names, and the limit is {MAX_SOURCE_NAMES}", values.len());
+    }
+    let patterns = values.iter().map(|value| text("_source", value));
+    patterns.map(|pattern| pattern.and_then(|it| check_pattern(it).map(|()| it))).collect()
+}
+
 impl SourceColumn {
+    pub(crate) fn is_whole(&self) -> bool {
+        self.filter.is_none()
+    }
+
     pub(crate) fn whole(id: ColumnId) -> Self {
         SourceColumn { id, filter: None }
     }

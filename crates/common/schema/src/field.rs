@@ -96,6 +96,8 @@ pub struct FieldOptions {
     pub ignore_above: Option<u32>,
     /// `"index": false`. A text then has no terms. Other types can still be searched.
     pub is_unindexed: bool,
+    /// `"norms": false` on a text. It is allowed only where a row's length moves no score anyway.
+    pub omits_norms: bool,
     /// Whether `stored_fields` shows it.
     pub is_stored: bool,
     /// The fields that also have this one's origins.

@@ -19,6 +19,8 @@ pub struct Mapping {
     pub fields: Vec<Field>,
     /// Whether hits can carry `_source`.
     pub source: bool,
+    /// The columns that `_source` never shows.
+    pub hidden_columns: Vec<ColumnId>,
     /// The order of versions within a segment. It changes speed, never an answer.
     pub sort: Vec<IndexSort>,
     /// The analysers that fields and queries can name.
@@ -66,6 +68,7 @@ impl Mapping {
             columns,
             fields,
             source,
+            hidden_columns: Vec::new(),
             sort: Vec::new(),
             analysis: Analysis::default(),
             is_bytewise: false,

@@ -32,6 +32,7 @@ mod exact_sum;
 mod expansion;
 mod histogram_steps;
 mod hits;
+mod joint_aggregations;
 mod json;
 mod json_writer;
 mod lazy_doc_set;
@@ -49,6 +50,7 @@ mod suggest;
 
 pub use cache::{CacheLimits, CacheStatistics, IndexCacheHandle, SearchCaches, query_key};
 pub use deadline::YieldCheck;
+pub use joint_aggregations::JointAggregations;
 pub use json::{HitRank, ResponseMetadata, SearchResult};
 pub use leaf::{LeafSearch, MatchesBetweenRounds};
 pub use messages::{RoundRequest, RoundResponse};

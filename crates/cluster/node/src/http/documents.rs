@@ -47,6 +47,10 @@ struct WantedRow {
     stored_fields: Value,
     #[serde(rename = "routing")]
     _routing: Value,
+    /// Java's REST client sends a negative one, which means any.
+    version: Option<i64>,
+    #[serde(rename = "version_type")]
+    _version_type: Value,
 }
 
 #[derive(Deserialize)]
@@ -147,6 +151,9 @@ impl<'a> RowReader<'a> {
                 Value::Number(id) => id.to_string(),
                 _ => return Err(invalid("each [_id] must be a string or a number")),
             };
+            if row.version >= Some(0) {
+                return Err(invalid("[version] is not supported"));
+            }
             let group = groups.entry((&row.index, &row.source, &row.stored_fields));
             group.or_insert(RowGroup { first: row, ids: Vec::new() }).ids.push((place, id));
         }

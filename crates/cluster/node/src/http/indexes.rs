@@ -5,16 +5,27 @@ use std::sync::Arc;
 
 use axum::extract::State;
 use axum::http::StatusCode;
+use serde::Deserialize;
 use serde_json::{Value, json};
+use snapdex_protocol::to_database::SearchSnapshot;
 use snapdex_query::{check_pattern, fits, mapping_json};
 use snapdex_schema::{FieldType, IndexDefinition, Mapping, Result};
 
+use super::pins::OneOrMany;
 use super::request::{HandlerResult, HttpRequest, invalid};
 use crate::node::Node;
 use crate::search::{Deadline, NamedRouting, all_shards, shards_of};
 
+const MAX_FIELDS_BYTES: usize = 64 << 10;
 /// These say where and for how long OpenSearch looks for its metadata.
 pub const METADATA_PARAMETERS: [&str; 3] = ["local", "master_timeout", "cluster_manager_timeout"];
+
+/// That of `_field_caps`, where some clients name the fields.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct CapabilitiesBody {
+    fields: Option<OneOrMany>,
+}
 
 /// What some indexes can do with one field of one type.
 struct Capabilities<'a> {
@@ -23,39 +34,47 @@ struct Capabilities<'a> {
     is_aggregatable: bool,
 }
 
-/// The indexes that a request names. It must have no other parameters left.
-async fn selected(node: &Node, call: &mut HttpRequest) -> Result<Vec<NamedRouting>> {
+/// Takes the parameters that all these endpoints have. There must be no others left.
+fn take_parameters(call: &mut HttpRequest) -> Result<Deadline> {
     let deadline = Deadline::after(call.take_duration("timeout")?);
     call.ignore(&METADATA_PARAMETERS);
-    call.expect_no_more()?;
+    call.expect_no_more().map(|()| deadline)
+}
+
+/// The indexes that a request names.
+async fn selected(node: &Node, call: &mut HttpRequest) -> Result<Vec<NamedRouting>> {
+    let deadline = take_parameters(call)?;
     node.coordinator.present_routings(call.selector(), deadline).await
 }
 
 /// Answers with an object that has a member for each index.
-async fn describe(
-    node: &Node,
-    mut call: HttpRequest,
-    description: fn(&str, &IndexDefinition) -> Value,
+fn describe(
+    call: &HttpRequest,
+    indexes: &[NamedRouting],
+    description: impl Fn(&str, &IndexDefinition) -> Value,
 ) -> HandlerResult {
-    let indexes = selected(node, &mut call).await?;
     let members = indexes.iter().map(|(name, it)| (name, description(name, &it.definition)));
     call.reply(Value::from_iter(members).to_string())
 }
 
-pub async fn index(State(node): State<Arc<Node>>, call: HttpRequest) -> HandlerResult {
-    describe(&node, call, |name, it| {
-        let aliases = aliases_json(it, "*");
+pub async fn index(State(node): State<Arc<Node>>, mut call: HttpRequest) -> HandlerResult {
+    let deadline = take_parameters(&mut call)?;
+    let at = deadline.database(node.coordinator.database.fresh()).await?;
+    let indexes = node.coordinator.present_routings(call.selector(), deadline).await?;
+    describe(&call, &indexes, |name, it| {
+        let aliases = aliases_json(&at, name, "*");
         json!({"aliases": aliases, "mappings": mapping_json(it), "settings": settings_json(name, it)})
     })
-    .await
 }
 
-pub async fn mapping(State(node): State<Arc<Node>>, call: HttpRequest) -> HandlerResult {
-    describe(&node, call, |_, it| json!({"mappings": mapping_json(it)})).await
+pub async fn mapping(State(node): State<Arc<Node>>, mut call: HttpRequest) -> HandlerResult {
+    let indexes = selected(&node, &mut call).await?;
+    describe(&call, &indexes, |_, it| json!({"mappings": mapping_json(it)}))
 }
 
-pub async fn settings(State(node): State<Arc<Node>>, call: HttpRequest) -> HandlerResult {
-    describe(&node, call, |name, it| json!({"settings": settings_json(name, it)})).await
+pub async fn settings(State(node): State<Arc<Node>>, mut call: HttpRequest) -> HandlerResult {
+    let indexes = selected(&node, &mut call).await?;
+    describe(&call, &indexes, |name, it| json!({"settings": settings_json(name, it)}))
 }
 
 fn settings_json(name: &str, definition: &IndexDefinition) -> Value {
@@ -83,13 +102,10 @@ pub async fn aliases(State(node): State<Arc<Node>>, mut call: HttpRequest) -> Ha
     let names = call.name.clone();
     let patterns = names.as_deref().unwrap_or("*");
     patterns.split(',').try_for_each(check_pattern)?;
-    if call.index.is_none() && names.is_some() {
-        // Other indexes do not matter, even if they are stale.
-        call.index = names.clone();
-        call.index_options.ignores_missing = true;
-    }
-    let indexes = selected(&node, &mut call).await?;
-    let all = indexes.iter().map(|(name, it)| (name, aliases_json(&it.definition, patterns)));
+    let deadline = take_parameters(&mut call)?;
+    let at = deadline.database(node.coordinator.database.fresh()).await?;
+    let indexes = call.selector().select(&at)?;
+    let all = indexes.into_iter().map(|name| (name, aliases_json(&at, name, patterns)));
     let listed = all.filter(|(_, aliases)| names.is_none() || *aliases != json!({}));
     let listed = Value::from_iter(listed.map(|(name, it)| (name, json!({"aliases": it}))));
     if listed == json!({}) && !patterns.contains('*') {
@@ -99,8 +115,10 @@ pub async fn aliases(State(node): State<Arc<Node>>, mut call: HttpRequest) -> Ha
     call.reply(listed.to_string())
 }
 
-fn aliases_json(definition: &IndexDefinition, patterns: &str) -> Value {
-    let aliases = definition.aliases.iter().filter(|alias| fits_any(patterns, alias));
+fn aliases_json(at: &SearchSnapshot, index: &str, patterns: &str) -> Value {
+    let entry = at.indexes.iter().find(|entry| entry.name == index);
+    let aliases =
+        entry.into_iter().flat_map(|it| &it.aliases).filter(|alias| fits_any(patterns, alias));
     aliases.map(|alias| (alias, json!({}))).collect()
 }
 
@@ -112,8 +130,11 @@ pub async fn field_capabilities(
     State(node): State<Arc<Node>>,
     mut call: HttpRequest,
 ) -> HandlerResult {
-    let patterns =
-        call.take("fields").ok_or_else(|| invalid("name the fields, as in ?fields=*"))?;
+    let CapabilitiesBody { fields } = call.json_body()?;
+    let patterns = call.take("fields").or(fields.map(|it| Vec::from(it).join(",")));
+    let Some(patterns) = patterns.filter(|it| it.len() <= MAX_FIELDS_BYTES) else {
+        Err(invalid(format!("name the fields in up to {MAX_FIELDS_BYTES} bytes, as in ?fields=*")))?
+    };
     patterns.split(',').try_for_each(check_pattern)?;
     let includes_unmapped = call.take_flag("include_unmapped")?.unwrap_or(false);
     let indexes = selected(&node, &mut call).await?;

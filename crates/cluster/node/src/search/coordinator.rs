@@ -53,7 +53,7 @@ pub struct Coordinator {
     pub admission: AdmissionControl,
     /// For the bodies of requests, the replies that are gathered for them, and their responses.
     pub request_memory: MemoryBudget,
-    leaves: LeafClient,
+    pub(super) leaves: LeafClient,
     restarts: Counter,
 }
 

@@ -19,6 +19,7 @@ mod contexts;
 mod coordinator;
 mod deadline;
 mod index_selector;
+mod joint_root;
 mod leaf;
 mod leaf_client;
 mod leaf_job;

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use snapdex_protocol::map::ClusterMap;
-use snapdex_runtime::memory::{AllocationMeter, Reservation};
+use snapdex_runtime::memory::{AllocationMeter, MemoryBudget, Reservation};
 use snapdex_schema::{Error, ErrorKind, Result};
 use snapdex_search::{RootSearch, RoundOutcome, RoundRequest, RoundResponse, YieldCheck};
 use tokio::sync::watch;
@@ -25,7 +25,7 @@ use super::replica_selection::SelectedNode;
 use super::request::Response;
 use crate::executor::offload_if;
 
-const RETRY_PAUSE: Duration = Duration::from_millis(20);
+pub const RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// A round with this many aggregation requests, over all its leaves, takes milliseconds to send and
 /// reduce.
 const LARGE_ROUND_REQUESTS: usize = 10_000;
@@ -62,11 +62,11 @@ pub async fn run(
     Ok(None)
 }
 
-fn have_replicas_moved(plan: &SearchPlan<'_>, map: &ClusterMap) -> bool {
+pub fn have_replicas_moved(plan: &SearchPlan<'_>, map: &ClusterMap) -> bool {
     map.routings.get(&plan.routing.generation).is_none_or(|now| now.shards != plan.routing.shards)
 }
 
-/// Runs all the rounds of a search on one selection of leaves. This is the only loop over rounds.
+/// Runs all the rounds of a search on one selection of leaves.
 async fn run_on(
     plan: &SearchPlan<'_>,
     mut leaves: Vec<Arc<LeafAssignment>>,
@@ -139,11 +139,7 @@ async fn run_round(
     partials.append(&mut added);
     let budget = plan.leaves.local.scheduler.memory();
     let merge_bytes = partials.iter().map(RoundResponse::merge_bytes).sum();
-    let charge = ReductionCharge {
-        merge_bytes,
-        allocations: AllocationMeter::start(),
-        memory: RefCell::new(budget.reserve(merge_bytes).map_err(out_of_memory)?),
-    };
+    let charge = ReductionCharge::new(budget, merge_bytes)?;
     Ok(match root_search.absorb(partials, charge)? {
         RoundOutcome::NextRound(next) => Continue(next),
         RoundOutcome::Done(answer) => {
@@ -156,11 +152,18 @@ async fn run_round(
 
 /// Charges for what reducing a round allocates, while it does so. What the search keeps afterwards
 /// is charged to its request.
-struct ReductionCharge {
+pub struct ReductionCharge {
     /// Merging lists of groups cannot be stopped, so this much is reserved beforehand.
     merge_bytes: usize,
     allocations: AllocationMeter,
     memory: RefCell<Reservation>,
+}
+
+impl ReductionCharge {
+    pub fn new(budget: &MemoryBudget, merge_bytes: usize) -> Result<Self> {
+        let memory = RefCell::new(budget.reserve(merge_bytes).map_err(out_of_memory)?);
+        Ok(ReductionCharge { merge_bytes, allocations: AllocationMeter::start(), memory })
+    }
 }
 
 impl YieldCheck for ReductionCharge {
@@ -170,7 +173,7 @@ impl YieldCheck for ReductionCharge {
     }
 }
 
-fn unexpected_response() -> Error {
+pub fn unexpected_response() -> Error {
     ErrorKind::Unavailable
         .because("a node sent the wrong kind of response; check that all run the same version")
 }

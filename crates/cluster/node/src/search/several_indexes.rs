@@ -1,9 +1,11 @@
 //! One search of several indexes, at one snapshot.
 //!
 //! As in OpenSearch, each index reads the query with its own mapping, and scores by its own
-//! statistics. So each is searched for a whole page by itself, and the pages are merged.
+//! statistics. So each is searched for a whole page by itself, and the pages are merged. Aggregations
+//! cannot be merged exactly from their printed results, so they have [one root](joint_root).
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
@@ -14,10 +16,13 @@ use snapdex_protocol::to_database::SearchSnapshot;
 use snapdex_query::limits::{MAX_RESPONSE_BYTES, response_too_large};
 use snapdex_query::{Body, Request, SortBy};
 use snapdex_schema::{Error, ErrorKind, FieldType, IndexDefinition, Result};
+use tokio::time::timeout_at;
 
-use super::Deadline;
 use super::coordinator::Coordinator;
-use super::request::Response;
+use super::plan::SearchPlan;
+use super::request::{ParsedIndexRequest, Response};
+use super::{Deadline, joint_root};
+use crate::executor::offload_if;
 
 /// The indexes of one search.
 pub const MAX_INDEXES: usize = 256;
@@ -57,7 +62,10 @@ impl Coordinator {
                     .await
             }
             [_, _, ..] if searches.len() <= MAX_INDEXES => {
-                Box::pin(self.search_several(searches, at, now_micros, deadline)).await
+                // Merging reads every page, which would hold up small searches.
+                let mut searching =
+                    Box::pin(self.search_several(searches, at, now_micros, deadline));
+                offload_if(|| true, searching.as_mut()).await
             }
             _ => Err(too_many_indexes()),
         }
@@ -70,15 +78,23 @@ impl Coordinator {
         now_micros: i64,
         deadline: Deadline,
     ) -> Result<Response> {
+        let body = searches[0].1;
+        body.expect_to_suit_several_indexes()?;
+        let aggregated = body.aggregated_fields();
         let mut types = ComparedTypes::default();
+        let mut requests = Vec::new();
         for &(generation, body) in searches {
-            body.expect_to_suit_several_indexes()?;
-            let definition = &self.routing(generation, deadline).await?.definition;
+            let routing = self.routing(generation, deadline).await?;
+            let index = &routing.definition;
             let in_index =
-                |error: Error| error.kind.because(format!("in [{}], {error}", definition.name));
+                |error: Error| error.kind.because(format!("in [{}], {error}", index.name));
+            let caches = self.leaves.local.shared.caches.clone();
             let request =
-                Request::parse(body, &definition.mapping, now_micros).map_err(in_index)?;
-            types.add(&request, definition)?;
+                ParsedIndexRequest::new(body, routing.clone(), None, now_micros, deadline, caches)
+                    .map_err(in_index)?;
+            types.add(&request.parsed, &aggregated, index)?;
+            requests.push((generation, Arc::new(request)));
+            // The memory budget is checked only at a wait.
             tokio::task::yield_now().await;
         }
         let at = &at;
@@ -98,7 +114,38 @@ impl Coordinator {
         };
         let pages = stream::iter(0..searches.len()).map(page).buffered(MAX_CONCURRENT_INDEXES);
         let pages: Vec<_> = pages.try_collect().await?;
-        Response::merge(searches[0].1, &pages, deadline)
+        let mut response = Response::merge(body, &pages, deadline)?;
+        if !requests[0].1.parsed.aggregations.is_empty() {
+            let aggregations = self.aggregate_jointly(body, &requests, at, deadline).await?;
+            response.json.pop();
+            response.json.extend([r#","aggregations":"#, &aggregations, "}"]);
+        }
+        Ok(response)
+    }
+
+    async fn aggregate_jointly(
+        &self,
+        body: &Body,
+        requests: &[(Generation, Arc<ParsedIndexRequest>)],
+        at: &SearchSnapshot,
+        deadline: Deadline,
+    ) -> Result<String> {
+        loop {
+            let mut routings = Vec::new();
+            for &(generation, _) in requests {
+                routings.push(self.routing(generation, deadline).await?);
+            }
+            let mut plans = Vec::new();
+            for (routing, (generation, request)) in routings.iter().zip(requests) {
+                let snapshot = Arc::new(at.clone().into_snapshot(*generation));
+                plans.push(SearchPlan::new(&self.leaves, routing, body, request, snapshot));
+            }
+            let running = timeout_at(deadline.instant(), joint_root::run(&plans, &self.map));
+            let late = |_| deadline.missed("the aggregations did not finish");
+            if let Some(json) = running.await.map_err(late)?? {
+                return Ok(json);
+            }
+        }
     }
 }
 
@@ -107,10 +154,18 @@ pub fn too_many_indexes() -> Error {
 }
 
 impl ComparedTypes {
-    fn add(&mut self, request: &Request, index: &IndexDefinition) -> Result<()> {
-        for key in &request.sort {
-            let SortBy::Field { values, .. } = &key.by else { continue };
-            let field = index.mapping.field(values.field);
+    fn add(
+        &mut self,
+        request: &Request,
+        aggregated: &[&str],
+        index: &IndexDefinition,
+    ) -> Result<()> {
+        let sorted = request.sort.iter().filter_map(|key| match &key.by {
+            SortBy::Field { values, .. } => Some(values.field),
+            _ => None,
+        });
+        for id in sorted.chain(aggregated.iter().filter_map(|name| index.mapping.find(name))) {
+            let field = index.mapping.field(id);
             let (kind, other) =
                 self.0.entry(field.name.clone()).or_insert((field.kind, index.name.clone()));
             if !kind.has_same_units_as(field.kind) {

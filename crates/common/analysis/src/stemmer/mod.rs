@@ -12,6 +12,7 @@ use self::word::Word;
 use crate::Result;
 use crate::filter::{Filter, TokenFilter, each_token};
 use crate::options::Options;
+use crate::pattern::Pattern;
 use crate::stop_words::WordSet;
 use crate::token::{StreamEnd, Token, Tokens};
 
@@ -83,6 +84,11 @@ pub fn overrides(options: &Options) -> Result<Filter> {
 }
 
 pub fn keyword_marker(options: &Options) -> Result<Filter> {
+    if let Some(source) = options.text("keywords_pattern")? {
+        let whole = Pattern::new(&format!(r"\A(?:{source})\z"), options)?;
+        let fits = move |term: &str| whole.matches(term).next().is_some();
+        return Ok(each_token(1, move |token| token.is_keyword |= fits(&token.term)));
+    }
     let ignores_case = options.flag("ignore_case", false)?;
     let words = WordSet::new(options.rules("keywords")?.into_iter().map(Into::into), ignores_case);
     Ok(each_token(1, move |token| token.is_keyword |= words.contains(&token.term)))

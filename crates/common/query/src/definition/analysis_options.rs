@@ -39,7 +39,9 @@ pub fn read(name: &str, kind: FieldType, options: JsonOptions) -> Result<FieldOp
             refuse!("[{option}] of [{name}] is only for a {} field", suited.name());
         }
     }
-    options.only("norms", if kind == FieldType::Text { "true" } else { "false" })?;
+    if kind != FieldType::Text {
+        options.only("norms", "false")?;
+    }
     options.only("fielddata", "false")?;
     // These only make OpenSearch's highlighting quicker.
     options.read("term_vector", text)?;
@@ -60,6 +62,7 @@ pub fn read(name: &str, kind: FieldType, options: JsonOptions) -> Result<FieldOp
         similarity: named("similarity")?,
         normalizer: named("normalizer")?,
         ignore_above: options.read("ignore_above", count)?.map(|units| units as u32),
+        omits_norms: kind == FieldType::Text && options.read("norms", flag)? == Some(false),
         is_unindexed: options.read("index", flag)? == Some(false),
         copy_to: targets.collect::<Result<_>>()?,
         ..FieldOptions::default()
@@ -77,6 +80,7 @@ pub fn print(options: &FieldOptions, property: &mut Value) {
         ("normalizer", json!(options.normalizer)),
         ("ignore_above", json!(options.ignore_above)),
         ("format", json!(options.format)),
+        ("norms", json!(options.omits_norms.then_some(false))),
         ("index", json!(options.is_unindexed.then_some(false))),
         ("copy_to", json!(Some(&options.copy_to).filter(|targets| !targets.is_empty()))),
     ];

@@ -1,5 +1,7 @@
 //! Reads `mappings`: the fields, and the columns that they read.
 
+use std::sync::Arc;
+
 use serde_json::Value;
 use snapdex_schema::{
     Column, ColumnId, ColumnType, Field, FieldType, Mapping, Origin, PrimaryKey, Result,
@@ -8,14 +10,14 @@ use snapdex_schema::{
 use super::{analysis_options, column, date_format};
 use crate::limits::MAX_FIELDS;
 use crate::options::{JsonOptions, choice, finite, flag, object, text};
-use crate::source::leads_into;
+use crate::source::{SourceFilter, leads_into, source_patterns};
 
 pub const RESERVED_NAMES: [&str; 3] = ["_id", "_score", "_doc"];
 /// As OpenSearch's `index.mapping.depth.limit`.
 const MAX_OBJECT_DEPTH: usize = 20;
 pub const AS_YOU_TYPE: &str = "search_as_you_type";
-const FIELD_OPTIONS: &str =
-    "type fields scaling_factor doc_values store eager_global_ordinals max_shingle_size collation";
+const FIELD_OPTIONS: &str = "type fields scaling_factor doc_values store eager_global_ordinals max_shingle_size collation \
+    ignore_malformed";
 
 /// The fields that have been read so far, and their columns.
 struct MappingReader<'a> {
@@ -25,13 +27,16 @@ struct MappingReader<'a> {
 }
 
 pub fn mapping(key: PrimaryKey, table: &[Column], mappings: &Value) -> Result<Mapping> {
-    let options =
-        JsonOptions::new("mappings", mappings, "properties _source _meta dynamic collation")?;
+    let options = JsonOptions::new(
+        "mappings",
+        mappings,
+        "properties _source _meta _routing dynamic collation",
+    )?;
+    options.read("_routing", |_, value| JsonOptions::new("_routing", value, "required"))?;
     options.read("dynamic", |name, value| choice(name, value, &[("strict", ()), ("false", ())]))?;
-    let source = match options.get("_source") {
-        Some(source) => JsonOptions::new("_source", source, "enabled")?.read("enabled", flag)?,
-        None => None,
-    };
+    let of_source = options
+        .read("_source", |_, it| JsonOptions::new("_source", it, "enabled includes excludes"))?;
+    let source = of_source.map(|it| it.read("enabled", flag)).transpose()?.flatten();
     let mut reader = MappingReader { table, columns: Vec::new(), fields: Vec::new() };
     for (name, property) in options.read("properties", object)?.into_iter().flatten() {
         reader.property(name, property)?;
@@ -45,7 +50,24 @@ pub fn mapping(key: PrimaryKey, table: &[Column], mappings: &Value) -> Result<Ma
         refuse!("[store] needs [_source], from which stored fields are read");
     }
     let mapping = Mapping::new(key, reader.columns, reader.fields, source.unwrap_or(true));
-    Ok(Mapping { is_bytewise: is_bytewise(options)?, ..mapping })
+    let hidden_columns =
+        of_source.map_or(Ok(Vec::new()), |it| hidden_columns(it, &mapping.columns))?;
+    Ok(Mapping { is_bytewise: is_bytewise(options)?, hidden_columns, ..mapping })
+}
+
+/// The columns that the mapping's `includes` and `excludes` keep out of `_source`.
+fn hidden_columns(source: JsonOptions, columns: &[Column]) -> Result<Vec<ColumnId>> {
+    let patterns = |name| source_patterns(source.list(name));
+    let filter = Arc::new(SourceFilter::new(&patterns("includes")?, &patterns("excludes")?));
+    let mut hidden = Vec::new();
+    for (id, column) in (0..).map(ColumnId).zip(columns) {
+        match filter.choose(id, column) {
+            Some(shown) if shown.is_whole() => {}
+            Some(_) => refuse!("a mapping's [_source] must show all of [{}] or none", column.name),
+            None => hidden.push(id),
+        }
+    }
+    Ok(hidden)
 }
 
 fn is_bytewise(options: JsonOptions) -> Result<bool> {
@@ -234,6 +256,8 @@ fn field_type(name: &str, options: JsonOptions, column: &Column) -> Result<Field
 fn field_options<'a>(name: &'a str, property: &'a Value) -> Result<JsonOptions<'a>> {
     let known = [&analysis_options::OPTIONS[..], &[FIELD_OPTIONS]].concat();
     let options = JsonOptions::among(name, property, &known)?;
-    options.only("doc_values", "true")?;
+    // Every field has its column, and leaves out what its type cannot hold.
+    options.flag("doc_values")?;
+    options.only("ignore_malformed", "true")?;
     Ok(options)
 }

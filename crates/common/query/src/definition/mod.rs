@@ -5,6 +5,7 @@ mod date_format;
 mod fields;
 mod inference;
 mod mapping_json;
+mod names;
 mod renaming;
 mod similarity;
 mod templates;
@@ -32,6 +33,8 @@ const IGNORED_SETTINGS: &[&str] = &[
     "refresh_interval",
     "translog.*",
     "mapping.*.limit",
+    "mapping.ignore_malformed",
+    "max_result_window",
     "max_ngram_diff",
     "max_shingle_diff",
 ];
@@ -44,7 +47,7 @@ pub fn parse_definition(
     body: &str,
 ) -> Result<IndexDefinition> {
     let body = read_object(body)?;
-    let body = JsonOptions::of("create_index", &body, "settings mappings")?;
+    let body = JsonOptions::of("create_index", &body, "settings mappings aliases")?;
     let mut flat = Map::new();
     if let Some(settings) = body.read("settings", object)? {
         flatten("", settings, &mut flat)?;
@@ -69,8 +72,11 @@ pub fn parse_definition(
         }
     };
     Ok(IndexDefinition {
-        name: settings.read("index_name", text)?.map_or(Ok(table), checked_name)?.to_owned(),
-        aliases: Vec::new(),
+        name: settings
+            .read("index_name", text)?
+            .map_or(Ok(table), |name| names::checked("index_name", name))?
+            .to_owned(),
+        aliases: names::aliases(body)?,
         shards: within("number_of_shards", 1, MAX_SHARDS, 1)?,
         replicas: within("number_of_replicas", 0, IndexDefinition::MAX_REPLICAS, 2)?,
         routing_column: routing_column.map(String::from),
@@ -86,24 +92,6 @@ pub fn index_name_setting(body: &str) -> Result<Option<String>> {
         flatten("", settings, &mut flat)?;
     }
     Ok(flat.get("index_name").and_then(Value::as_str).map(String::from))
-}
-
-/// OpenSearch's rule, which keeps a name apart from endpoints, patterns and lists of names.
-fn checked_name(name: &str) -> Result<&str> {
-    let is_forbidden = |it: char| {
-        it.is_whitespace() || it.is_control() || it.is_uppercase() || "\\/*?\"<>|,#:".contains(it)
-    };
-    if ["", ".", ".."].contains(&name)
-        || name.len() > 255
-        || name.starts_with(['_', '-', '+'])
-        || name.contains(is_forbidden)
-    {
-        refuse!(
-            "[index_name] must have 1 to 255 bytes, no capital letter, no space and none of \
-             \\/*?\"<>|,#: and must not be . or .. or begin with _, - or +"
-        );
-    }
-    Ok(name)
 }
 
 /// Refuses a definition that [`parse_definition`] cannot have made. The engine relies on these

@@ -47,6 +47,9 @@ impl Similarities {
                 None if matches!(name, "default" | "BM25") => Bm25Parameters::default(),
                 None => refuse!("the similarity [{name}] is not defined, or not supported"),
             };
+            if options.omits_norms && options.bm25.b != 0.0 {
+                refuse!("[norms] can be false only with a [similarity] whose [b] is 0");
+            }
         }
         Ok(())
     }

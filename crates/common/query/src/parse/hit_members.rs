@@ -103,7 +103,10 @@ fn fitting(
                 continue;
             }
             _ if !is_readable(context.mapping, id) => {
-                refuse!("[{}] cannot be shown, since the mapping disables [_source]", field.name)
+                refuse!(
+                    "[{}] cannot be shown, since the mapping keeps it out of [_source]",
+                    field.name
+                )
             }
             _ => {}
         }
@@ -122,6 +125,8 @@ fn is_only_a_copy(mapping: &Mapping, field: &Field) -> bool {
 /// Whether the index keeps each column that the field reads.
 fn is_readable(mapping: &Mapping, id: FieldId) -> bool {
     let keeps = |field| mapping.field(field).kind != FieldType::Text || mapping.stores_text(field);
-    let is_kept = |origin: &Origin| mapping.source_field(origin.column).is_some_and(keeps);
+    let is_kept = |Origin { column, .. }: &Origin| {
+        mapping.source_field(*column).is_some_and(keeps) && !mapping.hidden_columns.contains(column)
+    };
     mapping.field(id).origins.iter().all(is_kept)
 }

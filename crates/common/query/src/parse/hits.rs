@@ -8,9 +8,9 @@ use snapdex_schema::{ColumnId, FieldType, Result};
 use super::clauses::field_options;
 use super::field::{ParseContext, ResolvedField};
 use super::geo;
-use crate::limits::{MAX_KEYS, MAX_SOURCE_NAMES};
-use crate::options::{JsonOptions, array, check_pattern, choice, descending, list, object, text};
-use crate::source::{SourceColumn, SourceFilter, leads_into};
+use crate::limits::MAX_KEYS;
+use crate::options::{JsonOptions, array, choice, descending, list, object, text};
+use crate::source::{SourceColumn, SourceFilter, leads_into, source_patterns};
 use crate::{Nulls, Scalar, SortBy, SortKey, SortMode};
 
 /// `sort` and `search_after`.
@@ -159,9 +159,8 @@ pub fn source(context: &ParseContext, source: Option<&Value>) -> Result<Option<V
         }
         return Ok(None);
     }
-    let includes = patterns(includes)?;
-    let excludes = patterns(excludes)?;
-    excludes.iter().try_for_each(|pattern| check_pattern(pattern))?;
+    let includes = source_patterns(includes)?;
+    let excludes = source_patterns(excludes)?;
     let columns = &context.mapping.columns;
     let json_columns = || columns.iter().filter(|column| column.kind.is_json());
     for pattern in &includes {
@@ -171,16 +170,8 @@ pub fn source(context: &ParseContext, source: Option<&Value>) -> Result<Option<V
         {
             context.fitting(pattern)?;
         }
-        check_pattern(pattern)?;
     }
     let filter = Arc::new(SourceFilter::new(&includes, &excludes));
     let chosen = (0..).map(ColumnId).zip(columns).filter_map(|(id, it)| filter.choose(id, it));
-    Ok(Some(chosen.collect()))
-}
-
-fn patterns(values: &[Value]) -> Result<Vec<&str>> {
-    if values.len() > MAX_SOURCE_NAMES {
-        refuse!("[_source] has {} names, and the limit is {MAX_SOURCE_NAMES}", values.len());
-    }
-    values.iter().map(|value| text("_source", value)).collect()
+    Ok(Some(chosen.filter(|it| !context.mapping.hidden_columns.contains(&it.id)).collect()))
 }

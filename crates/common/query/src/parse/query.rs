@@ -1,5 +1,6 @@
 //! Queries: the compound ones, and those that take values as they are.
 
+use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::Value;
 use snapdex_schema::{FieldType, Result};
 
@@ -7,6 +8,7 @@ use super::clauses::{self, RangeBounds, boolean_term, boosted, field_options, te
 use super::field::{ParseContext, ResolvedField};
 use super::{full_text_queries, fuzziness, pattern_queries, query_string};
 use super::{function_score, geo};
+use crate::json::read_object;
 use crate::limits::MAX_TERMS;
 use crate::options::{JsonOptions, array, finite, flag, list, object, single, text};
 use crate::pattern::WildcardPart;
@@ -51,6 +53,18 @@ pub fn parse(context: &ParseContext, query: &Value, boost: f32) -> Result<Query>
         "constant_score" => {
             let options = JsonOptions::new(kind, body, "filter boost")?;
             Ok(constant(filter(context, options.require("filter")?)?, boosted(options, boost)?))
+        }
+        "wrapper" => {
+            let encoded = text("query", JsonOptions::new(kind, body, "query")?.require("query")?)?;
+            let json =
+                BASE64_STANDARD.decode(encoded).ok().and_then(|it| String::from_utf8(it).ok());
+            let Some(json) = json else { refuse!("[wrapper] needs JSON in Base64") };
+            let query = Value::from(read_object(&json)?);
+            // Each would get the whole limit on depth again.
+            if query.to_string().contains(r#""wrapper":"#) {
+                refuse!("[wrapper] cannot hold another");
+            }
+            parse(context, &query, boost)
         }
         _ => refuse!("the query [{kind}] is not supported"),
     }

@@ -63,7 +63,8 @@ fn members_of_json_may_be_nested_or_dotted() {
 #[test]
 fn refusals_name_their_cause() {
     for (body, named) in [
-        (json!({"aliases": {}}), "[aliases]"),
+        (json!({"aliases": {"a": {"filter": {}}}}), "[filter]"),
+        (json!({"aliases": {"a*": {}}}), "[aliases]"),
         (json!({"settings": {"number_of_shards": 0}}), "[number_of_shards]"),
         (json!({"settings": {"number_of_shards": 1025}}), "1024"),
         (json!({"settings": {"number_of_replicas": 63}}), "from 0 to 62"),

@@ -7,4 +7,5 @@ mod metrics;
 mod response;
 mod size_guard;
 
+pub(crate) use response::aggregations_json;
 pub use response::{HitRank, ResponseMetadata, SearchResult};

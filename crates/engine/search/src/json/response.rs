@@ -177,6 +177,20 @@ impl HitsWriter<'_> {
     }
 }
 
+/// The `aggregations` of a response by themselves.
+pub(crate) fn aggregations_json(
+    states: &[AggregationReduceState],
+    request: &Request,
+    mapping: &Mapping,
+    check: &dyn Fn(usize) -> Result<()>,
+) -> Result<String> {
+    let guard = SizeGuard::new(check);
+    let mut json = JsonWriter::default();
+    let no_hits = |_: &mut _, _: &_, _: &_| unreachable!("[top_hits] takes only one index");
+    json.object(|json| write_all(json, states, &request.aggregations, mapping, &guard, &no_hits));
+    guard.finish(json.finish())
+}
+
 fn write_hit(json: &mut JsonWriter, hit: &Hit, request: &Request, mapping: &Mapping, index: &str) {
     json.name("_index").string(index);
     let key = || hit.ordered_key.values().last().unwrap_or(DecodedValue::Null);
