@@ -75,7 +75,7 @@ responses were the same. "After" also has the faster matching of the same day, w
 | `random/composite` | 19,373 | 4,908 | 3.9 |
 
 The geometric mean is **2.1**. On the seeds used for tuning it was 1.8 to 2, before the last of the changes. These are not ratios to OpenSearch:
-[docs/performance.md](../docs/performance.md#varied-requests) has those.
+[benchmark-runs.md](benchmark-runs.md#varied-requests) has those.
 
 The Larkspur mix did not change by more than 2% either way, with the cache or without (the example `larkspur`, 10 M rows, measured in the
 same way). The packed copies take 1.7 bytes for each of its rows.

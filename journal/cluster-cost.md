@@ -152,7 +152,7 @@ On ten nodes the store is not busy and the wait is 4 ms, so we delayed the leade
   The leader must name the voters, since a node may know only some stores, and a follower must keep silent until it has rejoined.
 
 The last is a new argument for freshness, and should not go in without the model check and a review. That seemed too much for 5 ms at the median, so it is not built.
-In the [last run](../docs/scaling.md#the-present-code-on-ten-nodes) the wait was 7 to 10 ms, and 10 to 19 while the leader's host was busy, so it is now about a third of a typical search.
+In the [last run](scaling-runs.md#the-present-code-on-ten-nodes) the wait was 7 to 10 ms, and 10 to 19 while the leader's host was busy, so it is now about a third of a typical search.
 
 Searching at the feed's latest position, and checking afterwards that nothing was missed, cannot work under writes. Some commit always comes between.
 

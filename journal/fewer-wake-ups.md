@@ -42,7 +42,7 @@ These are medians of five or six turns of one second, with the builds taking tur
 | a trivial search waits for a running thread | 405; 3.9 | 128; 2.1 |
 
 The last change saved no switches in the mix, so its gain there is probably chance. Letting tasks wait 2 ms for a helper, and not 0.5, gained nothing. One worker each for Raft's connections and for the replicas saved 5 to 12 µs per search, which did not seem worth a limit on commits.
-[The figures from a quiet machine](../docs/performance.md#before-and-after-the-engine-was-rewritten) are on the page about performance.
+[The figures from a quiet machine](benchmark-runs.md#before-and-after-the-engine-was-rewritten) are on the page about performance.
 
 ## The price
 

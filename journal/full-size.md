@@ -2,7 +2,7 @@
 
 The target is 2 billion rows on 40 machines, and one run of it is all that we can afford. So everything was
 first tried on fewer, with the same 50 M rows a node. The machines were virtual, of 8 cores, and their network went
-through tunnels that used those cores. Every figure here is from one run. [docs/scaling.md](../docs/scaling.md) has the results.
+through tunnels that used those cores. Every figure here is from one run. [scaling-runs.md](scaling-runs.md) has the results.
 
 ## A table that no store can hold
 
@@ -72,7 +72,7 @@ that hashes slots beyond some number, so that such a facet can have its counts c
 
 ## Forty machines, after the engine was rewritten
 
-[docs/scaling.md](../docs/scaling.md#at-full-size) has the figures. The cluster ran for about an hour, and took about 400 core-hours.
+[scaling-runs.md](scaling-runs.md#at-full-size) has the figures. The cluster ran for about an hour, and took about 400 core-hours.
 
 **Ten nodes did not predict forty.** From [ten nodes](cluster-cost.md) we had projected 22 ms of CPU per search, and measured 30 to 32. We have not accounted for the difference.
 Each search asked 15 nodes and not 4, and the machines were not the same.

@@ -97,7 +97,7 @@ The kernel's own round trip had a median of 2.3 ms and a p99 of 6.7. A checkout 
 
 ## On one machine
 
-`bench/run writes` [held 25,000 commits per second in three runs of three](../docs/performance.md#writes), at a p99 of 14 to 16 ms. That commit also has a new allocator, and we did not run the old code beside it,
+`bench/run writes` [held 25,000 commits per second in three runs of three](benchmark-runs.md#writes), at a p99 of 14 to 16 ms. That commit also has a new allocator, and we did not run the old code beside it,
 so we cannot say how much is due to these changes. Two runs had one slow second, both in the last three seconds of the hold. Something that falls due at a fixed size is the first suspect.
 
 ## What did not help

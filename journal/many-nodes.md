@@ -1,7 +1,7 @@
 # What grew with the number of nodes
 
 Before paying for 40 machines we ran 40, and then 200, small nodes on one: `bench/run wide`. Its figures are in
-[scaling.md](../docs/scaling.md#many-small-nodes-on-one-machine). The machine was shared, with a load of 40 to 150 before our own,
+[scaling-runs.md](scaling-runs.md#many-small-nodes-on-one-machine). The machine was shared, with a load of 40 to 150 before our own,
 so we went by counts of messages wherever we could. The worst finding has [a page of its own](even-covers.md).
 
 ## Beats

@@ -41,7 +41,7 @@ peer's reply. And one step can allocate much before it is charged: 4 MiB of `[1,
 That any gap between finished searches is a stall. The unit tests passed, but at full size, with 11,000 searches per second offered,
 the accepted ones took 3.7 s at the median. A node's own refusals leave gaps in which nothing finishes. Each gap raised its tolerance,
 which lengthened the queue, until the allowance was at its limit of 3 s. Now a node that has lately refused a search earns no allowance.
-[docs/scaling.md](../docs/scaling.md#overload) has the figures from before and after.
+[scaling-runs.md](scaling-runs.md#overload) has the figures from before and after.
 
 That the backlog after a stall is no longer than the stall. When the leading store was killed at four fifths of the peak, commits paused for 1.1 s,
 but the slowest machines then had queues of about 1.6 s, and 970 searches were refused. The allowance is now twice the stall.

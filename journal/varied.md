@@ -39,7 +39,7 @@ At commit 1f5f1a8 and 10 M rows, the geometric mean was 5.1 against a goal of 10
 These are 3 runs of each system in turn, on a machine of 32 AMD EPYC cores that ran nothing else. Each pair had a new seed. A kind's
 ratio is its median over the pairs. Pair by pair, the geometric means were 4.8; 5.2; 4.9.
 These kinds were below 3: `workload/number_range` (0.36), `workload/match_all` (0.84), `workload/term_or_range` (0.85), `text/phrase` (1.47), `random/composite` (2.11), `shop/sort_by_array` (2.53), `shop/any_of_1000_sellers` (2.67), `report/orders_of_a_customer` (2.68), `shop/by_sku` (2.77), `text/all_words` (2.80), `workload/term` (2.84), `dashboard/heatmap` (2.91), `shop/shopware_search` (2.92), `dashboard/unique_hosts_over_time` (2.92).
-[docs/performance.md](../docs/performance.md#varied-requests) has the table. Only seed 1 was used for tuning.
+[benchmark-runs.md](benchmark-runs.md#varied-requests) has the table. Only seed 1 was used for tuning.
 
 One pair of runs on a very busy machine, with another seed, gave 7.7 and eight kinds below 3. That figure is too kind: OpenSearch cost about
 the same on both machines, but Snapdex cost much more on the quiet one. We do not know why. There, all eight cores really search at once, so
@@ -51,4 +51,4 @@ The starting commit was not measured at this size, so its 2.5 at 1 M rows is not
 
 At commit 648d60a, three new pairs of runs gave 8.4 (9.1; 7.8; 8.4), so the goal of 10 is still missed. Three kinds were below 3: `text/phrase` (2.31),
 `text/any_word` (2.59) and `text/all_words` (2.86). OpenSearch cost about 10% more than in the runs above, with other seeds on another machine.
-`docs/performance.md` and `bench/results/varied-10m.jsonl` now hold these runs. The earlier ones are in those files' history.
+[benchmark-runs.md](benchmark-runs.md) and `bench/results/varied-10m.jsonl` now hold these runs. The earlier ones are in those files' history.
