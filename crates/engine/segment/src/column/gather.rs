@@ -48,9 +48,49 @@ impl PackedSlice<'_> {
         {
             return;
         }
-        for (value, &at) in values.iter_mut().zip(places) {
+        self.gather_without_avx512(origin, places, values);
+    }
+
+    fn gather_without_avx512<T: GatherOutput>(
+        &self,
+        origin: u32,
+        places: &[u32],
+        values: &mut [T],
+    ) {
+        /// The processor overlaps this many loads by itself, but many more prefetches.
+        const MIN_PLACES_TO_PREFETCH: usize = 16;
+        const LINE_BITS: usize = 512;
+        if let &[first, .., last] = places
+            && places.len() >= MIN_PLACES_TO_PREFETCH
+            && first.abs_diff(last) as usize * self.stride_bits > LINE_BITS * places.len()
+        {
+            for &at in places {
+                let byte = (at - origin) as usize * self.stride_bits / 8;
+                crate::simd::prefetch_address(self.bytes.as_ptr().wrapping_add(byte));
+            }
+        }
+        let filled = self.gather_first(origin, places, values);
+        for (value, &at) in values[filled..].iter_mut().zip(&places[filled..]) {
             *value = T::from_value(self.get((at - origin) as usize));
         }
+    }
+
+    /// Fills as many of the first values as vector instructions can, and returns their number.
+    #[inline]
+    #[cfg_attr(not(target_arch = "x86_64"), expect(unused_variables))]
+    fn gather_first<T: GatherOutput>(
+        &self,
+        origin: u32,
+        places: &[u32],
+        values: &mut [T],
+    ) -> usize {
+        #[cfg(target_arch = "x86_64")]
+        if places.len() >= 2 * super::gather_avx2::LANES && is_x86_feature_detected!("avx2") {
+            // SAFETY: the required CPU feature was detected above.
+            let filled = unsafe { super::gather_avx2::gather(self, origin, places, values) };
+            return filled.unwrap_or(0);
+        }
+        0
     }
 
     /// Fills `codes` with the first codes of a [packed](Self::packed) array of at most 32 bits.
@@ -428,10 +468,14 @@ mod tests {
             places.splice(0..0, stray);
             let scalar: Vec<_> = places.iter().map(|&at| ints.get(at as usize)).collect();
             let (mut values, mut lows) = (vec![0_i64; places.len()], vec![0_u32; places.len()]);
+            let (mut other_values, mut other_lows) = (values.clone(), lows.clone());
             ints.gather(0, &places, &mut values);
             ints.gather(0, &places, &mut lows);
-            prop_assert_eq!(lows, scalar.iter().map(|&value| value as u32).collect::<Vec<_>>());
+            prop_assert_eq!(&lows, &scalar.iter().map(|&value| value as u32).collect::<Vec<_>>());
             prop_assert_eq!(&values, &scalar);
+            ints.gather_without_avx512(0, &places, &mut other_values);
+            ints.gather_without_avx512(0, &places, &mut other_lows);
+            prop_assert_eq!((other_values, other_lows), (values, lows));
 
             let ends = [scalar.first(), scalar.last()].map(|end| end.copied().unwrap_or(0));
             let range = ends[0].min(ends[1])..=ends[0].max(ends[1]);

@@ -6,6 +6,8 @@
 
 mod bit_packing;
 mod gather;
+#[cfg(target_arch = "x86_64")]
+mod gather_avx2;
 mod keys;
 mod keywords;
 mod number_lists;
