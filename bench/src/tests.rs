@@ -28,17 +28,21 @@ fn last_line(report: &BenchmarkReport) -> Value {
     serde_json::from_str(report.to_string().lines().last().unwrap()).unwrap()
 }
 
-fn expect_right_answers(arguments: &str, headline: &str) {
+fn expect_right_answers(arguments: &str, headline: &str) -> Value {
     let report = run(&options(arguments)).unwrap();
     let figures = last_line(&report);
     assert!(report.exit_code() == 0 && figures["wrong"] == 0, "{report}");
     assert!(figures[headline].is_number() && figures["checked"].as_u64() > Some(0), "{report}");
     assert!(CHECKS.iter().all(|kind| figures["checks"][kind].as_u64() > Some(0)), "{report}");
+    figures
 }
 
 #[test]
 fn slice_runs() {
-    expect_right_answers("slice --no-result-cache", "searches_per_second_per_core");
+    let figures = expect_right_answers("slice --no-result-cache", "searches_per_second_per_core");
+    for part in ["cold", "warm"] {
+        assert!(figures[part]["searches_per_second_flat_out"].is_number(), "{figures}");
+    }
 }
 
 #[test]

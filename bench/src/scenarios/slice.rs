@@ -47,9 +47,11 @@ impl ScenarioScript for NodeShareScenario {
         run.wait_until_idle().await?;
         report.add(json!({"after_build": run.sizes().await?}));
         let is_quiet_first = run.parts.contains(&SliceMeasurement::Quiet);
+        let writes = if is_quiet_first { 0.0 } else { WRITES_PER_SECOND };
         if system.is_peer() {
-            let writes = if is_quiet_first { 0.0 } else { WRITES_PER_SECOND };
             report.add(warm_up_peer(run, writes).await?);
+        } else {
+            report.add(warm_up_caches(run, writes).await?);
         }
 
         if is_quiet_first {
@@ -77,6 +79,24 @@ impl ScenarioScript for NodeShareScenario {
 /// As many shards as make none larger than the target's.
 pub fn shards_for(rows: u64) -> u16 {
     rows.div_ceil(ROWS_PER_SHARD) as u16
+}
+
+/// Searches flat out while the caches fill, and reports the first and the last seconds of that.
+async fn warm_up_caches(run: &ScenarioContext, writes: f64) -> Result<Value> {
+    let flat_out = async |length| {
+        let rates = ArrivalRates::flat_out(writes);
+        let step = run.traffic.step(rates, length, LatencyGoal::None).await?;
+        anyhow::Ok(json!({
+            "searches_per_second_flat_out": step.searches_per_second(),
+            "node_cpu_ms_per_search": step.node_cpu_millis_a_search(),
+            "transactions_offered_per_second": writes,
+        }))
+    };
+    run.traffic.begin_part("warm_up");
+    let cold = flat_out(run.hold / 12).await?;
+    flat_out(run.hold / 3).await?;
+    let warm = flat_out(run.hold / 12).await?;
+    Ok(json!({"cold": cold, "warm": warm}))
 }
 
 /// Searches flat out in each of a peer's ways, since a JVM is slow to compile its searches. Then
