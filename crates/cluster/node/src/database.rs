@@ -32,10 +32,9 @@ use snapdex_protocol::{
 use snapdex_schema::{ErrorKind, Result};
 use tokio::runtime::Handle;
 use tokio::sync::{Mutex, Semaphore, mpsc, oneshot, watch};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 use crate::map::{EpochCheck, PendingEpoch};
-use crate::round_pacing::{RoundPacer, WorkingSearch};
 
 /// How long a store may take before the others are asked as well, in case it has been paused.
 const HEDGE_AFTER: Duration = Duration::from_millis(100);
@@ -59,7 +58,6 @@ type SnapshotWaiter = oneshot::Sender<Result<(Epoch, SearchSnapshot)>>;
 pub struct DatabaseClient {
     stores: Arc<StoreClient>,
     waiting: mpsc::Sender<SnapshotWaiter>,
-    pacer: Arc<RoundPacer>,
     epochs: EpochCheck,
 }
 
@@ -83,13 +81,7 @@ struct StoreClient {
 
 impl DatabaseClient {
     /// Clients' calls run on `requests`, so that a search need not cross to other threads and back.
-    pub fn new(
-        me: MemberId,
-        network: Network,
-        epochs: EpochCheck,
-        cores: usize,
-        requests: &Handle,
-    ) -> Self {
+    pub fn new(me: MemberId, network: Network, epochs: EpochCheck, requests: &Handle) -> Self {
         let members: Vec<_> = network.stores().iter().map(Member::id).collect();
         let stores = Arc::new(StoreClient {
             me,
@@ -103,11 +95,9 @@ impl DatabaseClient {
             relay: watch::Sender::new(None),
         });
         let (waiting, waiters) = mpsc::channel(MAX_WAITING);
-        let pacer = Arc::new(RoundPacer::new(cores));
-        let fetching = fetch_snapshots_in_batches(stores.clone(), waiters, pacer.clone());
-        requests.spawn(essential(fetching));
+        requests.spawn(essential(fetch_snapshots_in_batches(stores.clone(), waiters)));
         tokio::spawn(essential(follow_holder(stores.clone())));
-        DatabaseClient { stores, waiting, pacer, epochs }
+        DatabaseClient { stores, waiting, epochs }
     }
 
     /// Adds the answers to nodes that cannot reach the database themselves.
@@ -165,11 +155,6 @@ impl DatabaseClient {
         let (waiter, search_snapshot) = oneshot::channel();
         let _ = self.waiting.send(waiter).await;
         search_snapshot.await.map_err(|_| ErrorKind::Unavailable.because("the node is stopping"))?
-    }
-
-    /// Counts a search that has its snapshot. While there are many, later ones get theirs together.
-    pub fn begin_work(&self) -> WorkingSearch<'_> {
-        self.pacer.begin_work()
     }
 
     /// Repeats `call` until the map confirms the epoch under which it was answered.
@@ -293,20 +278,12 @@ impl DatabaseClient {
 
 /// Serves all waiting searches with one round trip. A search that arrives meanwhile waits for the
 /// next round trip, because this one's snapshot may be older than the search.
-///
-/// Searches that share a snapshot also share the replicas' catching up with it, and its views.
 async fn fetch_snapshots_in_batches(
     stores: Arc<StoreClient>,
     mut waiters: mpsc::Receiver<SnapshotWaiter>,
-    pacer: Arc<RoundPacer>,
 ) {
     let mut round = Vec::new();
-    let mut last_began = Instant::now();
-    while let Some(first) = waiters.recv().await {
-        pacer.hold_back(last_began).await;
-        round.push(first);
-        round.extend(std::iter::from_fn(|| waiters.try_recv().ok()).take(MAX_WAITING));
-        last_began = Instant::now();
+    while waiters.recv_many(&mut round, MAX_WAITING).await > 0 {
         let search_snapshot = stores.snapshot(&GetFreshSnapshot).await;
         for waiter in round.drain(..) {
             let _ = waiter.send(search_snapshot.clone());

@@ -26,7 +26,6 @@ mod node;
 mod placement;
 mod problem_diagnosis;
 mod raft_group_helpers;
-mod round_pacing;
 mod search;
 mod shards;
 mod status;
@@ -175,7 +174,7 @@ async fn serve(
         MapVoter::new(folder.path(), me, disk.clone(), consensus.clone(), discovery.clone());
     let map_voter = Arc::new(map_voter);
     let (epochs, _rounds) = EpochCheck::start(map_voter.clone(), cores, requests);
-    let database = DatabaseClient::new(me, network.clone(), epochs, cores, requests);
+    let database = DatabaseClient::new(me, network.clone(), epochs, requests);
     let witness = witness::Witness::start(database.clone(), network.clone());
 
     let shards_dir = folder.path().join("shards");

@@ -12,7 +12,7 @@
 //! since when its latest map has had its voters. During a move, or if they disagree, the leader is asked.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
@@ -25,16 +25,17 @@ use snapdex_protocol::to_node::NotLeader;
 use snapdex_protocol::{Channel, LeaderLookup, MemberId, Network, Router, essential, requests};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
-use tokio::time::{Instant, sleep};
+use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{MapGroupMember, MapVoter};
-use crate::round_pacing::{RoundPacer, WorkingSearch};
 
 /// How long the voters that answered last time are given, before the others are asked too.
 const HEDGE_AFTER: Duration = Duration::from_millis(5);
 /// How long all the voters are given, before the leader is asked too.
 const LEADER_AFTER: Duration = Duration::from_millis(50);
+/// The longest that a busy node holds a round back.
+const BUSY_DELAY: Duration = Duration::from_millis(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
 /// Asks a voter about the latest map in its log.
@@ -99,17 +100,29 @@ struct Rounds {
     /// The number of the last round that has begun.
     begun: AtomicU64,
     is_wanted: Notify,
-    /// Counts the callers that have other work to do before they need their round.
-    pacer: RoundPacer,
+    cores: usize,
+    /// How many callers have other work to do before they need their round.
+    working: AtomicUsize,
+    has_idle_core: Notify,
     /// The last round that has ended, and what it found.
     ended: watch::Sender<(u64, Epoch)>,
 }
 
 /// A round that began after this was made.
 pub struct PendingEpoch<'a> {
-    rounds: &'a Rounds,
-    working: WorkingSearch<'a>,
+    worker: Worker<'a>,
     round: u64,
+}
+
+/// One of [`Rounds::working`].
+struct Worker<'a>(&'a Rounds);
+
+impl Drop for Worker<'_> {
+    fn drop(&mut self) {
+        if self.0.working.fetch_sub(1, SeqCst) == self.0.cores + 1 {
+            self.0.has_idle_core.notify_waiters();
+        }
+    }
 }
 
 impl EpochCheck {
@@ -120,14 +133,17 @@ impl EpochCheck {
         cores: usize,
         requests: &Handle,
     ) -> (EpochCheck, AbortOnDropHandle<()>) {
-        let rounds = Arc::new(Rounds { pacer: RoundPacer::new(cores), ..Rounds::default() });
+        let rounds = Arc::new(Rounds { cores, ..Rounds::default() });
         let network = voter.discovery.network.on(Channel::Search);
         let mut poll = VoterPoll { voter, network, quickest: Vec::new() };
         let shared = rounds.clone();
         let task = requests.spawn(essential(async move {
             loop {
                 shared.is_wanted.notified().await;
-                shared.pacer.hold_back(Instant::now()).await;
+                let has_idle_core = shared.has_idle_core.notified();
+                if shared.working.load(SeqCst) > cores {
+                    let _ = timeout(BUSY_DELAY, has_idle_core).await;
+                }
                 // This round serves all who have asked so far, so their request for another is dropped.
                 let _ = shared.is_wanted.notified().now_or_never();
                 let round = shared.begun.fetch_add(1, SeqCst) + 1;
@@ -139,10 +155,10 @@ impl EpochCheck {
 
     /// Has a round begin, at once or when the present one has ended.
     pub fn begin(&self) -> PendingEpoch<'_> {
-        let working = self.0.pacer.begin_work();
+        self.0.working.fetch_add(1, SeqCst);
         let round = self.0.begun.load(SeqCst) + 1;
         self.0.is_wanted.notify_one();
-        PendingEpoch { rounds: &self.0, working, round }
+        PendingEpoch { worker: Worker(&self.0), round }
     }
 
     /// Adds the answers to other nodes' rounds.
@@ -164,8 +180,8 @@ impl PendingEpoch<'_> {
         if Bug::EpochUnconfirmed.is_planted() {
             return true;
         }
-        let mut ended = self.rounds.ended.subscribe();
-        drop(self.working);
+        let mut ended = self.worker.0.ended.subscribe();
+        drop(self.worker);
         let found = ended.wait_for(|&(round, _)| round >= self.round).await;
         found.is_ok_and(|found| found.1 == epoch)
     }

@@ -183,9 +183,7 @@ impl Coordinator {
             let pending = self.database.check_epoch();
             let asking = self.database.unconfirmed_snapshot();
             let (epoch, search_snapshot) = self.wait_for_snapshot(asking, deadline).await?;
-            let working = self.database.begin_work();
             let outcome = search(search_snapshot).await;
-            drop(working);
             // A refusal says nothing about the data, but "no such index" does.
             let is_refusal =
                 |it: &Error| matches!(it.kind, ErrorKind::Unavailable | ErrorKind::Overloaded);

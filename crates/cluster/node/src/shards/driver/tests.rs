@@ -64,7 +64,7 @@ impl LoneReplica {
         let node = ReplicaDependencies {
             me,
             map: watch::channel(Arc::default()).1,
-            database: DatabaseClient::new(me, network, Default::default(), 1, &Handle::current()),
+            database: DatabaseClient::new(me, network, Default::default(), &Handle::current()),
             job_pools: JobPools::new(1, 1 << 30, disk.clone()),
             disk,
             tails: TailMemoryBudget::new(256 << 20),
