@@ -40,7 +40,8 @@ impl<'a> JsonOptions<'a> {
         members: &'a Map<String, Value>,
         known: &[&str],
     ) -> Result<Self> {
-        let is_known = |name: &str| known.iter().any(|names| has_word(names, name));
+        let names = || known.iter().flat_map(|names| names.split_ascii_whitespace());
+        let is_known = |name: &str| names().any(|known| known == name);
         if let Some(name) = members.keys().find(|name| !is_known(name)) {
             refuse!("[{owner}] does not support [{name}]");
         }
@@ -84,19 +85,6 @@ impl<'a> JsonOptions<'a> {
             _ => Ok(()),
         }
     }
-}
-
-/// Whether `word` is one of some words with spaces in between. Every object of every request comes
-/// here, and splitting the list is several times slower than searching it for the first letter.
-fn has_word(words: &str, word: &str) -> bool {
-    let Some(first) = word.chars().next().filter(|_| !word.contains(' ')) else { return false };
-    words.match_indices(first).any(|(start, _)| {
-        let (before, rest) = words.split_at(start);
-        (before.is_empty() || before.ends_with(' '))
-            && rest
-                .strip_prefix(word)
-                .is_some_and(|after| after.is_empty() || after.starts_with(' '))
-    })
 }
 
 /// An object's member, unless it is `null`. Among a few, looking at each is quicker than hashing.
@@ -209,18 +197,4 @@ pub fn check_pattern(pattern: &str) -> Result<()> {
         refuse!("a pattern has {} bytes, and the limit is {MAX_PATTERN_BYTES}", pattern.len());
     }
     Ok(())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_a_whole_word_is_a_known_option() {
-        let known = "size_limit from size shard_size";
-        assert!(known.split(' ').all(|word| has_word(known, word)));
-        for other in ["", " ", "limit", "siz", "shard", "from size", "from ", " from", "é"] {
-            assert!(!has_word(known, other), "{other}");
-        }
-    }
 }

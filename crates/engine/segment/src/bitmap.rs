@@ -62,40 +62,13 @@ pub fn set_bits(words: &mut [u64], first: Doc, docs: &[Doc]) {
     back.last().into_iter().for_each(set);
 }
 
-/// Whether some ascending docs lie so far apart that few share a word of a bitmap.
-#[inline]
-fn are_sparse(docs: &[Doc]) -> bool {
-    const MIN_MEAN_GAP: usize = 48;
-    let &[first, .., last] = docs else { return false };
-    last.index().saturating_sub(first.index()) >= MIN_MEAN_GAP * docs.len()
-}
-
-/// Appends those of some ascending docs whose bits are clear, which are expected to be few.
-pub(crate) fn push_clear(pages: &PagedBitmap, docs: &[Doc], to: &mut Vec<Doc>) {
-    prefetch_if_sparse(pages, docs);
-    for docs in docs.chunks(64) {
-        let mut clear = 0;
-        for (at, doc) in docs.iter().enumerate() {
-            clear |= (!pages.word(doc.index() / 64) >> (doc.0 % 64) & 1) << at;
-        }
-        while clear != 0 {
-            to.push(docs[clear.trailing_zeros() as usize]);
-            clear &= clear - 1;
-        }
-    }
-}
-
-#[inline]
-fn prefetch_if_sparse(pages: &PagedBitmap, docs: &[Doc]) {
-    if are_sparse(docs) {
-        docs.iter().for_each(|doc| pages.prefetch(doc.index() / 64));
-    }
-}
-
 /// Moves the docs whose bits are set to the front, and returns their number. The docs must ascend.
 pub(crate) fn retain_set(pages: &PagedBitmap, docs: &mut [Doc]) -> usize {
+    /// If docs lie further apart than this on average, few share a cache line of the bitmap.
+    const MIN_SPARSE_GAP: usize = 48;
     const BATCH_DOCS: usize = 128;
-    if !are_sparse(docs) {
+    let &mut [first, .., last] = docs else { return retain_set_batch(pages, docs) };
+    if last.index().saturating_sub(first.index()) < MIN_SPARSE_GAP * docs.len() {
         return retain_set_batch(pages, docs);
     }
     // The position at which each doc is stored depends on the words of all earlier docs, so the
@@ -117,15 +90,7 @@ pub(crate) fn retain_set(pages: &PagedBitmap, docs: &mut [Doc]) -> usize {
 /// How many of some ascending docs have their bits set.
 #[inline]
 pub(crate) fn count_set(pages: &PagedBitmap, docs: &[Doc]) -> usize {
-    /// With fewer docs in a page, finding where they end costs more than finding the page for each.
-    const MIN_DOCS_PER_PAGE: usize = 32;
     // Nothing here waits for a load, so the cache misses overlap.
-    if let [first, .., last] = docs
-        && last.index().saturating_sub(first.index()) / PAGE_DOCS * MIN_DOCS_PER_PAGE > docs.len()
-    {
-        let bit = |doc: &Doc| (pages.word(doc.index() / 64) >> (doc.0 % 64) & 1) as usize;
-        return docs.iter().map(bit).sum();
-    }
     let mut count = 0;
     let mut rest = docs;
     while let Some(first) = rest.first() {
@@ -370,9 +335,6 @@ mod tests {
             let is_set = |doc: &Doc| words.get(doc.index() / 64).is_some_and(|word| word >> (doc.0 % 64) & 1 == 1);
             let expected: Vec<_> = docs.iter().copied().filter(is_set).collect();
             prop_assert_eq!(count_set(&pages, &Vec::from_iter(docs.iter().copied())), expected.len());
-            let mut clear = Vec::new();
-            push_clear(&pages, &Vec::from_iter(docs.iter().copied()), &mut clear);
-            prop_assert!(clear.iter().eq(docs.iter().filter(|doc| !is_set(doc))));
             let [mut chosen, mut plainly] = [(); 2].map(|()| Vec::from_iter(docs.iter().copied()));
             let kept = [retain_set(&pages, &mut chosen), scalar::retain_set(&pages, &mut plainly, 0..docs.len(), 0)];
             prop_assert_eq!(&chosen[..kept[0]], &expected);

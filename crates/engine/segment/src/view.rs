@@ -236,8 +236,16 @@ impl View {
     /// Those of a term's docs that are not visible.
     pub fn hidden_among(&self, postings: Postings) -> Vec<Doc> {
         let mut hidden = Vec::new();
+        let mut buffer = [Doc(0); Postings::BLOCK_DOCS];
         postings.each_chunk(|chunk| match chunk {
-            PostingsChunk::Docs(docs) => bitmap::push_clear(&self.visible.pages, docs, &mut hidden),
+            PostingsChunk::Docs(docs) => {
+                buffer[..docs.len()].copy_from_slice(docs);
+                let kept = bitmap::retain_set(&self.visible.pages, &mut buffer[..docs.len()]);
+                if kept < docs.len() {
+                    let mut visible = buffer[..kept].iter().peekable();
+                    hidden.extend(docs.iter().filter(|doc| visible.next_if_eq(doc).is_none()));
+                }
+            }
             PostingsChunk::Bits { first, words } => {
                 for (&word, at) in words.iter().zip(first.index() / 64..) {
                     let word = u64::from_le_bytes(word) & !self.word(at);
