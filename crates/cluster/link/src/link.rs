@@ -116,7 +116,7 @@ impl Link {
         tokio::select! {
             biased;
             _ = standing.wait_for(|standing| standing.epoch() != Some(epoch)) => {}
-            _ = async { tokio::join!(self.0.maintain(epoch), self.0.rebuild_stale_indexes()) } => {}
+            _ = async { tokio::join!(self.0.maintain(epoch), self.0.rebuild_stale_indexes(epoch)) } => {}
         }
         self.stop();
     }
@@ -327,7 +327,11 @@ impl Link {
             }
             let shared = self.0.clone();
             let stream = stream.clone();
-            self.spawn(async move { stream.run(shared.incarnation, &shared.nodes).await });
+            self.spawn(async move {
+                // If the shard is a build's, the serving generation may be able to take the commits.
+                let fail_build = || shared.database.fail_build(generation);
+                stream.run(shared.incarnation, &shared.nodes, fail_build).await;
+            });
         }
         index
     }
@@ -465,7 +469,7 @@ impl SharedLinkState {
     }
 
     /// Has the database rebuild its stale indexes, one at a time.
-    async fn rebuild_stale_indexes(&self) {
+    async fn rebuild_stale_indexes(&self, epoch: Epoch) {
         let follow = async {
             loop {
                 let stale = self.database.indexes_to_rebuild().await;
@@ -479,6 +483,14 @@ impl SharedLinkState {
                     sleep(REBUILD_POLL_INTERVAL).await;
                     continue;
                 };
+                // While the cluster is down, an attempt would only lock the table and delay the next.
+                let nothing = ChangeMap { epoch, change: GenerationChange::Drop(Vec::new()) };
+                if let Err(error) = self.nodes.change_map(&nothing).await {
+                    let mut rebuilds = self.rebuilds.lock();
+                    rebuilds.finish(&name, Err(error.reason), Instant::now());
+                    rebuilds.reset_delay(&name, Instant::now());
+                    continue;
+                }
                 tracing::info!("rebuilding the stale index [{name}]");
                 let outcome = self.database.rebuild(&name).await;
                 if let Err(error) = &outcome {

@@ -22,6 +22,7 @@ pub const PROGRESS_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a node may be silent before another is asked as well.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(150);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
+const PING_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The connections to the nodes, and a copy of the cluster map.
 pub struct NodeClient {
@@ -80,6 +81,18 @@ impl NodeClient {
         })?;
         self.map.offer_confirmed(&map, held, &self.network);
         Ok(map)
+    }
+
+    /// Returns true as soon as most of a group's nodes have answered, or false after a while.
+    pub async fn reaches_majority(&self, group: ReplicaGroup) -> bool {
+        let members = self.map.get().member_nodes(group);
+        let reach = |node| async move {
+            while self.network.call(node, &Ping).await.is_err() {
+                sleep(RETRY_PAUSE).await;
+            }
+        };
+        let pings: FuturesUnordered<_> = members.iter().copied().map(reach).collect();
+        timeout(PING_TIMEOUT, pings.take(members.len() / 2 + 1).count()).await.is_ok()
     }
 
     /// Asks the next node that is up to coordinate a search. If that node stops responding, a

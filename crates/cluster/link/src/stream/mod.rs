@@ -12,6 +12,7 @@
 //! so a stuck shard delays only the writers that change it.
 
 mod encoded_changes;
+mod outage;
 mod queue;
 mod send_window;
 
@@ -31,6 +32,7 @@ use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 pub use self::encoded_changes::{EncodedChanges, encode};
+use self::outage::OutageDetector;
 pub use self::queue::{ChangeQueue, FlushUrgency};
 pub use self::send_window::{AckOutcome, SendWindow, SentBatch};
 use crate::latch::CountdownLatch;
@@ -47,8 +49,15 @@ const NOTIFY_DELAY: Duration = Duration::from_millis(50);
 /// to give up a build before the writer fails, at [`PROGRESS_TIMEOUT`].
 const BLOCKED_WRITER_DELAY: Duration = Duration::from_secs(6);
 
+/// How often a waiting writer asks whether its shard is down. It waits this long even in an outage,
+/// which may just have ended.
+const OUTAGE_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
 /// A queue is much shorter than the window, since a commit waits for all that is ahead of it.
 const QUEUES_PER_WINDOW: usize = 4;
+
+const NOT_DURABLE: &str =
+    "cannot make changes durable; run `snapdex status` to see which nodes are down";
 
 /// The stream from this incarnation to one shard.
 pub struct ChangeStream {
@@ -73,6 +82,7 @@ pub struct ChangeStream {
     advanced_at: Mutex<Instant>,
     /// Whether a writer has waited for [`BLOCKED_WRITER_DELAY`] since this was last asked.
     has_blocked_writer: AtomicBool,
+    outage: OutageDetector,
 }
 
 /// How far a shard's replicas have applied this stream.
@@ -126,6 +136,7 @@ impl ChangeStream {
             voided: watch::Sender::default(),
             advanced_at: Mutex::new(Instant::now()),
             has_blocked_writer: AtomicBool::new(false),
+            outage: OutageDetector::default(),
         }
     }
 
@@ -245,7 +256,7 @@ impl ChangeStream {
                 woken
             };
             if !self.wait_while_advancing(woken).await {
-                break "cannot make changes durable; run `snapdex status` to see which nodes are down";
+                break NOT_DURABLE;
             }
         };
         Err(ErrorKind::Unavailable.because(format!("{} {problem}", self.label)))
@@ -264,19 +275,24 @@ impl ChangeStream {
     }
 
     /// Runs a writer's wait for this stream, and notes if the shard makes no progress meanwhile.
+    /// It fails if the shard is down.
     pub async fn as_writer(&self, wait: impl Future<Output = Result<()>>) -> Result<()> {
         let watch = async {
-            sleep(BLOCKED_WRITER_DELAY).await;
+            let began = Instant::now();
             loop {
-                let is_stalled = self.advanced_at.lock().elapsed() >= BLOCKED_WRITER_DELAY;
-                self.has_blocked_writer.fetch_or(is_stalled, Relaxed);
-                sleep(BLOCKED_WRITER_DELAY / 10).await;
+                sleep(OUTAGE_POLL_INTERVAL).await;
+                let stalled = began.max(*self.advanced_at.lock()).elapsed();
+                self.has_blocked_writer.fetch_or(stalled >= BLOCKED_WRITER_DELAY, Relaxed);
+                if self.outage.refuses_writer() {
+                    let reason = format!("{} is down, and {NOT_DURABLE}", self.label);
+                    return Err(ErrorKind::Unavailable.because(reason));
+                }
             }
         };
         tokio::select! {
             biased;
             outcome = wait => outcome,
-            never = watch => never,
+            refusal = watch => refusal,
         }
     }
 
@@ -348,13 +364,23 @@ impl ChangeStream {
     }
 
     /// Sends the queue to the shard until the stream ends.
-    pub async fn run(&self, incarnation: Incarnation, nodes: &NodeClient) {
+    pub async fn run<F: Future<Output = ()>>(
+        &self,
+        incarnation: Incarnation,
+        nodes: &NodeClient,
+        before_refusing_writers: impl Fn() -> F,
+    ) {
         let mut state = self.state.subscribe();
         let ended = async {
             let _ = state.wait_for(|state| !matches!(state, StreamState::Durable(_))).await;
         };
+        let outages = self.outage.run(
+            || nodes.reaches_majority(ReplicaGroup::Shard(self.shard)),
+            before_refusing_writers,
+        );
         tokio::select! {
             end = self.deliver(incarnation, nodes) => self.close(end),
+            never = outages => never,
             () = ended => {}
         }
     }
@@ -394,6 +420,9 @@ impl ChangeStream {
                 let call = async move { (sent, leader.call(nodes, &append).await) };
                 calls.push(CommitStage::ShardsAppend.time(call));
             }
+            if !calls.is_empty() {
+                self.outage.record_sent();
+            }
             let (sent, AppendReply { applied, logged }) = tokio::select! {
                 biased;
                 Ok(()) = voided.changed() => {
@@ -426,6 +455,7 @@ impl ChangeStream {
                     continue;
                 }
             };
+            self.outage.record_answer();
             unannounced = unannounced.max(Some(logged));
             notify_timer.as_mut().reset(Instant::now() + NOTIFY_DELAY);
             match window.answered(sent, applied) {
