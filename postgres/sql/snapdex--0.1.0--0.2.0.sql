@@ -5,3 +5,6 @@ SET LOCAL search_path = pg_catalog, pg_temp;
 -- Without a body, the mapping is inferred.
 CREATE OR REPLACE FUNCTION snapdex.create_index("table" text, body text DEFAULT '{}') RETURNS void
     STRICT LANGUAGE c AS 'MODULE_PATHNAME', 'create_index_wrapper';
+
+CREATE FUNCTION snapdex.suspend_index("table" text) RETURNS void
+    STRICT LANGUAGE c AS 'MODULE_PATHNAME', 'suspend_index_wrapper';

@@ -108,6 +108,11 @@ fn drop_index(table: &[u8]) {
 }
 
 #[pg_extern]
+fn suspend_index(table: &[u8]) {
+    indexes::suspend(text(table));
+}
+
+#[pg_extern]
 fn start_over() {
     indexes::start_over();
 }

@@ -101,6 +101,8 @@ pub enum Call {
     },
     /// Which other database has an index that is called so over HTTP: `Option<String>`.
     DatabaseWithIndex(String),
+    /// Makes a table's index stale until it has been rebuilt, and fails its builds: `()`.
+    Suspend(TableId),
 }
 
 /// A generation that needs a table's changes, and the columns that it reads.

@@ -31,6 +31,7 @@ use crate::pg::{
 };
 use crate::projection::{Projection, infer_mapping};
 use crate::wal_record::WalRecord;
+use crate::wire::Call;
 
 pub fn create(name: &str, body: &str) {
     let id = find_own(name, "snapdex.create_index");
@@ -86,6 +87,8 @@ fn announce(inferred: InferredBody) -> String {
 /// This needs neither the relay nor the cluster, so it is always a way to make a table writable.
 pub fn drop(name: &str) {
     let id = find_own(name, "snapdex.drop_index");
+    // Writers may be waiting for the cluster, and readers would queue behind an exclusive lock.
+    id.try_lock_after_writers();
     let table = Table::open(id, LockMode::Exclusive).unwrap_or_else(|| raise(no_index(name)));
     expect_named(id, name);
     expect_owned(id, name);
@@ -99,6 +102,16 @@ pub fn drop(name: &str) {
     if id.is_partitioned() {
         table.heaps(LockMode::Exclusive).iter().for_each(triggers::remove);
     }
+}
+
+/// Makes an index stale at once, so that writes go on without the cluster. It takes no lock on the
+/// table, and no rollback undoes it. The link has the index rebuilt.
+pub fn suspend(name: &str) {
+    let id = find_own(name, "snapdex.suspend_index");
+    if catalogue::find(id).is_none() {
+        raise(no_index(name));
+    }
+    with_session(|session| session.connection()?.call::<()>(Call::Suspend(id))).or_raise();
 }
 
 /// Makes every index stale, and begins a new feed that the cluster accepts regardless of earlier

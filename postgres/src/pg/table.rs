@@ -163,6 +163,22 @@ impl TableId {
         is_locked
     }
 
+    /// Waits for the writers of the table and its partitions while readers go on, and then locks them
+    /// exclusively as far as that takes no wait. It keeps no weaker lock, since waiting to upgrade one
+    /// would deadlock with a reader that goes on to write.
+    pub fn try_lock_after_writers(self) {
+        let tables = self.with_partitions();
+        for table in &tables {
+            // SAFETY: any OID can be locked.
+            unsafe { pg_sys::LockRelationOid(table.oid(), LockMode::ShareRowExclusive as _) };
+        }
+        _ = tables.iter().all(|table| table.try_lock(LockMode::Exclusive));
+        for table in &tables {
+            // SAFETY: we took that lock just now.
+            unsafe { pg_sys::UnlockRelationOid(table.oid(), LockMode::ShareRowExclusive as _) };
+        }
+    }
+
     /// Whether a plain `VACUUM` has locked it exclusively, which that does only to shorten its file.
     pub(super) fn is_being_shortened(self) -> bool {
         // SAFETY: the list is allocated for us, and has `count` entries. The array has

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::Serialize;
-use snapdex_link::{BackfillSender, Index, Link, RewindAllowance, Token};
+use snapdex_link::{BackfillSender, Database, Index, Link, RewindAllowance, Token};
 use snapdex_mvcc::{Command, Commit, Generation, RolledBackCommands, Snapshot};
 use snapdex_relay::held_snapshots::{HeldSnapshot, SnapshotOwner};
 use snapdex_schema::{Error, ErrorKind, IndexDefinition, Result};
@@ -187,6 +187,7 @@ impl RelaySession {
                 };
                 frame(number, self.relay.ask(complete).await)
             }
+            Call::Suspend(table) => frame(number, self.suspend(table).await),
             Call::DatabaseWithIndex(name) => {
                 let find = move |main_thread: &mut MainThread| {
                     let other = main_thread.generations.other_database_with(&name, database)?;
@@ -195,6 +196,20 @@ impl RelaySession {
                 frame(number, Ok(self.relay.ask_after_readers(find).await))
             }
         }
+    }
+
+    async fn suspend(&self, table: TableId) -> Result<()> {
+        // A server that has been deposed must go on refusing writes.
+        if let Some(refusal) = self.relay.link.get().and_then(Link::refusal) {
+            return Err(refusal);
+        }
+        let table = ServerTable { database: self.database, table };
+        for capture in self.relay.ask_after_readers(move |it| it.generations.captures(table)).await
+        {
+            self.relay.fail_build(capture.generation).await;
+            self.relay.mark_stale(capture.generation).await;
+        }
+        Ok(())
     }
 
     fn check(&self) -> Result<()> {
