@@ -57,6 +57,8 @@ struct BatcherState<T> {
     latest: Instant,
     /// When the first of `items` came.
     oldest: Instant,
+    /// How many items the last batch had.
+    last_count: usize,
     is_closed: bool,
 }
 
@@ -71,6 +73,7 @@ impl<T> Batcher<T> {
             latest: Instant::now(),
             earliest: Instant::now(),
             oldest: Instant::now(),
+            last_count: 0,
             is_closed: false,
         };
         Batcher { max_wait, stage, waiting: Mutex::new(waiting), wakeup }
@@ -126,13 +129,14 @@ impl<T> Batcher<T> {
         now: Instant,
     ) -> Vec<T> {
         self.stage.record(now - waiting.oldest);
-        let BatcherState { items, next, ahead, earliest, latest, .. } = waiting;
+        let BatcherState { items, next, ahead, earliest, latest, last_count, .. } = waiting;
         let count = items.iter().position(fills).map_or(items.len(), |at| at + 1);
         if count == items.len() {
             *ahead = Arc::downgrade(&std::mem::replace(
                 next,
                 Arc::new(WakeConsumerOnDrop(self.wakeup.clone())),
             ));
+            *last_count = count;
             let spacing = SPACING_PER_ITEM.saturating_mul(count as u32 - 1).min(MAX_SPACING);
             (*earliest, *latest) = (now + spacing.min(self.max_wait), now + self.max_wait);
         }
@@ -143,7 +147,19 @@ impl<T> Batcher<T> {
 impl<T> BatcherState<T> {
     /// When the waiting items are due, if there are any.
     fn due(&self) -> Option<Instant> {
-        let due = if self.ahead.strong_count() == 0 { self.earliest } else { self.latest };
+        static RULE: std::sync::LazyLock<String> =
+            std::sync::LazyLock::new(|| std::env::var("SNAPDEX_TRIAL_SPACING").unwrap_or_default());
+        let is_full = match RULE.as_str() {
+            "fixed" => false,
+            "none" | "overlap" => true,
+            _ => self.items.len() >= self.last_count,
+        };
+        let overlaps = *RULE == "overlap" && self.items.len() >= self.last_count;
+        let due = match (self.ahead.strong_count() > 0 && !overlaps, is_full) {
+            (true, _) => self.latest,
+            (false, false) => self.earliest,
+            (false, true) => self.oldest,
+        };
         (!self.items.is_empty()).then_some(due)
     }
 }
