@@ -301,8 +301,6 @@ struct RaftDriver {
 
 /// Runs turns until told to stop.
 pub fn run(context: &RaftDriverResources, inputs: &Receiver<DriverInput>) {
-    let busy = std::env::var("SNAPDEX_TRIAL_BUSY").ok().and_then(|it| it.parse().ok());
-    let busy = busy.unwrap_or(BUSY_TURN_INPUTS);
     let mut driver = RaftDriver::default();
     let mut next_tick = Instant::now() + TICK;
     loop {
@@ -327,7 +325,7 @@ pub fn run(context: &RaftDriverResources, inputs: &Receiver<DriverInput>) {
             next_tick = Instant::now() + TICK;
         }
         driver.flush(context);
-        if crowd >= busy && driver.touched.is_empty() {
+        if crowd >= BUSY_TURN_INPUTS && driver.touched.is_empty() {
             std::thread::sleep(PAUSE);
         }
     }

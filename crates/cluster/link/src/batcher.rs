@@ -11,6 +11,8 @@
 //! - When rounds are fast, a batch of several items is still followed by a short pause, the
 //!   *spacing*. This sustains itself only above 2,000 items per second, where rounds begin to cost
 //!   whole cores.
+//! - The spacing ends as soon as the next batch is as large as the last. So callers that come straight
+//!   back never wait for a timer, which could not bring any more of them.
 //! - The busier the cluster, the longer a round takes, and the more items the next batch carries.
 //! - The wait for a slow or stuck batch is limited.
 
@@ -90,8 +92,9 @@ impl<T> Batcher<T> {
         if is_first {
             waiting.oldest = Instant::now();
         }
+        let ends_spacing = waiting.items.len() == waiting.last_count;
         drop(waiting);
-        if is_first {
+        if is_first || ends_spacing {
             self.wakeup.notify_one();
         }
         guard
@@ -147,18 +150,12 @@ impl<T> Batcher<T> {
 impl<T> BatcherState<T> {
     /// When the waiting items are due, if there are any.
     fn due(&self) -> Option<Instant> {
-        static RULE: std::sync::LazyLock<String> =
-            std::sync::LazyLock::new(|| std::env::var("SNAPDEX_TRIAL_SPACING").unwrap_or_default());
-        let is_full = match RULE.as_str() {
-            "fixed" => false,
-            "none" | "overlap" => true,
-            _ => self.items.len() >= self.last_count,
-        };
-        let overlaps = *RULE == "overlap" && self.items.len() >= self.last_count;
-        let due = match (self.ahead.strong_count() > 0 && !overlaps, is_full) {
-            (true, _) => self.latest,
-            (false, false) => self.earliest,
-            (false, true) => self.oldest,
+        let due = if self.ahead.strong_count() > 0 {
+            self.latest
+        } else if self.items.len() < self.last_count {
+            self.earliest
+        } else {
+            self.oldest
         };
         (!self.items.is_empty()).then_some(due)
     }
@@ -218,6 +215,15 @@ mod tests {
         assert_eq!(at_once(&batcher), None);
         tokio::time::advance(SPACING_PER_ITEM).await;
         assert_eq!(at_once(&batcher), Some(vec![7]));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn spacing_ends_when_as_many_callers_are_back() {
+        let ((batcher, _), began) = (behind_a_batch(), Instant::now());
+        let _first = batcher.push(7);
+        let (batch, _second) =
+            tokio::join!(biased; batcher.next(|_| false), async { batcher.push(8) });
+        assert_eq!((batch, began.elapsed()), (vec![7, 8], Duration::ZERO));
     }
 
     #[tokio::test(start_paused = true)]
