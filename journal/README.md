@@ -84,6 +84,8 @@ in the history, at the commit that its page names. Many things have since been r
 - [Failing closed beside PostgreSQL](postgres-identity.md)
 - [Partitioned tables](partitioned-tables.md)
 - [Small transactions on a logical subscriber](subscriber-commits.md)
+- [Writes while a shard is down](failing-fast.md)
+- [Commits with 1 and 16 clients, and designs for faster writes](commits-of-few-clients.md)
 - [PostgreSQL and the map's epoch](postgres-epochs.md)
 - [What an index costs a PostgreSQL commit](postgres-commit-cost.md)
 
