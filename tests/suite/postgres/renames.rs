@@ -22,6 +22,8 @@ fn a_renamed_table_keeps_its_generation() -> Result<()> {
     assert!(is_missing(&cluster, "items")? && is_missing(&cluster, "undone")?);
     let pinned = cluster.http(0).search("things", &json!({"pit": {"id": pin}}).to_string())?;
     assert_eq!(pinned["hits"]["total"]["value"], 10);
+    let by_both_names = cluster.http(0).search("*s", &json!({"pit": {"id": pin}}).to_string())?;
+    assert_eq!(by_both_names["hits"]["total"]["value"], 10);
     cluster.verify("things")
 }
 

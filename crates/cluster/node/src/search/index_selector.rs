@@ -83,6 +83,9 @@ impl IndexSelector<'_> {
         if selected.is_empty() && !self.allows_none {
             return Err(no_such_index(names));
         }
+        // At a pin or a token, an index that has since been renamed has both of its names.
+        let mut seen = BTreeSet::new();
+        selected.retain(|name| at.generation(name).map_or(true, |it| seen.insert(it)));
         Ok(selected.into_iter().collect())
     }
 }
