@@ -157,6 +157,22 @@ fn any_other_policy_refuses_only_the_roles_that_it_binds() -> Result<()> {
 }
 
 #[test]
+fn an_array_of_texts_is_compared_only_by_its_bytes() -> Result<()> {
+    let (_cluster, mut admin, mut ann) = with_documents(20)?;
+    admin.run("ALTER TABLE docs ALTER readers TYPE varchar(9)[]")?;
+    for condition in ["current_user = ANY (readers)", "readers::text[] && '{ann}'"] {
+        set_policy(&mut admin, condition)?;
+        assert_eq!(visible(&mut ann)?, 5);
+    }
+    admin.run(
+        "CREATE COLLATION caseless (provider = icu, locale = 'und-u-ks-level2', deterministic = false)",
+    )?;
+    set_policy(&mut admin, "readers COLLATE caseless && '{ANN}'")?;
+    assert_fails(ann.search("docs", "{}"), "0A000", "by their bytes");
+    Ok(())
+}
+
+#[test]
 fn postgres_decides_which_policies_apply() -> Result<()> {
     let (_cluster, mut admin, mut ann) = with_documents(100)?;
     for (command, rows) in [

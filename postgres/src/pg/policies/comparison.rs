@@ -57,6 +57,7 @@ pub unsafe fn with_value(node: &pg_sys::OpExpr, truth: bool) -> PolicyResult {
                 }
                 _ => return Err(NOT_A_COMPARISON),
             };
+            expect_bytewise(node.inputcollid, column)?;
             return match values_of(value)? {
                 Some(values) if values.is_empty() && needs_all => Ok(column.is(Value::Null, false)),
                 values => column.compare_each(EQUAL, values, needs_all),
@@ -132,6 +133,15 @@ unsafe fn operands(arguments: *mut pg_sys::List) -> PolicyResult<(ColumnOperand,
     }
 }
 
+fn expect_bytewise(collation: Oid, column: ColumnOperand) -> PolicyResult<()> {
+    // SAFETY: it only reads the catalogues.
+    let is_deterministic =
+        collation == Oid::INVALID || unsafe { pg_sys::get_collation_isdeterministic(collation) };
+    (is_deterministic && column.kind.element != ColumnType::Citext)
+        .then_some(())
+        .ok_or("compares texts otherwise than by their bytes")
+}
+
 /// Passes the casts that change no bytes, and `COLLATE`, whose effect the operator's node records.
 unsafe fn without_relabelling(mut node: *mut Node) -> *mut Node {
     // SAFETY: each node's type is checked before it is used.
@@ -172,6 +182,14 @@ impl ColumnOperand {
                         return Err(NOT_A_COMPARISON);
                     }
                     Ok(ColumnOperand { compared_as, ..cast_of(elements(call.args)[0])? })
+                }
+                // `varchar` has no operators but those of `text`.
+                NodeTag::T_ArrayCoerceExpr if compared_as == pg_sys::TEXTARRAYOID => {
+                    let array = (*node.cast::<pg_sys::ArrayCoerceExpr>()).arg;
+                    let column = ColumnOperand::of(array.cast())?;
+                    (column.compared_as == pg_sys::VARCHARARRAYOID)
+                        .then_some(ColumnOperand { compared_as, ..column })
+                        .ok_or(NOT_A_COMPARISON)
                 }
                 NodeTag::T_CoerceViaIO
                     if [pg_sys::TEXTOID, pg_sys::VARCHAROID].contains(&compared_as) =>
@@ -265,11 +283,7 @@ impl Operator {
         }
         // SAFETY: these only read the catalogues.
         unsafe {
-            if column.kind.element == ColumnType::Citext
-                || (collation != Oid::INVALID && !pg_sys::get_collation_isdeterministic(collation))
-            {
-                return Err("compares texts otherwise than by their bytes");
-            }
+            expect_bytewise(collation, column)?;
             let [mut left, mut right] = [Oid::INVALID; 2];
             pg_sys::op_input_types(id, &mut left, &mut right);
             if (left == pg_sys::TIMESTAMPTZOID) != (right == pg_sys::TIMESTAMPTZOID) {
