@@ -14,8 +14,8 @@ use snapdex_schema::IndexDefinition;
 use crate::error::{no_index, raise, refuse};
 use crate::index_name::{IndexName, Naming};
 use crate::pg::{
-    DatabaseId, IndexesTable, PartitionIdentity, Partitions, Snapshot, TableId, TableIdentity,
-    TableStorage, transaction,
+    DatabaseId, IndexesTable, PartitionIdentity, Partitions, Snapshot, StoredDescriptor, TableId,
+    TableIdentity, TableStorage, transaction,
 };
 use crate::projection::Projection;
 use crate::xid::{PgSnapshot, Xid};
@@ -151,19 +151,21 @@ impl IndexDescriptor {
 /// One entry for each table that has a row at `snapshot`. Without the extension there are none.
 pub fn read(snapshot: &Snapshot) -> Vec<CatalogueRow> {
     let mut entries = BTreeMap::<TableId, CatalogueRow>::new();
-    for (table, text, bytes) in
+    for (table, text, stored) in
         IndexesTable::with(|it| it.descriptors(snapshot)).unwrap_or_default()
     {
-        let descriptor = postcard::from_bytes::<IndexDescriptor>(&bytes).ok();
+        let (StoredDescriptor::Own(bytes) | StoredDescriptor::Dumped(bytes)) = &stored;
+        let is_dumped = matches!(stored, StoredDescriptor::Dumped(_));
+        let descriptor = postcard::from_bytes::<IndexDescriptor>(bytes).ok();
         // Restoring a dump can add rows beside the one that we wrote, which alone names this table.
         if entries.get(&table).is_none_or(|other| other.generation.is_none()) {
-            let head = postcard::from_bytes::<(FeedId, TableId, Generation)>(&bytes).ok();
+            let head = postcard::from_bytes::<(FeedId, TableId, Generation)>(bytes).ok();
             // A copy of a database has its template's rows, even with their `xmin`s.
             let is_copy =
                 descriptor.as_ref().is_some_and(|it| it.identity.database != DatabaseId::current());
             let aliases =
                 descriptor.as_ref().map_or(Vec::new(), |it| it.definition.aliases.clone());
-            let head = head.filter(|head| head.1 == table && !is_copy);
+            let head = head.filter(|head| head.1 == table && !is_copy && !is_dumped);
             let (feed_id, generation) = head.map(|head| (head.0, head.2)).unzip();
             let descriptor =
                 descriptor.filter(|it| head.is_some() && it.definition.mapping.is_current());
@@ -188,13 +190,24 @@ pub fn descriptor_at(table: TableId, snapshot: &Snapshot) -> Option<IndexDescrip
     read(snapshot).into_iter().find(|entry| entry.table == table)?.descriptor
 }
 
+/// What the table's index was when it was dumped, if it has been restored and is yet to be built.
+pub fn dumped_descriptor(table: TableId) -> Option<IndexDescriptor> {
+    let rows = IndexesTable::with(|it| it.descriptors(&Snapshot::latest()))?;
+    let mut last = None;
+    for (.., stored) in rows.into_iter().filter(|row| row.0 == table) {
+        let StoredDescriptor::Dumped(bytes) = stored else { return None };
+        last = postcard::from_bytes(&bytes).ok();
+    }
+    last
+}
+
 /// Changes the descriptor in the table's row. A transaction that has locked only a partition may do
 /// so too, so this takes a lock of the row's own, and reads the row again.
 pub fn update(table: TableId, change: impl FnOnce(&mut IndexDescriptor)) {
     IndexesTable::lock_row(table);
     if let Some(mut descriptor) = descriptor_at(table, &Snapshot::latest()) {
         change(&mut descriptor);
-        write(table, Some((&descriptor.name.text, &body(table), Some(&descriptor))));
+        write(table, Some((&body(table), &descriptor)), StoredDescriptor::Own);
     }
 }
 
@@ -205,15 +218,19 @@ pub fn body(table: TableId) -> String {
     body.unwrap_or_else(|| raise(no_index(&table.name().unwrap_or_default())))
 }
 
-/// Replaces the table's row by one with this name, body and descriptor, or deletes it. The caller must
+/// Replaces the table's row by one with this body and descriptor, or deletes it. The caller must
 /// have that announced to the relay.
-pub fn write(table: TableId, row: Option<(&str, &str, Option<&IndexDescriptor>)>) {
+pub fn write(
+    table: TableId,
+    row: Option<(&str, &IndexDescriptor)>,
+    stored_as: fn(Vec<u8>) -> StoredDescriptor,
+) {
     transaction::expect_no_lazy_vacuum();
     let written = IndexesTable::with_write_lock(|indexes| {
         indexes.delete(table);
-        if let Some((name, body, descriptor)) = row {
-            let encode = |it| postcard::to_stdvec(it).expect("plain data always encodes");
-            indexes.insert(table, name, body, &descriptor.map(encode).unwrap_or_default());
+        if let Some((body, descriptor)) = row {
+            let encoded = postcard::to_stdvec(descriptor).expect("plain data always encodes");
+            indexes.insert(table, &descriptor.name.text, body, stored_as(encoded));
         }
     });
     if written.is_none() {

@@ -11,7 +11,7 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 
 use crate::catalogue::{self, CatalogueChange, CatalogueRow, IndexDescriptor};
-use crate::pg::{self, IndexesTable, LockMode, Snapshot, TableId, transaction};
+use crate::pg::{self, IndexesTable, LockMode, Snapshot, StoredDescriptor, TableId, transaction};
 
 /// A rolled-back subtransaction leaves its notes, since announcing too much is harmless.
 #[derive(Default)]
@@ -30,13 +30,13 @@ thread_local! {
 /// Replaces or deletes the row of a table that this transaction has locked against other builds.
 pub fn write_row(table: TableId, row: Option<(&str, &IndexDescriptor)>) {
     NOTES.with_borrow_mut(|notes| notes.written_rows.insert(table));
-    catalogue::write(table, row.map(|(body, it)| (it.name.text.as_str(), body, Some(it))));
+    catalogue::write(table, row, StoredDescriptor::Own);
 }
 
 /// The same for a row that is like one from a dump.
-pub fn write_unbuilt_row(table: TableId, name: &str, body: &str) {
+pub fn write_unbuilt_row(table: TableId, body: &str, former: &IndexDescriptor) {
     NOTES.with_borrow_mut(|notes| notes.written_rows.insert(table));
-    catalogue::write(table, Some((name, body, None)));
+    catalogue::write(table, Some((body, former)), StoredDescriptor::Dumped);
 }
 
 /// As [`catalogue::update`].

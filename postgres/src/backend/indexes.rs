@@ -301,11 +301,12 @@ fn review(table: &Table, entry: &CatalogueRow) {
     // The index is stale from the moment that a row can be elsewhere.
     let is_followed = trigger_state != TriggerState::Absent && !table.is_taken_over();
     let Some(old) = entry.descriptor.as_ref().filter(|_| is_followed) else {
+        restores::follow_renamed_column(table.id());
         return settle(table.id());
     };
     if restores::has_dropped_key(table) {
         retire(entry);
-        return restores::suspend(entry);
+        return restores::suspend(old);
     }
     let found = old.identity_at(&Snapshot::latest()).expect("the table is locked");
     let mut expected =

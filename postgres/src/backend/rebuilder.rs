@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use super::{connection, indexes, trigger_installer};
+use super::{connection, indexes, restores, trigger_installer};
 use crate::catalogue;
 use crate::pg::database_worker::{
     DatabaseWorker, WorkerKind, connect_for_task, in_brief_transaction,
@@ -75,6 +75,13 @@ fn rebuild(id: TableId, writer_timeout: Duration) -> bool {
         worker::set_lock_timeout(TABLE_LOCK_TIMEOUT);
         let Some(_table) = Table::open(id, LockMode::ShareUpdateExclusive) else { return };
         worker::set_lock_timeout(writer_timeout);
+        if restores::awaits_row_security(id) {
+            return pgrx::warning!(
+                "the index of {} is not built until the table has row-level security, as it had \
+                 before the restore; to build it without that, call snapdex.rebuild_index",
+                id.qualified_name()
+            );
+        }
         // Somebody may have rebuilt or dropped the index meanwhile.
         if catalogue::find(id).is_some_and(|row| indexes::live_generation(&row).is_none()) {
             indexes::rebuild(&id.qualified_name(), None);

@@ -1,20 +1,22 @@
-//! Keeping an index's definition through `pg_restore --clean`.
+//! Keeping an index's definition through a restore, until the index has been built.
 //!
-//! That drops a table's primary key, drops the table, and then creates it again, all in one session.
+//! `--clean` drops a table's primary key, drops the table, and then creates it again, all in one session.
 //! A dump of the whole database also brings the row of `snapdex.indexes` back. A dump of some tables
-//! or schemas does not, so the session remembers it. Either way the row has no descriptor, and the
+//! or schemas does not, so the session remembers it. Either way the row names no generation, and the
 //! relay has the index built once the table has its key.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 
+use snapdex_query::rename_column;
+
 use super::announcements;
-use crate::catalogue::{self, CatalogueRow};
+use crate::catalogue::{self, IndexDescriptor};
+use crate::error::OrRaise;
 use crate::pg::{self, LockMode, Table, TableId, transaction};
 
 struct RememberedIndex {
-    former_table: TableId,
-    name: String,
+    former: IndexDescriptor,
     body: String,
 }
 
@@ -31,11 +33,11 @@ pub fn has_dropped_key(table: &Table) -> bool {
 }
 
 /// Leaves only the index's definition in its row.
-pub fn suspend(row: &CatalogueRow) {
-    let body = catalogue::body(row.table);
-    announcements::write_unbuilt_row(row.table, &row.name.text, &body);
-    let index = RememberedIndex { former_table: row.table, name: row.name.text.clone(), body };
-    let table = row.table.qualified_name();
+pub fn suspend(former: &IndexDescriptor) {
+    let body = catalogue::body(former.table);
+    announcements::write_unbuilt_row(former.table, &body, former);
+    let index = RememberedIndex { former: former.clone(), body };
+    let table = former.table.qualified_name();
     REMEMBERED.with_borrow_mut(|all| all.insert(table, index));
 }
 
@@ -49,9 +51,26 @@ pub fn follow_new_table() {
     };
     let name = table.qualified_name();
     if let Some(index) = REMEMBERED.with_borrow_mut(|all| all.remove(&name))
-        && index.former_table.name().is_none()
+        && index.former.table.name().is_none()
     {
-        announcements::write_unbuilt_row(table, &index.name, &index.body);
+        announcements::write_unbuilt_row(table, &index.body, &index.former);
+    }
+}
+
+/// Whether the table had row-level security, and has yet to get it back. A restore turns that on long
+/// after it has added the key, and an index that was built meanwhile would show every row over HTTP.
+pub fn awaits_row_security(table: TableId) -> bool {
+    catalogue::dumped_descriptor(table).is_some_and(|it| it.identity.has_row_security)
+        && !table.has_row_security()
+}
+
+/// Keeps a restored index buildable if a migration renames a column before its turn has come.
+pub fn follow_renamed_column(table: TableId) {
+    if let Some((from, to)) = pg::renamed_column(table)
+        && let Some(dumped) = catalogue::dumped_descriptor(table)
+    {
+        let body = rename_column(&catalogue::body(table), &dumped.definition.mapping, &from, &to);
+        announcements::write_unbuilt_row(table, &body.or_raise(), &dumped);
     }
 }
 

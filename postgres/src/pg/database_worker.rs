@@ -101,6 +101,8 @@ pub fn connect_for_task<const N: usize>() -> [u32; N] {
     set(c"search_path", c"pg_catalog");
     set(c"default_transaction_isolation", c"read committed");
     set(c"default_transaction_read_only", c"off");
+    // `ALTER DATABASE … SET role` applies to workers too.
+    set(c"role", c"none");
     in_transaction(let_owner_terminate);
     arguments.try_into().expect("each kind of worker is given its number of arguments")
 }

@@ -90,6 +90,10 @@ struct RunningUtilityCommand {
     reparented: Vec<TableId>,
     /// For `CREATE TABLE`, the first relation that it has made itself.
     created_table: Option<TableId>,
+    /// For `RENAME COLUMN`, the former and the new name.
+    column_names: Option<(String, String)>,
+    /// The tables in which it has altered a column.
+    altered_tables: Vec<TableId>,
 }
 
 static INSTALLED: OnceLock<InstalledHooks> = OnceLock::new();
@@ -181,6 +185,11 @@ pub fn is_detaching(table: TableId) -> bool {
 /// The table that the innermost command has made, if that is a `CREATE TABLE`.
 pub fn created_table() -> Option<TableId> {
     with_innermost(|it| it.created_table).flatten()
+}
+
+/// The former and the new name of the table's column that the innermost command has renamed.
+pub fn renamed_column(table: TableId) -> Option<(String, String)> {
+    with_innermost(|it| it.column_names.clone().filter(|_| it.altered_tables.contains(&table)))?
 }
 
 /// How many utility commands are running, one within another.
@@ -356,6 +365,11 @@ unsafe extern "C-unwind" fn on_access(
         && with_innermost(|it| it.kind == NodeTag::T_CreateStmt) == Some(true)
     {
         with_innermost(|it| *it.created_table.get_or_insert(TableId(object.to_u32())));
+    } else if access == pg_sys::ObjectAccessType::OAT_POST_ALTER
+        && class == pg_sys::RelationRelationId
+        && part > 0
+    {
+        with_innermost(|it| it.altered_tables.push(TableId(object.to_u32())));
     } else if access == pg_sys::ObjectAccessType::OAT_TRUNCATE {
         (installed().hooks.replacing)(TableId(object.to_u32()));
     } else if access == pg_sys::ObjectAccessType::OAT_POST_ALTER
@@ -463,6 +477,11 @@ unsafe extern "C-unwind" fn begin_command(command: *mut pg_sys::Node) -> usize {
     let drop =
         (kind == NodeTag::T_DropStmt).then(|| unsafe { &*command.cast::<pg_sys::DropStmt>() });
     let drop = drop.filter(|it| it.removeType == pg_sys::ObjectType::OBJECT_TABLE);
+    // SAFETY: its type is checked first, and its names are null or strings.
+    let column_names = (kind == NodeTag::T_RenameStmt)
+        .then(|| unsafe { &*command.cast::<pg_sys::RenameStmt>() })
+        .filter(|it| it.renameType == pg_sys::ObjectType::OBJECT_COLUMN)
+        .and_then(|it| unsafe { string(it.subname).zip(string(it.newname)) });
     (installed().hooks.between_commands)();
     snapshot::statement_begins();
     let subtransaction = transaction::subtransaction();
@@ -476,6 +495,8 @@ unsafe extern "C-unwind" fn begin_command(command: *mut pg_sys::Node) -> usize {
         dropped_names: drop.map(|it| it.objects),
         reparented: Vec::new(),
         created_table: None,
+        column_names,
+        altered_tables: Vec::new(),
     };
     COMMANDS.with_borrow_mut(|all| {
         all.push(command);

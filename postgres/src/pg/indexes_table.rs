@@ -26,6 +26,14 @@ const COLUMNS: [Oid; 4] = [pg_sys::REGCLASSOID, pg_sys::TEXTOID, pg_sys::BYTEAOI
 /// The table, known to be a heap with those columns.
 pub struct IndexesTable(Table);
 
+/// A row's encoded descriptor.
+pub enum StoredDescriptor {
+    /// The extension has written the row, as its `xmin` shows.
+    Own(Vec<u8>),
+    /// It tells what the index was when it was dumped, and no generation serves it.
+    Dumped(Vec<u8>),
+}
+
 impl IndexesTable {
     /// Calls `work` with the table, if the extension has been created. As with a system catalogue,
     /// a reader does not keep its lock. Otherwise every open transaction that ran DDL would block
@@ -89,8 +97,8 @@ impl IndexesTable {
             .then(|| TableId(table.to_u32()))
     }
 
-    /// Each row's table, name and descriptor. A descriptor that does not count is empty.
-    pub fn descriptors(&self, snapshot: &Snapshot) -> Vec<(TableId, String, Vec<u8>)> {
+    /// Each row's table, name and descriptor.
+    pub fn descriptors(&self, snapshot: &Snapshot) -> Vec<(TableId, String, StoredDescriptor)> {
         self.rows(snapshot, |tuple| {
             // SAFETY: that is the column's type.
             let name = String::from_utf8(unsafe { bytes(tuple.raw(3)?) }).ok()?;
@@ -98,15 +106,15 @@ impl IndexesTable {
         })
     }
 
-    /// The body in the table's row that has a descriptor, or else in its last.
+    /// The body in the table's row that the extension wrote, or else in its last.
     pub fn body(&self, table: TableId, snapshot: &Snapshot) -> Option<String> {
         let bodies = self.rows(snapshot, |tuple| {
             table_of(tuple).filter(|&other| other == table)?;
             // SAFETY: that is the column's type.
             let body = String::from_utf8(unsafe { bytes(tuple.raw(1)?) }).ok()?;
-            Some((!descriptor_of(tuple)?.is_empty(), body))
+            Some((matches!(descriptor_of(tuple)?, StoredDescriptor::Own(_)), body))
         });
-        bodies.into_iter().max_by_key(|(has_descriptor, _)| *has_descriptor).map(|(_, body)| body)
+        bodies.into_iter().max_by_key(|(is_own, _)| *is_own).map(|(_, body)| body)
     }
 
     fn rows<T>(&self, snapshot: &Snapshot, read: impl Fn(&Tuple) -> Option<T>) -> Vec<T> {
@@ -132,10 +140,13 @@ impl IndexesTable {
     }
 
     /// Adds a row, under the write lock.
-    pub fn insert(&self, table: TableId, name: &str, body: &str, descriptor: &[u8]) {
+    pub fn insert(&self, table: TableId, name: &str, body: &str, descriptor: StoredDescriptor) {
         // SAFETY: we are in a transaction that may write.
         let xmin = u32::from(unsafe { pg_sys::GetCurrentTransactionId() });
-        let stored = [&xmin.to_le_bytes(), descriptor].concat();
+        let stored = match descriptor {
+            StoredDescriptor::Own(bytes) => [&xmin.to_le_bytes(), &bytes[..]].concat(),
+            StoredDescriptor::Dumped(bytes) => [&[0; 4], &bytes[..]].concat(),
+        };
         // Storing a long value takes a snapshot, and a transaction that is committing has none.
         let _snapshot = Snapshot::latest();
         let datums =
@@ -230,10 +241,12 @@ fn table_of(tuple: &Tuple) -> Option<TableId> {
     Some(TableId(tuple.raw(0)?.value() as u32))
 }
 
-fn descriptor_of(tuple: &Tuple) -> Option<Vec<u8>> {
+fn descriptor_of(tuple: &Tuple) -> Option<StoredDescriptor> {
     // SAFETY: that is the column's type.
     let stored = unsafe { bytes(tuple.raw(2)?) };
     // SAFETY: the scan has the row's page pinned.
     let xmin = u32::from(unsafe { version::raw_xmin(tuple.header()) });
-    Some(stored.strip_prefix(&xmin.to_le_bytes()).unwrap_or_default().to_vec())
+    let is_own = stored.starts_with(&xmin.to_le_bytes());
+    let encoded = stored.get(size_of_val(&xmin)..).unwrap_or_default().to_vec();
+    Some(if is_own { StoredDescriptor::Own(encoded) } else { StoredDescriptor::Dumped(encoded) })
 }

@@ -60,9 +60,10 @@ pub use self::future_changes::{RunningTransactions, updaters};
 pub use self::hooks::{
     FunctionCall, Hooks, TransactionEvent, command_depth, created_table, detached_tables,
     install_hooks, is_altering_an_enum, is_altering_or_truncating, is_detaching, is_moving_rows,
-    is_nested_in_alteration, is_preloading, is_reindexing, reserve_settings, rewritten_table,
+    is_nested_in_alteration, is_preloading, is_reindexing, renamed_column, reserve_settings,
+    rewritten_table,
 };
-pub use self::indexes_table::IndexesTable;
+pub use self::indexes_table::{IndexesTable, StoredDescriptor};
 pub use self::invalidation::{
     InvalidatedTables, has_altered_a_table, have_databases_changed, listen_for_invalidations,
 };

@@ -1,7 +1,8 @@
 //! After a dump has been restored, its indexes are built with no further step.
 
 use anyhow::{Result, ensure};
-use snapdex_tests::{Cluster, postgres_command, wait_for};
+use snapdex_protocol::Credential;
+use snapdex_tests::{Cluster, postgres_command, secret, wait_for};
 
 use super::databases::{connect, total, total_over_http};
 use super::{create_index, with_items};
@@ -93,5 +94,60 @@ fn a_partitioned_table_is_renamed_restored_and_copied() -> Result<()> {
     connect(&cluster, "copy")?.run("TRUNCATE low")?;
     assert_eq!(total_over_http(&cluster, "copy.items")?, 6);
     assert_eq!(total_over_http(&cluster, "restored.items")?, 10);
+    Ok(())
+}
+
+#[test]
+fn no_row_is_shown_before_row_level_security_has_been_restored() -> Result<()> {
+    let cluster = with_two_indexes()?;
+    let search_key = format!("Bearer {}", secret().derive(Credential::SearchKey));
+    let searcher = cluster.http(0).with_headers(&[("authorization", &search_key)]);
+    let secure = "ALTER TABLE items ENABLE ROW LEVEL SECURITY";
+    cluster.sql()?.run(secure)?;
+    for options in ["", "--table='*.items'"] {
+        let dump = format!(r#"pg_dump --clean {options} "$DB" -f dump"#);
+        let restore = r#"grep -v 'ENABLE ROW LEVEL' dump | psql -X1 -v ON_ERROR_STOP=1 "$DB" -f -"#;
+        shell(&cluster, &format!("{dump}; {restore}"))?;
+        wait_for("an attempt to build the index", || {
+            let health = cluster.http(0).get("/_cluster/health")?.text;
+            let has_failed =
+                |it: &str| it.contains("Index items ") && it.contains("attempt failed");
+            ensure!(
+                health.split('{').any(has_failed) || total_over_http(&cluster, "items").is_ok()
+            );
+            Ok(())
+        })?;
+        assert_eq!(searcher.get("/items/_search")?.status, 503);
+
+        cluster.sql()?.run(secure)?;
+        assert_eq!(wait_for("a build", || total_over_http(&cluster, "items"))?, 10);
+        assert_eq!(searcher.get("/items/_search")?.status, 403);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_column_is_renamed_before_its_index_has_been_built() -> Result<()> {
+    let cluster = with_two_indexes()?;
+    cluster.sql()?.run("CREATE DATABASE staging")?;
+    shell(
+        &cluster,
+        r#"pg_dump "$DB" | psql -X1 -v ON_ERROR_STOP=1 "$DB dbname=staging" -f - -c 'RESET ALL' \
+            -c 'ALTER TABLE items RENAME price TO cost' \
+            -c 'CREATE TABLE other (name text); ALTER TABLE other RENAME name TO title'"#,
+    )?;
+    let body = r#"{"query": {"term": {"cost": 3}}}"#;
+    let found = wait_for("a build", || cluster.http(0).search("staging.items", body))?;
+    assert_eq!(found["hits"]["total"]["value"], 1);
+    Ok(())
+}
+
+#[test]
+fn into_a_database_whose_sessions_take_another_role() -> Result<()> {
+    let cluster = with_two_indexes()?;
+    cluster.sql()?.run("CREATE DATABASE staging")?;
+    cluster.sql()?.run("CREATE ROLE reader; ALTER DATABASE staging SET role = reader")?;
+    shell(&cluster, r#"pg_dump -Fc "$DB" | pg_restore --role postgres -d "$DB dbname=staging""#)?;
+    assert_eq!(wait_for("a build", || total_over_http(&cluster, "staging.items"))?, 10);
     Ok(())
 }
