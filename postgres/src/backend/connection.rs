@@ -245,7 +245,8 @@ pub fn await_epoch() -> Result<()> {
             return Some(Ok(()));
         }
         let obstacle = shared.obstacle().filter(|it| it.needs_operator())?;
-        if !transaction::is_superuser() {
+        // Our workers are superusers too, but nobody has asked for their builds.
+        if !transaction::is_superuser() || transaction::is_background_worker() {
             return Some(Err(obstacle.error()));
         }
         let request =

@@ -200,12 +200,13 @@ pub fn is_superuser() -> bool {
 /// Whether the limit on one owner's replicas is lifted for a table's first generation. A worker that
 /// builds a copy's index acts for the table's owner.
 pub fn builds_as_superuser(owner: RoleId) -> bool {
-    // SAFETY: these read this process's own state and the catalogues, in a transaction.
-    is_superuser()
-        && unsafe {
-            pg_sys::MyBackendType != pg_sys::BackendType::B_BG_WORKER
-                || pg_sys::superuser_arg(owner.0.into())
-        }
+    // SAFETY: it reads the catalogues, in a transaction.
+    is_superuser() && (!is_background_worker() || unsafe { pg_sys::superuser_arg(owner.0.into()) })
+}
+
+pub fn is_background_worker() -> bool {
+    // SAFETY: it is this process's own variable.
+    unsafe { pg_sys::MyBackendType == pg_sys::BackendType::B_BG_WORKER }
 }
 
 /// Whether the session has the settings with which every dump begins.

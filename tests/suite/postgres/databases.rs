@@ -9,7 +9,7 @@ use std::thread;
 use anyhow::{Context, Result, ensure};
 use snapdex_tests::{Cluster, Sql, wait_for};
 
-use super::{assert_fails, create_index, restart_relay, wait_until, with_items};
+use super::{assert_fails, create_index, restart_relay, restart_with, wait_until, with_items};
 use crate::command_line::printed;
 
 const ITEMS: &str = "CREATE TABLE items (id bigint PRIMARY KEY, name text, price bigint)";
@@ -161,6 +161,24 @@ fn the_owner_of_a_database_reaches_no_index_of_another() -> Result<()> {
     create_index(&mut mine)?;
     assert_eq!(total(&mut mine, "items")?, 1);
     assert_eq!(total_over_http(&cluster, "items")?, 10);
+    Ok(())
+}
+
+#[test]
+fn copying_a_database_does_not_make_the_cluster_adopt_its_server() -> Result<()> {
+    let cluster = Cluster::options().postgres().start()?;
+    create_index(&mut new_database(&cluster, "shop", 10)?)?;
+    restart_with(&cluster, "max_worker_processes = 0")?;
+    cluster.sql()?.run("SELECT pg_drop_replication_slot('snapdex')")?;
+    restart_with(&cluster, "max_worker_processes = 8")?;
+    let mut shop = wait_for("PostgreSQL", || connect(&cluster, "shop"))?;
+    wait_for("the relay", || shop.run("DELETE FROM items WHERE id = 1"))?;
+
+    shop.run("CREATE DATABASE copy TEMPLATE shop")?;
+    let mut copy = connect(&cluster, "copy")?;
+    assert_fails(copy.search("items", "{}"), "57014", "rebuild_index");
+    shop.run("SELECT snapdex.rebuild_index('items')")?;
+    assert_eq!(wait_for("a build", || total(&mut copy, "items"))?, 9);
     Ok(())
 }
 

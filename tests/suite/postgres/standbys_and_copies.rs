@@ -11,7 +11,7 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use snapdex_tests::{Cluster, FaultShim, Sql, postgres_command, wait_for};
 
-use super::databases::{total, total_over_http};
+use super::databases::{connect, total, total_over_http};
 use super::{assert_fails, create_index, wait_until, with_items};
 use crate::command_line::printed;
 
@@ -138,7 +138,7 @@ fn an_upgraded_server_takes_writes_and_is_indexed_again() -> Result<()> {
 }
 
 #[test]
-fn a_restored_dump_takes_writes_and_is_refused_until_it_is_indexed_again() -> Result<()> {
+fn a_restored_dump_takes_writes_and_is_indexed_again() -> Result<()> {
     let (source, mut sql) = with_items(10)?;
     create_index(&mut sql)?;
     sql.run("DROP FUNCTION snapdex.scan")?;
@@ -168,6 +168,7 @@ fn replace_with_an_older_copy(options: &str) -> Result<()> {
     cluster.sql()?.run("DELETE FROM items WHERE id = 1")?;
     admin.run("DROP DATABASE postgres")?;
     admin.run(&format!("CREATE DATABASE postgres TEMPLATE copy {options}"))?;
+    connect(&cluster, "copy")?.run("DELETE FROM items WHERE id <= 2")?;
 
     let mut sql = cluster.sql()?;
     assert_eq!(total_over_http(&cluster, "items")?, 10);
