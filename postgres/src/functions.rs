@@ -3,6 +3,7 @@
 //! They only unpack their arguments. The `unsafe` code here is what pgrx generates, and the use of
 //! the pointers that PostgreSQL passes to a function.
 
+use pgrx::Internal;
 use pgrx::pg_sys::{self, FunctionCallInfo, ItemPointerData};
 use pgrx::prelude::*;
 
@@ -128,6 +129,13 @@ fn hits(
     body: &[u8],
 ) -> TableIterator<'static, (name!(key, String), name!(score, Option<f64>))> {
     TableIterator::new(searches::hits(text(table), text(body)))
+}
+
+/// The support function of `search` and `hits`. Its null pointer leaves the plan as it is.
+#[pg_extern]
+fn planning(request: Internal) -> Internal {
+    pg::planned_first_argument(request).inspect(|table| searches::planning(table));
+    Some(pg_sys::Datum::null()).into()
 }
 
 #[pg_extern]

@@ -40,6 +40,14 @@ pub fn search(name: &str, body: &str) -> String {
     row_security::search_visible_rows(&table, body, search).or_raise()
 }
 
+/// Locks the table while its search is planned, and so before the statement takes its snapshot. A
+/// search that has to wait for a command such as `TRUNCATE` then sees its outcome, and is not refused.
+pub fn planning(name: &str) {
+    if let Some(id) = TableId::find(name).filter(|id| id.may_select()) {
+        Table::open(id, LockMode::Read);
+    }
+}
+
 /// Check again once the table is locked, since the privilege can be revoked during the wait.
 fn expect_readable(id: TableId, name: &str) {
     if !id.may_select() {
@@ -171,7 +179,11 @@ fn ask(session: &mut BackendSession, table: &Table, body: &str) -> Result<(Gener
         }
         Some(edit) => {
             let built = edit.built.as_ref().ok_or_else(|| no_index(&table.name()))?;
-            if snapshot.cid() <= built.cid {
+            // A rewind and a later scan of a partition can both have ended one row.
+            let partitions = &session.transaction.index_changes.partitions;
+            if snapshot.cid() <= built.cid
+                || !partitions.answers(built.generation, &view.pg_snapshot, snapshot.cid())
+            {
                 return Err(too_early(&built.name));
             }
             let Some(instead) = built.answers(&view.pg_snapshot, snapshot.cid()) else {
