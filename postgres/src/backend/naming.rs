@@ -10,8 +10,8 @@ use crate::index_name::{IndexName, Naming};
 use crate::pg::{Snapshot, Table, TableId, transaction};
 use crate::wire::Call;
 
-/// The first name that no other index has, of the two that the table and the body allow. An index
-/// keeps its present name if that is one of them.
+/// The first name that no other index has, even as an alias, of the two that the table and the body
+/// allow. An index keeps its present name if that is one of them.
 pub fn choose(table: &Table, body: &str) -> IndexName {
     let candidates = match index_name_setting(body).or_raise() {
         Some(text) => [(text.clone(), Naming::Setting), (text, Naming::SettingOfCopy)],
@@ -27,6 +27,7 @@ pub fn choose(table: &Table, body: &str) -> IndexName {
         return second;
     }
     let is_copy = own.as_ref().is_some_and(|row| row.descriptor.is_none());
+    let former_text = own.as_ref().map(|row| row.name.text.clone());
     if let Some(present) = own.and_then(|row| row.descriptor).map(|descriptor| descriptor.name)
         && (present == first || present == second)
     {
@@ -35,7 +36,11 @@ pub fn choose(table: &Table, body: &str) -> IndexName {
 
     let database = transaction::database_name();
     let holder = |name: &IndexName| {
-        let mut rivals = others.iter().filter(|row| row.name.text == name.text);
+        // A new name would hide such an alias, whose clients would then get another table's rows.
+        let is_new = former_text.as_ref() != Some(&name.text);
+        let mut rivals = others.iter().filter(|row| {
+            row.name.text == name.text || (is_new && row.aliases.contains(&name.text))
+        });
         if let Some(rival) = rivals.find(|row| row.table.name().is_some()) {
             return Some(format!("for the table {}", with_schema(rival.table)));
         }

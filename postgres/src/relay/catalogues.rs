@@ -127,6 +127,15 @@ impl Catalogues {
         Some(aliases.map(|alias| index_name::qualify(&copy.database.name, alias)).collect())
     }
 
+    /// A database other than `own` in which an index has this alias over HTTP.
+    pub fn other_with_alias(&self, name: &str, own: DatabaseId) -> Option<DatabaseId> {
+        let has_it = |copy: &&CatalogueCopy| {
+            let mut aliases = copy.rows.iter().flatten().flat_map(|(_, row)| &row.aliases);
+            aliases.any(|alias| index_name::qualify(&copy.database.name, alias) == name)
+        };
+        self.copies.values().filter(has_it).map(|copy| copy.database.id).find(|&id| id != own)
+    }
+
     /// Whether it is to be read.
     pub fn is_due(&self, database: DatabaseId) -> bool {
         self.unread.contains_key(&database)

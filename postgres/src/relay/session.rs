@@ -190,7 +190,10 @@ impl RelaySession {
             Call::Suspend(table) => frame(number, self.suspend(table).await),
             Call::DatabaseWithIndex(name) => {
                 let find = move |main_thread: &mut MainThread| {
-                    let other = main_thread.generations.other_database_with(&name, database)?;
+                    let other = main_thread
+                        .generations
+                        .other_database_with(&name, database)
+                        .or_else(|| main_thread.catalogues.other_with_alias(&name, database))?;
                     Some(main_thread.catalogues.get(other)?.database.name.clone())
                 };
                 frame(number, Ok(self.relay.ask_after_readers(find).await))

@@ -136,6 +136,24 @@ fn a_chosen_name_stays_with_its_index() -> Result<()> {
 }
 
 #[test]
+fn a_new_index_does_not_take_over_an_alias() -> Result<()> {
+    let (cluster, mut sql) = with_items(10)?;
+    sql.run(r#"SELECT snapdex.create_index('items', '{"aliases": {"wares": {}}}')"#)?;
+    let claim = |table| format!("SELECT snapdex.create_index('{table}', '{NAMED}')");
+    assert_fails(
+        new_database(&cluster, "shop", 4)?.run(&claim("items")),
+        "42P07",
+        "in the database",
+    );
+    sql.run("CREATE TABLE wares (id bigint PRIMARY KEY); INSERT INTO wares VALUES (1)")?;
+    assert_fails(sql.run(&claim("wares")), "42P07", "public.items");
+    sql.run("SELECT snapdex.create_index('wares')")?;
+    assert_eq!(total_over_http(&cluster, "public.wares")?, 1);
+    assert_eq!(cluster.http(0).search("wares", "{}")?["hits"]["total"]["value"], 10);
+    Ok(())
+}
+
+#[test]
 fn the_owner_of_a_database_reaches_no_index_of_another() -> Result<()> {
     let (cluster, mut sql) = with_items(10)?;
     create_index(&mut sql)?;
