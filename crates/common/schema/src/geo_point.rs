@@ -35,19 +35,17 @@ impl GeoPoint {
 
     /// Reads `lat,lon`, PostgreSQL's `(lon,lat)`, `POINT (lon lat)` or a geohash.
     pub fn from_text(text: &str) -> Option<GeoPoint> {
-        let of = |lat: &str, lon: &str| {
-            GeoPoint::new(lat.trim().parse().ok()?, lon.trim().parse().ok()?)
-        };
         let Some((word, inside)) = text.trim().strip_suffix(')').and_then(|it| it.split_once('('))
         else {
-            let mut parts = text.split(',');
-            let first = parts.next()?;
-            return parts.next().map_or_else(|| of_geohash(first.trim()), |lon| of(first, lon));
+            return match coordinates(text.split(',')) {
+                Some([lat, lon]) => GeoPoint::new(lat, lon),
+                None => of_geohash(text.trim()),
+            };
         };
         let is_point = word.is_empty() || word.trim().eq_ignore_ascii_case("point");
-        let mut parts = inside.split([',', ' ']).filter(|part| !part.is_empty());
-        let lon = parts.next().filter(|_| is_point)?;
-        of(parts.next()?, lon)
+        let parts = inside.split([',', ' ']).filter(|part| !part.is_empty());
+        let [lon, lat] = coordinates(parts).filter(|_| is_point)?;
+        GeoPoint::new(lat, lon)
     }
 
     /// Reads a text, `[lon, lat]`, `{"lat", "lon"}` or a GeoJSON point.
@@ -105,6 +103,12 @@ impl GeoPoint {
     }
 }
 
+/// Two numbers, which a height may follow. Four parts are most likely two numbers with decimal commas.
+fn coordinates<'a>(mut parts: impl Iterator<Item = &'a str>) -> Option<[f64; 2]> {
+    let pair = [parts.next()?.trim().parse().ok()?, parts.next()?.trim().parse().ok()?];
+    parts.nth(1).is_none().then_some(pair)
+}
+
 /// The south-west corner of a geohash's cell.
 fn of_geohash(hash: &str) -> Option<GeoPoint> {
     const DIGITS: &str = "0123456789bcdefghjkmnpqrstuvwxyz";
@@ -135,6 +139,7 @@ mod tests {
             {"lat": "54.5", "lon": " -2.25"}, {"lat": 54.5, "lng": -2.25},
             {"type": "Point", "coordinates": [-2.25, 54.5]},
             "", "91,0", "unknown", "LINE(1 2)", [1], {"lat": 1}, null, "NaN,0",
+            "54,5, -2,25", "POINT (-2,25 54,5)",
         ]);
         let mut found = Vec::new();
         GeoPoint::find_all(&spellings, &mut found);
