@@ -63,12 +63,15 @@ pub fn hits(name: &str, body: &str) -> Vec<(String, Option<f64>)> {
     }
     #[derive(Deserialize)]
     struct Hit {
-        _id: String,
+        _id: Option<String>,
         _score: Option<f64>,
     }
     let response: JsonWithHits<JsonWithHits<Vec<Hit>>> =
         serde_json::from_str(&search(name, body)).expect("every response has hits");
-    response.hits.hits.into_iter().map(|hit| (hit._id, hit._score)).collect()
+    let hits = response.hits.hits.into_iter().map(|hit| Some((hit._id?, hit._score)));
+    hits.collect::<Option<_>>().unwrap_or_else(|| {
+        raise(ErrorKind::Invalid.because("[stored_fields] cannot be [_none_] in snapdex.hits"))
+    })
 }
 
 /// A token for the calling statement's snapshot.
