@@ -209,13 +209,14 @@ fn sort_key(text: &str) -> Value {
 pub fn parse_duration(text: &str) -> Result<Duration> {
     const MAX_DURATION: Duration = Duration::from_secs(36_525 * 86_400);
     let (digits, unit) = text.split_at(text.bytes().take_while(u8::is_ascii_digit).count());
-    let unit_nanos: Option<u64> = match unit {
+    let unit_nanos: Option<u64> = match unit.to_ascii_lowercase().as_str() {
         "" if digits == "0" => Some(0),
         "nanos" => Some(1),
         "micros" => Some(1_000),
         "ms" => Some(1_000_000),
         "s" => Some(1_000_000_000),
-        "m" => Some(60_000_000_000),
+        // A capital might mean months.
+        "m" if unit == "m" => Some(60_000_000_000),
         "h" => Some(3_600_000_000_000),
         "d" => Some(86_400_000_000_000),
         _ => None,

@@ -19,8 +19,8 @@ const SELECTION: &str = "size order min_doc_count shard_size shard_min_doc_count
 pub fn of_one_field(context: &ParseContext, body: &Value, subs: &[Aggregation]) -> Result<Terms> {
     let options = JsonOptions::among("terms", body, &[SOURCE, SELECTION, "include exclude"])?;
     let (field, values) = context.values(options)?;
-    let include = options.read("include", |name, value| value_set(name, value, &field))?;
-    let exclude = options.read("exclude", |name, value| value_set(name, value, &field))?;
+    let include = options.read("include", |name, value| value_set(context, name, value, &field))?;
+    let exclude = options.read("exclude", |name, value| value_set(context, name, value, &field))?;
     Ok(Terms {
         values,
         size: size("terms", options)?,
@@ -76,10 +76,17 @@ fn bucket_order(
     order::parse(context, options.list("order"), Some(most_first), subs)
 }
 
-fn value_set(name: &str, value: &Value, field: &ResolvedField) -> Result<ValueSet> {
+fn value_set(
+    context: &ParseContext,
+    name: &str,
+    value: &Value,
+    field: &ResolvedField,
+) -> Result<ValueSet> {
     match value {
         Value::String(pattern) if field.is_string() => {
-            TermPattern::regexp(pattern).map(ValueSet::Pattern)
+            let pattern = TermPattern::regexp(pattern)?;
+            context.automaton_bytes.spend(pattern.size_bytes())?;
+            Ok(ValueSet::Pattern(pattern))
         }
         Value::Array(items) => {
             let mut values = Vec::new();

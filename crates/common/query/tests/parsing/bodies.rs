@@ -206,3 +206,16 @@ proptest! {
         let _ = request(&body.to_string());
     }
 }
+
+#[test]
+fn the_patterns_of_aggregations_count_towards_the_limit_on_automata() {
+    let terms = r#"{"terms": {"field": "brand", "include": ".*a.{8}"}}"#;
+    let aggs = Vec::from_iter((0..250).map(|name| format!(r#""{name}": {terms}"#))).join(",");
+    assert_refused(request(&format!(r#"{{"aggs": {{{aggs}}}}}"#)).map(drop), "automata");
+}
+
+#[test]
+fn a_unit_of_time_may_be_in_capitals_unless_it_could_mean_months() {
+    assert_eq!(snapdex_query::parse_duration("2D").unwrap().as_secs(), 172_800);
+    assert_refused(snapdex_query::parse_duration("2M"), "not a length of time");
+}
