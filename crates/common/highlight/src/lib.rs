@@ -7,9 +7,10 @@ mod clauses;
 mod fragments;
 mod matches;
 mod phrases;
+mod progress;
 mod text;
 
-use snapdex_query::{HighlightedField, Request};
+use snapdex_query::{HighlightedField, Query, Request};
 use snapdex_schema::{Mapping, PrintedRow, Result};
 
 use crate::clauses::Clauses;
@@ -23,11 +24,12 @@ pub struct Highlighter<'a> {
 }
 
 impl<'a> Highlighter<'a> {
-    /// It costs nothing if the request highlights no field.
-    pub fn new(request: &'a Request, mapping: &'a Mapping) -> Self {
+    /// It costs nothing if the request highlights no field. `searched` is the whole search's query,
+    /// before it was rewritten.
+    pub fn new(request: &'a Request, searched: &'a Query, mapping: &'a Mapping) -> Self {
         let with_clauses = |field: &'a HighlightedField| {
             let only = field.options.requires_field_match.then_some(field.id);
-            let clauses = Clauses::of(&field.options.query, only);
+            let clauses = Clauses::of(field.options.query.as_deref().unwrap_or(searched), only);
             (!clauses.is_empty() || field.options.no_match_size > 0).then_some((field, clauses))
         };
         Highlighter { mapping, fields: request.highlight.iter().filter_map(with_clauses).collect() }

@@ -1,17 +1,16 @@
 //! Finds the tokens of a field's values that the clauses match.
 
 use std::borrow::Cow;
-use std::cell::Cell;
 use std::ops::ControlFlow;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use snapdex_query::HighlightOptions;
 use snapdex_schema::{FieldId, Mapping, Result};
 
 use crate::clauses::Clauses;
 use crate::phrases;
+use crate::progress::Progress;
 
-const TOKENS_BETWEEN_CHECKS: usize = 1024;
 const BYTES_PER_MATCH: usize = 4 * size_of::<Match>();
 
 /// A token that is to be marked.
@@ -40,8 +39,7 @@ pub fn find(
     let mut tokens = vec![Vec::new(); clauses.len()];
     let mut positions = vec![Vec::new(); clauses.len()];
     let mut other_terms: HashMap<String, usize> = HashMap::default();
-    let kept = Cell::new(0);
-    let check = || check(kept.get() * BYTES_PER_MATCH);
+    let progress = &Progress::begin(check)?;
     let mut add = |text: &str, position: u64, value, start, end| {
         for pattern in clauses.matching(text) {
             let new = clauses.len() + other_terms.len();
@@ -49,23 +47,20 @@ pub fn find(
             let term = term.unwrap_or_else(|| *other_terms.entry(text.into()).or_insert(new));
             tokens[pattern].push(Match { value, start, end, term, weight: 1 });
             positions[pattern].push(position);
-            kept.update(|it| it + 1);
+            progress.hold(BYTES_PER_MATCH);
         }
     };
 
-    let (mut position, mut offset, mut count) = (0, 0, 0_usize);
+    let (mut position, mut offset) = (0, 0);
     let mut outcome = Ok(());
     for (value, text) in texts.iter().enumerate() {
         let units = text.encode_utf16().count();
         if let Some(analyzer) = mapping.analyzer(field) {
             let gap = analyzer.each_token(text, &mut |token| {
-                if count.is_multiple_of(TOKENS_BETWEEN_CHECKS) {
-                    outcome = check();
-                }
+                outcome = progress.spend(clauses.len());
                 if outcome.is_err() || offset + token.offsets.start > options.max_offset {
                     return ControlFlow::Break(());
                 }
-                count += 1;
                 position += u64::from(token.increment);
                 add(
                     &token.term,
@@ -79,18 +74,17 @@ pub fn find(
             outcome.clone()?;
             position += u64::from(gap) + u64::from(mapping.position_gap(field));
         } else if offset <= options.max_offset {
+            progress.spend(clauses.len())?;
             add(text, value as u64, value, 0, units);
         }
         offset += units + 1;
     }
 
-    let mut matches = Vec::new();
+    let mut marked = HashSet::default();
     for phrase in &clauses.phrases {
-        check()?;
-        phrases::find(phrase, &positions, &mut |pattern, at| matches.push(tokens[pattern][at]));
-        matches.sort();
-        matches.dedup();
+        phrases::find(phrase, &positions, progress, &mut marked)?;
     }
+    let mut matches = Vec::from_iter(marked.into_iter().map(|(pattern, at)| tokens[pattern][at]));
     for repeats in clauses.anywhere.chunk_by(usize::eq) {
         let (term, weight) = (repeats[0], repeats.len());
         matches.extend(tokens[term].iter().map(|&token| Match { term, weight, ..token }));

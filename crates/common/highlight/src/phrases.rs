@@ -1,6 +1,12 @@
 //! Finds the tokens that take part in a phrase, by the rules of Lucene's span queries.
 
+use std::collections::hash_map::Entry;
+
+use foldhash::{HashMap, HashSet};
+use snapdex_schema::Result;
+
 use crate::clauses::{Path, Phrase};
+use crate::progress::Progress;
 
 /// One place at which a text has a path.
 struct Span {
@@ -10,22 +16,33 @@ struct Span {
     tokens: Vec<(usize, usize)>,
 }
 
-/// Calls `mark` with each token of each match. `positions` has those of each pattern, ascending.
-pub fn find(phrase: &Phrase, positions: &[Vec<u64>], mark: &mut dyn FnMut(usize, usize)) {
-    let spans = |paths: &Vec<Path>| {
-        let mut spans: Vec<_> = paths.iter().flat_map(|path| spans_of(path, positions)).collect();
+/// Adds the tokens of each match to `marked`. `positions` has those of each pattern, ascending.
+pub fn find(
+    phrase: &Phrase,
+    positions: &[Vec<u64>],
+    progress: &Progress,
+    marked: &mut HashSet<(usize, usize)>,
+) -> Result<()> {
+    // The repeats of a word share its spans.
+    let mut of_step = HashMap::default();
+    for paths in &phrase.steps {
+        let Entry::Vacant(entry) = of_step.entry(paths) else { continue };
+        let spans = entry.insert(Vec::new());
+        for path in paths {
+            progress.spend(positions[path[0].1].len() * path.len())?;
+            spans.extend(spans_of(path, positions));
+        }
         spans.sort_by_key(|span| (span.start, span.end));
-        spans
-    };
-    let steps: Vec<_> = phrase.steps.iter().map(spans).collect();
-    let mut rests: Vec<&[Span]> = steps.iter().map(Vec::as_slice).collect();
+    }
+    let mut rests = Vec::from_iter(phrase.steps.iter().map(|paths| of_step[paths].as_slice()));
     while let Some((first, gaps)) = next_window(&mut rests, phrase.is_ordered) {
+        progress.spend(rests.len())?;
         if gaps <= u64::from(phrase.slop) {
-            let tokens = rests.iter().flat_map(|rest| &rest[0].tokens);
-            tokens.for_each(|&(pattern, at)| mark(pattern, at));
+            marked.extend(rests.iter().flat_map(|rest| &rest[0].tokens));
         }
         rests[first] = &rests[first][1..];
     }
+    Ok(())
 }
 
 /// Lines up one span of each step. Returns the step that starts first, and the positions in between.

@@ -35,6 +35,8 @@ struct Hit {
 /// Prints the hits of a search, and those of its buckets.
 pub struct HitPrinter<'a> {
     pub search: &'a Request,
+    /// Its query, before that was rewritten.
+    pub searched: &'a Query,
     pub mapping: &'a Mapping,
     pub statistics: &'a TableStatistics,
     pub index_name: &'a str,
@@ -117,6 +119,7 @@ impl HitPrinter<'_> {
         };
         let page = hits.page(request, self.mapping).into_iter().enumerate().map(|(place, hit)| {
             hit.print(request, self.mapping, self.index_name)
+                .with_some("highlight", hit.highlight(request, self.searched, self.mapping))
                 .with_some("_explanation", request.explain.then(|| self.explanation(&hit, query)))
                 .with_some("inner_hits", inner_hits.get(place))
         });
@@ -175,13 +178,17 @@ impl Hit {
                 hit_fields::print(members, &Document::new(mapping, &self.row), &id),
             )
             .with_some("sort", request.sort_values.then(|| json::array(sort)))
-            .with_some("highlight", self.highlight(request, mapping))
     }
 
     /// A highlight depends on one row alone, so the index's own highlighter makes it.
-    fn highlight(&self, request: &Request, mapping: &Mapping) -> Option<JsonObject> {
+    fn highlight(
+        &self,
+        request: &Request,
+        searched: &Query,
+        mapping: &Mapping,
+    ) -> Option<JsonObject> {
         let fetched = self.columns(&request.fetched, mapping).to_string();
-        let fields = Highlighter::new(request, mapping).fragments(&fetched, &|_| Ok(()));
+        let fields = Highlighter::new(request, searched, mapping).fragments(&fetched, &|_| Ok(()));
         let fields = fields.ok().filter(|fields| !fields.is_empty())?;
         Some(fields.iter().fold(JsonObject::default(), |all, (name, fragments)| {
             all.with(name, json::array(fragments.iter().map(|it| json::string(it))))

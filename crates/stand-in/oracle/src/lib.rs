@@ -118,6 +118,7 @@ pub fn scan(
         };
         vocabulary = fold(rows, || vocabulary.clone(), add, Vocabulary::merge)?;
     }
+    let searched = &request.query;
     let request = &request.rewritten(&|it| expansion::rewrite(it, &vocabulary, request));
 
     let mut statistics = TableStatistics::needed_by(request, scored_terms(&request.query));
@@ -151,7 +152,8 @@ pub fn scan(
         all.merge(more);
     })?;
 
-    let printer = &HitPrinter { search: request, mapping, statistics: &statistics, index_name };
+    let printer =
+        &HitPrinter { search: request, searched, mapping, statistics: &statistics, index_name };
     let score_of_hit = |row: &RowMatcher| score(row).filter(|_| may_be_a_hit(row));
     let inner_hits = inner_hits(&hits, printer, rows, score_of_hit)?;
     let mut response = JsonObject::default()

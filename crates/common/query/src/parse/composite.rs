@@ -90,7 +90,9 @@ fn after(
                 Scalar::Int(key.floor)
             }
             Some(HistogramInterval::Doubles { .. }) => Scalar::double(finite(name, &value)?),
-            Some(HistogramInterval::Dates(_)) | None => field.position(&value)?,
+            Some(HistogramInterval::Dates(_)) | None => {
+                field.position(&value, source.format.is_some())?
+            }
         }))
     };
     sources.iter().map(part).collect()

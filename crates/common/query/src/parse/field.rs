@@ -14,6 +14,7 @@ use crate::limits::{
     MAX_TERMS,
 };
 use crate::options::{JsonOptions, check_pattern, fits, flag, repeated, text};
+use crate::request::is_far_date;
 use crate::source::leads_into;
 use crate::{Format, Scalar, ValuesSource};
 
@@ -269,8 +270,12 @@ impl ResolvedField<'_> {
     }
 
     /// Like [`value`](Self::value), for `search_after` and `after`, which take whatever
-    /// [`Format::print_position`] printed.
-    pub fn position(&self, value: &Value) -> Result<Scalar> {
+    /// [`Format::print_position`] printed. Unless the request gave a format, a date was printed as
+    /// milliseconds, whatever the mapping's format.
+    pub fn position(&self, value: &Value, was_formatted: bool) -> Result<Scalar> {
+        if !was_formatted && (value.is_number() || value.as_str().is_some_and(is_far_date)) {
+            return self.unformatted().value(value);
+        }
         let micros = self.date_format().zip(value.as_str());
         let micros = micros.and_then(|(format, text)| format.read_position(text));
         micros.map_or_else(|| self.value(value), |micros| Ok(Scalar::Int(micros.into())))

@@ -12,7 +12,7 @@ use crate::{
     Nulls, Query, Request, SortBy, SortKey, SortMode,
 };
 
-const OPTIONS: &str = "from size sort _source track_scores explain";
+const OPTIONS: &str = "from size sort _source track_scores explain highlight";
 
 pub fn top_hits(context: &ParseContext, body: &Value) -> Result<AggregationKind> {
     let options = JsonOptions::among("top_hits", body, &[OPTIONS, hit_members::OPTIONS])?;
@@ -52,6 +52,9 @@ fn hits_request(context: &ParseContext, options: JsonOptions) -> Result<Request>
         ..Request::default()
     };
     hit_members::add_to(&mut request, context, options)?;
+    if let Some(value) = options.get("highlight") {
+        request.set_highlight(context.mapping, highlight::parse(context, value)?);
+    }
     Ok(request)
 }
 
@@ -71,7 +74,7 @@ pub fn add_collapse(
     }
     let mut subs = Vec::<Aggregation>::new();
     for item in options.list("inner_hits") {
-        let sub = inner_hits(context, item, field.name, &request.query)?;
+        let sub = inner_hits(context, item, field.name)?;
         if subs.iter().any(|earlier| earlier.name == sub.name) {
             refuse!("two [inner_hits] have the [name] [{}]", sub.name);
         }
@@ -108,19 +111,11 @@ pub fn add_collapse(
     Ok(())
 }
 
-fn inner_hits(
-    context: &ParseContext,
-    body: &Value,
-    field: &str,
-    query: &Query,
-) -> Result<Aggregation> {
+fn inner_hits(context: &ParseContext, body: &Value, field: &str) -> Result<Aggregation> {
     context.aggregations.spend(1)?;
-    let known = &[OPTIONS, hit_members::OPTIONS, "name collapse highlight ignore_unmapped"];
+    let known = &[OPTIONS, hit_members::OPTIONS, "name collapse ignore_unmapped"];
     let options = JsonOptions::among("inner_hits", body, known)?;
     let mut request = hits_request(context, options)?;
-    if let Some(value) = options.get("highlight") {
-        request.set_highlight(context.mapping, highlight::parse(context, value, query)?);
-    }
     add_collapse(&mut request, context, options)?;
     if request.inner_hits().is_some() {
         refuse!("the [collapse] of [inner_hits] cannot have [inner_hits] itself");

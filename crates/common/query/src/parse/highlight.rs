@@ -6,6 +6,7 @@ use serde_json::Value;
 use snapdex_schema::{FieldType, Result};
 
 use super::field::ParseContext;
+use super::hit_members::is_readable;
 use super::query;
 use crate::options::{
     JsonOptions, check_pattern, choice, count, fits, flag, list, object, repeated, text,
@@ -19,22 +20,17 @@ const OPTIONS: &str = "type pre_tags post_tags tags_schema encoder fragment_size
     force_source fragmenter phrase_limit boundary_chars boundary_max_scan";
 
 /// The fields to highlight. One that is named twice has its later options.
-pub fn parse(
-    context: &ParseContext,
-    value: &Value,
-    searched: &Query,
-) -> Result<Vec<HighlightedField>> {
+pub fn parse(context: &ParseContext, value: &Value) -> Result<Vec<HighlightedField>> {
     let shared = JsonOptions::among("highlight", value, &[OPTIONS, "fields"])?;
     let read_query = |_: &str, value| query::parse(context, value, 1.0).map(Arc::new);
-    let shared_query =
-        shared.read("highlight_query", read_query)?.unwrap_or_else(|| Arc::new(searched.clone()));
+    let shared_query = shared.read("highlight_query", read_query)?;
     let mut fields: Vec<HighlightedField> = Vec::new();
     for named in shared.list("fields") {
         for (pattern, own) in object("fields", named)? {
             check_pattern(pattern)?;
             context.clauses.spend(1)?;
             let own = JsonOptions::new("highlight", own, OPTIONS)?;
-            let query = own.read("highlight_query", read_query)?.unwrap_or(shared_query.clone());
+            let query = own.read("highlight_query", read_query)?.or(shared_query.clone());
             let options = options(own, shared, query)?;
             // Front ends name every attribute that they show, so other types and names are skipped.
             for (id, field) in context.mapping.searchable() {
@@ -52,10 +48,15 @@ pub fn parse(
     if !fields.is_empty() && !context.mapping.source {
         refuse!("[highlight] needs [_source], which is disabled in this index's mapping");
     }
+    fields.retain(|field| is_readable(context.mapping, field.id));
     Ok(fields)
 }
 
-fn options(own: JsonOptions, shared: JsonOptions, query: Arc<Query>) -> Result<HighlightOptions> {
+fn options(
+    own: JsonOptions,
+    shared: JsonOptions,
+    query: Option<Arc<Query>>,
+) -> Result<HighlightOptions> {
     let get = |name| own.get(name).or(shared.get(name));
     let size = |name, default| get(name).map_or(Ok(default), |value| count(name, value));
     let is_second = |name, [first, second]: [&str; 2]| {

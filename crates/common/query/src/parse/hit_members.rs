@@ -102,13 +102,14 @@ fn fitting(
             FieldList::FromSource if is_only_a_copy(context.mapping, mapped) => {
                 continue;
             }
-            _ if !is_readable(context.mapping, id) => {
+            _ if is_readable(context.mapping, id) => {}
+            _ if pattern.contains('*') => continue,
+            _ => {
                 refuse!(
                     "[{}] cannot be shown, since the mapping keeps it out of [_source]",
                     field.name
                 )
             }
-            _ => {}
         }
         let format = field.format.filter(|_| field.kind != FieldType::Boolean);
         fields.push((id, HitField { id, is_sorted: list == FieldList::DocValues, format }));
@@ -122,8 +123,8 @@ fn is_only_a_copy(mapping: &Mapping, field: &Field) -> bool {
     !columns.any(|column| field.name == *column || leads_into(&field.name, column))
 }
 
-/// Whether the index keeps each column that the field reads.
-fn is_readable(mapping: &Mapping, id: FieldId) -> bool {
+/// Whether the index keeps each column that the field reads, and may show it in a hit.
+pub fn is_readable(mapping: &Mapping, id: FieldId) -> bool {
     let keeps = |field| mapping.field(field).kind != FieldType::Text || mapping.stores_text(field);
     let is_kept = |Origin { column, .. }: &Origin| {
         mapping.source_field(*column).is_some_and(keeps) && !mapping.hidden_columns.contains(column)

@@ -112,7 +112,9 @@ fn search_after(
     }
     let read = |((key, field), value): (&(SortKey, Option<ResolvedField>), &Value)| {
         if let Some(field) = field {
-            return (!value.is_null()).then(|| field.position(value)).transpose();
+            return (!value.is_null())
+                .then(|| field.position(value, key.format.is_some()))
+                .transpose();
         }
         if let SortBy::Unmapped = key.by {
             // Only another index can have had a value, and any value is on the same side of none.

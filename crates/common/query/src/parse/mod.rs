@@ -92,7 +92,7 @@ impl Request {
         };
         hit_members::add_to(&mut request, context, options)?;
         if let Some(value) = options.get("highlight") {
-            request.set_highlight(mapping, highlight::parse(context, value, &request.query)?);
+            request.set_highlight(mapping, highlight::parse(context, value)?);
         }
         grouped_hits::add_collapse(&mut request, context, options)?;
         Ok(request)

@@ -18,8 +18,8 @@ pub struct HighlightedField {
 /// How a field is highlighted. Sizes are in UTF-16 units.
 #[derive(Clone, Debug)]
 pub struct HighlightOptions {
-    /// What is marked. Its expansions are never rewritten.
-    pub query: Arc<Query>,
+    /// What is marked, if not the search's query. Its expansions are never rewritten.
+    pub query: Option<Arc<Query>>,
     /// Whether only the clauses on this field count.
     pub requires_field_match: bool,
     /// What comes before a match.

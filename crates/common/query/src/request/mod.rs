@@ -122,14 +122,19 @@ impl SortKey {
     /// Most clients read a number with decimals as a double. One that rounded a date, and sent it
     /// back in `search_after`, would get the same page forever.
     pub fn as_string(&self, number: &str, field: FieldType) -> Option<String> {
-        // From here on, consecutive doubles of milliseconds are more than a microsecond apart.
-        const FAR_MILLIS: u64 = 1 << 43;
         if let Some(format) = &self.format {
             return format.print_position(number);
         }
-        let (millis, _) = number.split_once('.').filter(|_| field == FieldType::Date)?;
-        (millis.parse::<i64>().ok()?.unsigned_abs() >= FAR_MILLIS).then(|| number.to_owned())
+        (field == FieldType::Date && is_far_date(number)).then(|| number.to_owned())
     }
+}
+
+/// Whether these milliseconds have decimals that a double might round.
+pub(crate) fn is_far_date(millis: &str) -> bool {
+    // From here on, consecutive doubles of milliseconds are more than a microsecond apart.
+    const FAR_MILLIS: u64 = 1 << 43;
+    let whole = millis.split_once('.').and_then(|(whole, _)| whole.parse::<i64>().ok());
+    whole.is_some_and(|it| it.unsigned_abs() >= FAR_MILLIS)
 }
 
 /// What hits are sorted by.

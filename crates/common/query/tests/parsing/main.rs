@@ -4,6 +4,7 @@ mod analysis;
 mod bodies;
 mod dates;
 mod definitions;
+mod mapping_options;
 mod parse_cache;
 mod queries;
 mod templates;

@@ -1,11 +1,12 @@
 //! The outside of a response, and its hits.
 
+use std::cell::LazyCell;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use snapdex_highlight::Highlighter;
 use snapdex_query::limits::MAX_RESPONSE_BYTES;
-use snapdex_query::{Aggregation, AggregationKind, Request, SortBy, SortKey};
+use snapdex_query::{Aggregation, AggregationKind, Query, Request, SortBy, SortKey};
 use snapdex_schema::{FieldType, Key, Mapping, Result};
 use snapdex_segment::number_to_double;
 
@@ -70,6 +71,7 @@ impl SearchResult {
         let guard = SizeGuard::new(check);
         let hits_writer = HitsWriter {
             mapping,
+            searched: &request.query,
             index: metadata.index,
             is_total_a_number: request.is_total_a_number,
             guard: &guard,
@@ -114,6 +116,7 @@ impl SearchResult {
 /// Writes the hits of a search, of a bucket or of a collapsed group.
 struct HitsWriter<'a> {
     mapping: &'a Mapping,
+    searched: &'a Query,
     index: &'a str,
     is_total_a_number: bool,
     guard: &'a SizeGuard<'a>,
@@ -154,7 +157,7 @@ impl HitsWriter<'_> {
             true => json.name("total").integer(total),
             false => json.name("total").raw(format_args!(r#"{{"value":{total},"relation":"eq"}}"#)),
         }
-        let highlighter = Highlighter::new(request, mapping);
+        let highlighter = LazyCell::new(|| Highlighter::new(request, self.searched, mapping));
         write_score(json.name("max_score"), hits.max_score);
         json.name("hits").array(|json| {
             for (place, hit) in hits.best.iter().enumerate() {

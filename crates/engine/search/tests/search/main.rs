@@ -8,6 +8,7 @@ mod cached_hits;
 mod edge_cases;
 mod exact_numbers;
 mod grouping;
+mod highlighting;
 mod hit_pruning;
 mod layout_equivalence;
 mod limits;
