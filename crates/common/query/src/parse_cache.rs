@@ -45,9 +45,10 @@ impl AggregationParseCache {
         if let Some(known) = self.0.read().get(text) {
             return Some(known.clone());
         }
-        // Date math begins with `now`, which an escape or a `wrapper` could hide.
+        // Date math begins with `now`, which an escape or a `wrapper` could hide. Functions of
+        // scores use the time by default.
         if text.len() > MAX_TEXT_BYTES
-            || ["now", "\\u00", "wrapper"].iter().any(|it| text.contains(it))
+            || ["now", "\\", "wrapper", "function_score"].iter().any(|it| text.contains(it))
         {
             return None;
         }

@@ -12,13 +12,14 @@ const MAPPINGS: [&str; 3] = [
     r#""listed": {"type": "date"}, "stock": {"type": "integer"}"#,
     r#""stock": {"type": "integer"}"#,
 ];
-const AGGS: [&str; 7] = [
+const AGGS: [&str; 8] = [
     r#""aggs": {"a": {"terms": {"field": "stock"}}}"#,
     r#""aggregations": {"a": {"terms": {"field": "stock"}}}"#,
     r#""aggs": {"a": {"max": {"field": "listed"}}}"#,
     r#""aggs": {"a": {"filter": {"range": {"listed": {"gt": "now-1d"}}}}}"#,
     r#""aggs": {"a": {"filter": {"range": {"listed": {"gt": "\u006eow"}}}}}"#,
     r#""aggs": {"a": {"filter": {"bool": {"must": [{"match_all": {}}, {"match_all": {}}]}}}}"#,
+    r#""aggs": {"a": {"filter": {"query_string": {"query": "listed:n\\ow"}}}}"#,
     r#""aggs": null"#,
 ];
 
