@@ -82,9 +82,11 @@ fn run_through(
        }));
 
     if options.postgres {
-        let is_ready =
-            matches!(options.scenario, Scenario::Slice | Scenario::Writes | Scenario::Hostile);
-        ensure!(is_ready, "--postgres is only for slice, writes and hostile");
+        let is_ready = matches!(
+            options.scenario,
+            Scenario::Slice | Scenario::Writes | Scenario::Hostile | Scenario::Failover
+        );
+        ensure!(is_ready, "--postgres is only for slice, writes, failover and hostile");
         // Built now, while this process still has every core.
         snapdex_tests::extension();
         report.add(json!({"database": "postgres"}));
@@ -104,6 +106,9 @@ fn run_through(
         }
         (Scenario::Hostile, SystemName::Snapdex) => hostile::run(options, seed, &mut report)?,
         (Scenario::Memory, SystemName::Snapdex) => memory::run(options, seed, &mut report)?,
+        (Scenario::Failover, SystemName::Snapdex) if options.postgres => {
+            scenarios::promotions::run(options, seed, &mut report)?
+        }
         (Scenario::Varied, _) => varied::run(options, seed, &mut report)?,
         (Scenario::Text, _) => text::run(options, seed, &mut report)?,
         _ => run_script(options, seed, wrap, &mut report)?,

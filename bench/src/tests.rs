@@ -69,6 +69,14 @@ fn no_search_fails_when_a_process_does() {
 }
 
 #[test]
+fn postgres_fails_over_without_a_rebuild() {
+    let report = run(&options("failover --postgres")).unwrap();
+    let figures = last_line(&report);
+    assert!(report.exit_code() == 0 && figures["wrong"] == 0, "{report}");
+    assert_eq!(figures["rebuilds"], 0, "{report}");
+}
+
+#[test]
 fn wide_runs() {
     let report = run(&options("wide --nodes 7 --rate 100")).unwrap();
     let figures = last_line(&report);

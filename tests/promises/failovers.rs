@@ -28,6 +28,13 @@ fn they_hold_when_a_standby_is_promoted_and_the_primary_is_cut_off_with_a_node()
     check(true, PromoteOverCutOff);
 }
 
+#[test]
+fn they_hold_under_patroni() {
+    let schedule = FaultSchedule::Listed(vec![PatroniCrash, PatroniSwitchover]);
+    let tally = RunStatistics::of(&super::run(RunPlan { seed: 7, schedule, postgres: true }));
+    assert_eq!(tally.get("failovers"), 2);
+}
+
 /// The deposed database's last commit, which it made just before its successor's first.
 fn lost_commit(record: &mut RunHistory) -> &mut Transaction {
     record.transactions.iter_mut().rfind(|it| RECORD.deposed.contains_key(&it.stamp)).unwrap()
@@ -51,13 +58,13 @@ fn a_commit_by_the_deposed_database_after_its_successors() {
         commit.began = late.from;
         commit.end = late;
     });
-    expect_of(&RECORD, Promise::OneDatabase, "deposed", |record| {
-        let commit = lost_commit(record);
-        commit.end = late;
-        // This rollback does not reach the change.
-        commit.steps.extend([TransactionStep::Savepoint, TransactionStep::RollBack]);
-        let stamp = commit.stamp;
-        record.deposed_changes.insert(stamp, vec![(late.from, 0)]);
+    expect_of(&RECORD, Promise::OneDatabase, "deposed", |record| lost_commit(record).end = late);
+}
+
+#[test]
+fn a_failover_that_reports_too_few_lost_commits() {
+    expect_of(&RECORD, Promise::Durable, "were reported", |record| {
+        record.reported_losses.insert(0, 1);
     });
 }
 

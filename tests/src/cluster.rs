@@ -401,6 +401,7 @@ impl Drop for Cluster {
     fn drop(&mut self) {
         self.processes.append(&mut self.twins);
         self.kill_backends();
+        self.kill_postmasters();
         self.running().kill();
         // A test that returns an error does not panic. But it has a thread named after it, whose
         // output is shown only if it fails.

@@ -102,6 +102,7 @@ impl Cluster {
     /// Kills every process at the same instant, `dev` among them.
     pub fn kill_all(&self) -> Result<()> {
         self.kill_backends();
+        self.kill_postmasters();
         {
             let mut running = self.running();
             running.kill();

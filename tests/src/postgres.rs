@@ -116,6 +116,12 @@ impl Cluster {
         }
     }
 
+    /// Kills the postmasters that are outside the harness's process group, as Patroni's are.
+    pub(crate) fn kill_postmasters(&self) {
+        let stores = self.processes().iter().filter(|store| store.is_postgres());
+        stores.for_each(|store| _ = store.signal(Signal::SIGKILL));
+    }
+
     /// Kills a backend or the relay with SIGKILL. The postmaster then ends all its other children,
     /// and this returns once they have gone. It recovers by itself.
     pub fn kill_child(&self, pid: i32) -> Result<()> {

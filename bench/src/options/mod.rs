@@ -24,7 +24,7 @@ pub struct Options {
     /// What to measure
     #[arg(long, default_value = "snapdex")]
     pub(crate) system: SystemName,
-    /// Give Snapdex PostgreSQL with the extension as its database, in slice, writes or hostile
+    /// Give Snapdex PostgreSQL with the extension as its database, in slice, writes, failover or hostile
     // This gains no speed. It is off because the extension must be installed first. Turn it on to
     // measure the extension and its relay. See journal/postgres-commit-cost.md.
     #[arg(long, conflicts_with_all = ["system", "store_dir"])]

@@ -4,6 +4,7 @@
 
 mod failover;
 mod persistent_faults;
+pub mod promotions;
 mod sellers;
 mod slice;
 mod wide;

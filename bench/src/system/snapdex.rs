@@ -23,7 +23,7 @@ use super::{
     ClusterTopology, NodeCounters, PinnedSnapshot, ProcessIds, SystemUnderTest, with_postgres,
 };
 use crate::core_assignment::{CoreAssignment, pin_process, pin_this_thread};
-use crate::options::Options;
+use crate::options::{Options, Scenario};
 
 pub struct Snapdex {
     pub(super) cluster: Arc<Cluster>,
@@ -96,7 +96,11 @@ impl Snapdex {
     ) -> Result<Self> {
         pin_this_thread(&cores.stores)?;
         let cluster = Cluster::options().nodes(shape.nodes).stores(shape.stores);
-        let cluster = if options.postgres { cluster.postgres() } else { cluster };
+        let cluster = match (options.postgres, options.scenario) {
+            (true, Scenario::Failover) => cluster.postgres().standbys(2),
+            (true, _) => cluster.postgres(),
+            (false, _) => cluster,
+        };
         let cluster = machines.into_iter().fold(cluster, |cluster, it| it.host(cluster));
         let mut cluster = cluster.under(&options.dir).start()?;
         if options.postgres {
@@ -181,6 +185,10 @@ impl Snapdex {
     /// Where the leading store takes SQL sessions.
     pub fn sql_address(&self) -> Result<String> {
         Ok(self.cluster.process(&self.cluster.store_leader()?)?.address.clone())
+    }
+
+    pub fn cluster(&self) -> Arc<Cluster> {
+        self.cluster.clone()
     }
 
     pub fn http(&self) -> &HttpClient {

@@ -33,11 +33,15 @@ struct CopyTextLines {
 
 /// Gives PostgreSQL the memory that it would have in earnest.
 pub fn tune(cluster: &Cluster) -> Result<()> {
-    let mut sql = cluster.sql()?;
-    let store = cluster.store_leader()?;
-    SETTINGS.iter().try_for_each(|each| sql.run(&format!("ALTER SYSTEM SET {each}")).map(drop))?;
-    cluster.kill(&store)?;
-    cluster.restart(&store)?;
+    // A standby must allow as many connections as its primary, so the standbys come first.
+    for store in cluster.stores().into_iter().rev() {
+        let mut sql = cluster.sql_on(&store.name)?;
+        SETTINGS
+            .iter()
+            .try_for_each(|each| sql.run(&format!("ALTER SYSTEM SET {each}")).map(drop))?;
+        cluster.kill(&store.name)?;
+        cluster.restart(&store.name)?;
+    }
     cluster.wait_for_green()
 }
 

@@ -42,6 +42,12 @@ struct Arguments {
     // confirmed. See journal/epochs.md.
     #[arg(long, conflicts_with_all = ["faults", "histories"])]
     failovers: bool,
+    /// Run PostgreSQL under Patroni, and inject switchovers, crashes and cuts of the primary instead.
+    // This checks failovers as users have them, with `pg_rewind`. It is off because it replaces the other
+    // faults, and needs tests/patroni/install. Turn it on after a change to standbys or promotions. See
+    // journal/failover.md.
+    #[arg(long, conflicts_with_all = ["faults", "histories", "failovers"])]
+    patroni: bool,
     /// With PostgreSQL as the database, in place of the stand-in.
     // This checks the extension and its relay; how much more it finds has not been measured. It is
     // off because it needs PostgreSQL. Turn it on after a change to either, or to the link. See
@@ -65,6 +71,7 @@ fn main() -> Result<ExitCode> {
         faults,
         histories,
         failovers,
+        patroni,
         postgres,
         keep,
         judge,
@@ -72,8 +79,10 @@ fn main() -> Result<ExitCode> {
     if let Some(path) = judge {
         return judge_again(&path);
     }
+    let postgres = postgres || patroni;
     let schedule = match faults.is_empty() {
         true if histories => FaultSchedule::Histories(Duration::from_secs(seconds)),
+        true if patroni => FaultSchedule::Patroni(Duration::from_secs(seconds)),
         true if failovers => FaultSchedule::Failovers(Duration::from_secs(seconds)),
         true => FaultSchedule::Drawn(Duration::from_secs(seconds)),
         false => FaultSchedule::Listed(faults),

@@ -62,10 +62,9 @@ pub struct RunHistory {
     /// which already had a successor.
     #[serde(default)]
     pub deposed: BTreeMap<u64, usize>,
-    /// For each transaction that changed rows on such a database: when it sent each of those statements, and
-    /// how many steps it had had by then.
+    /// For each history that a promotion ended, the most commits that the status said were lost.
     #[serde(default)]
-    pub deposed_changes: BTreeMap<TransactionNumber, Vec<(Micros, usize)>>,
+    pub reported_losses: BTreeMap<usize, u64>,
     /// What was asked of copies of the database.
     #[serde(default)]
     pub copy_requests: Vec<CopyRequest>,

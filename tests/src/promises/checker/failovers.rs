@@ -15,19 +15,19 @@ use super::model::ReferenceModel;
 use super::{CheckResult, Promise};
 use crate::promises::history::{
     CopyRequest, Micros, RunHistory, Transaction, TransactionNumber, TransactionOutcome,
-    TransactionStep,
 };
 
-pub fn check(record: &RunHistory, verdict: &mut CheckResult) {
+pub fn check(record: &RunHistory, model: &ReferenceModel, verdict: &mut CheckResult) {
+    check_reported_losses(record, model, verdict);
     let ends = ends_of_histories(record);
     for transaction @ Transaction { stamp, end, outcome, .. } in &record.transactions {
         let home = record.home_of(transaction);
         let is_succeeded = record.restores.get(home).is_some_and(|it| it.is_failover);
         let Some(&deposed) = ends.get(home).filter(|_| is_succeeded) else { continue };
         let prepared = record.postgres.iter().any(|it| it.prepared.contains_key(stamp));
-        let is_taken = prepared || *outcome == TransactionOutcome::Acknowledged;
-        if is_taken && has_change_after(record, transaction, deposed) {
-            let what = format!("the deposed database took {stamp}, with a change after {deposed}");
+        let is_committed = *outcome == TransactionOutcome::Acknowledged;
+        if (is_committed && deposed < end.from) || (prepared && deposed < transaction.began) {
+            let what = format!("the deposed database took {stamp} after {deposed}");
             verdict.broken_at(Promise::OneDatabase, end.until, what);
         }
     }
@@ -38,23 +38,25 @@ pub fn check(record: &RunHistory, verdict: &mut CheckResult) {
     }
 }
 
-/// A commit waits only for the shards to have its changes. So if they had them all before the failover, a
-/// deposed database can still commit it, as the fault model says. A change that was rolled back is not waited for.
-fn has_change_after(record: &RunHistory, transaction: &Transaction, moment: Micros) -> bool {
-    let is_undone = |steps: usize| {
-        let mut later_savepoints = 0_usize;
-        transaction.steps[steps..].iter().any(|step| {
-            match step {
-                TransactionStep::Savepoint => later_savepoints += 1,
-                TransactionStep::Release => later_savepoints = later_savepoints.saturating_sub(1),
-                TransactionStep::RollBack => return later_savepoints == 0,
-                TransactionStep::Edit(..) => {}
-            }
-            false
-        })
-    };
-    let mut changes = record.deposed_changes.get(&transaction.stamp).into_iter().flatten();
-    moment < transaction.began || changes.any(|&(sent, steps)| moment < sent && !is_undone(steps))
+/// Every acknowledged commit that a successor lacks must be among those that it reported.
+fn check_reported_losses(record: &RunHistory, model: &ReferenceModel, verdict: &mut CheckResult) {
+    // Without the last rows, it is not known which commits were kept.
+    for (&history, &reported) in
+        record.reported_losses.iter().filter(|_| record.failures.is_empty())
+    {
+        let kept = inherited_commits(record, model, history + 1);
+        let is_lost = |it: &&Transaction| {
+            it.outcome == TransactionOutcome::Acknowledged
+                && record.home_of(it) == history
+                && !kept.contains(&it.stamp)
+        };
+        let lost = record.transactions.iter().filter(is_lost).count() as u64;
+        if lost > reported {
+            let what =
+                format!("history {history} lost {lost} commits, and {reported} were reported");
+            verdict.broken(Promise::Durable, what);
+        }
+    }
 }
 
 /// For each history but the last, when it was certainly over.

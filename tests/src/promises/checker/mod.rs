@@ -84,7 +84,7 @@ pub fn judge(record: &RunHistory) -> Vec<Violation> {
     } else if let Some(chains) = commit_chains::CommitChains::find(record, &model, &mut verdict) {
         commit_order::check(record, &model, &chains, &mut verdict);
     }
-    failovers::check(record, &mut verdict);
+    failovers::check(record, &model, &mut verdict);
     rebuilds::check(record, &mut verdict);
     request_errors::check(record, &mut verdict);
     record.postgres.iter().for_each(|it| postgres::check(record, it, &mut verdict));

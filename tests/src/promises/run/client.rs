@@ -329,7 +329,13 @@ impl<'a> Client<'a> {
                 let session = RawPgClient::connect(&store.address, self.time_limit);
                 let session =
                     session.inspect_err(|it| self.shared.note_error(RequestKind::Connect, it));
-                session.ok().filter(|_| !self.shared.reloading.load(Ordering::SeqCst))
+                let mut session = session.ok()?;
+                // Patroni may have made it a standby, which a client that asks for a primary would leave.
+                if self.shared.plan.has_patroni() {
+                    session.send("SHOW in_hot_standby").ok()?;
+                    (session.receive().ok()?.rows == [["off"]]).then_some(())?;
+                }
+                Some(session).filter(|_| !self.shared.reloading.load(Ordering::SeqCst))
             })
         });
         if self.session.is_none() {

@@ -12,6 +12,7 @@
 mod client;
 mod faults;
 mod network;
+mod patroni;
 mod plan;
 mod postgres_maintenance;
 mod raw_pg_client;
@@ -107,15 +108,19 @@ pub fn run(plan: &RunPlan) -> Result<(Cluster, RunHistory)> {
     let mut cluster =
         machines.host(if plan.postgres { options.postgres() } else { options }).start()?;
     if plan.postgres {
-        postgres_maintenance::set_up(&mut cluster.sql()?)?;
+        postgres_maintenance::set_up(&mut cluster.sql()?, plan.has_patroni())?;
     }
     cluster.kill_all()?;
-    let founders = cluster.processes().to_vec();
+    let mut founders = cluster.processes().to_vec();
     let spare = plan.needs_a_spare().then(|| cluster.spare_node(None)).transpose()?;
     if plan.needs_sites() {
         sites::add_to(&mut cluster)?;
     }
-    let network = ProxyNetwork::between(cluster.processes(), &machines)?;
+    let mut network = ProxyNetwork::between(cluster.processes(), &machines)?;
+    if plan.has_patroni() {
+        founders.retain(|process| !process.is_postgres());
+        patroni::take_charge(&cluster, &mut network, &machines).with_context(|| cluster.logs())?;
+    }
     founders.iter().try_for_each(|process| cluster.restart(&process.name))?;
     let shared = SharedRunState::new(&cluster, plan, spare);
     shared.wait_for_green()?;
@@ -292,6 +297,17 @@ fn sabotage(mut injector: FaultInjector) -> Result<()> {
             loop {
                 let faults = injector.draw_failover_round();
                 faults.into_iter().try_for_each(|fault| injector.inject(fault))?;
+                if Instant::now() >= deadline {
+                    break;
+                }
+            }
+        }
+        FaultSchedule::Patroni(length) => {
+            let deadline = Instant::now() + *length;
+            let mut faults = plan.faults();
+            loop {
+                faults.shuffle(&mut injector.rng);
+                faults.iter().try_for_each(|fault| injector.inject(*fault))?;
                 if Instant::now() >= deadline {
                     break;
                 }

@@ -58,13 +58,16 @@ impl ProxyNetwork {
         let mut network = ProxyNetwork::default();
         for (from, to) in processes.iter().flat_map(|it| processes.iter().map(move |to| (it, to))) {
             if from.name != to.name {
-                let way = (from.name.clone(), to.name.clone());
-                let port = to.peer_port()?;
-                let proxy = network.proxy(way, ([127, 0, 0, 1], port).into())?;
-                machines.divert(&from.name, port, proxy.port())?;
+                network.route(&from.name, &to.name, to.peer_port()?, machines)?;
             }
         }
         Ok(network)
+    }
+
+    /// Has `from` reach one port of `to` through this network.
+    pub fn route(&mut self, from: &str, to: &str, port: u16, machines: &FaultShim) -> Result<()> {
+        let proxy = self.proxy((from.into(), to.into()), ([127, 0, 0, 1], port).into())?;
+        machines.divert(from, port, proxy.port())
     }
 
     /// Makes these links bad, and all others good.

@@ -44,6 +44,8 @@ pub enum FaultSchedule {
     Histories(Duration),
     /// Promotions, copies of the database and ordinary faults in turn: one round, and more for this long.
     Failovers(Duration),
+    /// The faults that Patroni answers: one of each, and more for this long.
+    Patroni(Duration),
 }
 
 /// Something that is done to a green cluster, and then undone.
@@ -200,6 +202,15 @@ pub enum Fault {
     Rewrite,
     /// One of the relay's files is damaged while transactions are prepared, and `snapdex rebuild` is run.
     DamageRelay,
+    /// Patroni is asked for a switchover. This and the rest put Patroni in charge of three servers, and
+    /// cannot be mixed with other faults of the database.
+    PatroniSwitchover,
+    /// The primary is killed with commits that its standbys lack.
+    PatroniCrash,
+    /// The primary is cut off from its standbys and perhaps from most nodes, and lives on.
+    PatroniCutOff,
+    /// The primary and its Patroni are killed. Patroni starts it as a standby, and promotes it.
+    PatroniRestart,
 }
 
 impl Fault {
@@ -230,6 +241,10 @@ impl Fault {
             true => self != Fault::NoStoreMajority,
             false => self < Fault::KillBackend && self != Fault::PromoteOverCutOff,
         }
+    }
+
+    pub(super) fn needs_patroni(self) -> bool {
+        self >= Fault::PatroniSwitchover
     }
 
     pub(super) fn is_promotion(self) -> bool {
@@ -286,6 +301,13 @@ impl RunPlan {
                 let all = Fault::value_variants().iter().copied();
                 return all.filter(|it| it.is_promotion() && it.applies(self.postgres)).collect();
             }
+            FaultSchedule::Patroni(_) => {
+                return Fault::value_variants()
+                    .iter()
+                    .copied()
+                    .filter(|it| it.needs_patroni())
+                    .collect();
+            }
             FaultSchedule::Drawn(_) if self.is_wide() => Fault::value_variants()[1..].to_vec(),
             FaultSchedule::Drawn(_) => Fault::NARROW.to_vec(),
         };
@@ -298,13 +320,19 @@ impl RunPlan {
         // PostgreSQL's own are in the deck twice, since the others are also run without it.
         let own = Fault::value_variants().iter().filter(|fault| **fault >= Fault::KillBackend);
         faults.extend(own);
-        faults.retain(|fault| fault.applies(self.postgres));
+        faults.retain(|fault| fault.applies(self.postgres) && !fault.needs_patroni());
         faults
     }
 
     /// Whether the database, or a copy of it, may run at other addresses.
     pub(super) fn needs_sites(&self) -> bool {
-        self.faults().into_iter().any(|fault| fault.is_promotion() || fault == Fault::StagingCopy)
+        let moves = |fault: Fault| fault.is_promotion() || fault == Fault::StagingCopy;
+        self.has_patroni() || self.faults().into_iter().any(moves)
+    }
+
+    /// Whether Patroni is in charge of the database.
+    pub(super) fn has_patroni(&self) -> bool {
+        self.faults().into_iter().any(Fault::needs_patroni)
     }
 
     pub(super) fn needs_a_spare(&self) -> bool {

@@ -24,7 +24,7 @@ const STALLED: &str = "FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
 const LONGEST_STALL: Duration = Duration::from_secs(5);
 
 /// The settings hold from the next start. The log is short, so that its files are soon used again.
-pub fn set_up(sql: &mut Sql) -> Result<()> {
+pub fn set_up(sql: &mut Sql, has_patroni: bool) -> Result<()> {
     let statements = [
         "CREATE EXTENSION pg_walinspect; CREATE TABLE flushes (n int)",
         "CREATE TABLE skew (id bigint PRIMARY KEY, n bigint)",
@@ -32,7 +32,8 @@ pub fn set_up(sql: &mut Sql) -> Result<()> {
         // After a crash every file is synced, one by one, and most of them are the templates'.
         "ALTER DATABASE template0 IS_TEMPLATE false; ALTER DATABASE template1 IS_TEMPLATE false",
         "DROP DATABASE template0",
-        "DROP DATABASE template1",
+        // Patroni uses this one to finish a crash recovery.
+        if has_patroni { "" } else { "DROP DATABASE template1" },
         "ALTER SYSTEM SET synchronous_commit = local",
         "ALTER SYSTEM SET synchronous_standby_names = 'nobody'",
         "ALTER SYSTEM SET min_wal_size = '32MB'",

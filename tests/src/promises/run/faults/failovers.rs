@@ -9,11 +9,13 @@ use std::thread;
 use anyhow::{Result, bail, ensure};
 use rand::RngExt;
 use rand::seq::SliceRandom;
+use serde_json::Value;
+use snapdex_protocol::failover::FailoverReport;
 
 use super::postgres::ending_the_relay;
 use super::{FaultInjector, names, ways, without};
 use crate::promises::history::{
-    ProcessFaultState, ReadChannel, Restore, Takeover, TimeSpan, TransactionOutcome,
+    Micros, ProcessFaultState, ReadChannel, Restore, Takeover, TimeSpan, TransactionOutcome,
 };
 use crate::promises::run::client::Client;
 use crate::promises::run::{Fault, HASTY, PROBE, PROBE_LANE, SHORT_LANES, sites};
@@ -65,7 +67,20 @@ impl<'a> FaultInjector<'a> {
         if shared.plan.postgres {
             self.start_standby(old[0], new[0])?;
         }
+        let outcome = self.beside_stragglers(|it| it.hand_over(Fate::of(fault), &old, &new));
+        self.archive.left_sites.insert(home, false);
+        self.archive.left_sites.remove(&site);
+        outcome
+    }
+
+    /// Has `hand_over` change the database, while some clients stay with the old one.
+    pub(super) fn beside_stragglers(
+        &mut self,
+        hand_over: impl FnOnce(&mut Self) -> Result<()>,
+    ) -> Result<()> {
+        let shared = self.shared;
         let from = shared.now();
+        let generations = self.generations()?;
         let is_over = AtomicBool::new(false);
         let outcome = thread::scope(|scope| {
             for seed in [self.rng.random(), self.rng.random()] {
@@ -78,13 +93,17 @@ impl<'a> FaultInjector<'a> {
                     }
                 });
             }
-            let outcome = ending_the_relay(shared, || self.hand_over(Fate::of(fault), &old, &new));
+            let outcome = ending_the_relay(shared, || hand_over(self));
             is_over.store(true, Ordering::SeqCst);
             outcome
         });
-        self.archive.left_sites.insert(home, false);
-        self.archive.left_sites.remove(&site);
-        let outcome = outcome.and_then(|()| self.progress(&[]));
+        let outcome = outcome.and_then(|()| self.progress(&[])).and_then(|()| {
+            if shared.plan.postgres {
+                ensure!(self.generations()? == generations, "the promotion cost a rebuild");
+                self.note_reported_loss()?;
+            }
+            Ok(())
+        });
         let span = shared.since(from);
         let mut record = shared.record();
         record.recoveries.push(span);
@@ -99,13 +118,7 @@ impl<'a> FaultInjector<'a> {
             true => self.promote(fate, old[0], new[0])?,
             false => self.copy_for_a_move(fate, old, new)?,
         };
-        {
-            // Clients read both under this lock.
-            let mut record = shared.record();
-            let at = shared.now();
-            record.restores.push(Restore { backup: Some(copied), at, is_failover: true });
-            self.cluster.choose_stores(new);
-        }
+        self.turn_to(new, copied);
         if fate == Fate::Restarted && self.rng.random() {
             self.start_stopped(old)?;
         }
@@ -115,13 +128,7 @@ impl<'a> FaultInjector<'a> {
         if !shared.plan.postgres {
             self.adopt(new[0], fate == Fate::Dead)?;
         }
-        wait_for("a commit by the successor", || {
-            if !shared.plan.postgres {
-                self.accept_loss_if_asked()?;
-            }
-            ensure!(self.probe.write(&[PROBE_LANE], PROBE) == TransactionOutcome::Acknowledged);
-            Ok(())
-        })?;
+        self.wait_for_first_commit()?;
         match fate {
             Fate::Restarted => self.start_stopped(old)?,
             Fate::Paused => old_names.iter().try_for_each(|name| self.resume(name))?,
@@ -136,7 +143,46 @@ impl<'a> FaultInjector<'a> {
         shared.wait_for_green()
     }
 
-    /// Starts a standby from a base backup, and waits until it is enrolled.
+    /// Has clients turn to a successor, which was `copied` from the old database.
+    pub(super) fn turn_to(&self, new: &[&Process], copied: TimeSpan) {
+        // Clients read both under this lock.
+        let mut record = self.shared.record();
+        let at = self.shared.now();
+        record.restores.push(Restore { backup: Some(copied), at, is_failover: true });
+        self.cluster.choose_stores(new);
+    }
+
+    pub(super) fn wait_for_first_commit(&mut self) -> Result<()> {
+        wait_for("a commit by the successor", || {
+            if !self.shared.plan.postgres {
+                self.accept_loss_if_asked()?;
+            }
+            ensure!(self.probe.write(&[PROBE_LANE], PROBE) == TransactionOutcome::Acknowledged);
+            Ok(())
+        })
+    }
+
+    fn generations(&self) -> Result<Vec<Value>> {
+        let status = wait_for("the status", || self.status())?;
+        let indexes = status["indexes"].as_array().into_iter().flatten();
+        Ok(indexes.map(|index| index["generation"].clone()).collect())
+    }
+
+    /// Records the most commits that the status admits to have been lost by the last failover.
+    fn note_reported_loss(&self) -> Result<()> {
+        let report = wait_for("the lost commits to be counted", || {
+            let report = self.status()?["replication"]["last_failover"].take();
+            let report: FailoverReport = serde_json::from_value(report)?;
+            ensure!(report.is_complete, "{report}");
+            Ok(report)
+        })?;
+        let mut record = self.shared.record();
+        let history = record.restores.len() - 1;
+        record.reported_losses.insert(history, report.lost_commits + report.transactions_in_doubt);
+        Ok(())
+    }
+
+    /// Starts a standby from a base backup, and waits until it can take over.
     fn start_standby(&mut self, primary: &Process, standby: &Process) -> Result<()> {
         self.cluster.sql()?.run(
             "SELECT pg_create_physical_replication_slot('successor', true)
@@ -148,25 +194,40 @@ impl<'a> FaultInjector<'a> {
             &["--write-recovery-conf", "--slot=successor"],
         )?;
         self.restart(&standby.name)?;
+        self.wait_until_it_can_take_over(standby)
+    }
+
+    pub(super) fn wait_until_it_can_take_over(&self, standby: &Process) -> Result<()> {
         let address = peer_address(standby)?;
-        wait_for("the standby to be enrolled", || {
-            let record = &self.status()?["database"];
-            ensure!(record["standbys"].to_string().contains(&address), "{record}");
+        wait_for("the standby to be ready", || {
+            let standbys = &self.status()?["replication"]["standbys"];
+            let mut each = standbys.as_array().into_iter().flatten();
+            ensure!(
+                each.any(|it| it["address"] == address && it["can_take_over"] == true),
+                "{standbys}"
+            );
             Ok(())
         })
+    }
+
+    /// Returns a moment before which the standbys have every commit.
+    pub(super) fn wait_for_replay(&self, standbys: &[&Process]) -> Result<Micros> {
+        let from = self.shared.now();
+        let end = self.cluster.sql()?.value("SELECT pg_current_wal_insert_lsn()")?;
+        for standby in standbys {
+            let mut sql = self.cluster.sql_on(&standby.name)?;
+            wait_for("the standby to catch up", || {
+                ensure!(sql.value(&format!("SELECT pg_last_wal_replay_lsn() >= '{end}'"))? == "t");
+                Ok(())
+            })?;
+        }
+        Ok(from)
     }
 
     /// Returns a span before which the standby has every commit, and after which it has none.
     fn promote(&mut self, fate: Fate, primary: &Process, standby: &Process) -> Result<TimeSpan> {
         let mut successor = self.cluster.sql_on(&standby.name)?;
-        let from = self.shared.now();
-        let end = self.cluster.sql()?.value("SELECT pg_current_wal_insert_lsn()")?;
-        wait_for("the standby to catch up", || {
-            ensure!(
-                successor.value(&format!("SELECT pg_last_wal_replay_lsn() >= '{end}'"))? == "t"
-            );
-            Ok(())
-        })?;
+        let from = self.wait_for_replay(&[standby])?;
         if self.rng.random() {
             // It falls behind, so the index gets commits that it lacks.
             successor.run("ALTER SYSTEM SET primary_conninfo = ''")?;

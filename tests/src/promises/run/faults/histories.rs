@@ -231,7 +231,7 @@ impl FaultInjector<'_> {
         if shared.plan.postgres {
             let mut sql = self.cluster.sql()?;
             sql.run(oracle::FUNCTION)?;
-            postgres_maintenance::set_up(&mut sql)?;
+            postgres_maintenance::set_up(&mut sql, false)?;
             let server = self.store_leader()?;
             self.kill(server).and_then(|()| self.restart(server))?;
         }

@@ -17,6 +17,7 @@ mod network_faults;
 mod persistent;
 mod postgres;
 mod primitives;
+mod under_patroni;
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -158,6 +159,7 @@ impl<'a> FaultInjector<'a> {
             Fault::EarlierFolder => self.bring_back_a_folder(),
             Fault::RecycledAddress => self.recycle_address(),
             Fault::StagingCopy => self.stage_a_copy(),
+            _ if fault.needs_patroni() => self.strike_under_patroni(fault),
             _ if fault.is_promotion() => self.fail_over(fault),
             _ => self.strike_postgres(fault, leader, &all),
         }

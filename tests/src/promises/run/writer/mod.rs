@@ -180,7 +180,6 @@ impl Writer<'_, '_> {
             let parent =
                 parent.ok_or_else(|| self.malformed(format!("lane {lane} has no head")))?;
             self.transaction.parents.insert(lane, parent);
-            self.note_change();
             if repeatable {
                 self.repeatable.get_or_insert(self.client.shared.snapshot_since(self.open_until));
             }
@@ -235,20 +234,8 @@ impl Writer<'_, '_> {
         let width = edit.keys.clone().count() as u64;
         let is_queued = matches!(edit.change, EditKind::Put(..)) && self.queue(&edit.sql(), width);
         let touched = if is_queued { width } else { self.run(&edit.sql())?.rows_touched };
-        if touched > 0 {
-            self.note_change();
-        }
         self.transaction.steps.push(TransactionStep::Edit(edit, touched));
         Ok(())
-    }
-
-    /// Records that the last statement changed rows, if its database has a successor.
-    fn note_change(&self) {
-        if !self.client.is_with_the_live_database() {
-            let change = (self.open_until, self.transaction.steps.len());
-            let mut record = self.client.shared.record();
-            record.deposed_changes.entry(self.transaction.stamp).or_default().push(change);
-        }
     }
 
     /// Runs an `INSERT` that fails after its first row, and goes on as if it had not.

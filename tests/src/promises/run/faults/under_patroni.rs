@@ -1,0 +1,127 @@
+//! Faults after which Patroni changes the primary by itself, and brings the old one back as a standby.
+
+use std::thread;
+
+use anyhow::{Context, Result, ensure};
+use nix::sys::signal::Signal;
+use rand::RngExt;
+use serde_json::json;
+
+use super::postgres::ending_the_relay;
+use super::{FaultInjector, names, ways, without};
+use crate::promises::history::ProcessFaultState;
+use crate::promises::run::{Fault, HASTY, patroni};
+use crate::{Process, wait_for};
+
+impl<'a> FaultInjector<'a> {
+    pub(super) fn strike_under_patroni(&mut self, fault: Fault) -> Result<()> {
+        self.wait_for_standbys()?;
+        let old = self.cluster.stores()[0];
+        self.note(fault, &[&old.name]);
+        if fault == Fault::PatroniRestart {
+            return self.restart_through_standby_mode(old);
+        }
+        self.beside_stragglers(|injector| injector.replace_primary(fault, old))?;
+        self.wait_for_standbys()
+    }
+
+    fn replace_primary(&mut self, fault: Fault, old: &'a Process) -> Result<()> {
+        let standbys = self.standbys();
+        let standby_names = names(standbys.iter().copied());
+        let node = self.pick(&self.nodes());
+        let from = self.wait_for_replay(&standbys)?;
+        match fault {
+            Fault::PatroniSwitchover => {
+                let [leader, candidate] = [old, self.pick(&standbys)].map(patroni::daemon_name);
+                let body = json!({"leader": leader, "candidate": candidate}).to_string();
+                wait_for("Patroni to switch over", || {
+                    // It may give up waiting for a switchover that then succeeds.
+                    let reply = patroni::ask(old, "POST", "/switchover", &body);
+                    ensure!(patroni::ask(old, "GET", "/primary", "").is_err(), "{reply:?}");
+                    Ok(())
+                })?;
+            }
+            Fault::PatroniCrash => {
+                // Its last commits are lost, so it needs `pg_rewind`.
+                self.network.cut(ways(&[&old.name], &standby_names));
+                self.idle(1500);
+                self.stop(&[old])?;
+                self.network.heal(true);
+            }
+            _ => {
+                // Its Patroni hangs too, and so cannot stop it.
+                patroni::signal(self.cluster, old, Signal::SIGSTOP)?;
+                let side = [old.name.as_str(), node];
+                let mut rest = [standby_names, vec![patroni::ETCD]].concat();
+                if self.rng.random() {
+                    rest.extend(without(&self.members(), &side));
+                }
+                self.cut([ways(&side, &rest), ways(&rest, &side)].concat());
+            }
+        }
+        let new = self.wait_for_primary(&standbys)?;
+        self.turn_to(&[new], self.shared.since(from));
+        // This node dies during the repair.
+        let is_node_killed = self.rng.random() && fault != Fault::PatroniCutOff;
+        if is_node_killed {
+            self.idle(200);
+            self.kill(node)?;
+        }
+        self.wait_for_first_commit()?;
+        if is_node_killed {
+            self.restart(node)?;
+        }
+        if fault == Fault::PatroniCutOff {
+            thread::sleep(HASTY);
+            self.heal();
+            patroni::signal(self.cluster, old, Signal::SIGCONT)?;
+        }
+        self.mark(&old.name, ProcessFaultState::Sound);
+        self.shared.wait_for_green()
+    }
+
+    /// The machine restarts so soon that it still has the leader's lock. The other Patronis are paused
+    /// meanwhile, so that it does not matter how soon.
+    fn restart_through_standby_mode(&mut self, primary: &'a Process) -> Result<()> {
+        let standbys = self.standbys();
+        let signal_others =
+            |signal| standbys.iter().try_for_each(|it| patroni::signal(self.cluster, it, signal));
+        signal_others(Signal::SIGSTOP)?;
+        patroni::signal(self.cluster, primary, Signal::SIGKILL)?;
+        ending_the_relay(self.shared, || self.stop(&[primary]))?;
+        patroni::start(self.cluster, primary)?;
+        self.wait_for_primary(&[primary])?;
+        self.mark(&primary.name, ProcessFaultState::Sound);
+        signal_others(Signal::SIGCONT)
+    }
+
+    fn standbys(&self) -> Vec<&'a Process> {
+        let mut members = patroni::members(self.cluster);
+        members.retain(|member| member.name != self.cluster.stores()[0].name);
+        members
+    }
+
+    fn wait_for_standbys(&self) -> Result<()> {
+        self.standbys().into_iter().try_for_each(|standby| {
+            wait_for("a standby to stream", || {
+                let state = patroni::ask(standby, "GET", "/replica", "")?;
+                ensure!(state.contains("streaming"), state);
+                Ok(())
+            })?;
+            self.wait_until_it_can_take_over(standby)
+        })
+    }
+
+    fn wait_for_primary(&self, candidates: &[&'a Process]) -> Result<&'a Process> {
+        wait_for("Patroni to promote a server", || {
+            // Patroni may say so before PostgreSQL has ended its recovery.
+            let is_primary = |it: &&Process| {
+                let recovery =
+                    || self.cluster.sql_on(&it.name)?.value("SELECT pg_is_in_recovery()");
+                patroni::ask(it, "GET", "/leader", "").is_ok()
+                    && recovery().is_ok_and(|it| it == "f")
+            };
+            candidates.iter().copied().find(is_primary).context("none is the primary")
+        })
+    }
+}
