@@ -87,6 +87,7 @@ in the history, at the commit that its page names. Many things have since been r
 - [Writes while a shard is down](failing-fast.md)
 - [Commits with 1 and 16 clients, and designs for faster writes](commits-of-few-clients.md)
 - [PostgreSQL and the map's epoch](postgres-epochs.md)
+- [A failover without a rebuild](failover.md)
 - [What an index costs a PostgreSQL commit](postgres-commit-cost.md)
 
 **Checks and measurements**

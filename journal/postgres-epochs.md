@@ -55,4 +55,13 @@ Files' change times can, since no copying tool can set them. A first rule, that 
 change every second. The second rule covers that on one file system: if nothing changed after the WAL's end, nothing was put back. Both trust the clock, so files under 256 MiB are always read.
 After a crash under updates of a table of 1.3 GB, in memory, the relay read 0.4 GB and the first search took 0.13 s. With the WAL's files touched, so that the proof failed, it read 1.5 GB and took 0.31 s. Each was one run, on a busy machine.
 
-Still unnoticed, in snapshots of different moments that contain the floor: a commit that is only in `pg_xact`, and a page whose only trace was its LSN, if it is written to its file again before the check reads it.
+Two cases were first thought to leave no trace, and both do:
+
+- *A commit that is only in `pg_xact`.* The relay now tracks the transactions that have logged a change to a table and no outcome, and after a crash none of them may be marked as committed. A hint bit on a page with an old LSN turned out to be a third case, of the same kind.
+- *A page whose only trace was its LSN, and that is written again.* PostgreSQL logs a page's image with its first change after a checkpoint, unless the page's LSN is later than that checkpoint. So the missing image is the trace.
+  There is none without `full_page_writes`, or after a promotion, which makes no checkpoint first.
+
+## Which standby is not enrolled
+
+Comparing the numbers of WAL senders and of enrolled standbys let an enrolled standby hide the one that it streams from. Hosts, ports and application names are all ambiguous behind a proxy or on one machine.
+The WAL receiver does know its sender's pid, so a standby now notes that and reports it.

@@ -10,7 +10,7 @@ use snapdex_mvcc::{Command, Generation, Incarnation, RolledBackCommands, Snapsho
 use snapdex_protocol::to_database::IndexCatalogueEntry;
 use snapdex_schema::{IndexDefinition, Key, Row, Value};
 
-use crate::catalogue::CatalogueRow;
+use crate::catalogue::{CatalogueRow, FeedId};
 use crate::pg::transaction::RoleId;
 use crate::pg::{BackendTransaction, DatabaseId, TableId};
 use crate::projection::Projection;
@@ -66,6 +66,8 @@ pub enum Call {
     Resume(Xid),
     /// The generation that answered, and the response's JSON: `(Generation, String)`.
     Search { target: SearchTarget, view: StatementSnapshot, body: String },
+    /// The only call that a standby's worker takes, and no relay does. The response's JSON: `String`.
+    SearchOnStandby(StandbySearch),
     /// Opens a token: `Token`.
     Export {
         view: StatementSnapshot,
@@ -111,6 +113,16 @@ pub struct CaptureTarget {
     /// It is `NO_GENERATION` for a lost index, for which rows are only checked.
     pub generation: Generation,
     pub projection: Projection,
+}
+
+/// A search of the generation that a standby's catalogue names.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct StandbySearch {
+    pub name: String,
+    pub feed_id: FeedId,
+    pub generation: Generation,
+    pub view: StatementSnapshot,
+    pub body: String,
 }
 
 /// What to search.

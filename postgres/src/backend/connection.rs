@@ -86,6 +86,28 @@ impl Connection {
         await_unless_refused(|shared| shared.incarnation().and_then(Connection::to))
     }
 
+    /// Connects to the worker of a standby, waiting for one that is starting.
+    pub fn to_standby_worker() -> Result<Connection> {
+        if let Err(problem) = settings::cluster() {
+            refuse!(WRONG_STATE, "{problem}");
+        }
+        let deadline = Instant::now() + short_timeout();
+        while Instant::now() < deadline {
+            let is_running = shared().has_standby_worker.load(SeqCst);
+            match is_running.then(|| Connection::to(Incarnation::default())).flatten() {
+                Some(connection) => return Ok(connection),
+                None => transaction::pause(RETRY_DELAY),
+            }
+        }
+        Err(ErrorKind::Unavailable
+            .because("the Snapdex standby worker is not running; search on the primary"))
+    }
+
+    /// Whether the other end is still there. No reply may be due.
+    pub fn is_open(&self) -> bool {
+        poll(&mut [PollFd::new(self.socket.as_fd(), PollFlags::POLLIN)], 0_u16) == Ok(0)
+    }
+
     /// Connects to one incarnation, if that can be done at once.
     pub fn to(incarnation: Incarnation) -> Option<Connection> {
         let mut connection = Connection {
@@ -318,7 +340,10 @@ pub fn expect_relay() {
         );
     }
     if transaction::is_standby() {
-        refuse!(NOT_SUPPORTED, "a standby cannot use Snapdex's indexes; connect to the primary");
+        refuse!(
+            NOT_SUPPORTED,
+            "a standby can search, but has no tokens and changes no index; connect to the primary"
+        );
     }
     // A relay that is running has read the secret, whatever has happened to its file since.
     if !has_relay()

@@ -27,6 +27,7 @@ mod restores;
 mod row_security;
 pub mod searches;
 mod session;
+mod standby_searches;
 pub mod trigger_installer;
 mod uncaptured_rows;
 pub mod uncaptured_write_check;

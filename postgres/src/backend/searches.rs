@@ -9,7 +9,7 @@ use snapdex_schema::{ErrorKind, Result};
 
 use super::connection::{has_relay, shared, short_timeout};
 use super::session::{BackendSession, TransactionState};
-use super::{expect_named, indexes, row_security, with_session};
+use super::{expect_named, indexes, row_security, standby_searches, with_session};
 use crate::error::{OrRaise, no_index, raise, refuse, stale, too_early};
 use crate::pg::transaction::{self, Isolation};
 use crate::pg::{self, ImportError, LockMode, Snapshot, Table, TableId};
@@ -165,6 +165,9 @@ pub fn imported() {
 fn ask(session: &mut BackendSession, table: &Table, body: &str) -> Result<(Generation, String)> {
     let snapshot = Snapshot::executing();
     let mut view = view(session, &snapshot, Some(table.id()));
+    if transaction::is_standby() {
+        return standby_searches::ask(table, view, body);
+    }
     // Without a strong lock, this transaction cannot have changed the table's definition.
     if (table.id().is_locked(LockMode::ShareUpdateExclusive)
         || (pg::has_altered_a_table() && table.id().is_partitioned()))

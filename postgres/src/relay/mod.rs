@@ -26,7 +26,7 @@ pub mod promotion;
 pub mod recovery_check;
 mod session;
 mod standbys;
-mod wal_state;
+pub mod wal_state;
 mod writer;
 
 use std::collections::BTreeMap;
@@ -47,7 +47,7 @@ use snapdex_protocol::{Cluster, Network, Router, essential};
 use snapdex_runtime::memory::MemoryBudget;
 use snapdex_runtime::priority::Priority;
 use snapdex_schema::ErrorKind;
-use tokio::net::UnixListener;
+use tokio::net::{UnixListener, UnixStream};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
@@ -258,7 +258,8 @@ fn serve(cluster: &Cluster) -> Result<std::convert::Infallible, Box<dyn Error>> 
     let main_thread = MainThread::new(relay.clone(), log, recovery_check, epoch);
     *relay.promotion.lock() = Promotion::read();
     runtime.spawn(promotion::count_lost_commits(relay.clone()));
-    runtime.spawn(essential(accept(relay.clone(), backends)));
+    let serving = relay.clone();
+    runtime.spawn(essential(accept(backends, move |it| session::serve(serving.clone(), it))));
     shared.set_incarnation(Some(relay.incarnation()));
     pgrx::log!("the Snapdex relay serves as incarnation {}", relay.incarnation());
     main_thread.run(&queue, keeper)
@@ -333,10 +334,14 @@ fn serve_nodes(
     }
 }
 
-async fn accept(relay: Arc<Relay>, backends: UnixListener) {
+/// Has a task `serve` each backend that connects.
+pub async fn accept<F>(backends: UnixListener, serve: impl Fn(UnixStream) -> F)
+where
+    F: Future<Output = ()> + Send + 'static,
+{
     loop {
         match backends.accept().await {
-            Ok((socket, _)) => _ = tokio::spawn(session::serve(relay.clone(), socket)),
+            Ok((socket, _)) => _ = tokio::spawn(serve(socket)),
             Err(error) => {
                 tracing::warn!("cannot take a backend's connection: {error}");
                 tokio::time::sleep(100 * RETRY_DELAY).await;

@@ -157,6 +157,9 @@ impl RelaySession {
                 let answer = self.search(number, target, view, body.into()).await;
                 answer.unwrap_or_else(|error| frame::<()>(number, Err(error)))
             }
+            Call::SearchOnStandby(_) => {
+                frame::<()>(number, Err(ErrorKind::Unavailable.because("this is no standby")))
+            }
             Call::Export { view, backend, role, own_indexes, own_drops } => {
                 let holder = SnapshotOwner::Transaction { backend, role, own_indexes, own_drops };
                 frame(number, self.export(view, role, holder).await)

@@ -132,6 +132,11 @@ impl WalReplayState {
         self.pending_commits.get(&xid).map(|pending_commits| &pending_commits.commit)
     }
 
+    /// The transactions that will be in the feed if they commit.
+    pub fn pending_writers(&self) -> impl Iterator<Item = Xid> {
+        self.pending_commits.keys().copied()
+    }
+
     /// Records that the commits which `latest` includes are visible.
     pub fn record_visible(&mut self, latest: &PgSnapshot) {
         let visible = self.unseen_commits.extract_if(.., |&xid, _| latest.includes(xid));

@@ -4,11 +4,12 @@
 //! To be enrolled it must show that it follows the holder, and not a copy of that. So it reads the
 //! WAL that has been replayed, in which the primary repeats its nonce, and gives that as its floor.
 //!
-//! It also follows the feed, and tells the primary what cleanup must keep for it. It ends at the promotion,
+//! It also follows the feed, serves searches, and tells the primary what cleanup must keep for it. It ends at the promotion,
 //! and the relay goes on with that feed.
 
 mod feed_follower;
 mod feedback;
+mod searches;
 
 use std::error::Error;
 use std::sync::Arc;
@@ -18,7 +19,7 @@ use std::time::{Duration, Instant};
 use async_trait::async_trait;
 use parking_lot::Mutex;
 use snapdex_link::{Role, Server};
-use snapdex_mvcc::{Horizon, Incarnation};
+use snapdex_mvcc::Incarnation;
 use snapdex_protocol::record::{Floor, FolderId, Standing};
 use snapdex_protocol::{Cluster, Router, essential};
 use snapdex_relay::standbys::StandbyFeed;
@@ -26,6 +27,7 @@ use snapdex_schema::ErrorKind;
 
 use self::feed_follower::FeedFollower;
 use self::feedback::FeedbackSender;
+use self::searches::{StandbySearches, all_replayed};
 use crate::folder::{Attachment, Folder};
 use crate::membership::{self, Membership};
 use crate::pg::wal::{self, DecodedRecord, WalReader};
@@ -34,7 +36,6 @@ use crate::relay::feed_replay::FeedReplay;
 use crate::relay::promotion::Promotion;
 use crate::relay::recovery_check::RecoveryCheck;
 use crate::wal_record::WalRecord;
-use crate::xid::{PgSnapshot, Xid};
 use crate::{settings, spool};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -99,10 +100,11 @@ fn serve() -> Result<(), Box<dyn Error>> {
     Promotion::forget();
     let mut follower = FeedFollower::open(runtime.clone(), claimant.clone())?;
     let mut feedback = FeedbackSender::new(runtime.clone(), claimant.clone());
+    let mut searches = StandbySearches::listen(claimant.clone())?;
     while transaction::is_standby() {
         follower.fetch_if_due();
-        follower.read(|_| {})?;
-        feedback.send_if_due(|| follower.feed().map(report));
+        searches.follow(&mut follower)?;
+        feedback.send_if_due(|| follower.feed().map(|it| report(it, &mut searches)));
         if follower.feed().is_some() && feedback.has_caught_up() {
             RecoveryCheck::waive(shared);
         }
@@ -146,17 +148,20 @@ fn serve() -> Result<(), Box<dyn Error>> {
         if std::mem::replace(&mut role, due) != due {
             claimant.set_role(due);
         }
-        pause();
+        searches.serve_for(POLL_INTERVAL, &mut follower)?;
+        worker::handle_signals();
     }
     Ok(follower.hand_over()?)
 }
 
-fn report(replay: &mut FeedReplay) -> StandbyFeed {
+/// Forgets what no snapshot needs, and says what the primary must keep.
+fn report(replay: &mut FeedReplay, searches: &mut StandbySearches) -> StandbyFeed {
     let xmin = transaction::oldest_xmin();
-    replay.wal_state.record_visible(&PgSnapshot { xmin, xmax: Xid(u64::MAX), running: Vec::new() });
+    let latest = all_replayed(xmin);
+    replay.wal_state.record_visible(&latest);
     replay.reader.unfinished.forget_before(xmin);
     spool::sweep(|xid| xid < xmin);
-    StandbyFeed { cursor: replay.feed.end(), needs: Horizon::new(replay.wal_state.last_change, []) }
+    StandbyFeed { cursor: replay.feed.end(), needs: searches.needs(&replay.wal_state, &latest) }
 }
 
 /// The cluster, unless the server is promoted first or has no part in one. The secret's file may

@@ -10,6 +10,7 @@ mod dev;
 mod dumps;
 mod failover;
 mod health;
+mod hot_standby;
 mod newer_tables;
 mod other_extensions;
 mod partitions;

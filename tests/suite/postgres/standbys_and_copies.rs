@@ -39,7 +39,7 @@ fn a_standby_refuses_until_it_is_promoted_and_the_index_is_built_again() -> Resu
 
     let mut sql = cluster.sql()?;
     assert_eq!(sql.value("SELECT count(*) FROM items")?, "10");
-    assert_fails(sql.search("items", "{}"), "0A000", "primary");
+    assert_fails(sql.search("items", "{}"), "57014", "primary");
     assert_fails(sql.run("SELECT snapdex.snapshot()"), "0A000", "primary");
 
     assert_eq!(sql.value("SELECT pg_promote()")?, "t");

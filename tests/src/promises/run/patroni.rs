@@ -5,7 +5,6 @@
 
 use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
-use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -66,11 +65,13 @@ pub fn take_charge(
 
 /// Starts the Patroni of one server.
 pub fn start(cluster: &Cluster, member: &Process) -> Result<()> {
-    let mut patroni = Command::new(program("patroni"));
-    patroni.arg("patroni.yml").current_dir(&member.dir).env("HOME", &member.dir);
-    if let Some(user) = server_user()? {
-        patroni.uid(user.uid.as_raw()).gid(user.gid.as_raw());
+    // The fault shim must first attach as root, which opens the machine's files to other users.
+    let mut patroni = Command::new("setpriv");
+    if let Some(User { uid, gid, .. }) = server_user()? {
+        patroni.args([&format!("--reuid={uid}"), &format!("--regid={gid}"), "--clear-groups"]);
     }
+    patroni.arg(program("patroni")).arg("patroni.yml");
+    patroni.current_dir(&member.dir).env("HOME", &member.dir);
     cluster.spawn(&daemon_name(member), patroni.env("SNAPDEX_MACHINE", &member.name))
 }
 

@@ -1,0 +1,44 @@
+//! Searching on a hot standby.
+//!
+//! No relay runs there, and no transaction has changes of its own. The backend finds the generation in
+//! the catalogue, and the standby's worker places the snapshot in the feed.
+
+use std::cell::Cell;
+
+use snapdex_mvcc::Generation;
+use snapdex_schema::Result;
+
+use super::connection::Connection;
+use crate::catalogue;
+use crate::error::{no_index, stale, too_early};
+use crate::pg::{Snapshot, Table, transaction};
+use crate::wire::{Call, StandbySearch, StatementSnapshot};
+
+thread_local! {
+    static CONNECTION: Cell<Option<Connection>> = const { Cell::new(None) };
+}
+
+/// The generation that answered, and the response's JSON.
+pub fn ask(table: &Table, view: StatementSnapshot, body: &str) -> Result<(Generation, String)> {
+    let name = table.name();
+    let latest = Snapshot::latest();
+    let row = catalogue::read(&latest).into_iter().find(|row| row.table == table.id());
+    let row = row.and_then(|row| row.checked(&latest)).ok_or_else(|| no_index(&name))?;
+    let index = row.descriptor.ok_or_else(|| stale(&name))?;
+    if !index.answers(&view.pg_snapshot) {
+        return Err(too_early(&name));
+    }
+    let search = StandbySearch {
+        name: index.name.in_database(&transaction::database_name()),
+        feed_id: index.feed_id,
+        generation: index.generation,
+        view,
+        body: body.into(),
+    };
+    // If the statement is cancelled, the connection is closed, which ends the search.
+    let kept = CONNECTION.take().filter(Connection::is_open);
+    let mut connection = kept.map_or_else(Connection::to_standby_worker, Ok)?;
+    let response = connection.call(Call::SearchOnStandby(search))?;
+    CONNECTION.set(Some(connection));
+    Ok((index.generation, response))
+}

@@ -1,0 +1,209 @@
+//! Serves the searches of a hot standby's sessions.
+//!
+//! A standby's snapshot includes just the commits that had been replayed when it was taken, so it is a
+//! position in the feed. The replicas prove that they have that very history, as for any other snapshot.
+//! Only the primary can hold cleanup back, so the worker reports what the backends may still search at.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use snapdex_link::Claimant;
+use snapdex_mvcc::{FeedEvent, FeedRecord, Horizon, IncarnationStart, Position, Snapshot};
+use snapdex_protocol::essential;
+use snapdex_protocol::to_node::SearchAtSnapshot;
+use snapdex_relay::backend_snapshots::BackendSnapshots;
+use snapdex_relay::commit_order::CommitOrder;
+use snapdex_schema::{ErrorKind, Result};
+use tokio::io::AsyncWriteExt;
+use tokio::net::{UnixListener, UnixStream};
+use tokio::sync::oneshot;
+
+use super::feed_follower::FeedFollower;
+use crate::error::stale;
+use crate::pg::{self, transaction};
+use crate::relay::frame_reader::FrameReader;
+use crate::relay::wal_state::WalReplayState;
+use crate::wire::{self, Call, Request, StandbySearch};
+use crate::xid::{PgSnapshot, Xid};
+
+/// How long a search waits for this standby to follow the feed as far as its snapshot.
+const FEED_TIMEOUT: Duration = Duration::from_secs(3);
+const RETRY_DELAY: Duration = Duration::from_millis(1);
+
+/// A search, and where to send its place in the feed. There is none if the feed has not got that far.
+type Job = (Arc<StandbySearch>, oneshot::Sender<Option<Result<Snapshot>>>);
+
+/// The main thread's end.
+pub struct StandbySearches {
+    jobs: mpsc::Receiver<Job>,
+    /// There is one while the feed is followed.
+    commit_order: Option<CommitOrder>,
+    /// The highest id of any commit in the feed.
+    highest: Xid,
+    backends: BackendSnapshots,
+}
+
+impl StandbySearches {
+    /// Begins to take the backends' connections. Call it within the runtime.
+    pub fn listen(claimant: Claimant) -> io::Result<StandbySearches> {
+        _ = std::fs::remove_file(wire::SOCKET);
+        let listener = UnixListener::bind(wire::SOCKET)?;
+        let (sender, jobs) = mpsc::channel();
+        let serve = move |socket| serve(socket, sender.clone(), claimant.clone());
+        tokio::spawn(essential(crate::relay::accept(listener, serve)));
+        Ok(StandbySearches {
+            jobs,
+            commit_order: None,
+            highest: Xid(0),
+            backends: Default::default(),
+        })
+    }
+
+    /// Brings the feed up to the WAL that has been replayed.
+    pub fn follow(&mut self, follower: &mut FeedFollower) -> io::Result<()> {
+        follower.read(|record| self.apply(record))?;
+        match follower.feed().map(|replay| &replay.wal_state) {
+            None => (self.commit_order, self.backends) = Default::default(),
+            Some(state) if self.commit_order.is_none() => {
+                self.highest =
+                    state.unseen_commits.keys().fold(state.highest_visible, |a, &b| a.max(b));
+                self.begin(state.incarnation_start, state.head());
+            }
+            Some(_) => {}
+        }
+        Ok(())
+    }
+
+    /// Places the snapshots of the searches that come within `time`.
+    pub fn serve_for(&mut self, time: Duration, follower: &mut FeedFollower) -> io::Result<()> {
+        let deadline = Instant::now() + time;
+        while let Some(left) = deadline.checked_duration_since(Instant::now())
+            && let Ok(first) = self.jobs.recv_timeout(left)
+        {
+            let jobs: Vec<_> = [first].into_iter().chain(self.jobs.try_iter()).collect();
+            self.follow(follower)?;
+            for (search, reply) in jobs {
+                _ = reply.send(follower.feed().and_then(|it| self.place(&search, &it.wal_state)));
+            }
+        }
+        Ok(())
+    }
+
+    /// What cleanup must keep, given that no snapshot has an `xmin` before `latest`'s.
+    pub fn needs(&mut self, state: &WalReplayState, latest: &PgSnapshot) -> Horizon {
+        if let Some(order) = &mut self.commit_order {
+            let processes = pg::processes(&state.indexed_databases().collect());
+            self.backends
+                .record_poll(&processes, order.settled(latest), |xmin| order.before_any_from(xmin));
+            order.forget(latest.xmin, latest);
+        }
+        let position = self.backends.floor().into_iter().fold(state.last_change, Position::min);
+        Horizon::new(position, self.backends.spans())
+    }
+
+    fn place(
+        &mut self,
+        search: &StandbySearch,
+        state: &WalReplayState,
+    ) -> Option<Result<Snapshot>> {
+        let pg_snapshot = &search.view.pg_snapshot;
+        // A commit becomes visible just before it counts as replayed, and so can be read.
+        if state
+            .pending_writers()
+            .any(|xid| pg_snapshot.includes(xid) && transaction::has_committed(xid))
+        {
+            return None;
+        }
+        if state.feed_id != search.feed_id || !state.capturing.contains_key(&search.generation) {
+            return Some(Err(stale(&search.name)));
+        }
+        let snapshot = match self.backends.to_feed_snapshot(pg_snapshot) {
+            Some(registered) => Ok(registered),
+            None => {
+                self.commit_order.as_ref()?.to_feed_snapshot(pg_snapshot, &all_replayed(Xid(0)))
+            }
+        };
+        if let (Some(backend), Ok(snapshot)) = (search.view.only_snapshot_of, &snapshot) {
+            self.backends.register(backend, pg_snapshot, snapshot);
+        }
+        Some(snapshot)
+    }
+
+    fn apply(&mut self, record: &FeedRecord) {
+        match (&mut self.commit_order, &record.event) {
+            (Some(order), FeedEvent::Commit(commit)) => {
+                self.highest = self.highest.max(Xid(commit.writer.id));
+                order.push(record.position, Xid(commit.writer.id));
+            }
+            (Some(_), FeedEvent::Incarnation(start)) => self.begin(*start, record.position),
+            (None, _) | (_, FeedEvent::Horizon(_)) => {}
+        }
+    }
+
+    fn begin(&mut self, start: IncarnationStart, position: Position) {
+        let order =
+            CommitOrder::new(start, self.highest, BTreeMap::new(), transaction::has_committed);
+        self.commit_order = Some(order.starting_at(position));
+    }
+}
+
+/// Stands for a standby's latest snapshot, which includes every commit that has been read from its WAL.
+pub fn all_replayed(xmin: Xid) -> PgSnapshot {
+    PgSnapshot { xmin, xmax: Xid(u64::MAX), running: Vec::new() }
+}
+
+/// Serves one backend, which closes its socket to cancel a search.
+async fn serve(socket: UnixStream, jobs: mpsc::Sender<Job>, claimant: Claimant) {
+    let (requests, mut replies) = socket.into_split();
+    let mut requests = FrameReader::new(requests);
+    while let Ok(Some(request)) = requests.next().await {
+        let Request::Call(number, call) = request else { continue };
+        let Call::SearchOnStandby(search) = *call else { return };
+        let mut frame = Vec::new();
+        tokio::select! {
+            reply = answer(search.into(), &jobs, &claimant) => wire::encode(&(number, reply), &mut frame),
+            _ = requests.next() => return,
+        }
+        if replies.write_all(&frame).await.is_err() {
+            return;
+        }
+    }
+}
+
+async fn answer(
+    search: Arc<StandbySearch>,
+    jobs: &mpsc::Sender<Job>,
+    claimant: &Claimant,
+) -> Result<String> {
+    let deadline = Instant::now() + FEED_TIMEOUT;
+    let snapshot = loop {
+        let (reply, placed) = oneshot::channel();
+        _ = jobs.send((search.clone(), reply));
+        match placed.await {
+            Ok(Some(snapshot)) => break snapshot?,
+            _ if Instant::now() < deadline => tokio::time::sleep(RETRY_DELAY).await,
+            _ => {
+                return Err(ErrorKind::Unavailable.because(
+                    "this standby does not follow the search cluster's primary; see `snapdex status`, \
+                     or search on the primary",
+                ));
+            }
+        }
+    };
+    let StandbySearch { name, generation, body, .. } = Arc::unwrap_or_clone(search);
+    let index = Some(name.clone());
+    claimant.search(&SearchAtSnapshot { index, generation, body, snapshot }).await.map_err(
+        |error| {
+            let replaced = format!(
+                "the primary has replaced index [{name}], and this standby is behind; try again"
+            );
+            if error.kind == ErrorKind::NoIndex {
+                ErrorKind::Unavailable.because(replaced)
+            } else {
+                error
+            }
+        },
+    )
+}

@@ -1,0 +1,82 @@
+//! Searches in SQL on a hot standby are exact for that standby's snapshot.
+
+use std::thread;
+
+use anyhow::Result;
+use snapdex_tests::Sql;
+
+use super::failover::{promote, wait_for_standbys, with_standbys};
+use super::repair::await_replay;
+use super::{assert_fails, wait_until};
+
+fn count(sql: &mut Sql) -> Result<u64> {
+    let answer = sql.checked_search("items", r#"{"size": 200}"#)?;
+    Ok(serde_json::from_value(answer["hits"]["total"]["value"].clone())?)
+}
+
+#[test]
+fn it_keeps_its_snapshots_while_the_primary_goes_on_and_cleans_up() -> Result<()> {
+    let (cluster, mut primary) = with_standbys(1)?;
+    let [mut standby, mut report] = [cluster.sql_on("store-2")?, cluster.sql_on("store-2")?];
+    // Its subtransactions overflow the standby's snapshots.
+    let mut open = cluster.sql_on("store-1")?;
+    open.run("BEGIN")?;
+    for id in 1..=70 {
+        open.run(&format!("SAVEPOINT s; DELETE FROM items WHERE id = {id}"))?;
+    }
+    primary.run("DELETE FROM items WHERE id = 100")?;
+    await_replay(&mut primary, &mut standby)?;
+    report.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT")?;
+    // This keeps the primary from pruning the report's rows, as hot_standby_feedback would.
+    let mut holder = cluster.sql_on("store-1")?;
+    holder.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT snapdex.search('items', '{}')")?;
+    open.run("COMMIT")?;
+    await_replay(&mut primary, &mut standby)?;
+    assert_eq!((count(&mut standby)?, count(&mut report)?), (29, 99));
+
+    standby.run("SELECT pg_wal_replay_pause()")?;
+    wait_until(&mut standby, "SELECT pg_get_wal_replay_pause_state() = 'paused'")?;
+    holder.run("COMMIT")?;
+    primary.run("DELETE FROM items")?;
+    assert!(cluster.command(&["cleanup"])?.status.success());
+    assert_eq!((count(&mut standby)?, count(&mut report)?), (29, 99));
+
+    report.run("COMMIT; SELECT pg_wal_replay_resume()")?;
+    primary.run("TRUNCATE items; INSERT INTO items VALUES (1)")?;
+    await_replay(&mut primary, &mut standby)?;
+    assert_eq!(count(&mut standby)?, 1);
+    assert_fails(standby.run("SELECT snapdex.snapshot()"), "0A000", "primary");
+    primary.run("SELECT snapdex.drop_index('items')")?;
+    await_replay(&mut primary, &mut standby)?;
+    assert_fails(standby.search("items", "{}"), "42P01", "");
+    Ok(())
+}
+
+#[test]
+fn it_is_exact_under_writes_before_and_after_another_standby_is_promoted() -> Result<()> {
+    let (cluster, _) = with_standbys(2)?;
+    let mut standby = cluster.sql_on("store-3")?;
+    let write = |primary: &str, lane: u64| -> Result<()> {
+        let mut sql = cluster.sql_on(primary)?;
+        sql.run("SET snapdex.timeout = '100s'")?;
+        (0..100).try_for_each(|price| {
+            sql.run(&format!("UPDATE items SET price = {price} WHERE id % 4 = {lane}")).map(drop)
+        })
+    };
+    let mut search_while_writing = |primary: &str| {
+        await_replay(&mut cluster.sql_on(primary)?, &mut standby)?;
+        thread::scope(|scope| {
+            let writers = [0, 1, 2, 3].map(|lane| scope.spawn(move || write(primary, lane)));
+            while !writers.iter().all(|writer| writer.is_finished()) {
+                assert_eq!(count(&mut standby)?, 100);
+            }
+            writers.into_iter().try_for_each(|writer| writer.join().expect("a writer panicked"))
+        })
+    };
+    search_while_writing("store-1")?;
+    // A clean shutdown leaves both standbys with the same WAL.
+    cluster.terminate("store-1")?;
+    promote(&cluster, "store-2")?;
+    wait_for_standbys(&cluster, 1)?;
+    search_while_writing("store-2")
+}
