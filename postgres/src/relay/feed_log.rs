@@ -256,7 +256,10 @@ impl DurableFeedLog {
         let nonce = saved.checkpoint.nonce;
         let mut log = DurableFeedLog::new(FeedReplay::resume(saved), slot);
         let mut is_same_wal = false;
-        let reason = match log.try_read(|_| {}, |found| is_same_wal |= found == nonce) {
+        let logged = |record: &WalRecord| {
+            is_same_wal |= matches!(record, WalRecord::Checkpoint { nonce: it } if *it == nonce);
+        };
+        let reason = match log.try_read(|_| {}, logged) {
             Ok(()) if is_same_wal => return Ok(log),
             Ok(()) => "the WAL was reset or cut short, or this server is a copy".into(),
             Err(problem) => problem,

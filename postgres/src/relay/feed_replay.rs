@@ -68,16 +68,18 @@ impl FeedReplay {
     }
 
     /// Extends the feed with all the WAL that can be read. It calls `appended` for each of the feed's
-    /// records, and `checkpointed` with the nonce of each checkpoint. An error means that the feed is over.
+    /// records, and `logged` for each of Snapdex's in the WAL. An error means that the feed is over.
     pub fn try_read(
         &mut self,
         appended: impl FnMut(&FeedRecord),
-        mut checkpointed: impl FnMut(u64),
+        mut logged: impl FnMut(&WalRecord),
     ) -> Result<(), String> {
         let mut records = Vec::new();
         self.reader.read(|record, end| {
+            if let DecodedRecord::Snapdex(own) = &record {
+                logged(own);
+            }
             match record {
-                DecodedRecord::Snapdex(WalRecord::Checkpoint { nonce }) => checkpointed(nonce),
                 DecodedRecord::Snapdex(WalRecord::Heartbeat { nonce, time }) => {
                     nonce.inspect(|&nonce| self.history.record_nonce(nonce, end.0));
                     self.last_heartbeat = Some((end, time));

@@ -20,6 +20,7 @@ use crate::pg::wal::{self, Timeline};
 use crate::relay::checkpoint_file::{self, GetSavedFeed, SavedFeed};
 use crate::relay::feed_replay::FeedReplay;
 use crate::run_marker;
+use crate::wal_record::WalRecord;
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(30);
 const FETCH_PAUSE: Duration = Duration::from_millis(100);
@@ -65,11 +66,16 @@ impl FeedFollower {
         self.replay.as_mut().filter(|_| self.awaited_nonce.is_none())
     }
 
-    /// Reads all the WAL that has been replayed, and calls `appended` for each of the feed's records.
+    /// Reads all the WAL that has been replayed, and calls `appended` for each of the feed's records. It
+    /// also writes the spools of prepared transactions.
     pub fn read(&mut self, appended: impl FnMut(&FeedRecord)) -> io::Result<()> {
         let Some(replay) = &mut self.replay else { return Ok(()) };
         let mut nonces = Vec::new();
-        if let Err(reason) = replay.try_read(appended, |nonce| nonces.push(nonce)) {
+        let logged = |record: &WalRecord| match record {
+            WalRecord::Checkpoint { nonce } => nonces.push(*nonce),
+            other => super::replay_spool(other),
+        };
+        if let Err(reason) = replay.try_read(appended, logged) {
             pgrx::log!("this standby needs a new checkpoint of Snapdex's feed, because {reason}");
             (self.replay, self.draft) = (None, None);
             return Ok(());

@@ -103,6 +103,8 @@ fn serve() -> Result<(), Box<dyn Error>> {
     let mut searches = StandbySearches::listen(claimant.clone())?;
     while transaction::is_standby() {
         follower.fetch_if_due();
+        // A follower that lacks a checkpoint will skip the WAL before the one that it gets.
+        let may_skip = follower.feed().is_none();
         searches.follow(&mut follower)?;
         feedback.send_if_due(|| follower.feed().map(|it| report(it, &mut searches)));
         if follower.feed().is_some() && feedback.has_caught_up() {
@@ -119,11 +121,7 @@ fn serve() -> Result<(), Box<dyn Error>> {
                     history.record_start(at.0);
                     ended_run = nonce.take().map(|nonce| (Floor { position: at.0, nonce }, end));
                 }
-                DecodedRecord::Snapdex(WalRecord::Spooled { xid, offset, bytes }) => {
-                    // Without the file, its commit after a promotion costs a rebuild.
-                    spool::replay(xid, offset, &bytes)
-                        .unwrap_or_else(|error| pgrx::warning!("{error}"));
-                }
+                DecodedRecord::Snapdex(other) if may_skip => replay_spool(&other),
                 _ => {}
             }
             Ok(())
@@ -152,6 +150,14 @@ fn serve() -> Result<(), Box<dyn Error>> {
         worker::handle_signals();
     }
     Ok(follower.hand_over()?)
+}
+
+/// Writes `record` to its spool, if it is part of one. Without that, committing the prepared transaction
+/// after a promotion costs a rebuild.
+fn replay_spool(record: &WalRecord) {
+    if let WalRecord::Spooled { xid, offset, bytes } = record {
+        spool::replay(*xid, *offset, bytes).unwrap_or_else(|error| pgrx::warning!("{error}"));
+    }
 }
 
 /// Forgets what no snapshot needs, and says what the primary must keep.

@@ -1,6 +1,10 @@
 //! A promotion costs no rebuild: the replicas undo the commits that the standby lacks.
 
-use anyhow::{Result, ensure};
+use std::fs;
+
+use anyhow::{Context, Result, ensure};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use serde_json::Value;
 use snapdex_tests::{Cluster, Sql, wait_for};
 
@@ -54,6 +58,35 @@ fn lost_commits_are_undone_and_counted_even_on_a_node_that_was_down() -> Result<
         new.checked_search("items", r#"{"size": 200}"#)?;
     }
     Ok(())
+}
+
+fn standby_worker(cluster: &Cluster, standby: &str) -> Result<Pid> {
+    let server = fs::read_to_string(cluster.process(standby)?.dir.join("pid"))?;
+    let children = fs::read_to_string(format!("/proc/{0}/task/{0}/children", server.trim()))?;
+    let is_worker = |pid: &&str| {
+        fs::read_to_string(format!("/proc/{pid}/cmdline"))
+            .is_ok_and(|title| title.contains("snapdex standby"))
+    };
+    let pid = children.split_whitespace().find(is_worker).context("there is no worker")?;
+    Ok(Pid::from_raw(pid.parse()?))
+}
+
+#[test]
+fn a_transaction_prepared_while_the_standbys_worker_is_down_costs_no_rebuild() -> Result<()> {
+    let (cluster, mut old) = with_standbys(1)?;
+    let cluster = cluster.forbidding_rebuilds();
+    let mut standby = cluster.sql_on("store-2")?;
+    // PostgreSQL waits a second before it starts another worker.
+    let worker = standby_worker(&cluster, "store-2")?;
+    kill(worker, Signal::SIGTERM)?;
+    wait_for("the worker to end", || kill(worker, None).err().context("it is running"))?;
+    old.run("BEGIN; DELETE FROM items WHERE id <= 40; PREPARE TRANSACTION 'missed'")?;
+    await_replay(&mut old, &mut standby)?;
+    wait_for("the next worker to follow the feed", || standby.search("items", "{}"))?;
+    cluster.kill("store-1")?;
+
+    promote(&cluster, "store-2")?.run("COMMIT PREPARED 'missed'")?;
+    expect_only_count(&cluster, 60)
 }
 
 #[test]
