@@ -29,7 +29,7 @@ pub fn extension() -> &'static str {
 }
 
 fn build_extension() -> Result<String> {
-    let mut build = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../postgres/build"));
+    let mut build = build_command(concat!(env!("CARGO_MANIFEST_DIR"), "/../postgres/build"));
     let output = build.arg("--quiet").stderr(Stdio::inherit()).output()?;
     ensure!(output.status.success(), "postgres/build failed");
     Ok(String::from_utf8(output.stdout)?.trim().into())
@@ -37,7 +37,7 @@ fn build_extension() -> Result<String> {
 
 /// Brings the binary of one of this workspace's packages up to date, and returns its path.
 pub fn built_binary(package: &str) -> Result<PathBuf> {
-    let output = Command::new(env!("CARGO"))
+    let output = build_command(env!("CARGO"))
         .current_dir(env!("CARGO_MANIFEST_DIR"))
         .args([
             "build",
@@ -77,4 +77,16 @@ pub fn pg_config(option: &str) -> String {
         std::env::var_os("PG_CONFIG").unwrap_or("/usr/lib/postgresql/15/bin/pg_config".into());
     let output = Command::new(program).arg(option).output().expect("cannot run pg_config");
     String::from_utf8_lossy(&output.stdout).trim().into()
+}
+
+/// A command without the variables that Cargo sets for a test. Some build scripts watch those, so Cargo
+/// would otherwise build everything again, and replace programs that other tests are running.
+fn build_command(program: &str) -> Command {
+    let mut command = Command::new(program);
+    for (name, _) in std::env::vars() {
+        if name.starts_with("CARGO_PKG_") || name.starts_with("CARGO_MANIFEST_") {
+            command.env_remove(name);
+        }
+    }
+    command
 }
