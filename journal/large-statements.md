@@ -54,6 +54,6 @@ On a quiet machine the same code gave 2.0, 2.5 and 2.5. The attacks that really 
 That the nodes' request threads delay Raft's, because both ask for the shortest time slices. Doubling the request threads' slices changed nothing:
 over eleven attacks, p99 was 6.4 to 13.1 ms, and 6.7 to 14.7 without (one run each).
 
-[docs/failures.md](../docs/failures.md#hostile-clients) has the figures for every attack.
+[check-runs.md](check-runs.md#hostile-clients) has the figures for every attack.
 They were taken at f7cbfc2, without its call to `mi_thread_done`, which had just been found to slow every allocation (ca2d928 fixed that).
 The figures from before the change are from one run of 37df13c, with attacks of 3 s.
