@@ -87,3 +87,14 @@ So all that has been added costs a plain search about 4%, and this run cannot se
 
 Planning once and typed leaf requests were not built either. Compiling filters, looking up terms and planning collectors are 4% here, and a search in `slice` seldom leaves its node.
 Nor was caching an entry only when it is seen again, which matters where requests do not repeat.
+
+## On an idle machine
+
+`slice --hold-seconds 20 --parts none` at 10 million rows, on 32 cores of an AMD EPYC, in turn, with one driver and the same three seeds for both. No checked answer of 531 was wrong.
+
+| commit | searches per second per core | rows built per second |
+|---|---|---|
+| 86db9f1a | 1,056; 1,652; 1,178 | 203,000; 233,000; 205,000 |
+| 6a5a5e05 | 1,425; 1,088; 1,215 | 198,000; 177,000; 195,000 |
+
+So searches are unchanged within the noise, and builds are slower. Holds this short warm up for only 10 s, and four runs were still getting faster.
