@@ -68,6 +68,8 @@ pub struct MainThread {
     pub held_by: Option<OpenSnapshot>,
     pub latest: PgSnapshot,
     pub catalogues: Catalogues,
+    /// The generations that have captured, and that the link has not been told to drop.
+    linked: BTreeSet<Generation>,
     /// Whether `pg_database` may have changed since it was last read.
     must_list_databases: bool,
     /// Whether it holds the entries of the lock table that the next relay will need.
@@ -105,6 +107,7 @@ impl MainThread {
         let generations =
             GenerationRegistry::inherit(&log.wal_state.capturing, &log.wal_state.lost);
         let mut main_thread = MainThread {
+            linked: log.wal_state.capturing.keys().copied().collect(),
             recovery_check,
             epoch,
             relay,
@@ -171,6 +174,7 @@ impl MainThread {
     pub fn write_record(&mut self, write_record: &WalRecord) {
         wal::flush(wal::write(write_record));
         self.read_wal();
+        self.linked.extend(self.log.wal_state.capturing.keys());
     }
 
     /// Maps a PostgreSQL snapshot that was taken before this round to a snapshot of the feed.
@@ -296,6 +300,7 @@ impl MainThread {
         if let Some(link) = self.relay.link.get() {
             unwanted.iter().for_each(|&generation| link.drop_generation(generation));
         }
+        self.linked.retain(|generation| !unwanted.contains(generation));
         self.relay.shared.captures_changed();
     }
 
@@ -430,6 +435,10 @@ impl MainThread {
         if self.relay.link.get().is_some_and(Link::is_out_of_generations) {
             pgrx::error!("the Snapdex relay starts again, because it has used up its generations");
         }
+        // The WAL's state forgets a dropped database's generations by itself, at any read.
+        let capturing = &self.log.wal_state.capturing;
+        let forgotten = self.linked.iter().filter(|it| !capturing.contains_key(it));
+        self.drop_generations(&Vec::from_iter(forgotten.copied()));
         self.has_lock_reserve = self.has_lock_reserve || pg::try_reserve_locks();
         self.holds.sweep();
         let oldest = self.holds.iter().map(|hold| hold.since).min();
