@@ -78,7 +78,10 @@ fn workers_ignore_transaction_timeout() -> Result<()> {
     super::restart_relay(&mut sql)?;
     create_index(&mut sql)?;
     assert_eq!(total(&mut sql, r#"{"match_all": {}}"#)?, 5000);
-    assert!(!cluster.log("store-1")?.contains("due to transaction timeout"));
+    // PostgreSQL's own workers may time out.
+    let ends_ours =
+        |line: &str| line.contains("] snapdex ") && line.contains("due to transaction timeout");
+    assert!(!cluster.log("store-1")?.lines().any(ends_ours));
     Ok(())
 }
 

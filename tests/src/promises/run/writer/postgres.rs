@@ -80,10 +80,15 @@ impl Writer<'_, '_> {
                 "SELECT n FROM skew WHERE id = {read}; UPDATE skew SET n = 0 WHERE id = {written}"
             )
         };
-        let query = "SELECT format('SELECT count(*) FROM pg_get_wal_records_info_till_end_of_wal(%L) \
-                     WHERE xid = %L AND record_type = ''NOOP''', \
-                     pg_current_wal_flush_lsn(), pg_current_xact_id()::xid)";
-        let query = self.run(query)?.value()?.to_string();
+        let records = match crate::postgres_version() {
+            15 => "pg_get_wal_records_info_till_end_of_wal(%L)",
+            _ => "pg_get_wal_records_info(%L, ''FFFFFFFF/FFFFFFFF'')",
+        };
+        let query = format!(
+            "SELECT format('SELECT count(*) FROM {records} WHERE xid = %L AND record_type = ''NOOP''', \
+             pg_current_wal_flush_lsn(), pg_current_xact_id()::xid)"
+        );
+        let query = self.run(&query)?.value()?.to_string();
         self.run(&skew(2 * lane, 2 * lane + 1))?;
         let mut rival = Client::new(self.client.shared, 0, PATIENT);
         rival.connect();
