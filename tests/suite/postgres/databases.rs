@@ -227,20 +227,25 @@ fn a_rebuilder_makes_way_for_the_dropping_of_its_database() -> Result<()> {
     create_index(&mut admin)?;
     admin.run("ALTER SYSTEM SET snapdex.timeout = '1h'")?;
     admin.run("SELECT pg_reload_conf()")?;
-    cluster.kill("node-1")?;
     let mut owner = connect(&cluster, "postgres user=shop password=shop")?;
     for options in ["", "(FORCE)"] {
         owner.run("CREATE DATABASE mine")?;
-        let restore =
-            format!("{ITEMS}; INSERT INTO snapdex.indexes VALUES ('items', '{{}}', '', 'items')");
+        let restore = format!(
+            "{ITEMS}; INSERT INTO items SELECT generate_series(1, 1000000);
+             INSERT INTO snapdex.indexes VALUES ('items', '{{}}', '', 'items')"
+        );
         connect(&cluster, "mine")?.run(&restore)?;
-        wait_until(
-            &mut admin,
-            "SELECT count(*) = 1 FROM pg_stat_activity
-             WHERE backend_type = 'snapdex rebuilder' AND wait_event = 'Extension'",
-        )?;
+        // A rebuilder starts only while the cluster is up.
+        let is_running =
+            "SELECT count(*) = 1 FROM pg_stat_activity WHERE backend_type = 'snapdex rebuilder'";
+        wait_until(&mut admin, is_running)?;
+        cluster.pause("node-1")?;
+        wait_until(&mut admin, &format!("{is_running} AND wait_event = 'Extension'"))?;
         owner.run(&format!("DROP DATABASE mine {options}"))?;
+        cluster.resume("node-1")?;
     }
+    // Neither has merely given up on the cluster.
+    assert_eq!(cluster.log("store-1")?.matches("snapdex rebuilder: ERROR").count(), 0);
     Ok(())
 }
 
