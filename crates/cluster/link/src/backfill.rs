@@ -37,15 +37,22 @@ impl BackfillSender {
     /// The part of [`send`](Self::send) that takes CPU time and never waits.
     pub fn add(&mut self, routing: &Value, row: Row) -> Result<()> {
         self.index.admit(&row)?;
-        self.add_encoded(routing, |out| encode(&row, out));
+        if self.index.definition().is_in_every_shard(&row.key) {
+            (0..self.buffers.len()).for_each(|shard| self.add_to(shard, |out| encode(&row, out)));
+        } else {
+            self.add_encoded(routing, |out| encode(&row, out));
+        }
         Ok(())
     }
 
     /// Like [`add`](Self::add), for a caller that appends the postcard encoding of a [`Row`]
     /// itself. The row must fit the mapping and [`MAX_ROW_BYTES`](crate::MAX_ROW_BYTES), or else
-    /// its shard will fail.
+    /// its shard will fail. It must not be one that belongs in every shard.
     pub fn add_encoded(&mut self, routing: &Value, append_row: impl FnOnce(&mut Vec<u8>)) {
-        let shard = usize::from(self.index.route(routing).shard().number);
+        self.add_to(usize::from(self.index.route(routing).shard().number), append_row);
+    }
+
+    fn add_to(&mut self, shard: usize, append_row: impl FnOnce(&mut Vec<u8>)) {
         let encoded = &mut self.buffers[shard];
         encoded.push_backfill(append_row);
         if encoded.size_bytes() >= BUFFER_BYTES {

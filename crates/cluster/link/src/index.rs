@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock};
 
 use snapdex_mvcc::{Change, Generation, Serial, ShardId, Snapshot};
 use snapdex_protocol::shard_of;
-use snapdex_schema::{Document, ErrorKind, IndexDefinition, Result, Row, Value};
+use snapdex_schema::{Document, ErrorKind, IndexDefinition, Key, Result, Row, Value};
 
 use crate::stream::ChangeStream;
 
@@ -89,6 +89,15 @@ impl Index {
         admit(&self.definition, row)
     }
 
+    /// The streams of the shards that hold the row with this key and routing value. There is one,
+    /// unless the row is of a table that a view looks up.
+    pub(crate) fn routes(&self, routing: &Value, key: &Key) -> &[Arc<ChangeStream>] {
+        match self.definition.is_in_every_shard(key) {
+            true => &self.streams,
+            false => std::slice::from_ref(self.route(routing)),
+        }
+    }
+
     /// The stream of the shard that rows with this routing value live on.
     pub(crate) fn route(&self, routing: &Value) -> &Arc<ChangeStream> {
         &self.streams[usize::from(shard_of(routing, self.definition.shards))]
@@ -97,15 +106,16 @@ impl Index {
 
 /// Fails if an index with this definition cannot hold `row`.
 pub fn admit(definition: &IndexDefinition, row: &Row) -> Result<()> {
-    let problem = if !definition.mapping.fits(row) {
+    let mapping = definition.stream_mapping();
+    let problem = if !mapping.fits(row) {
         "does not fit the mapping".into()
     } else if row.size_bytes() > MAX_ROW_BYTES {
         format!("has more than {MAX_ROW_BYTES} bytes in its mapped columns")
-    } else if Document::new(&definition.mapping, row).has_more_tokens_than(MAX_ROW_TOKENS) {
+    } else if Document::new(mapping, row).has_more_tokens_than(MAX_ROW_TOKENS) {
         format!("would have more than {MAX_ROW_TOKENS} tokens; use fewer or shorter n-grams")
     } else {
         return Ok(());
     };
-    let id = definition.mapping.key.print(&row.key);
+    let id = mapping.key.print(&row.key);
     Err(ErrorKind::Invalid.because(format!("row {id} of [{}] {problem}", definition.name)))
 }

@@ -25,7 +25,8 @@ use crate::stream::ChangeStream;
 /// An open writer. Dropping it tells the shards that it aborted, so close its tokens first, and
 /// call [`Transaction::disarm_abort`] if its commit may have been logged.
 ///
-/// Its methods are cancel-safe: a change is queued whole, or not at all.
+/// Its methods are cancel-safe: a change is queued whole, or not at all. But a change for every shard
+/// may have reached only some, so its command must be rolled back if it is cancelled or fails.
 pub struct Transaction {
     writer: Writer,
     rolled_back: RolledBackCommands,
@@ -103,7 +104,7 @@ impl Transaction {
     ) -> Result<()> {
         index.admit(&row)?;
         let stamp = Stamp { writer: self.writer, command };
-        self.send(index.route(routing), Change::Version(stamp, row)).await
+        self.send(index.routes(routing, &row.key), Change::Version(stamp, row)).await
     }
 
     /// Ends the version that `key` has, whose routing column holds `routing`. In an update this
@@ -116,10 +117,18 @@ impl Transaction {
         key: Key,
     ) -> Result<()> {
         let stamp = Stamp { writer: self.writer, command };
-        self.send(index.route(routing), Change::SideRecord(stamp, key)).await
+        self.send(index.routes(routing, &key), Change::SideRecord(stamp, key)).await
     }
 
-    async fn send(&mut self, stream: &Arc<ChangeStream>, change: Change) -> Result<()> {
+    async fn send(&mut self, streams: &[Arc<ChangeStream>], change: Change) -> Result<()> {
+        let (last, others) = streams.split_last().expect("an index has a shard");
+        for stream in others {
+            self.send_to(stream, change.clone()).await?;
+        }
+        self.send_to(last, change).await
+    }
+
+    async fn send_to(&mut self, stream: &Arc<ChangeStream>, change: Change) -> Result<()> {
         // Each range that is added later needs a change, so this bounds the list.
         self.rolled_back.expect_short()?;
         self.replica_memory.add(&change)?;

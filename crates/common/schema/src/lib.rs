@@ -20,6 +20,7 @@ mod field;
 mod field_analysis;
 pub mod format7;
 mod geo_point;
+pub mod joins;
 mod json;
 mod key;
 mod mapping;

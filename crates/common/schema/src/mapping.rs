@@ -1,8 +1,11 @@
 //! The columns that an index reads, and the fields that it makes of them.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 use snapdex_analysis::Analysis;
 
+use crate::joins::Joins;
 use crate::{
     Column, ColumnId, ColumnType, Field, FieldId, FieldType, IndexVersions, Key, Origin,
     PrimaryKey, Row,
@@ -29,6 +32,8 @@ pub struct Mapping {
     pub is_bytewise: bool,
     /// What its generation was built with.
     pub versions: IndexVersions,
+    /// In an index of a view, how its rows are made from those of the view's tables.
+    pub joins: Option<Arc<Joins>>,
 }
 
 /// One key of the order within a segment.
@@ -73,6 +78,7 @@ impl Mapping {
             analysis: Analysis::default(),
             is_bytewise: false,
             versions,
+            joins: None,
         }
     }
 

@@ -1,0 +1,195 @@
+//! Makes the document of one row of the root table, by nested-loop joins.
+//!
+//! A join by a unique key can still find two rows: a REPEATABLE READ writer sees both its own row and
+//! one with the same key that has been deleted since its snapshot. SQL then returns the root twice,
+//! and so does this.
+
+use std::cmp::Ordering;
+use std::rc::Rc;
+
+use super::{
+    ArrayExpression, ArrayOrder, Expression, Join, JoinKind, Joins, RowAddress, TableId, TableRow,
+    ValueRef,
+};
+use crate::{Row, Value};
+
+/// The stored rows that one snapshot sees.
+pub trait RowFinder {
+    /// Why they could not be read.
+    type Error;
+
+    /// The rows at `address`, in any order.
+    fn find(&mut self, address: &RowAddress) -> Result<Vec<Rc<TableRow>>, Self::Error>;
+}
+
+/// One row of a join's result: for each table, its row, if it has been joined and has one.
+type Tuple = Vec<Option<Rc<TableRow>>>;
+
+impl Joins {
+    /// The rows that the view has for one row of its root table.
+    pub fn assemble<F: RowFinder>(
+        &self,
+        root: Rc<TableRow>,
+        finder: &mut F,
+    ) -> Result<Vec<Row>, F::Error> {
+        let tuples =
+            self.extend(vec![None; self.tables.len()], TableId::ROOT, Some(root.clone()), finder)?;
+        let document = |tuple: Tuple| {
+            let values = self.columns.iter().map(|column| self.evaluate(column, &tuple, finder));
+            Ok(Row { key: root.key.clone(), values: values.collect::<Result<_, _>>()? })
+        };
+        tuples.into_iter().map(document).collect()
+    }
+
+    /// The values of a document that has only what one row gives it.
+    pub(super) fn values_from_one_row(&self, table: TableId, row: &TableRow) -> Vec<Value> {
+        fn evaluate(expression: &Expression, table: TableId, row: &TableRow) -> Value {
+            match expression {
+                Expression::Value(it) if it.table == table => at(&row.values, it.index).clone(),
+                Expression::Value(_) => Value::Null,
+                Expression::Object(members) => {
+                    object(members.iter().map(|(name, it)| (name, evaluate(it, table, row))))
+                }
+                Expression::Array(it) => array(it, vec![evaluate(&it.element, table, row)]),
+            }
+        }
+        self.columns.iter().map(|column| evaluate(column, table, row)).collect()
+    }
+
+    /// Adds to `tuple` a row of `table`, or the lack of one, and then all that is looked up from it.
+    fn extend<F: RowFinder>(
+        &self,
+        mut tuple: Tuple,
+        table: TableId,
+        row: Option<Rc<TableRow>>,
+        finder: &mut F,
+    ) -> Result<Vec<Tuple>, F::Error> {
+        if row.as_ref().is_some_and(|row| !row.passes) {
+            return Ok(Vec::new());
+        }
+        tuple[table.index()] = row;
+        let mut tuples = vec![tuple];
+        let lookups = self.joined_to(table).filter(|(_, it)| !matches!(it.kind, JoinKind::Many));
+        for (lookup, join) in lookups {
+            for tuple in std::mem::take(&mut tuples) {
+                let rows = matches(lookup, join, &tuple, finder)?;
+                if rows.is_empty() && matches!(join.kind, JoinKind::Left { .. }) {
+                    tuples.extend(self.extend(tuple.clone(), lookup, None, finder)?);
+                }
+                for row in rows {
+                    tuples.extend(self.extend(tuple.clone(), lookup, Some(row), finder)?);
+                }
+            }
+        }
+        Ok(tuples)
+    }
+
+    fn evaluate<F: RowFinder>(
+        &self,
+        expression: &Expression,
+        tuple: &Tuple,
+        finder: &mut F,
+    ) -> Result<Value, F::Error> {
+        Ok(match expression {
+            Expression::Value(value) => self.value(*value, tuple).clone(),
+            Expression::Object(members) => {
+                let values =
+                    members.iter().map(|(name, it)| Ok((name, self.evaluate(it, tuple, finder)?)));
+                object(values.collect::<Result<Vec<_>, _>>()?)
+            }
+            Expression::Array(it) => {
+                let tuples = self.subquery(it, tuple, finder)?;
+                let elements = tuples.iter().map(|tuple| self.evaluate(&it.element, tuple, finder));
+                array(it, elements.collect::<Result<_, _>>()?)
+            }
+        })
+    }
+
+    /// The rows of an array's subquery, in order.
+    fn subquery<F: RowFinder>(
+        &self,
+        array: &ArrayExpression,
+        outer: &Tuple,
+        finder: &mut F,
+    ) -> Result<Vec<Tuple>, F::Error> {
+        let join = self.join(array.table).expect("an array's table is not the root");
+        let mut rows = matches(array.table, join, outer, finder)?;
+        rows.sort_by(|a, b| a.key.cmp(&b.key));
+        let mut tuples = Vec::with_capacity(rows.len());
+        for row in rows {
+            tuples.extend(self.extend(outer.clone(), array.table, Some(row), finder)?);
+        }
+        tuples.sort_by(|a, b| {
+            let by =
+                |key: &ArrayOrder| key.compare(self.value(key.value, a), self.value(key.value, b));
+            array.order.iter().map(by).find(|order| order.is_ne()).unwrap_or(Ordering::Equal)
+        });
+        Ok(tuples)
+    }
+
+    fn value<'a>(&'a self, ValueRef { table, index }: ValueRef, tuple: &'a Tuple) -> &'a Value {
+        match (&tuple[table.index()], self.join(table)) {
+            (Some(row), _) => at(&row.values, index),
+            (None, Some(Join { kind: JoinKind::Left { if_missing }, .. })) => at(if_missing, index),
+            (None, _) => &Value::Null,
+        }
+    }
+}
+
+impl ArrayOrder {
+    fn compare(&self, a: &Value, b: &Value) -> Ordering {
+        let ascending = match (a, b) {
+            (Value::Null, _) | (_, Value::Null) => {
+                let is_late = |value: &Value| (*value == Value::Null) != self.nulls_first;
+                return is_late(a).cmp(&is_late(b));
+            }
+            (Value::Bool(a), Value::Bool(b)) => a.cmp(b),
+            (Value::Int(a), Value::Int(b)) | (Value::Date(a), Value::Date(b)) => a.cmp(b),
+            (Value::Decimal(a), Value::Decimal(b)) => a.cmp(b),
+            // As in PostgreSQL, NaN lies above every number.
+            (Value::Double(a), Value::Double(b)) => {
+                a.partial_cmp(b).unwrap_or_else(|| a.is_nan().cmp(&b.is_nan()))
+            }
+            (Value::Text(a), Value::Text(b)) => a.cmp(b),
+            _ => Ordering::Equal,
+        };
+        if self.descending { ascending.reverse() } else { ascending }
+    }
+}
+
+/// The rows of `table` that are joined to its parent's row in `tuple`.
+fn matches<F: RowFinder>(
+    table: TableId,
+    join: &Join,
+    tuple: &Tuple,
+    finder: &mut F,
+) -> Result<Vec<Rc<TableRow>>, F::Error> {
+    match tuple[join.parent.index()].as_ref().and_then(|parent| parent.join_key(join.parent_key)) {
+        Some(key) => finder.find(&RowAddress::new(table, join.own_key, key)),
+        None => Ok(Vec::new()),
+    }
+}
+
+fn at(values: &[Value], index: u16) -> &Value {
+    values.get(usize::from(index)).unwrap_or(&Value::Null)
+}
+
+fn object<'a>(members: impl IntoIterator<Item = (&'a String, Value)>) -> Value {
+    let member = |(name, value)| format!("{}: {}", serde_json::json!(name), json_of(&value));
+    Value::Json(format!("{{{}}}", Vec::from_iter(members.into_iter().map(member)).join(", ")))
+}
+
+fn array(array: &ArrayExpression, elements: Vec<Value>) -> Value {
+    if elements.is_empty() {
+        array.if_empty.clone()
+    } else if array.is_json {
+        Value::Json(format!("[{}]", Vec::from_iter(elements.iter().map(json_of)).join(", ")))
+    } else {
+        let text = |element| if let Value::Text(text) = element { Some(text) } else { None };
+        Value::Texts(elements.into_iter().map(text).collect())
+    }
+}
+
+fn json_of(value: &Value) -> &str {
+    if let Value::Json(json) = value { json } else { "null" }
+}
