@@ -133,7 +133,8 @@ impl RelaySession {
             Request::Release => self.release(None),
             Request::Abort => {
                 self.release(None);
-                (self.writer, self.backfill) = (Ok(None), Ok(None));
+                self.abandon_backfill();
+                self.writer = Ok(None);
             }
             Request::Hello { .. } | Request::Call(..) => {}
         }
