@@ -14,3 +14,26 @@ CREATE FUNCTION snapdex.planning(internal) RETURNS internal
     STRICT LANGUAGE c AS 'MODULE_PATHNAME', 'planning_wrapper';
 ALTER FUNCTION snapdex.search(text, text) SUPPORT snapdex.planning;
 ALTER FUNCTION snapdex.hits(text, text) SUPPORT snapdex.planning;
+
+-- A regclass that takes the name of a missing table as none. Otherwise a dump that leaves out one
+-- indexed table could restore no row of snapdex.indexes.
+CREATE TYPE snapdex.relation;
+CREATE FUNCTION snapdex.relation_in(cstring) RETURNS snapdex.relation
+    STABLE STRICT LANGUAGE c AS 'MODULE_PATHNAME', 'relation_in_wrapper';
+CREATE FUNCTION snapdex.relation_out(snapdex.relation) RETURNS cstring
+    STABLE STRICT LANGUAGE internal AS 'regclassout';
+CREATE FUNCTION snapdex.relation_recv(internal) RETURNS snapdex.relation
+    IMMUTABLE STRICT LANGUAGE internal AS 'regclassrecv';
+CREATE FUNCTION snapdex.relation_send(snapdex.relation) RETURNS bytea
+    IMMUTABLE STRICT LANGUAGE internal AS 'regclasssend';
+CREATE TYPE snapdex.relation (
+    LIKE = regclass, CATEGORY = 'N',
+    INPUT = snapdex.relation_in, OUTPUT = snapdex.relation_out,
+    RECEIVE = snapdex.relation_recv, SEND = snapdex.relation_send
+);
+CREATE CAST (snapdex.relation AS oid) WITHOUT FUNCTION AS IMPLICIT;
+CREATE CAST (snapdex.relation AS regclass) WITHOUT FUNCTION AS IMPLICIT;
+CREATE CAST (regclass AS snapdex.relation) WITHOUT FUNCTION AS ASSIGNMENT;
+-- That cast changes no bytes, so the rows keep the xmins that make them valid.
+ALTER TABLE snapdex.indexes ALTER relation TYPE snapdex.relation;
+SELECT pg_extension_config_dump('snapdex.indexes', 'WHERE relation <> 0');

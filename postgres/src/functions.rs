@@ -3,6 +3,8 @@
 //! They only unpack their arguments. The `unsafe` code here is what pgrx generates, and the use of
 //! the pointers that PostgreSQL passes to a function.
 
+use std::ffi::CStr;
+
 use pgrx::Internal;
 use pgrx::pg_sys::{self, FunctionCallInfo, ItemPointerData};
 use pgrx::prelude::*;
@@ -141,6 +143,13 @@ fn planning(request: Internal) -> Internal {
 #[pg_extern]
 fn snapshot() -> String {
     searches::export()
+}
+
+/// Reads a table's name in a dump of `snapdex.indexes`. The dump may have left that table out.
+#[pg_extern]
+fn relation_in(name: &CStr) -> i32 {
+    // pgrx would turn the invalid OID into NULL, which an input function may not return.
+    pg::relation_named(name).to_u32().cast_signed()
 }
 
 /// The condition of the row triggers. It is never met, so they never fire.

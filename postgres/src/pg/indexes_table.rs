@@ -21,7 +21,8 @@ use super::sql_type::bytes;
 use super::tuple::Tuple;
 use super::{LockMode, Snapshot, Table, TableId, elements, is_in_extension, transaction, version};
 
-const COLUMNS: [Oid; 4] = [pg_sys::REGCLASSOID, pg_sys::TEXTOID, pg_sys::BYTEAOID, pg_sys::TEXTOID];
+/// The types of the columns after the first, which holds an OID.
+const COLUMNS: [Oid; 3] = [pg_sys::TEXTOID, pg_sys::BYTEAOID, pg_sys::TEXTOID];
 
 /// The table, known to be a heap with those columns.
 pub struct IndexesTable(Table);
@@ -46,8 +47,10 @@ impl IndexesTable {
             id
         });
         let table = IndexesTable(Table::open(id, LockMode::Held)?);
-        let is_usable =
-            table.0.is_heap() && table.0.forms().iter().map(|column| column.atttypid).eq(COLUMNS);
+        let is_usable = table.0.is_heap()
+            && table.0.forms().split_first().is_some_and(|(first, rest)| {
+                first.attbyval && rest.iter().map(|column| column.atttypid).eq(COLUMNS)
+            });
         let outcome = is_usable.then(|| work(&table));
         drop(table);
         // SAFETY: we took that lock just now.
@@ -237,8 +240,15 @@ fn try_lock_storage(id: TableId) -> Option<TableId> {
     Some(toast)
 }
 
+/// The relation with a name that `regclass` has printed, or else the invalid OID.
+pub fn relation_named(name: &CStr) -> Oid {
+    // SAFETY: the parsed name is PostgreSQL's own.
+    unsafe { TableId::of_name_list(version::parse_name(name)) }.map_or(Oid::INVALID, TableId::oid)
+}
+
+/// A row has no table if it came from a dump that left its table out.
 fn table_of(tuple: &Tuple) -> Option<TableId> {
-    Some(TableId(tuple.raw(0)?.value() as u32))
+    Some(TableId(tuple.raw(0)?.value() as u32)).filter(|it| it.oid() != Oid::INVALID)
 }
 
 fn descriptor_of(tuple: &Tuple) -> Option<StoredDescriptor> {

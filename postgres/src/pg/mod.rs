@@ -64,7 +64,7 @@ pub use self::hooks::{
     is_nested_in_alteration, is_preloading, is_reindexing, renamed_column, reserve_settings,
     rewritten_table,
 };
-pub use self::indexes_table::{IndexesTable, StoredDescriptor};
+pub use self::indexes_table::{IndexesTable, StoredDescriptor, relation_named};
 pub use self::invalidation::{
     InvalidatedTables, has_altered_a_table, have_databases_changed, listen_for_invalidations,
 };

@@ -52,6 +52,21 @@ fn into_new_databases() -> Result<()> {
 }
 
 #[test]
+fn without_one_of_the_indexed_tables() -> Result<()> {
+    let cluster = with_two_indexes()?;
+    for (name, option) in [("no_table", "-T 'eu.*'"), ("no_schema", "-N eu")] {
+        cluster.sql()?.run(&format!("CREATE DATABASE {name}"))?;
+        let restore = format!(r#"psql -X -v ON_ERROR_STOP=1 "$DB dbname={name}""#);
+        shell(&cluster, &format!(r#"pg_dump {option} "$DB" | {restore}"#))?;
+        let mut restored = connect(&cluster, name)?;
+        assert_eq!(wait_for("a build", || total(&mut restored, "items"))?, 10);
+        let listed = "SELECT relation FROM snapdex.indexes WHERE relation = 'items'::regclass";
+        assert_eq!(restored.value(&format!("{listed} ORDER BY 1"))?, "items");
+    }
+    Ok(())
+}
+
+#[test]
 fn over_their_own_database() -> Result<()> {
     let cluster = with_two_indexes()?;
     for (options, restore) in [
