@@ -15,9 +15,6 @@ pub const MAX_ROW_BYTES: usize = 16 << 20;
 /// shards.
 const WINDOW_BYTES: usize = 64 << 20;
 
-/// A replica cannot refuse a row that is in its log, and takes up to 300 bytes for each token of it.
-const MAX_ROW_TOKENS: usize = 4_000_000;
-
 /// A handle on one generation of an index.
 #[derive(Clone)]
 pub struct Index {
@@ -111,8 +108,11 @@ pub fn admit(definition: &IndexDefinition, row: &Row) -> Result<()> {
         "does not fit the mapping".into()
     } else if row.size_bytes() > MAX_ROW_BYTES {
         format!("has more than {MAX_ROW_BYTES} bytes in its mapped columns")
-    } else if Document::new(mapping, row).has_more_tokens_than(MAX_ROW_TOKENS) {
-        format!("would have more than {MAX_ROW_TOKENS} tokens; use fewer or shorter n-grams")
+    } else if Document::new(mapping, row).has_more_tokens_than(Document::MAX_TOKENS) {
+        format!(
+            "would have more than {} tokens; use fewer or shorter n-grams",
+            Document::MAX_TOKENS
+        )
     } else {
         return Ok(());
     };

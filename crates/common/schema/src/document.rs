@@ -44,6 +44,9 @@ pub enum Number {
 }
 
 impl<'a> Document<'a> {
+    /// The most tokens that a row may have. A replica takes up to 300 bytes for each.
+    pub const MAX_TOKENS: usize = 4_000_000;
+
     /// It costs nothing until a field is read.
     pub fn new(mapping: &'a Mapping, row: &'a Row) -> Self {
         Document { mapping, row, objects: OnceCell::new() }

@@ -13,18 +13,19 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use snapdex_mvcc::{Change, Horizon, Incarnation, Position, RolledBackCommands, Writer};
-use snapdex_schema::{Mapping, Row};
+use snapdex_schema::Row;
 use snapdex_segment::Doc;
 
-use crate::commit_replay::replay;
-use crate::part_state::PartWithVisibility;
+use crate::assembly::Assembler;
+use crate::commit_replay::{PartDeltas, ReplayError, replay};
+use crate::part_state::PartSet;
 use crate::pending_feed_events::{PendingFeedEventQueue, ShardFeedEvent};
 use crate::state::{ReplicaLifecyclePhase, ReplicaState};
 use crate::undo_log::UndoRecord;
 use crate::unresolved_changes::PendingChange;
 
 /// Describes a change or a feed event that a correct database cannot have sent.
-type ApplyError = String;
+pub(crate) type ApplyError = String;
 
 /// Runs a step that may take seconds, in a way that lets other work go on meanwhile.
 pub type LongStepRunner = Arc<dyn Fn(&mut dyn FnMut()) + Send + Sync>;
@@ -34,10 +35,14 @@ const MAX_SHORT_COMMIT_CHANGES: usize = 10_000;
 
 impl ReplicaState {
     /// Applies the next changes of the stream.
-    pub(crate) fn take(&mut self, changes: impl Iterator<Item = Change>, mapping: &Mapping) {
+    pub(crate) fn take(
+        &mut self,
+        changes: impl Iterator<Item = Change>,
+        assembler: Option<&mut Assembler>,
+    ) {
         if self.failure().is_none() {
             let changes = changes.filter(|change| !self.discard_if_late(change)).collect();
-            let result = self.add(changes, mapping);
+            let result = self.add(changes, assembler);
             self.fail_on(result);
         }
     }
@@ -46,23 +51,22 @@ impl ReplicaState {
     pub(crate) fn resolve(
         &mut self,
         outcomes: &mut PendingFeedEventQueue,
+        mut assembler: Option<&mut Assembler>,
         run_long: &LongStepRunner,
     ) {
         while !self.progress.is_building()
+            && assembler.as_mut().is_none_or(|it| self.assemble_next(outcomes, it, run_long))
             && let Some((position, outcome)) = outcomes.pop_ready(&self.progress.streams)
         {
             assert!(position > self.position, "feed events must be applied once, and in order");
             self.position = position;
             match outcome {
                 ShardFeedEvent::Commit { writer, rolled_back, .. } => {
-                    let changes = self.part_states.iter().map(|it| it.unresolved.count_of(writer));
-                    let is_long = changes.sum::<usize>() > MAX_SHORT_COMMIT_CHANGES;
-                    let mut step = || {
-                        let result = self.commit(position, writer, &rolled_back);
-                        self.fail_on(result);
-                        self.forget(writer);
-                    };
-                    if is_long { run_long(&mut step) } else { step() }
+                    self.run_step(writer, run_long, |state| {
+                        let result = state.commit(position, writer, &rolled_back);
+                        state.fail_on(result);
+                        state.forget(writer);
+                    })
                 }
                 ShardFeedEvent::Incarnation(incarnation) => self.begin_incarnation(incarnation),
                 ShardFeedEvent::Horizon(horizon) => self.apply_horizon(&horizon),
@@ -75,6 +79,45 @@ impl ReplicaState {
         }
         assert!(outcomes.applied() >= self.position, "the applied position cannot move back");
         self.position = outcomes.applied();
+    }
+
+    /// Assembles documents for the next event if it is a commit, and returns whether it needs no more.
+    fn assemble_next(
+        &mut self,
+        outcomes: &PendingFeedEventQueue,
+        assembler: &mut Assembler,
+        run_long: &LongStepRunner,
+    ) -> bool {
+        match outcomes.peek_ready(&self.progress.streams) {
+            Some((position, ShardFeedEvent::Commit { writer, rolled_back, .. }))
+                if self.takes_commit(*position, *writer) =>
+            {
+                assembler.prepare(self, *writer, rolled_back, run_long).unwrap_or_else(|reason| {
+                    self.fail_on(Err(reason));
+                    true
+                })
+            }
+            _ => {
+                assembler.abandon(self);
+                true
+            }
+        }
+    }
+
+    /// Runs a step that takes time in proportion to a writer's changes.
+    pub(crate) fn run_step<T>(
+        &mut self,
+        writer: Writer,
+        run_long: &LongStepRunner,
+        mut step: impl FnMut(&mut Self) -> T,
+    ) -> T {
+        let changes: usize = self.all_parts().map(|it| it.unresolved.count_of(writer)).sum();
+        if changes <= MAX_SHORT_COMMIT_CHANGES {
+            return step(self);
+        }
+        let mut result = None;
+        run_long(&mut || result = Some(step(self)));
+        result.expect("the runner runs its step")
     }
 
     /// Whether the feed overtook the stream, and has said that the writer will never commit.
@@ -91,21 +134,30 @@ impl ReplicaState {
         is_late
     }
 
-    fn add(&mut self, changes: Vec<Change>, mapping: &Mapping) -> Result<(), ApplyError> {
-        let mut docs = self.push_rows(&changes, mapping)?;
+    fn add(
+        &mut self,
+        changes: Vec<Change>,
+        assembler: Option<&mut Assembler>,
+    ) -> Result<(), ApplyError> {
+        let mut docs = self.push_rows(&changes)?;
+        let mut backfill_docs = Vec::new();
         let mut next_doc = || docs.next().map(Doc).expect("each row was pushed");
         for change in changes {
             match change {
                 Change::Version(stamp, _) => {
-                    self.tail().unresolved.push(stamp, PendingChange::Version(next_doc()));
+                    self.tail_mut(PartSet::Streamed)
+                        .unresolved
+                        .push(stamp, PendingChange::Version(next_doc()));
                 }
                 Change::SideRecord(stamp, key) => {
-                    self.tail().unresolved.push(stamp, PendingChange::SideRecord(key));
+                    self.tail_mut(PartSet::Streamed)
+                        .unresolved
+                        .push(stamp, PendingChange::SideRecord(key));
                 }
                 Change::Abort(writer) => self.forget(writer),
                 Change::Backfill(_) => {
                     self.expect_backfill()?;
-                    self.tail().newest.show(next_doc());
+                    backfill_docs.push(next_doc());
                 }
                 Change::BackfillComplete(backfill) => {
                     self.expect_backfill()?;
@@ -114,28 +166,19 @@ impl ReplicaState {
                 }
             }
         }
-        Ok(())
+        self.tail_mut(PartSet::Streamed).newest.set(backfill_docs.iter().copied(), true);
+        let assembler = assembler.filter(|_| !backfill_docs.is_empty());
+        assembler.map_or(Ok(()), |assembler| assembler.backfill(self, &backfill_docs))
     }
 
-    /// Appends the changes' rows to the tail, and returns their docs. They go in together because
-    /// each append makes a new state of the tail.
-    fn push_rows(
-        &mut self,
-        changes: &[Change],
-        mapping: &Mapping,
-    ) -> Result<Range<u32>, ApplyError> {
+    /// Appends the changes' rows to the tail, and returns their docs.
+    fn push_rows(&mut self, changes: &[Change]) -> Result<Range<u32>, ApplyError> {
+        let tail = self.tail_mut(PartSet::Streamed);
         let rows = changes.iter().filter_map(row_of);
-        if let Some(row) = rows.clone().find(|row| !mapping.fits(row)) {
+        if let Some(row) = rows.clone().find(|row| !tail.part().mapping().fits(row)) {
             return Err(format!("row {} does not fit the mapping", row.key));
         }
-        let part_state = self.tail();
-        let docs = match rows.clone().next() {
-            Some(_) => part_state.newest.append(rows),
-            None => part_state.docs..part_state.docs,
-        };
-        assert_eq!(docs.start, part_state.docs, "something else has appended to the tail");
-        part_state.docs = docs.end;
-        Ok(docs)
+        Ok(tail.append(rows))
     }
 
     fn expect_backfill(&self) -> Result<(), ApplyError> {
@@ -153,17 +196,15 @@ impl ReplicaState {
         rolled_back: &RolledBackCommands,
     ) -> Result<(), ApplyError> {
         assert!(!self.progress.is_building(), "commits must wait for the backfill");
-        // Skip a commit whose rows came with the backfill, and every commit after a failure.
-        match &self.progress.phase {
-            ReplicaLifecyclePhase::Ready { backfill } if !backfill.includes(writer, position) => {}
-            _ => return Ok(()),
+        if !self.takes_commit(position, writer) {
+            return Ok(());
         }
-        if !self.is_unresolved(writer) {
-            return Err(format!("writer {writer} committed, but its changes are missing"));
+        let mut deltas = self.row_deltas(writer, rolled_back)?;
+        if !self.assembled_parts.is_empty() {
+            let unreadable = |error| format!("writer {writer} {}", ReplayError::from(error));
+            deltas.extend(self.document_deltas(writer).map_err(unreadable)?);
         }
-        let deltas = replay(&self.part_states, writer, |command| !rolled_back.contains(command))
-            .map_err(|mismatch| format!("writer {writer} {mismatch}"))?;
-        for (part_state, delta) in self.part_states.iter_mut().zip(deltas) {
+        for (part_state, delta) in self.all_parts_mut().zip(deltas) {
             if !delta.is_empty() {
                 let expected = part_state.newest.count() + delta.began.len() - delta.ended.len();
                 Arc::make_mut(part_state).record(Arc::new(UndoRecord { position, writer, delta }));
@@ -178,9 +219,28 @@ impl ReplicaState {
         Ok(())
     }
 
+    /// It skips a commit whose rows came with the backfill, and every commit after a failure.
+    fn takes_commit(&self, position: Position, writer: Writer) -> bool {
+        matches!(&self.progress.phase,
+            ReplicaLifecyclePhase::Ready { backfill } if !backfill.includes(writer, position))
+    }
+
+    /// What the commit of `writer` does to each part of the stream's versions.
+    pub(crate) fn row_deltas(
+        &self,
+        writer: Writer,
+        rolled_back: &RolledBackCommands,
+    ) -> Result<PartDeltas, ApplyError> {
+        if !self.is_unresolved(writer) {
+            return Err(format!("writer {writer} committed, but its changes are missing"));
+        }
+        replay(&self.part_states, writer, |command| !rolled_back.contains(command))
+            .map_err(|mismatch| format!("writer {writer} {mismatch}"))
+    }
+
     fn forget(&mut self, writer: Writer) {
         for part_state in
-            self.part_states.iter_mut().filter(|part_state| part_state.unresolved.contains(writer))
+            self.all_parts_mut().filter(|part_state| part_state.unresolved.contains(writer))
         {
             Arc::make_mut(part_state).unresolved.forget(writer);
         }
@@ -206,19 +266,15 @@ impl ReplicaState {
             horizon.position() >= self.progress.horizon.position(),
             "the horizon cannot move back over versions that have been released"
         );
-        self.part_states.iter_mut().for_each(|part_state| Arc::make_mut(part_state).trim(&horizon));
+        self.all_parts_mut().for_each(|part_state| Arc::make_mut(part_state).trim(&horizon));
         self.progress.horizon = horizon;
-        self.overlays.trim(&self.part_states);
+        self.trim_overlays();
     }
 
     pub(crate) fn fail_on(&mut self, result: Result<(), ApplyError>) {
         if let Err(reason) = result {
             self.progress.phase = ReplicaLifecyclePhase::Failed { reason: reason.into() };
         }
-    }
-
-    fn tail(&mut self) -> &mut PartWithVisibility {
-        Arc::make_mut(self.part_states.last_mut().expect("there is always a tail"))
     }
 }
 

@@ -11,9 +11,11 @@ use serde::{Deserialize, Serialize};
 use snapdex_mvcc::{FeedCursor, Position, ShardId};
 use snapdex_schema::Mapping;
 
+use crate::assembly::DocumentOverlays;
 use crate::error::{IndexError, Result};
 use crate::folder::{FileId, FileName, ReplicaFolder};
 use crate::merge_policy::ReplicaSizeThresholds;
+use crate::part_state::PartSet;
 use crate::pending_feed_events::PendingFeedEventQueue;
 use crate::saved_part_state::SavedPartState;
 use crate::state::{ReplicaProgress, ReplicaState};
@@ -72,6 +74,8 @@ impl Manifest {
     pub fn load(&self, folder: &ReplicaFolder, mapping: &Arc<Mapping>) -> Result<ReplicaState> {
         let load = |saved: &SavedPartState| saved.load(folder, mapping, &self.progress);
         let part_states = self.part_states.iter().map(|saved| load(saved).map(Arc::new));
+        let (part_states, assembled_parts) = (part_states.collect::<Result<Vec<_>>>()?.into_iter())
+            .partition(|part_state| part_state.set() == PartSet::Streamed);
         Ok(ReplicaState {
             overlays: Default::default(),
             lost_commits: None,
@@ -79,7 +83,12 @@ impl Manifest {
             limits: ReplicaSizeThresholds::default(),
             progress: self.progress.clone(),
             position: self.outcomes.applied(),
-            part_states: part_states.collect::<Result<_>>()?,
+            part_states,
+            assembled_parts,
+            document_overlays: mapping
+                .joins
+                .as_ref()
+                .map(|_| DocumentOverlays::new(mapping.clone()).into()),
         })
     }
 

@@ -42,7 +42,7 @@ const PREFETCHED_KEYS: usize = 64;
 /// A commit with more changes than this does not displace from the block cache what searches need.
 const MAX_CACHED_CHANGES: usize = 1000;
 
-type PartDeltas = SmallVec<[VisibilityDelta; 12]>;
+pub type PartDeltas = SmallVec<[VisibilityDelta; 12]>;
 
 /// Why a commit cannot be applied: a side record does not name exactly one version, or a segment
 /// cannot be read.

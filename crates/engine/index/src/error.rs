@@ -28,6 +28,16 @@ pub enum CatchUpError {
          remove the duplicates, and reindex the table's primary key"
     )]
     RepeatedKey(Key),
+    /// In an index of a view, the documents that would have to be assembled for this snapshot alone
+    /// take more than so many MiB.
+    #[error(
+        "uncommitted changes to the view's tables affect more than {0} MiB of documents in one shard; \
+         commit before searching, or change fewer rows at a time"
+    )]
+    TooManyDocuments(usize),
+    /// In an index of a view, the snapshot sees a document that the index cannot hold.
+    #[error("{0}")]
+    InvalidDocument(String),
 }
 
 impl From<ReadError> for CatchUpError {

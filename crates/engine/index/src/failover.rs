@@ -66,7 +66,7 @@ impl ReplicaState {
         }
         self.progress.incarnations.go_back_to(fork.at.nonce);
         if self.position > fork.at.position {
-            for part_state in &mut self.part_states {
+            for part_state in self.all_parts_mut() {
                 Arc::make_mut(part_state).undo_after(fork.at.position);
             }
             self.overlays = Default::default();

@@ -10,7 +10,6 @@ use std::sync::Arc;
 use std::thread;
 
 use snapdex_mvcc::Position;
-use snapdex_segment::SegmentWriter;
 
 use crate::checkpoint::Manifest;
 use crate::error::Result;
@@ -26,7 +25,6 @@ use crate::term_tables::make_tables;
 #[must_use]
 pub struct BackgroundJob {
     pub(crate) folder: Arc<ReplicaFolder>,
-    pub(crate) segment_writer: Arc<SegmentWriter>,
     pub(crate) task: JobKind,
 }
 
@@ -83,13 +81,11 @@ impl BackgroundJob {
 
     /// Does the work. This blocks, for minutes if it is a large merge.
     pub fn run(self) -> FinishedJob {
-        let BackgroundJob { folder, segment_writer, task } = self;
+        let BackgroundJob { folder, task } = self;
         let report = match task {
-            JobKind::Checkpoint(input) => {
-                JobResult::Checkpoint(input.save(&folder, &segment_writer))
-            }
+            JobKind::Checkpoint(input) => JobResult::Checkpoint(input.save(&folder)),
             JobKind::Merge { plan, is_ready, .. } => {
-                let merged = SegmentRewrite::run(&folder, &segment_writer, &plan);
+                let merged = SegmentRewrite::run(&folder, &plan);
                 make_tables(merged.iter().filter(|_| is_ready).flat_map(|it| &it.outputs));
                 JobResult::Merge(merged)
             }
@@ -103,13 +99,9 @@ impl BackgroundJob {
 }
 
 impl CheckpointInput {
-    fn save(
-        self,
-        folder: &ReplicaFolder,
-        segment_writer: &SegmentWriter,
-    ) -> Result<(Arc<Manifest>, Vec<SegmentRewrite>)> {
+    fn save(self, folder: &ReplicaFolder) -> Result<(Arc<Manifest>, Vec<SegmentRewrite>)> {
         let CheckpointInput { mut manifest, segments, seals, previous, manifest_docs } = self;
-        let sealed = seal(folder, segment_writer, &seals)?;
+        let sealed = seal(folder, &seals)?;
 
         let horizon = &manifest.progress.horizon;
         let context = PartSaveParameters { folder, manifest: manifest.id, horizon, manifest_docs };
@@ -121,7 +113,7 @@ impl CheckpointInput {
         for part_state in part_states {
             let (saved, through) = match previous.part_state(part_state.id) {
                 Some(saved) => (saved.clone(), previous.outcomes.applied()),
-                None => (SavedPartState::new(part_state.id), Position(0)),
+                None => (SavedPartState::new(part_state.id, part_state.set()), Position(0)),
             };
             manifest.part_states.push(saved.update(&context, part_state, through)?);
         }
@@ -131,12 +123,8 @@ impl CheckpointInput {
 }
 
 /// Runs the plans in parallel. There are few, because the replica limits how much is unsealed.
-fn seal(
-    folder: &ReplicaFolder,
-    segment_writer: &SegmentWriter,
-    plans: &[RewritePlan],
-) -> Result<Vec<SegmentRewrite>> {
-    let run = |plan| SegmentRewrite::run(folder, segment_writer, plan);
+fn seal(folder: &ReplicaFolder, plans: &[RewritePlan]) -> Result<Vec<SegmentRewrite>> {
+    let run = |plan| SegmentRewrite::run(folder, plan);
     let Some((first, others)) = plans.split_first() else { return Ok(Vec::new()) };
     thread::scope(|scope| {
         let others: Vec<_> = others.iter().map(|plan| scope.spawn(move || run(plan))).collect();

@@ -21,6 +21,7 @@
 //! | which dead versions must stay, and how old snapshots see them | `undo_log`, `visibility_delta`, `past_views` |
 //! | the net effect of a writer's changes, when it commits and when it searches | `commit_replay`, `own_changes` |
 //! | how the commits that a failover lost are undone | `failover` |
+//! | how an index of a view joins its tables into documents | `assembly` |
 //! | when a replica may answer, and with what | `state` |
 //! | how parts are sealed, merged and cleaned | `replica`, `job`, `rewrite`, `merge_policy`, `term_tables` |
 //! | what is on disk | `checkpoint`, `saved_part_state`, `folder` |
@@ -30,6 +31,7 @@
 //! can drive the real code.
 
 mod apply;
+mod assembly;
 mod catch_up_forecast;
 mod checkpoint;
 mod commit_replay;

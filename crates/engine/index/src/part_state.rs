@@ -14,10 +14,14 @@
 //! the part that was the tail when it arrived. Parts with unresolved changes stay ordered by age,
 //! so reading a writer's changes part by part gives them in the order of the stream.
 
+use std::ops::Range;
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
 use snapdex_mvcc::{Horizon, Position, Snapshot};
 use snapdex_planted_bugs::Bug;
+use snapdex_schema::joins::Joins;
+use snapdex_schema::{Mapping, Row};
 use snapdex_segment::{Part, View};
 
 use crate::folder::FileId;
@@ -26,6 +30,33 @@ use crate::past_views::{CurrentPartState, PastViews};
 use crate::shared_list::SharedAppendOnlyList;
 use crate::undo_log::{UndoLog, UndoRecord};
 use crate::unresolved_changes::UnresolvedChanges;
+
+/// A replica's lists of parts. Each has its own mapping and tail, and is merged by itself.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PartSet {
+    /// The versions that the stream brings.
+    Streamed,
+    /// In an index of a view, the documents that are [assembled](crate::assembly) from those.
+    Assembled,
+}
+
+impl PartSet {
+    /// The sets of an index with this mapping.
+    pub fn all_of(index: &Mapping) -> &'static [PartSet] {
+        match index.joins {
+            Some(_) => &[PartSet::Streamed, PartSet::Assembled],
+            None => &[PartSet::Streamed],
+        }
+    }
+
+    /// The mapping of its parts, given the index's.
+    pub fn mapping(self, index: &Arc<Mapping>) -> Arc<Mapping> {
+        match (self, &index.joins) {
+            (PartSet::Streamed, Some(_)) => Joins::stored_mapping().clone(),
+            _ => index.clone(),
+        }
+    }
+}
 
 /// A part and its bookkeeping. A clone costs a few reference counts, whatever the part's size.
 #[derive(Clone)]
@@ -57,6 +88,23 @@ impl PartWithVisibility {
 
     pub fn part(&self) -> &Part {
         self.newest.part()
+    }
+
+    pub fn set(&self) -> PartSet {
+        if self.part().mapping().joins.is_some() { PartSet::Assembled } else { PartSet::Streamed }
+    }
+
+    /// Appends hidden versions to a tail, and returns their docs. They go in together because each
+    /// append makes a new state of the tail.
+    pub fn append<'a>(&mut self, rows: impl IntoIterator<Item = &'a Row>) -> Range<u32> {
+        let mut rows = rows.into_iter().peekable();
+        let docs = match rows.peek() {
+            Some(_) => self.newest.append(rows),
+            None => self.docs..self.docs,
+        };
+        assert_eq!(docs.start, self.docs, "something else has appended to the tail");
+        self.docs = docs.end;
+        docs
     }
 
     pub fn is_tail(&self) -> bool {

@@ -77,9 +77,15 @@ impl PendingFeedEventQueue {
         })
     }
 
-    /// Takes the next event, if the changes that it refers to have arrived.
+    /// Takes the event that [`peek_ready`](Self::peek_ready) shows.
     pub fn pop_ready(&mut self, streams: &StreamProgress) -> Option<(Position, ShardFeedEvent)> {
-        self.queue.pop_front_if(|(_, outcome)| match outcome {
+        self.peek_ready(streams)?;
+        self.queue.pop_front()
+    }
+
+    /// The next event, if the changes that it refers to have arrived.
+    pub fn peek_ready(&self, streams: &StreamProgress) -> Option<&(Position, ShardFeedEvent)> {
+        self.queue.front().filter(|(_, outcome)| match outcome {
             ShardFeedEvent::Commit { writer, mark, .. } => {
                 streams.reached(writer.incarnation, *mark)
             }

@@ -20,6 +20,7 @@ use snapdex_schema::Mapping;
 use snapdex_segment::{Part, SegmentWriter, Tail, View};
 
 use crate::apply::LongStepRunner;
+use crate::assembly::Assembler;
 use crate::catch_up_forecast::CatchUpForecast;
 use crate::checkpoint::{Checkpoint, Manifest};
 use crate::error::{FeedGap, IndexError, Result};
@@ -29,9 +30,9 @@ use crate::merge_policy::{
     CleanupMode, MergePolicy, MergeRoom, OutputVersionKinds, PartVersionCounts,
     ReplicaSizeThresholds, VersionCounts, VersionKind,
 };
-use crate::part_state::PartWithVisibility;
+use crate::part_state::{PartSet, PartWithVisibility};
 use crate::pending_feed_events::PendingFeedEventQueue;
-use crate::rewrite::RewritePlan;
+use crate::rewrite::{RewritePlan, SegmentRewrite};
 use crate::state::{RESTORED, ReplicaState};
 use crate::term_tables::make_tables;
 use crate::undo_log::UndoLog;
@@ -40,7 +41,9 @@ use crate::unresolved_changes::UnresolvedChanges;
 /// One copy of one shard.
 pub struct Replica {
     mapping: Arc<Mapping>,
-    segment_writer: Arc<SegmentWriter>,
+    /// One for each [`PartSet`].
+    segment_writers: Vec<Arc<SegmentWriter>>,
+    assembler: Option<Assembler>,
     policy: MergePolicy,
     state: ReplicaState,
     log_index: u64,
@@ -54,6 +57,8 @@ pub struct Replica {
     checkpointing: bool,
     /// The inputs and outputs of the merge that is running, if one is.
     merging: Vec<FileId>,
+    /// The sets take turns to be merged.
+    last_merged_set: PartSet,
     /// Whether the checkpoint that is running, and the merge, began with commits that have been undone.
     is_checkpoint_outdated: bool,
     is_merge_outdated: bool,
@@ -121,11 +126,12 @@ impl Replica {
     fn resume(
         folder: ReplicaFolder,
         manifest: Manifest,
-        state: ReplicaState,
+        mut state: ReplicaState,
         mapping: Arc<Mapping>,
     ) -> Self {
         let mut replica = Replica {
-            segment_writer: Arc::new(SegmentWriter::new(mapping.clone())),
+            segment_writers: segment_writers(&mapping),
+            assembler: Assembler::of(&mapping, &mut state),
             mapping,
             policy: MergePolicy::default(),
             state,
@@ -136,6 +142,7 @@ impl Replica {
             durable: Arc::new(manifest),
             checkpointing: false,
             merging: Vec::new(),
+            last_merged_set: PartSet::Streamed,
             is_checkpoint_outdated: false,
             is_merge_outdated: false,
             obsolete_segments: Vec::new(),
@@ -143,10 +150,10 @@ impl Replica {
             run_long: Arc::new(|step| step()),
         };
         if replica.state.is_ready() {
-            make_tables(replica.state.part_states.iter().map(Arc::as_ref));
+            make_tables(replica.state.all_parts().map(Arc::as_ref));
         }
         discard(&replica.obsolete_files());
-        replica.start_tail();
+        replica.sets().for_each(|set| replica.start_tail(set));
         replica
     }
 
@@ -190,8 +197,7 @@ impl Replica {
 
     /// Whether a part that the last request covers still holds a removable version.
     pub fn is_cleaning(&self) -> bool {
-        let mut requested =
-            self.state.part_states.iter().filter(|l| self.policy.is_requested(l.id));
+        let mut requested = self.state.all_parts().filter(|l| self.policy.is_requested(l.id));
         requested.any(|part_state| part_state.version_counts().removable > 0)
     }
 
@@ -254,13 +260,11 @@ impl Replica {
         }
         self.log_index = log_index;
         if let Some(batch) = batch {
-            if size_bytes(self.tail()) >= self.state.limits.tail_bytes {
-                self.start_tail();
-            }
+            self.replace_full_tails();
             self.policy.note_changes(batch.changes.len(), self.state.progress.is_building());
             let changes = self.state.progress.streams.admit(batch);
-            self.state.take(changes, &self.mapping);
-            self.state.resolve(&mut self.outcomes, &self.run_long);
+            self.state.take(changes, self.assembler.as_mut());
+            self.resolve();
         }
     }
 
@@ -281,6 +285,7 @@ impl Replica {
             }
             // It must take the batch now, so that its position has not moved back.
             if fork.skips(position) {
+                self.assembler.iter_mut().for_each(|it| it.abandon(&mut self.state));
                 nonce = fork.at.nonce;
                 limit = usize::MAX;
             }
@@ -289,8 +294,33 @@ impl Replica {
         if self.received() > position {
             self.state.progress.incarnations.follow(batch.through.nonce);
         }
-        self.state.resolve(&mut self.outcomes, &self.run_long);
+        self.resolve();
         Ok(())
+    }
+
+    /// Whether the feed waits for [`continue_assembly`](Self::continue_assembly), because a commit to a
+    /// view's tables affects more documents than one call assembles.
+    pub fn is_assembling(&self) -> bool {
+        self.assembler.as_ref().is_some_and(Assembler::is_unfinished)
+    }
+
+    /// Applies the feed's events as far as a few milliseconds of assembling documents allow.
+    pub fn continue_assembly(&mut self) {
+        if let Some(assembler) = &mut self.assembler {
+            assembler.begin_slice(self.state.limits.assembly_slice_rows);
+        }
+        self.state.resolve(&mut self.outcomes, self.assembler.as_mut(), &self.run_long);
+        if let Some(assembler) = &mut self.assembler {
+            self.policy.note_changes(std::mem::take(&mut assembler.assembled_keys), false);
+            self.replace_full_tails();
+        }
+    }
+
+    /// Applies what it can of the feed. The log must not wait for a slice of assembly at each entry.
+    fn resolve(&mut self) {
+        if !self.is_assembling() {
+            self.continue_assembly();
+        }
     }
 
     /// Whether a checkpoint should start before its regular time. That is so if:
@@ -300,10 +330,11 @@ impl Replica {
     /// - the tail is empty, and merged segments are waiting to be deleted; or
     /// - the build has just ended.
     pub fn seal_is_due(&self) -> bool {
-        let tail = self.tail();
-        let is_wanted = match tail.is_empty() {
+        let is_wanted = match self.tails().all(PartWithVisibility::is_empty) {
             true => !self.has_durable_parts(),
-            false => self.policy.is_requested(tail.id) && tail.version_counts().removable > 0,
+            false => self.tails().any(|tail| {
+                self.policy.is_requested(tail.id) && tail.version_counts().removable > 0
+            }),
         };
         let is_just_built = self.durable.progress.is_building() && self.state.is_ready();
         let is_full = || self.unsealed_bytes() >= self.state.limits.tail_bytes;
@@ -325,14 +356,14 @@ impl Replica {
         };
         let is_idle = self.log_index == self.durable.log_index
             && self.has_durable_parts()
-            && self.state.part_states.iter().all(is_clean);
+            && self.state.all_parts().all(is_clean);
         is_idle.then(|| self.received().0.saturating_sub(self.durable.outcomes.received().0))
     }
 
     /// Frees the tables that compress its text, which take over 128 KiB for each field. The next
     /// segment trains new ones, as it would after a restart.
     pub fn forget_symbol_tables(&mut self) {
-        self.segment_writer = Arc::new(SegmentWriter::new(self.mapping.clone()));
+        self.segment_writers = segment_writers(&self.mapping);
     }
 
     /// The last durable checkpoint. Its files exist until the next [`finish`](Self::finish).
@@ -354,15 +385,19 @@ impl Replica {
             return None;
         }
         self.checkpointing = true;
-        if !self.tail().is_empty() {
-            self.start_tail();
+        let segments = self.state.all_parts().filter(|it| !it.is_tail()).cloned().collect();
+        let mut seals = Vec::new();
+        for set in self.sets() {
+            if !self.tail(set).is_empty() {
+                self.start_tail(set);
+            }
+            let tails =
+                Vec::from_iter(self.before_tail(set).iter().filter(|it| it.is_tail()).cloned());
+            // A tail's pinned versions are seldom pinned for long, so they get no segment of their own.
+            let tail_bytes = self.state.limits.tail_bytes;
+            let runs = tails.split_inclusive(|tail| size_bytes(tail) >= tail_bytes);
+            seals.extend(runs.map(|tails| self.plan(tails.to_vec(), VersionCounts::together)));
         }
-        let (tails, segments): (Vec<_>, _) =
-            self.before_tail().iter().cloned().partition(|part_state| part_state.is_tail());
-        // A tail's pinned versions are seldom pinned for long, so they get no segment of their own.
-        let tail_bytes = self.state.limits.tail_bytes;
-        let runs = tails.split_inclusive(|tail| size_bytes(tail) >= tail_bytes);
-        let seals = runs.map(|tails| self.plan(tails.to_vec(), VersionCounts::together)).collect();
         let manifest = Manifest {
             id: self.next_id(),
             shard: self.state.shard,
@@ -391,10 +426,15 @@ impl Replica {
         if !self.merging.is_empty() {
             return None;
         }
-        let part_states = &self.state.part_states;
-        let parts: Vec<PartVersionCounts> =
-            part_states.iter().map(|part| (part.id, part.version_counts())).collect();
-        self.policy.review_request(&parts, self.last_id);
+        self.policy.review_request(&version_counts(self.state.all_parts()), self.last_id);
+        let mut sets = Vec::from_iter(self.sets());
+        sets.sort_by_key(|&set| set == self.last_merged_set);
+        sets.into_iter().find_map(|set| self.start_merge_of(set))
+    }
+
+    fn start_merge_of(&mut self, set: PartSet) -> Option<BackgroundJob> {
+        let part_states = self.state.parts(set);
+        let parts = version_counts(part_states.iter());
         let segments = &parts[..part_states.partition_point(|part_state| !part_state.is_tail())];
         let sizes: Vec<u64> = part_states.iter().map(|part| needed_bytes(part)).collect();
         let needed_bytes = |run: &[usize]| run.iter().map(|&place| sizes[place]).sum();
@@ -409,6 +449,7 @@ impl Replica {
         let soon_removable = self.soon_removable(&inputs);
         let plan =
             self.plan(inputs, |version_counts, kept| version_counts.apart(kept, soon_removable));
+        self.last_merged_set = set;
         self.merging.extend(plan.inputs.iter().map(|input| input.id));
         self.merging.extend(plan.outputs.iter().map(|&(id, _)| id));
         Some(self.job(JobKind::Merge { plan, is_ready: self.state.is_ready(), disk_bytes }))
@@ -426,8 +467,7 @@ impl Replica {
                 self.merging.clear();
                 let is_outdated = std::mem::take(&mut self.is_merge_outdated);
                 if let Some(merged) = Some(result?).filter(|_| !is_outdated) {
-                    merged
-                        .replace_inputs(&mut self.state.part_states, &self.state.progress.horizon);
+                    self.replace_inputs(merged);
                 }
             }
             JobResult::Checkpoint(result) => {
@@ -436,8 +476,7 @@ impl Replica {
                 let (manifest, sealed) = result?;
                 // An outdated checkpoint is still sound on disk, but its tails must be sealed again.
                 for sealed in sealed.into_iter().filter(|_| !is_outdated) {
-                    sealed
-                        .replace_inputs(&mut self.state.part_states, &self.state.progress.horizon);
+                    self.replace_inputs(sealed);
                 }
                 // The Raft log and the feed may have been trimmed up to the previous checkpoint.
                 assert!(
@@ -456,8 +495,14 @@ impl Replica {
             JobResult::MergeAbandoned => self.merging.clear(),
             JobResult::Discarded => {}
         }
-        self.state.overlays.trim(&self.state.part_states);
+        self.state.trim_overlays();
         Ok(())
+    }
+
+    fn replace_inputs(&mut self, rewrite: SegmentRewrite) {
+        let horizon = self.state.progress.horizon.clone();
+        let part_states = self.state.parts_mut(rewrite.set);
+        rewrite.replace_inputs(part_states, &horizon);
     }
 
     /// Plans a rewrite, whose outputs `divide` works out from the kinds of version that are kept.
@@ -470,7 +515,8 @@ impl Replica {
         let version_counts = inputs.iter().map(|input| input.version_counts()).sum();
         let outputs = divide(&version_counts, self.policy.kept(oldest)).into_iter();
         let outputs = outputs.map(|kinds| (self.next_id(), kinds)).collect();
-        RewritePlan { inputs, position: self.state.position, outputs }
+        let segment_writer = self.segment_writers[inputs[0].set() as usize].clone();
+        RewritePlan { inputs, position: self.state.position, outputs, segment_writer }
     }
 
     /// How many versions ended so recently that they will be removable in a second or two. It is 0
@@ -496,44 +542,64 @@ impl Replica {
     fn is_durable(&self) -> bool {
         self.log_index == self.durable.log_index
             && self.received() == self.durable.outcomes.received()
+            && self.outcomes.applied() == self.durable.outcomes.applied()
+            && self.tails().all(PartWithVisibility::is_empty)
             && self.has_durable_parts()
     }
 
     /// Whether the last checkpoint has the same parts as there are now, apart from the tail.
     fn has_durable_parts(&self) -> bool {
-        let saved = self.durable.part_states.iter().map(|saved| saved.id);
-        self.before_tail().iter().map(|part_state| part_state.id).eq(saved)
+        self.sets().all(|set| {
+            let saved = self.durable.part_states.iter().filter(|saved| saved.set == set);
+            self.before_tail(set).iter().map(|it| it.id).eq(saved.map(|it| it.id))
+        })
     }
 
     /// The files that neither the last checkpoint nor a later one needs. None may be running.
     fn obsolete_files(&self) -> Vec<PathBuf> {
-        let in_use = |id| self.state.part_states.iter().any(|part_state| part_state.id == id);
+        let in_use = |id| self.state.all_parts().any(|part_state| part_state.id == id);
         let unsaved = |id| {
             self.merging.contains(&id) || (in_use(id) && self.durable.part_state(id).is_none())
         };
         self.folder.obsolete_files(&self.checkpoint().files, unsaved)
     }
 
-    fn start_tail(&mut self) {
-        let tail = Part::Tail(Arc::new(Tail::new(self.mapping.clone())));
+    fn sets(&self) -> impl Iterator<Item = PartSet> + use<> {
+        PartSet::all_of(&self.mapping).iter().copied()
+    }
+
+    fn replace_full_tails(&mut self) {
+        for set in self.sets() {
+            if size_bytes(self.tail(set)) >= self.state.limits.tail_bytes {
+                self.start_tail(set);
+            }
+        }
+    }
+
+    fn start_tail(&mut self, set: PartSet) {
+        let tail = Part::Tail(Arc::new(Tail::new(set.mapping(&self.mapping))));
         let undo_log = UndoLog::default();
         let unresolved = UnresolvedChanges::default();
         let part_state =
             PartWithVisibility::new(self.next_id(), View::none(tail), undo_log, unresolved);
-        self.state.part_states.push(Arc::new(part_state));
+        self.state.parts_mut(set).push(Arc::new(part_state));
     }
 
-    fn tail(&self) -> &PartWithVisibility {
-        self.state.part_states.last().expect("there is always a tail")
+    fn tails(&self) -> impl Iterator<Item = &PartWithVisibility> {
+        self.sets().map(|set| self.tail(set))
     }
 
-    fn before_tail(&self) -> &[Arc<PartWithVisibility>] {
-        self.state.part_states.split_last().map_or(&[], |(_, before)| before)
+    fn tail(&self, set: PartSet) -> &PartWithVisibility {
+        self.state.parts(set).last().expect("there is always a tail")
+    }
+
+    fn before_tail(&self, set: PartSet) -> &[Arc<PartWithVisibility>] {
+        self.state.parts(set).split_last().map_or(&[], |(_, before)| before)
     }
 
     /// The memory that its tails take.
     pub fn unsealed_bytes(&self) -> usize {
-        self.state.part_states.iter().map(|part_state| size_bytes(part_state)).sum()
+        self.state.all_parts().map(|part_state| size_bytes(part_state)).sum()
     }
 
     fn next_id(&mut self) -> FileId {
@@ -542,12 +608,19 @@ impl Replica {
     }
 
     fn job(&self, task: JobKind) -> BackgroundJob {
-        BackgroundJob {
-            folder: self.folder.clone(),
-            segment_writer: self.segment_writer.clone(),
-            task,
-        }
+        BackgroundJob { folder: self.folder.clone(), task }
     }
+}
+
+fn segment_writers(mapping: &Arc<Mapping>) -> Vec<Arc<SegmentWriter>> {
+    let sets = PartSet::all_of(mapping).iter();
+    sets.map(|set| Arc::new(SegmentWriter::new(set.mapping(mapping)))).collect()
+}
+
+fn version_counts<'a>(
+    parts: impl Iterator<Item = &'a Arc<PartWithVisibility>>,
+) -> Vec<PartVersionCounts> {
+    parts.map(|part| (part.id, part.version_counts())).collect()
 }
 
 /// The memory that a part takes until it is sealed.

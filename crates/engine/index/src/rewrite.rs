@@ -25,7 +25,7 @@ use snapdex_segment::{Doc, DocBitmap, DocMap, Part, SegmentWriter};
 use crate::error::Result;
 use crate::folder::{FileId, FileName, ReplicaFolder};
 use crate::merge_policy::{OutputVersionKinds, VersionCounts, VersionKind};
-use crate::part_state::PartWithVisibility;
+use crate::part_state::{PartSet, PartWithVisibility};
 use crate::saved_part_state::write_initial_state;
 use crate::undo_log::UndoRecord;
 use crate::unresolved_changes::{PendingChange, UnresolvedChanges};
@@ -38,12 +38,14 @@ pub struct RewritePlan {
     pub position: Position,
     /// The segments to write. Versions of a kind that none of them takes are removed.
     pub outputs: Vec<(FileId, OutputVersionKinds)>,
+    pub segment_writer: Arc<SegmentWriter>,
 }
 
 /// New segments, and how they relate to the parts that they were made from.
 pub struct SegmentRewrite {
     /// The segments, with what was known of their versions when the work began.
     pub outputs: Vec<PartWithVisibility>,
+    pub set: PartSet,
     inputs: Vec<FileId>,
     position: Position,
     /// The doc numbering of the first output, if that took the live versions.
@@ -55,12 +57,8 @@ struct DocRenumbering(DocMap);
 
 impl SegmentRewrite {
     /// Writes the segments and their origin files.
-    pub fn run(
-        folder: &ReplicaFolder,
-        segment_writer: &SegmentWriter,
-        plan: &RewritePlan,
-    ) -> Result<Self> {
-        let RewritePlan { inputs, position, .. } = plan;
+    pub fn run(folder: &ReplicaFolder, plan: &RewritePlan) -> Result<Self> {
+        let RewritePlan { inputs, position, segment_writer, .. } = plan;
         let parts: Vec<Part> = inputs.iter().map(|input| input.part().clone()).collect();
         let mut outputs = Vec::new();
         let mut live = None;
@@ -87,13 +85,14 @@ impl SegmentRewrite {
         assert_eq!(after.current, before.current, "a rewrite must keep every current version");
         assert_eq!(after.pinned, before.pinned, "a rewrite must keep every pinned version");
 
+        let set = inputs[0].set();
         let inputs = inputs.iter().map(|input| input.id).collect();
-        Ok(SegmentRewrite { outputs, inputs, position: *position, live })
+        Ok(SegmentRewrite { outputs, set, inputs, position: *position, live })
     }
 
     /// Puts the segments in the place of their inputs, as those now stand in `part_states`.
     pub fn replace_inputs(self, part_states: &mut Vec<Arc<PartWithVisibility>>, horizon: &Horizon) {
-        let SegmentRewrite { mut outputs, inputs, position, live } = self;
+        let SegmentRewrite { mut outputs, inputs, position, live, .. } = self;
         let is_input = |part_state: &Arc<PartWithVisibility>| inputs.contains(&part_state.id);
         let first =
             part_states.iter().position(is_input).expect("no other job takes the same inputs");

@@ -32,7 +32,7 @@ use snapdex_segment::{Part, Segment, View};
 
 use crate::error::{IndexError, Result};
 use crate::folder::{FileId, FileName, ReplicaFolder};
-use crate::part_state::PartWithVisibility;
+use crate::part_state::{PartSet, PartWithVisibility};
 use crate::state::ReplicaProgress;
 use crate::undo_log::UndoRecord;
 use crate::unresolved_changes::UnresolvedChanges;
@@ -45,6 +45,7 @@ const FULL_FILE_RECORDS: usize = 1 << 16;
 #[derive(Clone, Serialize, Deserialize)]
 pub struct SavedPartState {
     pub id: FileId,
+    pub set: PartSet,
     /// The origin's writers that are still unresolved, in order.
     writers: Vec<Writer>,
     /// The commits since the origin, oldest first.
@@ -91,8 +92,8 @@ pub fn write_initial_state(folder: &ReplicaFolder, part_state: &PartWithVisibili
 
 impl SavedPartState {
     /// A segment of which only the origin has been saved.
-    pub fn new(id: FileId) -> Self {
-        SavedPartState { id, writers: Vec::new(), files: Vec::new(), latest: Vec::new() }
+    pub fn new(id: FileId, set: PartSet) -> Self {
+        SavedPartState { id, set, writers: Vec::new(), files: Vec::new(), latest: Vec::new() }
     }
 
     /// Adds what has happened to `part_state` after `position`, which this entry is complete up to.
@@ -124,7 +125,7 @@ impl SavedPartState {
         progress: &ReplicaProgress,
     ) -> Result<PartWithVisibility> {
         let path = folder.path(&FileName::Segment(self.id));
-        let segment = Segment::open(&path, mapping.clone())
+        let segment = Segment::open(&path, self.set.mapping(mapping))
             .map_err(|error| IndexError::from(error).or_missing())?;
         // Damage to a larger one is found when it is read, or by the scrubber.
         const MAX_BYTES_TO_VERIFY: u64 = 256 << 10;

@@ -24,11 +24,12 @@ use snapdex_mvcc::{
 use snapdex_planted_bugs::Bug;
 use snapdex_segment::{Part, Segment, View, are_intact};
 
+use crate::assembly::DocumentOverlays;
 use crate::error::CatchUpError;
 use crate::incarnation_chain::IncarnationChain;
 use crate::merge_policy::{ReplicaSizeThresholds, VersionKind};
 use crate::own_changes::OverlayCache;
-use crate::part_state::PartWithVisibility;
+use crate::part_state::{PartSet, PartWithVisibility};
 use crate::stream_progress::StreamProgress;
 
 /// The failure reason for a replica whose history differs from the database's.
@@ -45,6 +46,10 @@ pub struct ReplicaState {
     /// Segments, any tails that are being sealed, and the tail.
     pub(crate) part_states: Vec<Arc<PartWithVisibility>>,
     pub(crate) overlays: OverlayCache,
+    /// In an index of a view, the parts that hold its documents, in the same order.
+    pub(crate) assembled_parts: Vec<Arc<PartWithVisibility>>,
+    /// Only an index of a view has these.
+    pub(crate) document_overlays: Option<Arc<DocumentOverlays>>,
     pub(crate) lost_commits: Option<Arc<LostCommits>>,
 }
 
@@ -99,7 +104,7 @@ pub struct ReplicaStats {
     pub position: Position,
     /// Whether the backfill is complete, and the replica has not failed.
     pub ready: bool,
-    /// Versions that are visible at `position`.
+    /// Versions that are visible at `position`. In an index of a view, only its documents count.
     pub live_versions: u64,
     /// Versions that have ended or will never begin, and still take space.
     pub dead_versions: u64,
@@ -160,16 +165,63 @@ impl ReplicaState {
     /// none are left out.
     pub fn views(&self, snapshot: &Snapshot) -> Result<Vec<View>, CatchUpError> {
         self.proves(snapshot)?;
-        let mut views: Vec<View> = self
-            .part_states
-            .iter()
-            .map(|part_state| part_state.view_at(snapshot, &self.progress.horizon, &self.limits))
-            .collect();
-        if let Some((own, _)) = self.own(snapshot) {
-            views = self.overlays.views(&self.part_states, views, own, &self.limits)?;
-        }
+        let mut views = match &self.document_overlays {
+            Some(overlays) => overlays.views(self, snapshot)?,
+            None => self.streamed_views(snapshot)?,
+        };
         views.retain(|view| view.count() > 0);
         Ok(views)
+    }
+
+    /// The versions from the stream that a proved snapshot sees, in each of their parts.
+    pub(crate) fn streamed_views(&self, snapshot: &Snapshot) -> Result<Vec<View>, CatchUpError> {
+        let views = self.committed_views(PartSet::Streamed, snapshot);
+        match self.own(snapshot) {
+            Some((own, _)) => self.overlays.views(&self.part_states, views, own, &self.limits),
+            None => Ok(views),
+        }
+    }
+
+    /// The committed versions that a proved snapshot sees, in each part of a set.
+    pub(crate) fn committed_views(&self, set: PartSet, snapshot: &Snapshot) -> Vec<View> {
+        assert!(
+            set == PartSet::Streamed || snapshot.running.is_none(),
+            "a document has many writers, so its commits can only be undone in order"
+        );
+        let parts = self.parts(set).iter();
+        parts.map(|it| it.view_at(snapshot, &self.progress.horizon, &self.limits)).collect()
+    }
+
+    pub(crate) fn parts(&self, set: PartSet) -> &[Arc<PartWithVisibility>] {
+        match set {
+            PartSet::Streamed => &self.part_states,
+            PartSet::Assembled => &self.assembled_parts,
+        }
+    }
+
+    pub(crate) fn parts_mut(&mut self, set: PartSet) -> &mut Vec<Arc<PartWithVisibility>> {
+        match set {
+            PartSet::Streamed => &mut self.part_states,
+            PartSet::Assembled => &mut self.assembled_parts,
+        }
+    }
+
+    pub(crate) fn tail_mut(&mut self, set: PartSet) -> &mut PartWithVisibility {
+        Arc::make_mut(self.parts_mut(set).last_mut().expect("there is always a tail"))
+    }
+
+    pub(crate) fn all_parts(&self) -> impl Iterator<Item = &Arc<PartWithVisibility>> {
+        self.part_states.iter().chain(&self.assembled_parts)
+    }
+
+    pub(crate) fn all_parts_mut(&mut self) -> impl Iterator<Item = &mut Arc<PartWithVisibility>> {
+        self.part_states.iter_mut().chain(&mut self.assembled_parts)
+    }
+
+    /// Forgets what searches have cached about writers and parts that are gone.
+    pub(crate) fn trim_overlays(&self) {
+        self.overlays.trim(&self.part_states);
+        self.document_overlays.iter().for_each(|overlays| overlays.trim(self));
     }
 
     /// Whether its segment files are still as they were written. Call this before reading them, and
@@ -180,7 +232,7 @@ impl ReplicaState {
 
     /// The segments that it reads.
     pub fn segments(&self) -> impl Iterator<Item = &Segment> {
-        self.part_states.iter().filter_map(|part_state| part_state.part().segment())
+        self.all_parts().filter_map(|part_state| part_state.part().segment())
     }
 
     /// How far the feed has been applied.
@@ -218,9 +270,11 @@ impl ReplicaState {
         let mut stats =
             ReplicaStats { position, horizon, ready: self.is_ready(), ..ReplicaStats::default() };
         let mut writers = BTreeSet::new();
-        for part_state in &self.part_states {
+        for part_state in self.all_parts() {
             let version_counts = part_state.version_counts();
-            stats.live_versions += part_state.newest.count();
+            if self.document_overlays.is_none() || part_state.set() == PartSet::Assembled {
+                stats.live_versions += part_state.newest.count();
+            }
             stats.unresolved_versions += part_state.unresolved.versions();
             stats.dead_versions += version_counts.pinned + version_counts.removable;
             stats.pinned_versions += version_counts.pinned;
@@ -243,7 +297,7 @@ impl ReplicaState {
     }
 
     /// The caller and its mark, if it has changed this shard.
-    fn own<'a>(&self, snapshot: &'a Snapshot) -> Option<(&'a OwnChanges, Serial)> {
+    pub(crate) fn own<'a>(&self, snapshot: &'a Snapshot) -> Option<(&'a OwnChanges, Serial)> {
         let own = snapshot.own.as_ref()?;
         Some((own, own.marks.get(self.shard)?))
     }

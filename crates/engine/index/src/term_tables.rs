@@ -10,7 +10,7 @@ use std::cmp::Reverse;
 use snapdex_segment::Segment;
 
 use crate::merge_policy::VersionKind;
-use crate::part_state::PartWithVisibility;
+use crate::part_state::{PartSet, PartWithVisibility};
 
 /// Segments beyond this many will be merged soon, unless they have at least [`LASTING_DOCS`] docs.
 const LASTING_SEGMENTS: usize = 16;
@@ -20,10 +20,11 @@ const LASTING_DOCS: u32 = 1 << 20;
 pub fn make_tables<'a>(part_states: impl Iterator<Item = &'a PartWithVisibility>) {
     let live =
         part_states.filter(|part_state| part_state.version_counts().kind() == VersionKind::Live);
-    let mut segments: Vec<&Segment> =
-        live.filter_map(|part_state| part_state.part().segment()).collect();
-    segments.sort_by_key(|segment| Reverse(segment.len()));
-    for (rank, segment) in segments.into_iter().enumerate() {
+    let mut segments: Vec<(PartSet, &Segment)> =
+        live.filter_map(|it| Some((it.set(), it.part().segment()?))).collect();
+    segments.sort_by_key(|&(set, segment)| (set as usize, Reverse(segment.len())));
+    let sets = segments.chunk_by(|a, b| a.0 == b.0);
+    for (rank, (_, segment)) in sets.flat_map(|set| set.iter().enumerate()) {
         if rank < LASTING_SEGMENTS || segment.len() >= LASTING_DOCS {
             segment.make_tables();
         }

@@ -2,6 +2,9 @@
 
 #[allow(dead_code)]
 mod common;
+#[allow(dead_code)]
+#[path = "common/relation.rs"]
+mod relation;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -13,10 +16,10 @@ use snapdex_mvcc::{
     Change, ChangeBatch, Command, Commit, FeedBatch, FeedCursor, FeedEvent, FeedRecord, Horizon,
     Incarnation, IncarnationNonce, IncarnationStart, Position, Serial, Snapshot, Stamp, Writer,
 };
-use snapdex_schema::Key;
 use tempfile::TempDir;
 
-use crate::common::{marks, open, read, row, settle};
+use crate::common::{marks, open, read, settle};
+use crate::relation::{Relation, finish_assembly};
 
 /// A record of the feed, and the table as it was then.
 #[derive(Clone, Default)]
@@ -27,6 +30,7 @@ struct Moment {
 }
 
 struct Database {
+    relation: Relation,
     history: Vec<Moment>,
     log: Vec<ChangeBatch>,
     incarnation: Incarnation,
@@ -44,11 +48,11 @@ impl Moment {
 }
 
 impl Database {
-    fn new() -> Database {
+    fn new(relation: Relation) -> Database {
         let incarnation = Incarnation::new(1, 0);
         let changes = vec![Change::BackfillComplete(Snapshot::at(Position(0)))];
         let log = vec![ChangeBatch { incarnation, first: Serial(1), changes }];
-        Database { history: vec![Moment::default()], log, incarnation, serial: 1 }
+        Database { relation, history: vec![Moment::default()], log, incarnation, serial: 1 }
     }
 
     fn now(&self) -> &Moment {
@@ -70,13 +74,14 @@ impl Database {
         let stamp = Stamp { writer, command: Command(0) };
         let exists = self.now().table.contains_key(&key);
         let label = (!exists || !may_delete).then(|| writer.to_string());
-        let mut changes =
-            Vec::from_iter(exists.then_some(Change::SideRecord(stamp, Key::Int(key))));
-        changes.extend(label.iter().map(|label| Change::Version(stamp, row(key, label))));
+        let [old, new] = [self.now().table.get(&key), label.as_ref()]
+            .map(|label| self.relation.row(key, label?));
+        let mut changes = Vec::from_iter(old.map(|row| Change::SideRecord(stamp, row.key)));
+        changes.extend(new.map(|row| Change::Version(stamp, row)));
         let first = Serial(self.serial + 1);
         self.serial += changes.len() as u64;
+        let marks = marks((!changes.is_empty()).then_some(Serial(self.serial)));
         self.log.push(ChangeBatch { incarnation: self.incarnation, first, changes });
-        let marks = marks(Some(Serial(self.serial)));
         (Commit { writer, rolled_back: Default::default(), marks }, label)
     }
 
@@ -124,24 +129,28 @@ impl Database {
     }
 
     fn catch_up(&self, replica: &mut Replica) {
-        while self.apply(replica).or_else(|| self.feed(replica)).is_some() {}
+        finish_assembly(replica);
+        while self.apply(replica).or_else(|| self.feed(replica)).is_some() {
+            finish_assembly(replica);
+        }
     }
 }
 
-fn run(seed: u64) -> usize {
+fn run(seed: u64, relation: Relation) -> usize {
     let rng = &mut StdRng::seed_from_u64(seed);
     let dir = TempDir::new().unwrap();
-    let mut replica = open(dir.path(), Position(0)).unwrap();
-    let mut database = Database::new();
+    let mut replica = relation.open(dir.path(), Position(0));
+    let mut database = Database::new(relation);
     let (mut started, mut done, mut lost) = (Vec::new(), Vec::new(), Vec::new());
     // Every standby has got at least this far.
     let mut replicated = 0;
     let mut rewinds = 0;
+    let keys = if relation == Relation::View { 28 } else { 12 };
     for _ in 0..1500 {
         let kept = rng.random_range(replicated..database.history.len());
         let before = replica.state().position();
         match rng.random_range(0..100) {
-            0..25 => database.commit(rng.random_range(0..12), rng.random()),
+            0..25 => database.commit(rng.random_range(0..keys), rng.random()),
             25..28 => {
                 replicated = kept;
                 database.move_horizon(kept);
@@ -161,7 +170,7 @@ fn run(seed: u64) -> usize {
             _ => {
                 started.clear();
                 done.clear();
-                replica = open(dir.path(), Position(0)).unwrap();
+                replica = relation.open(dir.path(), Position(0));
                 continue;
             }
         }
@@ -169,13 +178,21 @@ fn run(seed: u64) -> usize {
         assert!(state.position() >= before, "seed {seed}");
         assert_eq!(state.stats().orphaned_side_records, 0);
         for moment in [database.now(), database.history.get(kept).unwrap()] {
-            let answer = read(&state, &moment.snapshot());
+            let answer = relation.read(&state, &moment.snapshot());
             let is_behind = answer == Err(CatchUpError::Behind);
-            assert!(is_behind || answer == Ok(moment.rows()), "seed {seed}: {answer:?}");
+            assert!(
+                is_behind || answer == Ok(relation.select(moment.rows())),
+                "seed {seed}: {answer:?}"
+            );
         }
         // A deposed primary's searches are exact too, if they are answered.
         for moment in lost.iter().rev().take(2) {
-            assert!(read(&state, &moment.snapshot()).ok().is_none_or(|it| it == moment.rows()));
+            assert!(
+                relation
+                    .read(&state, &moment.snapshot())
+                    .ok()
+                    .is_none_or(|it| it == relation.select(moment.rows()))
+            );
         }
     }
     done.extend(started.into_iter().map(|job| job.run()));
@@ -183,15 +200,22 @@ fn run(seed: u64) -> usize {
     database.move_horizon(database.history.len() - 1);
     database.catch_up(&mut replica);
     settle(&mut replica);
-    let state = open(dir.path(), Position(0)).unwrap().state();
-    assert_eq!(read(&state, &database.now().snapshot()), Ok(database.now().rows()), "seed {seed}");
+    let state = relation.open(dir.path(), Position(0)).state();
+    assert_eq!(
+        relation.read(&state, &database.now().snapshot()),
+        Ok(relation.select(database.now().rows())),
+        "seed {seed}"
+    );
     assert_eq!(state.stats().dead_versions, 0);
     rewinds
 }
 
 #[test]
 fn every_answer_is_exact_through_many_failovers() {
-    assert!((0..24).map(run).sum::<usize>() > 100, "too few failovers lost anything");
+    for relation in [Relation::Table, Relation::View] {
+        let rewinds: usize = (0..24).map(|seed| run(seed, relation)).sum();
+        assert!(rewinds > 100, "too few failovers lost anything");
+    }
 }
 
 #[test]
@@ -199,7 +223,7 @@ fn lost_commits_are_counted_and_those_behind_the_horizon_fail_the_replica() {
     for horizon in [1, 2] {
         let dir = TempDir::new().unwrap();
         let mut replica = open(dir.path(), Position(0)).unwrap();
-        let mut database = Database::new();
+        let mut database = Database::new(Relation::Table);
         (0..3).for_each(|_| database.commit(7, false));
         database.write(8, false);
         database.move_horizon(horizon);

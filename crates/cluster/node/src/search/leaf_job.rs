@@ -124,7 +124,8 @@ fn views_at(states: &[ReplicaState], request: &LeafRequest) -> Result<Vec<View>,
 
 pub fn proof_error(error: CatchUpError) -> Error {
     let kind = match error {
-        CatchUpError::RepeatedKey(_) => ErrorKind::Invalid,
+        CatchUpError::RepeatedKey(_) | CatchUpError::InvalidDocument(_) => ErrorKind::Invalid,
+        CatchUpError::TooManyDocuments(_) => ErrorKind::Overloaded,
         CatchUpError::Closed => ErrorKind::SnapshotClosed,
         CatchUpError::Behind | CatchUpError::Failed(_) => ErrorKind::Unavailable,
     };

@@ -97,34 +97,32 @@ impl Joins {
                     members.iter().map(|(name, it)| Ok((name, self.evaluate(it, tuple, finder)?)));
                 object(values.collect::<Result<Vec<_>, _>>()?)
             }
-            Expression::Array(it) => {
-                let tuples = self.subquery(it, tuple, finder)?;
-                let elements = tuples.iter().map(|tuple| self.evaluate(&it.element, tuple, finder));
-                array(it, elements.collect::<Result<_, _>>()?)
-            }
+            Expression::Array(it) => array(it, self.elements(it, tuple, finder)?),
         })
     }
 
-    /// The rows of an array's subquery, in order.
-    fn subquery<F: RowFinder>(
+    /// An array's elements, in an order that does not depend on where their rows are stored.
+    fn elements<F: RowFinder>(
         &self,
         array: &ArrayExpression,
         outer: &Tuple,
         finder: &mut F,
-    ) -> Result<Vec<Tuple>, F::Error> {
+    ) -> Result<Vec<Value>, F::Error> {
         let join = self.join(array.table).expect("an array's table is not the root");
-        let mut rows = matches(array.table, join, outer, finder)?;
-        rows.sort_by(|a, b| a.key.cmp(&b.key));
-        let mut tuples = Vec::with_capacity(rows.len());
-        for row in rows {
-            tuples.extend(self.extend(outer.clone(), array.table, Some(row), finder)?);
+        let mut elements = Vec::new();
+        for row in matches(array.table, join, outer, finder)? {
+            for tuple in self.extend(outer.clone(), array.table, Some(row.clone()), finder)? {
+                elements.push((self.evaluate(&array.element, &tuple, finder)?, row.clone(), tuple));
+            }
         }
-        tuples.sort_by(|a, b| {
-            let by =
-                |key: &ArrayOrder| key.compare(self.value(key.value, a), self.value(key.value, b));
-            array.order.iter().map(by).find(|order| order.is_ne()).unwrap_or(Ordering::Equal)
+        elements.sort_by(|(a, a_row, a_tuple), (b, b_row, b_tuple)| {
+            let by = |key: &ArrayOrder| {
+                key.compare(self.value(key.value, a_tuple), self.value(key.value, b_tuple))
+            };
+            let order = array.order.iter().map(by).find(|order| order.is_ne());
+            order.unwrap_or_else(|| (&a_row.key, text_of(a)).cmp(&(&b_row.key, text_of(b))))
         });
-        Ok(tuples)
+        Ok(elements.into_iter().map(|(element, _, _)| element).collect())
     }
 
     fn value<'a>(&'a self, ValueRef { table, index }: ValueRef, tuple: &'a Tuple) -> &'a Value {
@@ -192,4 +190,8 @@ fn array(array: &ArrayExpression, elements: Vec<Value>) -> Value {
 
 fn json_of(value: &Value) -> &str {
     if let Value::Json(json) = value { json } else { "null" }
+}
+
+fn text_of(value: &Value) -> Option<&str> {
+    if let Value::Text(text) | Value::Json(text) = value { Some(text) } else { None }
 }

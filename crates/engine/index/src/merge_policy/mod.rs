@@ -53,6 +53,10 @@ pub struct ReplicaSizeThresholds {
     pub cached_writers: usize,
     /// With this many outcomes waiting for the stream, the replica takes no more of the feed.
     pub queued_outcomes: usize,
+    /// How many of a view's rows one slice of assembly reads.
+    pub assembly_slice_rows: usize,
+    /// The memory for documents that are assembled for searches. A search that needs more is refused.
+    pub overlay_bytes: usize,
 }
 
 impl ReplicaSizeThresholds {
@@ -74,6 +78,8 @@ impl Default for ReplicaSizeThresholds {
             cached_views: 64,
             cached_writers: 32,
             queued_outcomes: 1 << 20,
+            assembly_slice_rows: 1024,
+            overlay_bytes: 128 << 20,
         }
     }
 }

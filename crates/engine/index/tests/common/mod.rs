@@ -45,6 +45,7 @@ pub fn limits() -> ReplicaSizeThresholds {
         cached_views: 4,
         cached_writers: 3,
         queued_outcomes: 16,
+        assembly_slice_rows: 8,
         ..ReplicaSizeThresholds::default()
     }
 }

@@ -16,12 +16,13 @@ use snapdex_mvcc::{
     OwnChanges, Position, RolledBackCommands, RunningWriters, Serial, Snapshot, Stamp, Writer,
     WriterOutcome,
 };
-use snapdex_schema::Key;
 
-use crate::common::{marks, row};
+use crate::common::marks;
 use crate::log::FaultyRaftLog;
+use crate::relation::Relation;
 
 pub struct Database {
+    pub relation: Relation,
     pub log: FaultyRaftLog,
     pub feed: Vec<Arc<FeedRecord>>,
     pub position: Position,
@@ -81,8 +82,9 @@ struct Transaction {
 }
 
 impl Database {
-    pub fn new(keys: i64, workload: Workload) -> Self {
+    pub fn new(relation: Relation, keys: i64, workload: Workload) -> Self {
         Database {
+            relation,
             log: FaultyRaftLog::new(),
             feed: Vec::new(),
             position: Position(0),
@@ -101,9 +103,7 @@ impl Database {
     /// The right answer.
     pub fn read(&self, snapshot: &Snapshot) -> Vec<(i64, String)> {
         let row = |id: usize| (self.versions[id].key, id.to_string());
-        let mut rows: Vec<_> = self.visible(snapshot).map(row).collect();
-        rows.sort();
-        rows
+        self.relation.select(self.visible(snapshot).map(row).collect())
     }
 
     /// Whether the whole backfill is in the shard's log.
@@ -318,16 +318,18 @@ impl Database {
         self.open[at].locks.push((key, stamp.command));
         if let Some(id) = current {
             self.versions[id].side_records.push(stamp);
-            self.capture(at, Change::SideRecord(stamp, Key::Int(key)));
+            let row = self.relation.row(key, &id.to_string());
+            self.capture(at, row.map(|row| Change::SideRecord(stamp, row.key)));
         }
         if current.is_none() || rng.random_bool(0.65) {
-            self.capture(at, Change::Version(stamp, row(key, &self.versions.len().to_string())));
+            let row = self.relation.row(key, &self.versions.len().to_string());
+            self.capture(at, row.map(|row| Change::Version(stamp, row)));
             self.versions.push(Version { key, created: stamp, side_records: Vec::new() });
         }
     }
 
-    fn capture(&mut self, at: usize, change: Change) {
-        if self.open[at].captured {
+    fn capture(&mut self, at: usize, change: Option<Change>) {
+        if let Some(change) = change.filter(|_| self.open[at].captured) {
             self.open[at].mark = Some(self.log.push(change));
         }
     }
@@ -371,12 +373,16 @@ impl Database {
         match &mut self.build {
             BuildPhase::Capturing if self.open.iter().all(|open| open.captured) => {
                 let base = self.fresh();
-                self.build = BuildPhase::Scanning { left: self.visible(&base).collect(), base };
+                let mut left = Vec::from_iter(self.visible(&base));
+                left.sort_by_key(|&id| !self.relation.is_root(self.versions[id].key));
+                self.build = BuildPhase::Scanning { left, base };
                 self.first_after_backfill = Some(self.next_writer);
             }
             BuildPhase::Scanning { base, left } => match left.pop() {
                 Some(id) => {
-                    self.log.push(Change::Backfill(row(self.versions[id].key, &id.to_string())));
+                    if let Some(row) = self.relation.row(self.versions[id].key, &id.to_string()) {
+                        self.log.push(Change::Backfill(row));
+                    }
                 }
                 None => {
                     let last = self.log.push(Change::BackfillComplete(base.clone()));

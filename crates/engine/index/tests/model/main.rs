@@ -14,11 +14,14 @@
 //!
 //! `SEED=7` replays one run, and `SEEDS=5000` makes more of them.
 
+#[allow(dead_code)]
 #[path = "../common/mod.rs"]
 mod common;
 mod database;
 mod log;
 mod node;
+#[path = "../common/relation.rs"]
+mod relation;
 
 use std::collections::BTreeMap;
 use std::thread;
@@ -29,9 +32,10 @@ use snapdex_index::{CatchUpError, ReplicaState};
 use snapdex_mvcc::Snapshot;
 use snapdex_planted_bugs::Bug;
 
-use crate::common::{SHARD, read};
+use crate::common::SHARD;
 use crate::database::{BuildPhase, Database, Workload};
 use crate::node::Node;
+use crate::relation::Relation;
 
 const SEEDS: u64 = 96;
 const STEPS: usize = 2000;
@@ -62,6 +66,8 @@ const CORNERS: [&str; 14] = [
     "installs",
 ];
 
+const ASSEMBLY_CORNERS: [&str; 2] = ["checkpoints during assembly", "merges during assembly"];
+
 /// The steps of a cleanup, each of which must be cut short in at least one run in four.
 const CRASHES: [&str; 4] = [
     "crashes before a merge is written",
@@ -83,23 +89,38 @@ struct ModelQuery {
 
 #[test]
 fn every_view_is_the_models() {
-    check_seeds(Workload::Short, &CORNERS);
+    check_seeds(Relation::Table, Workload::Short, &CORNERS);
 }
 
 #[test]
 fn every_view_of_a_long_transaction_is_the_models() {
-    check_seeds(Workload::Long, &["answers after many own commands", "merges and discards"]);
+    check_seeds(
+        Relation::Table,
+        Workload::Long,
+        &["answers after many own commands", "merges and discards"],
+    );
 }
 
-fn check_seeds(workload: Workload, corners: &[&str]) {
+#[test]
+fn the_documents_of_a_view_are_the_join_of_its_visible_rows() {
+    check_seeds(Relation::View, Workload::Short, &[&CORNERS[..], &ASSEMBLY_CORNERS].concat());
+}
+
+#[test]
+fn a_long_transaction_sees_the_join_of_its_own_rows() {
+    check_seeds(Relation::View, Workload::Long, &["answers after many own commands"]);
+}
+
+fn check_seeds(relation: Relation, workload: Workload, corners: &[&str]) {
     let number = |name| std::env::var(name).ok().map(|text| text.parse::<u64>().unwrap());
     if let Some(seed) = number("SEED") {
-        return run(seed, workload, &mut EventCounts::default());
+        return run(seed, relation, workload, &mut EventCounts::default());
     }
     let seeds: Vec<u64> = (0..number("SEEDS").unwrap_or(SEEDS)).collect();
     let mut total = EventCounts::default();
     for seeds in seeds.chunks(8) {
-        let runs: Vec<_> = seeds.iter().map(|&seed| spawn_run(seed, workload, None)).collect();
+        let runs: Vec<_> =
+            seeds.iter().map(|&seed| spawn_run(seed, relation, workload, None)).collect();
         for (corner, count) in runs.into_iter().flat_map(|run| run.join().unwrap().0) {
             *total.0.entry(corner).or_default() += count;
         }
@@ -134,7 +155,7 @@ fn a_lost_batch_that_is_taken_as_applied_is_caught() {
 /// The bug must show in an answer, within the seeds of an ordinary run. No lesser failure counts.
 fn assert_gives_a_wrong_answer(bug: Bug) {
     let caught = (0..SEEDS).find(|&seed| {
-        let panic = spawn_run(seed, Workload::Short, Some(bug)).join().err();
+        let panic = spawn_run(seed, Relation::Table, Workload::Short, Some(bug)).join().err();
         panic.is_some_and(|panic| {
             panic.downcast_ref::<String>().is_some_and(|text| text.contains(WRONG_ANSWER))
         })
@@ -143,24 +164,30 @@ fn assert_gives_a_wrong_answer(bug: Bug) {
 }
 
 /// The thread is named after the seed, so that any panic says how to replay it.
-fn spawn_run(seed: u64, workload: Workload, bug: Option<Bug>) -> thread::JoinHandle<EventCounts> {
+fn spawn_run(
+    seed: u64,
+    relation: Relation,
+    workload: Workload,
+    bug: Option<Bug>,
+) -> thread::JoinHandle<EventCounts> {
     let work = move || {
         bug.into_iter().for_each(Bug::plant_in_thread);
         let mut tally = EventCounts::default();
-        run(seed, workload, &mut tally);
+        run(seed, relation, workload, &mut tally);
         tally
     };
     thread::Builder::new().name(format!("SEED={seed}")).spawn(work).unwrap()
 }
 
-fn run(seed: u64, workload: Workload, tally: &mut EventCounts) {
+fn run(seed: u64, relation: Relation, workload: Workload, tally: &mut EventCounts) {
     let rng = &mut StdRng::seed_from_u64(seed);
     let keys = rng.random_range(3..30) * if workload == Workload::Long { 3 } else { 1 };
-    let mut database = Database::new(keys, workload);
+    let mut database =
+        Database::new(relation, keys + if relation == Relation::View { 14 } else { 0 }, workload);
     (0..rng.random_range(0..300)).for_each(|_| database.step(rng));
     database.build = BuildPhase::Capturing;
-    let mut node = Node::new(database.position);
-    let mut peer = Node::new(database.position);
+    let mut node = Node::new(relation, database.position);
+    let mut peer = Node::new(relation, database.position);
 
     let mut questions: Vec<ModelQuery> = Vec::new();
     let closing = rng.random_range(0..6);
@@ -236,7 +263,7 @@ fn ask(
 fn check_counts(database: &Database, node: &Node) {
     let stats = node.replica.state().stats();
     assert_eq!(stats.orphaned_side_records, 0);
-    if stats.ready && node.is_caught_up(database) {
+    if database.relation == Relation::Table && stats.ready && node.is_caught_up(database) {
         assert_eq!(stats.pinned_versions, database.pinned_versions());
     }
 }
@@ -250,7 +277,7 @@ fn check(
 ) {
     let ModelQuery { snapshot, after_backfill, is_open } = question;
     let own = snapshot.own.as_ref().and_then(|own| Some((own.writer, own.marks.get(SHARD)?)));
-    match read(state, snapshot) {
+    match database.relation.read(state, snapshot) {
         Ok(rows) => {
             assert_eq!(rows, database.read(snapshot), "{WRONG_ANSWER} at {snapshot:?}");
             tally.count("answers");

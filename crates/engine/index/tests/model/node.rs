@@ -9,11 +9,13 @@ use snapdex_mvcc::Position;
 use tempfile::TempDir;
 
 use crate::EventCounts;
-use crate::common::{SHARD, batch, limits, mapping, open, settle};
+use crate::common::{SHARD, batch, limits, settle};
 use crate::database::Database;
+use crate::relation::{Relation, finish_assembly};
 
 pub struct Node {
     pub replica: Replica,
+    relation: Relation,
     dir: TempDir,
     started: Vec<(RunningJob, BackgroundJob)>,
     done: Vec<(RunningJob, FinishedJob)>,
@@ -28,12 +30,13 @@ enum RunningJob {
 }
 
 impl Node {
-    pub fn new(start: Position) -> Self {
+    pub fn new(relation: Relation, start: Position) -> Self {
         let dir = TempDir::new().unwrap();
         // Until its first crash a few rows fill a tail, so a checkpoint seals several side by side.
         let limits = ReplicaSizeThresholds { tail_bytes: 1000, ..limits() };
         Node {
-            replica: open(dir.path(), start).unwrap().with_limits(limits),
+            replica: relation.open(dir.path(), start).with_limits(limits),
+            relation,
             dir,
             started: Vec::new(),
             done: Vec::new(),
@@ -49,6 +52,10 @@ impl Node {
         rng: &mut StdRng,
         tally: &mut EventCounts,
     ) {
+        while self.replica.is_assembling() && rng.random_bool(0.7) {
+            self.replica.continue_assembly();
+        }
+        let is_assembling = self.replica.is_assembling();
         match rng.random_range(0..315) {
             0..2 => {
                 self.count_crash(tally);
@@ -58,10 +65,14 @@ impl Node {
                 tally.count("installs");
                 self.install(peer);
             }
-            3..25 => self.start_checkpoint(),
+            3..25 => {
+                tally.count_if("checkpoints during assembly", is_assembling);
+                self.start_checkpoint();
+            }
             25..40 | 300..312 => {
                 let job =
                     self.replica.start_merge().inspect(|_| tally.count("merges and discards"));
+                tally.count_if("merges during assembly", is_assembling && job.is_some());
                 self.started.extend(job.map(|job| (RunningJob::Merge, job)));
             }
             40..75 => self.done.extend(take_any(&mut self.started, rng).map(run)),
@@ -84,12 +95,15 @@ impl Node {
 
     pub fn catch_up(&mut self, database: &Database) {
         self.apply(database, usize::MAX);
+        finish_assembly(&mut self.replica);
         self.feed(database, self.replica.received(), database.position);
+        finish_assembly(&mut self.replica);
     }
 
     pub fn is_caught_up(&self, database: &Database) -> bool {
         self.replica.log_index() == database.log.entries.len() as u64
             && self.replica.received() == database.position
+            && !self.replica.is_assembling()
     }
 
     /// Finishes all work, and checks that no file is left but the checkpoint's.
@@ -107,7 +121,7 @@ impl Node {
         self.started.clear();
         self.done.clear();
         self.has_unsaved_cleanup = false;
-        self.replica = open(self.dir.path(), Position(0)).unwrap();
+        self.replica = self.relation.open(self.dir.path(), Position(0));
         assert!(self.replica.log_index() >= promised.log_index);
         assert!(self.replica.received() >= promised.position);
     }
@@ -146,7 +160,8 @@ impl Node {
             fs::copy(&file, fetched.path().join(file.file_name().unwrap())).unwrap();
         }
         // Jobs of the old replica are left to run, and to be handed to the new one.
-        let replica = Replica::install(self.dir.path(), fetched.path(), SHARD, mapping());
+        let replica =
+            Replica::install(self.dir.path(), fetched.path(), SHARD, self.relation.mapping());
         self.replica = replica.unwrap().with_limits(limits());
     }
 

@@ -25,7 +25,7 @@ use snapdex_protocol::status::{CleanupStatus, DiskState};
 use snapdex_protocol::to_database::FeedReply;
 use snapdex_schema::Mapping;
 use tokio::sync::{mpsc, watch};
-use tokio::task::{JoinError, JoinSet, block_in_place};
+use tokio::task::{JoinError, JoinSet, block_in_place, yield_now};
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep};
 use tokio_util::sync::CancellationToken;
 
@@ -185,6 +185,7 @@ impl ReplicaDriver {
             let received = self.replica.cursor();
             let (is_reading, is_awaited) = (reading.is_some(), cleanup_wanted.borrow().is_some());
             let takes_log = !self.replica.is_backlogged() && !waits_for_feed;
+            let assembles = self.replica.is_assembling() && !self.replica.is_backlogged();
             let input = async {
                 linger.over(|| !inbox.is_empty()).await;
                 let inbox = (!is_reading).then_some(&mut *inbox);
@@ -202,6 +203,10 @@ impl ReplicaDriver {
                     reading = (!is_taken).then(|| self.read_feed(RETRY_PAUSE));
                 }
                 Some(done) = self.jobs.join_next() => self.finish(done)?,
+                () = yield_now(), if assembles => {
+                    self.replica.set_tail_bytes(self.node.tails.bytes());
+                    self.replica.continue_assembly();
+                }
                 _ = checkpoints.tick() => {
                     self.pass(&mut empty_range);
                     if self.node.idle_checkpoints.skips(self.replica.idle_positions()) {

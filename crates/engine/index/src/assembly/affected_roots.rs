@@ -1,0 +1,82 @@
+//! Finds the documents that may differ between two sets of rows, and assembles them from the second.
+//!
+//! A document is a function of the rows that its joins reach. So if it differs, a chain of joins leads
+//! from its root to a row that only one of the sets has. The rows before the first such row are in
+//! both sets. Following the joins upwards from each such row, through the second set alone, therefore
+//! reaches every root that matters.
+
+use foldhash::HashSet;
+use snapdex_schema::joins::{RowAddress, TableId};
+use snapdex_schema::{Key, Mapping, Row};
+use snapdex_segment::{Doc, View};
+
+use super::AssemblyError;
+use super::stored_rows::StoredRows;
+
+const BATCH_ROWS: usize = 128;
+
+/// The work that is left, which is done a batch at a time.
+pub struct AffectedRoots {
+    /// The second set of rows.
+    views: Vec<View>,
+    /// The rows whose parents have yet to be found, by the indexes of their views.
+    pending: Vec<(usize, Vec<Doc>)>,
+    followed: HashSet<RowAddress>,
+    assembled: HashSet<Key>,
+}
+
+/// Some of the affected documents. No key is in two batches.
+#[derive(Default)]
+pub struct DocumentBatch {
+    /// The keys whose earlier documents, if they had any, are out of date.
+    pub keys: Vec<Key>,
+    /// The documents that those keys now have.
+    pub documents: Vec<Row>,
+    pub rows_read: usize,
+}
+
+impl AffectedRoots {
+    /// `changed` has, for each of `views`, the docs that are in only one of the two sets.
+    pub fn new(views: Vec<View>, changed: impl IntoIterator<Item = Vec<Doc>>) -> Self {
+        let pending =
+            changed.into_iter().enumerate().filter(|(_, docs)| !docs.is_empty()).collect();
+        AffectedRoots {
+            views,
+            pending,
+            followed: HashSet::default(),
+            assembled: HashSet::default(),
+        }
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.pending.is_empty()
+    }
+
+    /// Goes on until it has read about `max_rows` rows, or a batch is full.
+    pub fn next_batch(
+        &mut self,
+        mapping: &Mapping,
+        max_rows: usize,
+    ) -> Result<DocumentBatch, AssemblyError> {
+        let mut rows = StoredRows::new(mapping, &self.views);
+        let mut batch = DocumentBatch::default();
+        while rows.rows_read < max_rows.min(BATCH_ROWS)
+            && let Some((place, docs)) = self.pending.last_mut()
+        {
+            let doc = docs.pop().expect("no list of pending rows is empty");
+            let (table, row) = rows.read(*place, doc)?;
+            self.pending.pop_if(|(_, docs)| docs.is_empty());
+            if let Some(parents) = rows.joins.parents_of(table, &row)
+                && !self.followed.contains(&parents)
+            {
+                self.pending.extend(rows.locate(&parents)?);
+                self.followed.insert(parents);
+            }
+            if table == TableId::ROOT && self.assembled.insert(row.key.clone()) {
+                batch.documents.extend(rows.documents_with(&row.key)?);
+                batch.keys.push(row.key);
+            }
+        }
+        Ok(DocumentBatch { rows_read: rows.rows_read, ..batch })
+    }
+}

@@ -1,0 +1,172 @@
+//! Keeps the documents equal to the join of the committed rows.
+//!
+//! Before a commit is applied, its documents are added as further changes of its writer: a side record
+//! for each affected key, and a version for each new document. So they are sealed and merged like any
+//! unresolved changes, and become visible together with the rows.
+//!
+//! One row can affect a million documents, so this is done in slices, between which the replica takes
+//! more of its log. The commit stays at the head of the feed's queue meanwhile, as if its changes had
+//! not all arrived. No progress is saved: after a restart it is assembled from the beginning.
+
+use std::rc::Rc;
+use std::sync::Arc;
+
+use snapdex_mvcc::{Command, RolledBackCommands, Stamp, Writer};
+use snapdex_schema::Mapping;
+use snapdex_schema::joins::TableId;
+use snapdex_segment::{Doc, ReadError, View};
+
+use super::AssemblyError;
+use super::affected_roots::AffectedRoots;
+use super::stored_rows::StoredRows;
+use crate::apply::{ApplyError, LongStepRunner};
+use crate::commit_replay::{PartDeltas, visible_versions};
+use crate::part_state::PartSet;
+use crate::state::ReplicaState;
+use crate::unresolved_changes::PendingChange;
+
+/// Assembles the documents of one replica's backfill and commits.
+pub struct Assembler {
+    mapping: Arc<Mapping>,
+    /// The writer of the commit that is partly assembled, and what is left to do.
+    unfinished: Option<(Writer, AffectedRoots)>,
+    /// How many more rows the current slice may read.
+    slice_rows: usize,
+    has_backfilled_roots: bool,
+    /// How many keys it has assembled since this was last reset.
+    pub assembled_keys: usize,
+}
+
+impl Assembler {
+    /// The assembler of a state that has just been loaded, if `mapping` is that of a view.
+    pub fn of(mapping: &Arc<Mapping>, state: &mut ReplicaState) -> Option<Assembler> {
+        mapping.joins.as_ref()?;
+        let mut assembler = Assembler {
+            mapping: mapping.clone(),
+            unfinished: None,
+            slice_rows: 0,
+            has_backfilled_roots: !state.assembled_parts.is_empty(),
+            assembled_keys: 0,
+        };
+        assembler.abandon(state);
+        Some(assembler)
+    }
+
+    pub fn is_unfinished(&self) -> bool {
+        self.unfinished.is_some()
+    }
+
+    pub fn begin_slice(&mut self, rows: usize) {
+        self.slice_rows = rows;
+    }
+
+    /// Discards the documents of the commit that is partly assembled.
+    pub fn abandon(&mut self, state: &mut ReplicaState) {
+        self.unfinished = None;
+        for part_state in state.assembled_parts.iter_mut().filter(|it| !it.unresolved.is_empty()) {
+            Arc::make_mut(part_state).unresolved = Default::default();
+        }
+    }
+
+    /// Makes the documents of the backfill's rows, which are `docs` of the tail. The database sends the
+    /// root table last, so each root finds all its other rows.
+    pub fn backfill(&mut self, state: &mut ReplicaState, docs: &[Doc]) -> Result<(), ApplyError> {
+        let views = newest_rows(state);
+        for &doc in docs {
+            let mut rows = StoredRows::new(&self.mapping, &views);
+            let (table, row) = rows.read(views.len() - 1, doc).map_err(|it| it.to_string())?;
+            if table == TableId::ROOT {
+                self.has_backfilled_roots = true;
+                let documents = rows.documents_of(Rc::new(row)).map_err(|it| it.to_string())?;
+                let tail = state.tail_mut(PartSet::Assembled);
+                let docs = tail.append(&documents);
+                tail.newest.set(docs.map(Doc), true);
+            } else if self.has_backfilled_roots {
+                return Err("its backfill had rows of another table after those of the root".into());
+            }
+        }
+        Ok(())
+    }
+
+    /// Assembles more documents of the next commit, and returns whether it may now be applied.
+    pub fn prepare(
+        &mut self,
+        state: &mut ReplicaState,
+        writer: Writer,
+        rolled_back: &RolledBackCommands,
+        run_long: &LongStepRunner,
+    ) -> Result<bool, ApplyError> {
+        let mut roots = match self.unfinished.take() {
+            Some((of, roots)) => {
+                assert_eq!(of, writer, "commits must be assembled one at a time");
+                roots
+            }
+            None => {
+                state.run_step(writer, run_long, |state| affected(state, writer, rolled_back))?
+            }
+        };
+        self.advance(state, writer, &mut roots).map_err(|error| error.to_string())?;
+        self.unfinished = (!roots.is_done()).then_some((writer, roots));
+        Ok(self.unfinished.is_none())
+    }
+
+    fn advance(
+        &mut self,
+        state: &mut ReplicaState,
+        writer: Writer,
+        roots: &mut AffectedRoots,
+    ) -> Result<(), AssemblyError> {
+        let stamp = Stamp { writer, command: Command(0) };
+        while self.slice_rows > 0 && !roots.is_done() {
+            let batch = roots.next_batch(&self.mapping, self.slice_rows)?;
+            self.slice_rows = self.slice_rows.saturating_sub(batch.rows_read);
+            self.assembled_keys += batch.keys.len();
+            let tail = state.tail_mut(PartSet::Assembled);
+            let versions =
+                tail.append(&batch.documents).map(|doc| PendingChange::Version(Doc(doc)));
+            let changes = batch.keys.into_iter().map(PendingChange::SideRecord).chain(versions);
+            changes.for_each(|change| tail.unresolved.push(stamp, change));
+        }
+        Ok(())
+    }
+}
+
+impl ReplicaState {
+    /// What the commit of `writer`, which has been prepared, does to each part of the documents. Unlike
+    /// a table's side record, a document's ends however many versions its key has.
+    pub(crate) fn document_deltas(&self, writer: Writer) -> Result<PartDeltas, ReadError> {
+        let parts = &self.assembled_parts;
+        let mut deltas: PartDeltas = parts.iter().map(|_| Default::default()).collect();
+        let readers = Vec::from_iter(parts.iter().map(|it| it.part().reader()));
+        let views = parts.iter().map(|it| &it.newest).zip(&readers);
+        for (place, part_state) in parts.iter().enumerate() {
+            for (_, change) in part_state.unresolved.of(writer) {
+                match change {
+                    PendingChange::Version(doc) => deltas[place].began.insert(*doc),
+                    PendingChange::SideRecord(key) => {
+                        for (place, doc) in visible_versions(views.clone(), key)? {
+                            deltas[place].ended.insert(doc);
+                        }
+                    }
+                }
+            }
+        }
+        Ok(deltas)
+    }
+}
+
+fn affected(
+    state: &ReplicaState,
+    writer: Writer,
+    rolled_back: &RolledBackCommands,
+) -> Result<AffectedRoots, ApplyError> {
+    let deltas = state.row_deltas(writer, rolled_back)?;
+    let mut views = newest_rows(state);
+    deltas.iter().zip(&mut views).for_each(|(delta, view)| delta.apply(view));
+    let changed = deltas.iter().map(|delta| delta.began.iter().chain(delta.ended.iter()).collect());
+    Ok(AffectedRoots::new(views, changed))
+}
+
+fn newest_rows(state: &ReplicaState) -> Vec<View> {
+    state.part_states.iter().map(|part_state| part_state.newest.clone()).collect()
+}

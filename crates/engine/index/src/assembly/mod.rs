@@ -1,0 +1,39 @@
+//! Assembles the documents of an index of a view from the rows of its tables.
+//!
+//! The stream brings each table's rows as versions of their own, under the usual visibility rule. No
+//! search reads them. The replica joins them into flat documents, in a second set of parts:
+//!
+//! ```text
+//!   stream ──► the tables' rows ── each commit, in the feed's order ──► documents ──► searches
+//!                      └── a snapshot that is no prefix of the feed ──► an overlay ──┘
+//! ```
+//!
+//! **At every position, the visible documents are the join of the visible rows.** `assembler` keeps
+//! that true, by making a commit's documents visible in the same step as its rows. `overlay` covers
+//! the snapshots that see other rows than any position does. Both must know which documents may
+//! differ between two sets of rows, which `affected_roots` computes.
+
+mod affected_roots;
+mod assembler;
+mod overlay;
+mod stored_rows;
+
+use snapdex_segment::ReadError;
+
+pub use self::assembler::Assembler;
+pub use self::overlay::DocumentOverlays;
+
+/// Why a document could not be assembled.
+#[derive(Debug, thiserror::Error)]
+pub enum AssemblyError {
+    #[error(
+        "the rows that are joined to document {0} have more than {mib} MiB, or too many tokens; \
+         delete some, or leave them out of the view",
+        mib = stored_rows::MAX_DOCUMENT_BYTES >> 20
+    )]
+    TooLarge(String),
+    #[error("a row of one of the view's tables does not fit the mapping")]
+    Malformed,
+    #[error("a document could not be assembled, because {0}")]
+    Unreadable(#[from] ReadError),
+}
