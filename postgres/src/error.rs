@@ -32,7 +32,7 @@ pub fn raise(Error { kind, reason }: Error) -> ! {
         ErrorKind::NoIndex => Code::ERRCODE_UNDEFINED_TABLE,
         ErrorKind::SnapshotClosed => Code::ERRCODE_SNAPSHOT_TOO_OLD,
         ErrorKind::Overloaded => Code::ERRCODE_INSUFFICIENT_RESOURCES,
-        ErrorKind::Unavailable => Code::ERRCODE_QUERY_CANCELED,
+        ErrorKind::Unavailable | ErrorKind::Cancelled => Code::ERRCODE_QUERY_CANCELED,
         ErrorKind::Forbidden => Code::ERRCODE_INSUFFICIENT_PRIVILEGE,
     };
     pgrx::ereport!(ERROR, code, reason);

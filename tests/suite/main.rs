@@ -12,6 +12,7 @@ mod cluster_identity;
 mod command_line;
 mod commit_quorums;
 mod damage;
+mod diagnosis;
 mod differential;
 mod epochs;
 mod expansions;

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use snapdex_tests::{Cluster, Sql, wait_for};
+use snapdex_tests::{Cluster, Options, Sql, wait_for};
 
 use crate::sample_table;
 
@@ -16,9 +16,13 @@ const TICKS_PER_SECOND: u64 = 100;
 /// More commits than a replica lets wait for its applier.
 const COMMITS: u64 = 100;
 
-/// A node with some very long texts in the tail of every shard.
 fn start() -> Result<(Cluster, Sql)> {
-    let cluster = Cluster::options().nodes(1).stores(1).start()?;
+    start_with(Cluster::options())
+}
+
+/// A node with some very long texts in the tail of every shard.
+pub fn start_with(options: Options) -> Result<(Cluster, Sql)> {
+    let cluster = options.nodes(1).stores(1).start()?;
     let mut sql = sample_table::create(&cluster, 0)?;
     // A new index seals its tails at once. The long texts must come after that, and not fill them.
     wait_for("the build to be sealed", || {
@@ -36,7 +40,7 @@ fn start() -> Result<(Cluster, Sql)> {
 }
 
 /// Each of its clauses reads every position of those texts.
-fn slow_search() -> String {
+pub fn slow_search() -> String {
     let phrases = vec![json!({"match_phrase": {"title": "b b"}}); 300];
     json!({"query": {"bool": {"should": phrases}}, "_source": false}).to_string()
 }
@@ -110,7 +114,7 @@ fn wait_for_search_to_run(cluster: &Cluster, ticks_before: u64) -> Result<()> {
     })
 }
 
-fn expect_search_to_stop(cluster: &Cluster) -> Result<()> {
+pub fn expect_search_to_stop(cluster: &Cluster) -> Result<()> {
     // Finishing the search would take many times this allowance. Sealing the tails takes part of it.
     let at_first = cpu_ticks(cluster)?;
     let mut last = (Instant::now(), at_first);

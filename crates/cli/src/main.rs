@@ -11,6 +11,7 @@ mod credentials;
 mod database_commands;
 mod dev;
 mod indexed_table;
+mod logging;
 mod maintenance;
 mod node_admin_commands;
 mod node_memory;
@@ -23,21 +24,18 @@ mod terminal;
 mod termination;
 mod verify;
 
-use std::io::{self, IsTerminal};
+use std::io::Write;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use clap::Parser;
+use clap::{CommandFactory, Parser};
 use snapdex_node::BookmarkKeeper;
 use snapdex_runtime::priority::Priority;
-use tracing_subscriber::EnvFilter;
+
+use crate::logging::LogFormat;
 
 #[global_allocator]
 static ALLOCATOR: snapdex_runtime::memory::Allocator = snapdex_runtime::memory::Allocator;
-
-/// Two libraries are silenced. `raft_engine` warns of corruption at every restart, when it meets
-/// the unwritten end of its file. `tokio_postgres` repeats the database's notices.
-const LOG_FILTER: &str = "info,raft_engine=error,tokio_postgres=warn";
 
 /// The exit code of a command that failed. `verify` uses 1 to report a difference.
 const ERROR_EXIT_CODE: u8 = 2;
@@ -46,6 +44,16 @@ const ERROR_EXIT_CODE: u8 = 2;
 /// answer at your transaction's snapshot.
 #[derive(Parser)]
 #[command(name = "snapdex", version, after_help = "To try it: snapdex dev --demo 100000")]
+struct CommandLine {
+    #[command(subcommand)]
+    command: Command,
+    /// How to write the log. JSON has one object on each line
+    #[arg(long, global = true, env = "SNAPDEX_LOG_FORMAT", default_value = "text")]
+    #[arg(value_name = "FORMAT", display_order = usize::MAX)]
+    log_format: LogFormat,
+}
+
+#[derive(Parser)]
 enum Command {
     Dev(dev::Arguments),
     Node(serve::NodeArguments),
@@ -63,20 +71,29 @@ enum Command {
     AcceptLoss(maintenance::AcceptLossArguments),
     Adopt(database_commands::AdoptArguments),
     Detach(database_commands::DetachArguments),
+    /// Print the script that completes these commands in a shell
+    Completions {
+        shell: clap_complete::Shell,
+    },
 }
 
 fn main() -> ExitCode {
-    let command = Command::parse();
-    tracing_subscriber::fmt()
-        .with_env_filter(EnvFilter::try_from_default_env().unwrap_or_else(|_| LOG_FILTER.into()))
-        .with_ansi(io::stderr().is_terminal())
-        .with_writer(io::stderr)
-        .log_internal_errors(false)
-        .init();
+    let CommandLine { command, log_format } = CommandLine::parse();
+    logging::start(log_format);
     run(command).unwrap_or_else(|error| {
-        terminal::warn(format_args!("error: {error:#}"));
+        match log_format {
+            LogFormat::Text => terminal::warn(format_args!("error: {error:#}")),
+            LogFormat::Json => tracing::error!("{error:#}"),
+        }
         ExitCode::from(ERROR_EXIT_CODE)
     })
+}
+
+fn print_completions(shell: clap_complete::Shell) -> Result<()> {
+    // The generator panics if it cannot write, as when the reader of a pipe has gone.
+    let mut script = Vec::new();
+    clap_complete::generate(shell, &mut CommandLine::command(), "snapdex", &mut script);
+    Ok(std::io::stdout().write_all(&script)?)
 }
 
 /// Switches on the bug that the environment names, so that a check can be tried against it.
@@ -133,6 +150,7 @@ fn run(command: Command) -> Result<ExitCode> {
             Command::AcceptLoss(arguments) => maintenance::accept_loss(arguments).await.map(done),
             Command::Adopt(arguments) => database_commands::adopt(arguments).await.map(done),
             Command::Detach(arguments) => database_commands::detach(arguments).await.map(done),
+            Command::Completions { shell } => print_completions(shell).map(done),
         }
     });
     // A server that has failed must report the error and exit, even if other threads are stuck.

@@ -2,6 +2,7 @@
 
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
 use clap::Args;
@@ -57,6 +58,10 @@ pub struct NodeArguments {
     /// 80 MiB of --memory]
     #[arg(long, value_name = "N", env = "SNAPDEX_CORES")]
     cores: Option<NonZeroUsize>,
+    /// Log each search that takes this long, with where its time went [default: 500ms]
+    #[arg(long, value_name = "TIME", env = "SNAPDEX_SLOW_SEARCH")]
+    #[arg(value_parser = snapdex_query::parse_duration)]
+    slow_search: Option<Duration>,
     #[command(flatten)]
     member: MemberArguments,
     #[command(flatten)]
@@ -210,6 +215,7 @@ pub async fn node(arguments: NodeArguments, bookmark: BookmarkKeeper) -> Result<
         cores,
         memory,
         max_connections: max_connections(),
+        slow_search: arguments.slow_search.unwrap_or(snapdex_node::DEFAULT_SLOW_SEARCH),
         bookmark,
     };
     serve(snapdex_node::run(config)).await

@@ -11,7 +11,7 @@ use snapdex_tests::{Cluster, Sql, TIMEOUT, secret, sql_password, sqlstate};
 use super::closed_cluster;
 use crate::command_line::{assert_refused, printed, snapdex};
 
-const PUBLIC: [&str; 4] = ["/", "/_cluster/health", "/metrics", "/_console"];
+const PUBLIC: [&str; 5] = ["/", "/_cluster/health", "/metrics", "/metrics/cluster", "/_console"];
 const FOR_SEARCHERS: [&str; 31] = [
     "/_search",
     "/_msearch",

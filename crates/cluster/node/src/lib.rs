@@ -14,6 +14,7 @@ mod cleanup_rounds;
 mod coalesced_poll;
 mod database;
 mod database_status;
+mod diagnosis;
 mod executor;
 mod feed_bookmark;
 mod format7;
@@ -33,6 +34,7 @@ mod witness;
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use futures::FutureExt;
@@ -51,6 +53,8 @@ use tokio::runtime::Runtime;
 use crate::coalesced_poll::CoalescedPoll;
 use crate::database::DatabaseClient;
 use crate::database_status::StrandedServers;
+pub use crate::diagnosis::DEFAULT_SLOW_SEARCH;
+use crate::diagnosis::SearchMonitor;
 use crate::executor::RequestExecutor;
 pub use crate::feed_bookmark::BookmarkKeeper;
 use crate::http::AccessControl;
@@ -88,6 +92,8 @@ pub struct Config {
     pub memory: MemoryShares,
     /// How many HTTP connections may be open. Each takes a file descriptor.
     pub max_connections: usize,
+    /// A search that takes this long is logged.
+    pub slow_search: Duration,
     /// Whoever ends the process on purpose should first [close](BookmarkKeeper::close) a clone of this.
     pub bookmark: BookmarkKeeper,
 }
@@ -115,6 +121,7 @@ pub async fn run(config: Config) -> Result<()> {
         cores,
         memory,
         max_connections,
+        slow_search,
         bookmark,
     } = config;
     let member = cluster.nodes.iter().find(|node| node.name == name);
@@ -139,7 +146,7 @@ pub async fn run(config: Config) -> Result<()> {
         cluster = map::discover_cluster(folder.path(), &cluster, &info.member, &join).await;
     }
     let disk = DiskMonitor::new(&folder, &cluster, info.member.id(), &peer_listener)?;
-    let resources = NodeResources { cores, memory, bookmark };
+    let resources = NodeResources { cores, memory, slow_search, bookmark };
     let max_connections = max_connections.min(memory.max_connections());
     let http = HttpListener { socket: http_listener, access, max_connections };
     disk.supervise(serve(cluster, info, resources, &folder, &disk, peer_listener, http)).await
@@ -149,13 +156,14 @@ pub async fn run(config: Config) -> Result<()> {
 struct NodeResources {
     cores: usize,
     memory: MemoryShares,
+    slow_search: Duration,
     bookmark: BookmarkKeeper,
 }
 
 async fn serve(
     cluster: Cluster,
     info: NodeInfo,
-    NodeResources { cores, memory, bookmark }: NodeResources,
+    NodeResources { cores, memory, slow_search, bookmark }: NodeResources,
     folder: &DataFolder,
     disk: &DiskMonitor,
     peer_listener: TcpListener,
@@ -194,7 +202,7 @@ async fn serve(
         database.clone(),
         discovery.map.subscribe(),
         shards.clone(),
-        SearchResources { cores, memory },
+        SearchResources { cores, memory, slow_search },
         &metrics,
     )?);
     memory::governor::start(memory, coordinator.resizable_memory())?;
@@ -214,6 +222,7 @@ async fn serve(
         coordinator,
         executor: executor.clone(),
         change_memory_bytes: memory.change_bytes as u64,
+        searches: SearchMonitor::new(metrics.searches.clone(), slow_search, network.clone()),
         metrics,
         status,
         store_metrics,

@@ -5,7 +5,7 @@ use std::time::Duration;
 use std::time::Instant;
 
 use prometheus_client::collector::Collector;
-use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet};
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, NoLabelSet};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
@@ -15,9 +15,11 @@ use prometheus_client::registry::Registry;
 use snapdex_mvcc::FeedBatch;
 use snapdex_protocol::latency::{CommitLatencies, ReadLatencies};
 use snapdex_protocol::map::ClusterMap;
-use snapdex_protocol::status::{CleanupStatus, DiskReport, DiskState, ReplicaReport};
+use snapdex_protocol::status::{
+    CleanupStatus, ClusterStatus, DiskReport, DiskState, Health, ReplicaReport,
+};
 use snapdex_protocol::{Network, RECEIVED};
-use snapdex_schema::Result;
+use snapdex_schema::Error;
 use snapdex_search::CacheStatistics;
 use snapdex_segment::{BlockCache, BlockCacheStats};
 
@@ -25,8 +27,7 @@ type Labels = Vec<(&'static str, String)>;
 
 /// The node's running counts.
 pub struct Metrics {
-    searches: Family<[(&'static str, &'static str); 1], Counter>,
-    search_seconds: Histogram,
+    pub searches: SearchCounts,
     pub search_stages: SearchStageTimings,
     /// The memory that searches hold, by what it is for. It is read when the metrics are.
     memory: Family<[(&'static str, &'static str); 1], Gauge>,
@@ -41,6 +42,29 @@ pub struct Metrics {
     pub busy_merge_slots: Gauge,
     feed_deliveries: Counter,
     feed_time: Stopwatch,
+}
+
+/// The searches of which this node was the root. Clones share their counts.
+#[derive(Clone)]
+pub struct SearchCounts {
+    outcomes: Family<[(&'static str, &'static str); 1], Counter>,
+    seconds: Histogram,
+}
+
+impl SearchCounts {
+    pub fn count(&self, outcome: &'static str, took: Duration) {
+        self.outcomes.get_or_create(&[("outcome", outcome)]).inc();
+        self.seconds.observe(took.as_secs_f64());
+    }
+
+    /// Counts a request that failed outside any search.
+    pub fn refuse(&self, error: &Error) {
+        self.outcomes.get_or_create(&[("outcome", error.kind.name())]).inc();
+    }
+}
+
+pub fn latency_histogram() -> Histogram {
+    Histogram::new(exponential_buckets(0.000_25, 2.0, 16))
 }
 
 /// Where the time of searches goes. Clones share their counts.
@@ -60,7 +84,7 @@ pub struct SearchStageTimings {
 
 impl SearchStageTimings {
     fn new() -> Self {
-        let histogram = || Histogram::new(exponential_buckets(0.000_25, 2.0, 16));
+        let histogram = latency_histogram;
         SearchStageTimings {
             snapshot: histogram(),
             leaf_request: histogram(),
@@ -100,8 +124,7 @@ impl Stopwatch {
 impl Metrics {
     pub fn new(feed_time: Stopwatch) -> Self {
         Metrics {
-            searches: Family::default(),
-            search_seconds: Histogram::new(exponential_buckets(0.000_25, 2.0, 16)),
+            searches: SearchCounts { outcomes: Family::default(), seconds: latency_histogram() },
             search_stages: SearchStageTimings::new(),
             memory: Family::default(),
             restarts: Counter::default(),
@@ -118,20 +141,6 @@ impl Metrics {
         }
     }
 
-    /// Runs a search, and counts how it went.
-    pub async fn count_search<T>(&self, search: impl Future<Output = Result<T>>) -> Result<T> {
-        let began = Instant::now();
-        let result = search.await;
-        let outcome = result.as_ref().map_or_else(|error| error.kind.name(), |_| "ok");
-        self.count_outcome(outcome);
-        self.search_seconds.observe(began.elapsed().as_secs_f64());
-        result
-    }
-
-    pub fn count_outcome(&self, outcome: &'static str) {
-        self.searches.get_or_create(&[("outcome", outcome)]).inc();
-    }
-
     pub fn set_memory(&self, purpose: &'static str, bytes: usize) {
         self.memory.get_or_create(&[("for", purpose)]).set(bytes as i64);
     }
@@ -143,18 +152,19 @@ impl Metrics {
         self.feed_bytes.inc_by(postcard::experimental::serialized_size(batch).unwrap_or(0) as u64);
     }
 
-    /// The counts, and the present figures of `replicas`, in Prometheus's text format.
-    pub fn render(
+    /// The counts, and the present figures of `replicas`.
+    pub fn registry(
         &self,
         map: &ClusterMap,
         replicas: &[ReplicaReport],
         cleanup: &CleanupStatus,
         caches: CacheStatistics,
         disk: &DiskReport,
-    ) -> String {
+    ) -> Registry {
+        let SearchCounts { outcomes, seconds } = self.searches.clone();
         let mut registry = Registry::with_prefix("snapdex");
-        registry.register("searches", "Searches that this node coordinated", self.searches.clone());
-        registry.register("search_seconds", "How long they took", self.search_seconds.clone());
+        registry.register("searches", "Searches that this node coordinated", outcomes);
+        registry.register("search_seconds", "How long they took", seconds);
         registry.register("search_memory_bytes", "Memory that they hold now", self.memory.clone());
         self.search_stages.register(&mut registry);
         let overtaken = "Fresh searches that began again because cleanup overtook them";
@@ -212,7 +222,7 @@ impl Metrics {
         register_peers(&mut registry);
         let stages = CommitStageHistograms(vec![(None, CommitLatencies::of_this_process())]);
         registry.register_collector(Box::new(stages));
-        encode(&registry)
+        registry
     }
 }
 
@@ -234,10 +244,61 @@ fn render_stores(stores: impl Iterator<Item = (String, CommitLatencies)>) -> Str
     encode(&registry)
 }
 
-fn encode(registry: &Registry) -> String {
-    let mut text = String::new();
-    let _ = prometheus_client::encoding::text::encode(&mut text, registry);
+/// What `/_cluster/health` says, in Prometheus's text format.
+pub fn render_cluster(status: &ClusterStatus) -> String {
+    let mut registry = Registry::with_prefix("snapdex_cluster");
+    let health = Family::<Labels, Gauge>::default();
+    for (name, level) in
+        [("green", Health::Green), ("yellow", Health::Yellow), ("red", Health::Red)]
+    {
+        health.get_or_create(&vec![("status", name.into())]).set((status.health == level).into());
+    }
+    registry.register("health", "Whether the cluster's health is this", health);
+    let problems = Family::<Labels, Gauge>::default();
+    for problem in &status.problems {
+        let kind = label(serde_json::json!(problem.kind).as_str().unwrap_or_default());
+        let member = label(problem.members.first().map_or("", String::as_str));
+        problems.get_or_create(&vec![("kind", kind), ("member", member)]).inc();
+    }
+    registry.register("problems", "Problems that `snapdex status` describes", problems);
+    encode(&registry)
+}
+
+/// Prometheus's text format. The library writes OpenMetrics, which differs in that a counter's
+/// `HELP` and `TYPE` name it without `_total`.
+pub fn encode(registry: &Registry) -> String {
+    let mut open_metrics = String::new();
+    let _ = prometheus_client::encoding::text::encode_registry(&mut open_metrics, registry);
+    let mut text = String::with_capacity(open_metrics.len());
+    let mut lines = open_metrics.split_inclusive('\n').peekable();
+    while let Some(line) = lines.next() {
+        let type_line = lines.peek().filter(|_| line.starts_with("# HELP ")).unwrap_or(&line);
+        match type_line.strip_prefix("# TYPE ").and_then(|it| it.strip_suffix(" counter\n")) {
+            Some(name) => text += &line.replacen(name, &format!("{name}_total"), 1),
+            None => text += line,
+        }
+    }
     text
+}
+
+/// Metrics of one name that exist already, each with its value of one label.
+#[derive(Debug)]
+pub struct LabelledMetrics<M> {
+    pub name: &'static str,
+    pub help: &'static str,
+    pub label: &'static str,
+    pub metrics: Vec<(String, M)>,
+}
+
+impl<M: EncodeMetric + std::fmt::Debug + Send + Sync + 'static> Collector for LabelledMetrics<M> {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> std::fmt::Result {
+        let Some((_, first)) = self.metrics.first() else { return Ok(()) };
+        let mut encoder =
+            encoder.encode_descriptor(self.name, self.help, None, first.metric_type())?;
+        self.metrics.iter().try_for_each(|(value, metric)| {
+            metric.encode(encoder.encode_family(&[(self.label, value.as_str())])?)
+        })
+    }
 }
 
 /// The histograms of some processes. Those of a store come with its name.
@@ -326,6 +387,6 @@ fn register_disk(registry: &mut Registry, disk: &DiskReport) {
 }
 
 /// `text` without the characters that would end a label's value.
-fn label(text: &str) -> String {
+pub fn label(text: &str) -> String {
     text.replace(['\\', '"', '\n'], "_")
 }

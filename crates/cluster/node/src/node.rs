@@ -22,6 +22,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::cleanup_rounds::CleanupRound;
 use crate::coalesced_poll::CoalescedPoll;
+use crate::diagnosis::{SearchMonitor, SearchOrigin};
 use crate::executor::{MAX_SMALL_BODY_BYTES, RequestExecutor, offload_if};
 use crate::map::{ChangeRoster, EpochCheck, MapVoter};
 use crate::metrics::Metrics;
@@ -42,6 +43,7 @@ pub struct Node {
     pub executor: RequestExecutor,
     /// The database keeps the changes of open writers within this.
     pub change_memory_bytes: u64,
+    pub searches: SearchMonitor,
     pub metrics: Metrics,
     pub status: CoalescedPoll<ClusterStatus>,
     /// The stores' metrics, in Prometheus's format.
@@ -78,6 +80,7 @@ impl Node {
             .message(move |CommitNotice { shard, logged }| {
                 shards.get(shard).inspect(|handle| handle.committed(logged));
             })
+            .request_with(self, async |node, request| node.searches.list(request).await)
             .request(async |Ping| ())
             .request_with(self, Node::queue_search)
             .cancellable::<SearchAtSnapshot>()
@@ -165,11 +168,8 @@ impl Node {
         let charged = memory.map(|memory| (search, memory)).map_err(out_of_memory);
         let node = self.clone();
         self.executor.spawn(async move {
-            let searching = async {
-                let (search, _memory) = charged?;
-                node.search(search).await
-            };
-            node.metrics.count_search(searching).await
+            let (search, _memory) = charged.inspect_err(|it| node.metrics.searches.refuse(it))?;
+            node.search(search).await
         })
     }
 
@@ -183,7 +183,8 @@ impl Node {
 
     async fn answer_for_sql(&self, search: SearchAtSnapshot) -> Result<String> {
         let SearchAtSnapshot { index, generation, body, snapshot } = search;
-        let body = self.coordinator.parse(&body)?;
+        let body =
+            self.coordinator.parse(&body).inspect_err(|it| self.metrics.searches.refuse(it))?;
         if body.pit()?.is_some() {
             return Err(ErrorKind::Invalid.because(
                 "[pit] cannot be used in SQL, which searches at the statement's snapshot; \
@@ -191,10 +192,10 @@ impl Node {
             ));
         }
         let deadline = Deadline::after(body.timeout()?);
-        let answered = self
-            .coordinator
-            .search_at(index.as_deref(), generation, &body, snapshot, now_micros(), deadline)
-            .await?;
-        Ok(answered.json)
+        let index = index.as_deref();
+        let search = || {
+            self.coordinator.search_at(index, generation, &body, snapshot, now_micros(), deadline)
+        };
+        Ok(self.searches.run_search(SearchOrigin::Sql, &body, search).await?.json)
     }
 }

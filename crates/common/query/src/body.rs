@@ -100,6 +100,11 @@ impl Body {
         self.get(name).map_or(Ok(false), |value| flag(name, value))
     }
 
+    /// Whether the response is to say where its time went.
+    pub fn wants_profile(&self) -> Result<bool> {
+        self.get("profile").map_or(Ok(false), |value| flag("profile", value))
+    }
+
     /// Applies a URL's parameters as OpenSearch does. Each replaces what the body says, except that
     /// sort keys follow the body's. Of a repeated parameter, the last counts.
     pub fn set_parameters(&mut self, parameters: &[(String, String)]) -> Result<()> {
@@ -189,6 +194,16 @@ impl Body {
         let mut text = Vec::with_capacity(1024);
         let printed = serde_json::Serializer::new(&mut text).collect_map(members);
         printed.ok().and_then(|()| String::from_utf8(text).ok()).expect("JSON can be printed")
+    }
+
+    /// Text for a log. Whoever reads it must not be able to search at the request's snapshot.
+    pub fn to_text_without_token(&self) -> String {
+        if self.get("pit").is_none() {
+            return self.to_text();
+        }
+        let mut body = self.clone();
+        body.members.insert("pit".to_owned(), json!({}));
+        body.to_text()
     }
 
     pub(crate) fn get(&self, name: &str) -> Option<&Value> {

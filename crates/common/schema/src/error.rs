@@ -30,6 +30,8 @@ pub enum ErrorKind {
     Unavailable,
     /// The caller's key does not allow it.
     Forbidden,
+    /// An operator cancelled it. Nobody should send it again unasked.
+    Cancelled,
 }
 
 impl ErrorKind {
@@ -41,7 +43,7 @@ impl ErrorKind {
     /// The HTTP status.
     pub fn status(self) -> u16 {
         match self {
-            Self::Invalid => 400,
+            Self::Invalid | Self::Cancelled => 400,
             Self::NoIndex | Self::SnapshotClosed => 404,
             Self::Overloaded => 429,
             Self::Unavailable => 503,
@@ -56,7 +58,7 @@ impl ErrorKind {
             Self::NoIndex => "42P01",
             Self::SnapshotClosed => "72000",
             Self::Overloaded => "53000",
-            Self::Unavailable => "57014",
+            Self::Unavailable | Self::Cancelled => "57014",
             Self::Forbidden => "42501",
         }
     }
@@ -70,6 +72,7 @@ impl ErrorKind {
             Self::Overloaded => "rejected_execution_exception",
             Self::Unavailable => "unavailable_shards_exception",
             Self::Forbidden => "security_exception",
+            Self::Cancelled => "task_cancelled_exception",
         }
     }
 }

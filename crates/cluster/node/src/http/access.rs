@@ -57,7 +57,7 @@ pub enum Refusal {
 /// The right that a route needs, given its pattern in the router.
 fn right_for(route: &str) -> Right {
     match route {
-        "/" | "/_cluster/health" | "/metrics" | "/_console" => Right::Public,
+        "/" | "/_cluster/health" | "/metrics" | "/metrics/cluster" | "/_console" => Right::Public,
         "/_search"
         | "/_msearch"
         | "/_analyze"

@@ -14,6 +14,7 @@ use tokio::time::sleep;
 
 use super::indexes::METADATA_PARAMETERS;
 use super::request::{HandlerResult, HttpRequest};
+use crate::metrics::{encode, render_cluster};
 use crate::node::Node;
 use crate::search::Deadline;
 
@@ -122,8 +123,13 @@ pub async fn metrics(State(node): State<Arc<Node>>) -> Response {
     node.metrics.set_memory("execution", node.coordinator.execution_memory().reserved_bytes());
     node.metrics.busy_merge_slots.set(node.shards.job_pools.merges.busy() as i64);
     let (map, disk) = (node.coordinator.map.borrow().clone(), node.shards.disk.report());
-    let text = node.metrics.render(&map, &report.replicas, &cleanup, caches, &disk);
-    prometheus_response(text)
+    let mut registry = node.metrics.registry(&map, &report.replicas, &cleanup, caches, &disk);
+    node.searches.by_index.register(&mut registry, &map);
+    prometheus_response(encode(&registry))
+}
+
+pub async fn cluster_metrics(State(node): State<Arc<Node>>) -> HandlerResult {
+    Ok(prometheus_response(render_cluster(&*node.status.get().await?)))
 }
 
 pub async fn store_metrics(State(node): State<Arc<Node>>) -> HandlerResult {

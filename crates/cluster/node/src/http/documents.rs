@@ -166,8 +166,8 @@ impl<'a> RowReader<'a> {
             }
             Ok(lookups)
         };
-        let reading = self.node.coordinator.at_snapshot(None, self.deadline, read_groups);
-        let mut lookups = self.node.metrics.count_search(reading).await?;
+        let reading = || self.node.coordinator.at_snapshot(None, self.deadline, read_groups);
+        let mut lookups = self.node.searches.run_lookup(reading).await?;
         lookups.sort_unstable_by_key(|&(place, _)| place);
         Ok(lookups.into_iter().map(|(_, lookup)| lookup).collect())
     }

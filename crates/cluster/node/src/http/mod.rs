@@ -19,6 +19,7 @@ mod scroll;
 mod search;
 mod service;
 mod shared_socket;
+mod tasks;
 
 use std::sync::Arc;
 
@@ -70,6 +71,10 @@ pub async fn serve(
         .route("/_search/point_in_time", delete(pins::unpin))
         .route("/_pins", operation(get(pins::list)))
         .route("/_pins/{id}", operation(delete(pins::release)))
+        .route("/_tasks", operation(get(tasks::list)))
+        .route("/_tasks/_cancel", operation(post(tasks::cancel)))
+        .route("/_tasks/{id}", operation(get(tasks::get)))
+        .route("/_tasks/{id}/_cancel", operation(post(tasks::cancel)))
         .route("/_cleanup", operation(post(maintenance::clean_up).put(maintenance::set_cleanup)))
         .route("/_nodes/{name}", operation(delete(nodes::remove)))
         .route("/_nodes/{name}/drain", operation(put(nodes::drain).delete(nodes::undrain)))
@@ -97,6 +102,7 @@ pub async fn serve(
         .route("/_cluster/health", get(cluster::health))
         .route("/_status", get(cluster::status))
         .route("/metrics", rate_limited(SCRAPES_PER_SECOND, get(cluster::metrics)))
+        .route("/metrics/cluster", get(cluster::cluster_metrics))
         .route("/metrics/stores", get(cluster::store_metrics))
         .route("/_console", get(Html(include_str!("console.html"))))
         .fallback(refuse)

@@ -20,6 +20,7 @@ use snapdex_schema::{ErrorKind, Result};
 
 use super::pins::{OneOrMany, open_pin};
 use super::request::{HandlerResult, HttpRequest, invalid};
+use crate::diagnosis::SearchOrigin;
 use crate::node::Node;
 use crate::search::{Deadline, IndexSelector, Response, now_micros};
 
@@ -146,8 +147,8 @@ impl Scroll {
             let searches: Vec<_> = searches.iter().map(|(it, body)| (*it, body)).collect();
             node.coordinator.search_together(&searches, at, scroll.now_micros, deadline).await
         };
-        let searching = node.coordinator.at_snapshot(Some(&pit), deadline, search);
-        let response = node.metrics.count_search(searching).await?;
+        let searching = || node.coordinator.at_snapshot(Some(&pit), deadline, search);
+        let response = node.searches.run_search(SearchOrigin::Http, body, searching).await?;
         let pieces = self.advance(&response.json)?;
         let id = postcard::to_stdvec(&self).expect("plain data always encodes");
         let id = BASE64_URL_SAFE_NO_PAD.encode(id);

@@ -1,6 +1,5 @@
 //! `_search`, `_count` and `_msearch`.
 
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -13,6 +12,7 @@ use snapdex_schema::{ErrorKind, Result};
 
 use super::request::{HandlerResult, HttpError, HttpRequest, IndexOptions, invalid};
 use super::scroll;
+use crate::diagnosis::SearchOrigin;
 use crate::node::Node;
 use crate::search::{Deadline, IndexSelector, Response, all_shards, now_micros};
 
@@ -122,9 +122,8 @@ async fn respond(
         node.coordinator.search_together(&searches, at, now_micros(), deadline).await
     };
     let pit = body.pit()?;
-    // The future has some kilobytes, and each function that took it by value would copy them.
-    let searching = pin!(node.coordinator.at_snapshot(pit.as_ref(), deadline, search));
-    node.metrics.count_search(searching).await
+    let searching = || node.coordinator.at_snapshot(pit.as_ref(), deadline, search);
+    node.searches.run_search(SearchOrigin::Http, body, searching).await
 }
 
 fn parse(node: &Node, text: &str, parameters: &[(String, String)]) -> Result<Body> {

@@ -60,7 +60,7 @@ pub async fn serve(
             hang_up = socket.hung_up() => return Err(hang_up),
         };
         Ok(response.unwrap_or_else(|error| {
-            node.metrics.count_outcome(error.kind.name());
+            node.metrics.searches.refuse(&error);
             state.enter(ConnectionPhase::Idle);
             HttpError::from(error).into_response()
         }))

@@ -29,6 +29,7 @@ use super::node_loads::HedgeReason;
 use super::plan::SearchPlan;
 use super::replica_costs::{ReplicaCosts, UNAVAILABLE_WAIT};
 use super::replica_selection::SelectedNode;
+use crate::diagnosis::LeafRequestTimer;
 
 const MAX_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 /// An attempt is left behind when it has taken this many times as long as the others of its round.
@@ -132,8 +133,11 @@ impl RoundAttempts<'_> {
             age: plan.request.deadline.age(),
             work: self.work.clone(),
         };
+        let timer = LeafRequestTimer::start(attempt.id.0, node, plan.routing.generation, shards);
         let response = plan.leaves.search(node, request, plan.request, || plan.text()).await;
-        let response = response.map_err(|error| plan.failures.record(plan.routing, node, error))?;
+        let (response, timings) =
+            response.map_err(|error| plan.failures.record(plan.routing, node, error))?;
+        timer.succeed(timings);
 
         let took = attempt.sent.elapsed();
         plan.leaves.loads.record_latency(took);

@@ -19,12 +19,13 @@ use tokio::time::{Instant, sleep, timeout_at};
 use super::admission::AdmissionControl;
 use super::leaf::{Leaf, SearchResources};
 use super::leaf_client::{BusyNotice, LeafClient};
-use super::leaf_messages::{IsAttemptRunning, LeafError, LeafResponse, RemoteLeafRequest};
+use super::leaf_messages::{IsAttemptRunning, LeafError, RemoteLeafRequest, TimedResponse};
 use super::plan::SearchPlan;
 use super::replica_costs::ReplicaCosts;
 use super::request::{ParsedIndexRequest, Response};
 use super::{Deadline, IndexSelector, out_of_memory, root};
 use crate::database::DatabaseClient;
+use crate::diagnosis::{Stage, note_index};
 use crate::lease::SearchHorizonLease;
 use crate::memory::governor::ResizableMemory;
 use crate::metrics::Metrics;
@@ -103,7 +104,7 @@ impl Coordinator {
             .message(move |BusyNotice { node, report }| listening.leaves.loads.record(node, report))
     }
 
-    async fn serve(&self, remote: RemoteLeafRequest) -> Result<LeafResponse, LeafError> {
+    async fn serve(&self, remote: RemoteLeafRequest) -> Result<TimedResponse, LeafError> {
         let routing = self.routing(remote.request.generation, Deadline::after(Some(MAP_TIMEOUT)));
         let _memory = self.request_memory.reserve(remote.body.len()).map_err(out_of_memory)?;
         self.leaves.local.serve(remote, async { routing.await.ok() }).await
@@ -188,6 +189,7 @@ impl Coordinator {
             let is_refusal =
                 |it: &Error| matches!(it.kind, ErrorKind::Unavailable | ErrorKind::Overloaded);
             if !outcome.as_ref().is_err_and(is_refusal) {
+                let _stage = Stage::Epoch.enter();
                 let late =
                     |_| deadline.missed("the map's voters could not confirm the database's epoch");
                 if !timeout_at(deadline.instant(), pending.confirms(epoch)).await.map_err(late)? {
@@ -213,6 +215,7 @@ impl Coordinator {
         call: impl Future<Output = Result<T>>,
         deadline: Deadline,
     ) -> Result<T> {
+        let _stage = Stage::Snapshot.enter();
         let asked = Instant::now();
         let mut call = pin!(call);
         loop {
@@ -241,6 +244,7 @@ impl Coordinator {
         deadline: Deadline,
     ) -> Result<Response> {
         let mut routing = self.routing(generation, deadline).await?;
+        note_index(index.unwrap_or(&routing.definition.name), generation);
         let caches = self.leaves.local.shared.caches.clone();
         let new_name = index.filter(|&it| it != routing.definition.name).map(String::from);
         let request = Arc::new(ParsedIndexRequest::new(

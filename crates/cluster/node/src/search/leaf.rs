@@ -22,9 +22,10 @@ use super::Deadline;
 use super::contexts::SearchContexts;
 use super::leaf_job::{LeafJob, RequestSource, SharedLeafResources, proof_error};
 use super::leaf_messages::{
-    AttemptId, LeafError, LeafRequest, LeafResponse, LeafWork, RemoteLeafRequest,
+    AttemptId, LeafError, LeafRequest, LeafWork, RemoteLeafRequest, TimedResponse,
 };
 use super::scheduler::{Scheduler, SearchPriority};
+use crate::diagnosis::SlowLog;
 use crate::memory::MemoryShares;
 use crate::metrics::SearchStageTimings;
 use crate::shards::LocalReplicas;
@@ -40,6 +41,8 @@ pub struct SearchResources {
     /// They are kept apart so that clients who send or read slowly cannot stop the searches of other
     /// nodes.
     pub memory: MemoryShares,
+    /// A search that takes this long is logged.
+    pub slow_search: Duration,
 }
 
 /// Runs searches over this node's replicas.
@@ -60,7 +63,7 @@ impl Leaf {
         resources: SearchResources,
         stages: SearchStageTimings,
     ) -> std::io::Result<Self> {
-        let SearchResources { cores, memory } = resources;
+        let SearchResources { cores, memory, slow_search } = resources;
         let MemoryShares { cache_bytes: entry_bytes, ordinal_bytes, request_bytes, .. } = memory;
         // One search's groups may take a quarter of what all running searches may.
         let group_bytes = request_bytes / 8;
@@ -70,6 +73,7 @@ impl Leaf {
             parse_cache: AggregationParseCache::default(),
             contexts: SearchContexts::new(memory.context_bytes),
             stages,
+            slow_log: SlowLog::new(slow_search),
         };
         Ok(Leaf {
             shards,
@@ -94,7 +98,7 @@ impl Leaf {
         &self,
         remote: RemoteLeafRequest,
         routing: impl Future<Output = Option<Arc<IndexRouting>>>,
-    ) -> Result<LeafResponse, LeafError> {
+    ) -> Result<TimedResponse, LeafError> {
         let RemoteLeafRequest { request, body, new_name, now_micros, timeout } = remote;
         let shards = request.shards.clone();
         let deadline = Deadline::resume(request.age, timeout);
@@ -118,8 +122,9 @@ impl Leaf {
         &self,
         request: LeafRequest,
         source: RequestSource,
-    ) -> Result<LeafResponse, LeafError> {
+    ) -> Result<TimedResponse, LeafError> {
         let arrived = Instant::now();
+        let span = tracing::debug_span!("leaf", attempt = request.attempt.0);
         // A later round reuses the states of the first, if its context is still here.
         let context = match request.work {
             LeafWork::Round { is_first: false, .. } => self.shared.contexts.take(request.context),
@@ -142,7 +147,16 @@ impl Leaf {
         let priority =
             SearchPriority { age: request.age, is_writer: request.snapshot.own.is_some() };
         let shared = self.shared.clone();
-        let job = LeafJob { shared, request, source, states: states.clone(), context, queued };
+        let job = LeafJob {
+            shared,
+            request,
+            source,
+            states: states.clone(),
+            context,
+            arrived,
+            queued,
+            span,
+        };
         let response = self.scheduler.run(priority, |permit| Ok(job.run(permit))).await;
         // If a read has failed, other replicas must answer.
         expect_intact(&shards, &states)?;

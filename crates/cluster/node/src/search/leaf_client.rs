@@ -14,7 +14,7 @@ use tokio::time::{sleep, timeout};
 use super::leaf::Leaf;
 use super::leaf_job::RequestSource;
 use super::leaf_messages::{
-    AttemptId, IsAttemptRunning, LeafError, LeafRequest, LeafResponse, RemoteLeafRequest,
+    AttemptId, IsAttemptRunning, LeafError, LeafRequest, RemoteLeafRequest, TimedResponse,
 };
 use super::node_loads::{LoadReport, NodeLoads};
 use super::request::ParsedIndexRequest;
@@ -62,7 +62,7 @@ impl LeafClient {
         request: LeafRequest,
         bound: &Arc<ParsedIndexRequest>,
         body: impl FnOnce() -> Arc<str>,
-    ) -> Result<LeafResponse, LeafError> {
+    ) -> Result<TimedResponse, LeafError> {
         if node == self.me {
             return self.local.search(request, RequestSource::Local(bound.clone())).await;
         }

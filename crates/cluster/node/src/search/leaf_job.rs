@@ -13,9 +13,10 @@ use tokio::time::Instant;
 
 use super::Deadline;
 use super::contexts::{SearchContext, SearchContexts};
-use super::leaf_messages::{LeafError, LeafRequest, LeafResponse, LeafWork};
+use super::leaf_messages::{LeafError, LeafRequest, LeafResponse, LeafWork, TimedResponse};
 use super::request::ParsedIndexRequest;
 use super::scheduler::CorePermit;
+use crate::diagnosis::{LeafTimings, SlowLog};
 use crate::metrics::SearchStageTimings;
 
 /// Where a leaf gets the search from.
@@ -37,6 +38,7 @@ pub struct SharedLeafResources {
     pub parse_cache: AggregationParseCache,
     pub contexts: SearchContexts,
     pub stages: SearchStageTimings,
+    pub slow_log: SlowLog,
 }
 
 /// The part of a request that runs on a search thread.
@@ -48,17 +50,33 @@ pub struct LeafJob {
     pub states: Arc<[ReplicaState]>,
     /// What the last round left, if there was one and that is still here.
     pub context: Option<SearchContext>,
+    pub arrived: Instant,
     pub queued: Instant,
+    pub span: tracing::Span,
 }
 
 impl LeafJob {
-    pub fn run(self, permit: CorePermit) -> Result<LeafResponse, LeafError> {
+    pub fn run(self, permit: CorePermit) -> Result<TimedResponse, LeafError> {
         let began = Instant::now();
         let shared = self.shared.clone();
-        shared.stages.queue.observe((began - self.queued).as_secs_f64());
-        let response = self.execute(permit);
-        shared.stages.execute.observe(began.elapsed().as_secs_f64());
-        response
+        let LeafJob { arrived, queued, .. } = self;
+        let shards = self.request.shards.len();
+        let _span = tracing::debug_span!(parent: &self.span, "execute").entered();
+        shared.stages.queue.observe((began - queued).as_secs_f64());
+        let response = self.execute(permit.clone());
+        let took = began.elapsed();
+        shared.stages.execute.observe(took.as_secs_f64());
+        let (disk, gave_way) = permit.waits();
+        let timings = LeafTimings {
+            catch_up: queued - arrived,
+            queue: began - queued + gave_way,
+            disk,
+            execute: took.saturating_sub(disk + gave_way),
+        };
+        if response.is_err() {
+            shared.slow_log.unanswered_leaf_request(shards, &timings);
+        }
+        Ok((response?, timings))
     }
 
     fn execute(self, permit: CorePermit) -> Result<LeafResponse, LeafError> {

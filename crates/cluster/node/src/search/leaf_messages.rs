@@ -12,10 +12,11 @@ use snapdex_search::{RoundRequest, RoundResponse};
 use super::contexts::SearchContextId;
 use super::node_loads::LoadReport;
 use super::request::Response;
+use crate::diagnosis::LeafTimings;
 
 /// Names one sending of a request to a leaf.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct AttemptId(u64);
+pub struct AttemptId(pub u64);
 
 /// Asks a leaf to search some of its shards.
 #[derive(Serialize, Deserialize)]
@@ -46,6 +47,9 @@ pub enum LeafResponse {
     Partial(RoundResponse),
 }
 
+/// A response, and where the leaf spent its time on it.
+pub type TimedResponse = (LeafResponse, LeafTimings);
+
 /// Why a leaf has no response.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum LeafError {
@@ -73,7 +77,7 @@ pub struct RemoteLeafRequest {
 pub struct IsAttemptRunning(pub AttemptId);
 
 requests! {
-    RemoteLeafRequest = 40 => (Result<LeafResponse, LeafError>, LoadReport), MAX_SEARCH_SCALAR_BYTES;
+    RemoteLeafRequest = 40 => (Result<TimedResponse, LeafError>, LoadReport), MAX_SEARCH_SCALAR_BYTES;
     IsAttemptRunning = 58 => bool;
 }
 

@@ -39,6 +39,12 @@ pub struct Response {
     pub ranks: Vec<HitRank>,
 }
 
+impl AsMut<String> for Response {
+    fn as_mut(&mut self) -> &mut String {
+        &mut self.json
+    }
+}
+
 impl ParsedIndexRequest {
     pub fn new(
         body: &Body,

@@ -109,6 +109,8 @@ struct CorePermitState {
     is_cancelled: Arc<AtomicBool>,
     account: Cell<CpuAccount>,
     slice_began: Cell<Instant>,
+    disk_wait: Cell<Duration>,
+    core_wait: Cell<Duration>,
     /// A search has its thread to itself from start to end, so the thread's allocations are its own.
     allocations: AllocationMeter,
     memory: RefCell<Reservation>,
@@ -291,6 +293,8 @@ impl Scheduler {
             is_cancelled: job.is_cancelled,
             account: Cell::new(job.account),
             slice_began: Cell::new(Instant::now()),
+            disk_wait: Cell::default(),
+            core_wait: Cell::default(),
             allocations: AllocationMeter::start(),
             memory: RefCell::new(self.0.memory.empty_reservation()),
         });
@@ -305,10 +309,10 @@ impl Scheduler {
 
 /// Runs `wait`, and lets another search have this thread's core meanwhile.
 fn wait_for_disk(wait: &mut dyn FnMut()) {
-    match RUNNING.with_borrow(Clone::clone) {
-        Some(permit) => permit.without_core(wait),
-        None => wait(),
-    }
+    let Some(permit) = RUNNING.with_borrow(Clone::clone) else { return wait() };
+    let began = Instant::now();
+    permit.without_core(wait);
+    permit.disk_wait.update(|waited| waited + began.elapsed());
 }
 
 impl SchedulerState {
@@ -316,6 +320,13 @@ impl SchedulerState {
     fn busy_cores(&self, worker: &Arc<SearchThread>) -> impl Iterator<Item = usize> {
         let others = self.workers.iter().filter(move |other| !Arc::ptr_eq(other, worker));
         others.filter_map(|other| other.thread.lock().core())
+    }
+}
+
+impl CorePermit {
+    /// How long the search has waited for the disk, and for a core after giving way.
+    pub fn waits(&self) -> (Duration, Duration) {
+        (self.0.disk_wait.get(), self.0.core_wait.get())
     }
 }
 
@@ -369,6 +380,7 @@ impl CorePermitState {
         if let Ok(TimeSliceOutcome::Wait(key)) = slice_outcome {
             state.asleep += 1;
             self.sleep(&mut state, key, &mut account);
+            self.core_wait.update(|waited| waited + now.elapsed());
             state.asleep -= 1;
         }
         drop(state);

@@ -40,7 +40,7 @@ impl Request {
     pub fn parse(body: &Body, mapping: &Mapping, now_micros: i64) -> Result<Request> {
         let options =
             JsonOptions::checked("_search", &body.members, &[MEMBERS, hit_members::OPTIONS])?;
-        options.only("profile", "false")?;
+        body.wants_profile()?;
         body.pit()?;
         body.timeout()?;
         let context = &ParseContext::new(mapping, now_micros, options.flag("typed_keys")?);

@@ -123,6 +123,7 @@ impl TestCluster {
                     change_bytes: 1 << 30,
                     ..snapdex_node::MemoryShares::of(8 << 30, 2)
                 },
+                slow_search: snapdex_node::DEFAULT_SLOW_SEARCH,
                 max_connections: 1024,
                 bookmark: Default::default(),
                 join: Vec::new(),
