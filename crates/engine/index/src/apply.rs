@@ -55,17 +55,17 @@ impl ReplicaState {
         run_long: &LongStepRunner,
     ) {
         while !self.progress.is_building()
-            && assembler.as_mut().is_none_or(|it| self.assemble_next(outcomes, it, run_long))
+            && assembler.as_mut().is_none_or(|it| it.prepare(self, outcomes, run_long))
             && let Some((position, outcome)) = outcomes.pop_ready(&self.progress.streams)
         {
             assert!(position > self.position, "feed events must be applied once, and in order");
             self.position = position;
             match outcome {
                 ShardFeedEvent::Commit { writer, rolled_back, .. } => {
-                    self.run_step(writer, run_long, |state| {
-                        let result = state.commit(position, writer, &rolled_back);
-                        state.fail_on(result);
-                        state.forget(writer);
+                    run_step(self.change_count(writer), run_long, || {
+                        let result = self.commit(position, writer, &rolled_back);
+                        self.fail_on(result);
+                        self.forget(writer);
                     })
                 }
                 ShardFeedEvent::Incarnation(incarnation) => self.begin_incarnation(incarnation),
@@ -81,43 +81,8 @@ impl ReplicaState {
         self.position = outcomes.applied();
     }
 
-    /// Assembles documents for the next event if it is a commit, and returns whether it needs no more.
-    fn assemble_next(
-        &mut self,
-        outcomes: &PendingFeedEventQueue,
-        assembler: &mut Assembler,
-        run_long: &LongStepRunner,
-    ) -> bool {
-        match outcomes.peek_ready(&self.progress.streams) {
-            Some((position, ShardFeedEvent::Commit { writer, rolled_back, .. }))
-                if self.takes_commit(*position, *writer) =>
-            {
-                assembler.prepare(self, *writer, rolled_back, run_long).unwrap_or_else(|reason| {
-                    self.fail_on(Err(reason));
-                    true
-                })
-            }
-            _ => {
-                assembler.abandon(self);
-                true
-            }
-        }
-    }
-
-    /// Runs a step that takes time in proportion to a writer's changes.
-    pub(crate) fn run_step<T>(
-        &mut self,
-        writer: Writer,
-        run_long: &LongStepRunner,
-        mut step: impl FnMut(&mut Self) -> T,
-    ) -> T {
-        let changes: usize = self.all_parts().map(|it| it.unresolved.count_of(writer)).sum();
-        if changes <= MAX_SHORT_COMMIT_CHANGES {
-            return step(self);
-        }
-        let mut result = None;
-        run_long(&mut || result = Some(step(self)));
-        result.expect("the runner runs its step")
+    pub(crate) fn change_count(&self, writer: Writer) -> usize {
+        self.all_parts().map(|it| it.unresolved.count_of(writer)).sum()
     }
 
     /// Whether the feed overtook the stream, and has said that the writer will never commit.
@@ -220,7 +185,7 @@ impl ReplicaState {
     }
 
     /// It skips a commit whose rows came with the backfill, and every commit after a failure.
-    fn takes_commit(&self, position: Position, writer: Writer) -> bool {
+    pub(crate) fn takes_commit(&self, position: Position, writer: Writer) -> bool {
         matches!(&self.progress.phase,
             ReplicaLifecyclePhase::Ready { backfill } if !backfill.includes(writer, position))
     }
@@ -260,7 +225,7 @@ impl ReplicaState {
     /// Applies a horizon. The horizon that the proof checks and the undo logs change in one step,
     /// so no state accepts a snapshot whose versions it has released. Taking the intersection
     /// ensures this even if a horizon keeps more than the previous one.
-    fn apply_horizon(&mut self, horizon: &Horizon) {
+    pub(crate) fn apply_horizon(&mut self, horizon: &Horizon) {
         let horizon = Arc::new(self.progress.horizon.intersection(horizon));
         assert!(
             horizon.position() >= self.progress.horizon.position(),
@@ -276,6 +241,20 @@ impl ReplicaState {
             self.progress.phase = ReplicaLifecyclePhase::Failed { reason: reason.into() };
         }
     }
+}
+
+/// Runs a step that takes time in proportion to a number of changes.
+pub(crate) fn run_step<T>(
+    changes: usize,
+    run_long: &LongStepRunner,
+    mut step: impl FnMut() -> T,
+) -> T {
+    if changes <= MAX_SHORT_COMMIT_CHANGES {
+        return step();
+    }
+    let mut result = None;
+    run_long(&mut || result = Some(step()));
+    result.expect("the runner runs its step")
 }
 
 fn row_of(change: &Change) -> Option<&Row> {

@@ -37,7 +37,7 @@ use crate::unresolved_changes::PendingChange;
 use crate::visibility_delta::VisibilityDelta;
 
 /// How many keys are prefetched together, so that their cache misses overlap.
-const PREFETCHED_KEYS: usize = 64;
+pub const PREFETCHED_KEYS: usize = 64;
 
 /// A commit with more changes than this does not displace from the block cache what searches need.
 const MAX_CACHED_CHANGES: usize = 1000;

@@ -22,6 +22,9 @@ use crate::stream_progress::StreamProgress;
 pub struct PendingFeedEventQueue {
     received: Position,
     queue: VecDeque<(Position, ShardFeedEvent)>,
+    /// The last that was queued, if that is known.
+    #[serde(skip)]
+    latest_horizon: Option<Arc<Horizon>>,
 }
 
 /// A record of the feed, reduced to what concerns one shard.
@@ -38,7 +41,7 @@ pub enum ShardFeedEvent {
 impl PendingFeedEventQueue {
     /// Nothing at or before `start` concerns the shard.
     pub fn new(start: Position) -> Self {
-        PendingFeedEventQueue { received: start, queue: VecDeque::new() }
+        PendingFeedEventQueue { received: start, queue: VecDeque::new(), latest_horizon: None }
     }
 
     /// Queues what is new in `batch` and concerns `shard`, unless `limit` outcomes wait already.
@@ -60,6 +63,9 @@ impl PendingFeedEventQueue {
             if record.position > self.received {
                 self.received = record.position;
                 let outcome = ShardFeedEvent::of(shard, &record.event);
+                if let Some(ShardFeedEvent::Horizon(horizon)) = &outcome {
+                    self.latest_horizon = Some(horizon.clone());
+                }
                 self.queue.extend(outcome.map(|outcome| (record.position, outcome)));
             }
         }
@@ -70,6 +76,7 @@ impl PendingFeedEventQueue {
     /// Forgets what was received after `position`, and returns the writers of the commits among that.
     pub fn truncate(&mut self, position: Position) -> impl Iterator<Item = Writer> + use<> {
         self.received = self.received.min(position);
+        self.latest_horizon = None;
         let later = self.queue.split_off(self.queue.partition_point(|(at, _)| *at <= position));
         later.into_iter().filter_map(|(_, outcome)| match outcome {
             ShardFeedEvent::Commit { writer, .. } => Some(writer),
@@ -77,15 +84,18 @@ impl PendingFeedEventQueue {
         })
     }
 
-    /// Takes the event that [`peek_ready`](Self::peek_ready) shows.
+    /// Takes the first of the [`ready`](Self::ready) events.
     pub fn pop_ready(&mut self, streams: &StreamProgress) -> Option<(Position, ShardFeedEvent)> {
-        self.peek_ready(streams)?;
+        self.ready(streams).next()?;
         self.queue.pop_front()
     }
 
-    /// The next event, if the changes that it refers to have arrived.
-    pub fn peek_ready(&self, streams: &StreamProgress) -> Option<&(Position, ShardFeedEvent)> {
-        self.queue.front().filter(|(_, outcome)| match outcome {
+    /// The next events, as far as the changes that they refer to have arrived.
+    pub fn ready(
+        &self,
+        streams: &StreamProgress,
+    ) -> impl Iterator<Item = &(Position, ShardFeedEvent)> {
+        self.queue.iter().take_while(|(_, outcome)| match outcome {
             ShardFeedEvent::Commit { writer, mark, .. } => {
                 streams.reached(writer.incarnation, *mark)
             }
@@ -101,6 +111,11 @@ impl PendingFeedEventQueue {
         };
         let has_ended = writer.incarnation < streams.newest().0;
         (has_ended && !streams.reached(writer.incarnation, *mark)).then_some(*writer)
+    }
+
+    /// A horizon that has been received, and that may still be queued.
+    pub fn latest_horizon(&self) -> Option<&Horizon> {
+        self.latest_horizon.as_deref()
     }
 
     /// How far the feed has been received.

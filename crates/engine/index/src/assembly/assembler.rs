@@ -11,25 +11,29 @@
 use std::rc::Rc;
 use std::sync::Arc;
 
-use snapdex_mvcc::{Command, RolledBackCommands, Stamp, Writer};
+use snapdex_mvcc::{Command, Position, Stamp, Writer};
 use snapdex_schema::Mapping;
 use snapdex_schema::joins::TableId;
-use snapdex_segment::{Doc, ReadError, View};
+use snapdex_segment::{Doc, ReadError};
 
-use super::AssemblyError;
 use super::affected_roots::AffectedRoots;
+use super::commit_run::CommitRun;
 use super::stored_rows::StoredRows;
+use super::{AssemblyError, visible_docs};
 use crate::apply::{ApplyError, LongStepRunner};
-use crate::commit_replay::{PartDeltas, visible_versions};
+use crate::commit_replay::PartDeltas;
 use crate::part_state::PartSet;
+use crate::pending_feed_events::PendingFeedEventQueue;
 use crate::state::ReplicaState;
 use crate::unresolved_changes::PendingChange;
 
 /// Assembles the documents of one replica's backfill and commits.
 pub struct Assembler {
     mapping: Arc<Mapping>,
-    /// The writer of the commit that is partly assembled, and what is left to do.
-    unfinished: Option<(Writer, AffectedRoots)>,
+    /// The commits that are partly assembled.
+    unfinished: Option<CommitRun>,
+    /// Those up to here have their documents.
+    prepared: Position,
     /// How many more rows the current slice may read.
     slice_rows: usize,
     has_backfilled_roots: bool,
@@ -44,6 +48,7 @@ impl Assembler {
         let mut assembler = Assembler {
             mapping: mapping.clone(),
             unfinished: None,
+            prepared: Position(0),
             slice_rows: 0,
             has_backfilled_roots: !state.assembled_parts.is_empty(),
             assembled_keys: 0,
@@ -60,7 +65,7 @@ impl Assembler {
         self.slice_rows = rows;
     }
 
-    /// Discards the documents of the commit that is partly assembled.
+    /// Discards the documents of the commits that are partly assembled.
     pub fn abandon(&mut self, state: &mut ReplicaState) {
         self.unfinished = None;
         for part_state in state.assembled_parts.iter_mut().filter(|it| !it.unresolved.is_empty()) {
@@ -71,7 +76,7 @@ impl Assembler {
     /// Makes the documents of the backfill's rows, which are `docs` of the tail. The database sends the
     /// root table last, so each root finds all its other rows.
     pub fn backfill(&mut self, state: &mut ReplicaState, docs: &[Doc]) -> Result<(), ApplyError> {
-        let views = newest_rows(state);
+        let views = state.newest_rows();
         for &doc in docs {
             let mut rows = StoredRows::new(&self.mapping, &views);
             let (table, row) = rows.read(views.len() - 1, doc).map_err(|it| it.to_string())?;
@@ -88,26 +93,38 @@ impl Assembler {
         Ok(())
     }
 
-    /// Assembles more documents of the next commit, and returns whether it may now be applied.
+    /// Assembles more documents for the feed's next event, and returns whether it may now be applied.
     pub fn prepare(
         &mut self,
         state: &mut ReplicaState,
-        writer: Writer,
-        rolled_back: &RolledBackCommands,
+        events: &PendingFeedEventQueue,
         run_long: &LongStepRunner,
-    ) -> Result<bool, ApplyError> {
-        let mut roots = match self.unfinished.take() {
-            Some((of, roots)) => {
-                assert_eq!(of, writer, "commits must be assembled one at a time");
-                roots
-            }
-            None => {
-                state.run_step(writer, run_long, |state| affected(state, writer, rolled_back))?
-            }
+    ) -> bool {
+        let result = self.try_prepare(state, events, run_long);
+        state.fail_on(result);
+        if !state.is_ready() {
+            self.abandon(state);
+        }
+        self.unfinished.is_none()
+    }
+
+    fn try_prepare(
+        &mut self,
+        state: &mut ReplicaState,
+        events: &PendingFeedEventQueue,
+        run_long: &LongStepRunner,
+    ) -> Result<(), ApplyError> {
+        let run = match self.unfinished.take() {
+            None if events.applied() >= self.prepared => CommitRun::next(state, events, run_long)?,
+            unfinished => unfinished,
         };
-        self.advance(state, writer, &mut roots).map_err(|error| error.to_string())?;
-        self.unfinished = (!roots.is_done()).then_some((writer, roots));
-        Ok(self.unfinished.is_none())
+        let Some(mut run) = run else { return Ok(()) };
+        self.advance(state, run.writer, &mut run.roots).map_err(|error| error.to_string())?;
+        match run.roots.is_done() {
+            true => self.prepared = run.position,
+            false => self.unfinished = Some(run),
+        }
+        Ok(())
     }
 
     fn advance(
@@ -137,36 +154,18 @@ impl ReplicaState {
     pub(crate) fn document_deltas(&self, writer: Writer) -> Result<PartDeltas, ReadError> {
         let parts = &self.assembled_parts;
         let mut deltas: PartDeltas = parts.iter().map(|_| Default::default()).collect();
-        let readers = Vec::from_iter(parts.iter().map(|it| it.part().reader()));
-        let views = parts.iter().map(|it| &it.newest).zip(&readers);
-        for (place, part_state) in parts.iter().enumerate() {
+        let mut keys = Vec::new();
+        for (part_state, delta) in parts.iter().zip(&mut deltas) {
             for (_, change) in part_state.unresolved.of(writer) {
                 match change {
-                    PendingChange::Version(doc) => deltas[place].began.insert(*doc),
-                    PendingChange::SideRecord(key) => {
-                        for (place, doc) in visible_versions(views.clone(), key)? {
-                            deltas[place].ended.insert(doc);
-                        }
-                    }
+                    PendingChange::Version(doc) => delta.began.insert(*doc),
+                    PendingChange::SideRecord(key) => keys.push(key),
                 }
             }
         }
+        for (part_state, delta) in parts.iter().zip(&mut deltas) {
+            delta.ended = visible_docs(&part_state.newest, &keys)?.into_iter().collect();
+        }
         Ok(deltas)
     }
-}
-
-fn affected(
-    state: &ReplicaState,
-    writer: Writer,
-    rolled_back: &RolledBackCommands,
-) -> Result<AffectedRoots, ApplyError> {
-    let deltas = state.row_deltas(writer, rolled_back)?;
-    let mut views = newest_rows(state);
-    deltas.iter().zip(&mut views).for_each(|(delta, view)| delta.apply(view));
-    let changed = deltas.iter().map(|delta| delta.began.iter().chain(delta.ended.iter()).collect());
-    Ok(AffectedRoots::new(views, changed))
-}
-
-fn newest_rows(state: &ReplicaState) -> Vec<View> {
-    state.part_states.iter().map(|part_state| part_state.newest.clone()).collect()
 }

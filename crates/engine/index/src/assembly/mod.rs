@@ -8,20 +8,25 @@
 //!                      └── a snapshot that is no prefix of the feed ──► an overlay ──┘
 //! ```
 //!
-//! **At every position, the visible documents are the join of the visible rows.** `assembler` keeps
-//! that true, by making a commit's documents visible in the same step as its rows. `overlay` covers
+//! **At every kept position, the visible documents are the join of the visible rows.** `assembler` sees
+//! to that, by making a commit's documents visible in the same step as its rows. `overlay` covers
 //! the snapshots that see other rows than any position does. Both must know which documents may
 //! differ between two sets of rows, which `affected_roots` computes.
 
 mod affected_roots;
 mod assembler;
+mod commit_run;
 mod overlay;
 mod stored_rows;
 
-use snapdex_segment::ReadError;
+use std::borrow::Borrow;
+
+use snapdex_schema::Key;
+use snapdex_segment::{Doc, ReadError, View};
 
 pub use self::assembler::Assembler;
 pub use self::overlay::DocumentOverlays;
+use crate::commit_replay::PREFETCHED_KEYS;
 
 /// Why a document could not be assembled.
 #[derive(Debug, thiserror::Error)]
@@ -36,4 +41,20 @@ pub enum AssemblyError {
     Malformed,
     #[error("a document could not be assembled, because {0}")]
     Unreadable(#[from] ReadError),
+}
+
+/// The docs of `view` that have one of `keys`, in order.
+fn visible_docs(view: &View, keys: &[impl Borrow<Key>]) -> Result<Vec<Doc>, ReadError> {
+    let mut docs = Vec::new();
+    for keys in keys.chunks(PREFETCHED_KEYS).filter(|_| view.count() > 0) {
+        let reader = view.part().reader();
+        if keys.len() > 1 {
+            reader.prefetch_keys(keys.iter().map(Borrow::borrow))?;
+        }
+        for key in keys {
+            reader.find(key.borrow(), |doc| docs.extend(view.contains(doc).then_some(doc)))?;
+        }
+    }
+    docs.sort_unstable();
+    Ok(docs)
 }

@@ -16,9 +16,8 @@ use snapdex_mvcc::{Position, RunningWriters, Snapshot, Writer};
 use snapdex_schema::Mapping;
 use snapdex_segment::{Doc, Part, Tail, View};
 
-use super::AssemblyError;
 use super::affected_roots::{AffectedRoots, DocumentBatch};
-use crate::commit_replay::visible_versions;
+use super::{AssemblyError, visible_docs};
 use crate::error::CatchUpError;
 use crate::own_changes::lock;
 use crate::part_state::PartSet;
@@ -198,13 +197,7 @@ impl Overlay {
 
     fn replace(&mut self, batch: &DocumentBatch) -> Result<(), AssemblyError> {
         for view in self.stored.iter_mut().chain([&mut self.assembled]) {
-            let reader = view.part().reader();
-            let mut outdated = Vec::new();
-            for key in &batch.keys {
-                outdated.extend(visible_versions([(&*view, &reader)].into_iter(), key)?);
-            }
-            drop(reader);
-            view.set(outdated.into_iter().map(|(_, doc)| doc), false);
+            view.set(visible_docs(view, &batch.keys)?, false);
         }
         let docs = self.assembled.append(&batch.documents);
         self.assembled.set(docs.map(Doc), true);
