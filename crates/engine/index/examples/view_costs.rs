@@ -75,6 +75,7 @@ fn mapping(is_view: bool) -> Mapping {
         table: VARIANTS,
         element: value(VARIANTS, 0),
         order: Vec::new(),
+        is_distinct: false,
         is_json: false,
         if_empty: Value::Null,
     })));

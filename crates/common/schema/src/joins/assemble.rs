@@ -122,6 +122,7 @@ impl Joins {
             let order = array.order.iter().map(by).find(|order| order.is_ne());
             order.unwrap_or_else(|| (&a_row.key, text_of(a)).cmp(&(&b_row.key, text_of(b))))
         });
+        elements.dedup_by(|a, b| array.is_distinct && a.0 == b.0);
         Ok(elements.into_iter().map(|(element, _, _)| element).collect())
     }
 

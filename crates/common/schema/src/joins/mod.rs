@@ -15,6 +15,8 @@
 
 mod assemble;
 mod stored;
+#[cfg(test)]
+mod tests;
 mod validate;
 
 use serde::{Deserialize, Serialize};
@@ -110,6 +112,8 @@ pub struct ArrayExpression {
     pub element: Expression,
     /// The elements' order. Ties are in the order of the table's primary key.
     pub order: Vec<ArrayOrder>,
+    /// Whether an element that equals the one before it is left out.
+    pub is_distinct: bool,
     /// Whether it makes [`Value::Json`] of JSON elements, and not [`Value::Texts`] of texts.
     pub is_json: bool,
     /// The result if there are no rows.

@@ -34,13 +34,13 @@ use snapdex_schema::{
 use crate::common::{self, SHARD, limits};
 
 const TABLES: i64 = 7;
-const LISTINGS: TableId = TableId::ROOT;
-const SELLERS: TableId = TableId(1);
+pub const LISTINGS: TableId = TableId::ROOT;
+pub const SELLERS: TableId = TableId(1);
 const COUNTRIES: TableId = TableId(2);
 const DETAILS: TableId = TableId(3);
 const LINKS: TableId = TableId(4);
 const TAGS: TableId = TableId(5);
-const VARIANTS: TableId = TableId(6);
+pub const VARIANTS: TableId = TableId(6);
 
 static VIEW_MAPPING: LazyLock<Arc<Mapping>> = LazyLock::new(|| {
     let texts = ["label", "seller", "country", "detail"];
@@ -228,6 +228,7 @@ fn joins() -> Joins {
         table: LINKS,
         element: label(TAGS),
         order: vec![by_first],
+        is_distinct: false,
         is_json: false,
         if_empty: Value::Texts(Vec::new()),
     };
@@ -235,6 +236,7 @@ fn joins() -> Joins {
         table: VARIANTS,
         element: Expression::Object(vec![("label".into(), label(VARIANTS))]),
         order: Vec::new(),
+        is_distinct: false,
         is_json: true,
         if_empty: Value::Null,
     };

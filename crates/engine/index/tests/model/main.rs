@@ -22,6 +22,7 @@ mod log;
 mod node;
 #[path = "../common/relation.rs"]
 mod relation;
+mod view_limits;
 
 use std::collections::BTreeMap;
 use std::thread;

@@ -1,0 +1,140 @@
+//! What bounds the work and the memory of assembling a view's documents.
+
+use std::sync::Arc;
+
+use snapdex_index::{CatchUpError, Replica, ReplicaSizeThresholds};
+use snapdex_mvcc::{
+    Change, ChangeBatch, Command, Commit, FeedEvent, FeedRecord, Horizon, Incarnation, OwnChanges,
+    Position, Serial, Snapshot, Stamp, Writer,
+};
+use snapdex_schema::joins::{TableId, TableRow};
+use snapdex_schema::{Key, Row, Value};
+use tempfile::TempDir;
+
+use crate::common::{batch, limits, marks};
+use crate::relation::{LISTINGS, Relation, SELLERS, VARIANTS, finish_assembly};
+
+const LISTING_COUNT: u64 = 300;
+
+/// One seller, who has all the listings.
+struct Shop {
+    replica: Replica,
+    _dir: TempDir,
+}
+
+fn row(table: TableId, id: u64, label: &str) -> Row {
+    let label =
+        if table == VARIANTS { Value::Json(label.into()) } else { Value::Text(label.into()) };
+    let join_keys = vec![Some(Key::Int(0))];
+    let row = TableRow { key: Key::Int(id as i64), join_keys, values: vec![label], passes: true };
+    let mapping = Relation::View.mapping();
+    mapping.joins.as_ref().unwrap().encode(&mapping, table, &row).unwrap().unwrap().1
+}
+
+impl Shop {
+    fn new() -> Shop {
+        let listings = (0..LISTING_COUNT).map(|id| row(LISTINGS, id, "listing"));
+        Shop::built_from([row(SELLERS, 0, "old")].into_iter().chain(listings))
+    }
+
+    fn built_from(rows: impl IntoIterator<Item = Row>) -> Shop {
+        let dir = TempDir::new().unwrap();
+        let mut shop = Shop { replica: Relation::View.open(dir.path(), Position(0)), _dir: dir };
+        shop.send(rows.into_iter().map(Change::Backfill).collect());
+        shop.send(vec![Change::BackfillComplete(Snapshot::at(Position(0)))]);
+        shop
+    }
+
+    fn send(&mut self, changes: Vec<Change>) {
+        let first = Serial(self.replica.stream().1.0 + 1);
+        let batch = ChangeBatch { incarnation: Incarnation(1), first, changes };
+        self.replica.apply(self.replica.log_index() + 1, Some(batch));
+    }
+
+    fn write(&mut self, row: Row, is_update: bool) -> Commit {
+        let writer = Writer { incarnation: Incarnation(1), id: self.replica.log_index() };
+        let stamp = Stamp { writer, command: Command(0) };
+        let ending = is_update.then(|| Change::SideRecord(stamp, row.key.clone()));
+        self.send(ending.into_iter().chain([Change::Version(stamp, row)]).collect());
+        Commit {
+            writer,
+            rolled_back: Default::default(),
+            marks: marks(Some(self.replica.stream().1)),
+        }
+    }
+
+    fn feed(&mut self, events: impl IntoIterator<Item = FeedEvent>) {
+        let after = self.replica.received();
+        let record = |(at, event)| Arc::new(FeedRecord { position: Position(at), event });
+        let records = Vec::from_iter((after.0 + 1..).zip(events).map(record));
+        self.replica
+            .feed(&batch(after, Position(after.0 + records.len() as u64), records))
+            .unwrap();
+    }
+
+    /// How many documents name the seller so.
+    fn count(&self, snapshot: &Snapshot, seller: &str) -> Result<u64, CatchUpError> {
+        let documents = Relation::View.read(&self.replica.state(), snapshot)?;
+        Ok(documents.iter().filter(|(_, text)| text.contains(&format!("{seller:?}"))).count()
+            as u64)
+    }
+}
+
+fn within(Commit { writer, rolled_back, marks }: Commit, position: u64) -> Snapshot {
+    let own = OwnChanges { writer, command: Command(1), rolled_back, rewinds: Vec::new(), marks };
+    Snapshot { own: Some(own), ..Snapshot::at(Position(position)) }
+}
+
+#[test]
+fn commits_that_no_snapshot_can_tell_apart_are_assembled_once() {
+    let mut shop = Shop::new();
+    let rename = |at| FeedEvent::Commit(shop.write(row(SELLERS, 0, &format!("name{at}")), true));
+    let commits = Vec::from_iter((1..=50).map(rename));
+    let horizon = Horizon::new(Position(50), [Position(20)..=Position(20)]);
+    shop.feed(commits.into_iter().chain([FeedEvent::Horizon(horizon)]));
+    let at = |position| Snapshot::at(Position(position));
+    assert_eq!(shop.count(&at(20), "name20"), Err(CatchUpError::Behind));
+    while shop.replica.is_assembling() {
+        assert_eq!(shop.count(&at(10), "name10"), Err(CatchUpError::Closed));
+        shop.replica.continue_assembly();
+    }
+    assert_eq!(shop.count(&at(20), "name20"), Ok(LISTING_COUNT));
+    assert_eq!(shop.count(&at(50), "name50"), Ok(LISTING_COUNT));
+    assert_eq!(shop.replica.state().stats().dead_versions, 50 + 2 * LISTING_COUNT);
+}
+
+#[test]
+fn a_writer_that_affects_too_many_documents_cannot_search_until_it_commits() {
+    let mut shop = Shop::new();
+    let limits = ReplicaSizeThresholds { overlay_bytes: 4096, ..limits() };
+    shop.replica = shop.replica.with_limits(limits);
+    let commit = shop.write(row(SELLERS, 0, "new"), true);
+    assert_eq!(
+        shop.count(&within(commit.clone(), 0), "new"),
+        Err(CatchUpError::TooManyDocuments(0))
+    );
+    shop.feed([FeedEvent::Commit(commit)]);
+    assert_eq!(shop.count(&Snapshot::at(Position(0)), "old"), Ok(LISTING_COUNT));
+    finish_assembly(&mut shop.replica);
+    assert_eq!(shop.count(&Snapshot::at(Position(1)), "new"), Ok(LISTING_COUNT));
+}
+
+#[test]
+fn a_document_that_is_too_large_is_never_left_out_silently() {
+    let mut shop = Shop::new();
+    let [first, second, third] =
+        [1, 2, 3].map(|id| shop.write(row(VARIANTS, id, &"1".repeat(12 << 20)), false));
+    shop.feed([first, second].map(FeedEvent::Commit));
+    finish_assembly(&mut shop.replica);
+    assert_eq!(shop.replica.state().stats().live_versions, LISTING_COUNT);
+    let error = shop.count(&within(third.clone(), 2), "old").unwrap_err();
+    assert!(matches!(error, CatchUpError::InvalidDocument(_)), "{error}");
+    shop.feed([FeedEvent::Commit(third)]);
+    assert!(shop.replica.failure().unwrap().contains("joined to document 0 have more than 32 MiB"));
+}
+
+#[test]
+fn a_backfill_that_does_not_end_with_the_root_table_fails() {
+    let shop = Shop::built_from([row(LISTINGS, 1, "listing"), row(SELLERS, 0, "late")]);
+    assert!(shop.replica.failure().unwrap().contains("after those of the root"));
+}
