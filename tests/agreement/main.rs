@@ -23,14 +23,24 @@ use snapdex_segment::{Doc, Part, Tail, View};
 use snapdex_tests::random::{Random, next_page};
 
 const SEEDS: Range<u64> = 0..200;
+const SEEDS_WITH_CHILDREN: Range<u64> = 0..40;
 const SEARCHES_PER_SEED: usize = 40;
 const RESTRICTIONS_PER_SEED: usize = 3;
 
 #[test]
 fn search_gives_the_oracles_response() {
-    let seeds = snapdex_tests::seeds(SEEDS);
+    try_seeds(SEEDS, Random::new);
+}
+
+#[test]
+fn search_of_children_gives_the_oracles_response() {
+    try_seeds(SEEDS_WITH_CHILDREN, |seed| Random::new(seed).with_children());
+}
+
+fn try_seeds(default: Range<u64>, source: fn(u64) -> Random) {
+    let seeds = snapdex_tests::seeds(default);
     let searches = seeds.clone().count() * SEARCHES_PER_SEED;
-    let with_hits: usize = seeds.into_par_iter().map(try_seed).sum();
+    let with_hits: usize = seeds.into_par_iter().map(|seed| try_seed(seed, source(seed))).sum();
     assert!(
         searches < 1000 || with_hits > searches / 2,
         "only {with_hits} of {searches} found any row"
@@ -38,8 +48,7 @@ fn search_gives_the_oracles_response() {
 }
 
 /// Returns how many of the searches found something.
-fn try_seed(seed: u64) -> usize {
-    let mut random = Random::new(seed);
+fn try_seed(seed: u64, mut random: Random) -> usize {
     let folder = tempfile::tempdir().unwrap();
     let index = RandomIndex::new(&mut random, folder.path());
     let mut with_hits = 0;
@@ -88,6 +97,8 @@ impl RandomIndex {
         let max_docs = random.pick(&[4, 40, 40, 300, 300, 300, 1500]);
         // Now and then, enough to fill the blocks that postings and columns are read in.
         let max_docs = if random.chance(0.01) { 20_000 } else { max_docs };
+        // A row has about five children.
+        let max_docs = if index.mapping.nested.is_empty() { max_docs } else { 3 + max_docs / 5 };
         for number in 0..1 + random.below(9) {
             let docs = random.below(max_docs);
             index.add_part(random, docs, &folder.join(number.to_string()));

@@ -121,11 +121,14 @@ impl Comparison<'_> {
         let [our_hits, their_hits] = [ours, theirs].map(|it| items(&it["hits"]));
         let brief = |hits: &[Value]| {
             Value::from_iter(hits.iter().map(|it| {
-                format!("{} {} {}", it["_id"], it["_score"], it["sort"]).replace('"', "")
+                format!("{}/{} {} {}", it["_id"], it["_nested"]["offset"], it["_score"], it["sort"])
+                    .replace('"', "")
             }))
         };
         let is_same = |(a, b): (&Value, &Value)| {
-            a["_id"] == b["_id"] && is_same_score(&a["_score"], &b["_score"])
+            a["_id"] == b["_id"]
+                && a["_nested"] == b["_nested"]
+                && is_same_score(&a["_score"], &b["_score"])
         };
         if our_hits.len() != their_hits.len() || !our_hits.iter().zip(their_hits).all(is_same) {
             self.is_partial = true;
@@ -148,6 +151,13 @@ impl Comparison<'_> {
                 ensure!(is_same_score(&ours["_explanation"]["value"], &theirs["_score"]), "{ours}");
             }
 
+            for inner in
+                [&options["query"], &options["post_filter"]].into_iter().flat_map(nested_inner_hits)
+            {
+                let name = inner["name"].as_str().context("no name")?;
+                let [ours, theirs] = [ours, theirs].map(|hit| &hit["inner_hits"][name]["hits"]);
+                self.hits(ours, theirs, inner, "").with_context(|| format!("in [{name}]"))?;
+            }
             for inner in items(&options["collapse"]["inner_hits"]) {
                 if options.get("min_score").is_some() {
                     // OpenSearch does not apply it to inner hits.
@@ -244,6 +254,12 @@ impl Comparison<'_> {
         }
         Ok(())
     }
+}
+
+/// The `inner_hits` of the `nested` queries within a query.
+fn nested_inner_hits(query: &Value) -> Vec<&Value> {
+    let inside = items(query).iter().chain(query.as_object().into_iter().flat_map(Map::values));
+    query.get("inner_hits").into_iter().chain(inside.flat_map(nested_inner_hits)).collect()
 }
 
 /// The name and the options of each sort key, of the body and then of the URL.

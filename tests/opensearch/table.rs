@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use serde_json::{Value, json};
-use snapdex_tests::random::{COLUMNS, Random, document, sql_row};
+use snapdex_tests::random::{Random, document, sql_row};
 use snapdex_tests::{Cluster, Http, OpenSearch, Response};
 
 /// The table and its two indexes.
@@ -44,12 +44,9 @@ impl<'a> Table<'a> {
         }
 
         rows.sort_by(|a, b| a.key.cmp(&b.key));
-        let property = |(name, _, kind): (&str, _, _)| match kind {
-            // Its `scaled_float` reads 0.35 back as 0.35000000000000003, and can sort wrongly.
-            "scaled_float" => (name.to_owned(), json!({"type": "double"})),
-            _ => (name.to_owned(), json!({"type": kind})),
-        };
-        let body = json!({"mappings": {"properties": Value::from_iter(COLUMNS.map(property))}});
+        // Its `scaled_float` reads 0.35 back as 0.35000000000000003, and can sort wrongly.
+        let body =
+            json!({"mappings": {"properties": random.properties(json!({"type": "double"}))}});
         let ids = rows.iter().map(|row| row.key.to_string());
         opensearch.load(name, &body, ids.zip(rows.iter().map(document)))?;
 

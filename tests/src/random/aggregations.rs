@@ -26,13 +26,19 @@ impl Random {
         all
     }
 
-    fn level(&mut self, depth: usize) -> Value {
+    pub(super) fn level(&mut self, depth: usize) -> Value {
         let all = self.several(1, 3, |random| random.aggregation(depth));
         ["b", "a", "c"].into_iter().zip(all).collect()
     }
 
     fn aggregation(&mut self, depth: usize) -> Value {
-        if self.chance(0.07) {
+        if self.goes_to_children(0.4) {
+            return self.nested_aggregation(depth);
+        }
+        if self.path.is_some() && self.chance(0.25) {
+            return self.reverse_nested(depth);
+        }
+        if self.path.is_none() && self.chance(0.07) {
             return json!({"top_hits": self.hits_of_a_group()});
         }
         if self.chance(if depth == 0 { 0.6 } else { 0.2 }) {
@@ -217,7 +223,10 @@ fn figures(subs: &Value) -> Vec<String> {
             paths.extend(["max", "variance", "std_upper"].map(|it| format!("{name}.{it}")));
         } else if sub.get("percentiles").is_some() {
             paths.push(format!("{name}[50.0]"));
-        } else if sub.get("filter").or(sub.get("missing")).is_some() {
+        } else if ["filter", "missing", "nested", "reverse_nested"]
+            .iter()
+            .any(|it| sub.get(it).is_some())
+        {
             paths.push(name.clone());
             paths.extend(figures(&sub["aggs"]).iter().map(|path| format!("{name}>{path}")));
         } else if sub.get("aggs").or(sub.get("top_hits")).is_none() {

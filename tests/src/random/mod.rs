@@ -11,6 +11,7 @@ mod aggregations;
 mod grouping;
 mod highlight;
 mod hit_members;
+mod nested;
 mod queries;
 mod query_strings;
 mod ranking;
@@ -25,7 +26,7 @@ use rand::{RngExt, SeedableRng};
 pub use searches::next_page;
 use serde_json::Value;
 use snapdex_schema::KeyType;
-pub use table::{COLUMNS, copy_line, document, sql_key, sql_row, sql_value};
+pub use table::{copy_line, document, sql_key, sql_row, sql_value};
 
 /// A source of rows for one table, and of searches on it.
 pub struct Random {
@@ -38,6 +39,10 @@ pub struct Random {
     extreme_share: f64,
     /// Whether values are only those that OpenSearch can hold.
     is_within_opensearch: bool,
+    /// Whether the table also has the columns that only PostgreSQL can hold.
+    has_children: bool,
+    /// The nested path that the current part of a search is about.
+    path: Option<&'static str>,
 }
 
 impl Random {
@@ -50,6 +55,8 @@ impl Random {
             null_share: 0.0,
             extreme_share: 0.0,
             is_within_opensearch: false,
+            has_children: false,
+            path: None,
         };
         random.key_type = random.pick(&[KeyType::Int, KeyType::Text]);
         random.variety = random.pick(&[4, 12, 60, 600]);
@@ -67,6 +74,11 @@ impl Random {
     /// infinities, numbers of more than 15 digits, and fractions of a millisecond.
     pub fn within_opensearch(self) -> Random {
         Random { is_within_opensearch: true, ..self }
+    }
+
+    /// The same source, for a table that also has JSON columns with nested paths.
+    pub fn with_children(self) -> Random {
+        Random { has_children: true, ..self }
     }
 
     /// Another source for the same table, as for another client.

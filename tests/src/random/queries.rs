@@ -31,6 +31,9 @@ pub(super) fn to_seconds(bounds: &mut Value) {
 impl Random {
     /// A query with at most `depth` levels of compound ones.
     pub fn query(&mut self, depth: usize) -> Value {
+        if self.goes_to_children(0.4) {
+            return self.nested_query(depth);
+        }
         if self.chance(0.05) {
             return self.geo_query();
         }
@@ -110,7 +113,7 @@ impl Random {
         json!({"multi_match": self.boosted(options)})
     }
 
-    fn range(&mut self) -> Value {
+    pub(super) fn range(&mut self) -> Value {
         let field = self.any_field();
         let mut options = json!({});
         for sides in [["gt", "gte"], ["lt", "lte"]] {
@@ -132,7 +135,7 @@ impl Random {
             0 => json!({"match_all": self.boosted(json!({}))}),
             1 => json!({"match_none": {}}),
             2 | 3 => json!({"exists": {"field": self.any_field()}}),
-            4 => {
+            4 if self.path.is_none() => {
                 let id = |random: &mut Self| {
                     let n = random.below(100);
                     random.key(n).to_string()

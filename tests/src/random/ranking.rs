@@ -104,7 +104,7 @@ impl Random {
             0 | 1 => json!({"field_value_factor": self.field_value_factor()}),
             2..=4 => json!({self.pick(&["gauss", "exp", "linear"]): self.decay()}),
             // OpenSearch's random numbers depend on its shards.
-            5 if !self.is_within_opensearch => {
+            5 if !self.is_within_opensearch && self.path.is_none() => {
                 json!({"random_score": {"seed": self.below(9), "field": "_seq_no"}})
             }
             _ => json!({"weight": 1.5}),

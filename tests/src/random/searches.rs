@@ -58,6 +58,9 @@ impl Random {
     pub(super) fn sort_key(&mut self) -> Value {
         let mut options = json!({});
         self.maybe_one_of(0.7, &mut options, "order", &["asc", "desc"]);
+        if self.goes_to_children(0.4) {
+            return self.nested_sort(options);
+        }
         if self.chance(0.08) {
             return self.distance_sort(options);
         }

@@ -8,7 +8,7 @@ use super::Random;
 use crate::oracle::column;
 
 /// The columns after the key `id`, in the order of a row's values: name, SQL type and field type.
-pub const COLUMNS: [(&str, &str, &str); 12] = [
+pub(super) const COLUMNS: [(&str, &str, &str); 12] = [
     ("title", "text", "text"),
     ("notes", "text", "text"),
     ("brand", "text", "keyword"),
@@ -23,6 +23,10 @@ pub const COLUMNS: [(&str, &str, &str); 12] = [
     ("place", "text", "geo_point"),
 ];
 
+/// The columns that follow those in a table [with children](Random::with_children).
+const JSON_COLUMNS: [(&str, &str, &str); 2] =
+    [("variants", "jsonb", "nested"), ("shop", "jsonb", "object")];
+
 pub(super) const TEXTS: &[&str] = &["title", "title", "notes"];
 pub(super) const NUMBERS: &[&str] = &["views", "stock", "weight", "price"];
 pub(super) const SORTABLE: &[&str] =
@@ -34,7 +38,9 @@ pub(super) const COUNTABLE: &[&str] =
 impl Random {
     /// The statement that creates the table.
     pub fn create_table(&self, table: &str) -> String {
-        let columns = COLUMNS.map(|(name, sql_type, _)| format!("{name} {sql_type}")).join(", ");
+        let columns =
+            Vec::from_iter(self.columns().map(|(name, sql_type, _)| format!("{name} {sql_type}")))
+                .join(", ");
         format!("CREATE TABLE {table} (id {} PRIMARY KEY, {columns})", self.key_sql_type())
     }
 
@@ -45,14 +51,35 @@ impl Random {
         let sort = self.several(0, 2, |random| random.pick(SORTABLE));
         settings["sort.order"] = sort.iter().map(|_| self.pick(&["asc", "desc"])).collect();
         settings["sort.field"] = sort.into();
-        let property = |(name, _, kind): (&str, _, _)| (name.to_owned(), json!({"type": kind}));
-        let properties: serde_json::Value = COLUMNS.map(property).into_iter().collect();
+        let properties = self.properties(json!({"type": "scaled_float", "scaling_factor": 100}));
         json!({"settings": settings, "mappings": {"properties": properties}}).to_string()
+    }
+
+    /// The name, the SQL type and the field type of each column after the key.
+    pub fn columns(
+        &self,
+    ) -> impl Iterator<Item = (&'static str, &'static str, &'static str)> + use<> {
+        COLUMNS.into_iter().chain(self.has_children.then_some(JSON_COLUMNS).into_iter().flatten())
+    }
+
+    /// The `properties` of a mapping, with this one for decimals.
+    pub fn properties(&self, decimal: serde_json::Value) -> serde_json::Value {
+        let plain =
+            |kind| if kind == "scaled_float" { decimal.clone() } else { json!({"type": kind}) };
+        let members =
+            serde_json::Value::from_iter(COLUMNS.map(|(name, _, kind)| (name, plain(kind))));
+        let nested = json!({"type": "nested", "properties": members});
+        let property = |kind| match kind {
+            "nested" => nested.clone(),
+            "object" => json!({"properties": {"offers": nested}}),
+            kind => plain(kind),
+        };
+        self.columns().map(|(name, _, kind)| (name, property(kind))).collect()
     }
 
     /// The mapping of such a body, for tests without a database.
     pub fn mapping(&mut self) -> Mapping {
-        let columns = COLUMNS.iter().copied().chain([("id", self.key_sql_type(), "")]);
+        let columns = self.columns().chain([("id", self.key_sql_type(), "")]);
         let columns: Vec<Column> =
             columns.map(|(name, sql_type, _)| column(name, sql_type)).collect();
         parse_definition("t", &["id"], &columns, &self.index_body(1)).expect("a valid body").mapping
@@ -69,7 +96,10 @@ impl Random {
 
     /// A row with the `n`-th key.
     pub fn row(&mut self, n: usize) -> Row {
-        Row { key: self.key(n), values: COLUMNS.map(|(name, ..)| self.value(name)).into() }
+        Row {
+            key: self.key(n),
+            values: self.columns().map(|(name, ..)| self.value(name)).collect(),
+        }
     }
 
     fn key_sql_type(&self) -> &'static str {
@@ -105,12 +135,17 @@ pub fn copy_line(row: &Row) -> String {
 
 /// A row as OpenSearch's `_source`.
 pub fn document(row: &Row) -> serde_json::Value {
-    let json = |value: &Value| match value {
+    let names = COLUMNS.iter().chain(&JSON_COLUMNS).map(|column| column.0);
+    names.zip(row.values.iter().map(json_value)).collect()
+}
+
+pub(super) fn json_value(value: &Value) -> serde_json::Value {
+    match value {
         Value::Texts(texts) => json!(texts),
         Value::Null | Value::Text(_) | Value::Date(_) => json!(text(value)),
-        _ => text(value).and_then(|text| text.parse().ok()).expect("a finite number or a boolean"),
-    };
-    COLUMNS.iter().zip(&row.values).map(|((name, ..), value)| (*name, json(value))).collect()
+        // NaN and the infinities are strings.
+        _ => text(value).map(|text| text.parse().unwrap_or(json!(text))).into(),
+    }
 }
 
 fn text(value: &Value) -> Option<String> {
@@ -122,7 +157,7 @@ fn text(value: &Value) -> Option<String> {
         Value::Decimal(cents) => decimal_text(*cents),
         Value::Date(micros) => iso_8601(*micros),
         Value::Text(text) => text.clone(),
-        Value::Json(json) => quoted(json),
+        Value::Json(json) => json.clone(),
         Value::Texts(texts) => {
             let element = |text: &Option<String>| {
                 text.as_ref().map_or("NULL".to_owned(), |text| {

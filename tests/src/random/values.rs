@@ -27,6 +27,9 @@ impl Random {
         if self.chance(self.null_share) {
             return Value::Null;
         }
+        if let "variants" | "shop" = column {
+            return Value::Json(self.json_column(column).to_string());
+        }
         if column == "tags" {
             let tag = |random: &mut Self| (!random.chance(0.05)).then(|| random.keyword());
             return Value::Texts(self.several(0, 4, tag));

@@ -1,6 +1,6 @@
 //! Random statements that write.
 
-use snapdex_tests::random::{COLUMNS, Random, copy_line, sql_key, sql_row, sql_value};
+use snapdex_tests::random::{Random, copy_line, sql_key, sql_row, sql_value};
 
 use super::RunConfig;
 use super::run::{CoverageEvent, TABLE};
@@ -37,7 +37,7 @@ pub fn write(random: &mut Random, shape: &RunConfig) -> WriteStatement {
     let insert = format!("INSERT INTO {TABLE} VALUES {values}");
     let chosen = format!("id IN ({})", keys.join(", "));
     let update = |set: &str| format!("UPDATE {TABLE} SET {set} WHERE {chosen}");
-    let column = random.pick(&COLUMNS).0;
+    let column = random.pick(&Vec::from_iter(random.columns())).0;
     let routing = shape.routing_column;
 
     let kinds = if shape.is_postgres() { 24 } else { 20 };

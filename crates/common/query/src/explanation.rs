@@ -103,6 +103,13 @@ pub fn explain(
                 format!("score_mode {:?} and boost_mode {:?}", it.score_mode, it.boost_mode);
             (format!("function score, with {}, of:", modes.to_lowercase()), details)
         }
+        Query::Nested(it) => {
+            let mode = format!("{:?}", it.score_mode).to_lowercase();
+            (
+                format!("children at [{}], with score_mode {mode}", mapping.path(it.path).name),
+                Vec::new(),
+            )
+        }
         _ => {
             let names: Vec<_> = fields_of(query).iter().map(|field| name(field).as_str()).collect();
             (format!("ConstantScore({})", names.join(", ")), Vec::new())

@@ -52,10 +52,29 @@ impl SourceColumn {
 
     /// What is wanted of the column's JSON text, if anything is. That of NULL is `null`.
     pub fn wanted<'a>(&self, name: &str, json: &'a str) -> Option<Cow<'a, str>> {
+        self.filtered(name, json, false)
+    }
+
+    /// The same for a value inside the column, given its whole path.
+    pub(crate) fn wanted_inside<'a>(&self, path: &str, json: &'a str) -> Option<Cow<'a, str>> {
+        let above = || path.match_indices('.').map(|(dot, _)| &path[..dot]);
+        let any_above = |test: fn(&SourceFilter, &str) -> bool| {
+            self.filter.as_ref().is_some_and(|filter| above().any(|path| test(filter, path)))
+        };
+        self.filtered(path, json, any_above(SourceFilter::includes))
+            .filter(|_| !any_above(SourceFilter::excludes))
+    }
+
+    fn filtered<'a>(
+        &self,
+        name: &str,
+        json: &'a str,
+        is_inside_included: bool,
+    ) -> Option<Cow<'a, str>> {
         let Some(filter) = &self.filter else { return Some(json.into()) };
         // What is nested too deeply to be taken apart is shown whole.
         let Ok(mut value) = serde_json::from_str::<Json>(json) else { return Some(json.into()) };
-        filter.retain(name, &mut value, false).then(|| value.to_string().into())
+        filter.retain(name, &mut value, is_inside_included).then(|| value.to_string().into())
     }
 }
 

@@ -6,10 +6,11 @@ use std::cell::OnceCell;
 use crate::json::{self, Members};
 use crate::scalar_text::{print_decimal, read_number};
 use crate::{
-    ColumnType, ErrorKind, Field, FieldId, FieldType, GeoPoint, Mapping, Origin, Result, Row, Value,
+    ColumnType, ErrorKind, Field, FieldId, FieldType, GeoPoint, Mapping, NestedId, Origin, Result,
+    Row, Scope, Value,
 };
 
-/// A row, with its mapping.
+/// A row or one of its children, with its mapping.
 pub struct Document<'a> {
     /// The mapping.
     pub mapping: &'a Mapping,
@@ -17,6 +18,8 @@ pub struct Document<'a> {
     pub row: &'a Row,
     /// The outermost objects of each JSON column, which all its fields share.
     objects: OnceCell<Vec<OnceCell<Vec<Members<'a>>>>>,
+    /// If it is a child, its path and its members.
+    child: Option<(NestedId, Members<'a>)>,
 }
 
 /// The values that one row has in one field. Only a multi-valued field has several.
@@ -49,7 +52,30 @@ impl<'a> Document<'a> {
 
     /// It costs nothing until a field is read.
     pub fn new(mapping: &'a Mapping, row: &'a Row) -> Self {
-        Document { mapping, row, objects: OnceCell::new() }
+        Document { mapping, row, objects: OnceCell::new(), child: None }
+    }
+
+    /// The row's children at a path, in order. Only the fields under the path may be read from them.
+    /// The row itself has the values of all its children in those fields.
+    pub fn children(&self, path: NestedId) -> impl Iterator<Item = Document<'a>> {
+        self.children_json(path).into_iter().map(move |json| Document {
+            child: Some((path, serde_json::from_str(json).unwrap_or_default())),
+            ..Document::new(self.mapping, self.row)
+        })
+    }
+
+    /// The JSON text of each of those.
+    pub fn children_json(&self, path: NestedId) -> Vec<&'a str> {
+        let nested = self.mapping.path(path);
+        match self.value(&nested.origin) {
+            Value::Json(json) => nested.children(json),
+            _ => Vec::new(),
+        }
+    }
+
+    /// The path, if it is a child.
+    pub fn scope(&self) -> Scope {
+        self.child.as_ref().map(|&(path, _)| path)
     }
 
     /// The row's values in a field. What the field's type cannot hold is left out, as with
@@ -148,9 +174,7 @@ impl<'a> Document<'a> {
                 |json: &str| GeoPoint::find_all(&json.parse().unwrap_or_default(), &mut points);
             match self.value(origin) {
                 Value::Json(json) if origin.path.is_empty() => add(json),
-                Value::Json(json) => {
-                    json::visit(self.objects_of(origin, json), &origin.path, &mut add)
-                }
+                Value::Json(json) => self.visit(origin, json, &mut add),
                 _ => {
                     let mut texts = Vec::new();
                     self.add_texts(origin, &mut texts);
@@ -159,6 +183,16 @@ impl<'a> Document<'a> {
             }
         }
         points
+    }
+
+    /// Visits the values at a place inside `json`, which is its column's.
+    fn visit(&self, origin: &Origin, json: &'a str, each: &mut impl FnMut(&'a str)) {
+        let Some((path, members)) = &self.child else {
+            return json::visit(self.objects_of(origin, json), &origin.path, each);
+        };
+        if let Some(path) = self.mapping.path(*path).path_to(origin) {
+            json::visit(std::slice::from_ref(members), path, each);
+        }
     }
 
     fn objects_of(&self, origin: &Origin, json: &'a str) -> &[Members<'a>] {
@@ -175,7 +209,7 @@ impl<'a> Document<'a> {
             Value::Json(json) => {
                 let mut add =
                     |value| texts.extend(json::elements(value).filter_map(json::scalar_text));
-                json::visit(self.objects_of(origin, json), &origin.path, &mut add);
+                self.visit(origin, json, &mut add);
             }
             Value::Texts(all) => texts.extend(all.iter().flatten().map(Cow::from)),
             Value::Text(text) => texts.push(text.into()),

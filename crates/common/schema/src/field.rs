@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::ColumnId;
+use crate::{ColumnId, Scope};
 
 /// Something that a request can search, sort or aggregate.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -13,6 +13,8 @@ pub struct Field {
     pub kind: FieldType,
     /// Where its values come from, in order.
     pub origins: Vec<Origin>,
+    /// The nested path that it is under, if any. What is said of a row then holds for each child.
+    pub scope: Scope,
     /// Whether a row can have several values.
     pub is_multi_valued: bool,
     /// Whether `_source` reads the field's column back from it. [`Mapping::new`](crate::Mapping::new)
@@ -172,6 +174,7 @@ impl Field {
             name: name.into(),
             kind,
             origins: Vec::new(),
+            scope: None,
             is_multi_valued: false,
             is_source: false,
             options: FieldOptions::default(),

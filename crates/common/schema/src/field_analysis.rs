@@ -24,7 +24,8 @@ impl Mapping {
             if self.analyzer(id).is_some_and(Analyzer::stacks) {
                 let counter = FieldId(self.fields.len() as u16);
                 self.fields[id.index()].options.token_counter = Some(counter);
-                self.fields.push(Field::new(&self.field(id).name, FieldType::Source));
+                let Field { ref name, scope, .. } = *self.field(id);
+                self.fields.push(Field { scope, ..Field::new(name, FieldType::Source) });
             }
         }
         Ok(self)

@@ -24,6 +24,7 @@ pub mod joins;
 mod json;
 mod key;
 mod mapping;
+mod nested;
 pub mod packing;
 mod printed_row;
 mod row;
@@ -38,6 +39,7 @@ pub use field::{Bm25Parameters, Field, FieldId, FieldOptions, FieldStorage, Fiel
 pub use geo_point::GeoPoint;
 pub use key::{Key, KeyType, PrimaryKey};
 pub use mapping::{IndexSort, Mapping};
+pub use nested::{Nested, NestedId, Scope};
 pub use printed_row::PrintedRow;
 pub use row::{Row, Value};
 pub use scalar_text::{

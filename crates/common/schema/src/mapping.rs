@@ -7,7 +7,7 @@ use snapdex_analysis::Analysis;
 
 use crate::joins::Joins;
 use crate::{
-    Column, ColumnId, ColumnType, Field, FieldId, FieldType, IndexVersions, Key, Origin,
+    Column, ColumnId, ColumnType, Field, FieldId, FieldType, IndexVersions, Key, Nested, Origin,
     PrimaryKey, Row,
 };
 
@@ -20,6 +20,8 @@ pub struct Mapping {
     pub columns: Vec<Column>,
     /// The fields. Those of the type [`FieldType::Source`] come last.
     pub fields: Vec<Field>,
+    /// The places whose objects are children.
+    pub nested: Vec<Nested>,
     /// Whether hits can carry `_source`.
     pub source: bool,
     /// The columns that `_source` never shows.
@@ -73,6 +75,7 @@ impl Mapping {
             columns,
             fields,
             source,
+            nested: Vec::new(),
             hidden_columns: Vec::new(),
             sort: Vec::new(),
             analysis: Analysis::default(),

@@ -627,7 +627,7 @@ fn version_counts<'a>(
 fn size_bytes(part_state: &PartWithVisibility) -> usize {
     match part_state.part() {
         Part::Tail(tail) => tail.size_bytes(),
-        Part::Segment(_) => 0,
+        Part::Segment(_) | Part::Children(..) => 0,
     }
 }
 

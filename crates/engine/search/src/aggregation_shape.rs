@@ -59,7 +59,10 @@ impl<'a> BucketingKind<'a> {
             AggregationKind::Metric(metric) => BucketingKind::Metric(metric.kind),
             AggregationKind::TopHits(it) => BucketingKind::Hits(it.request.from + it.request.size),
             AggregationKind::Percentiles(it) => BucketingKind::Percentiles(it.percents.len()),
-            AggregationKind::Filter(_) | AggregationKind::Global => BucketingKind::SingleBucket,
+            AggregationKind::Filter(_)
+            | AggregationKind::Global
+            | AggregationKind::Nested(_)
+            | AggregationKind::ReverseNested(_) => BucketingKind::SingleBucket,
             AggregationKind::Filters(it) => BucketingKind::FixedBuckets(it.queries.len()),
             AggregationKind::Ranges(it) => BucketingKind::FixedBuckets(it.buckets.len()),
             AggregationKind::Terms(terms) => BucketingKind::Groups(GroupingRules {
@@ -133,6 +136,8 @@ pub(crate) fn key_fields<'a>(kind: &'a AggregationKind) -> SmallVec<[GroupKeyFie
         | AggregationKind::Percentiles(_)
         | AggregationKind::TopHits(_)
         | AggregationKind::Global
+        | AggregationKind::Nested(_)
+        | AggregationKind::ReverseNested(_)
         | AggregationKind::Filters(_)
         | AggregationKind::Ranges(_) => SmallVec::new(),
     }

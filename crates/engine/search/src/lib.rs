@@ -23,6 +23,7 @@
 
 mod aggregation;
 mod aggregation_shape;
+mod block_join;
 mod cache;
 mod column_encoding;
 mod deadline;

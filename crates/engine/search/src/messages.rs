@@ -108,17 +108,17 @@ pub(crate) struct TermStatistics {
 
 /// The best hits, and what is known of all the matches.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct TopHits {
+pub(crate) struct TopHits<Nested = Vec<ChildHits>> {
     pub total: u64,
     pub max_score: Option<f32>,
-    pub best: Vec<Hit>,
+    pub best: Vec<Hit<Nested>>,
     /// Whether the leaf has more hits for the page. They would all sort after `best`.
     pub has_more: bool,
 }
 
 /// One hit, as a leaf sends it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Hit {
+pub(crate) struct Hit<Nested = Vec<ChildHits>> {
     /// Its sort values, and then its key.
     pub ordered_key: OrderedKey,
     pub score: f32,
@@ -130,7 +130,16 @@ pub(crate) struct Hit {
     pub explanation: String,
     /// Its value of the field that hits are collapsed by, if they are.
     pub group: OrderedKey,
+    /// For a row, its best children for each of the request's `nested_hits`. For a child, its offset.
+    pub nested: Nested,
 }
+
+/// The best children of one hit.
+pub(crate) type ChildHits = TopHits<ChildOffset>;
+
+/// A child's place among those of its row.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct ChildOffset(pub u32);
 
 /// A leaf's best hits by its own statistics: see `hits::local_scoring`. The ordered keys lack their
 /// first value, which is the score.

@@ -95,6 +95,7 @@ pub(crate) fn answer(
 
 fn occurrences(part: QueryCompiler, (field, term): (FieldId, &str), view: &View) -> Result<u64> {
     let Some(mut postings) = part.postings(field, term)? else { return Ok(0) };
+    let view = view.of_field(field)?;
     let mut sum = 0;
     while postings.next_block() {
         let (docs, frequencies) = postings.docs_and_frequencies();

@@ -6,7 +6,7 @@ use std::fmt;
 use std::hash::{Hash, Hasher};
 use std::sync::{Arc, Weak};
 
-use snapdex_schema::{Key, Mapping, Row};
+use snapdex_schema::{Key, Mapping, Nested, NestedId, Row, Scope};
 
 use crate::block_cache::Priority;
 use crate::error::ReadError;
@@ -22,7 +22,14 @@ pub enum Part {
     Tail(Arc<Tail>),
     /// An immutable file.
     Segment(Arc<Segment>),
+    /// The children that the versions in a tail or a segment have at one nested path.
+    Children(Arc<Part>, NestedId),
 }
+
+// The children's addresses lie inside their part.
+const _: () = assert!(
+    Nested::MAX_PATHS < size_of::<Segment>() && Nested::MAX_PATHS < size_of::<SharedTailArrays>()
+);
 
 /// Identifies a part without keeping its data alive. While this exists, no other part has its
 /// address.
@@ -42,6 +49,7 @@ impl Part {
         match self {
             Part::Tail(tail) => Arc::as_ptr(tail.shared()).addr(),
             Part::Segment(segment) => Arc::as_ptr(segment).addr(),
+            Part::Children(rows, path) => rows.address() + 1 + path.index(),
         }
     }
 
@@ -50,6 +58,7 @@ impl Part {
         let part: Weak<dyn Any + Send + Sync> = match self {
             Part::Tail(tail) => Arc::<SharedTailArrays>::downgrade(tail.shared()),
             Part::Segment(segment) => Arc::<Segment>::downgrade(segment),
+            Part::Children(rows, _) => rows.id().part,
         };
         PartId { address: self.address(), part }
     }
@@ -68,16 +77,35 @@ impl Part {
     #[inline]
     fn reader_with(&self, max_priority: Priority) -> PartReader<'_> {
         match self {
-            Part::Tail(tail) => PartReader::of_tail(tail),
-            Part::Segment(segment) => PartReader::of_segment(segment, max_priority),
+            Part::Children(rows, path) => rows.reader_in(Some(*path), max_priority),
+            Part::Tail(_) | Part::Segment(_) => {
+                let children =
+                    self.mapping().paths().map(|path| self.reader_in(Some(path), max_priority));
+                self.reader_in(None, max_priority).with_children(children.collect())
+            }
         }
     }
 
-    /// The segment, if it is one.
+    #[inline]
+    fn reader_in(&self, scope: Scope, max_priority: Priority) -> PartReader<'_> {
+        match self {
+            Part::Tail(tail) => PartReader::of_tail(tail, scope),
+            Part::Segment(segment) => PartReader::of_segment(segment, scope, max_priority),
+            Part::Children(..) => unreachable!("children have no children"),
+        }
+    }
+
+    /// The children of its docs at a nested path.
+    pub fn children(&self, path: NestedId) -> Part {
+        Part::Children(Arc::new(self.clone()), path)
+    }
+
+    /// The segment, if it is one or is in one.
     pub fn segment(&self) -> Option<&Segment> {
         match self {
             Part::Tail(_) => None,
             Part::Segment(segment) => Some(segment),
+            Part::Children(rows, _) => rows.segment(),
         }
     }
 
@@ -86,14 +114,21 @@ impl Part {
         match self {
             Part::Tail(tail) => tail.mapping(),
             Part::Segment(segment) => segment.mapping(),
+            Part::Children(rows, _) => rows.mapping(),
         }
     }
 
     /// How many docs there are.
     pub fn len(&self) -> u32 {
+        self.len_in(None)
+    }
+
+    #[inline]
+    fn len_in(&self, scope: Scope) -> u32 {
         match self {
-            Part::Tail(tail) => tail.len(),
-            Part::Segment(segment) => segment.len(),
+            Part::Tail(tail) => tail.len_in(scope),
+            Part::Segment(segment) => segment.len_in(scope),
+            Part::Children(rows, path) => rows.len_in(Some(*path)),
         }
     }
 

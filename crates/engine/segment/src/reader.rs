@@ -8,11 +8,14 @@
 //! such as a term's text or postings, keeps its blocks in memory until the reader is dropped. So a
 //! reader is for one piece of work, and what reads a great many texts has them lent to a function.
 
-use snapdex_schema::{ColumnId, FieldId, FieldStorage, FieldType, Key, Mapping, Row, Value};
+use snapdex_schema::{
+    ColumnId, FieldId, FieldStorage, FieldType, Key, Mapping, NestedId, Row, Scope, Value,
+};
 
 use crate::block_cache::{BlockSet, Priority};
 use crate::column::{
-    KeyColumn, KeywordColumn, LengthColumn, NumberLists, NumericColumn, StoredText, ZoneMap,
+    BlockJoin, KeyColumn, KeywordColumn, LengthColumn, NumberLists, NumericColumn, StoredText,
+    ZoneMap,
 };
 use crate::error::ReadError;
 use crate::field_values::{FieldValueReader, ValueStorage};
@@ -25,6 +28,9 @@ use crate::terms::{RangePostings, TermDictionary};
 pub struct PartReader<'a> {
     mapping: &'a Mapping,
     source: PartRef<'a>,
+    scope: Scope,
+    /// If it reads rows, a reader for each nested path.
+    children: Vec<PartReader<'a>>,
 }
 
 enum PartRef<'a> {
@@ -33,21 +39,45 @@ enum PartRef<'a> {
 }
 
 impl<'a> PartReader<'a> {
-    pub(crate) fn of_tail(tail: &'a Tail) -> Self {
-        PartReader { mapping: tail.mapping(), source: PartRef::Tail(tail) }
+    pub(crate) fn of_tail(tail: &'a Tail, scope: Scope) -> Self {
+        PartReader {
+            mapping: tail.mapping(),
+            source: PartRef::Tail(tail),
+            scope,
+            children: Vec::new(),
+        }
     }
 
     #[inline]
-    pub(crate) fn of_segment(segment: &'a Segment, max_priority: Priority) -> Self {
+    pub(crate) fn of_segment(segment: &'a Segment, scope: Scope, max_priority: Priority) -> Self {
         let source = PartRef::Segment(SegmentReader::new(segment, max_priority));
-        PartReader { mapping: segment.mapping(), source }
+        PartReader { mapping: segment.mapping(), source, scope, children: Vec::new() }
+    }
+
+    #[inline]
+    pub(crate) fn with_children(self, children: Vec<PartReader<'a>>) -> Self {
+        PartReader { children, ..self }
+    }
+
+    /// The reader whose docs are the children at a path. This one must read rows. Either can open
+    /// any field, whose docs are always those of the field's own scope.
+    pub fn children(&self, path: NestedId) -> &PartReader<'a> {
+        &self.children[path.index()]
+    }
+
+    /// Which children at a path belong to which row.
+    pub fn join(&self, path: NestedId) -> BlockJoin<'_> {
+        match &self.source {
+            PartRef::Tail(tail) => tail.join(path),
+            PartRef::Segment(segment) => segment.join(path),
+        }
     }
 
     /// How many docs there are.
     pub fn len(&self) -> u32 {
         match &self.source {
-            PartRef::Tail(tail) => tail.len(),
-            PartRef::Segment(reader) => reader.segment.len(),
+            PartRef::Tail(tail) => tail.len_in(self.scope),
+            PartRef::Segment(reader) => reader.segment.len_in(self.scope),
         }
     }
 
@@ -220,7 +250,7 @@ impl<'a> PartReader<'a> {
 
     /// The fields that have terms.
     pub(crate) fn term_fields(&self) -> impl Iterator<Item = FieldId> {
-        self.mapping.iter().map(|(id, _)| id).filter(|&id| self.has_terms(id))
+        self.mapping.fields_in(self.scope).filter(|&id| self.has_terms(id))
     }
 
     fn has_terms(&self, field: FieldId) -> bool {

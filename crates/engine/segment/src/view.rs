@@ -5,14 +5,20 @@
 //!
 //! BM25 needs totals over exactly the visible docs. They change with the bits, so they are
 //! maintained here, and a search never has to add them up.
+//!
+//! A child is visible if its row is. A view of rows keeps a view of the children at each nested path,
+//! so that their statistics cost no more than those of rows.
 
+use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::Arc;
 
+use itertools::Itertools;
 use smallvec::SmallVec;
-use snapdex_schema::{FieldId, Row};
+use snapdex_schema::{FieldId, NestedId, Row};
 
 use crate::bitmap;
+use crate::column::BlockJoin;
 use crate::error::ReadError;
 use crate::ids::Doc;
 use crate::paged_bitmap::{PAGE_DOCS, PAGE_WORDS, PagedBitmap};
@@ -47,6 +53,8 @@ struct VisibleDocs {
     are_totals_known: Result<(), ReadError>,
     /// The views of a tail have no log, because a tail has few docs and is soon sealed.
     diff_log: Option<ViewDiffLog>,
+    /// For each nested path, if these are rows. They are right only if the totals are known.
+    children: Vec<Arc<VisibleDocs>>,
 }
 
 /// What BM25 needs to know of a text or keyword field, over the visible docs.
@@ -62,13 +70,15 @@ impl View {
     /// A view in which nothing is visible.
     pub fn none(part: Part) -> View {
         let totals = vec![FieldTotals::default(); part.mapping().fields.len()];
-        let diff_log = part.segment().map(|segment| ViewDiffLog::new(segment.len()));
+        let diff_log = part.segment().map(|_| ViewDiffLog::new(part.len()));
+        let paths = part.mapping().paths().filter(|_| !matches!(part, Part::Children(..)));
         let visible = VisibleDocs {
             pages: PagedBitmap::default(),
             count: 0,
             totals,
             are_totals_known: Ok(()),
             diff_log,
+            children: paths.map(|path| View::none(part.children(path)).visible).collect(),
         };
         View { part, visible: Arc::new(visible) }
     }
@@ -87,7 +97,8 @@ impl View {
         let mut view = View::none(part);
         let visible = Arc::make_mut(&mut view.visible);
         visible.pages = words.into_iter().zip((0..len).step_by(64)).map(within).collect();
-        visible.are_totals_known = visible.recount(&view.part);
+        visible.are_totals_known =
+            visible.recount(&view.part).and_then(|()| visible.show_children(&view.part));
         view
     }
 
@@ -139,7 +150,9 @@ impl View {
         if !flipped.is_empty() {
             let change = if is_visible { 1 } else { -1 };
             let visible = Arc::make_mut(&mut self.visible);
-            let corrected = visible.correct(&self.part, &flipped, change);
+            let corrected = visible
+                .correct(&self.part, &flipped, change)
+                .and_then(|()| visible.set_children(&self.part, &flipped, is_visible));
             visible.are_totals_known = visible.are_totals_known.and(corrected);
             debug_assert!(visible.count <= len.into(), "the count must follow the bitmap");
             visible.diff_log.iter_mut().for_each(|diff_log| diff_log.note(&flipped));
@@ -182,18 +195,23 @@ impl View {
 
     /// About how much memory this view takes beyond what it shares with `other`.
     pub fn unshared_bytes(&self, other: &View) -> usize {
-        let unshared = self.visible.pages.unshared(&other.visible.pages);
+        let pages = self.visible.bitmaps().zip(other.visible.bitmaps());
+        let unshared = pages.flat_map(|(ours, theirs)| ours.unshared(theirs));
         self.size_bytes_with(unshared.filter(|(_, [ours, _])| ours.is_some()).count())
     }
 
     /// About how much memory a view of this part takes if it shares nothing.
     pub fn max_size_bytes(&self) -> usize {
-        self.size_bytes_with((self.part.len() as usize).div_ceil(PAGE_DOCS))
+        let children = self.visible.paths().map(|path| self.part.children(path).len());
+        let pages =
+            children.chain([self.part.len()]).map(|docs| (docs as usize).div_ceil(PAGE_DOCS));
+        self.size_bytes_with(pages.sum())
     }
 
     fn size_bytes_with(&self, pages: usize) -> usize {
         let totals = size_of_val(&self.visible.totals[..]);
-        size_of::<VisibleDocs>() + totals + PagedBitmap::size_bytes(pages, self.part.len())
+        (size_of::<VisibleDocs>() + totals) * (1 + self.visible.children.len())
+            + PagedBitmap::size_bytes(pages, self.part.len())
     }
 
     /// Whether `doc` is visible.
@@ -298,7 +316,32 @@ impl View {
 
     /// A text or keyword field's totals.
     pub fn totals(&self, field: FieldId) -> Result<FieldTotals, ReadError> {
-        self.visible.are_totals_known.map(|()| self.visible.totals[field.index()])
+        self.visible.are_totals_known?;
+        let visible =
+            self.path_to(field).map_or(&self.visible, |it| &self.visible.children[it.index()]);
+        visible.are_totals_known.map(|()| visible.totals[field.index()])
+    }
+
+    /// The children that the visible rows have at a path.
+    pub fn children(&self, path: NestedId) -> Result<View, ReadError> {
+        self.visible.are_totals_known?;
+        Ok(View {
+            part: self.part.children(path),
+            visible: self.visible.children[path.index()].clone(),
+        })
+    }
+
+    /// The view of the docs that a field describes: this one, or that of some children.
+    #[inline]
+    pub fn of_field(&self, field: FieldId) -> Result<Cow<'_, View>, ReadError> {
+        self.path_to(field)
+            .map_or(Ok(Cow::Borrowed(self)), |path| self.children(path).map(Cow::Owned))
+    }
+
+    /// The field's nested path, if it has one and this is a view of rows.
+    #[inline]
+    fn path_to(&self, field: FieldId) -> Option<NestedId> {
+        if self.visible.children.is_empty() { None } else { self.part.mapping().field(field).scope }
     }
 
     /// The part.
@@ -322,6 +365,49 @@ impl DetachedView {
 }
 
 impl VisibleDocs {
+    fn paths(&self) -> impl Iterator<Item = NestedId> + use<> {
+        (0..self.children.len() as u8).map(NestedId)
+    }
+
+    fn bitmaps(&self) -> impl Iterator<Item = &PagedBitmap> {
+        self.children.iter().map(|it| &it.pages).chain([&self.pages])
+    }
+
+    /// Shows or hides the children of some rows.
+    fn set_children(
+        &mut self,
+        part: &Part,
+        rows: &[Doc],
+        is_visible: bool,
+    ) -> Result<(), ReadError> {
+        let mut outcome = Ok(());
+        for (path, visible) in self.paths().zip(std::mem::take(&mut self.children)) {
+            let mut view = View { part: part.children(path), visible };
+            outcome = outcome.and(part.reader().join(path).each_block(rows, |children, _| {
+                view.set(children.iter().copied(), is_visible);
+                Ok(())
+            }));
+            self.children.push(view.visible);
+        }
+        outcome
+    }
+
+    /// Makes the views of the children afresh.
+    fn show_children(&mut self, part: &Part) -> Result<(), ReadError> {
+        for path in self.paths() {
+            let reader = part.bulk_reader();
+            let mut words = vec![0; reader.children(path).len().div_ceil(64) as usize];
+            for rows in &docs_in(&self.pages).chunks(BlockJoin::BLOCK_DOCS) {
+                reader.join(path).each_block(&Vec::from_iter(rows), |children, _| {
+                    bitmap::set_bits(&mut words, Doc(0), children);
+                    Ok::<_, ReadError>(())
+                })?;
+            }
+            self.children[path.index()] = View::from_words(part.children(path), words).visible;
+        }
+        Ok(())
+    }
+
     /// Counts each of `docs` once more, or once less.
     fn correct(&mut self, part: &Part, docs: &[Doc], change: i64) -> Result<(), ReadError> {
         self.count = self.count.wrapping_add_signed(change * docs.len() as i64);

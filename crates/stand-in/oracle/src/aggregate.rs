@@ -8,7 +8,7 @@ use std::collections::btree_map::Entry;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use snapdex_query::{Aggregation, AggregationKind};
-use snapdex_schema::{ErrorKind, Result};
+use snapdex_schema::{Document, ErrorKind, Result};
 
 use crate::buckets::{self, BucketKey};
 use crate::hits::HitCollector;
@@ -33,12 +33,15 @@ pub struct AggregationState {
     pub metric_state: MetricState,
     pub hits: HitCollector,
     pub buckets: BTreeMap<BucketKey, Bucket>,
+    /// For a `reverse_nested`, the [`RowMatcher::family`] of the last child that it was given.
+    pub last_family: Option<usize>,
 }
 
 /// Adds rows to buckets, on any thread.
 pub struct BucketCounter<'a> {
     rows: &'a dyn TableRows,
     held: AtomicUsize,
+    families: AtomicUsize,
 }
 
 impl Bucket {
@@ -64,7 +67,7 @@ impl Bucket {
 
 impl<'a> BucketCounter<'a> {
     pub fn new(rows: &'a dyn TableRows) -> Self {
-        BucketCounter { rows, held: AtomicUsize::new(0) }
+        BucketCounter { rows, held: AtomicUsize::new(0), families: AtomicUsize::new(0) }
     }
 
     /// Counts a row in a bucket that has these sub-aggregations.
@@ -93,6 +96,24 @@ impl<'a> BucketCounter<'a> {
             }
             if let AggregationKind::TopHits(it) = &sub.kind {
                 state.hits.add(&it.request, row.row, score);
+            }
+            if let AggregationKind::Nested(path) = sub.kind {
+                let family = self.families.fetch_add(1, Ordering::Relaxed);
+                for child in row.row.children(path) {
+                    self.add_to(
+                        state,
+                        sub,
+                        BucketKey::Place(0),
+                        &RowMatcher::of_family(&child, family),
+                        score,
+                    )?;
+                }
+            }
+            if let AggregationKind::ReverseNested(_) = sub.kind
+                && state.last_family.replace(row.family) != Some(row.family)
+            {
+                let parent = Document::new(row.row.mapping, row.row.row);
+                self.add_to(state, sub, BucketKey::Place(0), &RowMatcher::new(&parent), score)?;
             }
             for bucket_key in buckets::of(row, &sub.kind)? {
                 self.add_to(state, sub, bucket_key, row, score)?;

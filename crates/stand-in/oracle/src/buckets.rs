@@ -48,7 +48,9 @@ pub fn of(matcher: &RowMatcher, kind: &AggregationKind) -> Result<Vec<BucketKey>
         AggregationKind::Metric(_)
         | AggregationKind::Percentiles(_)
         | AggregationKind::TopHits(_)
-        | AggregationKind::Global => Vec::new(),
+        | AggregationKind::Global
+        | AggregationKind::Nested(_)
+        | AggregationKind::ReverseNested(_) => Vec::new(),
         AggregationKind::MultiTerms(terms) => tuples(row, terms)?,
         AggregationKind::Filter(query) => places([matcher.matches(query)].into_iter()),
         AggregationKind::Filters(filters) => {

@@ -2,9 +2,11 @@
 
 use snapdex_highlight::Highlighter;
 use std::collections::BTreeSet;
+use std::fmt::Display;
 
 use snapdex_query::{
-    BucketHits, Query, Request, Scalar, SortBy, SortKey, SortMode, SourceColumn, explain, iso_8601,
+    BucketHits, NestedHits, Query, Request, Scalar, SortBy, SortKey, SortMode, SourceColumn,
+    explain, iso_8601,
 };
 use snapdex_schema::{ColumnType, Document, FieldType, Key, Mapping, Row, Value};
 
@@ -35,8 +37,8 @@ struct Hit {
 /// Prints the hits of a search, and those of its buckets.
 pub struct HitPrinter<'a> {
     pub search: &'a Request,
-    /// Its query, before that was rewritten.
-    pub searched: &'a Query,
+    /// The same before it was rewritten.
+    pub searched: &'a Request,
     pub mapping: &'a Mapping,
     pub statistics: &'a TableStatistics,
     pub index_name: &'a str,
@@ -112,28 +114,102 @@ impl HitPrinter<'_> {
         query: &Query,
         inner_hits: &[JsonObject],
     ) -> JsonObject {
-        let max_score = hits.max_score.filter(|_| request.max_score);
-        let total = match self.search.is_total_a_number {
-            true => hits.total.to_string(),
-            false => format!(r#"{{"value":{},"relation":"eq"}}"#, hits.total),
-        };
+        let summary = self.summary(hits.total, hits.max_score, request);
         let page = hits.page(request, self.mapping).into_iter().enumerate().map(|(place, hit)| {
-            hit.print(request, self.mapping, self.index_name)
-                .with_some("highlight", hit.highlight(request, self.searched, self.mapping))
-                .with_some("_explanation", request.explain.then(|| self.explanation(&hit, query)))
-                .with_some("inner_hits", inner_hits.get(place))
+            let document = Document::new(self.mapping, &hit.row);
+            let source = hit.source(request, self.mapping);
+            let fetched = hit.columns(&request.fetched, self.mapping).to_string();
+            let mut inner = None;
+            for (of, searched) in request.nested_hits.iter().zip(&self.searched.nested_hits) {
+                let children = self.of_children(&document, of, &searched.request.query);
+                inner = Some(JsonObject::with(
+                    inner.unwrap_or_default(),
+                    &of.name,
+                    JsonObject::default().with("hits", children),
+                ));
+            }
+            let inner = inner
+                .into_iter()
+                .chain(inner_hits.get(place).cloned())
+                .reduce(JsonObject::followed_by);
+            hit.print(request, &document, source, self.index_name)
+                .with_some("highlight", self.highlight(request, &self.searched.query, &fetched))
+                .with_some(
+                    "_explanation",
+                    request.explain.then(|| self.explanation(&document, query)),
+                )
+                .with_some("inner_hits", inner)
         });
-        JsonObject::default()
-            .with("total", total)
-            .with("max_score", print_score(max_score))
-            .with("hits", json::array(page))
+        summary.with("hits", json::array(page))
     }
 
-    fn explanation(&self, hit: &Hit, query: &Query) -> String {
-        let document = Document::new(self.mapping, &hit.row);
+    /// The `inner_hits` of a `nested` query in one row.
+    fn of_children(&self, row: &Document, of: &NestedHits, searched: &Query) -> JsonObject {
+        let NestedHits { path, request, .. } = of;
+        let mut matches = Vec::new();
+        for (offset, child) in row.children(*path).enumerate() {
+            let Some(score) = RowMatcher::new(&child).score(&request.query, self.statistics) else {
+                continue;
+            };
+            let order_by = |key: &SortKey| match matches!(key.by, SortBy::Id) {
+                true => ranked(key, Some(Scalar::Int(offset as i128))),
+                false => ranked(key, sort_value(key, &child, score)),
+            };
+            matches.push((Vec::from_iter(request.sort.iter().map(order_by)), offset, score, child));
+        }
+        matches.sort_by(|a, b| a.0.cmp(&b.0));
+        let texts = row.children_json(*path);
+        let page = matches.iter().skip(request.from).take(request.size).map(
+            |&(_, offset, score, ref child)| {
+                let rank = request
+                    .sort
+                    .iter()
+                    .map(|key| ranked(key, sort_value(key, child, score)))
+                    .collect();
+                let place = JsonObject::default()
+                    .with("field", json::string(&self.mapping.path(*path).name))
+                    .with("offset", offset);
+                Hit { rank, score, group: None, row: row.row.clone() }
+                    .print(request, child, of.source(self.mapping, texts[offset]), self.index_name)
+                    .with_some(
+                        "highlight",
+                        self.highlight(request, searched, &of.fetched(self.mapping, texts[offset])),
+                    )
+                    .with_some(
+                        "_explanation",
+                        request.explain.then(|| self.explanation(child, &request.query)),
+                    )
+                    .with("_nested", place)
+            },
+        );
+        let max_score = matches.iter().map(|it| it.2).reduce(f32::max);
+        self.summary(matches.len() as u64, max_score, request).with("hits", json::array(page))
+    }
+
+    fn summary(&self, total: u64, max_score: Option<f32>, request: &Request) -> JsonObject {
+        let total = match self.search.is_total_a_number {
+            true => total.to_string(),
+            false => format!(r#"{{"value":{total},"relation":"eq"}}"#),
+        };
+        JsonObject::default()
+            .with("total", total)
+            .with("max_score", print_score(max_score.filter(|_| request.max_score)))
+    }
+
+    fn explanation(&self, document: &Document, query: &Query) -> String {
         let explanation =
-            explain(query, self.mapping, &ScoredRow(RowMatcher::new(&document), self.statistics));
+            explain(query, self.mapping, &ScoredRow(RowMatcher::new(document), self.statistics));
         explanation.ok().flatten().expect("a hit matches its query").to_json()
+    }
+
+    /// A highlight depends on one row alone, so the index's own highlighter makes it.
+    fn highlight(&self, request: &Request, searched: &Query, fetched: &str) -> Option<JsonObject> {
+        let fields =
+            Highlighter::new(request, searched, self.mapping).fragments(fetched, &|_| Ok(()));
+        let fields = fields.ok().filter(|fields| !fields.is_empty())?;
+        Some(fields.iter().fold(JsonObject::default(), |all, (name, fragments)| {
+            all.with(name, json::array(fragments.iter().map(|it| json::string(it))))
+        }))
     }
 }
 
@@ -150,7 +226,14 @@ impl Hit {
         })
     }
 
-    fn print(&self, request: &Request, mapping: &Mapping, index_name: &str) -> JsonObject {
+    fn print(
+        &self,
+        request: &Request,
+        document: &Document,
+        source: Option<impl Display>,
+        index_name: &str,
+    ) -> JsonObject {
+        let mapping = document.mapping;
         let id = json::string(&mapping.key.print(&self.row.key));
         let sort_value = |(key, rank): (&SortKey, &OrderedValue)| match &key.by {
             SortBy::Score => print_score(Some(self.score)),
@@ -159,11 +242,13 @@ impl Hit {
                 rank.value().map_or(NULL.to_owned(), |it| json::scalar(it, FieldType::Double))
             }
             SortBy::Unmapped => NULL.to_owned(),
-            SortBy::Field { values, .. } => rank.value().map_or(NULL.to_owned(), |value| {
-                let kind = mapping.field(values.field).kind;
-                let printed = json::scalar(value, kind);
-                key.as_string(&printed, kind).map_or(printed, |string| json::string(&string))
-            }),
+            SortBy::Field { .. } | SortBy::Nested(_) => {
+                rank.value().zip(key.by.values()).map_or(NULL.to_owned(), |(value, values)| {
+                    let kind = mapping.field(values.field).kind;
+                    let printed = json::scalar(value, kind);
+                    key.as_string(&printed, kind).map_or(printed, |string| json::string(&string))
+                })
+            }
         };
         let sort = request.sort.iter().zip(&self.rank).map(sort_value);
         let members = &request.hit_members;
@@ -172,27 +257,9 @@ impl Hit {
             .with_some("_id", (!members.omits_id).then_some(&id));
         (members.versions.iter().fold(names, |hit, (name, value)| hit.with(name, value)))
             .with("_score", print_score(request.scores.then_some(self.score)))
-            .with_some("_source", self.source(request, mapping))
-            .with_some(
-                "fields",
-                hit_fields::print(members, &Document::new(mapping, &self.row), &id),
-            )
+            .with_some("_source", source)
+            .with_some("fields", hit_fields::print(members, document, &id))
             .with_some("sort", request.sort_values.then(|| json::array(sort)))
-    }
-
-    /// A highlight depends on one row alone, so the index's own highlighter makes it.
-    fn highlight(
-        &self,
-        request: &Request,
-        searched: &Query,
-        mapping: &Mapping,
-    ) -> Option<JsonObject> {
-        let fetched = self.columns(&request.fetched, mapping).to_string();
-        let fields = Highlighter::new(request, searched, mapping).fragments(&fetched, &|_| Ok(()));
-        let fields = fields.ok().filter(|fields| !fields.is_empty())?;
-        Some(fields.iter().fold(JsonObject::default(), |all, (name, fragments)| {
-            all.with(name, json::array(fragments.iter().map(|it| json::string(it))))
-        }))
     }
 }
 
@@ -203,6 +270,14 @@ fn sort_value(key: &SortKey, row: &Document, score: f32) -> Option<Scalar> {
         (SortBy::Distance(sort), _) => Some(Scalar::double(geo::sort_value(row, sort))),
         (SortBy::Id, Key::Int(id)) => Some(Scalar::Int((*id).into())),
         (SortBy::Id, Key::Text(id)) => Some(Scalar::Text(id.clone())),
+        (SortBy::Nested(sort), _) => {
+            let children =
+                row.children(sort.path).filter(|it| RowMatcher::new(it).matches(&sort.filter));
+            let mut all =
+                Vec::from_iter(children.flat_map(|it| values::of_field(&it, sort.values.field)));
+            all.sort();
+            reduce(&all, sort.mode).or(sort.values.missing.clone())
+        }
         (SortBy::Field { values, mode }, _) => reduce(&values::of(row, values), *mode),
     }
 }

@@ -8,7 +8,7 @@ use snapdex_schema::{FieldType, Value};
 pub const NULL: &str = "null";
 
 /// An object's members so far.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct JsonObject(Vec<String>);
 
 impl JsonObject {
@@ -16,6 +16,10 @@ impl JsonObject {
     pub fn with(mut self, name: &str, json: impl Display) -> JsonObject {
         self.0.push(format!("{}:{json}", string(name)));
         self
+    }
+
+    pub fn followed_by(self, more: JsonObject) -> JsonObject {
+        JsonObject([self.0, more.0].concat())
     }
 
     pub fn with_some(self, name: &str, json: Option<impl Display>) -> JsonObject {

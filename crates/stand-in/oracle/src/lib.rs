@@ -25,6 +25,7 @@ mod hits;
 mod json;
 mod matching;
 mod metric;
+mod nested;
 mod print_aggregations;
 mod sloppy_phrase;
 mod table_statistics;
@@ -118,10 +119,12 @@ pub fn scan(
         };
         vocabulary = fold(rows, || vocabulary.clone(), add, Vocabulary::merge)?;
     }
-    let searched = &request.query;
+    let searched = request;
     let request = &request.rewritten(&|it| expansion::rewrite(it, &vocabulary, request));
 
-    let mut statistics = TableStatistics::needed_by(request, scored_terms(&request.query));
+    let scored = request.nested_hits.iter().map(|it| &it.request.query).chain([&request.query]);
+    let mut statistics =
+        TableStatistics::needed_by(request, scored.flat_map(scored_terms).collect());
     if !statistics.needs_no_rows() {
         let add = |statistics: &mut TableStatistics, row| {
             statistics.add(&Document::new(mapping, &row));

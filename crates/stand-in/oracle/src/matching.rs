@@ -10,18 +10,24 @@ use snapdex_schema::{Document, FieldId, FieldStorage, Result};
 use crate::table_statistics::TableStatistics;
 use crate::values::{self, is_within};
 use crate::words::Words;
-use crate::{function_score, geo};
+use crate::{function_score, geo, nested};
 
 /// Tests one row against queries.
-pub struct RowMatcher<'a> {
-    pub row: &'a Document<'a>,
+pub struct RowMatcher<'a, 'r> {
+    pub row: &'a Document<'r>,
+    /// If the row is a child that is being aggregated, a number that only it and its siblings have.
+    pub family: usize,
     /// The `text` fields that have been cut into words so far.
     words: RefCell<BTreeMap<FieldId, Words>>,
 }
 
-impl<'a> RowMatcher<'a> {
-    pub fn new(row: &'a Document<'a>) -> Self {
-        RowMatcher { row, words: RefCell::default() }
+impl<'a, 'r> RowMatcher<'a, 'r> {
+    pub fn new(row: &'a Document<'r>) -> Self {
+        RowMatcher::of_family(row, 0)
+    }
+
+    pub fn of_family(row: &'a Document<'r>, family: usize) -> Self {
+        RowMatcher { row, family, words: RefCell::default() }
     }
 
     pub fn matches(&self, query: &Query) -> bool {
@@ -49,6 +55,9 @@ impl<'a> RowMatcher<'a> {
             }
             Query::Constant { filter, .. } => matches(filter),
             Query::FunctionScore(it) => matches(&it.query),
+            Query::Nested(it) => {
+                self.row.children(it.path).any(|child| RowMatcher::new(&child).matches(&it.query))
+            }
             Query::Geo { field, area } => {
                 geo::points(self.row, *field).into_iter().any(|it| geo::is_within(it, area))
             }
@@ -80,6 +89,12 @@ impl<'a> RowMatcher<'a> {
                 statistics.bm25(*field, &weighed, *boost, words.frequency(spans), words.length())
             }),
             Query::Constant { score: ConstantScore::Given(score), .. } => *score,
+            Query::Nested(it) => {
+                let children = self.row.children(it.path);
+                let scores = children
+                    .filter_map(|child| RowMatcher::new(&child).score(&it.query, statistics));
+                nested::score(it.score_mode, &Vec::from_iter(scores))
+            }
             Query::FunctionScore(it) => {
                 let applied =
                     it.functions.iter().filter_map(|it| Some((self.function(it)?, it.weight)));
@@ -136,9 +151,9 @@ impl<'a> RowMatcher<'a> {
 }
 
 /// A row whose score is being explained.
-pub struct ScoredRow<'a>(pub RowMatcher<'a>, pub &'a TableStatistics);
+pub struct ScoredRow<'a, 'r>(pub RowMatcher<'a, 'r>, pub &'a TableStatistics);
 
-impl ScoreEvidence for ScoredRow<'_> {
+impl ScoreEvidence for ScoredRow<'_, '_> {
     fn score(&self, query: &Query) -> Result<Option<f32>> {
         Ok(self.0.score(query, self.1))
     }
@@ -167,6 +182,7 @@ pub fn scored_terms(query: &Query) -> Vec<(FieldId, String)> {
         }
         Query::Bool(it) => it.must.iter().chain(&it.should).flat_map(scored_terms).collect(),
         Query::FunctionScore(it) => scored_terms(&it.query),
+        Query::Nested(it) => scored_terms(&it.query),
         Query::DisMax { queries, .. } => queries.iter().flat_map(scored_terms).collect(),
         Query::All
         | Query::None

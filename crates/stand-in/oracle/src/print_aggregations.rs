@@ -78,7 +78,10 @@ impl<'a> AggregationPrinter<'a> {
                 Ok(out.with("hits", self.hits.of_bucket(state.hits.clone(), it)))
             }
             AggregationKind::MultiTerms(terms) => self.multi_terms(out, terms, all),
-            AggregationKind::Filter(_) | AggregationKind::Global => {
+            AggregationKind::Filter(_)
+            | AggregationKind::Global
+            | AggregationKind::Nested(_)
+            | AggregationKind::ReverseNested(_) => {
                 let bucket = all.get(&BucketKey::Place(0));
                 self.subs(out.with("doc_count", bucket.count), all.subs, bucket)
             }

@@ -8,8 +8,8 @@ use snapdex_query::{
 };
 use snapdex_schema::{Bm25Parameters, Document, FieldId};
 
-use crate::values;
 use crate::words::Words;
+use crate::{nested, values};
 
 #[derive(Clone, Default)]
 pub struct TableStatistics {
@@ -69,18 +69,22 @@ impl TableStatistics {
 
     pub fn add(&mut self, row: &Document) {
         for (&field, text) in &mut self.texts {
-            let words = Words::of(row, field);
-            let words: Vec<_> = words.terms().collect();
-            text.rows_with_words += u64::from(!words.is_empty());
-            text.words += words.len() as u64;
-            for (word, rows) in &mut text.rows_with {
-                *rows += u64::from(words.contains(&word));
+            for row in &nested::holders(row, field) {
+                let words = Words::of(row, field);
+                let words: Vec<_> = words.terms().collect();
+                text.rows_with_words += u64::from(!words.is_empty());
+                text.words += words.len() as u64;
+                for (word, rows) in &mut text.rows_with {
+                    *rows += u64::from(words.contains(&word));
+                }
             }
         }
         for (&field, all) in &mut self.values {
-            let values = values::of_field(row, field);
-            all.extend(values.is_empty().then_some(None));
-            all.extend(values.into_iter().map(Some));
+            for row in &nested::holders(row, field) {
+                let values = values::of_field(row, field);
+                all.extend(values.is_empty().then_some(None));
+                all.extend(values.into_iter().map(Some));
+            }
         }
     }
 

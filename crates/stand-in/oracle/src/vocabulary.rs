@@ -7,6 +7,7 @@ use snapdex_query::{
 };
 use snapdex_schema::{Document, FieldId, Result};
 
+use crate::nested;
 use crate::table_statistics::idf;
 use crate::words::terms_of;
 
@@ -47,14 +48,16 @@ impl Vocabulary {
     pub fn add(&mut self, row: &Document) {
         self.rows += 1;
         for (&field, vocabulary) in &mut self.fields {
-            let terms = terms_of(row, field);
-            vocabulary.rows += u64::from(!terms.is_empty());
-            vocabulary.length += terms.len() as u64;
-            for term in &terms {
-                *vocabulary.occurrences.entry(term.clone()).or_default() += 1;
-            }
-            for term in BTreeSet::from_iter(terms) {
-                *vocabulary.rows_with.entry(term).or_default() += 1;
+            for row in &nested::holders(row, field) {
+                let terms = terms_of(row, field);
+                vocabulary.rows += u64::from(!terms.is_empty());
+                vocabulary.length += terms.len() as u64;
+                for term in &terms {
+                    *vocabulary.occurrences.entry(term.clone()).or_default() += 1;
+                }
+                for term in BTreeSet::from_iter(terms) {
+                    *vocabulary.rows_with.entry(term).or_default() += 1;
+                }
             }
         }
     }

@@ -177,7 +177,8 @@ fn fields_and_objects<'a>(
         found.insert(field.name.as_str(), (field.kind.name(), is_searchable, !is_text));
         let parents = field.name.match_indices('.').map(|(dot, _)| &field.name[..dot]);
         let objects = parents.filter(|parent| mapping.find(parent).is_none());
-        found.extend(objects.map(|object| (object, ("object", false, false))));
+        let kind = |object| mapping.find_path(object).map_or("object", |_| "nested");
+        found.extend(objects.map(|object| (object, (kind(object), false, false))));
     }
     found
 }

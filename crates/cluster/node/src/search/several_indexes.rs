@@ -160,10 +160,7 @@ impl ComparedTypes {
         aggregated: &[&str],
         index: &IndexDefinition,
     ) -> Result<()> {
-        let sorted = request.sort.iter().filter_map(|key| match &key.by {
-            SortBy::Field { values, .. } => Some(values.field),
-            _ => None,
-        });
+        let sorted = request.sort.iter().filter_map(|key| Some(key.by.values()?.field));
         for id in sorted.chain(aggregated.iter().filter_map(|name| index.mapping.find(name))) {
             let field = index.mapping.field(id);
             let (kind, other) =

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use serde_json::Value;
 use snapdex_schema::{
-    Column, ColumnId, ColumnType, Field, FieldType, Mapping, Origin, PrimaryKey, Result,
+    Column, ColumnId, ColumnType, Field, FieldType, Mapping, Nested, NestedId, Origin, PrimaryKey,
+    Result,
 };
 
 use super::{analysis_options, column, date_format};
@@ -24,6 +25,7 @@ struct MappingReader<'a> {
     table: &'a [Column],
     columns: Vec<Column>,
     fields: Vec<Field>,
+    nested: Vec<Nested>,
 }
 
 pub fn mapping(key: PrimaryKey, table: &[Column], mappings: &Value) -> Result<Mapping> {
@@ -37,9 +39,14 @@ pub fn mapping(key: PrimaryKey, table: &[Column], mappings: &Value) -> Result<Ma
     let of_source = options
         .read("_source", |_, it| JsonOptions::new("_source", it, "enabled includes excludes"))?;
     let source = of_source.map(|it| it.read("enabled", flag)).transpose()?.flatten();
-    let mut reader = MappingReader { table, columns: Vec::new(), fields: Vec::new() };
+    let mut reader =
+        MappingReader { table, columns: Vec::new(), fields: Vec::new(), nested: Vec::new() };
     for (name, property) in options.read("properties", object)?.into_iter().flatten() {
         reader.property(name, property)?;
+    }
+    for field in &mut reader.fields {
+        let holds = |nested: &Nested| field.origins.iter().any(|it| nested.path_to(it).is_some());
+        field.scope = reader.nested.iter().position(holds).map(|place| NestedId(place as u8));
     }
     analysis_options::copy_origins(&mut reader.fields)?;
     // Only the target of a `copy_to` needs no column.
@@ -52,7 +59,43 @@ pub fn mapping(key: PrimaryKey, table: &[Column], mappings: &Value) -> Result<Ma
     let mapping = Mapping::new(key, reader.columns, reader.fields, source.unwrap_or(true));
     let hidden_columns =
         of_source.map_or(Ok(Vec::new()), |it| hidden_columns(it, &mapping.columns))?;
-    Ok(Mapping { is_bytewise: is_bytewise(options)?, hidden_columns, ..mapping })
+    let mapping = Mapping {
+        is_bytewise: is_bytewise(options)?,
+        hidden_columns,
+        nested: reader.nested,
+        ..mapping
+    };
+    check_nested(&mapping).map(|()| mapping)
+}
+
+/// Refuses nested paths that overlap, and fields of children that read anything else.
+pub fn check_nested(mapping: &Mapping) -> Result<()> {
+    if mapping.nested.len() > Nested::MAX_PATHS {
+        refuse!("the mapping has too many [nested] paths: the limit is {}", Nested::MAX_PATHS);
+    }
+    for (place, Nested { name, origin }) in mapping.nested.iter().enumerate() {
+        if let Some(outer) = mapping.nested.iter().find(|it| it.path_to(origin).is_some()) {
+            refuse!(
+                "[nested] inside [nested] is not supported: [{name}] lies in [{}]; map one as an [object]",
+                outer.name
+            );
+        }
+        let fields = mapping.searchable().flat_map(|(_, field)| &field.origins);
+        if mapping.nested[..place].iter().map(|it| &it.origin).chain(fields).any(|it| it == origin)
+        {
+            refuse!("[{name}] is mapped twice");
+        }
+        if !mapping.columns.get(origin.column.index()).is_some_and(|it| it.kind.is_json()) {
+            refuse!("the [nested] path [{name}] needs a json or jsonb column");
+        }
+    }
+    for Field { name, scope, origins, .. } in &mapping.fields {
+        let reads_only = |nested: &Nested| origins.iter().all(|it| nested.path_to(it).is_some());
+        if scope.is_some_and(|path| !mapping.nested.get(path.index()).is_some_and(reads_only)) {
+            refuse!("[copy_to] cannot fill [{name}] from outside its [nested] path");
+        }
+    }
+    Ok(())
 }
 
 /// The columns that the mapping's `includes` and `excludes` keep out of `_source`.
@@ -104,7 +147,15 @@ impl MappingReader<'_> {
         }
         let is_json = self.columns[origin.column.index()].kind.is_json();
         match object(name, property)?.get("type").map(|it| text("type", it)).transpose()? {
-            Some(kind @ ("nested" | "knn_vector")) => {
+            Some("nested") => {
+                self.nested.push(Nested { name: name.to_owned(), origin: origin.clone() });
+                if !is_json || self.nested.len() > Nested::MAX_PATHS {
+                    // `check_nested` refuses it.
+                    return Ok(());
+                }
+                self.object(name, property, origin)
+            }
+            Some(kind @ "knn_vector") => {
                 refuse!("the type [{kind}] of [{name}] is not supported")
             }
             None | Some("object") if is_json => self.object(name, property, origin),
@@ -113,7 +164,10 @@ impl MappingReader<'_> {
     }
 
     fn object(&mut self, name: &str, property: &Value, origin: &Origin) -> Result<()> {
-        let options = JsonOptions::new(name, property, "type properties dynamic enabled")?;
+        let known = "type properties dynamic enabled include_in_parent include_in_root";
+        let options = JsonOptions::new(name, property, known)?;
+        options.only("include_in_parent", "false")?;
+        options.only("include_in_root", "false")?;
         // Members that are not mapped are only in `_source`. To refuse them would fail the INSERT.
         options.only("dynamic", "false")?;
         let members = options.read("properties", object)?.into_iter().flatten();

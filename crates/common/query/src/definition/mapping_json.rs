@@ -1,7 +1,7 @@
 //! Prints a mapping as OpenSearch does.
 
 use serde_json::{Value, json};
-use snapdex_schema::{Field, FieldType, IndexDefinition};
+use snapdex_schema::{Field, FieldType, IndexDefinition, Mapping, Nested, Origin};
 
 use crate::source::leads_into;
 
@@ -28,20 +28,11 @@ pub fn mapping_json(definition: &IndexDefinition) -> Value {
     let columns =
         mapping.columns.iter().map(|column| (column.name.clone(), json!({"type": "object"})));
     json["properties"] = columns.collect();
+    for Nested { name, origin } in &mapping.nested {
+        *place_of(&mut json, mapping, name, Some(origin)) = json!({"type": "nested"});
+    }
     for (id, field) in mapping.searchable().filter(|(_, field)| field.options.shingle_size < 2) {
-        // A column's name may have dots, and the target of a `copy_to` may have no column.
-        let column = field.origins.first().map(|it| mapping.column(it.column).name.as_str());
-        let own = column.filter(|&it| field.name == it || leads_into(&field.name, it));
-        let first = own.or(field.name.split('.').next()).unwrap_or_default();
-        let mut place = &mut json["properties"][first];
-        for part in field.name[first.len()..].split('.').skip(1) {
-            if place.get("type").is_some_and(|it| it == "object") {
-                *place = json!({});
-            }
-            // A multi-field comes after its parent, which therefore has its type by now.
-            let members = if place.get("type").is_some() { "fields" } else { "properties" };
-            place = &mut place[members][part];
-        }
+        let place = place_of(&mut json, mapping, &field.name, field.origins.first());
         *place = property(field);
         if field.options.shingle_size == 1 {
             place["type"] = super::fields::AS_YOU_TYPE.into();
@@ -49,6 +40,33 @@ pub fn mapping_json(definition: &IndexDefinition) -> Value {
         }
     }
     json
+}
+
+/// The member of `json` that describes a field or a nested path.
+fn place_of<'a>(
+    json: &'a mut Value,
+    mapping: &Mapping,
+    name: &str,
+    origin: Option<&Origin>,
+) -> &'a mut Value {
+    // A column's name may have dots, and the target of a `copy_to` may have no column.
+    let column = origin.map(|it| mapping.column(it.column).name.as_str());
+    let own = column.filter(|&it| name == it || leads_into(name, it));
+    let first = own.or(name.split('.').next()).unwrap_or_default();
+    let mut place = &mut json["properties"][first];
+    for part in name[first.len()..].split('.').skip(1) {
+        if place.get("type").is_some_and(|it| it == "object") {
+            *place = json!({});
+        }
+        // A multi-field comes after its parent, which therefore has its type by now.
+        let members = if place.get("type").is_some_and(|it| it != "nested") {
+            "fields"
+        } else {
+            "properties"
+        };
+        place = &mut place[members][part];
+    }
+    place
 }
 
 fn property(field: &Field) -> Value {

@@ -120,6 +120,7 @@ pub fn check_definition(definition: &IndexDefinition) -> Result<()> {
     if !mapping.fields.iter().all(|field| field.options.bm25.is_valid()) {
         refuse!("a field has impossible parameters for BM25");
     }
+    fields::check_nested(mapping)?;
     mapping.check_analysis()
 }
 

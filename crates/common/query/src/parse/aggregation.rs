@@ -6,7 +6,7 @@ use serde_json::{Map, Value};
 use snapdex_schema::{FieldType, Mapping, Result};
 
 use super::field::ParseContext;
-use super::{composite, grouped_hits, histogram, percentiles, query, ranges, terms};
+use super::{composite, grouped_hits, histogram, nested, percentiles, query, ranges, terms};
 use crate::cached_aggregations::BoundAggregations;
 use crate::options::{JsonOptions, finite, flag, object, repeated, text};
 use crate::{Aggregation, AggregationKind, Body, Bool, Filters, Metric, MetricKind, Query};
@@ -74,8 +74,13 @@ fn aggregation(context: &ParseContext, name: &str, value: &Value) -> Result<Aggr
         }
         (None, _) => refuse!("the aggregation [{name}] needs a type, such as [terms]"),
     };
-    let mut subs = below(context, members)?;
-    let kind = kind(context, kind_name, body, &subs)?;
+    let (kind, mut subs) = match nested::aggregation(context, kind_name, body)? {
+        Some((kind, scope)) => (kind, context.within(scope, || below(context, members))?),
+        None => {
+            let subs = below(context, members)?;
+            (kind(context, kind_name, body, &subs)?, subs)
+        }
+    };
     if let AggregationKind::Global = kind {
         mark_as_global(&mut subs);
     }

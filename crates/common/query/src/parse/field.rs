@@ -1,11 +1,11 @@
 //! Finding fields, and reading values in a field's own type.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 
 use jiff::tz::TimeZone;
 use serde_json::Value;
 use snapdex_schema::analysis::Analyzer;
-use snapdex_schema::{ColumnType, FieldId, FieldType, Mapping, Result};
+use snapdex_schema::{ColumnType, FieldId, FieldType, Mapping, NestedId, Result, Scope};
 
 use crate::decimal::FlooredDecimal;
 use crate::format::{DateFormat, FormatKind, NumberFormat, Rounding, time_zone};
@@ -33,6 +33,10 @@ pub struct ParseContext<'a> {
     /// Whether the next `function_score` may have a `min_score`.
     pub takes_min_score: Cell<bool>,
     pub now_micros: i64,
+    /// Whose fields can be named here.
+    pub scope: Cell<Scope>,
+    /// The path, the query and the `inner_hits` of each `nested` query so far that has those.
+    pub inner_hits: RefCell<Vec<(NestedId, Value, Value)>>,
 }
 
 /// A limit on how many of something a whole request may have.
@@ -85,6 +89,8 @@ impl<'a> ParseContext<'a> {
             mapping,
             typed_keys,
             takes_min_score: Cell::new(false),
+            scope: Cell::new(None),
+            inner_hits: RefCell::default(),
             clauses: count_limit("clauses", MAX_CLAUSES),
             aggregations: count_limit("aggregations", MAX_AGGREGATIONS),
             multi_match_bytes: count_limit(
@@ -103,6 +109,29 @@ impl<'a> ParseContext<'a> {
             ),
             now_micros,
         }
+    }
+
+    /// Parses something that is about rows, or about the children at a path.
+    pub fn within<T>(&self, scope: Scope, parse: impl FnOnce() -> T) -> T {
+        let outer = self.scope.replace(scope);
+        let parsed = parse();
+        self.scope.set(outer);
+        parsed
+    }
+
+    /// Refuses `owner` where children are meant.
+    pub fn expect_rows(&self, owner: &str) -> Result<()> {
+        if self.scope.get().is_some() {
+            refuse!("[{owner}] is not supported inside [nested]");
+        }
+        Ok(())
+    }
+
+    /// The field with this name, wherever it lies.
+    pub fn field_of_any_scope(&self, name: &str) -> Result<ResolvedField<'a>> {
+        self.within(self.mapping.find(name).and_then(|id| self.mapping.field(id).scope), || {
+            self.field(name)
+        })
     }
 
     /// The field with this name, in its default format.
@@ -128,6 +157,16 @@ impl<'a> ParseContext<'a> {
         if !pattern.contains('*') {
             return Ok(vec![self.field(pattern)?.id]);
         }
+        let mut fields = self.fitting_in_any_scope(pattern)?;
+        fields.retain(|&id| self.mapping.field(id).scope == self.scope.get());
+        Ok(fields)
+    }
+
+    /// Like [`fitting`](Self::fitting), wherever the fields lie.
+    pub fn fitting_in_any_scope(&self, pattern: &str) -> Result<Vec<FieldId>> {
+        if !pattern.contains('*') {
+            return Ok(vec![self.field_of_any_scope(pattern)?.id]);
+        }
         check_pattern(pattern)?;
         let fitting = self.mapping.searchable().filter(|(_, field)| fits(pattern, &field.name));
         Ok(fitting.map(|(id, _)| id).collect())
@@ -135,17 +174,35 @@ impl<'a> ParseContext<'a> {
 
     /// The fields inside the JSON object with this name, unless that is a field itself.
     pub fn members(&self, name: &str) -> Vec<FieldId> {
-        let inside = self.mapping.searchable().filter(|(_, field)| leads_into(&field.name, name));
+        let inside = self
+            .mapping
+            .searchable()
+            .filter(|(_, field)| field.scope == self.scope.get() && leads_into(&field.name, name));
         if self.mapping.find(name).is_some() { Vec::new() } else { inside.map(|it| it.0).collect() }
     }
 
     fn find(&self, name: &str, format: Option<&str>, zone: TimeZone) -> Result<ResolvedField<'a>> {
         let Some(id) = self.mapping.find(name) else {
+            if self.mapping.find_path(name).is_some() {
+                refuse!(
+                    "[{name}] is a nested path; name its fields inside a [nested] query, aggregation or sort"
+                );
+            }
             refuse!(
                 "the field [{name}] is not mapped; GET /{{index}}/_mapping lists those that are"
             );
         };
         let field @ snapdex_schema::Field { name, kind, options, .. } = self.mapping.field(id);
+        match field.scope {
+            scope if scope == self.scope.get() => {}
+            Some(path) => refuse!(
+                "the field [{name}] needs a [nested] with the [path] [{}]",
+                self.mapping.path(path).name
+            ),
+            None => {
+                refuse!("the field [{name}] is the row's own, and cannot be named inside [nested]")
+            }
+        }
         let style = match (kind, format) {
             (FieldType::Date, _) => {
                 Some(FormatKind::Date(DateFormat::new(format.or(options.format.as_deref()), zone)?))

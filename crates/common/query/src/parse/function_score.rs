@@ -201,6 +201,7 @@ fn field_value_factor(context: &ParseContext, body: &Value) -> Result<FieldValue
 }
 
 fn random_score(context: &ParseContext, body: &Value) -> Result<RandomScore> {
+    context.expect_rows("random_score")?;
     let options = JsonOptions::new("random_score", body, "seed field")?;
     // OpenSearch needs a field that tells rows apart. The primary key always does.
     if let Some(name) = options.read("field", text)?.filter(|&it| it != "_seq_no" && it != "_id") {

@@ -1,20 +1,21 @@
-//! `top_hits`, `collapse` and its `inner_hits`.
+//! `top_hits`, `collapse`, and the `inner_hits` of a `collapse` or a `nested` query.
 
 use serde_json::Value;
 use snapdex_schema::Result;
 
 use super::field::ParseContext;
-use super::{clauses, highlight, hit_members, hits};
+use super::{clauses, highlight, hit_members, hits, query};
 use crate::limits::MAX_INNER_RESULT_WINDOW;
 use crate::options::{JsonOptions, count, repeated, text};
 use crate::{
     Aggregation, AggregationKind, BucketHits, Collapse, Composite, CompositeSource, HitField,
-    Nulls, Query, Request, SortBy, SortKey, SortMode,
+    NestedHits, Nulls, Query, Request, SortBy, SortKey, SortMode,
 };
 
 const OPTIONS: &str = "from size sort _source track_scores explain highlight";
 
 pub fn top_hits(context: &ParseContext, body: &Value) -> Result<AggregationKind> {
+    context.expect_rows("top_hits")?;
     let options = JsonOptions::among("top_hits", body, &[OPTIONS, hit_members::OPTIONS])?;
     let mut request = hits_request(context, options)?;
     // Here, as in OpenSearch, no sort but the default one shows scores unasked.
@@ -75,7 +76,8 @@ pub fn add_collapse(
     let mut subs = Vec::<Aggregation>::new();
     for item in options.list("inner_hits") {
         let sub = inner_hits(context, item, field.name)?;
-        if subs.iter().any(|earlier| earlier.name == sub.name) {
+        let of_children = request.nested_hits.iter().map(|it| &it.name);
+        if subs.iter().map(|it| &it.name).chain(of_children).any(|name| *name == sub.name) {
             refuse!("two [inner_hits] have the [name] [{}]", sub.name);
         }
         subs.push(sub);
@@ -122,4 +124,29 @@ fn inner_hits(context: &ParseContext, body: &Value, field: &str) -> Result<Aggre
     }
     let name = repeated("name", options.read("name", text)?.unwrap_or(field))?.to_owned();
     Ok(Aggregation { name, meta: None, kind: of_buckets(request), subs: Vec::new() })
+}
+
+/// The `inner_hits` of the `nested` queries that have been parsed so far.
+pub fn of_nested_queries(context: &ParseContext) -> Result<Vec<NestedHits>> {
+    let asked = context.inner_hits.take();
+    let mut all = Vec::<NestedHits>::new();
+    for (place, item @ (path, of_children, body)) in asked.iter().enumerate() {
+        // A `boosting` reads its query twice.
+        if asked[..place].contains(item) {
+            continue;
+        }
+        context.aggregations.spend(1)?;
+        let known = &[OPTIONS, hit_members::OPTIONS, "name ignore_unmapped"];
+        let options = JsonOptions::among("inner_hits", body, known)?;
+        let name = options.read("name", text)?.unwrap_or(&context.mapping.path(*path).name);
+        if all.iter().any(|earlier| earlier.name == name) {
+            refuse!("two [inner_hits] have the [name] [{name}]");
+        }
+        // The boosts above the children's query do not count here.
+        let query = context.within(Some(*path), || query::parse(context, of_children, 1.0))?;
+        let request =
+            Request { query, ..context.within(Some(*path), || hits_request(context, options))? };
+        all.push(NestedHits { name: repeated("name", name)?.to_owned(), path: *path, request });
+    }
+    Ok(all)
 }

@@ -34,7 +34,8 @@ pub fn parse(context: &ParseContext, value: &Value) -> Result<Vec<HighlightedFie
             let options = options(own, shared, query)?;
             // Front ends name every attribute that they show, so other types and names are skipped.
             for (id, field) in context.mapping.searchable() {
-                if field.kind.is_string() && fits(pattern, &field.name) {
+                let is_in_hit = context.scope.get().is_none_or(|path| field.scope == Some(path));
+                if is_in_hit && field.kind.is_string() && fits(pattern, &field.name) {
                     let mut options = options.clone();
                     if field.kind == FieldType::Keyword {
                         options.bounds = FragmentBounds::Value;

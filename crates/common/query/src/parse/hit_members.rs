@@ -87,12 +87,17 @@ fn fitting(
 ) -> Result<Vec<(FieldId, HitField)>> {
     let has_format = item.get("format").is_some_and(|it: &Value| it != "use_field_mapping");
     let mut fields = Vec::new();
-    for id in context.fitting(pattern)? {
+    // A row's `_source` has the values of all its children.
+    let ids = match list == FieldList::FromSource && context.scope.get().is_none() {
+        true => context.fitting_in_any_scope(pattern)?,
+        false => context.fitting(pattern)?,
+    };
+    for id in ids {
         let mapped = context.mapping.field(id);
-        let field = match has_format {
-            true => context.formatted(&mapped.name, item)?,
-            false => context.field(&mapped.name)?,
-        };
+        let field = context.within(mapped.scope, || match has_format {
+            true => context.formatted(&mapped.name, item),
+            false => context.field(&mapped.name),
+        })?;
         match list {
             FieldList::Stored if !mapped.options.is_stored => continue,
             FieldList::DocValues if field.kind == FieldType::Text => {

@@ -3,15 +3,15 @@
 use std::sync::Arc;
 
 use serde_json::{Value, json};
-use snapdex_schema::{ColumnId, FieldType, Result};
+use snapdex_schema::{ColumnId, FieldType, NestedId, Result};
 
 use super::clauses::field_options;
 use super::field::{ParseContext, ResolvedField};
-use super::geo;
+use super::{geo, nested, query};
 use crate::limits::MAX_KEYS;
 use crate::options::{JsonOptions, array, choice, descending, list, object, text};
 use crate::source::{SourceColumn, SourceFilter, leads_into, source_patterns};
-use crate::{Nulls, Scalar, SortBy, SortKey, SortMode};
+use crate::{NestedSort, Nulls, Query, Scalar, SortBy, SortKey, SortMode};
 
 /// `sort` and `search_after`.
 pub struct ParsedSort {
@@ -63,7 +63,8 @@ fn sort_key<'a>(
         let descending = order.unwrap_or(name == "_score");
         return Ok((SortKey { by, descending, nulls: Nulls::Last, format: None }, None));
     }
-    let options = JsonOptions::new("sort", &options, "order missing mode format unmapped_type")?;
+    let options =
+        JsonOptions::new("sort", &options, "order missing mode format unmapped_type nested")?;
     let descending = options.read("order", descending)?.unwrap_or(false);
     let (nulls, missing) = match options.get("missing") {
         Some(missing) if missing == "_first" => (Nulls::First, None),
@@ -76,14 +77,34 @@ fn sort_key<'a>(
         }
         return Ok((SortKey { by: SortBy::Unmapped, descending, nulls, format: None }, None));
     }
-    let field = context.formatted(name, options)?;
+    let children = options.read("nested", |_, body| sorted_children(context, body))?;
+    let scope = children.as_ref().map(|&(path, _)| path).or(context.scope.get());
+    let field = context.within(scope, || context.formatted(name, options))?;
     let mode = sort_mode(context, &field, options)?;
     let mode = mode.unwrap_or(if descending { SortMode::Max } else { SortMode::Min });
     let formatted = options.get("format").is_some();
     field.must_be(!formatted || field.kind == FieldType::Date, "format")?;
-    let by = SortBy::Field { values: field.values(missing)?, mode };
+    let values = field.values(missing)?;
+    let by = match children {
+        Some((path, filter)) => SortBy::Nested(Box::new(NestedSort { path, filter, values, mode })),
+        None => SortBy::Field { values, mode },
+    };
     let format = field.format.clone().filter(|_| formatted);
     Ok((SortKey { by, descending, nulls, format }, Some(field)))
+}
+
+/// The path and the filter in a sort's `nested`.
+fn sorted_children(context: &ParseContext, body: &Value) -> Result<(NestedId, Query)> {
+    let options = JsonOptions::new("nested", body, "path filter")?;
+    let path = nested::path(context, options)?;
+    let filter = context
+        .within(Some(path), || options.read("filter", |_, it| query::filter(context, it)))?;
+    if filter.as_ref().is_some_and(Query::depends_on_other_rows) {
+        refuse!(
+            "a sort's [filter] cannot have a query that depends on other rows, such as a fuzzy one"
+        );
+    }
+    Ok((path, filter.unwrap_or_default()))
 }
 
 fn sort_mode(
@@ -112,6 +133,15 @@ fn search_after(
     }
     let read = |((key, field), value): (&(SortKey, Option<ResolvedField>), &Value)| {
         if let Some(field) = field {
+            // A sum may be more than the field can hold.
+            let is_sum = matches!(&key.by, SortBy::Field { mode: SortMode::Sum, .. })
+                || matches!(&key.by, SortBy::Nested(it) if it.mode == SortMode::Sum);
+            if is_sum
+                && field.kind.is_integer()
+                && let Ok(sum) = value.to_string().parse()
+            {
+                return Ok(Some(Scalar::Int(sum)));
+            }
             return (!value.is_null())
                 .then(|| field.position(value, key.format.is_some()))
                 .transpose();

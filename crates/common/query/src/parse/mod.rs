@@ -14,6 +14,7 @@ mod highlight;
 mod histogram;
 mod hit_members;
 mod hits;
+mod nested;
 mod order;
 mod pattern_queries;
 mod percentiles;
@@ -63,6 +64,7 @@ impl Request {
                 .read("query", parse_query)?
                 .unwrap_or_else(|| default_query(body, options)),
             post_filter: options.read("post_filter", |_, value| query::filter(context, value))?,
+            nested_hits: grouped_hits::of_nested_queries(context)?,
             min_score: min_scores
                 .into_iter()
                 .flatten()
@@ -109,11 +111,8 @@ fn default_query(body: &Body, options: JsonOptions) -> Query {
 
 /// It has limits of its own, since the caller may not have written it.
 fn restriction(value: &Value, mapping: &Mapping, now_micros: i64) -> Result<Query> {
-    fn expands(query: &Query) -> bool {
-        matches!(query, Query::Expansion(_)) || query.children().any(expands)
-    }
     let restriction = query::filter(&ParseContext::new(mapping, now_micros, false), value)?;
-    if expands(&restriction) {
+    if restriction.depends_on_other_rows() {
         refuse!(
             "[restriction] cannot have a query whose terms depend on other rows, such as a fuzzy one"
         );

@@ -58,7 +58,7 @@ fn follow(context: &ParseContext, text: &str, mut subs: &[Aggregation]) -> Optio
     let mut path = Vec::new();
     for name in names {
         let place = place_of(name, subs)?;
-        let AggregationKind::Filter(_) = subs[place].kind else { return None };
+        subs[place].kind.has_one_bucket().then_some(())?;
         path.push(place);
         subs = &subs[place].subs;
     }
@@ -70,7 +70,7 @@ fn follow(context: &ParseContext, text: &str, mut subs: &[Aggregation]) -> Optio
     })?;
     path.push(place);
     let figure = match (&subs[place].kind, figure) {
-        (AggregationKind::Filter(_), None | Some("doc_count")) => None,
+        (kind, None | Some("doc_count")) if kind.has_one_bucket() => None,
         (AggregationKind::Metric(metric), figure) => Some(figure_of(metric.kind, figure)?),
         (AggregationKind::Percentiles(it), None) if it.percents.len() == 1 => {
             Some(MetricKind::Percentile(0))

@@ -148,7 +148,7 @@ fn tags(name: &str, body: &Value) -> Result<[String; 2]> {
 }
 
 fn field_of(context: &ParseContext, options: JsonOptions) -> Result<FieldId> {
-    let field = context.field(text("field", options.require("field")?)?)?;
+    let field = context.field_of_any_scope(text("field", options.require("field")?)?)?;
     field.must_have_terms("suggest").map(|()| field.id)
 }
 

@@ -4,6 +4,8 @@
 //! divide them among buckets, and give each bucket's rows to their sub-aggregations. A row with
 //! several values is in each of their buckets once.
 
+use snapdex_schema::NestedId;
+
 use super::{BucketHits, Nulls, Query, Range, Scalar, Spread, TermFilter, ValuesSource};
 use crate::decimal::print_like_double;
 use crate::format::java_number;
@@ -35,6 +37,10 @@ pub enum AggregationKind {
     Global,
     /// One bucket, printed in place, of the rows that match.
     Filter(Query),
+    /// One bucket, printed in place, of the rows' children at a path. Below it, "row" means a child.
+    Nested(NestedId),
+    /// One bucket, printed in place, of the rows that some children at a path belong to.
+    ReverseNested(NestedId),
     /// A bucket for each query.
     Filters(Filters),
     /// A bucket for each of the top values.
@@ -47,6 +53,13 @@ pub enum AggregationKind {
     Histogram(Histogram),
     /// A page of the buckets of several keys together. Only at the top level.
     Composite(Composite),
+}
+
+impl AggregationKind {
+    /// Whether an order can go through it, to its count or to a sub-aggregation.
+    pub(crate) fn has_one_bucket(&self) -> bool {
+        matches!(self, Self::Filter(_) | Self::Nested(_) | Self::ReverseNested(_))
+    }
 }
 
 /// Statistics of a field's values.
@@ -193,10 +206,10 @@ pub enum OrderBy {
     Count,
     /// A value of a sub-aggregation. A `null` sorts last, whatever the direction.
     Sub {
-        /// Indexes in `subs`, level by level. All but the last are `Filter`s.
+        /// Indexes in `subs`, level by level. All but the last have one bucket.
         path: Vec<usize>,
         /// The metric's own kind or one of its several figures. `None` if the path ends at a
-        /// `Filter`, whose `doc_count` is meant.
+        /// single bucket, whose `doc_count` is meant.
         figure: Option<MetricKind>,
     },
 }

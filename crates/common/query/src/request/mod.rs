@@ -7,6 +7,7 @@ mod geo;
 mod grouped_hits;
 mod highlight;
 mod hit_members;
+mod nested;
 mod queries;
 mod query;
 mod scalar;
@@ -20,6 +21,7 @@ pub use geo::{DistanceSort, GeoArea, GeoBox};
 pub use grouped_hits::{BucketHits, Collapse};
 pub use highlight::{FragmentBounds, HighlightOptions, HighlightedField};
 pub use hit_members::{HitField, HitMembers};
+pub use nested::{ChildScoreMode, NestedHits, NestedQuery, NestedSort};
 pub use query::{Bool, ConstantScore, Query, SpanPath, Spans, SpansKind};
 pub use scalar::{Range, Scalar, past_prefix};
 pub use spread::{Estimate, Spread};
@@ -71,6 +73,8 @@ pub struct Request {
     pub is_total_a_number: bool,
     /// If set, only the first row of each group is a hit. It does not change the total.
     pub collapse: Option<Box<Collapse>>,
+    /// The children that each hit shows in `inner_hits`.
+    pub nested_hits: Vec<NestedHits>,
     /// Whether each hit has an `_explanation`.
     pub explain: bool,
     /// The top-level aggregations, in the order asked.
@@ -148,6 +152,8 @@ pub enum SortBy {
     Unmapped,
     /// The distance of a `geo_point`: in `search_after`, a [`Scalar::Double`].
     Distance(Box<DistanceSort>),
+    /// A field of the row's children.
+    Nested(Box<NestedSort>),
     /// A field that is not `text`.
     Field {
         /// The row's values.
@@ -155,6 +161,17 @@ pub enum SortBy {
         /// What a row with several values sorts by.
         mode: SortMode,
     },
+}
+
+impl SortBy {
+    /// The values, if it is by a field of the row or of its children.
+    pub fn values(&self) -> Option<&ValuesSource> {
+        match self {
+            SortBy::Field { values, .. } => Some(values),
+            SortBy::Nested(it) => Some(&it.values),
+            SortBy::Score | SortBy::Id | SortBy::Unmapped | SortBy::Distance(_) => None,
+        }
+    }
 }
 
 /// How several values become one. Only integers and floats have the last three.

@@ -8,7 +8,8 @@ impl Request {
     /// The request's expansions, in a fixed order.
     pub fn expansions(&self) -> Vec<&Expansion> {
         let mut found = Vec::new();
-        for query in [&self.query].into_iter().chain(&self.post_filter) {
+        let of_children = self.nested_hits.iter().map(|it| &it.request.query);
+        for query in [&self.query].into_iter().chain(&self.post_filter).chain(of_children) {
             in_query(query, &mut found);
         }
         in_aggregations(&self.aggregations, &mut found);
@@ -18,7 +19,10 @@ impl Request {
     /// The same request with each expansion replaced.
     pub fn rewritten(&self, rewrite: &impl Fn(&Expansion) -> Query) -> Request {
         let mut request = self.clone();
-        for query in [&mut request.query].into_iter().chain(&mut request.post_filter) {
+        let of_children = request.nested_hits.iter_mut().map(|it| &mut it.request.query);
+        for query in
+            [&mut request.query].into_iter().chain(&mut request.post_filter).chain(of_children)
+        {
             rewrite_query(query, rewrite);
         }
         // Requests share their aggregations, which are worth copying only if they change.

@@ -8,7 +8,7 @@ use std::slice::{from_mut, from_ref};
 
 use snapdex_schema::{FieldId, Key};
 
-use super::{Expansion, FunctionScore, GeoArea, Range, Scalar};
+use super::{Expansion, FunctionScore, GeoArea, NestedQuery, Range, Scalar};
 use crate::TermPattern;
 
 /// A set of rows, each with an `f32` score.
@@ -90,6 +90,8 @@ pub enum Query {
     },
     /// A query whose scores are changed by functions.
     FunctionScore(Box<FunctionScore>),
+    /// Rows with a child that matches.
+    Nested(Box<NestedQuery>),
     /// A boolean combination.
     Bool(Bool),
     /// Rows that match any of the queries. The score is the best score plus a fraction of the
@@ -129,6 +131,11 @@ impl Query {
         }
     }
 
+    /// Whether what it matches in one row depends on the other rows.
+    pub(crate) fn depends_on_other_rows(&self) -> bool {
+        matches!(self, Query::Expansion(_)) || self.children().any(Query::depends_on_other_rows)
+    }
+
     /// The queries directly inside this one, scored or not.
     pub fn children(&self) -> impl Iterator<Item = &Query> {
         let mut functions: &[_] = &[];
@@ -136,6 +143,7 @@ impl Query {
             Query::Constant { filter, .. } => [from_ref(filter), &[], &[], &[]],
             Query::Bool(it) => [&it.must, &it.filter, &it.should, &it.must_not],
             Query::DisMax { queries, .. } => [queries, &[], &[], &[]],
+            Query::Nested(it) => [from_ref(&it.query), &[], &[], &[]],
             Query::FunctionScore(it) => {
                 functions = &it.functions;
                 [from_ref(&it.query), &[], &[], &[]]
@@ -152,6 +160,7 @@ impl Query {
             Query::Constant { filter, .. } => [from_mut(filter), &mut [], &mut [], &mut []],
             Query::Bool(it) => [&mut it.must, &mut it.filter, &mut it.should, &mut it.must_not],
             Query::DisMax { queries, .. } => [queries, &mut [], &mut [], &mut []],
+            Query::Nested(it) => [from_mut(&mut it.query), &mut [], &mut [], &mut []],
             Query::FunctionScore(it) => {
                 functions = &mut it.functions;
                 [from_mut(&mut it.query), &mut [], &mut [], &mut []]

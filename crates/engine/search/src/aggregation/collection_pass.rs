@@ -8,7 +8,7 @@ use snapdex_schema::Result;
 use snapdex_segment::{Doc, DocBitmap};
 
 use super::collector::AggregationCollector;
-use super::part_scan::{AggregationContext, PartScanInfo, ScanPurpose};
+use super::part_scan::{AggregationContext, PartScanInfo, ScanPurpose, ScannedRows};
 use super::row_block::{BLOCK_ROWS, RowBlock};
 use crate::doc_set::DocSet;
 use crate::lazy_doc_set::LeafDocs;
@@ -95,6 +95,7 @@ impl<'a> CollectionPass<'a> {
                     context: self.context,
                     view,
                     reader: &reader,
+                    rows: ScannedRows { view, reader: &reader, docs: &docs, len: part_rows },
                     id: self.scans,
                     sign,
                     purpose,

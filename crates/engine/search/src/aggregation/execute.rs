@@ -24,6 +24,7 @@ use super::collector::{
 use super::filter_buckets::FilterBucketsCollector;
 use super::group_pages::GroupPageCollector;
 use super::metric::MetricCollector;
+use super::nested::NestedCollector;
 use super::number_prefixes::PrefixCollector;
 use super::part_scan::AggregationContext;
 use super::range_buckets::RangeBucketsCollector;
@@ -207,7 +208,8 @@ fn new_collector<'a>(
     planner: &mut CollectorPlanner<'a, '_>,
 ) -> Result<Box<dyn AggregationCollector<'a> + 'a>> {
     use AggregationKind::{
-        Filter, Filters, Global, Metric, MultiTerms, Percentiles, Ranges, Terms, TopHits,
+        Filter, Filters, Global, Metric, MultiTerms, Nested, Percentiles, Ranges, ReverseNested,
+        Terms, TopHits,
     };
     let context = planner.context;
     Ok(match (request, &of.kind) {
@@ -239,6 +241,9 @@ fn new_collector<'a>(
             Box::new(FilterBucketsCollector::new(of, slice::from_ref(query), planner))
         }
         (AggregationRequest::Hits, TopHits(it)) => Box::new(BucketHitsCollector::new(it, context)?),
+        (AggregationRequest::FixedBuckets, &(Nested(path) | ReverseNested(path))) => {
+            Box::new(NestedCollector::new(of, path))
+        }
         (AggregationRequest::FixedBuckets, Global) => {
             Box::new(FilterBucketsCollector::new(of, &[Query::All], planner))
         }

@@ -4,10 +4,13 @@
 //! first few are merged into the page so far, and the rest are dropped. Once the page is full, its
 //! last key closes the [`PageKeyRange`], and most later rows are dropped before they reach a table.
 
+use std::borrow::Cow;
+
 use foldhash::HashMap;
 use snapdex_query::limits::MAX_BUCKETS;
 use snapdex_query::{Aggregation, AggregationKind, Terms};
 use snapdex_schema::{FieldType, Result};
+use snapdex_segment::View;
 
 use super::collection_pass::CollectionPass;
 use super::collector::{AggregationCollector, CollectorPlanner, ReplyBuilder, ReplyIndex};
@@ -304,6 +307,10 @@ impl<'a> EmptyBucketKeys<'a> {
     ) -> Result<&[OrderedKey]> {
         let key = (after.cloned(), limit);
         if !self.lists.contains_key(&key) {
+            let of_field =
+                |view: &View| view.of_field(self.terms.values.field).map(Cow::into_owned);
+            let views = context.views.iter().map(of_field).collect::<Result<Vec<_>, _>>()?;
+            let context = AggregationContext { views: &views, ..context };
             let field = context.mapping.field(self.terms.values.field).kind;
             let ordered_keys = if let FieldType::Keyword = field {
                 first_keywords(self.terms, after, limit, context)?

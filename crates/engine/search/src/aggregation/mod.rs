@@ -17,6 +17,7 @@
 //! | [`selected_groups`] | the contents of the groups that the root has selected | by [`group_by`], among those groups only |
 //! | [`range_buckets`], [`filter_buckets`] | buckets that the request lists | by comparing; by running the query |
 //! | [`metric`] | counts, sums, minimums and maximums | it is the parent bucket |
+//! | [`nested`] | the children of the rows, or the rows of the children | the same |
 //! | [`bucket_hits`] | the best rows | the same |
 //! | [`number_prefixes`] | counts by leading bits, for `percentiles` | the same |
 //!
@@ -51,6 +52,7 @@ mod group_table;
 mod key_source;
 mod metric;
 mod min_max;
+mod nested;
 mod number_prefixes;
 mod page_key_range;
 mod part_scan;

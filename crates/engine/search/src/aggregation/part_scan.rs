@@ -39,11 +39,22 @@ pub(super) enum ScanPurpose {
     Correction,
 }
 
+/// The rows of one scan.
+#[derive(Clone, Copy)]
+pub(super) struct ScannedRows<'a> {
+    pub view: &'a View,
+    pub reader: &'a PartReader<'a>,
+    pub docs: &'a DocSet,
+    pub len: u64,
+}
+
 /// What a collector is told about the part that a block is from.
 pub(super) struct PartScanInfo<'a> {
     pub context: AggregationContext<'a>,
     pub view: &'a View,
     pub reader: &'a PartReader<'a>,
+    /// Below a `nested`, the other members describe children, but this still describes their rows.
+    pub rows: ScannedRows<'a>,
     /// Distinguishes this scan from all others that the collector has seen.
     pub id: usize,
     /// It is 1 if the rows are to be added, and −1 if they are to be removed.

@@ -27,6 +27,7 @@ pub fn of_query(query: &Query) -> u64 {
         Query::Spans { field, spans, .. } => hash((10u8, field, &spans.steps, spans.slop)),
         Query::Constant { filter, .. } => of_query(filter),
         Query::FunctionScore(it) => of_query(&it.query),
+        Query::Nested(it) => hash((21u8, it.path, of_query(&it.query))),
         Query::Geo { field, area } => hash((20u8, field, area)),
         Query::DisMax { queries, .. } => at_least(1, queries),
         Query::Bool(it) => {
@@ -62,7 +63,7 @@ pub(super) fn has_postings_already(query: &Query, mapping: &Mapping) -> bool {
             let kind = mapping.field(*field).kind;
             values.len() == 1 && matches!(kind, FieldType::Text | FieldType::Keyword)
         }
-        Query::Pattern { .. } | Query::Expansion(_) => false,
+        Query::Pattern { .. } | Query::Expansion(_) | Query::Nested(_) => false,
         Query::Range { .. } | Query::Exists(_) | Query::Geo { .. } | Query::Phrase { .. } => false,
         Query::Spans { spans, .. } => spans.kind == SpansKind::Synonyms,
         Query::Constant { filter, .. } => has_postings_already(filter, mapping),
@@ -116,6 +117,10 @@ impl CacheKey {
             Query::Spans { field, spans, .. } => (field, &spans.steps, spans.slop).hash(self),
             Query::Constant { filter, .. } => self.add_query(filter),
             Query::FunctionScore(it) => self.add_query(&it.query),
+            Query::Nested(it) => {
+                it.path.hash(self);
+                self.add_query(&it.query);
+            }
             Query::Geo { field, area } => (field, area).hash(self),
             Query::DisMax { queries, .. } => self.add_queries(queries),
             Query::Bool(bool) => {
@@ -136,6 +141,9 @@ impl CacheKey {
                 (field, missing, mode).hash(self);
             } else if let SortBy::Distance(distance) = by {
                 distance.hash(self);
+            } else if let SortBy::Nested(it) = by {
+                (it.values.field, &it.values.missing, it.mode).hash(self);
+                self.add_query(&it.filter);
             }
         }
     }

@@ -45,7 +45,8 @@ pub(crate) fn visible_among(
     view: &View,
     cache: IndexCacheHandle,
 ) -> Result<u64> {
-    if view.count() == u64::from(part.reader.len()) {
+    let view = &*view.of_field(field)?;
+    if view.count() == u64::from(view.part().len()) {
         return Ok(postings.len().into());
     }
     if cache.is_worth_caching(u64::from(postings.len()) / MIN_POSTINGS_FACTOR)
@@ -68,7 +69,7 @@ impl TermHiddenDocs {
         cache: IndexCacheHandle,
     ) -> Result<Option<Arc<TermHiddenDocs>>> {
         // Where most docs are hidden, a list of them would be longer than one of the matches.
-        let is_mostly_visible = 2 * view.count() >= u64::from(part.reader.len());
+        let is_mostly_visible = 2 * view.count() >= u64::from(view.part().len());
         let Some(view_id) = view.id().filter(|_| is_mostly_visible) else { return Ok(None) };
         let docs = postings.len();
         // A record that is too small to be cached by itself still makes the aggregation cache's
@@ -85,7 +86,7 @@ impl TermHiddenDocs {
         }
         let hidden = match cached.and_then(|cached| cached.hidden_in(view, postings)) {
             Some(hidden) => hidden,
-            None if view.count() == u64::from(part.reader.len()) => Arc::default(),
+            None if view.count() == u64::from(view.part().len()) => Arc::default(),
             None => {
                 part.deadline.spend(docs as usize / 4)?;
                 view.hidden_among(postings.restart()).into()

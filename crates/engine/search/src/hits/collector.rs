@@ -15,6 +15,7 @@ use snapdex_segment::{Doc, View};
 
 use super::collapse::GroupLeaders;
 use super::lazy_scores::LazyScores;
+use super::nested_hits::ChildHitFinder;
 use super::pruning::{PartMatches, offer_by_field, offer_by_score};
 use super::sort_column::{BY_PRIMARY_KEY, SortColumn, SortValue, ordered_keys, ordered_keys_by};
 use super::sorted_docs_cache::SortedDocsCache;
@@ -461,7 +462,10 @@ impl<'a> TopHitsCollector<'a> {
             ..Hit::default()
         };
         let mut best: Vec<_> = on_page.iter().chain(&before_page).map(hit).collect();
-        if self.request.source.is_some() || !self.request.fetched.is_empty() {
+        if self.request.source.is_some()
+            || !self.request.fetched.is_empty()
+            || !self.request.nested_hits.is_empty()
+        {
             let mut rest = &mut best[..];
             // Each part's candidates are still together.
             for of_part in on_page.chunk_by(|a, b| std::ptr::eq(a.view, b.view)) {
@@ -470,6 +474,10 @@ impl<'a> TopHitsCollector<'a> {
                 let docs: Vec<_> = of_part.iter().map(|candidate| candidate.doc).collect();
                 let reader = of_part[0].view.part().reader();
                 write_sources(self.request, mapping, &reader, &docs, hits, deadline)?;
+                for of in &self.request.nested_hits {
+                    let part = QueryCompiler::new(mapping, &reader, deadline);
+                    ChildHitFinder { of, weights: self.weights, part }.add_to(&docs, hits)?;
+                }
             }
         }
         for (hit, candidate) in best.iter_mut().zip(&on_page).filter(|_| self.request.explain) {
@@ -494,12 +502,5 @@ fn begins_with_best_score(sort: &[SortKey]) -> bool {
 
 /// Whether it is certain that all matches score the same.
 fn has_constant_score(query: &Query) -> bool {
-    match ScoreKind::of(query) {
-        ScoreKind::Zero | ScoreKind::Constant(_) => true,
-        ScoreKind::Bm25 { .. }
-        | ScoreKind::Spans { .. }
-        | ScoreKind::Functions(_)
-        | ScoreKind::DisMax { .. } => false,
-        ScoreKind::Sum { must, should } => should.is_empty() && must.iter().all(has_constant_score),
-    }
+    ScoreKind::of(query).as_constant().is_some()
 }

@@ -97,8 +97,9 @@ pub(crate) fn is_possible(request: &Request, terms: &ScoredTerms) -> bool {
         && terms.len() <= MAX_TERMS
         && !terms.has_booleans()
         && !request.explain
+        && request.nested_hits.is_empty()
         && request.collapse.is_none()
-        && !ScoreKind::of(&request.query).has_functions()
+        && !ScoreKind::of(&request.query).is_unbounded()
 }
 
 impl<'a> LocalScoreCollector<'a> {

@@ -22,6 +22,8 @@ mod collector;
 mod distances;
 mod lazy_scores;
 mod local_scoring;
+mod nested_hits;
+mod nested_sort;
 mod pruning;
 mod reducer;
 mod sort_column;

@@ -282,7 +282,7 @@ pub(super) fn offer_by_score(
         return top.offer_scored(&docs, &scores);
     }
     let mut scores = LazyScores::new(query, weights, part);
-    if count < MIN_MATCHES_TO_PRUNE || ScoreKind::of(query).has_functions() {
+    if count < MIN_MATCHES_TO_PRUNE || ScoreKind::of(query).is_unbounded() {
         let offer = |docs: &[Doc]| top.offer_scored(docs, scores.of(docs)?);
         return matches.docs.all()?.each_block(part.deadline, offer);
     }

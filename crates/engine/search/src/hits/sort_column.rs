@@ -26,6 +26,7 @@ use snapdex_segment::{
 
 use super::distances::Distances;
 use super::lazy_scores::LazyScores;
+use super::nested_sort::ChildValues;
 use super::sort_key_encoding::{
     GREATEST_VALUE_KEY, LEAST_VALUE_KEY, NEGATIVE_ZERO, SortKeyEncoding, saturate,
 };
@@ -81,6 +82,7 @@ enum SortValueSource<'a> {
     },
     NumberLists(ReducedNumbers<'a>),
     Distances(Distances<'a>),
+    Children(Box<ChildValues<'a>>),
     /// A doc with several keywords is sorted by its largest or by its smallest.
     Keywords {
         keywords: KeywordColumn<'a>,
@@ -105,6 +107,10 @@ impl<'a> SortColumn<'a> {
             SortBy::Distance(sort) => {
                 let points = DocNumbers::open(reader, sort.field, part.deadline);
                 (SortValueSource::Distances(Distances { sort, points }), None)
+            }
+            SortBy::Nested(sort) => {
+                missing = SortValue::of_scalar(sort.values.missing.as_ref());
+                (SortValueSource::Children(Box::new(ChildValues::new(sort, part))), None)
             }
             SortBy::Field { values, mode } => {
                 missing = SortValue::of_scalar(values.missing.as_ref());
@@ -224,6 +230,16 @@ impl<'a> SortColumn<'a> {
                 distances.read(docs, f64::INFINITY, keys)?;
                 encoding.apply(keys);
             }
+            SortValueSource::Children(values) if values.are_texts() => {
+                let key =
+                    |text: Option<_>| text.map_or(missing_key, |it| encoding.key(abbreviate(it)));
+                *keys = values.texts(docs)?.into_iter().map(key).collect();
+            }
+            SortValueSource::Children(values) => {
+                let key =
+                    |number: Option<_>| number.map_or(missing_key, |it| encoding.key(saturate(it)));
+                *keys = values.numbers(docs)?.into_iter().map(key).collect();
+            }
             SortValueSource::NumberLists(lists) => {
                 keys.clear();
                 let mut buffer = Vec::new();
@@ -334,6 +350,7 @@ impl<'a> SortColumn<'a> {
             ),
             SortValueSource::Keywords { .. }
             | SortValueSource::NumberLists(_)
+            | SortValueSource::Children(_)
             | SortValueSource::Distances(_)
             | SortValueSource::Scores(_)
             | SortValueSource::Nothing
@@ -431,6 +448,7 @@ impl<'a> SortColumn<'a> {
         let is_abbreviated = match &self.source {
             SortValueSource::Keywords { terms, .. } => !terms.is_sorted(),
             SortValueSource::PrimaryKeys(keys) => keys.are_texts(),
+            SortValueSource::Children(values) => values.are_texts(),
             SortValueSource::Scores(_)
             | SortValueSource::Numbers { .. }
             | SortValueSource::Nothing
@@ -468,6 +486,10 @@ impl<'a> SortColumn<'a> {
                 let text = (ordinal != Ordinal::NULL).then(|| terms.bytes(ordinal)).transpose()?;
                 text.map(|text| SortValue::Text(text.into()))
             }
+            SortValueSource::Children(values) if values.are_texts() => {
+                values.texts(&[doc])?[0].map(|text| SortValue::Text(text.into()))
+            }
+            SortValueSource::Children(values) => values.numbers(&[doc])?[0].map(SortValue::Number),
             SortValueSource::Nothing => None,
             SortValueSource::PrimaryKeys(keys) => Some(match keys.get(doc)? {
                 KeyRef::Int(key) => SortValue::Number(key.into()),

@@ -105,7 +105,10 @@ impl AggregationWriter<'_> {
                 }
             }
             AggregationKind::MultiTerms(terms) => self.multi_terms(json, terms),
-            AggregationKind::Filter(_) | AggregationKind::Global => {
+            AggregationKind::Filter(_)
+            | AggregationKind::Global
+            | AggregationKind::Nested(_)
+            | AggregationKind::ReverseNested(_) => {
                 self.state.buckets().iter().for_each(|bucket| self.contents(json, bucket));
             }
             AggregationKind::Filters(filters) => {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use snapdex_highlight::Highlighter;
 use snapdex_query::limits::MAX_RESPONSE_BYTES;
-use snapdex_query::{Aggregation, AggregationKind, Query, Request, SortBy, SortKey};
+use snapdex_query::{Aggregation, AggregationKind, NestedHits, Query, Request, SortBy, SortKey};
 use snapdex_schema::{FieldType, Key, Mapping, Result};
 use snapdex_segment::number_to_double;
 
@@ -15,7 +15,7 @@ use super::highlight::write_highlight;
 use super::hit_fields::write_fields;
 use super::size_guard::SizeGuard;
 use crate::json_writer::{JsonWriter, number_text, score_text};
-use crate::messages::{Hit, TopHits};
+use crate::messages::{ChildHits, ChildOffset, Hit, TopHits};
 use crate::ordered_key::{DecodedValue, OrderedKey};
 use crate::reduce::{AggregationReduceState, Bucket};
 
@@ -131,7 +131,30 @@ impl HitsWriter<'_> {
         request: &Request,
         inner_hits: &[Bucket],
     ) {
-        json.name("hits").object(|json| self.write_members(json, hits, request, inner_hits));
+        let write_inner = |json: &mut JsonWriter, place: usize, hit: &Hit| {
+            let of_group = request.inner_hits().zip(inner_hits.get(place));
+            if of_group.is_some() || !request.nested_hits.is_empty() {
+                json.name("inner_hits").object(|json| {
+                    for (of, children) in request.nested_hits.iter().zip(&hit.nested) {
+                        json.name(&of.name).object(|json| self.write_children(json, of, children));
+                    }
+                    of_group.inspect(|(of, bucket)| self.write_inner_hits(json, of, bucket));
+                });
+            }
+        };
+        json.name("hits").object(|json| self.write_members(json, hits, request, &write_inner));
+    }
+
+    fn write_children(&self, json: &mut JsonWriter, of: &NestedHits, hits: &ChildHits) {
+        let write_place = |json: &mut JsonWriter, _, hit: &Hit<ChildOffset>| {
+            json.name("_nested").object(|json| {
+                json.name("field").string(&self.mapping.path(of.path).name);
+                json.name("offset").integer(hit.nested.0);
+            })
+        };
+        let writer = HitsWriter { searched: &of.request.query, ..*self };
+        json.name("hits")
+            .object(|json| writer.write_members(json, hits, &of.request, &write_place));
     }
 
     fn write_inner_hits(&self, json: &mut JsonWriter, of: &Aggregation, bucket: &Bucket) {
@@ -144,12 +167,13 @@ impl HitsWriter<'_> {
         }
     }
 
-    fn write_members(
+    /// `write_rest` is given each hit with its place, and adds its last members.
+    fn write_members<N>(
         &self,
         json: &mut JsonWriter,
-        hits: &TopHits,
+        hits: &TopHits<N>,
         request: &Request,
-        inner_hits: &[Bucket],
+        write_rest: &dyn Fn(&mut JsonWriter, usize, &Hit<N>),
     ) {
         let HitsWriter { mapping, index, guard, .. } = *self;
         let total = hits.total;
@@ -166,14 +190,11 @@ impl HitsWriter<'_> {
                 }
                 json.object(|json| {
                     write_hit(json, hit, request, mapping, index);
-                    write_highlight(json, hit, &highlighter, guard);
+                    write_highlight(json, &hit.fetched, &highlighter, guard);
                     if request.explain {
                         json.name("_explanation").text(&hit.explanation);
                     }
-                    if let Some((of, bucket)) = request.inner_hits().zip(inner_hits.get(place)) {
-                        json.name("inner_hits")
-                            .object(|json| self.write_inner_hits(json, of, bucket));
-                    }
+                    write_rest(json, place, hit);
                 });
             }
         });
@@ -194,7 +215,13 @@ pub(crate) fn aggregations_json(
     guard.finish(json.finish())
 }
 
-fn write_hit(json: &mut JsonWriter, hit: &Hit, request: &Request, mapping: &Mapping, index: &str) {
+fn write_hit<N>(
+    json: &mut JsonWriter,
+    hit: &Hit<N>,
+    request: &Request,
+    mapping: &Mapping,
+    index: &str,
+) {
     json.name("_index").string(index);
     let key = || hit.ordered_key.values().last().unwrap_or(DecodedValue::Null);
     let write_id = |json: &mut JsonWriter| write_key(json, key(), mapping);
@@ -217,8 +244,8 @@ fn write_hit(json: &mut JsonWriter, hit: &Hit, request: &Request, mapping: &Mapp
 
 fn write_sort_value(json: &mut JsonWriter, value: DecodedValue, key: &SortKey, mapping: &Mapping) {
     match (&key.by, value) {
-        (SortBy::Field { values, .. }, DecodedValue::Number(number)) => {
-            let field = mapping.field(values.field).kind;
+        (by @ (SortBy::Field { .. } | SortBy::Nested(_)), DecodedValue::Number(number)) => {
+            let field = mapping.field(by.values().expect("it is by a field").field).kind;
             let number = number_text(number, field);
             match key.as_string(&number, field) {
                 Some(string) => json.string(&string),
@@ -231,7 +258,7 @@ fn write_sort_value(json: &mut JsonWriter, value: DecodedValue, key: &SortKey, m
         (SortBy::Score, DecodedValue::Number(score)) => {
             write_score(json, Some(number_to_double(score as i64) as f32));
         }
-        (SortBy::Field { .. }, DecodedValue::Text(text)) => json.string(&text),
+        (SortBy::Field { .. } | SortBy::Nested(_), DecodedValue::Text(text)) => json.string(&text),
         (_, value) => write_key(json, value, mapping),
     }
 }

@@ -7,11 +7,12 @@ use std::borrow::Cow;
 use std::ops::{Bound, RangeInclusive};
 
 use snapdex_query::{Bool, GeoArea, Query, Range, Scalar};
-use snapdex_schema::{FieldId, FieldStorage, FieldType, Key, Mapping, Result};
+use snapdex_schema::{FieldId, FieldStorage, FieldType, Key, Mapping, NestedId, Result};
 use snapdex_segment::{NumberLists, Ordinal, PartReader, Postings, RangeFilter};
 
 use super::filter::Filter;
 use super::geo::GeoFilter;
+use super::nested::NestedFilter;
 use super::pattern::fitting_terms;
 use super::phrase::PhraseMatcher;
 use super::postings_cursor::PostingsCursor;
@@ -84,8 +85,27 @@ impl<'a> QueryCompiler<'a> {
             Query::Constant { filter, .. } => self.filter(filter)?,
             Query::Bool(bool) => self.bool(bool)?,
             Query::FunctionScore(it) => self.filter(&it.query)?,
+            Query::Nested(it) => match self.nested(it.path, &it.query)? {
+                NestedFilter { of_children: Filter::None, .. }
+                | NestedFilter { part_children: 0, .. } => Filter::None,
+                nested => Filter::Nested(Box::new(nested)),
+            },
             Query::Geo { field, area } => self.geo(*field, *area)?,
             Query::DisMax { queries, .. } => Filter::at_least(1, self.filters(queries)?),
+        })
+    }
+
+    /// The compiler for the part's children at a path.
+    pub fn children(self, path: NestedId) -> Self {
+        QueryCompiler { reader: self.reader.children(path), ..self }
+    }
+
+    pub fn nested(self, path: NestedId, of_children: &Query) -> Result<NestedFilter<'a>> {
+        let children = self.children(path);
+        Ok(NestedFilter {
+            join: self.reader.join(path),
+            of_children: children.filter(of_children)?,
+            part_children: children.reader.len(),
         })
     }
 

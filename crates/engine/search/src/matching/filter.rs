@@ -15,6 +15,7 @@ use snapdex_schema::Result;
 use snapdex_segment::{Doc, LengthColumn, and_not, count_bits, push_bits, set_bits};
 
 use super::geo::GeoFilter;
+use super::nested::NestedFilter;
 use super::phrase::PhraseMatcher;
 use super::postings_cursor::PostingsCursor;
 use super::spans::SpanMatcher;
@@ -40,6 +41,7 @@ pub(crate) enum Filter<'a> {
     Numbers(Box<NumberSetFilter<'a>>),
     Range(Box<NumberRangeFilter<'a>>),
     Geo(Box<GeoFilter<'a>>),
+    Nested(Box<NestedFilter<'a>>),
     /// A text that is not NULL.
     HasText(LengthColumn<'a>),
     /// A keyword with a value.
@@ -136,7 +138,7 @@ impl<'a> Filter<'a> {
     /// Ranks filters by the work that they do for each doc.
     fn effort(&self) -> u8 {
         match self {
-            Filter::Phrase(_) | Filter::Spans(_) => 3,
+            Filter::Phrase(_) | Filter::Spans(_) | Filter::Nested(_) => 3,
             Filter::Keywords(_) | Filter::Numbers(_) | Filter::Geo(_) => 2,
             Filter::Range(_) => 1,
             Filter::Not(filter) => filter.effort(),
@@ -170,6 +172,7 @@ impl<'a> Filter<'a> {
             Filter::Keywords(set) => set.retain(docs, deadline)?,
             Filter::Numbers(set) => set.retain(docs)?,
             Filter::Geo(area) => area.retain(docs)?,
+            Filter::Nested(nested) => nested.retain(docs, deadline)?,
             Filter::Range(range) => range.filter.retain(docs)?,
             Filter::HasText(lengths) => Doc::try_retain(docs, |doc| lengths.has(doc))?,
             Filter::HasKeyword(lengths) => {

@@ -19,7 +19,9 @@ use snapdex_schema::Result;
 use snapdex_segment::{Doc, DocBitmap, Postings, View};
 
 use super::filter::Filter;
+use super::nested::NestedFilter;
 use super::numeric_range::{COST_TO_READ_VALUE, RangePostingsLookup, SKETCH_DOCS_PER_COST};
+use crate::block_join::parents_of;
 use crate::deadline::Deadline;
 use crate::doc_set::{BLOCK_DOCS, DocSet, WINDOW_WORDS};
 
@@ -32,6 +34,8 @@ const MIN_DOCS_TO_TRY_BANDS: u64 = 256;
 // Rough costs, in units of the time that it takes to add one posting to a set.
 const COST_TO_OPEN_POSTINGS: u64 = 32;
 const COST_TO_READ_ARRAY: u64 = 12;
+/// Testing the children of one row costs about as much as searching among those of this many.
+const ROWS_SEARCHED_PER_ROW_TESTED: u64 = 24;
 
 /// The visible matches of one part.
 pub(crate) fn find(filter: Filter, view: &View, deadline: &Deadline) -> Result<DocSet> {
@@ -71,7 +75,16 @@ fn find_in(
     view: Option<&View>,
     deadline: &Deadline,
 ) -> Result<DocSet> {
-    let mut reach = Doc(0)..Doc(part_docs);
+    find_within(filter, part_docs, Doc(0)..Doc(part_docs), view, deadline)
+}
+
+fn find_within(
+    filter: Filter,
+    part_docs: u32,
+    mut reach: Range<Doc>,
+    view: Option<&View>,
+    deadline: &Deadline,
+) -> Result<DocSet> {
     let filter = narrow(filter, &mut reach)?;
     if reach.is_empty() || filter.cost() == 0 {
         return Ok(DocSet::new(part_docs));
@@ -163,6 +176,7 @@ impl DocRangeSearch<'_> {
                 let retain = |docs: &mut Vec<Doc>| range.filter.retain_unordered(docs);
                 Filter::set(lookup.matches(part_docs, reach, retain, deadline)?)
             }
+            Filter::Nested(nested) => self.plan_nested(*nested, asked)?,
             Filter::Not(filter) => Filter::not(self.use_indexes(*filter, asked)?),
             Filter::And(clauses) => {
                 // Each clause is asked only about the docs that pass those before it. The estimate
@@ -182,6 +196,23 @@ impl DocRangeSearch<'_> {
             }
             filter => filter,
         })
+    }
+
+    /// Either finds the matching children first, and then their rows, or leaves each of the `asked`
+    /// rows to have its children tested.
+    fn plan_nested<'a>(&self, nested: NestedFilter<'a>, asked: u64) -> Result<Filter<'a>> {
+        let NestedFilter { join, of_children, part_children } = nested;
+        let reach = join.children_of(self.reach.clone())?;
+        let children = DocRangeSearch { view: None, part_docs: part_children, reach, ..*self };
+        let asked_children = asked * children.reach_docs() / self.reach_docs().max(1);
+        if asked * ROWS_SEARCHED_PER_ROW_TESTED < self.reach_docs()
+            && asked_children < of_children.cost()
+        {
+            let of_children = children.use_indexes(of_children, asked_children)?;
+            return Ok(Filter::Nested(Box::new(NestedFilter { join, of_children, part_children })));
+        }
+        let matches = find_within(of_children, part_children, children.reach, None, self.deadline)?;
+        parents_of(join, &matches, self.part_docs, self.deadline).map(Filter::set)
     }
 
     /// Tests every visible doc of a bitmap.

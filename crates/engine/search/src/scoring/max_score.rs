@@ -411,7 +411,9 @@ impl<'q> ScoringClauses<'q> {
         self.count += 1;
         match ScoreKind::of(query) {
             ScoreKind::Zero => {}
-            ScoreKind::Functions(_) => unreachable!("the scores of functions have no bounds"),
+            ScoreKind::Functions(_) | ScoreKind::Nested(_) => {
+                unreachable!("these scores have no bounds")
+            }
             ScoreKind::Constant(score) => self.constants += score,
             ScoreKind::Bm25 { field, terms, boost } => {
                 *self.boosts.entry((field, terms)).or_default() += boost;

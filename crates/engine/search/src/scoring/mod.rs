@@ -9,6 +9,7 @@ mod explanation;
 mod function_score;
 mod max_score;
 mod min_score;
+mod nested;
 mod rescoring;
 mod score_kind;
 mod score_tiers;

@@ -5,7 +5,9 @@
 
 use std::slice::from_ref;
 
-use snapdex_query::{Bool, ConstantScore, FunctionScore, Query, Spans};
+use snapdex_query::{
+    Bool, ChildScoreMode, ConstantScore, FunctionScore, NestedQuery, Query, Spans,
+};
 use snapdex_schema::FieldId;
 
 /// Where the score of a query comes from.
@@ -25,6 +27,8 @@ pub(crate) enum ScoreKind<'a> {
     DisMax { queries: &'a [Query], tie_breaker: f32 },
     /// Another query's score, combined with functions of the doc's values.
     Functions(&'a FunctionScore),
+    /// The scores of the row's children.
+    Nested(&'a NestedQuery),
 }
 
 impl<'a> ScoreKind<'a> {
@@ -54,9 +58,42 @@ impl<'a> ScoreKind<'a> {
             Query::Spans { field, ref spans, boost } => ScoreKind::Spans { field, spans, boost },
             Query::Bool(Bool { ref must, ref should, .. }) => ScoreKind::Sum { must, should },
             Query::FunctionScore(ref it) => ScoreKind::Functions(it),
+            Query::Nested(ref it) => ScoreKind::of_nested(it),
             Query::DisMax { ref queries, tie_breaker } => {
                 ScoreKind::DisMax { queries, tie_breaker }
             }
+        }
+    }
+
+    fn of_nested(nested: &'a NestedQuery) -> Self {
+        let constant = match nested.score_mode {
+            ChildScoreMode::None => Some(0.0),
+            _ if awaits_statistics(&nested.query) => None,
+            ChildScoreMode::Sum => {
+                ScoreKind::of(&nested.query).as_constant().filter(|&it| it == 0.0)
+            }
+            ChildScoreMode::Avg | ChildScoreMode::Min | ChildScoreMode::Max => {
+                ScoreKind::of(&nested.query).as_constant()
+            }
+        };
+        constant.map_or(ScoreKind::Nested(nested), ScoreKind::Constant)
+    }
+
+    /// The score, if it is certain that all matches have the same.
+    pub fn as_constant(self) -> Option<f32> {
+        match self {
+            ScoreKind::Zero => Some(0.0),
+            ScoreKind::Constant(score) => Some(score),
+            ScoreKind::Sum { must, should: [] } => {
+                let add = |sum: f64, it| Some(sum + f64::from(ScoreKind::of(it).as_constant()?));
+                must.iter().try_fold(0.0, add).map(|sum| sum as f32)
+            }
+            ScoreKind::Sum { .. }
+            | ScoreKind::Bm25 { .. }
+            | ScoreKind::Spans { .. }
+            | ScoreKind::DisMax { .. }
+            | ScoreKind::Functions(_)
+            | ScoreKind::Nested(_) => None,
         }
     }
 
@@ -67,6 +104,7 @@ impl<'a> ScoreKind<'a> {
             ScoreKind::Sum { must, should } => (must, should),
             ScoreKind::DisMax { queries, .. } => (&[], queries),
             ScoreKind::Functions(it) => (from_ref(&it.query), &[]),
+            ScoreKind::Nested(it) => (from_ref(&it.query), &[]),
             ScoreKind::Zero
             | ScoreKind::Constant(_)
             | ScoreKind::Bm25 { .. }
@@ -76,11 +114,11 @@ impl<'a> ScoreKind<'a> {
         required.chain(optional.iter().map(|clause| (clause, true)))
     }
 
-    /// Whether any part of the score comes from functions. Nothing in the index bounds those, so every
-    /// match must then be scored.
-    pub fn has_functions(self) -> bool {
-        matches!(self, ScoreKind::Functions(_))
-            || self.clauses().any(|(clause, _)| ScoreKind::of(clause).has_functions())
+    /// Whether any part of the score comes from functions or from children. Nothing in the index bounds
+    /// those, so every match must then be scored.
+    pub fn is_unbounded(self) -> bool {
+        matches!(self, ScoreKind::Functions(_) | ScoreKind::Nested(_))
+            || self.clauses().any(|(clause, _)| ScoreKind::of(clause).is_unbounded())
     }
 
     /// Whether its formula can give a score to a doc that the query does not match. Where such a
@@ -91,7 +129,16 @@ impl<'a> ScoreKind<'a> {
             ScoreKind::Zero
             | ScoreKind::Bm25 { .. }
             | ScoreKind::Spans { .. }
+            | ScoreKind::Nested(_)
             | ScoreKind::DisMax { .. } => false,
         }
     }
+}
+
+/// Whether it has an expansion or a boolean whose score has not been filled in yet.
+fn awaits_statistics(query: &Query) -> bool {
+    matches!(
+        query,
+        Query::Expansion(_) | Query::Constant { score: ConstantScore::Boolean { .. }, .. }
+    ) || ScoreKind::of(query).clauses().any(|(clause, _)| awaits_statistics(clause))
 }

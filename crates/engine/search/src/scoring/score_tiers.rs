@@ -149,6 +149,7 @@ pub(crate) fn clauses_with_terms(query: &Query) -> Vec<&Query> {
         | ScoreKind::Bm25 { .. }
         | ScoreKind::Spans { .. }
         | ScoreKind::Functions(_)
+        | ScoreKind::Nested(_)
         | ScoreKind::DisMax { .. } => vec![query],
         ScoreKind::Zero | ScoreKind::Constant(_) => Vec::new(),
     }
@@ -183,6 +184,7 @@ pub(crate) fn max_score(query: &Query, failed: &[&Query]) -> Option<f32> {
         ScoreKind::Bm25 { .. }
         | ScoreKind::Spans { .. }
         | ScoreKind::Functions(_)
+        | ScoreKind::Nested(_)
         | ScoreKind::DisMax { .. } => None,
         ScoreKind::Sum { must, should } => {
             let add = |sum: f64, clause| Some(sum + f64::from(max_score(clause, failed)?));

@@ -3,16 +3,19 @@
 //! A clause scores 0 in a doc that it does not match. No score is negative, so that changes neither
 //! a sum nor a maximum, and a term needs no separate test of whether it matches.
 
-use snapdex_query::Query;
+use snapdex_query::{ChildScoreMode, Query};
 use snapdex_schema::Result;
 use snapdex_segment::Doc;
 
 use super::bm25::Bm25Scorer;
 use super::function_score::FunctionScorer;
+use super::nested::score_rows;
 use super::score_kind::ScoreKind;
 use super::statistics::QueryWeights;
 use crate::deadline::Deadline;
-use crate::matching::{Filter, PhraseMatcher, PostingsCursor, QueryCompiler, SpanMatcher};
+use crate::matching::{
+    Filter, NestedFilter, PhraseMatcher, PostingsCursor, QueryCompiler, SpanMatcher,
+};
 
 /// Scores docs, which must ascend from call to call.
 pub(crate) enum Scorer<'a> {
@@ -24,6 +27,8 @@ pub(crate) enum Scorer<'a> {
     /// The best clause's score, plus this fraction of the others'.
     DisMax(Vec<Scorer<'a>>, f32),
     Functions(Box<Scorer<'a>>, FunctionScorer<'a>),
+    /// The scorer is that of the children that pass the filter.
+    Nested(Box<NestedFilter<'a>>, ChildScoreMode, Box<Scorer<'a>>),
     /// A scorer that is only right for the docs that pass the filter.
     Filtered(Filter<'a>, Box<Scorer<'a>>),
 }
@@ -59,6 +64,11 @@ impl<'a> Scorer<'a> {
             ScoreKind::Functions(it) => Scorer::Functions(
                 Box::new(Scorer::new(&it.query, weights, part)?),
                 FunctionScorer::new(it, part)?,
+            ),
+            ScoreKind::Nested(it) => Scorer::Nested(
+                Box::new(part.nested(it.path, &it.query)?),
+                it.score_mode,
+                Box::new(Scorer::new(&it.query, weights, part.children(it.path))?),
             ),
             ScoreKind::Sum { must: [only], should: [] } => Scorer::new(only, weights, part)?,
             ScoreKind::Sum { must, should } => {
@@ -107,6 +117,11 @@ impl<'a> Scorer<'a> {
             Scorer::Functions(query, functions) => {
                 query.score(docs, scores, deadline)?;
                 functions.apply(docs, scores)?;
+            }
+            Scorer::Nested(filter, mode, scorer) => {
+                let of_children =
+                    &mut |docs: &_, scores: &mut _| scorer.score(docs, scores, deadline);
+                score_rows((filter, *mode), docs, scores, deadline, of_children)?;
             }
             Scorer::Sum(clauses) => sum(clauses, docs, scores, deadline)?,
             Scorer::DisMax(clauses, tie_breaker) => {

@@ -39,6 +39,8 @@ impl<'a> ScoredTerms<'a> {
         {
             terms.collect(&request.query);
         }
+        let of_children = request.nested_hits.iter().map(|it| &it.request);
+        of_children.filter(|it| it.needs_scores()).for_each(|it| terms.collect(&it.query));
         terms.words.sort_unstable();
         terms.words.dedup();
         terms.booleans.sort_unstable();
@@ -99,8 +101,8 @@ impl<'a> ScoredTerms<'a> {
         vec![TermStatistics::default(); self.len()]
     }
 
-    /// Adds one part to the statistics. If the term's visible docs are `known`, they are not
-    /// counted.
+    /// Adds one part to the statistics. If the query is one term, whose visible docs are `known`, they
+    /// are not counted.
     pub fn count(
         &self,
         part: QueryCompiler,
@@ -111,6 +113,8 @@ impl<'a> ScoredTerms<'a> {
     ) -> Result<()> {
         let (of_words, of_booleans) = statistics.split_at_mut(self.words.len());
         for (&(field, value), sum) in self.booleans.iter().zip(of_booleans) {
+            let view = &*view.of_field(field)?;
+            let part = part.mapping.field(field).scope.map_or(part, |path| part.children(path));
             let count = |query: Query| {
                 let matcher = CachingMatcher::new(&query, part.mapping, &[], cache).counting(true);
                 matcher.find(part, view).map(|docs| docs.len())
@@ -130,6 +134,7 @@ impl<'a> ScoredTerms<'a> {
             let totals = view.totals(part.mapping.token_counter(field))?;
             sum.field_docs += totals.docs;
             sum.field_length += totals.length;
+            let known = known.filter(|_| part.mapping.field(field).scope.is_none());
             sum.term_docs +=
                 known.map_or_else(|| visible_docs(part, (field, term), view, cache), Ok)?;
         }
@@ -192,7 +197,9 @@ impl QueryWeights<'_> {
     pub fn with_given_scores<'r>(&self, request: &'r Request) -> Cow<'r, Request> {
         let mut request = Cow::Borrowed(request);
         if self.terms.has_booleans() {
-            self.give_scores(&mut request.to_mut().query);
+            let Request { query, nested_hits, .. } = request.to_mut();
+            self.give_scores(query);
+            nested_hits.iter_mut().for_each(|it| self.give_scores(&mut it.request.query));
         }
         request
     }
@@ -200,14 +207,17 @@ impl QueryWeights<'_> {
     fn give_scores(&self, query: &mut Query) {
         if let Query::Constant { score, .. } = query
             && let ConstantScore::Boolean { field, value, boost } = *score
+// It was not counted if nothing needs this query's scores.
+&& let Ok(place) = self.terms.booleans.binary_search(&(field, value))
         {
-            let place = self.terms.booleans.binary_search(&(field, value));
-            let place = self.terms.words.len() + place.expect("every scored boolean was counted");
+            let place = self.terms.words.len() + place;
             let bm25 = self.formula(field, boost, [self.statistics[place]].into_iter());
             *score = ConstantScore::Given(bm25.score(1, 1));
         } else if let Query::Bool(bool) = query {
             bool.must.iter_mut().chain(&mut bool.should).for_each(|it| self.give_scores(it));
         } else if let Query::FunctionScore(it) = query {
+            self.give_scores(&mut it.query);
+        } else if let Query::Nested(it) = query {
             self.give_scores(&mut it.query);
         } else if let Query::DisMax { queries, .. } = query {
             queries.iter_mut().for_each(|it| self.give_scores(it));

@@ -5,6 +5,7 @@
 //! the columns of both.
 
 mod bit_packing;
+mod block_join;
 mod gather;
 #[cfg(target_arch = "x86_64")]
 mod gather_avx2;
@@ -21,6 +22,7 @@ mod strings;
 mod zone_map;
 
 pub(crate) use bit_packing::{BitWriter, IntEncoding, width_of};
+pub use block_join::BlockJoin;
 pub use keys::{KeyColumn, KeyRef};
 pub(crate) use keywords::ArrayElement;
 pub use keywords::{KeywordColumn, LengthColumn};

@@ -109,7 +109,7 @@ impl<'a> OffsetTable<'a> {
     }
 
     #[inline]
-    fn low_starts_and_lengths(&self, spans: &[u32]) -> Result<(Vec<u32>, Vec<u32>), ReadError> {
+    pub fn low_starts_and_lengths(&self, spans: &[u32]) -> Result<(Vec<u32>, Vec<u32>), ReadError> {
         vectorised(
             #[inline(always)]
             || {
@@ -127,7 +127,7 @@ impl<'a> OffsetTable<'a> {
     }
 
     #[inline(always)]
-    fn low_ends(&self, spans: &[u32]) -> Result<Vec<u32>, ReadError> {
+    pub fn low_ends(&self, spans: &[u32]) -> Result<Vec<u32>, ReadError> {
         // This first holds each span's block.
         let mut ends = spans.to_vec();
         ends.iter_mut().for_each(|span| *span /= Self::BLOCK as u32);

@@ -6,6 +6,7 @@
 //! | `KEYS` | the segment | the primary keys, or for integers their zone map |
 //! | `KTAB` | the segment | the hash table from keys to docs |
 //! | `COLS` | the segment | the values of all columns, which may be interleaved across fields |
+//! | `NEST` | the segment, if it has nested paths | which children belong to which row |
 //! | `NUMS` | a numeric field | its zone map |
 //! | `BAND` | a numeric field | its range postings and sketch |
 //! | `TERM` | a text or keyword field | its postings, positions and dictionary |
@@ -27,6 +28,7 @@ pub(crate) struct SegmentLayout {
     pub keys: KeysLayout,
     pub key_table: PrimaryKeyHashTableLayout,
     pub fields: Vec<FieldLayout>,
+    pub joins: Vec<BlockJoinLayout>,
 }
 
 /// The sections of one field.
@@ -45,6 +47,10 @@ impl SegmentLayout {
         let layout = SegmentLayout {
             docs: info.docs,
             fields: fields.collect::<Result<_, _>>()?,
+            joins: match info.mapping.nested.is_empty() {
+                true => Vec::new(),
+                false => directory.take_required::<NestedLayout>()?.0,
+            },
             keys: directory.take_required()?,
             key_table: directory.take_required()?,
             int_arrays: directory.take_required::<ColumnsLayout>()?.0,
@@ -210,4 +216,19 @@ pub(crate) struct StoredTextLayout {
 
 impl Section for StoredTextLayout {
     const TAG: [u8; 4] = *b"TEXT";
+}
+
+/// One for each nested path.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct NestedLayout(pub Vec<BlockJoinLayout>);
+
+impl Section for NestedLayout {
+    const TAG: [u8; 4] = *b"NEST";
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct BlockJoinLayout {
+    pub docs: u32,
+    pub children: OffsetTableLayout,
+    pub parents: OffsetTableLayout,
 }

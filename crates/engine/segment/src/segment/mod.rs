@@ -17,7 +17,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
-use snapdex_schema::Mapping;
+use snapdex_schema::{Mapping, Scope};
 
 use self::file_watch::{FileModificationWatch, InotifyDrainedProof};
 use self::layout::{SegmentInfo, SegmentLayout};
@@ -115,6 +115,11 @@ impl Segment {
     /// Whether it holds none.
     pub fn is_empty(&self) -> bool {
         self.len() == 0
+    }
+
+    #[inline]
+    pub(crate) fn len_in(&self, scope: Scope) -> u32 {
+        scope.map_or(self.len(), |path| self.layout.joins[path.index()].docs)
     }
 
     pub(crate) fn mapping(&self) -> &Arc<Mapping> {

@@ -1,6 +1,6 @@
 //! Opens the columns and dictionaries of a segment.
 
-use snapdex_schema::FieldId;
+use snapdex_schema::{FieldId, NestedId};
 
 use super::Segment;
 use super::key_table::PrimaryKeyHashTable;
@@ -10,8 +10,8 @@ use super::layout::{
 };
 use crate::block_cache::{Bytes, FileReader, Priority};
 use crate::column::{
-    KeyColumn, KeywordColumn, LengthColumn, NumericColumn, OffsetTable, PackedInts, StoredText,
-    StringArray, ZoneMap,
+    BlockJoin, KeyColumn, KeywordColumn, LengthColumn, NumericColumn, OffsetTable, PackedInts,
+    StoredText, StringArray, ZoneMap,
 };
 use crate::error::ReadError;
 use crate::terms::{ColumnSketch, PostingLists, RangePostings, TermDictionary, TermHashTable};
@@ -68,7 +68,7 @@ impl<'a> SegmentReader<'a> {
             return None;
         };
         let sketch = bands.sketch.map(|sketch| ColumnSketch {
-            docs: self.segment.len(),
+            docs: self.docs_of(field),
             bins: sketch.bins as usize,
             first_bands: self.ints(sketch.first_bands),
             slices: self.bytes_from(sketch.start),
@@ -119,7 +119,7 @@ impl<'a> SegmentReader<'a> {
             return Ok(None);
         };
         let DictionaryLayout { len, texts, .. } = terms.dictionary;
-        let is_worthwhile = keywords.is_none() || len <= FEW_TERMS.max(self.segment.len() / 4);
+        let is_worthwhile = keywords.is_none() || len <= FEW_TERMS.max(self.docs_of(field) / 4);
         if is_worthwhile { TermHashTable::of(self.strings(texts), len) } else { Ok(None) }
     }
 
@@ -135,6 +135,15 @@ impl<'a> SegmentReader<'a> {
         let StringArray { spans, bytes } = self.strings(stored.texts);
         let texts = StringArray { spans, bytes: bytes.at_most(Priority::Text) };
         StoredText { texts, symbols: &stored.symbols }
+    }
+
+    pub fn join(&self, path: NestedId) -> BlockJoin<'_> {
+        let layout = &self.segment.layout.joins[path.index()];
+        BlockJoin { children: self.spans(layout.children), parents: self.spans(layout.parents) }
+    }
+
+    fn docs_of(&self, field: FieldId) -> u32 {
+        self.segment.len_in(self.segment.mapping.field(field).scope)
     }
 
     fn field(&self, field: FieldId) -> &'a FieldLayout {

@@ -21,6 +21,7 @@
 //! each other.
 
 mod append_vec;
+mod block_join;
 mod columns;
 mod fields;
 mod hash_table;
@@ -31,15 +32,16 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use smallvec::SmallVec;
-use snapdex_schema::{Document, FieldId, Mapping, Row};
+use snapdex_schema::{Document, FieldId, Mapping, NestedId, Row, Scope};
 
 use self::append_vec::{Appender, ReclamationEpoch};
+use self::block_join::GrowingBlockJoin;
 use self::fields::{GrowingField, TailField, TailFieldSummary};
 use self::hash_table::AtomicHashTable;
 use self::keys::GrowingKeys;
 pub(crate) use self::terms::TailTerms;
 use self::terms::TermPrefetch;
-use crate::column::{KeyColumn, KeyRef};
+use crate::column::{BlockJoin, KeyColumn, KeyRef};
 use crate::ids::Doc;
 
 /// How many rows have their terms looked up together.
@@ -58,6 +60,7 @@ pub(crate) struct SharedTailArrays {
     mapping: Arc<Mapping>,
     keys: GrowingKeys,
     fields: Vec<GrowingField>,
+    joins: Vec<GrowingBlockJoin>,
     /// The newest state. Only appenders take this lock, and it makes sure that there is one at a
     /// time.
     newest: Mutex<(TailContents, Arc<ReclamationEpoch>)>,
@@ -67,6 +70,8 @@ pub(crate) struct SharedTailArrays {
 #[derive(Clone)]
 struct TailContents {
     docs: u32,
+    /// How many children there are at each nested path.
+    children: Vec<u32>,
     /// Each key's newest doc.
     keys: AtomicHashTable,
     fields: Vec<TailFieldSummary>,
@@ -77,13 +82,19 @@ impl Tail {
     /// An empty tail.
     pub fn new(mapping: Arc<Mapping>) -> Tail {
         let fields = vec![TailFieldSummary::default(); mapping.fields.len()];
-        let contents =
-            TailContents { docs: 0, keys: AtomicHashTable::default(), fields, array_bytes: 0 };
+        let contents = TailContents {
+            docs: 0,
+            children: vec![0; mapping.nested.len()],
+            keys: AtomicHashTable::default(),
+            fields,
+            array_bytes: 0,
+        };
         let epoch = Arc::<ReclamationEpoch>::default();
         let fields = mapping.iter().map(|(id, _)| GrowingField::new(&mapping, id));
         let shared = SharedTailArrays {
             keys: GrowingKeys::new(&mapping.key),
             fields: fields.collect(),
+            joins: mapping.paths().map(|_| GrowingBlockJoin::default()).collect(),
             newest: Mutex::new((contents.clone(), epoch.clone())),
             mapping,
         };
@@ -158,7 +169,17 @@ impl Tail {
     #[inline]
     pub(crate) fn field(&self, field: FieldId) -> TailField<'_> {
         let state = &self.contents.fields[field.index()];
-        self.shared.fields[field.index()].at(state, self.len(), &self.epoch)
+        let docs = self.len_in(self.shared.mapping.field(field).scope);
+        self.shared.fields[field.index()].at(state, docs, &self.epoch)
+    }
+
+    #[inline]
+    pub(crate) fn len_in(&self, scope: Scope) -> u32 {
+        scope.map_or(self.len(), |path| self.contents.children[path.index()])
+    }
+
+    pub(crate) fn join(&self, path: NestedId) -> BlockJoin<'_> {
+        self.shared.joins[path.index()].at(self.len(), self.len_in(Some(path)), &self.epoch)
     }
 
     #[inline]
@@ -198,9 +219,29 @@ impl SharedTailArrays {
         let doc = Doc(contents.docs);
         self.keys.push(&mut contents.keys, doc, &row.key, appender);
         let document = Document::new(&self.mapping, row);
-        let fields = self.fields.iter().zip(&mut contents.fields);
-        for ((id, mapped), (field, state)) in self.mapping.iter().zip(fields) {
-            if mapped.is_token_counter() {
+        self.push_fields(&mut contents.fields, doc, &document, appender);
+        for (path, children) in self.mapping.paths().zip(&mut contents.children) {
+            for child in document.children(path) {
+                self.push_fields(&mut contents.fields, Doc(*children), &child, appender);
+                *children += 1;
+            }
+            self.joins[path.index()].push(doc, *children, appender);
+        }
+        contents.docs += 1;
+    }
+
+    fn push_fields(
+        &self,
+        states: &mut [TailFieldSummary],
+        doc: Doc,
+        document: &Document,
+        appender: &mut Appender,
+    ) {
+        let scope = document.scope();
+        for ((id, mapped), (field, state)) in
+            self.mapping.iter().zip(self.fields.iter().zip(states))
+        {
+            if mapped.is_token_counter() || mapped.scope != scope {
                 continue;
             }
             let tokens = field.push(state, doc, &document.values(id), appender);
@@ -208,6 +249,5 @@ impl SharedTailArrays {
                 self.fields[counter.index()].push_count(tokens, appender);
             }
         }
-        contents.docs += 1;
     }
 }

@@ -132,9 +132,19 @@ impl<'a> SegmentFileWriter<'a> {
         }
     }
 
-    /// Writes the registered columns, and returns the layout of every array. The narrowest columns
-    /// are interleaved first, because a field with few values is likely to be a facet.
+    /// Writes the registered columns. Those that follow have a value for each doc of `order`.
+    pub fn change_order(&mut self, order: &'a DocOrder) -> io::Result<()> {
+        self.write_columns().map(|()| self.order = order)
+    }
+
+    /// Writes the registered columns, and returns the layout of every array.
     pub fn finish_columns(&mut self) -> io::Result<ColumnsLayout> {
+        self.write_columns().map(|()| ColumnsLayout(std::mem::take(&mut self.int_arrays)))
+    }
+
+    /// The narrowest columns are interleaved first, because a field with few values is likely to be a
+    /// facet.
+    fn write_columns(&mut self) -> io::Result<()> {
         let promised = std::mem::take(&mut self.columns);
         // A one-bit column that is not interleaved is a bitmap, which a filter reads 64 docs at a
         // time.
@@ -156,7 +166,7 @@ impl<'a> SegmentFileWriter<'a> {
             (together, rest) = rest.split_at(sharing.count().max(1));
             self.records(together)?;
         }
-        Ok(ColumnsLayout(std::mem::take(&mut self.int_arrays)))
+        Ok(())
     }
 
     /// Writes a record for each doc, with its value of each array.

@@ -10,6 +10,7 @@
 //!
 //! The writer reads its inputs as a search does, so it treats tails and segments alike.
 
+mod children;
 mod columns;
 mod delta_varint_list;
 mod dictionary;
@@ -27,6 +28,7 @@ use std::sync::Arc;
 
 use snapdex_schema::{FieldId, FieldStorage, Mapping};
 
+use self::children::ChildOrder;
 pub use self::doc_order::DocMap;
 use self::doc_order::DocOrder;
 use self::file_writer::SegmentFileWriter;
@@ -37,7 +39,7 @@ use crate::part::Part;
 use crate::reader::PartReader;
 use crate::segment::Segment;
 use crate::segment::key_table::KeyHasher;
-use crate::segment::layout::SegmentInfo;
+use crate::segment::layout::{NestedLayout, SegmentInfo};
 
 /// Writes the segments of one shard, and reuses its FSST symbol tables from one to the next.
 pub struct SegmentWriter {
@@ -97,8 +99,10 @@ impl SegmentWriter {
             };
             let inputs: Vec<_> = parts.iter().map(Part::bulk_reader).collect();
             let order = DocOrder::new(mapping, &inputs, keep)?;
+            let children = mapping.paths().map(|path| ChildOrder::new(path, &inputs, &order));
+            let children = children.collect::<io::Result<Vec<_>>>()?;
             SegmentMergeInputs { mapping, codecs, parts, inputs: &inputs, order: &order }
-                .write(path, hasher)?;
+                .write(path, hasher, &children)?;
             Ok(order.map)
         };
         // Unlink an older file, because a segment may still be reading it.
@@ -114,11 +118,25 @@ impl SegmentWriter {
 }
 
 impl<'a> SegmentMergeInputs<'a> {
-    fn write(self, path: &Path, hasher: KeyHasher) -> io::Result<()> {
+    fn write(self, path: &Path, hasher: KeyHasher, children: &'a [ChildOrder]) -> io::Result<()> {
         let out = &mut SegmentFileWriter::new(File::create_new(path)?, self.order);
         let docs = self.order.docs as u32;
         out.section(None, |_| Ok(SegmentInfo { mapping: self.mapping.clone(), docs }))?;
-        self.mapping.iter().try_for_each(|(field, _)| self.field(out, field))?;
+        if !children.is_empty() {
+            out.section(None, |out| {
+                children
+                    .iter()
+                    .map(|it| it.write_join(out))
+                    .collect::<io::Result<_>>()
+                    .map(NestedLayout)
+            })?;
+        }
+        let scopes = self.mapping.paths().map(Some).zip(children.iter().map(|it| &it.order));
+        for (scope, order) in scopes.chain([(None, self.order)]) {
+            out.change_order(order)?;
+            let inputs = SegmentMergeInputs { order, ..self };
+            self.mapping.fields_in(scope).try_for_each(|field| inputs.field(out, field))?;
+        }
         out.section(None, |out| self.keys(out))?;
         out.section(None, |out| self.key_table(out, hasher))?;
         out.section(None, SegmentFileWriter::finish_columns)?;

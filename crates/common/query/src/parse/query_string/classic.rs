@@ -242,6 +242,7 @@ impl<'a> Parser<'a> {
         let filter = match (name, word.split_at_checked(1)) {
             (Some("_exists_"), _) => clauses::exists(context, word)?,
             (Some("_id"), _) => {
+                context.expect_rows("_id")?;
                 context.mapping.key.parse(word).map_or(Query::None, |key| Query::Ids(vec![key]))
             }
             (Some(_), Some((sign @ ("<" | ">"), bound))) if !bound.is_empty() => {
