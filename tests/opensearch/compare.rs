@@ -89,7 +89,11 @@ impl Comparison<'_> {
         theirs: &Value,
     ) -> Result<()> {
         let Some(difference) = why else {
-            let [ours, theirs] = [ours, theirs].map(Value::to_string);
+            let [ours, theirs] = [ours, theirs].map(|value| {
+                let mut sorted = value.clone();
+                sorted.sort_all_objects();
+                sorted.to_string()
+            });
             let same = ours.chars().zip(theirs.chars()).take_while(|(a, b)| a == b).count();
             let excerpt = |text: &str| {
                 String::from_iter(text.chars().skip(same.saturating_sub(150)).take(500))
@@ -154,9 +158,7 @@ impl Comparison<'_> {
             for inner in
                 [&options["query"], &options["post_filter"]].into_iter().flat_map(nested_inner_hits)
             {
-                let name = inner["name"].as_str().context("no name")?;
-                let [ours, theirs] = [ours, theirs].map(|hit| &hit["inner_hits"][name]["hits"]);
-                self.hits(ours, theirs, inner, "").with_context(|| format!("in [{name}]"))?;
+                self.inner_hits([ours, theirs], inner)?;
             }
             for inner in items(&options["collapse"]["inner_hits"]) {
                 if options.get("min_score").is_some() {
@@ -165,9 +167,7 @@ impl Comparison<'_> {
                     self.allowed.insert(Difference::Counts);
                     break;
                 }
-                let name = inner["name"].as_str().context("no name")?;
-                let [ours, theirs] = [ours, theirs].map(|hit| &hit["inner_hits"][name]["hits"]);
-                self.hits(ours, theirs, inner, "").with_context(|| format!("in [{name}]"))?;
+                self.inner_hits([ours, theirs], inner)?;
             }
             let [ours, theirs] = [ours, theirs].map(|hit| items(&hit["sort"]));
             if ours.len() != theirs.len() {
@@ -195,6 +195,12 @@ impl Comparison<'_> {
             }
         }
         Ok(())
+    }
+
+    fn inner_hits(&mut self, hits: [&Value; 2], options: &Value) -> Result<()> {
+        let name = options["name"].as_str().context("no name")?;
+        let [ours, theirs] = hits.map(|hit| &hit["inner_hits"][name]["hits"]);
+        self.hits(ours, theirs, options, "").with_context(|| format!("in [{name}]"))
     }
 
     /// Compares the aggregations that are members of two objects.

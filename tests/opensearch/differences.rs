@@ -64,6 +64,7 @@ const ITS_OWN_REFUSALS: &[&str] = &[
     "too_many_buckets_exception",
     // The `missing` of a sort by a boolean or a date must be a number.
     "For input string",
+    "Unsupported sort mode: MEDIAN",
 ];
 
 /// Snapdex prints a larger sum of dates as a number, since no date is that far from 1970.
@@ -107,13 +108,15 @@ pub fn for_opensearch(body: &Value, allowed: &mut BTreeSet<Difference>) -> Value
         if options.get("time_zone").is_some() && write_epoch_bounds_as_dates(options, i64::MAX) {
             allowed.insert(Difference::EpochWithTimeZone);
         }
-        if options["field"] == "listed"
+        if column_of(options) == "listed"
             && options["format"].as_str().is_some_and(|it| !it.starts_with("epoch"))
             && write_epoch_bounds_as_dates(options, 9999)
         {
             allowed.insert(Difference::SmallNumbersAsDates);
         }
-        if options.get_mut("listed").is_some_and(write_negative_epochs_as_dates) {
+        let mut members = options.as_object_mut().into_iter().flatten();
+        if members.any(|(name, it)| name.ends_with("listed") && write_negative_epochs_as_dates(it))
+        {
             allowed.insert(Difference::Dates);
         }
         if let Some(terms) = options.get_mut("multi_terms") {
@@ -202,7 +205,7 @@ pub fn undo(pair: &mut AggregationPair, allowed: &mut BTreeSet<Difference>) {
         }
         let Some(number) = ours[name].as_f64() else { continue };
         let has_string = ours[&string] != theirs[&string];
-        if pair.options["field"] == "listed"
+        if column_of(pair.options) == "listed"
             && has_string
             && (number.fract() != 0.0 || number.abs() > MAX_MILLIS)
         {
@@ -279,8 +282,13 @@ fn is_nearly_whole(number: f64) -> bool {
     (number - number.round()).abs() < 1e-2
 }
 
+/// The `field` among some options, without any nested path.
+fn column_of(options: &Value) -> &str {
+    options["field"].as_str().and_then(|it| it.rsplit('.').next()).unwrap_or_default()
+}
+
 fn has_fractions(options: &Value) -> bool {
-    options["field"] == "price" || options["field"] == "weight"
+    column_of(options) == "price" || column_of(options) == "weight"
 }
 
 /// One side has answered with an error, or both have with different statuses.
@@ -371,13 +379,13 @@ pub fn of_aggregation(pair: &AggregationPair, results: [&Value; 2]) -> Option<Di
         return Some(Difference::EmptyBuckets);
     }
     let has_negative_date = pair.heads[0].to_string().contains(r#"_as_string":"-"#);
-    if pair.options["field"] == "listed" && has_negative_date {
+    if column_of(pair.options) == "listed" && has_negative_date {
         return Some(Difference::Dates);
     }
     let has_negative_epoch = |bucket: &&Value| {
         let mut parts = items(&pair.options["terms"]).iter().zip(items(&bucket["key"]));
         parts.any(|(of, part)| {
-            of["field"] == "listed" && part.as_str().is_some_and(|it| it.starts_with('-'))
+            column_of(of) == "listed" && part.as_str().is_some_and(|it| it.starts_with('-'))
         })
     };
     if buckets(results[0]).iter().any(has_negative_epoch) {
@@ -420,7 +428,7 @@ pub fn of_aggregation(pair: &AggregationPair, results: [&Value; 2]) -> Option<Di
 /// Whether a histogram of integers or decimals has an interval that a double would round.
 fn has_decimal_interval(options: &Value) -> bool {
     let interval = options["interval"].as_f64();
-    options["field"] != "weight" && interval.is_some_and(|it| (it * 1024.0).fract() != 0.0)
+    column_of(options) != "weight" && interval.is_some_and(|it| (it * 1024.0).fract() != 0.0)
 }
 
 /// The value in a bucket that an `order` such as `a>b.avg` names.

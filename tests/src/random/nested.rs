@@ -137,7 +137,7 @@ fn add_path(request: &mut Value, path: &str) {
 fn add_path_to_names(names: &mut Value, path: &str) {
     match names {
         Value::Array(names) => names.iter_mut().for_each(|name| add_path_to_names(name, path)),
-        Value::String(name) => *name = format!("{path}.{name}"),
+        Value::String(name) if name != "*" => *name = format!("{path}.{name}"),
         _ => {}
     }
 }

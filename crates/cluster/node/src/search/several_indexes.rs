@@ -14,7 +14,7 @@ use serde_json::value::RawValue;
 use snapdex_mvcc::Generation;
 use snapdex_protocol::to_database::SearchSnapshot;
 use snapdex_query::limits::{MAX_RESPONSE_BYTES, response_too_large};
-use snapdex_query::{Body, Request, SortBy};
+use snapdex_query::{Body, Request};
 use snapdex_schema::{Error, ErrorKind, FieldType, IndexDefinition, Result};
 use tokio::time::timeout_at;
 

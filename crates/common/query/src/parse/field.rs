@@ -119,6 +119,14 @@ impl<'a> ParseContext<'a> {
         parsed
     }
 
+    /// Parses queries whose `inner_hits` are not shown.
+    pub fn without_inner_hits<T>(&self, parse: impl FnOnce() -> T) -> T {
+        let shown = self.inner_hits.take();
+        let parsed = parse();
+        self.inner_hits.replace(shown);
+        parsed
+    }
+
     /// Refuses `owner` where children are meant.
     pub fn expect_rows(&self, owner: &str) -> Result<()> {
         if self.scope.get().is_some() {

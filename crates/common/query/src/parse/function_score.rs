@@ -41,7 +41,9 @@ pub fn parse(
     for item in options.list("functions") {
         context.clauses.spend(1)?;
         let options = JsonOptions::among("functions", item, &["filter weight", KINDS])?;
-        let filter = options.read("filter", |_, filter| parse_query(context, filter, 1.0))?;
+        let filter = options.read("filter", |_, filter| {
+            context.without_inner_hits(|| parse_query(context, filter, 1.0))
+        })?;
         let filter = match filter {
             Some(Query::Constant { filter, .. }) if item["filter"].get("match_all").is_some() => {
                 *filter

@@ -144,8 +144,11 @@ pub fn of_nested_queries(context: &ParseContext) -> Result<Vec<NestedHits>> {
         }
         // The boosts above the children's query do not count here.
         let query = context.within(Some(*path), || query::parse(context, of_children, 1.0))?;
-        let request =
-            Request { query, ..context.within(Some(*path), || hits_request(context, options))? };
+        let request = context.within(Some(*path), || hits_request(context, options))?;
+        // As in OpenSearch, no sort but the default one shows scores.
+        let scores =
+            matches!(request.sort[..], [SortKey { by: SortBy::Score, descending: true, .. }]);
+        let request = Request { query, scores, max_score: scores && request.size > 0, ..request };
         all.push(NestedHits { name: repeated("name", name)?.to_owned(), path: *path, request });
     }
     Ok(all)

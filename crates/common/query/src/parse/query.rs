@@ -94,7 +94,7 @@ fn boolean(context: &ParseContext, body: &Value, boost: f32) -> Result<Query> {
         must: scored("must")?,
         filter: unscored("filter")?,
         should: scored("should")?,
-        must_not: unscored("must_not")?,
+        must_not: context.without_inner_hits(|| unscored("must_not"))?,
         minimum_should_match: 0,
     };
     if clauses.must.is_empty() && clauses.filter.is_empty() && clauses.should.is_empty() {

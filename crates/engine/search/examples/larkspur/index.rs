@@ -91,10 +91,8 @@ impl<'a> LarkspurIndex<'a> {
 
     /// The size of the segments, for each version in them.
     pub fn bytes_per_version(&self) -> f64 {
-        let sizes = self.shards.iter().flatten().filter_map(|view| match view.part() {
-            Part::Segment(segment) => Some((segment.size_bytes(), u64::from(segment.len()))),
-            Part::Tail(_) => None,
-        });
+        let sizes = self.shards.iter().flatten().filter_map(|view| view.part().segment());
+        let sizes = sizes.map(|segment| (segment.size_bytes(), u64::from(segment.len())));
         let (bytes, versions) = sizes.fold((0, 0), |sum, size| (sum.0 + size.0, sum.1 + size.1));
         bytes as f64 / versions as f64
     }

@@ -14,7 +14,7 @@ pub(super) fn score_rows(
     rows: &[Doc],
     scores: &mut Vec<f32>,
     deadline: &Deadline,
-    score_children: &mut dyn FnMut(&[Doc], &mut Vec<f32>) -> Result<()>,
+    score_children: &mut impl FnMut(&[Doc], &mut Vec<f32>) -> Result<()>,
 ) -> Result<()> {
     let mut totals = vec![(0.0, 0_u32); rows.len()];
     let mut of_children = Vec::new();

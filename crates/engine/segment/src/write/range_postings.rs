@@ -168,10 +168,10 @@ impl<'a> SegmentMergeInputs<'a> {
         weight: usize,
     ) -> Result<Vec<i64>, ReadError> {
         let mut sample = Vec::with_capacity(self.order.docs / weight);
-        for (input, (numbers, part)) in columns.iter().zip(self.inputs).enumerate() {
+        for (input, (numbers, map)) in columns.iter().zip(&self.order.map.0).enumerate() {
             // One doc in each few, but not always the same one, in case the numbers repeat in step.
             let chosen = |run: u32| run + (run.wrapping_mul(0x9e37_79b1) >> 24) % weight as u32;
-            let docs = (0..part.len()).step_by(weight).map(|run| Doc(chosen(run)));
+            let docs = (0..map.len() as u32).step_by(weight).map(|run| Doc(chosen(run)));
             let kept = docs.filter(|&doc| self.order.map.get(input, doc).is_some());
             for doc in kept {
                 sample.extend(narrow_number(numbers, doc)?);
