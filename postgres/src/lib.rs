@@ -17,7 +17,6 @@
 
 mod backend;
 mod catalogue;
-mod collation;
 mod disk_space;
 mod epoch_obstacle;
 mod error;
@@ -38,4 +37,4 @@ mod standby;
 mod wal_record;
 mod wire;
 
-use snapdex_relay::xid;
+use snapdex_relay::{collation, xid};

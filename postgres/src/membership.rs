@@ -4,10 +4,9 @@ use std::io;
 use std::path::Path;
 use std::time::Duration;
 
-use snapdex_link::Claimant;
-use snapdex_protocol::discovery::NodeDiscovery;
 use snapdex_protocol::record::Epoch;
-use snapdex_protocol::{Cluster, ClusterIdentity, Member, Network, bind};
+use snapdex_protocol::{Cluster, Member, bind};
+pub use snapdex_relay::membership::Membership;
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Handle};
 
@@ -15,43 +14,28 @@ use crate::{folder, settings};
 
 const BIND_INTERVAL: Duration = Duration::from_millis(50);
 
-pub struct Membership {
-    pub me: Member,
-    pub network: Network,
-    pub discovery: NodeDiscovery,
-    pub claimant: Claimant,
+/// `kept` is a grant that an earlier process of this postmaster had.
+pub fn open(cluster: &Cluster, search_runtime: Handle, kept: Option<Epoch>) -> Membership {
+    Membership::open(Path::new(folder::DIR), cluster, search_runtime, kept)
 }
 
-impl Membership {
-    /// `kept` is a grant that an earlier process of this postmaster had.
-    pub fn open(cluster: &Cluster, search_runtime: Handle, kept: Option<Epoch>) -> Membership {
-        let me = cluster.stores[0].clone();
-        let identity = ClusterIdentity::open(Path::new(folder::DIR), cluster, &me);
-        let cluster = &Cluster { identity, ..cluster.clone() };
-        let network = Network::with_search_runtime(cluster, search_runtime);
-        let discovery = NodeDiscovery::open(Path::new(folder::DIR), network.clone());
-        let claimant = Claimant::new(discovery.clone(), me.clone(), kept);
-        Membership { me, network, discovery, claimant }
-    }
-
-    /// Waits until the server's address can be bound, and calls `failed` at each failure.
-    pub fn listen<F: FnMut() + Send>(
-        &self,
-        mut failed: F,
-    ) -> impl Future<Output = TcpListener> + Send + use<F> {
-        let address = settings::listen().unwrap_or(self.me.address.clone());
-        async move {
-            let mut last_error = None;
-            loop {
-                match bind(&address).await {
-                    Ok(listener) => return listener,
-                    Err(error) if last_error.replace(error.to_string()).is_none() => {
-                        tracing::warn!("Snapdex {error}; see snapdex.store and snapdex.listen");
-                    }
-                    Err(_) => failed(),
+/// Waits until the server's address can be bound, and calls `failed` at each failure.
+pub fn listen<F: FnMut() + Send>(
+    me: &Member,
+    mut failed: F,
+) -> impl Future<Output = TcpListener> + Send + use<F> {
+    let address = settings::listen().unwrap_or(me.address.clone());
+    async move {
+        let mut last_error = None;
+        loop {
+            match bind(&address).await {
+                Ok(listener) => return listener,
+                Err(error) if last_error.replace(error.to_string()).is_none() => {
+                    tracing::warn!("Snapdex {error}; see snapdex.store and snapdex.listen");
                 }
-                tokio::time::sleep(BIND_INTERVAL).await;
+                Err(_) => failed(),
             }
+            tokio::time::sleep(BIND_INTERVAL).await;
         }
     }
 }

@@ -31,7 +31,7 @@ use crate::catalogue::{self, FeedId, IndexDescriptor};
 use crate::index_name::{IndexName, qualify};
 use crate::pg::transaction::{self, Isolation};
 use crate::pg::{BuildProgress, LockMode, PartitionIdentity, Snapshot, Table, TableIdentity, Tid};
-use crate::projection::Projection;
+use crate::projection::{HeapProjection, Projection};
 use crate::wire::{Call, Change, Request};
 
 const NOTICE_INTERVAL: Duration = Duration::from_secs(1);

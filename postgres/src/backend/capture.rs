@@ -16,6 +16,7 @@ use crate::pg::triggers;
 use crate::pg::{
     self, ChangedRow, CommandId, IndexesTable, LockMode, Table, TableId, Tid, Tuple, transaction,
 };
+use crate::projection::HeapProjection;
 use crate::wire::{CaptureTarget, Change};
 
 /// Fails unless the changes of a statement that is about to write the table can be captured in

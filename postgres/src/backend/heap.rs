@@ -4,7 +4,7 @@ use snapdex_schema::{PrimaryKey, Result, Row, Value};
 
 use crate::error::refuse;
 use crate::pg::{PrimaryKeyCheck, RunningTransactions, Snapshot, Table, TableId, Tid};
-use crate::projection::Projection;
+use crate::projection::{HeapProjection, Projection};
 
 /// A table that stores rows of an index.
 pub struct Heap {

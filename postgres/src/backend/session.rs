@@ -24,6 +24,7 @@ use crate::pg::{
     self, CommandId, InvalidatedTables, LockMode, NonBlockingOutput, Snapshot, SnapshotGuard,
     TableId, TransactionEvent, wal,
 };
+use crate::projection::HeapProjection;
 use crate::spool::PreparedTransactionSpool;
 use crate::wal_record::WalRecord;
 use crate::wire::{Call, CaptureTarget, Change, Request};

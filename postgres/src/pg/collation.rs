@@ -1,11 +1,9 @@
 //! The collation that a column declares.
 
 use pgrx::pg_sys::{self, Oid};
+use snapdex_relay::collation::BYTEWISE;
 
 use super::{Table, string};
-
-/// The collations of `pg_catalog` that order UTF-8 by its bytes, on every system.
-const BYTEWISE: [&str; 5] = ["C", "POSIX", "ucs_basic", "pg_c_utf8", "pg_unicode_fast"];
 
 impl Table {
     /// The name of a column's collation, unless it has none, the default, or one that compares bytes.

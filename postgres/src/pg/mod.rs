@@ -54,6 +54,7 @@ use std::ffi::{CStr, CString, c_char};
 
 use pgrx::pg_sys;
 pub use snapdex_relay::backend::{BackendProcess, BackendTransaction};
+pub use snapdex_relay::table::{Attribute, MappedColumn};
 
 pub use self::client_output::NonBlockingOutput;
 pub use self::database::{Database, DatabaseId, ServerTable};
@@ -81,15 +82,14 @@ pub use self::snapshot::{
     CommandId, ImportError, Snapshot, SnapshotGuard, current_backend, import_snapshot, is_running,
     processes,
 };
-pub use self::sql_type::SqlType;
-pub use self::table::{Attribute, LockMode, Table, TableId};
+pub use self::table::{LockMode, Table, TableId};
 pub use self::table_file::TableFile;
 pub use self::table_identity::{
     TableIdentity, TableStorage, has_own_catalogue_rows, is_source_of_identity, lock_enum_labels,
     try_lock_system_catalogues,
 };
 pub use self::trigger_fast_path::{ChangedRow, install_trigger_fast_path};
-pub use self::tuple::{MappedColumn, Tid, Tuple};
+pub use self::tuple::{Tid, Tuple};
 
 /// Whether an object is a member of the extension. A name in its schema proves nothing, because
 /// the schema can be renamed, and any role that may create schemas can then make another.

@@ -17,6 +17,7 @@ use pgrx::itemptr::item_pointer_get_both;
 use pgrx::pg_sys;
 use snapdex_schema::{Key, PrimaryKey, Result};
 
+use super::sql_type::StoredType;
 use super::{LockMode, MappedColumn, Table, TableId, Tuple, version};
 
 /// A page, and a line pointer in it.

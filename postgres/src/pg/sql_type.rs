@@ -7,32 +7,37 @@ use std::ptr::null_mut;
 
 use pgrx::PgMemoryContexts;
 use pgrx::pg_sys::{self, Datum, Oid};
-use serde::{Deserialize, Serialize};
-use snapdex_schema::{ColumnType, GeoPoint, MAX_DATE_MICROS, Value, decimal_units};
+pub use snapdex_relay::sql_type::SqlType;
+use snapdex_relay::sql_type::{DAY_MICROS, ReadResult, built_in, date, wide_numeric};
+use snapdex_schema::{ColumnType, GeoPoint, Value, decimal_units};
 
-/// From 1970, where an index counts from, to 2000, where PostgreSQL does.
-const EPOCH_MICROS: i64 = 946_684_800_000_000;
-const DAY_MICROS: i64 = 86_400_000_000;
+/// A type as the server itself has it.
+pub trait StoredType {
+    fn of(attribute: &pg_sys::FormData_pg_attribute) -> Self;
 
-/// A column's type, with any domains resolved.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SqlType {
-    /// Its type, or that of its elements.
-    pub element: ColumnType,
-    pub is_array: bool,
+    fn of_type(id: Oid, modifier: i32) -> Self;
+
+    /// Reads a value, and leaves nothing allocated in PostgreSQL's memory.
+    ///
+    /// # Safety
+    /// The datum has this type.
+    unsafe fn read(self, datum: Datum) -> ReadResult;
+
+    /// Reads an array's elements, or any other value as a list of one.
+    ///
+    /// # Safety
+    /// The datum has this type.
+    unsafe fn read_each(self, datum: Datum) -> ReadResult<Vec<Value>>;
 }
 
-/// The error describes a value that an index cannot hold.
-type ReadResult<T = Value> = Result<T, &'static str>;
-
-impl SqlType {
-    pub(super) fn of(attribute: &pg_sys::FormData_pg_attribute) -> SqlType {
+impl StoredType for SqlType {
+    fn of(attribute: &pg_sys::FormData_pg_attribute) -> SqlType {
         SqlType::of_type(attribute.atttypid, attribute.atttypmod)
     }
 
-    pub(super) fn of_type(id: Oid, modifier: i32) -> SqlType {
+    fn of_type(id: Oid, modifier: i32) -> SqlType {
         let (id, modifier) = base_type(id, modifier);
-        if let Some(element) = built_in(id, modifier) {
+        if let Some(element) = built_in(id.to_u32(), modifier) {
             return SqlType { element, is_array: false };
         }
         let element = match id {
@@ -44,14 +49,13 @@ impl SqlType {
         let is_array = element != Oid::INVALID;
         // An array's modifier is that of its elements.
         let (id, modifier) = if is_array { base_type(element, modifier) } else { (id, modifier) };
-        SqlType { element: built_in(id, modifier).unwrap_or_else(|| user_defined(id)), is_array }
+        SqlType {
+            element: built_in(id.to_u32(), modifier).unwrap_or_else(|| user_defined(id)),
+            is_array,
+        }
     }
 
-    /// Reads a value, and leaves nothing allocated in PostgreSQL's memory.
-    ///
-    /// # Safety
-    /// The datum has this type.
-    pub(super) unsafe fn read(self, datum: Datum) -> ReadResult {
+    unsafe fn read(self, datum: Datum) -> ReadResult {
         // SAFETY: the caller guarantees this.
         unsafe {
             match self.is_array {
@@ -61,11 +65,7 @@ impl SqlType {
         }
     }
 
-    /// Reads an array's elements, or any other value as a list of one.
-    ///
-    /// # Safety
-    /// The datum has this type.
-    pub(super) unsafe fn read_each(self, datum: Datum) -> ReadResult<Vec<Value>> {
+    unsafe fn read_each(self, datum: Datum) -> ReadResult<Vec<Value>> {
         // SAFETY: the caller guarantees this.
         unsafe {
             match self.is_array {
@@ -82,37 +82,6 @@ fn base_type(id: Oid, mut modifier: i32) -> (Oid, i32) {
     }
     // SAFETY: it only reads the catalogues.
     (unsafe { pg_sys::getBaseTypeAndTypmod(id, &mut modifier) }, modifier)
-}
-
-fn built_in(id: Oid, modifier: i32) -> Option<ColumnType> {
-    Some(match id {
-        pg_sys::INT8OID => ColumnType::BigInt,
-        pg_sys::INT4OID => ColumnType::Integer,
-        pg_sys::INT2OID => ColumnType::SmallInt,
-        pg_sys::FLOAT8OID => ColumnType::Double,
-        pg_sys::FLOAT4OID => ColumnType::Real,
-        pg_sys::NUMERICOID if modifier < 0 => ColumnType::WideNumeric,
-        pg_sys::NUMERICOID => {
-            // The precision is in the high half, and the scale in the low 11 bits, with a sign.
-            let bits = modifier - pg_sys::VARHDRSZ as i32;
-            ColumnType::numeric(bits >> 16, bits << 21 >> 21)
-        }
-        pg_sys::TEXTOID | pg_sys::VARCHAROID => ColumnType::Text,
-        pg_sys::BPCHAROID => ColumnType::Char,
-        pg_sys::UUIDOID => ColumnType::Uuid,
-        pg_sys::INETOID => ColumnType::Inet,
-        pg_sys::CIDROID => ColumnType::Cidr,
-        pg_sys::BOOLOID => ColumnType::Boolean,
-        pg_sys::TIMESTAMPTZOID => ColumnType::Timestamptz,
-        pg_sys::TIMESTAMPOID => ColumnType::Timestamp,
-        pg_sys::DATEOID => ColumnType::Date,
-        pg_sys::JSONOID => ColumnType::Json,
-        pg_sys::JSONBOID => ColumnType::Jsonb,
-        pg_sys::POINTOID => ColumnType::Point,
-        // A column that has been dropped has no type.
-        Oid::INVALID => ColumnType::Unsupported,
-        _ => return None,
-    })
 }
 
 fn user_defined(id: Oid) -> ColumnType {
@@ -156,10 +125,7 @@ unsafe fn read(kind: ColumnType, datum: Datum) -> ReadResult {
             let units = unsafe { decimal(datum, scale) };
             Value::Decimal(units.ok_or("a number with more digits than its type allows")?)
         }
-        ColumnType::WideNumeric => Value::Json(match printed(pg_sys::F_NUMERIC_OUT)? {
-            digits if digits.ends_with(|last: char| last.is_ascii_digit()) => digits,
-            not_finite => format!("\"{not_finite}\""),
-        }),
+        ColumnType::WideNumeric => wide_numeric(printed(pg_sys::F_NUMERIC_OUT)?),
         ColumnType::Text | ColumnType::Citext => Value::Text(stored()?),
         ColumnType::Char => Value::Text(kind.canonical(stored()?)),
         ColumnType::Uuid => Value::Text(printed(pg_sys::F_UUID_OUT)?),
@@ -193,17 +159,6 @@ unsafe fn decimal(datum: Datum, scale: u8) -> Option<i128> {
             pg_sys::pfree(number.cast());
         }
         units
-    }
-}
-
-/// A count of units since 2000, in a type whose two ends stand for the infinities.
-fn date(units: i64, greatest: i64, unit_micros: i64) -> ReadResult {
-    let micros = units.saturating_mul(unit_micros).saturating_add(EPOCH_MICROS);
-    match units {
-        _ if units == greatest => Ok(Value::Date(Value::DATE_INFINITY)),
-        _ if units == !greatest => Ok(Value::Date(Value::DATE_NEG_INFINITY)),
-        _ if micros.unsigned_abs() <= MAX_DATE_MICROS as u64 => Ok(Value::Date(micros)),
-        _ => Err("a time that is over 126,000 years away; write 'infinity' instead"),
     }
 }
 

@@ -5,12 +5,13 @@ use std::ptr::null_mut;
 
 use pgrx::pg_sys::{self, Oid};
 use serde::{Deserialize, Serialize};
+use snapdex_relay::table::Attribute;
 use snapdex_schema::Column;
 
 use super::managed_tables::{is_hypertable, is_managed_by_extension};
-use super::sql_type::SqlType;
+use super::sql_type::{SqlType, StoredType};
 use super::transaction::RoleId;
-use super::tuple::{MappedColumn, Tid, Tuple};
+use super::tuple::{Tid, Tuple};
 use super::{CommandId, Snapshot, TableStorage, c_string, elements, string, triggers, version};
 
 unsafe extern "C-unwind" {
@@ -39,15 +40,6 @@ pub enum LockMode {
 
 /// An open table. Its lock lasts until the transaction ends.
 pub struct Table(pub(super) pg_sys::Relation);
-
-/// One of a table's columns.
-pub struct Attribute {
-    /// The column's index from 0, counting dropped columns.
-    pub column_index: u16,
-    pub column: Column,
-    /// Whether it is generated when it is read, so that no stored row has its value.
-    pub is_virtual: bool,
-}
 
 /// A sequential scan of the rows that a snapshot sees, in TID order.
 pub struct HeapScan<'a> {
@@ -259,13 +251,6 @@ fn is_qualified_or_quoted(name: &str) -> bool {
                 [schema, _] | [_, schema, _] => is_schema(schema),
                 _ => false,
             }
-    }
-}
-
-impl Attribute {
-    pub fn mapped(&self) -> MappedColumn {
-        let kind = SqlType { element: self.column.kind, is_array: self.column.is_array };
-        MappedColumn { column_index: self.column_index, kind }
     }
 }
 

@@ -7,24 +7,17 @@
 use std::borrow::Cow;
 
 use pgrx::pg_sys::{self, Datum, varlena};
-use serde::{Deserialize, Serialize};
+use snapdex_relay::table::MappedColumn;
 use snapdex_schema::{Error, ErrorKind, Result, Value};
 
 use super::snapshot::any_snapshot_excludes;
-use super::sql_type::SqlType;
+use super::sql_type::{SqlType, StoredType};
 use super::transaction::next_xid;
 use super::{Table, version};
 use crate::xid::Xid;
 
 /// Where a row is stored.
 pub type Tid = pg_sys::ItemPointerData;
-
-/// A column that an index reads.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct MappedColumn {
-    pub column_index: u16,
-    pub kind: SqlType,
-}
 
 /// A row, whose page is pinned or whose slot is held.
 pub struct Tuple<'a> {

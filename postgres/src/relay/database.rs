@@ -6,21 +6,18 @@ use std::time::{Duration, Instant};
 use async_trait::async_trait;
 use snapdex_link::{CommitFeed, Database, FeedTrim, Link, Token};
 use snapdex_mvcc::{Generation, Position};
-use snapdex_protocol::Membership;
 use snapdex_protocol::maintenance::CleanupProgress;
-use snapdex_protocol::status::{GroupReport, PinStatus, StoreReport, TableVersionCounts};
+use snapdex_protocol::status::{PinStatus, StoreReport};
 use snapdex_protocol::to_database::{
     DatabaseError, HorizonLease, LeaseReply, PinSnapshot, SearchSnapshot,
 };
+use snapdex_relay::report::{lone_store_report, oldest_snapshots};
 
 use super::Relay;
 use super::main_thread::MainThread;
 use crate::pg::database_worker::{DatabaseWorker, WorkerKind};
 use crate::pg::wal;
 use crate::wal_record::WalRecord;
-
-/// A report lists no more snapshots than this, oldest first.
-const MAX_REPORTED_SNAPSHOTS: usize = 1000;
 
 /// How long a rebuild waits for each earlier writer of its table. Rebuilds run one at a time, so it is
 /// brief until every stale index has had a turn.
@@ -177,46 +174,22 @@ impl Database for Relay {
     }
 
     async fn describe(&self) -> StoreReport {
-        let group = GroupReport {
-            term: self.incarnation.get().map_or(0, |it| it.number()),
-            leading: self.is_leading(),
-            voting: true,
-            all_in_sync: true,
-            settled: true,
-            paired: false,
-            holds_promise: false,
-            obstacle: None,
-            membership: Membership::initial(&[self.network.cluster().stores[0].id()]),
-        };
-        let waiting = StoreReport {
-            tables: Vec::new(),
-            group,
-            present: None,
-            snapshots: Vec::new(),
-            cleanup: None,
-            rebuilds: self.link.get().map_or(Vec::new(), |link| link.rebuilds()),
-            versions: TableVersionCounts { live: 0, pinned: 0, removable: 0 },
-            lock_waits: 0,
-            awaits_catalogue: false,
-            warnings: Vec::new(),
-            replication: Default::default(),
-        };
-        if !self.is_leading() {
+        let incarnation = self.incarnation.get().copied().filter(|_| self.is_leading());
+        let waiting = lone_store_report(self.network.cluster().stores[0].id(), incarnation);
+        if incarnation.is_none() {
             return waiting;
         }
         self.ask_after_readers(move |main_thread| {
             let processes = main_thread.poll_backends();
-            let mut snapshots: Vec<_> = main_thread.open_snapshots().collect();
-            snapshots.sort_by_key(|snapshot| snapshot.position);
-            snapshots.truncate(MAX_REPORTED_SNAPSHOTS);
             let awaits_catalogue = !main_thread.has_read_searched_databases();
             let checking = main_thread.search_obstacle(None).filter(|_| !awaits_catalogue);
             let unenrolled = main_thread.unenrolled_standbys();
             StoreReport {
                 tables: main_thread.generations.tables(&main_thread.catalogues),
                 present: main_thread.fresh().ok(),
-                snapshots,
+                snapshots: oldest_snapshots(main_thread.open_snapshots()),
                 cleanup: Some(main_thread.cleanup_status()),
+                rebuilds: main_thread.relay.link.get().map_or(Vec::new(), |link| link.rebuilds()),
                 lock_waits: processes.iter().filter(|it| it.waits_for_lock).count() as u64,
                 awaits_catalogue,
                 warnings: checking.map(String::from).into_iter().chain(unenrolled).collect(),

@@ -40,9 +40,7 @@ use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use parking_lot::Mutex;
 use snapdex_link::{Claimant, CommitFeed, HorizonLeases, Link, Transaction};
 use snapdex_mvcc::Incarnation;
-use snapdex_protocol::failure_detector::FailureDetector;
-use snapdex_protocol::maintenance::{CheckDisk, VouchForSurvivors};
-use snapdex_protocol::record::Standing;
+use snapdex_protocol::maintenance::CheckDisk;
 use snapdex_protocol::{Cluster, Network, Router, essential};
 use snapdex_runtime::memory::MemoryBudget;
 use snapdex_runtime::priority::Priority;
@@ -57,7 +55,7 @@ use self::main_thread::{MainThread, MainThreadJob};
 use self::promotion::Promotion;
 use self::recovery_check::RecoveryCheck;
 use crate::folder::Folder;
-use crate::membership::{Membership, start_runtime};
+use crate::membership::{self, Membership, start_runtime};
 use crate::pg::shared_memory::{self, RelaySharedCounters};
 use crate::pg::{DatabaseId, Snapshot, transaction, worker};
 use crate::xid::Xid;
@@ -226,7 +224,7 @@ fn serve(cluster: &Cluster) -> Result<std::convert::Infallible, Box<dyn Error>> 
     }
     run_marker::write()?;
 
-    let member = Membership::open(cluster, search_runtime.clone(), shared.epoch());
+    let member = membership::open(cluster, search_runtime.clone(), shared.epoch());
     let mut keeper =
         EpochKeeper::new(folder, &log, member.claimant.clone(), shared, runtime.clone());
     let (jobs, queue) = mpsc::channel();
@@ -306,31 +304,14 @@ fn serve_nodes(
 ) -> impl Future<Output = ()> + use<> {
     let (server, role) = (keeper.server.clone(), keeper.role());
     let unbound = server.clone();
-    let listening = member.listen(move || unbound.lacks_port.store(true, SeqCst));
+    let listening = membership::listen(&member.me, move || unbound.lacks_port.store(true, SeqCst));
     async move {
         let listener = listening.await;
         server.lacks_port.store(false, SeqCst);
-        let Membership { me, network, discovery, claimant } = member;
-        let router = claimant.routes(discovery.routes(Router::of(me.id()), None));
-        let router = snapdex_link::routes(relay.standby_routes(router), relay, &claimant);
-        let monitor = FailureDetector::new(me.id(), discovery.clone());
-        let router = monitor
-            .routes(router, || true)
-            .request(async |CheckDisk| disk_space::report().await)
-            .request(async |VouchForSurvivors| ());
-        claimant.set_role(role);
-        // A detached server calls nobody, and only the holder's heartbeats are the database's.
-        let [mut attached, mut holding] = [claimant.subscribe(), claimant.subscribe()];
-        tokio::spawn(essential(claimant.run(server)));
-        tokio::spawn(essential(async move {
-            _ = attached.wait_for(|&it| it != Standing::Detached).await.is_ok();
-            discovery.run(me).await
-        }));
-        tokio::spawn(essential(async move {
-            _ = holding.wait_for(|it| it.epoch().is_some()).await.is_ok();
-            monitor.run(()).await
-        }));
-        router.serve(listener, network.cluster()).await
+        let router = relay.standby_routes(Router::of(member.me.id()));
+        let router = router.request(async |CheckDisk| disk_space::report().await);
+        member.claimant.set_role(role);
+        member.serve(listener, router, relay, server).await
     }
 }
 

@@ -29,7 +29,7 @@ use self::feed_follower::FeedFollower;
 use self::feedback::FeedbackSender;
 use self::searches::{StandbySearches, all_replayed};
 use crate::folder::{Attachment, Folder};
-use crate::membership::{self, Membership};
+use crate::membership;
 use crate::pg::wal::{self, DecodedRecord, WalReader};
 use crate::pg::{ReplicationSlot, replication, shared_memory, transaction, worker};
 use crate::relay::feed_replay::FeedReplay;
@@ -77,10 +77,10 @@ fn serve() -> Result<(), Box<dyn Error>> {
     let shared = shared_memory::get().expect("the library was preloaded");
     shared.must_depose_primary.store(folder.attachment != Attachment::Detached, SeqCst);
     let server = Arc::new(StandbyServer { folder: folder.id, floor: Mutex::new(None) });
-    let member = Membership::open(&cluster, runtime.clone(), None);
+    let member = membership::open(&cluster, runtime.clone(), None);
     let claimant = member.claimant.clone();
     let router = claimant.routes(member.discovery.routes(Router::of(member.me.id()), None));
-    let listening = member.listen(|| ());
+    let listening = membership::listen(&member.me, || ());
     let map = member.discovery.map.clone();
     let shown = server.clone();
     runtime.spawn(essential(async move {

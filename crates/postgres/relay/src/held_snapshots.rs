@@ -148,6 +148,11 @@ impl HeldSnapshots {
         if is_open { Ok(hold) } else { Err(Token::not_open_error()) }
     }
 
+    /// Whether it has not been released.
+    pub fn contains(&self, token: Token) -> bool {
+        self.holds.contains_key(&token)
+    }
+
     /// Releases a token, if it is open.
     pub fn close(&mut self, token: Token) {
         if let Some((role, bytes)) = self.holds.remove(&token).and_then(|hold| hold.token_bytes()) {

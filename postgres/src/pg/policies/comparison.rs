@@ -14,7 +14,7 @@ use snapdex_schema::{ColumnType, Value};
 use super::evaluation::{is_fixed, rows_of, value_of, values_of};
 use super::{NOT_A_COMPARISON, PolicyResult, join};
 use crate::pg::elements;
-use crate::pg::sql_type::SqlType;
+use crate::pg::sql_type::{SqlType, StoredType};
 
 /// The casts of an integer that keep its value.
 const WIDENING_CASTS: [u32; 6] = [

@@ -8,7 +8,7 @@ use pgrx::pg_sys::{self, Node, NodeTag};
 use snapdex_schema::Value;
 
 use crate::pg::Snapshot;
-use crate::pg::sql_type::SqlType;
+use crate::pg::sql_type::{SqlType, StoredType};
 
 /// Whether it names no column of the policy's table, even in a subquery.
 pub unsafe fn is_fixed(node: *mut Node) -> bool {

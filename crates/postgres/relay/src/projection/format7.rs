@@ -5,7 +5,8 @@ use snapdex_schema::ColumnType;
 use snapdex_schema::format7::{self, Versioned};
 
 use super::Projection;
-use crate::pg::{MappedColumn, SqlType};
+use crate::sql_type::SqlType;
+use crate::table::MappedColumn;
 
 /// An old projection, after the index of its key's column.
 #[derive(Deserialize)]

@@ -11,7 +11,7 @@ use snapdex_schema::{
     Column, ColumnType, Document, ErrorKind, IndexDefinition, Key, Mapping, Result, Row, Value,
 };
 
-use crate::pg::{self, Attribute, MappedColumn, Table, TableId, Tuple};
+use crate::table::{Attribute, MappedColumn, TableColumns, TableRow};
 
 /// The column need not be mapped, and then the limit on a row does not cover it.
 const MAX_ROUTING_BYTES: usize = 4 << 20;
@@ -29,7 +29,7 @@ pub struct Projection {
 }
 
 /// Adds a mapping to a body of `create_index` that has none.
-pub fn infer_mapping(table: &Table, body: &str) -> Result<InferredBody> {
+pub fn infer_mapping(table: &impl TableColumns, body: &str) -> Result<InferredBody> {
     let mut attributes = table.attributes();
     // Inference leaves such a column out, with a notice.
     for attribute in attributes.iter_mut().filter(|it| it.is_virtual) {
@@ -44,7 +44,7 @@ fn columns_of(attributes: &[Attribute]) -> Vec<Column> {
 
 impl Projection {
     /// Reads the body of `create_index`.
-    pub fn parse(table: &Table, body: &str) -> Result<(IndexDefinition, Projection)> {
+    pub fn parse(table: &impl TableColumns, body: &str) -> Result<(IndexDefinition, Projection)> {
         let attributes = table.attributes();
         let with_index = |&index: &u16| attributes.iter().find(|it| it.column_index == index);
         let key: Vec<_> = table.key_column_indexes().iter().filter_map(with_index).collect();
@@ -79,31 +79,18 @@ impl Projection {
         Ok((definition, projection))
     }
 
-    /// The same columns of `table` in one of its heaps, which may have them in another order.
-    pub fn for_heap(&self, table: TableId, heap: TableId) -> Projection {
+    /// The same columns, each at the index that `place` gives for its present one.
+    pub fn rearranged(&self, place: impl Fn(u16) -> u16) -> Projection {
         let mut it = self.clone();
-        if heap != table {
-            for column in it.key.iter_mut().chain(&mut it.routing).chain(&mut it.columns) {
-                // No table has that many columns, so reading a missing one is an error.
-                column.column_index =
-                    table.column_index_in(heap, column.column_index).unwrap_or(u16::MAX);
-            }
+        for column in it.key.iter_mut().chain(&mut it.routing).chain(&mut it.columns) {
+            column.column_index = place(column.column_index);
         }
         it
     }
 
+    /// The columns of the primary key, in its order.
     pub fn key_columns(&self) -> &[MappedColumn] {
         &self.key
-    }
-
-    /// Whether the table's primary key has a new version, and no other live row with its key.
-    pub fn has_unique_key(&self, table: &Table, old: Option<&Tuple>, new: &Tuple) -> Result<bool> {
-        // A HOT update that keeps the key inherits the old version's entry in the B-tree.
-        let has_same_key = |old: &Tuple| self.key.iter().all(|&it| old.has_same_bytes(new, it));
-        if new.is_heap_only() && old.is_some_and(has_same_key) {
-            return Ok(true);
-        }
-        pg::is_only_row_with_key(table, new, &self.key)
     }
 
     /// The indexes of the columns that it reads.
@@ -119,25 +106,13 @@ impl Projection {
         Some(name)
     }
 
-    fn all_columns(&self) -> impl Iterator<Item = &MappedColumn> {
+    /// The columns that it reads. Some may be repeated.
+    pub fn all_columns(&self) -> impl Iterator<Item = &MappedColumn> {
         self.key.iter().chain(&self.routing).chain(&self.columns)
     }
 
-    /// Whether an update left all that the index reads as it was.
-    pub fn is_unchanged(&self, old: &Tuple, new: &Tuple) -> bool {
-        self.all_columns().all(|&column| old.has_same_bytes(new, column))
-    }
-
-    /// Fails if the index could not hold the row, unless the table no longer has the index's columns.
-    pub fn check(&self, tuple: &Tuple) -> Result<()> {
-        if self.all_columns().all(|&column| tuple.has_column(column)) {
-            self.routing(tuple)?;
-            self.row(tuple)?;
-        }
-        Ok(())
-    }
-
-    pub fn key(&self, tuple: &Tuple) -> Result<Key> {
+    /// A row's primary key.
+    pub fn key(&self, tuple: &impl TableRow) -> Result<Key> {
         let read = |column: &MappedColumn| {
             let kind = column.kind.element.key_type().expect("a definition has only such keys");
             Ok((kind, tuple.value(*column)?))
@@ -153,7 +128,8 @@ impl Projection {
         })
     }
 
-    pub fn routing(&self, tuple: &Tuple) -> Result<Value> {
+    /// The value that picks a row's shard.
+    pub fn routing(&self, tuple: &impl TableRow) -> Result<Value> {
         let Some(column) = self.routing else { return Ok(self.key(tuple)?.into()) };
         let value = tuple.value(column)?;
         if value.size_bytes() > MAX_ROUTING_BYTES {
@@ -163,16 +139,17 @@ impl Projection {
         Ok(value)
     }
 
-    pub fn row(&self, tuple: &Tuple) -> Result<Row> {
+    /// A row as the index holds it.
+    pub fn row(&self, tuple: &impl TableRow) -> Result<Row> {
         let mut values = Vec::with_capacity(self.columns.len());
         for &column in &self.columns {
             values.push(tuple.value(column)?);
         }
         let row = Row { key: self.key(tuple)?, values };
         if row.size_bytes() > MAX_ROW_BYTES {
-            let (page, offset) = tuple.tuple_id();
             return Err(ErrorKind::Invalid.because(format!(
-                "the row with the ctid ({page},{offset}) has more than {MAX_ROW_BYTES} bytes in its mapped columns"
+                "{} has more than {MAX_ROW_BYTES} bytes in its mapped columns",
+                tuple.describe()
             )));
         }
         if let Some(mapping) = &self.strict_mapping {

@@ -6,10 +6,13 @@
 use serde_json::Value;
 use snapdex_schema::{ColumnType, FieldType, Mapping};
 
-use crate::pg::Table;
+use crate::table::TableColumns;
+
+/// The collations of `pg_catalog` that order UTF-8 by its bytes, on every system.
+pub const BYTEWISE: [&str; 5] = ["C", "POSIX", "ucs_basic", "pg_c_utf8", "pg_unicode_fast"];
 
 /// Says which column SQL compares otherwise than the index would, if there is one.
-pub fn conflict(table: &Table, mapping: &Mapping) -> Option<String> {
+pub fn conflict(table: &impl TableColumns, mapping: &Mapping) -> Option<String> {
     if mapping.is_bytewise {
         return None;
     }
