@@ -12,8 +12,9 @@ use snapdex_protocol::record::Epoch;
 use snapdex_protocol::status::{PinStatus, StoreReport};
 use snapdex_protocol::to_database::{
     AdvanceHorizon, DatabaseError, ExchangeBookmark, FeedBookmark, FeedReply, GetFreshSnapshot,
-    GetStoreReport, HorizonLease, LeaseReply, ListPins, PinSnapshot, ReadFeed, ReleasePin,
-    ReliedOn, ResolveToken, SearchSnapshot, SetCleanup, UnpinSnapshots, VoidAcknowledgements,
+    GetLoggedSnapshot, GetStoreReport, HorizonLease, LeaseReply, ListPins, PinSnapshot, ReadFeed,
+    ReleasePin, ReliedOn, ResolveToken, SearchSnapshot, SetCleanup, UnpinSnapshots,
+    VoidAcknowledgements,
 };
 use snapdex_protocol::to_node::LONG_POLL;
 
@@ -39,9 +40,15 @@ pub trait Database: Send + Sync + 'static {
     /// A snapshot with every commit that has been acknowledged or seen. The feed has reached it.
     async fn fresh(&self) -> Result<SearchSnapshot, DatabaseError>;
 
+    /// A snapshot with every commit that the feed has had. It must not wait for any shard, since a
+    /// replica that rejoins its shard asks for it.
+    async fn logged(&self) -> Result<SearchSnapshot, DatabaseError> {
+        self.fresh().await
+    }
+
     /// Succeeds only if no other process had taken over when it was called.
     async fn confirm_leadership(&self) -> Result<(), DatabaseError> {
-        self.fresh().await.map(drop)
+        self.logged().await.map(drop)
     }
 
     /// The snapshot behind an open token. A pin is kept for at least `keep_alive` longer.
@@ -136,6 +143,7 @@ pub fn routes(router: Router, database: Arc<dyn Database>, claimant: &Claimant) 
     let holder = Holder(database.clone(), claimant.clone());
     router
         .request_with(&holder, async |it, GetFreshSnapshot| it.serve(it.0.fresh()).await)
+        .request_with(&holder, async |it, GetLoggedSnapshot| it.serve(it.0.logged()).await)
         .request_with(&holder, async |it, ResolveToken { token, keep_alive }| {
             Ok(it.serve(it.0.resolve(&token, keep_alive)).await?.1)
         })
@@ -171,7 +179,7 @@ async fn void_acknowledgements(
     // A link that starts after this has heard nothing yet. One that runs both before and after the
     // snapshot is of the snapshot's incarnation.
     let link = database.link();
-    let nonce = database.fresh().await?.snapshot.nonce;
+    let nonce = database.logged().await?.snapshot.nonce;
     if link.as_ref().is_some_and(Link::has_stopped) {
         return Err(DatabaseError::NotLeading);
     }
@@ -189,7 +197,7 @@ async fn read_feed(
     if feed.lacks(after) {
         // A deposed leader lacks the later part of its own history. Once leadership has been
         // confirmed, the feed has everything of that history that the caller can have read.
-        database.fresh().await?;
+        database.logged().await?;
     }
     if !feed.lacks(after) {
         let _ = tokio::time::timeout(LONG_POLL, feed.wait_past(after.position)).await;

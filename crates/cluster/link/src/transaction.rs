@@ -120,6 +120,23 @@ impl Transaction {
         self.send(index.routes(routing, &key), Change::SideRecord(stamp, key)).await
     }
 
+    /// The same without the routing value, so it may go to every shard. A commit with a side record
+    /// that ends nothing would fail its replica, so this is only for a writer that never commits.
+    pub async fn side_record_by_key(
+        &mut self,
+        index: &Index,
+        command: Command,
+        key: Key,
+    ) -> Result<()> {
+        let definition = index.definition();
+        let streams = match definition.routing_column {
+            Some(_) => index.streams(),
+            None => std::slice::from_ref(index.route(&definition.mapping.key.routing_value(&key))),
+        };
+        let stamp = Stamp { writer: self.writer, command };
+        self.send(streams, Change::SideRecord(stamp, key)).await
+    }
+
     async fn send(&mut self, streams: &[Arc<ChangeStream>], change: Change) -> Result<()> {
         let (last, others) = streams.split_last().expect("an index has a shard");
         for stream in others {

@@ -21,9 +21,9 @@ use snapdex_protocol::record::Epoch;
 use snapdex_protocol::status::PinStatus;
 use snapdex_protocol::to_database::{
     AdvanceHorizon, DatabaseError, ExchangeBookmark, FeedBookmark, FeedReply, GetFreshSnapshot,
-    HorizonLease, LEASE, LeaseReply, ListPins, PinSnapshot, ReadFeed, ReleasePin, ReliedOn,
-    ResolveToken, SearchSnapshot, SetCleanup, TOKEN_BYTES, UnpinSnapshots, VoidAcknowledgements,
-    token_is_not_open,
+    GetLoggedSnapshot, HorizonLease, LEASE, LeaseReply, ListPins, PinSnapshot, ReadFeed,
+    ReleasePin, ReliedOn, ResolveToken, SearchSnapshot, SetCleanup, TOKEN_BYTES, UnpinSnapshots,
+    VoidAcknowledgements, token_is_not_open,
 };
 use snapdex_protocol::to_node::{LONG_POLL, NotLeader};
 use snapdex_protocol::{
@@ -103,6 +103,7 @@ impl DatabaseClient {
     /// Adds the answers to nodes that cannot reach the database themselves.
     pub fn routes(&self, router: Router) -> Router {
         let router = self.relay::<GetFreshSnapshot, _>(router, Channel::Search, RELAY_INTERVAL);
+        let router = self.relay::<GetLoggedSnapshot, _>(router, Channel::Control, RELAY_INTERVAL);
         let router = self.relay::<ResolveToken, _>(router, Channel::Search, RELAY_INTERVAL);
         let router = self.relay::<HorizonLease, _>(router, Channel::Control, RELAY_INTERVAL);
         let router = self.relay::<PinSnapshot, _>(router, Channel::Search, RELAY_TIMEOUT);
@@ -143,6 +144,11 @@ impl DatabaseClient {
     /// A snapshot that includes every commit that any client could have seen before this call.
     pub async fn fresh(&self) -> Result<SearchSnapshot> {
         self.confirmed(|| self.unconfirmed_snapshot()).await
+    }
+
+    /// A snapshot that includes every commit that the feed had before this call. No shard can delay it.
+    pub async fn logged(&self) -> Result<SearchSnapshot> {
+        self.confirmed(|| self.stores.snapshot(&GetLoggedSnapshot)).await
     }
 
     /// Begins to find out which epoch is the current one.

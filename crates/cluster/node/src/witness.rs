@@ -75,7 +75,7 @@ impl Witness {
             let database = database.clone();
             let network = network.clone();
             async move {
-                let fresh = timeout(SNAPSHOT_TIMEOUT, database.fresh()).await.ok()?.ok()?;
+                let fresh = timeout(SNAPSHOT_TIMEOUT, database.logged()).await.ok()?.ok()?;
                 let stores = network.stores();
                 let answers = network.call_all(&stores, &Testify, STORE_TIMEOUT).await;
                 let maps = answers.into_values().map(|answer| answer.map).collect();

@@ -29,6 +29,7 @@ requests! {
     GetStoreReport = 6 => StoreReport;
     ExchangeBookmark = 7 => Result<Option<FeedBookmark>, DatabaseError>;
     VoidAcknowledgements = 8 => Result<ReliedOn, DatabaseError>;
+    GetLoggedSnapshot = 9 => Result<(Epoch, SearchSnapshot), DatabaseError>;
     HorizonLease = 10 => Result<LeaseReply, DatabaseError>;
     AdvanceHorizon = 11 => Result<Position, DatabaseError>;
     SetCleanup = 12 => Result<(), DatabaseError>;
@@ -40,6 +41,11 @@ requests! {
 /// reply is that only if its epoch is still the current one, which the caller must ask the map.
 #[derive(Serialize, Deserialize)]
 pub struct GetFreshSnapshot;
+
+/// Asks for a snapshot that includes every commit that the feed has had. A connector's feed may be
+/// behind its database, so this is not for searches. Its epoch must be confirmed in the same way.
+#[derive(Serialize, Deserialize)]
+pub struct GetLoggedSnapshot;
 
 /// The length of every token.
 pub const TOKEN_BYTES: usize = 32;

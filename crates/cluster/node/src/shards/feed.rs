@@ -99,7 +99,7 @@ impl FeedDispatcher {
 
     /// Follows the feed from the present on. It never returns.
     pub async fn follow(&self, database: &DatabaseClient, metrics: &Metrics) {
-        let present = database.fresh().await.map(|fresh| FeedCursor {
+        let present = database.logged().await.map(|fresh| FeedCursor {
             position: fresh.snapshot.position,
             nonce: fresh.snapshot.nonce,
         });
