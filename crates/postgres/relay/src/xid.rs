@@ -3,7 +3,9 @@
 use serde::{Deserialize, Serialize};
 
 /// A top-level transaction's id, with its epoch, so that ids compare as numbers.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct Xid(pub u64);
 
 /// The transactions that a PostgreSQL snapshot treats as ended.

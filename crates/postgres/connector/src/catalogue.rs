@@ -1,0 +1,61 @@
+//! The indexed tables as one snapshot sees them, which is what `snapdex.catalogue()` returns.
+//!
+//! Some commands change a table's rows and leave nothing to decode. Each also changes a row of the
+//! system catalogues, so a generation answers a snapshot only if that sees the very rows that its
+//! backfill saw. Their `xmin`s are compared, so undoing a change does not hide it.
+
+use serde::{Deserialize, Serialize};
+
+/// The OID of a table that has an index.
+pub type TableId = u32;
+
+/// The tables, in the order of their OIDs.
+#[derive(Default, PartialEq, Deserialize)]
+pub struct Catalogue(pub Vec<CatalogueRow>);
+
+#[derive(Clone, PartialEq, Deserialize)]
+pub struct CatalogueRow {
+    pub table: TableId,
+    /// The index's name over HTTP.
+    pub name: String,
+    /// Those in its body. A search of one must be refused while the index is stale.
+    pub aliases: Vec<String>,
+    /// It changes whenever a build is asked for.
+    pub request: String,
+    /// Whether all its changes are published, and have been since its writers were last locked out.
+    pub is_prepared: bool,
+    structure: String,
+    /// A text for each column, by its index.
+    columns: Option<Vec<String>>,
+}
+
+/// The parts of a [`CatalogueRow`] that one generation depends on.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Fingerprint {
+    structure: String,
+    columns: Vec<(u16, Option<String>)>,
+}
+
+impl Catalogue {
+    pub fn get(&self, table: TableId) -> Option<&CatalogueRow> {
+        self.0.binary_search_by_key(&table, |row| row.table).ok().map(|at| &self.0[at])
+    }
+}
+
+impl CatalogueRow {
+    /// The fingerprint of a generation that reads these columns.
+    pub fn fingerprint(&self, columns: &[u16]) -> Fingerprint {
+        let columns = columns.iter().map(|&index| (index, self.column(index).cloned()));
+        Fingerprint { structure: self.structure.clone(), columns: columns.collect() }
+    }
+
+    pub fn matches(&self, Fingerprint { structure, columns }: &Fingerprint) -> bool {
+        self.is_prepared
+            && self.structure == *structure
+            && columns.iter().all(|(index, column)| self.column(*index) == column.as_ref())
+    }
+
+    fn column(&self, index: u16) -> Option<&String> {
+        self.columns.as_ref()?.get(usize::from(index))
+    }
+}

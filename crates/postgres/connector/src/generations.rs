@@ -1,0 +1,132 @@
+//! Which generation serves each table, which are being built, and which tables need a build.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use serde::{Deserialize, Serialize};
+use snapdex_mvcc::{Generation, Position, Snapshot};
+use snapdex_protocol::status::RebuildStatus;
+use snapdex_protocol::to_database::{IndexCatalogueEntry, NO_GENERATION};
+use snapdex_schema::IndexDefinition;
+
+use crate::catalogue::{Catalogue, CatalogueRow, TableId};
+use crate::layout::Layout;
+
+/// A search waits for a build that began less than this long ago, as that of a small table does after
+/// `create_index` or `TRUNCATE`. Later ones are refused at once.
+const AWAITED_BUILD_AGE: Duration = Duration::from_secs(5);
+
+/// A generation that is sent its table's changes.
+#[derive(Serialize, Deserialize)]
+pub struct Capture {
+    pub generation: Generation,
+    pub definition: Arc<IndexDefinition>,
+    pub layout: Layout,
+    /// The [request](CatalogueRow::request) that it was built for.
+    pub request: String,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct BuiltGeneration {
+    pub capture: Arc<Capture>,
+    pub backfill: Snapshot,
+}
+
+#[derive(Default)]
+pub struct Generations {
+    /// A copy of what the log has.
+    pub serving: BTreeMap<TableId, BuiltGeneration>,
+    pub builds: BTreeMap<TableId, Build>,
+    /// Each table as it was when its build failed or its generation was lost. Until it changes, the
+    /// link decides when to try again.
+    pub failures: BTreeMap<TableId, CatalogueRow>,
+}
+
+pub struct Build {
+    pub began: Instant,
+    /// There is one once the cluster has placed it, and until it is given up.
+    pub capture: Option<Arc<Capture>>,
+}
+
+impl Generations {
+    pub fn captures(&self) -> impl Iterator<Item = (TableId, &Arc<Capture>)> {
+        let built = self.serving.iter().map(|(&table, it)| (table, &it.capture));
+        built.chain(
+            self.builds.iter().filter_map(|(&table, it)| Some((table, it.capture.as_ref()?))),
+        )
+    }
+
+    /// Whether no generation is what the table's row asks for.
+    pub fn needs_build(&self, row: &CatalogueRow) -> bool {
+        self.serving.get(&row.table).is_none_or(|BuiltGeneration { capture, .. }| {
+            capture.request != row.request || !row.matches(&capture.layout.fingerprint)
+        })
+    }
+
+    /// Whether a build of the table should begin at once.
+    pub fn is_due(&self, row: &CatalogueRow) -> bool {
+        self.needs_build(row)
+            && !self.builds.contains_key(&row.table)
+            && self.failures.get(&row.table) != Some(row)
+    }
+
+    /// The generation for a snapshot that sees the table as `seen`, and its backfill if that is
+    /// complete. Until it is, the replicas wait for it, and compare the snapshot with it themselves.
+    pub fn answering(
+        &self,
+        seen: &CatalogueRow,
+        latest: &Catalogue,
+    ) -> Option<(&Arc<Capture>, Option<&Snapshot>)> {
+        // SQL reads a table by the latest catalogues, whatever its snapshot.
+        let rows = [seen, latest.get(seen.table)?];
+        let built = self.serving.get(&seen.table).map(|it| (&it.capture, Some(&it.backfill)));
+        let building = self.awaited_build(seen.table).and_then(|it| it.capture.as_ref());
+        let mut candidates = built.into_iter().chain(building.map(|capture| (capture, None)));
+        candidates.find(|(it, _)| rows.iter().all(|row| row.matches(&it.layout.fingerprint)))
+    }
+
+    /// Whether the table has no generation, but should have one in a moment.
+    pub fn is_imminent(&self, table: TableId, latest: &Catalogue, patience: Duration) -> bool {
+        latest.get(table).is_some_and(|row| {
+            let is_young =
+                self.awaited_build(table).is_some_and(|it| it.began.elapsed() < patience);
+            self.answering(row, latest).is_none() && (is_young || self.is_due(row))
+        })
+    }
+
+    /// The builds that the link has not scheduled.
+    pub fn first_attempts(&self, latest: &Catalogue) -> impl Iterator<Item = RebuildStatus> {
+        let tables = self.builds.keys().filter(|table| !self.failures.contains_key(table));
+        tables.filter_map(|&table| latest.get(table)).map(|row| RebuildStatus {
+            index: row.name.clone(),
+            starts_in_seconds: None,
+            last_error: None,
+        })
+    }
+
+    fn awaited_build(&self, table: TableId) -> Option<&Build> {
+        let build = self.builds.get(&table).filter(|it| it.began.elapsed() < AWAITED_BUILD_AGE);
+        build.filter(|_| !self.failures.contains_key(&table))
+    }
+
+    /// One of the indexes that `snapshot` sees, as the nodes receive it.
+    pub fn entry(
+        &self,
+        seen: &CatalogueRow,
+        latest: &Catalogue,
+        snapshot: &Snapshot,
+    ) -> IndexCatalogueEntry {
+        let answering = self.answering(seen, latest);
+        let is_covered = answering.and_then(|it| it.1).is_none_or(|it| snapshot.covers(it));
+        IndexCatalogueEntry {
+            name: seen.name.clone(),
+            aliases: answering.map_or(&seen.aliases, |(it, _)| &it.definition.aliases).clone(),
+            generation: answering.map_or(NO_GENERATION, |(it, _)| it.generation),
+            since: Position(if is_covered { 0 } else { u64::MAX }),
+            instead: None,
+            rewind_refusal: None,
+            has_row_security: false,
+        }
+    }
+}

@@ -1,0 +1,203 @@
+//! The schema `snapdex`, the connector's lock and its replication slot.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use snapdex_protocol::record::FolderId;
+use snapdex_protocol::stable_hash;
+use snapdex_relay::xid::Xid;
+use tokio::time::sleep;
+
+use crate::login::{Server, Session};
+use crate::replication::{self, Lsn};
+
+const SCRIPT: &str = concat!(
+    include_str!("../sql/tables.sql"),
+    include_str!("../sql/indexes.sql"),
+    include_str!("../sql/searches.sql"),
+);
+
+/// Classes of advisory locks. `searches.sql` has the first too.
+pub const TOKEN_LOCKS: i32 = 1_936_613_477;
+const CONNECTOR_LOCK: i32 = TOKEN_LOCKS + 1;
+const SERVER_MARKS: i32 = TOKEN_LOCKS + 2;
+
+/// A connector that is silent for this long loses the lock, so that another can take over.
+const LOCK_TIMEOUT: &str = "10s";
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Slots belong to the whole server, so the name has the database's OID.
+pub const SLOT_NAME: &str =
+    "(SELECT 'snapdex_' || oid FROM pg_database WHERE datname = current_database())";
+
+/// The row of `snapdex.installation`.
+pub struct Installation {
+    pub id: FolderId,
+    /// The prefix of the tokens' messages.
+    pub secret: String,
+}
+
+/// The server on which this connector holds the lock. Its address may come to mean another server,
+/// so each new session looks for a mark that the locking session holds.
+pub struct LockedServer {
+    server: Server,
+    mark: i32,
+}
+
+/// The connector's slot, as the server has it.
+pub struct Slot {
+    pub name: String,
+    /// How far it has been confirmed, if it exists and can be read.
+    pub confirmed: Option<Lsn>,
+    /// The server's system identifier and timeline.
+    pub server: (i64, u32),
+}
+
+/// An SQL condition: another session holds this advisory lock.
+pub fn is_locked(class: i32, key: impl std::fmt::Display) -> String {
+    let key = format!("{class}, {key}");
+    format!(
+        "CASE WHEN pg_try_advisory_lock({key}) THEN NOT pg_advisory_unlock({key}) ELSE true END"
+    )
+}
+
+impl Installation {
+    /// Installs or updates the schema. `search_address` is where `dblink` reaches this connector.
+    pub async fn install(
+        session: &Session,
+        cluster: &str,
+        search_address: Option<&str>,
+    ) -> Result<Installation> {
+        Installation::read(session, cluster).await?;
+        let version = format!("Snapdex connector {:x}", stable_hash(SCRIPT.as_bytes()));
+        let comment = "SELECT obj_description(to_regnamespace('snapdex'), 'pg_namespace')";
+        if session.query_one(comment, &[]).await?.get::<_, Option<&str>>(0) != Some(&version) {
+            let script = format!(
+                "CREATE SCHEMA IF NOT EXISTS snapdex; {SCRIPT} COMMENT ON SCHEMA snapdex IS '{version}'"
+            );
+            session.batch_execute(&script).await.context("cannot install the schema snapdex")?;
+        }
+        let connection = search_address.and_then(|it| it.rsplit_once(':')).map(|(host, port)| {
+            let host = host.trim_matches(['[', ']']);
+            format!("host={host} port={port} user=snapdex connect_timeout=10 gssencmode=disable")
+        });
+        let update = "INSERT INTO snapdex.installation (cluster, search_address) VALUES ($1, $2)
+            ON CONFLICT (cluster) DO UPDATE SET search_address = $2";
+        session.execute(update, &[&cluster, &connection]).await?;
+        session.batch_execute("SELECT snapdex.prepare_publication()").await?;
+        Installation::read(session, cluster).await?.context("snapdex.installation is empty")
+    }
+
+    /// It fails if the database belongs to another cluster.
+    pub async fn read(session: &Session, cluster: &str) -> Result<Option<Installation>> {
+        let exists = "SELECT to_regclass('snapdex.installation') IS NOT NULL";
+        if !session.query_one(exists, &[]).await?.get::<_, bool>(0) {
+            return Ok(None);
+        }
+        let query = "SELECT cluster, id, secret FROM snapdex.installation";
+        let Some(row) = session.query_opt(query, &[]).await? else { return Ok(None) };
+        let owner: &str = row.get(0);
+        ensure!(
+            owner == cluster,
+            "this database belongs to the cluster {owner}; if it is a copy, give it to {cluster} \
+             with TRUNCATE snapdex.installation, snapdex.log"
+        );
+        Ok(Some(Installation { id: FolderId(row.get::<_, i64>(1) as u64), secret: row.get(2) }))
+    }
+}
+
+impl LockedServer {
+    /// Takes the lock for as long as `session` lasts, unless another connector has it.
+    pub async fn try_lock(server: &Server, session: &Session) -> Result<Option<LockedServer>> {
+        let lock = format!("SELECT pg_try_advisory_lock({CONNECTOR_LOCK}, 0)");
+        if !session.query_one(&lock, &[]).await?.get::<_, bool>(0) {
+            return Ok(None);
+        }
+        let mark = rand::random_range(0..i32::MAX);
+        let hold = format!(
+            "SET idle_session_timeout = '{LOCK_TIMEOUT}'; SELECT pg_advisory_lock({SERVER_MARKS}, {mark})"
+        );
+        session.batch_execute(&hold).await?;
+        Ok(Some(LockedServer { server: server.clone(), mark }))
+    }
+
+    pub async fn connect(&self) -> Result<Session> {
+        let session = self.server.connect().await?;
+        expect_mark(session.query_one(&self.mark_query(), &[]).await?.get(0))?;
+        Ok(session)
+    }
+
+    pub async fn connect_for_replication(&self) -> Result<replication::Connection> {
+        let mut connection = replication::Connection::open(&self.server).await?;
+        expect_mark(connection.value(&self.mark_query()).await?.as_deref() == Some("t"))?;
+        Ok(connection)
+    }
+
+    fn mark_query(&self) -> String {
+        format!("SELECT {}", is_locked(SERVER_MARKS, self.mark))
+    }
+}
+
+fn expect_mark(is_held: bool) -> Result<()> {
+    ensure!(is_held, "the connector has lost its lock, or the address now leads to another server");
+    Ok(())
+}
+
+impl Slot {
+    pub async fn read(session: &Session) -> Result<Slot> {
+        let query = format!(
+            "SELECT name, system_identifier, ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::integer,
+                (SELECT confirmed_flush_lsn FROM pg_replication_slots s
+                 WHERE slot_name = name AND plugin = 'pgoutput' AND database = current_database()
+                    AND wal_status <> 'lost' AND NOT two_phase AND NOT temporary
+                    AND to_jsonb(s) ->> 'invalidation_reason' IS NULL
+                    AND to_jsonb(s) ->> 'failover' IS DISTINCT FROM 'false')
+             FROM pg_control_system(), {SLOT_NAME} slot (name)"
+        );
+        let row = session.query_one(&query, &[]).await?;
+        let server = (row.get(1), row.get::<_, i32>(2) as u32);
+        Ok(Slot { name: row.get(0), confirmed: Lsn::of(&row, 3).ok(), server })
+    }
+
+    /// Whether it has every commit of this `system` after the position that has been `decoded`.
+    pub fn continues(&self, system: i64, decoded: Option<Lsn>) -> bool {
+        self.server.0 == system && self.confirmed.is_some() && self.confirmed <= decoded
+    }
+
+    /// Ends the process that serves the slot to an earlier connector.
+    pub async fn free(&self, session: &Session) -> Result<()> {
+        let end = "SELECT pg_terminate_backend(active_pid) FROM pg_replication_slots
+            WHERE slot_name::text = $1 AND active";
+        while session.execute(end, &[&self.name]).await? > 0 {
+            sleep(POLL_INTERVAL).await;
+        }
+        Ok(())
+    }
+
+    pub async fn discard(&self, session: &Session) -> Result<()> {
+        self.free(session).await?;
+        let drop = "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots
+            WHERE slot_name::text = $1";
+        session.execute(drop, &[&self.name]).await?;
+        Ok(())
+    }
+
+    /// Makes the slot anew. It returns where that begins, and an id such that every commit before
+    /// there is visible and has no higher one. It waits for the transactions that are running.
+    pub async fn create(&self, session: &Session) -> Result<(Lsn, Xid)> {
+        self.discard(session).await?;
+        let can_fail_over = "SELECT current_setting('server_version_num')::integer >= 170000";
+        let can_fail_over = session.query_one(can_fail_over, &[]).await?.get(0);
+        let options = if can_fail_over { ", failover => true" } else { "" };
+        let create =
+            format!("SELECT lsn FROM pg_create_logical_replication_slot($1, 'pgoutput'{options})");
+        let start = Lsn::of(&session.query_one(&create, &[&self.name]).await?, 0)?;
+        let next_id = session.query_one("SELECT pg_current_xact_id()::text::bigint", &[]).await?;
+        let highest: i64 = next_id.get(0);
+        let is_running = "SELECT WHERE pg_snapshot_xmin(pg_current_snapshot())::text::bigint <= $1";
+        while session.execute(is_running, &[&highest]).await? > 0 {
+            sleep(POLL_INTERVAL).await;
+        }
+        Ok((start, Xid(highest as u64)))
+    }
+}

@@ -1,0 +1,102 @@
+//! The connector: exact searches beside a PostgreSQL that cannot load the extension.
+//!
+//! ```text
+//!   PostgreSQL ── the slot ──► decoder ── the link's streams ──► shards
+//!      ▲  ▲                       │
+//!      │  └── snapdex.log ◄── committer ──► the feed ──────────► nodes
+//!      └───── probes, barriers ◄── snapshots ◄── a snapshot? ────┘
+//! ```
+//!
+//! It embeds the link, as the extension's relay does, and shares the relay's code for placing snapshots
+//! and projecting rows. But it learns of a commit only afterwards, from logical decoding. So commits
+//! never wait for the cluster. Searches wait for the connector instead, until it has decoded all that
+//! their snapshots include.
+//!
+//! In the database it installs only the SQL in `sql/`. `docs/managed.md` says which promises hold.
+
+mod build;
+mod catalogue;
+mod check;
+mod committer;
+mod database;
+mod decoder;
+mod generations;
+mod installation;
+mod layout;
+mod log;
+mod login;
+mod own_edits;
+mod pgoutput;
+mod probe;
+mod replication;
+mod search_port;
+mod snapshots;
+mod standbys;
+mod supervisor;
+mod tenure;
+mod text_row;
+mod tokens;
+mod upkeep;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Result, bail};
+use snapdex_protocol::maintenance::CheckDisk;
+use snapdex_protocol::status::DiskReport;
+use snapdex_protocol::{Cluster, DataFolder, Router, bind, essential};
+use snapdex_relay::membership::Membership;
+use tokio::runtime::Handle;
+
+pub use self::check::{Finding, check};
+use self::database::Connector;
+pub use self::login::Login;
+use self::supervisor::Supervisor;
+
+/// A connector's settings.
+pub struct Config {
+    /// Its cluster, whose one store is this connector.
+    pub cluster: Cluster,
+    /// Its folder, which has only the cluster's id and a copy of its map.
+    pub dir: PathBuf,
+    /// What it binds for the nodes, if not the address that they are given.
+    pub listen: Option<String>,
+    /// The database.
+    pub login: Login,
+    /// Where the database reaches it for searches in SQL, and what it binds for those.
+    pub dblink: Option<(String, String)>,
+    /// Whether a primary is known to stop taking sessions before its standby is promoted.
+    pub is_old_primary_fenced: bool,
+}
+
+/// Runs a connector. It returns only if it cannot start.
+pub async fn run(config: Config) -> Result<()> {
+    let Config { cluster, dir, listen, login, dblink, is_old_primary_fenced } = config;
+    let [me] = cluster.stores.as_slice() else {
+        bail!("a connector must be the only member in its --stores, even if it has a standby");
+    };
+    let listener = bind(listen.as_ref().unwrap_or(&me.address)).await?;
+    let connector = Arc::new(Connector {
+        me: me.id(),
+        feed: Arc::default(),
+        standing: Default::default(),
+        claiming: Default::default(),
+    });
+    if let Some((_, listen)) = &dblink {
+        tokio::spawn(essential(search_port::serve(bind(listen).await?, connector.clone())));
+    }
+    let folder = DataFolder::claim(&dir, &cluster, &me.name)?;
+    let member = Membership::open(folder.path(), &cluster, Handle::current(), None);
+    let supervisor = Supervisor {
+        connector: connector.clone(),
+        claimant: member.claimant.clone(),
+        network: member.network.clone(),
+        login,
+        search_address: dblink.map(|(address, _)| address),
+        is_old_primary_fenced,
+    };
+    tokio::spawn(essential(supervisor.run()));
+    let router = Router::of(me.id()).request(async |CheckDisk| DiskReport::default());
+    member.serve(listener, router, connector.clone(), connector).await;
+    Ok(())
+}

@@ -1,0 +1,171 @@
+//! Reaching the database: its addresses, TLS and the password, and the settings of our sessions.
+
+use std::net::IpAddr;
+use std::ops::Deref;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use rustls::{ClientConfig, RootCertStore};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+use tokio_postgres::config::{Host, SslMode};
+use tokio_postgres::tls::MakeTlsConnect;
+use tokio_postgres::{Client, Config};
+use tokio_postgres_rustls::MakeRustlsConnect;
+use tokio_util::task::AbortOnDropHandle;
+
+pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+const DEFAULT_PORT: u16 = 5432;
+
+/// These fix the text of every value, and undo whatever defaults the role or the database has.
+pub const SETTINGS: &str = "
+    SET search_path = pg_catalog, pg_temp; SET DateStyle = ISO; SET TimeZone = 'UTC';
+    SET extra_float_digits = 3; SET row_security = off; SET jit = off; SET synchronous_commit = on;
+    SET default_transaction_isolation = 'read committed'; SET default_transaction_read_only = off;
+    SET client_min_messages = warning; SET tcp_keepalives_idle = 5; SET tcp_keepalives_interval = 1;
+    SELECT FROM pg_settings WHERE CASE WHEN name IN ('statement_timeout', 'lock_timeout',
+        'transaction_timeout', 'idle_session_timeout', 'idle_in_transaction_session_timeout')
+        THEN set_config(name, '0', false) IS NULL END";
+
+/// How to log in to a database, on whichever of its hosts is the primary.
+#[derive(Clone)]
+pub struct Login {
+    servers: Vec<Server>,
+}
+
+/// One host of the database.
+#[derive(Clone)]
+pub struct Server {
+    config: Config,
+    password_file: Option<PathBuf>,
+    host: String,
+    port: u16,
+    tls: MakeRustlsConnect,
+}
+
+/// A session, whose connection is closed when it is dropped, even in the middle of a statement.
+pub struct Session {
+    client: Client,
+    _connection: AbortOnDropHandle<Result<(), tokio_postgres::Error>>,
+}
+
+impl Login {
+    /// Reads a connection string or URL as libpq has them. Unless it says `sslmode=disable`, any host
+    /// but loopback must use TLS, with a certificate for its name from `ca` or else from one of the
+    /// system's authorities.
+    pub fn new(text: &str, password_file: Option<PathBuf>, ca: Option<&Path>) -> Result<Login> {
+        let text = text.replace("sslmode=verify-full", "sslmode=require");
+        let mut config: Config = text.parse().context("cannot read the connection string")?;
+        ensure!(config.get_user().is_some(), "the connection string names no user");
+        ensure!(config.get_hostaddrs().is_empty(), "give host in place of hostaddr");
+        ensure!(!config.get_hosts().is_empty(), "the connection string names no host");
+        config.application_name("snapdex connector");
+        let tls = tls(ca)?;
+        let ports = config.get_ports();
+        let server = |(at, host): (usize, &Host)| {
+            let Host::Tcp(host) = host else { bail!("the database must be reached by TCP") };
+            let mut config = config.clone();
+            if config.get_ssl_mode() == SslMode::Prefer {
+                let is_local =
+                    host == "localhost" || host.parse().is_ok_and(|it: IpAddr| it.is_loopback());
+                let is_plain = is_local && ca.is_none();
+                config.ssl_mode(if is_plain { SslMode::Disable } else { SslMode::Require });
+            }
+            Ok(Server {
+                config,
+                password_file: password_file.clone(),
+                host: host.clone(),
+                port: *ports.get(at).or(ports.first()).unwrap_or(&DEFAULT_PORT),
+                tls: tls.clone(),
+            })
+        };
+        let servers = config.get_hosts().iter().enumerate().map(server);
+        Ok(Login { servers: servers.collect::<Result<_>>()? })
+    }
+
+    /// A session on the first host that is a primary.
+    pub(crate) async fn find_primary(&self) -> Result<(Server, Session)> {
+        let mut failures = Vec::new();
+        for server in &self.servers {
+            let attempt = async {
+                let session = server.connect().await?;
+                let row = session.query_one("SELECT pg_is_in_recovery()", &[]).await?;
+                ensure!(!row.get::<_, bool>(0), "it is a standby");
+                Ok(session)
+            };
+            match attempt.await {
+                Ok(session) => return Ok((server.clone(), session)),
+                Err(error) => failures.push(format!("{}:{}: {error:#}", server.host, server.port)),
+            }
+        }
+        bail!("cannot reach the database's primary: {}", failures.join("; "))
+    }
+
+    /// Has the next search for the primary begin with another host.
+    pub(crate) fn rotate(&mut self) {
+        self.servers.rotate_left(1);
+    }
+}
+
+impl Server {
+    pub async fn connect(&self) -> Result<Session> {
+        let connecting = async {
+            let (client, connection) =
+                self.config()?.connect_raw(self.dial().await?, self.tls()?).await?;
+            let _connection = AbortOnDropHandle::new(tokio::spawn(connection));
+            client.batch_execute(SETTINGS).await?;
+            Ok(Session { client, _connection })
+        };
+        timeout(CONNECT_TIMEOUT, connecting).await.context("it does not answer")?
+    }
+
+    /// The password is read each time, since it may be rotated.
+    pub fn config(&self) -> Result<Config> {
+        let mut config = self.config.clone();
+        if let Some(path) = &self.password_file {
+            let text = std::fs::read_to_string(path)
+                .with_context(|| format!("cannot read {}", path.display()))?;
+            config.password(text.trim_end_matches(['\r', '\n']));
+        }
+        Ok(config)
+    }
+
+    pub async fn dial(&self) -> Result<TcpStream> {
+        let socket = TcpStream::connect((self.host.as_str(), self.port)).await?;
+        socket.set_nodelay(true)?;
+        Ok(socket)
+    }
+
+    pub fn tls(&self) -> Result<<MakeRustlsConnect as MakeTlsConnect<TcpStream>>::TlsConnect> {
+        Ok(MakeTlsConnect::<TcpStream>::make_tls_connect(&mut self.tls.clone(), &self.host)?)
+    }
+}
+
+impl Deref for Session {
+    type Target = Client;
+
+    fn deref(&self) -> &Client {
+        &self.client
+    }
+}
+
+#[allow(deprecated, reason = "it lacks only post-quantum key exchange")]
+fn tls(ca: Option<&Path>) -> Result<MakeRustlsConnect> {
+    let mut roots = RootCertStore::empty();
+    roots.add_parsable_certificates(match ca {
+        Some(path) => {
+            CertificateDer::pem_file_iter(path).and_then(Iterator::collect).map_err(|error| {
+                anyhow!("cannot read certificates from {}: {error}", path.display())
+            })?
+        }
+        None => rustls_native_certs::load_native_certs().certs,
+    });
+    let provider = Arc::new(rustls::crypto::ring::default_provider());
+    let config =
+        ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions()?;
+    Ok(MakeRustlsConnect::new(config.with_root_certificates(roots).with_no_client_auth()))
+}

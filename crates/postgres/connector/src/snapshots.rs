@@ -1,0 +1,138 @@
+//! The snapshots that searches get: a fresh one, or a token's.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use snapdex_mvcc::{Position, Snapshot};
+use snapdex_protocol::to_database::{DatabaseError, IndexCatalogueEntry, SearchSnapshot};
+use snapdex_relay::held_snapshots::SnapshotOwner;
+use snapdex_schema::{Error, ErrorKind};
+use tokio::time::{Instant, sleep};
+
+use crate::catalogue::{Catalogue, TableId};
+use crate::standbys::Standbys;
+use crate::tenure::{State, Tenure};
+use crate::tokens::{Sight, lock_of};
+
+/// How long a search waits for a new generation to be placed. Over HTTP it is not known which index
+/// the search is for, so this delays the others too.
+const PLACEMENT_PATIENCE: Duration = Duration::from_millis(500);
+const PLACEMENT_PATIENCE_IN_SQL: Duration = Duration::from_secs(5);
+const POLL_INTERVAL: Duration = Duration::from_millis(2);
+
+/// A snapshot, with the table of each of its indexes.
+pub struct Grant {
+    pub snapshot: SearchSnapshot,
+    pub tables: Vec<TableId>,
+    /// The table that it may search through `dblink`.
+    pub searched: Option<TableId>,
+}
+
+impl Tenure {
+    /// Waits until the latest snapshot has every commit that was acknowledged before this call.
+    pub async fn refresh(&self) -> Result<(), DatabaseError> {
+        let standbys = self.catch_up(Vec::new()).await?.standbys;
+        match standbys {
+            _ if self.is_old_primary_fenced => {}
+            Standbys::None => {}
+            Standbys::AllAwaited => self.wait_until_applied(self.barrier().await?).await?,
+            Standbys::SomeNotAwaited => return Err(Standbys::refusal().into()),
+        }
+        self.await_placement(None).await;
+        Ok(())
+    }
+
+    /// The snapshot behind an open token. A pin is kept for at least `keep_alive` longer.
+    pub async fn resolve(&self, token: &str, keep_alive: Duration) -> Result<Grant, DatabaseError> {
+        let probe = self.catch_up(Vec::from_iter(lock_of(token))).await?;
+        let Sight { catalogue, edits, rewritten, searched } =
+            self.state.lock().tokens.sight(token, &probe.held_locks)?;
+        self.await_placement(searched).await;
+
+        let (mut grant, captures) = {
+            let state = self.state.lock();
+            let held = state.tokens.holds.find(token, keep_alive)?;
+            let mut grant = state.grant(&catalogue, held.feed_snapshot.clone(), searched);
+            if let SnapshotOwner::Pin { index, .. } = &held.holder {
+                grant.snapshot.pinned_index = Some(index.clone());
+            }
+            let captures = catalogue.0.iter().filter(|_| edits.is_some()).filter_map(|row| {
+                let (capture, _) = state.generations.answering(row, &state.latest.catalogue)?;
+                Some((row.table, capture.clone()))
+            });
+            (grant, BTreeMap::from_iter(captures))
+        };
+        for table in rewritten {
+            let reason = "the table has been rewritten since this snapshot was taken; try again";
+            grant.refuse(table, ErrorKind::SnapshotClosed.because(reason));
+        }
+        if let Some(edits) = edits {
+            let (own, refusals) = edits.send(self.link.clone(), captures).await;
+            grant.snapshot.snapshot.own = own;
+            refusals.into_iter().for_each(|(table, refusal)| grant.refuse(table, refusal));
+        }
+        Ok(grant)
+    }
+
+    async fn await_placement(&self, only: Option<TableId>) {
+        let patience = if only.is_some() { PLACEMENT_PATIENCE_IN_SQL } else { PLACEMENT_PATIENCE };
+        let is_imminent = || {
+            let State { generations, latest, .. } = &*self.state.lock();
+            let tables = latest.catalogue.0.iter().map(|row| row.table);
+            let mut awaited = tables.filter(|&table| only.is_none_or(|only| only == table));
+            awaited.any(|table| generations.is_imminent(table, &latest.catalogue, patience))
+        };
+        let deadline = Instant::now() + patience;
+        while is_imminent() && Instant::now() < deadline {
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+}
+
+impl State {
+    /// The latest snapshot, with the indexes that it sees.
+    pub fn present(&self) -> Result<Grant, Error> {
+        let latest = &self.latest;
+        let snapshot = self.order.to_feed_snapshot(&latest.snapshot, &latest.snapshot)?;
+        Ok(self.grant(&latest.catalogue, snapshot, None))
+    }
+
+    fn grant(&self, seen: &Catalogue, snapshot: Snapshot, searched: Option<TableId>) -> Grant {
+        let latest = &self.latest.catalogue;
+        let rows = Vec::from_iter(seen.0.iter().filter(|row| latest.get(row.table).is_some()));
+        let indexes = rows.iter().map(|row| self.generations.entry(row, latest, &snapshot));
+        let mut grant = Grant {
+            tables: rows.iter().map(|row| row.table).collect(),
+            snapshot: SearchSnapshot {
+                indexes: Arc::new(indexes.collect()),
+                snapshot,
+                pinned_index: None,
+            },
+            searched,
+        };
+        // A table can be renamed to another index's name. In SQL an index is known by its table.
+        for row in rows.iter().filter(|_| searched.is_none()) {
+            if rows.iter().any(|other| other.table != row.table && other.name == row.name) {
+                let reason =
+                    format!("two indexes are called [{}]; see settings.index_name", row.name);
+                grant.refuse(row.table, ErrorKind::Invalid.because(reason));
+            }
+        }
+        grant
+    }
+}
+
+impl Grant {
+    pub fn entry(&self, table: TableId) -> Option<&IndexCatalogueEntry> {
+        Some(&self.snapshot.indexes[self.tables.binary_search(&table).ok()?])
+    }
+
+    fn refuse(&mut self, table: TableId, refusal: Error) {
+        if let Ok(at) = self.tables.binary_search(&table) {
+            let entry = &mut Arc::make_mut(&mut self.snapshot.indexes)[at];
+            entry.since = Position(u64::MAX);
+            entry.rewind_refusal = Some(refusal.into());
+        }
+    }
+}

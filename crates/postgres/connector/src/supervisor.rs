@@ -1,0 +1,299 @@
+//! One tenure after another: find the primary, take the lock, claim the epoch, follow the slot.
+//!
+//! Any failure ends the tenure, and the next begins again from the log.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use snapdex_link::{Claimant, HorizonLeases, Link, Role};
+use snapdex_mvcc::Incarnation;
+use snapdex_protocol::Network;
+use snapdex_protocol::record::{Epoch, Standing};
+use snapdex_relay::commit_order::CommitOrder;
+use snapdex_relay::xid::Xid;
+use tokio::sync::{Semaphore, mpsc};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use crate::committer::{self, MAX_STEPS};
+use crate::database::Connector;
+use crate::decoder::Decoder;
+use crate::generations::Generations;
+use crate::installation::{Installation, LockedServer, Slot};
+use crate::log::{self, Log};
+use crate::login::{Login, Server, Session};
+use crate::probe::{self, MAX_WAITING, Probe, Prober};
+use crate::replication::ServerError;
+use crate::tenure::{State, Tenure};
+use crate::tokens::Tokens;
+use crate::{build, check, upkeep};
+
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// A connector that is not enrolled keeps the lock for this long, and then lets another try.
+const ENROLMENT_TIMEOUT: Duration = Duration::from_secs(5);
+const UNDEFINED_OBJECT: &str = "42704";
+
+pub struct Supervisor {
+    pub connector: Arc<Connector>,
+    pub claimant: Claimant,
+    pub network: Network,
+    pub login: Login,
+    pub search_address: Option<String>,
+    pub is_old_primary_fenced: bool,
+}
+
+impl Supervisor {
+    /// It never returns.
+    pub async fn run(mut self) {
+        loop {
+            let Err(error) = self.follow_primary().await;
+            self.claimant.set_role(Role::Follower);
+            *self.connector.claiming.lock().await = None;
+            let problem = format!("{error:#}");
+            {
+                let mut standing = self.connector.standing.lock();
+                standing.folder = None;
+                if standing.problem.replace(problem.clone()) != Some(problem.clone()) {
+                    tracing::error!("{problem}");
+                }
+            }
+            self.login.rotate();
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    async fn follow_primary(&self) -> Result<std::convert::Infallible> {
+        let (server, session) = self.login.find_primary().await?;
+        for finding in check::findings(&server, &session).await? {
+            if let Some(remedy) = finding.remedy.filter(|_| finding.is_essential) {
+                bail!("the connector requires that {}: {remedy}", finding.requirement);
+            }
+        }
+        let server = self.await_lock(&server, &session).await?;
+        let cluster = &self.network.cluster().name;
+        let installation =
+            Installation::install(&session, cluster, self.search_address.as_deref()).await?;
+        let database = session.query_one("SELECT current_database()::text", &[]).await?.get(0);
+        let log = Log::open(session, &self.connector.feed).await?;
+        {
+            let mut standing = self.connector.standing.lock();
+            let logged = log.state.incarnation_start.incarnation;
+            standing.last_incarnation = standing.last_incarnation.max(logged);
+            standing.database = database;
+            standing.folder = Some(installation.id);
+            standing.standby_floor = None;
+        }
+        let (mut log, epoch) = self.claim(log).await?;
+        let slot = self.begin_incarnation(&mut log, epoch).await?;
+        self.serve(server, log, slot, installation, epoch).await
+    }
+
+    /// Stands by while another connector has the lock.
+    async fn await_lock(&self, server: &Server, session: &Session) -> Result<LockedServer> {
+        loop {
+            if let Some(locked) = LockedServer::try_lock(server, session).await? {
+                return Ok(locked);
+            }
+            if !matches!(self.claimant.standing(), Standing::Standby { .. }) {
+                tracing::info!("another connector follows the database, so this one stands by");
+                self.claimant.set_role(Role::Standby);
+            }
+            if let Some(it) = Installation::read(session, &self.network.cluster().name).await? {
+                let floor = log::last_echoed(session).await?;
+                let mut standing = self.connector.standing.lock();
+                standing.folder = Some(it.id);
+                standing.standby_floor = floor;
+                standing.problem = None;
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Lends the log to the claimant until that has the epoch.
+    async fn claim(&self, log: Log) -> Result<(Log, Epoch)> {
+        *self.connector.claiming.lock().await = Some(log);
+        self.claimant.set_role(Role::Primary);
+        let began = Instant::now();
+        let mut standings = self.claimant.subscribe();
+        loop {
+            _ = timeout(POLL_INTERVAL, standings.wait_for(|it| it.epoch().is_some())).await.is_ok();
+            let mut claiming = self.connector.claiming.lock().await;
+            let log = claiming.take().context("cannot write to snapdex.log")?;
+            let standing = self.claimant.standing();
+            if let Some(epoch) = standing.epoch() {
+                return Ok((log, epoch));
+            }
+            if standing != Standing::Claiming && began.elapsed() >= ENROLMENT_TIMEOUT {
+                bail!(self.claimant.advice().unwrap_or_default());
+            }
+            log.session.batch_execute("").await?;
+            *claiming = Some(log);
+        }
+    }
+
+    /// Logs the incarnation. Unless the slot still has all that follows the log, every index is first
+    /// given up, and the slot is then made anew.
+    async fn begin_incarnation(&self, log: &mut Log, epoch: Epoch) -> Result<Slot> {
+        let feed = &self.connector.feed;
+        Slot::read(&log.session).await?.free(&log.session).await?;
+        let slot = Slot::read(&log.session).await?;
+        let is_intact = slot.continues(log.state.server.0, log.state.decoded);
+        let has_moved = std::mem::replace(&mut log.state.server, slot.server) != slot.server;
+        if !is_intact {
+            if log.state.decoded.take().is_some() {
+                tracing::error!("the replication slot was lost or moved, so every index is stale");
+            }
+            log.state.serving.clear();
+        }
+        log.state.serving.retain(|_, it| it.capture.definition.mapping.is_current());
+        if has_moved {
+            log.session.batch_execute("SELECT snapdex.forget_standbys()").await?;
+        }
+        upkeep::count_standbys(&log.session).await?;
+
+        let incarnation = {
+            let last = &mut self.connector.standing.lock().last_incarnation;
+            *last = Incarnation::before_epoch(epoch.number).max(*last).next(rand::random());
+            *last
+        };
+        log.push_incarnation(incarnation, has_moved && is_intact);
+        log.write(feed, None).await?;
+        if !is_intact {
+            tracing::info!(
+                "creating the slot {}, once the open transactions have ended",
+                slot.name
+            );
+            let (start, highest) = slot.create(&log.session).await?;
+            log.state.decoded = Some(start);
+            log.state.highest_visible = highest;
+            log.state.unseen_commits.clear();
+            log.require_checkpoint();
+            log.write(feed, None).await?;
+        }
+        Ok(slot)
+    }
+
+    async fn serve(
+        &self,
+        server: LockedServer,
+        mut log: Log,
+        slot: Slot,
+        installation: Installation,
+        epoch: Epoch,
+    ) -> Result<std::convert::Infallible> {
+        let from = log.state.decoded.expect("there is a slot");
+        let (stream, sender) =
+            server.connect_for_replication().await?.start(&slot.name, from).await?;
+        // The server would skip a gap without an error. Only now can nobody else move the slot.
+        ensure!(
+            Slot::read(&log.session).await?.continues(slot.server.0, Some(from)),
+            "the slot has been moved"
+        );
+        let mut prober = Prober::new(server.connect().await?).await?;
+        let barrier_session = server.connect().await?;
+        let state = first_state(&mut log, prober.probe(&[]).await?);
+
+        let (steps, step_queue) = mpsc::channel(MAX_STEPS);
+        let (decoded, decoded_queue) = mpsc::channel(MAX_STEPS);
+        let (probes, probe_queue) = mpsc::channel(MAX_WAITING);
+        let (barriers, barrier_queue) = mpsc::channel(MAX_WAITING);
+        let incarnation = log.state.incarnation_start.incarnation;
+        let indexes =
+            state.generations.captures().map(|(_, it)| (it.generation, it.definition.clone()));
+        let horizon = state.horizon.position();
+        let tenure = Arc::new(Tenure {
+            server,
+            link: Link::start(incarnation, self.connector.clone(), &self.claimant, indexes),
+            feed: self.connector.feed.clone(),
+            leases: HorizonLeases::inherit(&self.network.nodes(), horizon, Instant::now()),
+            state: state.into(),
+            captures_version: Default::default(),
+            builds_wanted: Default::default(),
+            backfills: Semaphore::new(build::MAX_BUILDS),
+            is_old_primary_fenced: self.is_old_primary_fenced,
+            received: Default::default(),
+            applied: Default::default(),
+            horizon_rounds: Default::default(),
+            steps,
+            probes,
+            barriers,
+            ended: Default::default(),
+        });
+
+        let mut tasks = JoinSet::new();
+        macro_rules! spawn {
+            (|$tenure:ident| $task:expr) => {{
+                let $tenure = tenure.clone();
+                tasks.spawn(async move { $task.await });
+            }};
+        }
+        let echo_prefix = log.echo_prefix.clone();
+        let slot_name = slot.name.clone();
+        spawn!(|it| Decoder::new(&it, decoded, installation.secret, echo_prefix).run(stream));
+        spawn!(|it| committer::await_shards(&it, decoded_queue));
+        spawn!(|it| committer::run(&it, log, step_queue));
+        spawn!(|it| build::run(&it));
+        spawn!(|it| upkeep::confirm(&it, sender));
+        spawn!(|it| upkeep::sweep_tokens(&it));
+        spawn!(|it| upkeep::advance_horizons(&it));
+        spawn!(|it| upkeep::watch_server(&it, &slot_name));
+        tasks.spawn(prober.run(probe_queue));
+        tasks.spawn(probe::run_barriers(barrier_session, barrier_queue));
+        {
+            let mut standing = self.connector.standing.lock();
+            standing.tenure = Some(tenure.clone());
+            standing.problem = None;
+        }
+        tracing::info!("the connector serves as incarnation {incarnation}");
+
+        let mut standings = self.claimant.subscribe();
+        let deposed = async { standings.wait_for(|it| it.epoch() != Some(epoch)).await.is_ok() };
+        let error = tokio::select! {
+            Some(ended) = tasks.join_next() => {
+                ended.expect("a task has panicked").expect_err("a task ends only by failing")
+            }
+            _ = deposed => anyhow!("the connector has lost the cluster's epoch"),
+        };
+        self.connector.standing.lock().tenure = None;
+        tenure.ended.cancel();
+        tenure.link.stop();
+        tasks.shutdown().await;
+        // Decoding can never get past WAL that was written while there was no publication.
+        if error.downcast_ref().is_some_and(|it: &ServerError| it.sqlstate == UNDEFINED_OBJECT) {
+            let (server, session) = self.login.find_primary().await?;
+            if LockedServer::try_lock(&server, &session).await?.is_some() {
+                slot.discard(&session).await?;
+            }
+        }
+        Err(error)
+    }
+}
+
+fn first_state(log: &mut Log, latest: Arc<Probe>) -> State {
+    log.state.record_visible(&latest.snapshot);
+    let logged = &log.state;
+    let inherited = logged.unseen_commits.clone();
+    // Whether a transaction that is not known here has committed cannot be asked, so it may have.
+    let order =
+        CommitOrder::new(logged.incarnation_start, logged.highest_visible, inherited, |_| true);
+    let mut order = order.starting_at(logged.head);
+    order.forget(Xid(0), &latest.snapshot);
+    State {
+        order,
+        latest,
+        generations: Generations { serving: logged.serving.clone(), ..Generations::default() },
+        tokens: Tokens::new(),
+        backends: Default::default(),
+        horizon: logged.horizon.clone(),
+        last_change: logged.last_change,
+        is_cleanup_off: logged.is_cleanup_off,
+        held_by: None,
+        history: log.history(),
+        echo: None,
+        last_checkpoint: log.last_checkpoint,
+        trimmed: Default::default(),
+        warning: None,
+    }
+}

@@ -1,0 +1,177 @@
+//! The open tokens and pins.
+//!
+//! `snapdex.snapshot()` draws a token, and writes what it stands for to the WAL. That message follows
+//! every commit that its snapshot includes, so it can be placed in the feed as soon as it is decoded.
+//! A token of any other server, such as a deposed primary's successor or a copy, never arrives.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::{Arc, Weak};
+
+use serde::Deserialize;
+use snapdex_link::{Link, Token};
+use snapdex_relay::backend::{BackendTransaction, RoleId};
+use snapdex_relay::commit_order::CommitOrder;
+use snapdex_relay::held_snapshots::{HeldSnapshots, SnapshotOwner};
+use snapdex_relay::xid::Xid;
+use snapdex_schema::{Error, ErrorKind, Result};
+
+use crate::catalogue::{Catalogue, TableId};
+use crate::own_edits::{OwnEdits, TableEdits};
+use crate::probe::{Probe, read_snapshot};
+
+/// The text of all open transactions' edits together.
+const MAX_EDIT_BYTES: usize = 512 << 20;
+/// The ids of the writers that carry own edits begin here, beyond any transaction's.
+const FIRST_OVERLAY_WRITER: u64 = 1 << 63;
+
+/// What `snapdex.issue_token` emits.
+#[derive(Deserialize)]
+pub struct TokenMessage {
+    token: String,
+    pid: i32,
+    role: RoleId,
+    snapshot: String,
+    own: Option<Xid>,
+    searched: Option<TableId>,
+    catalogue: Catalogue,
+    rewritten: Vec<TableId>,
+    edits_id: Option<String>,
+    edits: Option<BTreeMap<TableId, TableEdits>>,
+    #[serde(skip)]
+    bytes: usize,
+}
+
+/// What a token or a pin sees, apart from the commits.
+#[derive(Clone, Default)]
+pub struct Sight {
+    pub catalogue: Arc<Catalogue>,
+    pub edits: Option<Arc<OwnEdits>>,
+    /// The tables that have been rewritten since the snapshot.
+    pub rewritten: Vec<TableId>,
+    /// The table that it may search through `dblink`.
+    pub searched: Option<TableId>,
+}
+
+pub struct Tokens {
+    pub holds: HeldSnapshots,
+    /// By the key of the lock that keeps each open.
+    issued: BTreeMap<i32, HashMap<Token, Result<Sight>>>,
+    pins: HashMap<Token, Sight>,
+    edits: HashMap<String, Weak<OwnEdits>>,
+    last_writer: u64,
+}
+
+impl TokenMessage {
+    pub fn parse(json: &[u8]) -> serde_json::Result<TokenMessage> {
+        Ok(TokenMessage { bytes: json.len(), ..serde_json::from_slice(json)? })
+    }
+}
+
+/// The key of the advisory lock that keeps this token open, if it is a transaction's.
+pub fn lock_of(token: &str) -> Option<i32> {
+    u32::from_str_radix(token.get(..8)?, 16).ok().map(u32::cast_signed)
+}
+
+impl Tokens {
+    pub fn new() -> Tokens {
+        Tokens {
+            holds: HeldSnapshots::new(|_| true),
+            issued: BTreeMap::new(),
+            pins: HashMap::new(),
+            edits: HashMap::new(),
+            last_writer: FIRST_OVERLAY_WRITER,
+        }
+    }
+
+    /// Opens a token. Every commit that precedes its message must be in `order`.
+    pub fn open(
+        &mut self,
+        message: TokenMessage,
+        order: &CommitOrder,
+        latest: &Probe,
+        link: &Link,
+    ) {
+        if let Some((token, lock)) = Token::parse(&message.token).zip(lock_of(&message.token)) {
+            let sight = self.hold(token, lock, message, order, latest, link);
+            self.issued.entry(lock).or_default().insert(token, sight);
+        }
+    }
+
+    fn hold(
+        &mut self,
+        token: Token,
+        lock: i32,
+        message: TokenMessage,
+        order: &CommitOrder,
+        latest: &Probe,
+        link: &Link,
+    ) -> Result<Sight> {
+        let TokenMessage { pid, role, searched, catalogue, rewritten, edits, bytes, .. } = message;
+        self.holds.expect_room(role)?;
+        let pg_snapshot = read_snapshot(&message.snapshot, message.own);
+        let pg_snapshot = pg_snapshot.ok_or_else(Token::not_open_error)?;
+        let feed_snapshot = order.to_feed_snapshot(&pg_snapshot, &latest.snapshot)?;
+        let edits = message.edits_id.map(|id| self.edits(id, edits, bytes, link)).transpose()?;
+        let backend = BackendTransaction { pid, transaction: lock.cast_unsigned() };
+        let owner =
+            SnapshotOwner::Transaction { backend, role, own_indexes: vec![], own_drops: vec![] };
+        self.holds.add(token, pg_snapshot, feed_snapshot, owner);
+        let is_latest = catalogue == *latest.catalogue;
+        let catalogue = if is_latest { latest.catalogue.clone() } else { Arc::new(catalogue) };
+        Ok(Sight { catalogue, edits, rewritten, searched })
+    }
+
+    /// Only the first token with a state of the edits carries them.
+    fn edits(
+        &mut self,
+        id: String,
+        carried: Option<BTreeMap<TableId, TableEdits>>,
+        bytes: usize,
+        link: &Link,
+    ) -> Result<Arc<OwnEdits>> {
+        let Some(tables) = carried else {
+            return self.edits.get(&id).and_then(Weak::upgrade).ok_or_else(|| {
+                ErrorKind::SnapshotClosed
+                    .because("the connector no longer has this transaction's edits; begin it again")
+            });
+        };
+        let held = self.edits.values().filter_map(Weak::upgrade).map(|it| it.bytes);
+        if held.sum::<usize>() + bytes > MAX_EDIT_BYTES {
+            return Err(ErrorKind::Overloaded
+                .because("too many open transactions are searching their own edits; try again"));
+        }
+        self.last_writer += 1;
+        let edits = Arc::new(OwnEdits::new(tables, bytes, link.transaction(self.last_writer)));
+        self.edits.insert(id, Arc::downgrade(&edits));
+        Ok(edits)
+    }
+
+    pub fn add_pin(&mut self, token: Token, catalogue: Arc<Catalogue>) {
+        self.pins.insert(token, Sight { catalogue, ..Sight::default() });
+    }
+
+    /// What a token sees, if it is a pin or its lock is among the `held`.
+    pub fn sight(&self, text: &str, held: &[i32]) -> Result<Sight, Error> {
+        let found = Token::parse(text).and_then(|token| match self.pins.get(&token) {
+            Some(sight) => Some(Ok(sight.clone())),
+            None => {
+                let lock = lock_of(text).filter(|lock| held.contains(lock))?;
+                self.issued.get(&lock)?.get(&token).cloned()
+            }
+        });
+        found.unwrap_or_else(|| Err(Token::not_open_error()))
+    }
+
+    pub fn locks(&self) -> BTreeSet<i32> {
+        self.issued.keys().copied().collect()
+    }
+
+    /// Closes the tokens of these locks, and the pins that have expired.
+    pub fn sweep(&mut self, released: BTreeSet<i32>) {
+        let closed = released.iter().filter_map(|lock| self.issued.remove(lock));
+        closed.flat_map(HashMap::into_keys).for_each(|token| self.holds.close(token));
+        self.edits.retain(|_, edits| edits.strong_count() > 0);
+        self.holds.sweep();
+        self.pins.retain(|token, _| self.holds.contains(*token));
+    }
+}
