@@ -74,6 +74,7 @@ impl ClusterHttpClient {
             match &process.role {
                 Role::Node { http } => nodes.push(http.clone()),
                 Role::Store { sql } => stores.push(sql.clone()),
+                Role::Connector { .. } => {}
             }
         }
         Ok(ClusterHttpClient::new(nodes, stores)?.showing(&manifest.credentials))

@@ -43,6 +43,7 @@ pub struct Process {
 pub enum Role {
     Store { sql: String },
     Node { http: String },
+    Connector { dblink: String },
 }
 
 impl Manifest {

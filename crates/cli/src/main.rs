@@ -7,6 +7,7 @@ mod cluster_http_client;
 mod cluster_location;
 mod cluster_manifest;
 mod config;
+mod connector;
 mod credentials;
 mod database_commands;
 mod dev;
@@ -58,6 +59,8 @@ enum Command {
     Dev(dev::Arguments),
     Node(serve::NodeArguments),
     Store(serve::StoreArguments),
+    Connector(connector::ConnectorArguments),
+    CheckDatabase(connector::CheckArguments),
     Keys(credentials::KeysArguments),
     Status(status::Arguments),
     Verify(verify::Arguments),
@@ -121,6 +124,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Store(_) => Some(snapdex_store::workers()),
         // These threads only carry messages. Requests, searches and replicas have their own.
         Command::Node(node) => Some(node.cores().min(8)),
+        Command::Connector(_) => Some(std::thread::available_parallelism()?.get().clamp(2, 8)),
         _ => None,
     };
     let runtime = match workers {
@@ -135,6 +139,8 @@ fn run(command: Command) -> Result<ExitCode> {
             Command::Dev(arguments) => dev::run(arguments).await.map(done),
             Command::Node(arguments) => serve::node(arguments, bookmark).await.map(done),
             Command::Store(arguments) => serve::store(arguments).await.map(done),
+            Command::Connector(arguments) => connector::run(arguments).await.map(done),
+            Command::CheckDatabase(arguments) => connector::check(arguments).await,
             Command::Keys(arguments) => credentials::print_keys(arguments).map(done),
             Command::Status(arguments) => status::run(arguments).await.map(done),
             Command::Verify(arguments) => verify::run(arguments).await,

@@ -41,6 +41,14 @@ pub async fn run(Arguments { table, body, location }: Arguments) -> Result<()> {
         }
         None => session.execute("SELECT snapdex.rebuild_index($1)", &[relation]).await,
     };
+    // Without the extension, that only asks for the build.
+    let has_connector = "SELECT 'snapdex.wait_for_index'::regproc";
+    let rebuilt = match rebuilt {
+        Ok(_) if session.batch_execute(has_connector).await.is_ok() => {
+            session.execute("SELECT snapdex.wait_for_index($1)", &[relation]).await
+        }
+        outcome => outcome,
+    };
     drop(spinner);
     rebuilt.with_context(|| format!("cannot rebuild {table}"))?;
     say(format_args!("The index {table} has been built again."));

@@ -100,6 +100,9 @@ pub struct StoreArguments {
     // journal/testing-beside-postgres.md.
     #[arg(long, conflicts_with_all = ["max_tables", "max_changes", "open_on_loopback"])]
     postgres: bool,
+    /// Leave the extension out of that PostgreSQL, as `snapdex dev --managed` does
+    #[arg(long, requires = "postgres")]
+    managed: bool,
     /// Make that PostgreSQL a streaming standby of whichever of these servers is the primary. An
     /// empty folder is filled with a base backup
     #[arg(long, value_name = "HOST:PORT,…", value_delimiter = ',', value_parser = parse_address)]
@@ -110,7 +113,7 @@ pub struct StoreArguments {
 }
 
 #[derive(Args)]
-struct MemberArguments {
+pub struct MemberArguments {
     /// This member's name
     #[arg(long)]
     name: String,
@@ -226,7 +229,9 @@ pub async fn store(arguments: StoreArguments) -> Result<()> {
         arguments.member.resolve(MemberRole::Store, arguments.sql)?;
     if arguments.postgres {
         let standby_of = arguments.standby_of;
-        match postgres::run(postgres::Config { cluster, dir, sql, listen, standby_of }).await? {}
+        let is_managed = arguments.managed;
+        let config = postgres::Config { cluster, dir, sql, listen, standby_of, is_managed };
+        match postgres::run(config).await? {}
     }
     let [max_tables_bytes, max_changes_bytes, session_memory_bytes] =
         [arguments.max_tables, arguments.max_changes, arguments.session_memory]
@@ -254,6 +259,12 @@ async fn serve(member: impl Future<Output = Result<()>>) -> Result<()> {
 }
 
 impl MemberArguments {
+    /// A connector's cluster, folder and address to bind. It is a store that has no clients.
+    pub fn resolve_connector(self) -> Result<(Cluster, PathBuf, Option<String>)> {
+        let settings = self.resolve(MemberRole::Store, Some(String::new()))?;
+        Ok((settings.cluster, settings.dir, settings.listen))
+    }
+
     /// Combines the flags with the configuration file, if there is one. Flags take precedence.
     fn resolve(self, role: MemberRole, clients: Option<String>) -> Result<MemberSettings> {
         let MemberArguments {
@@ -314,7 +325,7 @@ impl MemberArguments {
 
 /// Raises the limit on open files, and returns it. Clients and segments soon use up the usual
 /// 1,024.
-fn raise_open_file_limit() -> u64 {
+pub fn raise_open_file_limit() -> u64 {
     rlimit::increase_nofile_limit(u64::MAX).unwrap_or_else(|error| {
         tracing::warn!(%error, "cannot raise the limit on open files");
         1024
@@ -326,7 +337,7 @@ fn parse_member(text: &str) -> Result<Member> {
     Ok(Member { name: name.into(), address: parse_address(address)? })
 }
 
-fn parse_address(text: &str) -> Result<String> {
+pub fn parse_address(text: &str) -> Result<String> {
     crate::cluster_http_client::split_address(text).map(|_| text.into())
 }
 

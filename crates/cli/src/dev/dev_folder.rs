@@ -18,6 +18,7 @@ use crate::retry::retry;
 
 const TOPOLOGY_FILE: &str = "dev.json";
 pub const PGPASS_FILE: &str = "pgpass";
+pub const PASSWORD_FILE: &str = "sql-password";
 pub const SEARCH_HEADER_FILE: &str = "search-header";
 
 /// A process that has just been killed holds its lock until the kernel has cleaned it up.
@@ -54,6 +55,8 @@ pub enum DatabaseKind {
     StandIn,
     /// One PostgreSQL server and its standbys, whatever `--stores` says.
     Postgres,
+    /// The same without the extension, and a connector.
+    Managed,
 }
 
 /// How far the demo has got.
@@ -117,6 +120,7 @@ impl DevFolder {
     pub fn save_credentials(&self, credentials: &ClientCredentials) -> Result<()> {
         for (file, text) in [
             (PGPASS_FILE, format!("*:*:*:postgres:{}\n", credentials.sql_password)),
+            (PASSWORD_FILE, credentials.sql_password.clone()),
             (SEARCH_HEADER_FILE, format!("Authorization: Bearer {}\n", credentials.keys.search)),
         ] {
             let path = self.path.join(file);
@@ -142,6 +146,7 @@ impl DevTopology {
     fn new(arguments: &Arguments) -> Result<DevTopology> {
         let (database, stores) = match arguments.postgres {
             true => (DatabaseKind::Postgres, 1),
+            false if arguments.managed => (DatabaseKind::Managed, 1),
             false => (DatabaseKind::StandIn, arguments.stores.unwrap_or(3)),
         };
         Ok(DevTopology {
@@ -162,13 +167,18 @@ impl DevTopology {
         let topology: DevTopology = serde_json::from_slice(saved)
             .with_context(|| format!("its {TOPOLOGY_FILE} is damaged, or of another release"))?;
         let DevTopology { nodes, stores, database, .. } = topology;
+        for (flag, is_given, kind) in [
+            ("--postgres", arguments.postgres, DatabaseKind::Postgres),
+            ("--managed", arguments.managed, DatabaseKind::Managed),
+        ] {
+            ensure!(
+                database == kind || !is_given,
+                "its cluster was made without {flag}, which cannot change; \
+                 leave out {flag} to resume it, or give another --dir"
+            );
+        }
         ensure!(
-            database == DatabaseKind::Postgres || !arguments.postgres,
-            "its cluster was made without --postgres, which cannot change; \
-             leave out --postgres to resume it, or give another --dir"
-        );
-        ensure!(
-            database == DatabaseKind::Postgres
+            database != DatabaseKind::StandIn
                 || arguments.stores.is_none_or(|asked| asked == stores),
             "its cluster was made with --stores {stores}, which cannot change; \
              leave out --stores to resume it, or give another --dir"
@@ -192,7 +202,7 @@ impl DevTopology {
 fn standbys(database: DatabaseKind, before: u16, arguments: &Arguments) -> Result<u16> {
     let standbys = arguments.standbys.unwrap_or(before);
     ensure!(
-        standbys == 0 || database == DatabaseKind::Postgres,
+        standbys == 0 || database != DatabaseKind::StandIn,
         "--standbys needs --postgres; the stand-in database is replicated by --stores"
     );
     ensure!(

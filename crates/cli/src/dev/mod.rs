@@ -6,6 +6,7 @@
 //!   PATH/cluster.json    its processes and credentials, while it answers
 //!   PATH/pgpass          with PostgreSQL, the password for psql
 //!   PATH/search-header   with PostgreSQL, the search key for curl
+//!   PATH/sql-password    with PostgreSQL, the password for a connector
 //!   PATH/logs/           a log for each process, which outlives the loss of its folder
 //!   PATH/store-1/ …      each process's own folder
 //! ```
@@ -83,6 +84,10 @@ pub struct Arguments {
     // costs.
     #[arg(long)]
     postgres: bool,
+    /// Use a PostgreSQL without the extension, as a managed service has it, and a connector
+    // Off for the same reason as `postgres`. Turn it on to try docs/managed.md. See journal/connector.md.
+    #[arg(long, conflicts_with = "postgres")]
+    managed: bool,
     /// Number of streaming standbys of that PostgreSQL. A larger number than before adds standbys
     /// [default: none, or as before]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(process_plan::STANDBYS))]
@@ -127,14 +132,14 @@ async fn serve(
     arguments: &Arguments,
 ) -> Result<()> {
     let mut manifest = process_plan::plan(home, &arguments.cors_origin)?;
-    if home.topology().database == DatabaseKind::Postgres {
-        Installation::find()?;
+    if home.topology().database != DatabaseKind::StandIn {
+        Installation::find(home.topology().database == DatabaseKind::Postgres)?;
     }
     // An earlier run that was killed may have left its processes behind.
     children.stop_all().await?;
     process_plan::expect_free_ports(home.topology()).await?;
     home.save()?;
-    if home.topology().database == DatabaseKind::Postgres {
+    if home.topology().database != DatabaseKind::StandIn {
         home.save_credentials(&manifest.credentials)?;
     }
     for process in &mut manifest.processes {

@@ -1,7 +1,7 @@
 //! Each process's name, ports, folder and command.
 //!
 //! From the first port P: nodes serve HTTP from P and their peers from P+200, and stores serve SQL
-//! from P+400 and their peers from P+450.
+//! from P+400 and their peers from P+450. A connector takes the last of the stores' ports.
 
 use std::net::TcpListener;
 use std::ops::RangeInclusive;
@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 
-use super::dev_folder::{DatabaseKind, DevFolder, DevTopology};
+use super::dev_folder::{DatabaseKind, DevFolder, DevTopology, PASSWORD_FILE};
 use crate::cluster_manifest::{Manifest, Process, Role};
 use crate::credentials::ClientCredentials;
 use crate::retry::retry;
@@ -50,20 +50,30 @@ pub fn plan(home: &DevFolder, cors_origins: &[snapdex_node::WebOrigin]) -> Resul
     let stores = stores(topology);
     let all_nodes = members(&nodes);
     let (founders, standbys) = stores.split_at(topology.stores.into());
+    let connectors = connectors(topology);
+    let hosts = Vec::from_iter(stores.iter().map(|store| store.clients.as_str())).join(",");
+    let database = format!("postgresql://postgres@{hosts}/postgres");
+    let password_file = text(&home.path().join(PASSWORD_FILE))?;
     let cluster = ["--cluster", &topology.cluster, "--nodes", &all_nodes];
 
     let process = |place: &MemberAddresses, role: Role| {
         let (verb, clients) = match role {
             Role::Store { .. } => ("store", "--sql"),
             Role::Node { .. } => ("node", "--http"),
+            Role::Connector { .. } => ("connector", "--dblink"),
         };
         let dir = home.path().join(&place.name);
         let own =
             [&binary, verb, "--name", &place.name, "--dir", &text(&dir)?, clients, &place.clients];
         let zone = place.zone.iter().flat_map(|zone| ["--zone", zone]);
-        let kind = match topology.database {
-            DatabaseKind::StandIn => Some("--open-on-loopback"),
-            DatabaseKind::Postgres => (verb == "store").then_some("--postgres"),
+        let kind = match (topology.database, &role) {
+            (DatabaseKind::StandIn, _) => vec!["--open-on-loopback"],
+            (DatabaseKind::Postgres, Role::Store { .. }) => vec!["--postgres"],
+            (DatabaseKind::Managed, Role::Store { .. }) => vec!["--postgres", "--managed"],
+            (_, Role::Connector { .. }) => {
+                vec!["--database", &database, "--password-file", &password_file]
+            }
+            (_, Role::Node { .. }) => vec![],
         };
         let command = own.into_iter().chain(zone).chain(kind).chain(secret).chain(cluster);
         let mut command: Vec<_> = command.map(String::from).collect();
@@ -76,21 +86,25 @@ pub fn plan(home: &DevFolder, cors_origins: &[snapdex_node::WebOrigin]) -> Resul
             let others: Vec<_> = others.map(|other| other.clients.as_str()).collect();
             command.extend(["--stores".into(), members(std::slice::from_ref(place))]);
             command.extend(["--standby-of".into(), others.join(",")]);
-        } else {
+        } else if verb == "store" || connectors.is_empty() {
             command.extend(["--stores".into(), members(founders)]);
+        } else {
+            command.extend(["--stores".into(), members(&connectors)]);
         }
         Ok(Process { name: place.name.clone(), role, pid: 0, dir, command })
     };
     let stores = stores.iter().map(|at| process(at, Role::Store { sql: at.clients.clone() }));
     let nodes = nodes.iter().map(|at| process(at, Role::Node { http: at.clients.clone() }));
-    let processes = stores.chain(nodes).collect::<Result<_>>()?;
+    let connectors =
+        connectors.iter().map(|at| process(at, Role::Connector { dblink: at.clients.clone() }));
+    let processes = stores.chain(connectors).chain(nodes).collect::<Result<_>>()?;
     Ok(Manifest { processes, secret_file, credentials })
 }
 
 /// Fails if any port is taken, so that no process is started only to be stopped again.
 pub async fn expect_free_ports(topology: &DevTopology) -> Result<()> {
     for MemberAddresses { name, clients, peers, .. } in
-        nodes(topology).into_iter().chain(stores(topology))
+        nodes(topology).into_iter().chain(stores(topology)).chain(connectors(topology))
     {
         for address in [clients, peers] {
             retry(PORT_TIMEOUT, || TcpListener::bind(&address)).await.map_err(|error| {
@@ -117,6 +131,11 @@ fn nodes(topology: &DevTopology) -> Vec<MemberAddresses> {
 fn stores(topology: &DevTopology) -> Vec<MemberAddresses> {
     let count = topology.stores + topology.standbys;
     places("store", count, topology.port + 400, topology.port + 450)
+}
+
+fn connectors(topology: &DevTopology) -> Vec<MemberAddresses> {
+    let count = u16::from(topology.database == DatabaseKind::Managed);
+    places("connector", count, topology.port + 449, topology.port + 499)
 }
 
 fn places(kind: &str, count: u16, client_port: u16, peer_port: u16) -> Vec<MemberAddresses> {

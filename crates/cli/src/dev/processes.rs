@@ -120,7 +120,9 @@ impl ChildProcesses {
     fn owns(&self, command: &[OsString]) -> bool {
         let flag =
             |name: &str| command.windows(2).find(|pair| pair[0] == name).map(|pair| &*pair[1]);
-        let is_member = command.get(1).is_some_and(|verb| verb == "node" || verb == "store")
+        let is_member = command
+            .get(1)
+            .is_some_and(|verb| verb == "node" || verb == "store" || verb == "connector")
             && flag("--cluster") == Some(OsStr::new(&self.cluster))
             && flag("--dir").and_then(|dir| Path::new(dir).parent()) == Some(&self.home);
         is_member || self.is_postmaster(command)

@@ -22,7 +22,7 @@ pub fn text(home: &DevFolder, client: &ClusterHttpClient, has_demo: bool) -> Str
     let primary = if topology.standbys > 0 { "PGTARGETSESSIONATTRS=primary " } else { "" };
     let (stores, psql, curl) = match topology.database {
         DatabaseKind::StandIn => (count(topology.stores, "store"), psql, "curl -s".into()),
-        DatabaseKind::Postgres => (
+        DatabaseKind::Postgres | DatabaseKind::Managed => (
             "PostgreSQL".into(),
             format!("PGPASSFILE={} {primary}{psql} -U postgres", file(PGPASS_FILE)),
             format!("curl -s -H @{}", file(SEARCH_HEADER_FILE)),

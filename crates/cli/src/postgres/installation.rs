@@ -35,7 +35,7 @@ pub struct Installation {
 
 impl Installation {
     /// The one that `PG_CONFIG` names, or else Debian's, or else the first on the path.
-    pub fn find() -> Result<Installation> {
+    pub fn find(needs_extension: bool) -> Result<Installation> {
         let usual =
             || if Path::new(DEBIAN_PG_CONFIG).exists() { DEBIAN_PG_CONFIG } else { "pg_config" };
         let pg_config = std::env::var_os("PG_CONFIG").unwrap_or_else(|| usual().into());
@@ -52,6 +52,9 @@ impl Installation {
         let mut numbers = version.split(|it: char| !it.is_ascii_digit()).flat_map(str::parse);
         let major = numbers.next().unwrap_or_default();
         let mut found = Installation { programs, libraries, scripts, build: None, major };
+        if !needs_extension {
+            return Ok(found);
+        }
         found.build = own_build(major).filter(|_| found.scripts_setting("").is_some());
         let is_installed =
             found.libraries.join(LIBRARY).exists() && found.scripts.join(CONTROL).exists();

@@ -16,6 +16,7 @@
 //! where that user may not pass through the folders above it.
 
 mod installation;
+mod managed;
 mod standby;
 
 use std::convert::Infallible;
@@ -45,8 +46,7 @@ use crate::retry::retry;
 const LOCK_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_CONCURRENT_SYNCS: usize = 64;
 
-const SETTINGS: [(&str, &str); 8] = [
-    ("shared_preload_libraries", "snapdex"),
+const SETTINGS: [(&str, &str); 7] = [
     ("max_connections", "600"),
     ("max_prepared_transactions", "100"),
     ("unix_socket_directories", ""),
@@ -73,6 +73,8 @@ pub struct Config {
     pub listen: Option<String>,
     /// Where the servers that it may follow take sessions, if it begins as a standby.
     pub standby_of: Vec<String>,
+    /// Whether it is to be [`managed`].
+    pub is_managed: bool,
 }
 
 struct PostgresServer {
@@ -82,12 +84,13 @@ struct PostgresServer {
     handle: File,
     /// The user that runs the server, if we are root.
     user: Option<User>,
+    is_managed: bool,
 }
 
 /// Prepares the folder, and replaces this process with the postmaster.
 pub async fn run(config: Config) -> Result<Infallible> {
     ensure!(config.cluster.stores.len() == 1, "PostgreSQL must be its cluster's only store");
-    let server = PostgresServer::claim(&config.dir).await;
+    let server = PostgresServer::claim(&config.dir, config.is_managed).await;
     let server = server.with_context(|| format!("cannot use {}", config.dir.display()))?;
     // The settings come first, because they mark the folder as ours.
     server.write_settings(&config)?;
@@ -113,8 +116,8 @@ pub fn label(cluster: &str, dir: &Path) -> OsString {
 }
 
 impl PostgresServer {
-    async fn claim(dir: &Path) -> Result<PostgresServer> {
-        let installation = Installation::find()?;
+    async fn claim(dir: &Path, is_managed: bool) -> Result<PostgresServer> {
+        let installation = Installation::find(!is_managed)?;
         let user = unprivileged_user()?;
         // The server's user must be able to read what we write.
         umask(Mode::from_bits_truncate(0o022));
@@ -129,7 +132,7 @@ impl PostgresServer {
         nix::sys::stat::fchmod(&handle, Mode::from_bits_truncate(mode))?;
         fcntl(&handle, FcntlArg::F_SETFD(FdFlag::empty()))?;
         write_atomically(&dir.join("pid"), format!("{}\n", std::process::id()).as_bytes())?;
-        Ok(PostgresServer { installation, dir: dir.into(), handle, user })
+        Ok(PostgresServer { installation, dir: dir.into(), handle, user, is_managed })
     }
 
     /// Copies the extension into the server's folder. The server's user may be unable to read the
@@ -172,6 +175,10 @@ impl PostgresServer {
             settings.push(("wal_receiver_create_temp_slot", "on".into()));
         }
         settings.extend(SETTINGS.map(|(name, value)| (name, value.into())));
+        match self.is_managed {
+            true => settings.extend(managed::SETTINGS.map(|(name, value)| (name, value.into()))),
+            false => settings.push(("shared_preload_libraries", "snapdex".into())),
+        }
         if self.installation.build.is_some() {
             let root = self.path("extension");
             let libraries = format!("{root}{}:$libdir", self.installation.libraries.display());
@@ -189,7 +196,8 @@ impl PostgresServer {
     /// started.
     fn initialise(&self) -> Result<()> {
         let draft = self.make_draft()?;
-        let options = ["--username=postgres", "--auth=reject", "--encoding=UTF8", "--locale=C"];
+        let superuser = if self.is_managed { managed::ADMINISTRATOR } else { "postgres" };
+        let options = ["--username", superuser, "--auth=reject", "--encoding=UTF8", "--locale=C"];
         finish(self.command("initdb", "data.new").args(options).arg("--no-sync"))?;
         let mut settings = File::options().append(true).open(draft.join("postgresql.conf"))?;
         settings.write_all(b"include '../store.conf'\n")?;
@@ -198,7 +206,10 @@ impl PostgresServer {
         // of dumps.
         let mut renumber = self.command("pg_resetwal", "data.new");
         finish(renumber.args(["--next-oid=16384", &self.path("data.new")]))?;
-        self.run_alone("data.new", &["-F", "postgres"], "CREATE EXTENSION snapdex")?;
+        match self.is_managed {
+            true => self.hand_over_to_customer("data.new")?,
+            false => self.run_alone("data.new", &["-F", "postgres"], "CREATE EXTENSION snapdex")?,
+        }
         self.keep_draft(&draft)
     }
 
@@ -233,7 +244,8 @@ impl PostgresServer {
         }
         // A statement may be logged, so it has only the password's hash.
         let hash = postgres_protocol::password::scram_sha_256(password.as_bytes());
-        self.run_alone("data", &["template1"], &format!("ALTER ROLE postgres PASSWORD '{hash}'"))?;
+        let set = |role| format!("ALTER ROLE {role} PASSWORD '{hash}';");
+        self.run_alone("data", &["template1"], &(set("postgres") + &set("CURRENT_USER")))?;
         for (file, text) in [("data/pg_hba.conf", CLIENT_AUTHENTICATION), (record, &password)] {
             write_privately(&self.dir.join(file), text.as_bytes())?;
             self.chown_to_server(file)?;
