@@ -43,7 +43,7 @@ pub struct Process {
     /// Its folder.
     pub dir: PathBuf,
     /// Where clients reach it: by HTTP if it is a node, and by SQL if it is a store.
-    #[serde(rename = "http", alias = "sql")]
+    #[serde(rename = "http", alias = "sql", alias = "dblink")]
     pub address: String,
     /// What starts it.
     pub command: Vec<String>,
@@ -57,6 +57,8 @@ pub enum Role {
     Node,
     /// It is a replica of the database.
     Store,
+    /// It follows a PostgreSQL that has no extension.
+    Connector,
 }
 
 /// A running cluster. Dropping it kills its processes and deletes its folder.
@@ -93,6 +95,11 @@ impl Options {
     /// With PostgreSQL as its one store, `store-1`, given the tests' own `snapdex.scan`.
     pub fn postgres(self) -> Self {
         self.stores(1).flag("--postgres").env("SNAPDEX_EXTENSION", extension())
+    }
+
+    /// With a PostgreSQL that has no extension as `store-1`, and `connector-1`.
+    pub fn managed(self) -> Self {
+        self.stores(1).flag("--managed")
     }
 
     /// With this many standbys of that PostgreSQL, `store-2` and so on.
@@ -143,7 +150,7 @@ impl Options {
         };
         secret().save(&cluster.secret_file())?;
         cluster.processes = cluster.run_dev()?;
-        if cluster.is_postgres() {
+        if cluster.is_postgres() && cluster.connector().is_none() {
             cluster.sql()?.run(oracle::FUNCTION)?;
         }
         Ok(cluster)
@@ -195,6 +202,11 @@ impl Cluster {
         self.processes.iter().filter(|process| process.role == Role::Node).collect()
     }
 
+    /// The connector, if the database is a managed one.
+    pub fn connector(&self) -> Option<&Process> {
+        self.processes.iter().find(|process| process.role == Role::Connector)
+    }
+
     /// The replicas of the database.
     pub fn stores(&self) -> Vec<&Process> {
         let chosen = self.chosen_stores.lock().unwrap_or_else(PoisonError::into_inner);
@@ -228,6 +240,13 @@ impl Cluster {
     pub fn sql_on(&self, name: &str) -> Result<Sql> {
         let any = connection_string(&[self.process(name)?]) + " target_session_attrs=any";
         wait_for("the store to take a session", || Sql::connect(&any))
+    }
+
+    /// The same on a managed server, as its superuser.
+    pub fn administrator(&self, name: &str) -> Result<Sql> {
+        let login = connection_string(&[self.process(name)?]);
+        let login = login + " target_session_attrs=any user=administrator";
+        wait_for("the store to take a session", || Sql::connect(&login))
     }
 
     /// The name of the leading store, once there is one.

@@ -26,6 +26,7 @@ mod huge_transaction;
 mod lost_disks;
 mod lost_majorities;
 mod lost_maps;
+mod managed;
 mod map_histories;
 mod map_moves;
 mod memory;

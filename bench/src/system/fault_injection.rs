@@ -205,7 +205,9 @@ impl FaultInjectingCluster {
                 let status = status_without(cluster, &name)?;
                 let each = |key: &str| status[key].as_array().into_iter().flatten();
                 let groups: Vec<_> = match cluster.process(&name)?.role {
-                    Role::Store => each("stores").map(|store| &store["group"]).collect(),
+                    Role::Store | Role::Connector => {
+                        each("stores").map(|store| &store["group"]).collect()
+                    }
                     Role::Node => {
                         (each("indexes").flat_map(|it| it["shards"].as_array()).flatten())
                             .flat_map(|shard| shard["replicas"].as_array())

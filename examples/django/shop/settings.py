@@ -12,5 +12,7 @@ DATABASES = {
     "default": {
         "ENGINE": "django.db.backends.postgresql",
         "NAME": os.environ.get("PGDATABASE", "shop"),
+        # A connector follows one database, so with it the tests must be given that one.
+        "TEST": {"NAME": os.environ.get("SHOP_TEST_DATABASE")},
     }
 }

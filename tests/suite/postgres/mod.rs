@@ -59,7 +59,7 @@ fn restart_with(cluster: &Cluster, setting: &str) -> Result<()> {
 }
 
 /// Repeats a query until it returns true.
-fn wait_until(sql: &mut Sql, query: &str) -> Result<()> {
+pub(crate) fn wait_until(sql: &mut Sql, query: &str) -> Result<()> {
     wait_for(query, || {
         ensure!(sql.value(query)? == "t", "it is false");
         Ok(())
@@ -75,7 +75,7 @@ fn restart_relay(sql: &mut Sql) -> Result<()> {
 }
 
 #[track_caller]
-fn assert_fails<T: std::fmt::Debug>(outcome: Result<T>, code: &str, advice: &str) {
+pub(crate) fn assert_fails<T: std::fmt::Debug>(outcome: Result<T>, code: &str, advice: &str) {
     let error = outcome.expect_err("it should have been refused");
     let said = format!("{:?}", error.root_cause());
     assert!(sqlstate(&error) == Some(code) && said.contains(advice), "{said}");

@@ -22,7 +22,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use rayon::prelude::*;
 use serde_json::{Value, json};
-use snapdex_tests::{Cluster, Sql, seeds};
+use snapdex_tests::{Cluster, Sql, seeds, wait_for};
 
 use self::aggregations::Aggregation;
 use self::filters::Filter;
@@ -35,9 +35,18 @@ const SEEDS_AT_ONCE: usize = 4;
 
 #[test]
 fn random_requests_get_the_answers_of_sql() -> Result<()> {
-    let cluster = Cluster::options().postgres().start()?;
+    compare_seeds(Cluster::options().postgres().start()?, 0..2 * columns::KEYS.len() as u64)
+}
+
+/// Two of these seeds have partitions.
+#[test]
+fn random_requests_get_the_answers_of_a_managed_server() -> Result<()> {
+    compare_seeds(Cluster::options().managed().start()?, 2..2 + columns::KEYS.len() as u64)
+}
+
+fn compare_seeds(cluster: Cluster, usual: std::ops::Range<u64>) -> Result<()> {
     cluster.sql()?.run(columns::TYPES)?;
-    let seeds = Vec::from_iter(seeds(0..2 * columns::KEYS.len() as u64));
+    let seeds = Vec::from_iter(seeds(usual));
     rayon::ThreadPoolBuilder::new().num_threads(SEEDS_AT_ONCE).build()?.install(|| {
         seeds.par_iter().try_for_each(|&seed| {
             compare(&cluster, seed).with_context(|| format!("SNAPDEX_SEEDS={seed}..{}", seed + 1))
@@ -55,16 +64,23 @@ fn compare(cluster: &Cluster, seed: u64) -> Result<()> {
     reader.run("SET jit = off; SET TimeZone = 'UTC'")?;
     writer.run("SET TimeZone = 'UTC'")?;
     let table = Table::create(&mut writer, seed, random)?;
+    // A connector builds after the commit, and again after each change of partitions.
+    let has_connector = cluster.connector().is_some();
+    let await_index = |sql: &mut Sql| match has_connector {
+        true => wait_for("the index", || sql.search(&table.name, "{}")).map(drop),
+        false => Ok(()),
+    };
     for transaction in 0..TRANSACTIONS_PER_SEED {
         reader.run("BEGIN ISOLATION LEVEL REPEATABLE READ")?;
         if table.is_partitioned {
             // The reader has yet to take its snapshot.
             partitions::replace_one(&table, &mut writer, transaction, random)?;
         }
+        await_index(&mut writer)?;
         table.edit(&mut reader, Rows::Even, random)?;
         let mut token = reader.value("SELECT snapdex.snapshot()")?;
         // The reader's locks would hold the writer up.
-        if table.is_partitioned && random.random() {
+        if table.is_partitioned && !has_connector && random.random() {
             partitions::replace_one_under_savepoint(&table, &mut reader, random)?;
             token = reader.value("SELECT snapdex.snapshot()")?;
         } else {

@@ -1,0 +1,74 @@
+//! A transaction's searches of its own uncommitted edits.
+
+use super::*;
+
+#[test]
+fn a_transaction_sees_its_own_edits_and_nobody_else_does() -> Result<()> {
+    let (cluster, mut sql) = with_items(6000)?;
+    let mut other = cluster.sql()?;
+    sql.run("BEGIN; UPDATE items SET price = 2 * price, name = 'sale' WHERE id <= 5000")?;
+    // Its own id is now below its snapshots' xmax, and in no list of running ones.
+    other.run("DELETE FROM items WHERE id = 6000")?;
+    compare(&mut sql)?;
+    let first = sql.value("SELECT snapdex.snapshot()")?;
+    let then = in_sql(&mut sql)?;
+
+    sql.run(
+        "SAVEPOINT s; DELETE FROM items WHERE id % 2 = 0; UPDATE items SET id = -id WHERE id < 9",
+    )?;
+    sql.run(&insert(7000, 7010))?;
+    let second = sql.value("SELECT snapdex.snapshot()")?;
+    assert_eq!(over_http(&cluster, Some(&second))?, in_sql(&mut sql)?);
+    assert_eq!(over_http(&cluster, Some(&first))?, then);
+    assert_eq!(over_http(&cluster, None)?, in_sql(&mut other)?);
+
+    sql.run("ROLLBACK TO s")?;
+    assert_refused(over_http(&cluster, Some(&second)), 404, "not open");
+    compare(&mut sql)?;
+    // A command does not see what it does itself.
+    let counts = sql.run(
+        "DELETE FROM items WHERE id <= 3 RETURNING snapdex.search('items', '{}') #>> '{hits,total,value}'",
+    )?;
+    assert_eq!(counts, vec![[Some("5999".into())]; 3]);
+    compare(&mut sql)?;
+    sql.run("COMMIT")?;
+    compare(&mut other)?;
+    assert_eq!(builds(&cluster)?, 1);
+    cluster.verify("items")
+}
+
+#[test]
+fn a_repeatable_read_transaction_may_see_a_key_twice() -> Result<()> {
+    let (cluster, mut sql) = with_items(10)?;
+    sql.run("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE items")?;
+    cluster.sql()?.run("DELETE FROM items WHERE id = 1")?;
+    for edit in [&insert(1, 1), "UPDATE items SET price = 9 WHERE id = 1 AND xmax = 0"] {
+        sql.run(edit)?;
+        compare(&mut sql)?;
+    }
+    assert_eq!(sql.value("SELECT count(*) FROM snapdex.hits('items', '{\"size\": 20}')")?, "11");
+    Ok(())
+}
+
+#[test]
+fn edits_that_are_too_many_or_unknown_are_refused_and_still_commit() -> Result<()> {
+    let (cluster, mut sql) = with_items(10)?;
+    let edit = "UPDATE items SET price = price + 1 WHERE id";
+    sql.run(&format!("BEGIN; {}", insert(101, 20_100)))?;
+    compare(&mut sql)?;
+    sql.run("ROLLBACK")?;
+    for (statements, code, advice) in [
+        (insert(101, 20_101), "53000", "more than 20000 rows"),
+        (format!("{edit} = 1; RESET ALL"), "22023", "RESET ALL"),
+        (format!("{edit} = 1; RESET ALL; {edit} = 2"), "22023", "RESET ALL"),
+        ("ALTER TABLE items DISABLE TRIGGER USER".into(), "22023", "has altered"),
+        (format!("{edit} = 1"), "22023", "ENABLE ALWAYS"),
+        ("TRUNCATE items".into(), "22023", "truncated"),
+    ] {
+        sql.run(&format!("BEGIN; {statements}; SAVEPOINT s"))?;
+        assert_fails(sql.search("items", "{}"), code, advice);
+        sql.run("ROLLBACK TO s; COMMIT")?;
+        wait_until_exact(&cluster, &mut sql)?;
+    }
+    Ok(())
+}

@@ -1,0 +1,68 @@
+//! The loss of the connector, the server and nodes, none of which costs a rebuild.
+
+use std::process::Command;
+
+use snapdex_tests::Ports;
+
+use super::*;
+
+const EDIT: &str = "UPDATE items SET price = price + 1, name = 'n' || price % 5";
+
+#[test]
+fn commits_go_on_while_anything_else_is_down_and_none_is_lost() -> Result<()> {
+    let (cluster, _) = with_items(100)?;
+    for victims in [&[CONNECTOR][..], &["node-1", "node-2"], &["node-3", CONNECTOR, "node-1"]] {
+        cluster.wait_for_green()?;
+        victims.iter().try_for_each(|name| cluster.kill(name))?;
+        let mut sql = cluster.sql()?;
+        sql.run(EDIT)?;
+        victims.iter().try_for_each(|name| cluster.restart(name))?;
+        wait_until_exact(&cluster, &mut sql)?;
+
+        sql.run(EDIT)?;
+        cluster.kill("store-1")?;
+        cluster.restart("store-1")?;
+        wait_until_exact(&cluster, &mut cluster.sql()?)?;
+    }
+    cluster.kill_all()?;
+    cluster.wipe(CONNECTOR)?;
+    cluster.restart_all()?;
+    cluster.verify("items")?;
+    assert_eq!(builds(&cluster)?, 1);
+    Ok(())
+}
+
+#[test]
+fn a_second_connector_takes_over_from_one_that_dies_or_hangs() -> Result<()> {
+    let (cluster, mut sql) = with_items(100)?;
+    let ports = Ports::reserve()?;
+    let mut second = cluster.process(CONNECTOR)?.clone();
+    second.set_flag("--name", "connector-2")?;
+    second.set_flag("--dir", &cluster.dir().join("connector-2").to_string_lossy())?;
+    second.set_flag("--stores", &format!("connector-2=127.0.0.1:{}", ports.first()))?;
+    second.set_flag("--dblink", &format!("127.0.0.1:{}", ports.first() + 1))?;
+    second.dir = cluster.dir().join("connector-2");
+    cluster.spawn("connector-2", Command::new(&second.command[0]).args(&second.command[1..]))?;
+    let wait_until_enrolled = |name: &str| {
+        wait_for("the standby to be enrolled", || {
+            let standbys = cluster.status()?["database"]["standbys"].to_string();
+            ensure!(standbys.contains(name), "there are {standbys}");
+            Ok(())
+        })
+    };
+
+    wait_until_enrolled("connector-2")?;
+    cluster.pause(CONNECTOR)?;
+    sql.run(EDIT)?;
+    wait_until_exact(&cluster, &mut sql)?;
+    cluster.resume(CONNECTOR)?;
+    sql.run(EDIT)?;
+    wait_until_exact(&cluster, &mut sql)?;
+
+    wait_until_enrolled(CONNECTOR)?;
+    nix::sys::signal::kill(nix::unistd::Pid::from_raw(second.pid()?), nix::sys::signal::SIGKILL)?;
+    sql.run(EDIT)?;
+    wait_until_exact(&cluster, &mut sql)?;
+    assert!(builds(&cluster)? == 1 && !cluster.log("connector-2")?.contains("has been built"));
+    Ok(())
+}

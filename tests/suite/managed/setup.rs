@@ -1,0 +1,122 @@
+//! What a server and a table need, who may do what, and the Django example.
+
+use std::path::Path;
+use std::process::Command;
+
+use anyhow::Context;
+use snapdex_tests::{binary, sql_password};
+
+use super::*;
+
+fn check_database(connection: &str, flags: &[&str]) -> Result<(Option<i32>, String)> {
+    let mut check = Command::new(binary());
+    let output =
+        check.arg("check-database").args(flags).env("SNAPDEX_DATABASE", connection).output()?;
+    Ok((output.status.code(), String::from_utf8([output.stdout, output.stderr].concat())?))
+}
+
+#[test]
+fn the_check_says_what_to_change() -> Result<()> {
+    let cluster = Cluster::options().nodes(1).managed().start()?;
+    assert_eq!(cluster.sql()?.value("SHOW is_superuser")?, "off");
+    let (code, said) = check_database(&cluster.connection_string(), &[])?;
+    assert!(code == Some(0) && said.lines().all(|line| line.starts_with("ok")), "{said}");
+
+    let mut administrator = cluster.administrator("store-1")?;
+    administrator.run("CREATE ROLE plain LOGIN PASSWORD 'plain'")?;
+    administrator.run("ALTER SYSTEM SET max_slot_wal_keep_size = -1")?;
+    administrator.run("SELECT pg_reload_conf()")?;
+    wait_until(&mut administrator, "SELECT current_setting('max_slot_wal_keep_size') = '-1'")?;
+    let plain = cluster.connection_string() + " user=plain password=plain";
+    let (code, said) = check_database(&plain, &[])?;
+    assert_eq!(code, Some(1), "{said}");
+    for advice in [
+        "ALTER ROLE plain REPLICATION",
+        "GRANT CREATE ON DATABASE postgres TO plain",
+        "set max_slot_wal_keep_size",
+    ] {
+        assert!(said.contains(advice), "{said}");
+    }
+    let (code, said) = check_database(&(plain + " sslmode=require"), &[])?;
+    assert!(code == Some(2) && said.contains("TLS"), "{said}");
+    Ok(())
+}
+
+#[test]
+fn what_the_connector_cannot_index_is_refused_by_name() -> Result<()> {
+    let (cluster, mut sql) = with_items(10)?;
+    let table = "CREATE TABLE t (id int PRIMARY KEY, a int)";
+    for (definition, reason) in [
+        ("CREATE VIEW t AS TABLE items".into(), "is a view"),
+        ("CREATE TABLE t (id int)".into(), "no primary key"),
+        ("CREATE UNLOGGED TABLE t (id int PRIMARY KEY)".into(), "unlogged"),
+        (format!("{table}; ALTER TABLE t ENABLE ROW LEVEL SECURITY"), "row-level security"),
+        (format!("{table}; CREATE TABLE child () INHERITS (t)"), "inherits"),
+        (format!("{table}; CREATE PUBLICATION other FOR TABLE t (id)"), "column list"),
+    ] {
+        assert_fails(
+            sql.run(&format!("{definition}; SELECT snapdex.create_index('t')")),
+            "0A000",
+            reason,
+        );
+    }
+    assert_fails(sql.run("SELECT snapdex.create_index('items')"), "42P07", "already has");
+
+    sql.run("ALTER TABLE items ADD twice bigint GENERATED ALWAYS AS (2 * price) STORED")?;
+    for (field, reason) in [("twice", "[twice] is generated"), ("absent", "absent")] {
+        sql.run(&format!(
+            "SELECT snapdex.rebuild_index('items', '{}')",
+            BODY.replace("price", field)
+        ))?;
+        assert_fails(sql.run("SELECT snapdex.wait_for_index('items')"), "22023", reason);
+        sql.run("UPDATE items SET price = price + 1")?;
+        compare(&mut sql)?;
+    }
+    sql.run(&format!("SELECT snapdex.rebuild_index('items', '{BODY}')"))?;
+    sql.run("SELECT snapdex.wait_for_index('items')")?;
+    sql.run("ALTER TABLE items ENABLE ROW LEVEL SECURITY")?;
+    assert_fails(sql.search("items", "{}"), "57014", "stale");
+    assert_refused(over_http(&cluster, None), 503, "stale");
+    Ok(())
+}
+
+#[test]
+fn other_roles_need_their_own_rights() -> Result<()> {
+    let (cluster, mut sql) = with_items(10)?;
+    sql.run("CREATE ROLE clerk LOGIN PASSWORD 'clerk'")?;
+    let mut clerk = Sql::connect(&(cluster.connection_string() + " user=clerk password=clerk"))?;
+    for statement in [
+        "SELECT snapdex.search('items', '{}')",
+        "SELECT snapdex.drop_index('items')",
+        "SELECT snapdex.rebuild_index('items')",
+        "SELECT snapdex.issue_token('items'::regclass)",
+        "TABLE snapdex.installation",
+    ] {
+        assert_fails(clerk.run(statement), "42501", "");
+    }
+    let (host, port) = cluster.process(CONNECTOR)?.address.split_once(':').context("no port")?;
+    let with_a_token_for_http = format!(
+        "SELECT * FROM dblink('host={host} port={port} password=' || snapdex.snapshot(), '{{}}') it (a json)"
+    );
+    assert_fails(clerk.run(&with_a_token_for_http), "72000", "not open");
+
+    sql.run("GRANT SELECT, UPDATE ON items TO clerk")?;
+    clerk.run("BEGIN; UPDATE items SET price = 0 WHERE id = 1")?;
+    compare(&mut clerk)
+}
+
+#[test]
+fn the_django_example_passes_its_tests() -> Result<()> {
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("..");
+    let python = root.join("target/django/bin/python");
+    ensure!(python.exists(), "Django is missing; run examples/django/check");
+    let cluster = Cluster::options().managed().start()?;
+    let (host, port) = cluster.stores()[0].address.rsplit_once(':').context("no port")?;
+    let mut test = Command::new(python);
+    test.current_dir(root.join("examples/django")).args(["manage.py", "test", "--keepdb"]);
+    test.envs([("PGHOST", host), ("PGPORT", port)]).env("PGPASSWORD", sql_password());
+    test.envs(["PGUSER", "PGDATABASE", "SHOP_TEST_DATABASE"].map(|name| (name, "postgres")));
+    let output = test.output()?;
+    ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    Ok(())
+}

@@ -1,0 +1,122 @@
+//! Which commits a search sees.
+
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+use super::*;
+
+#[test]
+fn a_token_keeps_its_snapshot_and_ends_with_its_transaction() -> Result<()> {
+    let (cluster, mut sql) = with_items(100)?;
+    let mut early = cluster.sql()?;
+    let mut reader = cluster.sql()?;
+    early.run("BEGIN; DELETE FROM items WHERE id <= 10")?;
+    sql.run("UPDATE items SET name = 'moved', id = -id WHERE id > 90")?;
+    reader.run("BEGIN")?;
+    let token = reader.value("SELECT snapdex.snapshot()")?;
+    let pin = cluster.http(0).pin("items")?;
+    let then = in_sql(&mut reader)?;
+    early.run("COMMIT; UPDATE items SET price = 0")?;
+    assert!(cluster.command(&["cleanup"])?.status.success());
+    assert_eq!(over_http(&cluster, Some(&token))?, then);
+    assert_eq!(over_http(&cluster, None)?, in_sql(&mut sql)?);
+
+    assert_refused(
+        over_http(&cluster, Some(&format!("{}{:024}", &token[..8], 0))),
+        404,
+        "not open",
+    );
+    reader.run("COMMIT")?;
+    assert_refused(over_http(&cluster, Some(&token)), 404, "not open");
+    assert_eq!(over_http(&cluster, Some(&pin))?, then);
+    Ok(())
+}
+
+#[test]
+fn a_search_sees_commits_that_have_not_been_flushed() -> Result<()> {
+    let (cluster, mut sql) = with_items(10)?;
+    let mut administrator = cluster.administrator("store-1")?;
+    administrator.run("ALTER SYSTEM SET wal_writer_delay = '10s'")?;
+    administrator.run("SELECT pg_reload_conf()")?;
+    let mut idle = cluster.sql()?;
+    idle.run("BEGIN")?;
+    sql.run("SET synchronous_commit = off")?;
+    for round in 0..10 {
+        sql.run("UPDATE items SET price = price + 1 WHERE id = 1")?;
+        idle.run("UPDATE items SET price = price + 1 WHERE id = 2")?;
+        if round == 5 {
+            // The insert position is then just past a page's header, where no record ends.
+            administrator.run("SELECT pg_switch_wal()")?;
+        }
+        assert_eq!(over_http(&cluster, None)?, in_sql(&mut sql)?);
+    }
+    Ok(())
+}
+
+#[test]
+fn builds_and_searches_are_exact_under_writes() -> Result<()> {
+    let (cluster, mut sql) = with_items(3000)?;
+    let is_over = AtomicBool::new(false);
+    let write = |lane: u64| {
+        let mut sql = cluster.sql()?;
+        for round in (0..).take_while(|_| !is_over.load(SeqCst)) {
+            let id = lane * 1000 + round % 1000 + 1;
+            sql.run(&format!(
+                "BEGIN; SET LOCAL synchronous_commit = {}; DELETE FROM items WHERE id = {id};
+                 SELECT pg_sleep(0.002 * {lane}); INSERT INTO items VALUES ({id}, 'r{}', {round}); COMMIT",
+                round % 2 == 0,
+                round % 5
+            ))?;
+        }
+        anyhow::Ok(())
+    };
+    std::thread::scope(|scope| {
+        let writers = [0, 1, 2].map(|lane| scope.spawn(move || write(lane)));
+        let reader = scope.spawn(|| {
+            (0..3).try_for_each(|_| {
+                assert!(cluster.command(&["rebuild", "items"])?.status.success());
+                (0..30).try_for_each(|_| compare(&mut sql))
+            })
+        });
+        let read = reader.join();
+        is_over.store(true, SeqCst);
+        writers.map(|it| it.join()).into_iter().chain([read]).try_for_each(Result::unwrap)
+    })?;
+    cluster.verify("items")
+}
+
+#[test]
+fn a_large_transaction_is_streamed_and_only_what_it_commits_is_seen() -> Result<()> {
+    let (cluster, mut sql) = with_items(100)?;
+    let mut large = cluster.sql()?;
+    for (first, ending) in [(100_000, "ROLLBACK"), (200_000, "COMMIT")] {
+        large.run("BEGIN; UPDATE items SET price = -1 WHERE id < 50; SAVEPOINT a")?;
+        large.run(&format!("SAVEPOINT b; {}; RELEASE b", insert(first, first + 30_000)))?;
+        large.run("DELETE FROM items WHERE id <> 100")?;
+        compare(&mut sql)?;
+        large.run(&format!("ROLLBACK TO a; {}", insert(first, first + 500)))?;
+        sql.run("UPDATE items SET price = price + 1 WHERE id = 100")?;
+        compare(&mut sql)?;
+        large.run(ending)?;
+        compare(&mut sql)?;
+    }
+    wait_until(&mut sql, "SELECT stream_txns >= 2 FROM pg_stat_replication_slots")?;
+    assert_eq!(builds(&cluster)?, 1);
+    cluster.verify("items")
+}
+
+#[test]
+fn a_toast_value_that_an_update_leaves_alone_stays_in_the_index() -> Result<()> {
+    let (cluster, mut sql) = with_items(5)?;
+    sql.run(
+        "ALTER TABLE items ADD story text; ALTER TABLE items ALTER story SET STORAGE EXTERNAL",
+    )?;
+    sql.run("SELECT snapdex.drop_index('items')")?;
+    create_index(&mut sql, r#"{"settings": {"number_of_shards": 3, "routing_column": "story"}}"#)?;
+    sql.run("UPDATE items SET story = repeat(md5(id::text) || ' ', 500)")?;
+    sql.run(
+        "UPDATE items SET price = 7; UPDATE items SET id = -id; DELETE FROM items WHERE id = -1",
+    )?;
+    cluster.verify("items")?;
+    assert_eq!(builds(&cluster)?, 2);
+    Ok(())
+}

@@ -1,0 +1,106 @@
+//! A server with a streaming standby, `store-2`.
+
+use snapdex_tests::postgres_version;
+
+use super::*;
+
+fn with_standby() -> Result<(Cluster, Sql)> {
+    let cluster = Cluster::options().managed().standbys(1).start()?;
+    let mut sql = add_items(&cluster, 100)?;
+    wait_until(&mut sql, "SELECT standbys = 1 FROM snapdex.installation")?;
+    Ok((cluster, sql))
+}
+
+fn configure(cluster: &Cluster, server: &str, name: &str, value: &str) -> Result<()> {
+    let mut administrator = cluster.administrator(server)?;
+    administrator.run(&format!("ALTER SYSTEM SET {name} = '{value}'"))?;
+    administrator.run("SELECT pg_reload_conf()")?;
+    wait_until(&mut administrator, &format!("SELECT current_setting('{name}') = '{value}'"))
+}
+
+#[test]
+fn a_standby_gives_no_token_and_its_primary_demands_one_unless_it_waits_for_it() -> Result<()> {
+    let (cluster, mut sql) = with_standby()?;
+    let mut standby = cluster.sql_on("store-2")?;
+    wait_until(&mut standby, "SELECT to_regclass('items') IS NOT NULL")?;
+    assert_fails(standby.run("SELECT snapdex.snapshot()"), "0A000", "only the primary");
+    assert_refused(over_http(&cluster, None), 503, "needs a token");
+    cluster.verify("items")?;
+
+    configure(&cluster, "store-1", "synchronous_standby_names", "walreceiver")?;
+    wait_until_exact(&cluster, &mut sql)?;
+
+    // The old primary lives on, and the connector stays with it.
+    cluster.administrator("store-2")?.run("SELECT pg_promote()")?;
+    standby.run("DELETE FROM items WHERE id = 1")?;
+    let token = standby.value("BEGIN; SELECT snapdex.snapshot()")?;
+    for body in [json!({}), json!({"pit": {"id": token}})] {
+        let response = cluster.http(0).post("/items/_search?timeout=1s", &body.to_string())?;
+        assert!([404, 503].contains(&response.status), "{}", response.text);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_commit_that_has_been_decoded_is_not_seen_while_it_waits_for_the_standby() -> Result<()> {
+    let (cluster, mut sql) = with_standby()?;
+    configure(&cluster, "store-1", "synchronous_standby_names", "walreceiver")?;
+    let mut administrator = cluster.administrator("store-1")?;
+    wait_until(&mut administrator, "SELECT bool_or(sync_state = 'sync') FROM pg_stat_replication")?;
+    administrator.run("CHECKPOINT")?;
+    let mut standby = cluster.administrator("store-2")?;
+    standby.run("SELECT pg_wal_replay_pause()")?;
+    wait_until(&mut standby, "SELECT pg_get_wal_replay_pause_state() = 'paused'")?;
+
+    let mut waiting = cluster.sql()?;
+    waiting.run("SET synchronous_commit = remote_apply")?;
+    let commit = std::thread::spawn(move || waiting.run("DELETE FROM items WHERE id <= 50"));
+    let waits = "SELECT count(*) = 1 FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND query ^@ 'DELETE FROM items'";
+    wait_until(&mut administrator, waits)?;
+    sql.run("UPDATE items SET price = 0 WHERE id > 90")?;
+    wait_until_exact(&cluster, &mut sql)?;
+    cluster.kill(CONNECTOR)?;
+    cluster.restart(CONNECTOR)?;
+    wait_until_exact(&cluster, &mut sql)?;
+    assert_eq!(sql.value("SELECT count(*) FROM items")?, "100");
+
+    standby.run("SELECT pg_wal_replay_resume()")?;
+    commit.join().unwrap()?;
+    wait_until_exact(&cluster, &mut sql)
+}
+
+#[test]
+fn a_promotion_keeps_the_index_if_the_slot_fails_over_and_rebuilds_it_otherwise() -> Result<()> {
+    let (cluster, mut sql) = with_standby()?;
+    let mut standby = cluster.administrator("store-2")?;
+    let keeps_slot = postgres_version() >= 17;
+    if keeps_slot {
+        sql.run("SELECT pg_create_physical_replication_slot('standby')")?;
+        let primary = standby.value("SHOW primary_conninfo")? + " dbname=postgres";
+        configure(&cluster, "store-2", "primary_conninfo", &primary)?;
+        configure(&cluster, "store-2", "primary_slot_name", "standby")?;
+        configure(&cluster, "store-2", "hot_standby_feedback", "on")?;
+        configure(&cluster, "store-2", "sync_replication_slots", "on")?;
+        configure(&cluster, "store-1", "synchronized_standby_slots", "standby")?;
+        let mut administrator = cluster.administrator("store-1")?;
+        wait_for("the standby to have the slot", || {
+            administrator
+                .run("UPDATE items SET price = price + 1; SELECT pg_log_standby_snapshot()")?;
+            standby.value("SELECT 1 FROM pg_replication_slots WHERE synced AND NOT temporary")
+        })?;
+        sql.run("SELECT snapdex.forget_standbys()")?;
+    } else {
+        configure(&cluster, "store-1", "synchronous_standby_names", "walreceiver")?;
+    }
+    sql.run("DELETE FROM items WHERE id <= 10")?;
+    wait_until_exact(&cluster, &mut sql)?;
+    sql.run("UPDATE items SET name = 'last' WHERE id <= 20")?;
+    cluster.kill("store-1")?;
+    standby.run("SELECT pg_promote()")?;
+
+    let mut sql = cluster.sql()?;
+    sql.run("UPDATE items SET price = 0 WHERE id % 2 = 0")?;
+    wait_until_exact(&cluster, &mut sql)?;
+    assert_eq!(cluster.log(CONNECTOR)?.contains("stale"), !keeps_slot);
+    cluster.verify("items")
+}

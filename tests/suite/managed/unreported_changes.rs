@@ -1,0 +1,148 @@
+//! Changes that logical decoding does not report. Each makes the index stale, and it is rebuilt.
+
+use super::*;
+
+fn expect_exact_after_each(cluster: &Cluster, sql: &mut Sql, changes: &[&str]) -> Result<()> {
+    for change in changes {
+        println!("{change}");
+        cluster.wait_for_green()?;
+        sql.run(change)?;
+        wait_until_exact(cluster, sql)?;
+        sql.run("UPDATE items SET price = price + 1")?;
+        wait_until_exact(cluster, sql)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn rewrites_defaults_labels_and_renames() -> Result<()> {
+    let (cluster, mut sql) = with_items(20)?;
+    sql.run("VACUUM FULL items")?;
+    sql.run(
+        "ALTER TABLE items ADD unmapped float DEFAULT random(); CREATE INDEX ON items (price)",
+    )?;
+    compare(&mut sql)?;
+    assert_eq!(builds(&cluster)?, 1);
+    expect_exact_after_each(
+        &cluster,
+        &mut sql,
+        &[
+            "ALTER TABLE items ALTER price TYPE bigint USING 3 * price",
+            &format!(
+                "ALTER TABLE items DROP price, ADD price bigint DEFAULT 7;
+             SELECT snapdex.rebuild_index('items', '{BODY}')"
+            ),
+            "CREATE TYPE label AS ENUM ('old'); ALTER TABLE items ALTER name TYPE label USING 'old'",
+            "ALTER TYPE label RENAME VALUE 'old' TO 'new'",
+            "TRUNCATE items; INSERT INTO items (id) VALUES (1)",
+        ],
+    )?;
+    sql.run("ALTER TABLE items RENAME price TO cost")?;
+    let search = r#"{"query": {"term": {"cost": 8}}}"#;
+    let found = wait_for("the field to be renamed", || sql.search("items", search))?;
+    assert_eq!(found["hits"]["total"]["value"], 1);
+    Ok(())
+}
+
+#[test]
+fn a_moment_without_the_publication_or_the_old_rows() -> Result<()> {
+    let (cluster, mut sql) = with_items(20)?;
+    expect_exact_after_each(
+        &cluster,
+        &mut sql,
+        &[
+            "ALTER PUBLICATION snapdex DROP TABLE items; DELETE FROM items WHERE id = 1;
+         ALTER PUBLICATION snapdex ADD TABLE items",
+            "ALTER PUBLICATION snapdex SET (publish = 'insert'); DELETE FROM items WHERE id = 2",
+            "ALTER PUBLICATION snapdex SET TABLE items WHERE (id > 9); DELETE FROM items WHERE id = 3",
+            "ALTER TABLE items REPLICA IDENTITY DEFAULT; UPDATE items SET name = 'moved';
+         ALTER TABLE items REPLICA IDENTITY FULL",
+            "DROP PUBLICATION snapdex; DELETE FROM items WHERE id = 4",
+        ],
+    )
+}
+
+#[test]
+fn partitions_come_and_go() -> Result<()> {
+    let cluster = Cluster::options().managed().start()?;
+    let mut sql = cluster.sql()?;
+    sql.run(
+        "CREATE TABLE items (id bigint PRIMARY KEY, name text, price bigint) PARTITION BY RANGE (id);
+         CREATE TABLE low PARTITION OF items FOR VALUES FROM (0) TO (10);
+         CREATE TABLE middle PARTITION OF items FOR VALUES FROM (10) TO (100);
+         CREATE TABLE high (price bigint, name text, id bigint NOT NULL);
+         INSERT INTO high VALUES (5, 'attached', 100)",
+    )?;
+    sql.run(&insert(1, 20))?;
+    create_index(&mut sql, BODY)?;
+    expect_exact_after_each(
+        &cluster,
+        &mut sql,
+        &[
+            "ALTER TABLE items ATTACH PARTITION high FOR VALUES FROM (100) TO (200)",
+            "UPDATE items SET id = id + 100 WHERE id IN (1, 11)",
+            "TRUNCATE middle",
+            "ALTER TABLE items DETACH PARTITION low; DELETE FROM low WHERE id = 2;
+         ALTER TABLE items ATTACH PARTITION low FOR VALUES FROM (0) TO (10)",
+            "ALTER TABLE items DETACH PARTITION low CONCURRENTLY",
+            "DROP TABLE high",
+        ],
+    )
+}
+
+#[test]
+fn a_slot_that_was_dropped_made_again_or_moved_on() -> Result<()> {
+    let (cluster, mut sql) = with_items(20)?;
+    let slot = sql.value("SELECT slot_name FROM pg_replication_slots")?;
+    let drop = format!("SELECT pg_drop_replication_slot('{slot}')");
+    let failover = if snapdex_tests::postgres_version() >= 17 { ", failover => true" } else { "" };
+    for fault in [
+        format!("{drop}, pg_create_logical_replication_slot('{slot}', 'pgoutput'{failover})"),
+        format!("SELECT pg_replication_slot_advance('{slot}', pg_current_wal_lsn())"),
+        drop,
+    ] {
+        cluster.wait_for_green()?;
+        cluster.kill(CONNECTOR)?;
+        wait_until(&mut sql, "SELECT NOT active FROM pg_replication_slots")?;
+        sql.run("UPDATE items SET price = price + 1")?;
+        sql.run(&fault)?;
+        cluster.restart(CONNECTOR)?;
+        wait_until_exact(&cluster, &mut sql)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_connector_that_is_down_for_long_loses_its_slot_and_spares_the_disk() -> Result<()> {
+    let (cluster, mut sql) = with_items(20)?;
+    let mut administrator = cluster.administrator("store-1")?;
+    cluster.kill(CONNECTOR)?;
+    wait_for("red health", || {
+        ensure!(cluster.http(0).get("/_cluster/health")?.json()?["status"] == "red");
+        Ok(())
+    })?;
+    administrator.run("ALTER SYSTEM SET max_slot_wal_keep_size = '16MB'")?;
+    wait_for("the slot to be given up", || {
+        sql.run("UPDATE items SET price = price + 1")?;
+        administrator.run("SELECT pg_reload_conf(), pg_switch_wal(); CHECKPOINT")?;
+        ensure!(sql.value("SELECT wal_status FROM pg_replication_slots")? == "lost");
+        Ok(())
+    })?;
+    cluster.restart(CONNECTOR)?;
+    wait_until_exact(&cluster, &mut sql)
+}
+
+#[test]
+fn a_row_that_the_index_cannot_hold_makes_it_stale_until_the_row_is_mended() -> Result<()> {
+    let (cluster, mut sql) = with_items(20)?;
+    sql.run("ALTER TABLE items ADD day date; SELECT snapdex.drop_index('items')")?;
+    create_index(&mut sql, &BODY.replace(r#""price""#, r#""day": {"type": "date"}, "price""#))?;
+    sql.run("UPDATE items SET day = '300000-01-01' WHERE id = 1")?;
+    wait_for("the status to say why", || {
+        assert!(sql.search("items", "{}").is_err());
+        ensure!(cluster.status()?.to_string().contains("126,000 years"));
+        Ok(())
+    })?;
+    sql.run("DELETE FROM items WHERE id = 1")?;
+    wait_until_exact(&cluster, &mut sql)
+}
