@@ -43,15 +43,15 @@ fn a_second_connector_takes_over_from_one_that_dies_or_hangs() -> Result<()> {
     second.set_flag("--dblink", &format!("127.0.0.1:{}", ports.first() + 1))?;
     second.dir = cluster.dir().join("connector-2");
     cluster.spawn("connector-2", Command::new(&second.command[0]).args(&second.command[1..]))?;
-    let wait_until_enrolled = |name: &str| {
+    let wait_until_enrolled = |port: u16| {
         wait_for("the standby to be enrolled", || {
             let standbys = cluster.status()?["database"]["standbys"].to_string();
-            ensure!(standbys.contains(name), "there are {standbys}");
+            ensure!(standbys.contains(&format!(":{port}")), "there are {standbys}");
             Ok(())
         })
     };
 
-    wait_until_enrolled("connector-2")?;
+    wait_until_enrolled(ports.first())?;
     cluster.pause(CONNECTOR)?;
     sql.run(EDIT)?;
     wait_until_exact(&cluster, &mut sql)?;
@@ -59,7 +59,7 @@ fn a_second_connector_takes_over_from_one_that_dies_or_hangs() -> Result<()> {
     sql.run(EDIT)?;
     wait_until_exact(&cluster, &mut sql)?;
 
-    wait_until_enrolled(CONNECTOR)?;
+    wait_until_enrolled(cluster.process(CONNECTOR)?.peer_port()?)?;
     nix::sys::signal::kill(nix::unistd::Pid::from_raw(second.pid()?), nix::sys::signal::SIGKILL)?;
     sql.run(EDIT)?;
     wait_until_exact(&cluster, &mut sql)?;

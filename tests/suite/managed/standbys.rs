@@ -25,7 +25,7 @@ fn a_standby_gives_no_token_and_its_primary_demands_one_unless_it_waits_for_it()
     wait_until(&mut standby, "SELECT to_regclass('items') IS NOT NULL")?;
     assert_fails(standby.run("SELECT snapdex.snapshot()"), "0A000", "only the primary");
     assert_refused(over_http(&cluster, None), 503, "needs a token");
-    cluster.verify("items")?;
+    compare(&mut sql)?;
 
     configure(&cluster, "store-1", "synchronous_standby_names", "walreceiver")?;
     wait_until_exact(&cluster, &mut sql)?;

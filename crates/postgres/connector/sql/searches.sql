@@ -46,23 +46,29 @@ DECLARE
 BEGIN
     -- A cast to a domain would run its owner's checks with our rights.
     SELECT array_agg(attname ORDER BY place) AS names,
-        string_agg(format('t.%I', attname), ', ' ORDER BY place) AS columns,
+        string_agg(format('t.%I::%s OPERATOR(%s.=) keys.k%s', attname, format_type(b.id, -1),
+            CASE typtype WHEN 'b' THEN typnamespace::regnamespace ELSE 'pg_catalog' END, place), ' AND ') AS equality,
         string_agg(format('(k #>> %L)::%s AS k%s', CASE WHEN cardinality(conkey) = 1 THEN '{}' ELSE '{f' || place || '}' END,
             format_type(b.id, -1), place), ', ' ORDER BY place) AS casts,
         string_agg(format('concat(k%s)', place), ', ' ORDER BY place) AS texts
     INTO key
-    FROM pg_constraint, unnest(conkey) WITH ORDINALITY k (number, place), pg_attribute, snapdex.base_type(atttypid, -1) b
+    FROM pg_constraint, unnest(conkey) WITH ORDINALITY k (number, place), pg_attribute,
+        snapdex.base_type(atttypid, -1) b JOIN pg_type ON pg_type.oid = b.id
     WHERE conrelid = root AND contype = 'p' AND attrelid = root AND attnum = number;
     SELECT array_agg(attname ORDER BY attnum) AS names,
         string_agg(format('CASE WHEN num_nulls(t.%1$I) = 0 THEN concat(t.%1$I) COLLATE "C" END', attname), ', ' ORDER BY attnum) AS texts
     INTO every FROM pg_attribute WHERE attrelid = root AND attnum > 0 AND NOT attisdropped AND atttypid <> 'bytea'::regtype;
+    -- A plain join would stop at a key's first row, but a REPEATABLE READ snapshot can see two.
     EXECUTE format(
         'WITH keys AS (SELECT %s FROM unnest($1) k)
          SELECT json_build_object(
              ''keys'', json_build_object(''columns'', $2, ''rows'', (SELECT json_agg(ARRAY[%s]) FROM keys)),
-             ''rows'', json_build_object(''columns'', $3, ''rows'',
-                 (SELECT coalesce(json_agg(ARRAY[%s]), ''[]'') FROM %s t WHERE (%s) IN (TABLE keys))))',
-        key.casts, key.texts, every.texts, root, key.columns)
+             ''rows'', json_build_object(''columns'', $3, ''rows'', (
+                 SELECT coalesce(json_agg(texts), ''[]'') FROM (
+                     SELECT DISTINCT ON (leaf, place) texts
+                     FROM keys, LATERAL (SELECT tableoid, ctid, ARRAY[%s] FROM %s t WHERE %s OFFSET 0) t (leaf, place, texts)
+                 ) visible)))',
+        key.casts, key.texts, every.texts, root, key.equality)
     INTO edits USING keys, key.names, every.names;
     RETURN CASE WHEN octet_length(edits::text) > 64 << 20 THEN '"too_large"' ELSE json_build_object('rows', edits) END;
 END $$;

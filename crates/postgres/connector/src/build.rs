@@ -1,7 +1,7 @@
 //! Builds a generation while its table is written.
 //!
-//! The generation is first sent every change that is decoded. The build then waits for the table's
-//! open writers, some of whose changes may have been decoded before that. Only then does it take the
+//! The generation is first sent every change that is decoded. The build then waits for the
+//! transactions, some of whose changes were decoded before that. Only then does it take the
 //! backfill's snapshot, so each commit is either in the backfill or has been sent whole.
 
 use std::sync::Arc;
@@ -33,15 +33,6 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// The application's statements queue behind a lock that we wait for.
 const LOCK_TIMEOUT: &str = "SET lock_timeout = '2s'";
 const BEGIN: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
-
-const WRITERS: &str = "
-    WITH locks AS MATERIALIZED (TABLE pg_locks)
-    SELECT ARRAY(
-        SELECT transactionid::text FROM locks WHERE locktype = 'transactionid' AND granted
-            AND ($2::text[] IS NULL OR transactionid::text = ANY ($2))
-            AND ($2 IS NOT NULL OR virtualtransaction IN (
-                SELECT virtualtransaction FROM locks WHERE relation = ANY ($1) AND granted
-                    AND mode NOT IN ('AccessShareLock', 'RowShareLock'))))";
 
 /// Gives up the generations whose tables have changed, and begins the builds that are due.
 pub async fn run(tenure: &Arc<Tenure>) -> Result<()> {
@@ -183,14 +174,7 @@ async fn fill(
     index: &Index,
 ) -> Result<Option<Snapshot>> {
     let Layout { leaves, fingerprint, columns, .. } = &capture.layout;
-    let mut writers: Option<Vec<String>> = None;
-    loop {
-        let remaining: Vec<_> = session.query_one(WRITERS, &[leaves, &writers]).await?.get(0);
-        if writers.insert(remaining).is_empty() {
-            break;
-        }
-        sleep(POLL_INTERVAL).await;
-    }
+    await_missed_writers(tenure, leaves).await?;
     let _turn = tenure.backfills.acquire().await?;
 
     // The lock comes before the snapshot, because a rewrite hides rows from earlier snapshots.
@@ -246,6 +230,25 @@ async fn fill(
     session.batch_execute("COMMIT").await?;
     index.complete_backfill(&backfill).await?;
     Ok(Some(backfill))
+}
+
+/// Waits until every later snapshot includes the transactions of which some changes to these tables
+/// have been decoded already. Those have committed, or are large ones that are being streamed.
+async fn await_missed_writers(tenure: &Tenure, tables: &[u32]) -> Result<()> {
+    let mut streamed = tenure.state.lock().streamed.clone();
+    streamed.retain(|(_, table)| tables.contains(table));
+    let mut last_decoded = None;
+    loop {
+        let latest = tenure.catch_up(Vec::new()).await?;
+        let is_settled = {
+            let state = tenure.state.lock();
+            state.settled() >= *last_decoded.get_or_insert(state.last_change)
+        };
+        if is_settled && streamed.iter().all(|&(xid, _)| latest.snapshot.includes(xid)) {
+            return Ok(());
+        }
+        sleep(POLL_INTERVAL).await;
+    }
 }
 
 async fn read_row(session: &Session, table: TableId) -> Result<Option<CatalogueRow>> {

@@ -45,6 +45,7 @@ struct Writer {
     /// It is raised whenever a subtransaction makes its first change, or is rolled back.
     command: Command,
     first_commands: HashMap<u32, Command>,
+    streamed_tables: Vec<u32>,
     spoiled: Vec<Spoilage>,
 }
 
@@ -100,13 +101,13 @@ impl<'a> Decoder<'a> {
             Event::Pause => self.is_streamed = false,
             Event::Commit { xid, end } => {
                 let xid = xid.map_or(self.current, |xid| self.current.nearest(xid));
-                return Ok(Some(match self.writers.remove(&xid) {
+                return Ok(Some(match self.end(xid) {
                     Some(writer) => Step::Commit(writer.commit(xid, Lsn(end))),
                     None => Step::Reached(Lsn(end)),
                 }));
             }
             Event::Abort { xid, subtransaction } if xid == subtransaction => {
-                self.writers.remove(&self.current.nearest(xid));
+                self.end(self.current.nearest(xid));
             }
             Event::Abort { xid, subtransaction } => {
                 if let Some(writer) = self.writers.get_mut(&self.current.nearest(xid)) {
@@ -148,12 +149,38 @@ impl<'a> Decoder<'a> {
         Ok(None)
     }
 
+    fn end(&mut self, xid: Xid) -> Option<Writer> {
+        let writer = self.writers.remove(&xid)?;
+        if !writer.streamed_tables.is_empty() {
+            self.tenure.state.lock().streamed.retain(|(streamed, _)| *streamed != xid);
+        }
+        Some(writer)
+    }
+
     fn writer_and_targets(
         &mut self,
         subtransaction: Option<u32>,
         table: u32,
     ) -> Result<(&mut Writer, &[(Index, Projection)])> {
         let Tenure { link, state, captures_version, .. } = self.tenure;
+        let writer = self.writers.entry(self.current).or_insert_with(|| Writer {
+            transaction: link.transaction(self.current.0),
+            command: Command(0),
+            first_commands: HashMap::new(),
+            streamed_tables: Vec::new(),
+            spoiled: Vec::new(),
+        });
+        if let Some(subtransaction) = subtransaction {
+            // This comes first, so a build either learns of the writer or is sent this change.
+            if !writer.streamed_tables.contains(&table) {
+                writer.streamed_tables.push(table);
+                state.lock().streamed.push((self.current, table));
+            }
+            writer.first_commands.entry(subtransaction).or_insert_with(|| {
+                writer.command.0 += 1;
+                writer.command
+            });
+        }
         let version = captures_version.load(SeqCst);
         if std::mem::replace(&mut self.captures_version, version) != version {
             self.targets.clear();
@@ -169,18 +196,6 @@ impl<'a> Decoder<'a> {
             });
             target.collect()
         });
-        let writer = self.writers.entry(self.current).or_insert_with(|| Writer {
-            transaction: link.transaction(self.current.0),
-            command: Command(0),
-            first_commands: HashMap::new(),
-            spoiled: Vec::new(),
-        });
-        if let Some(subtransaction) = subtransaction {
-            writer.first_commands.entry(subtransaction).or_insert_with(|| {
-                writer.command.0 += 1;
-                writer.command
-            });
-        }
         Ok((writer, targets))
     }
 }

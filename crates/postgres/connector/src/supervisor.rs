@@ -284,6 +284,7 @@ fn first_state(log: &mut Log, latest: Arc<Probe>) -> State {
         order,
         latest,
         generations: Generations { serving: logged.serving.clone(), ..Generations::default() },
+        streamed: Vec::new(),
         tokens: Tokens::new(),
         backends: Default::default(),
         horizon: logged.horizon.clone(),

@@ -59,6 +59,8 @@ pub struct State {
     /// The newest probe all of whose commits are in `order`.
     pub latest: Arc<Probe>,
     pub generations: Generations,
+    /// The large transactions that are being streamed, with each table that they have changed.
+    pub streamed: Vec<(Xid, u32)>,
     pub tokens: Tokens,
     pub backends: BackendSnapshots,
     pub horizon: Horizon,
