@@ -150,7 +150,11 @@ impl Options {
         };
         secret().save(&cluster.secret_file())?;
         cluster.processes = cluster.run_dev()?;
-        if cluster.is_postgres() && cluster.connector().is_none() {
+        // The harness's own clients do not speak TLS.
+        if cluster.is_postgres()
+            && cluster.connector().is_none()
+            && !cluster.options.flags.contains(&"--secure".into())
+        {
             cluster.sql()?.run(oracle::FUNCTION)?;
         }
         Ok(cluster)

@@ -154,13 +154,14 @@ fn silent_connections_to_the_port_for_peers_do_not_take_the_nodes_files() -> Res
     let address = status["nodes"][0]["address"].as_str().context("the node has no address")?;
     let silent = (0..MAX_OPEN_FILES + 100).map(|_| TcpStream::connect(address));
     let silent = silent.collect::<Result<Vec<_>, _>>()?;
-    // The node greets each connection that it accepts.
+    expect_service(&cluster, 1)?;
+    // The node accepts each connection, and later closes it.
     for mut connection in &silent {
-        connection.read_exact(&mut [0])?;
+        ensure!(connection.read(&mut [0])? == 0);
     }
     let logs = cluster.logs();
     ensure!(!logs.contains("Too many open files") && !logs.contains("cannot accept"), "{logs}");
-    expect_service(&cluster, 1)
+    expect_service(&cluster, 2)
 }
 
 #[test]

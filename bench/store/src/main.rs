@@ -115,6 +115,7 @@ fn main() -> Result<()> {
         name,
         dir,
         sql,
+        certificate: None,
         is_open_on_loopback: open_on_loopback,
         listen,
         max_tables_bytes: None,

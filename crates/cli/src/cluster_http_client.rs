@@ -14,11 +14,12 @@ use futures::stream::FuturesUnordered;
 use reqwest::{Method, RequestBuilder};
 use serde_json::Value;
 use tokio::time::{sleep, timeout};
-use tokio_postgres::NoTls;
-use tokio_postgres::config::TargetSessionAttrs;
+use tokio_postgres::config::{SslMode, TargetSessionAttrs};
+use tokio_postgres_rustls::MakeRustlsConnect;
 
 use crate::cluster_manifest::{Manifest, Role};
 use crate::credentials::ClientCredentials;
+use crate::tls::Trust;
 
 /// The URL parameter that says how long a node may wait for its shards.
 pub const SEARCH_TIMEOUT: &str = "timeout=60s";
@@ -35,6 +36,8 @@ pub struct Refusal(String);
 
 pub struct ClusterHttpClient {
     http: reqwest::Client,
+    /// `http` or `https`.
+    pub scheme: &'static str,
     /// Where the nodes serve HTTP.
     pub nodes: Vec<String>,
     /// Where the stores take sessions.
@@ -42,22 +45,37 @@ pub struct ClusterHttpClient {
     admin_key: Option<String>,
     /// The user, password and database for SQL sessions.
     login: tokio_postgres::Config,
+    sql_tls: MakeRustlsConnect,
     /// The node that last answered, which is asked first.
     favourite: AtomicUsize,
 }
 
 impl ClusterHttpClient {
-    pub fn new(nodes: Vec<String>, stores: Vec<String>) -> Result<ClusterHttpClient> {
+    pub fn new(nodes: Vec<String>, stores: Vec<String>, trust: Trust) -> Result<ClusterHttpClient> {
+        let tls = trust.client_config()?;
         let http = reqwest::Client::builder()
+            .tls_backend_preconfigured(tls.clone())
             .no_proxy()
             .connect_timeout(CONNECT_TIMEOUT)
             .timeout(RESPONSE_TIMEOUT)
             .build()?;
-        let bare = |node: &String| node.trim_start_matches("http://").trim_end_matches('/').into();
+        let bare = |node: &String| {
+            node.trim_start_matches("http://")
+                .trim_start_matches("https://")
+                .trim_end_matches('/')
+                .into()
+        };
         let mut login = tokio_postgres::Config::new();
         login.user("postgres").dbname("postgres").application_name("snapdex");
         login.keepalives_idle(PROBE_INTERVAL).keepalives_interval(PROBE_INTERVAL);
+        let (scheme, ssl_mode) = match trust {
+            Trust::NoTls => ("http", SslMode::Disable),
+            Trust::System | Trust::File(_) => ("https", SslMode::Require),
+        };
+        login.ssl_mode(ssl_mode);
         Ok(ClusterHttpClient {
+            scheme,
+            sql_tls: MakeRustlsConnect::new(tls),
             admin_key: None,
             login,
             http,
@@ -77,7 +95,8 @@ impl ClusterHttpClient {
                 Role::Connector { .. } => {}
             }
         }
-        Ok(ClusterHttpClient::new(nodes, stores)?.showing(&manifest.credentials))
+        let trust = manifest.ca.clone().map_or(Trust::NoTls, Trust::File);
+        Ok(ClusterHttpClient::new(nodes, stores, trust)?.showing(&manifest.credentials))
     }
 
     /// Shows the admin key to the nodes, and proves the password to the database.
@@ -87,13 +106,27 @@ impl ClusterHttpClient {
         self
     }
 
-    /// Logs in to the database as `psql` would, by `PGUSER`, `PGPASSWORD` and `PGDATABASE`.
-    pub fn logging_in_by_environment(mut self) -> ClusterHttpClient {
+    /// Logs in to the database as `psql` would, by `PGUSER`, `PGPASSWORD`, `PGDATABASE`,
+    /// `PGSSLROOTCERT` and `PGSSLMODE`. But with TLS, the certificate is always verified.
+    pub fn logging_in_by_environment(mut self) -> Result<ClusterHttpClient> {
         let variable = |name| std::env::var(name).ok();
         variable("PGUSER").map(|user| self.login.user(user));
         variable("PGPASSWORD").map(|password| self.login.password(password));
         variable("PGDATABASE").map(|database| self.login.dbname(database));
-        self
+        let mode = variable("PGSSLMODE").unwrap_or_default();
+        let is_required = mode == "require" || mode.starts_with("verify");
+        let trust = match variable("PGSSLROOTCERT") {
+            Some(file) if file == "system" => Some(Trust::System),
+            None if is_required && self.scheme == "http" => Some(Trust::System),
+            file => file.map(|file| Trust::File(file.into())),
+        };
+        if mode == "disable" {
+            self.login.ssl_mode(SslMode::Disable);
+        } else if let Some(trust) = trust {
+            self.sql_tls = MakeRustlsConnect::new(trust.client_config()?);
+            self.login.ssl_mode(SslMode::Require);
+        }
+        Ok(self)
     }
 
     pub async fn get(&self, path: &str) -> Result<Value> {
@@ -131,13 +164,14 @@ impl ClusterHttpClient {
             // A standby of PostgreSQL takes sessions too.
             login.target_session_attrs(TargetSessionAttrs::ReadWrite);
         }
-        let session = first_success(&self.stores, 0, |store| connect(login.clone(), store)).await;
+        let session =
+            first_success(&self.stores, 0, |store| self.connect(login.clone(), store)).await;
         Ok(session.context("no store takes a session")?.1)
     }
 
     /// Opens a SQL session on one store, which may be a standby.
     pub async fn session_on(&self, store: &str) -> Result<tokio_postgres::Client> {
-        connect(self.login.clone(), store)
+        self.connect(self.login.clone(), store)
             .await
             .with_context(|| format!("{store} takes no session"))
     }
@@ -169,7 +203,7 @@ impl ClusterHttpClient {
         path: &str,
         body: &str,
     ) -> Result<Result<Value>> {
-        let request = self.http.request(method, format!("http://{node}{path}"));
+        let request = self.http.request(method, format!("{}://{node}{path}", self.scheme));
         let request = request.header("content-type", "application/json").body(body.to_owned());
         let request = self.admin_key.iter().fold(request, RequestBuilder::bearer_auth);
         let response = request.send().await?;
@@ -191,17 +225,19 @@ impl ClusterHttpClient {
             _ => Err(anyhow!(reason)),
         }
     }
-}
 
-async fn connect(
-    mut config: tokio_postgres::Config,
-    store: &str,
-) -> Result<tokio_postgres::Client> {
-    let (host, port) = split_address(store)?;
-    config.host(host).port(port);
-    let (session, connection) = timeout(CONNECT_TIMEOUT, config.connect(NoTls)).await??;
-    tokio::spawn(connection);
-    Ok(session)
+    async fn connect(
+        &self,
+        mut config: tokio_postgres::Config,
+        store: &str,
+    ) -> Result<tokio_postgres::Client> {
+        let (host, port) = split_address(store)?;
+        config.host(host).port(port);
+        let (session, connection) =
+            timeout(CONNECT_TIMEOUT, config.connect(self.sql_tls.clone())).await??;
+        tokio::spawn(connection);
+        Ok(session)
+    }
 }
 
 /// The host and the port of `host:port`.

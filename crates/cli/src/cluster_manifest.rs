@@ -22,6 +22,9 @@ pub const DEFAULT_DIR: &str = "snapdex-data";
 pub struct Manifest {
     pub processes: Vec<Process>,
     pub secret_file: PathBuf,
+    /// If clients must use TLS, the PEM file of the authority to trust.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub ca: Option<PathBuf>,
     #[serde(flatten)]
     pub credentials: ClientCredentials,
 }

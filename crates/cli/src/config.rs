@@ -30,6 +30,11 @@ pub struct Config {
     cluster: String,
     /// The file that holds the secret. A relative path is relative to this file's folder.
     pub secret_file: Option<PathBuf>,
+    /// The certificate that a member shows to clients, and its key. Each host may have its own there.
+    pub tls_cert: Option<PathBuf>,
+    pub tls_key: Option<PathBuf>,
+    /// The authorities that operators' commands trust, in place of the machine's.
+    pub tls_ca: Option<PathBuf>,
     pub nodes: BTreeMap<String, MemberConfigEntry>,
     pub stores: BTreeMap<String, MemberConfigEntry>,
 }
@@ -57,7 +62,11 @@ impl Config {
         let text = fs::read_to_string(path).with_context(context)?;
         let mut config: Config = toml::from_str(&text).with_context(context)?;
         let resolve = |relative: PathBuf| path.parent().unwrap_or(path).join(relative);
-        config.secret_file = config.secret_file.take().map(resolve);
+        for file in
+            [&mut config.secret_file, &mut config.tls_cert, &mut config.tls_key, &mut config.tls_ca]
+        {
+            *file = file.take().map(resolve);
+        }
         for entry in config.nodes.values_mut().chain(config.stores.values_mut()) {
             entry.dir = entry.dir.take().map(resolve);
         }

@@ -23,6 +23,7 @@ mod serve;
 mod status;
 mod terminal;
 mod termination;
+mod tls;
 mod verify;
 
 use std::io::Write;

@@ -8,12 +8,13 @@ use anyhow::{Context, Result, anyhow, bail};
 use clap::Args;
 use snapdex_disk::ProcessRestart;
 use snapdex_node::BookmarkKeeper;
-use snapdex_protocol::{Cluster, Member};
+use snapdex_protocol::{Cluster, Member, ServerCertificate};
 
 use crate::config::{Config, MemberConfigEntry};
 use crate::credentials::SecretFileArgument;
 use crate::node_memory::MemoryArguments;
 use crate::postgres;
+use crate::tls::CertificateArguments;
 
 /// Run one search node
 ///
@@ -139,6 +140,8 @@ pub struct MemberArguments {
     stores: Vec<Member>,
     #[command(flatten)]
     secret: SecretFileArgument,
+    #[command(flatten)]
+    certificate: CertificateArguments,
     /// Serve searches and SQL without a key or a password, to every user of this machine. It is
     /// refused unless --http or --sql is a loopback address
     // This spares clients their credentials, and a SQL login two round trips; the time has not been
@@ -156,6 +159,7 @@ struct MemberSettings {
     name: String,
     dir: PathBuf,
     clients: String,
+    certificate: Option<ServerCertificate>,
     is_open_on_loopback: bool,
     listen: Option<String>,
     zone: Option<String>,
@@ -195,6 +199,7 @@ pub async fn node(arguments: NodeArguments, bookmark: BookmarkKeeper) -> Result<
         name,
         dir,
         clients: http,
+        certificate,
         is_open_on_loopback,
         listen,
         zone: filed_zone,
@@ -212,6 +217,7 @@ pub async fn node(arguments: NodeArguments, bookmark: BookmarkKeeper) -> Result<
         zone,
         dir,
         http,
+        certificate,
         is_open_on_loopback,
         cors_origins: cors_origin,
         listen,
@@ -225,12 +231,21 @@ pub async fn node(arguments: NodeArguments, bookmark: BookmarkKeeper) -> Result<
 }
 
 pub async fn store(arguments: StoreArguments) -> Result<()> {
-    let MemberSettings { cluster, name, dir, clients: sql, is_open_on_loopback, listen, .. } =
-        arguments.member.resolve(MemberRole::Store, arguments.sql)?;
+    let MemberSettings {
+        cluster,
+        name,
+        dir,
+        clients: sql,
+        certificate,
+        is_open_on_loopback,
+        listen,
+        ..
+    } = arguments.member.resolve(MemberRole::Store, arguments.sql)?;
     if arguments.postgres {
         let standby_of = arguments.standby_of;
         let is_managed = arguments.managed;
-        let config = postgres::Config { cluster, dir, sql, listen, standby_of, is_managed };
+        let config =
+            postgres::Config { cluster, dir, sql, certificate, listen, standby_of, is_managed };
         match postgres::run(config).await? {}
     }
     let [max_tables_bytes, max_changes_bytes, session_memory_bytes] =
@@ -241,6 +256,7 @@ pub async fn store(arguments: StoreArguments) -> Result<()> {
         name,
         dir,
         sql,
+        certificate,
         is_open_on_loopback,
         listen,
         max_tables_bytes,
@@ -276,10 +292,12 @@ impl MemberArguments {
             nodes,
             stores,
             secret,
+            certificate,
             open_on_loopback,
         } = self;
         let config = config.as_deref().map(Config::read).transpose()?;
         let secret = secret.read(config.as_ref())?;
+        let certificate = certificate.read(config.as_ref())?;
         let (cluster, entry) = match config {
             Some(config) => {
                 let entry = config.nodes.get(&name).or(config.stores.get(&name));
@@ -316,6 +334,7 @@ impl MemberArguments {
             name,
             dir,
             clients,
+            certificate,
             is_open_on_loopback: open_on_loopback,
             listen: listen.or(entry.listen),
             zone: entry.zone,

@@ -62,7 +62,11 @@ impl SharedClientState {
             nodes: RefCell::new(of(Role::Node)),
             shards,
             rest,
-            http: reqwest::Client::builder().no_proxy().build().expect("it needs no TLS"),
+            http: reqwest::Client::builder()
+                .tls_backend_preconfigured(snapdex_protocol::tls_client_config(Vec::new()))
+                .no_proxy()
+                .build()
+                .expect("its settings are valid"),
             model: model.into(),
             first_rows,
             pins: RefCell::default(),

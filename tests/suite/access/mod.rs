@@ -3,6 +3,7 @@
 mod clients;
 mod machine;
 mod members;
+mod tls;
 
 use anyhow::Result;
 use snapdex_tests::Cluster;

@@ -8,9 +8,10 @@ use std::net::{Shutdown, TcpStream};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use snapdex_protocol::{FrameKey, Network};
+use snapdex_protocol::Network;
 use snapdex_tests::random::Random;
 use snapdex_tests::{Cluster, TIMEOUT, wait_for};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::survives;
 
@@ -131,19 +132,18 @@ fn noise_in_postgres_messages() -> Result<()> {
 /// body ends in the middle of its first number.
 #[test]
 fn noise_in_peer_frames() -> Result<()> {
-    let frame = |kind: u8, method: u16, key: &mut FrameKey| {
-        let mut rest = [&[kind], &method.to_le_bytes()[..], &[1; 8], &[0xff; 30]].concat();
-        let tag = key.seal(&mut rest);
-        [&(rest.len() as u32).to_le_bytes()[..], tag.as_ref(), &rest].concat()
+    let frame = |kind: u8, method: u16| {
+        let rest = [&[kind], &method.to_le_bytes()[..], &[1; 8], &[0xff; 30]].concat();
+        [&(rest.len() as u32).to_le_bytes()[..], &rest].concat()
     };
     survives(|cluster, _| {
         let mut random = Random::new(1);
         let runtime = tokio::runtime::Runtime::new()?;
         let member = cluster.as_member()?;
         for callee in member.members() {
-            let connect = || {
+            let send = |bytes: &[u8]| {
                 // A busy machine can exceed either side's time limit. The callee then just hangs up.
-                let (stream, keys) = wait_for("a handshake in time", || {
+                let mut stream = wait_for("a handshake in time", || {
                     let began = Instant::now();
                     let greeting = Network::connect_at(&member, &callee.address, Some(callee.id()));
                     match runtime.block_on(greeting) {
@@ -151,17 +151,21 @@ fn noise_in_peer_frames() -> Result<()> {
                         outcome => Ok(outcome),
                     }
                 })??;
-                let stream = stream.into_std()?;
-                stream.set_nonblocking(false)?;
-                anyhow::Ok((stream, keys.sending))
+                let exchange = async {
+                    stream.write_all(bytes).await?;
+                    stream.shutdown().await?;
+                    stream.read_to_end(&mut Vec::new()).await
+                };
+                let ended =
+                    runtime.block_on(async { tokio::time::timeout(TIMEOUT, exchange).await });
+                ended.map(drop).context("the connection was left hanging")
             };
             for sample in [noise(&mut random, 1000), vec![0; 100], vec![0x0f; 100]] {
-                exchange(connect()?.0, &sample)?;
+                send(&sample)?;
             }
             for method in (0..50).chain(100..110) {
                 for kind in 0..6 {
-                    let (stream, mut key) = connect()?;
-                    exchange(stream, &frame(kind, method, &mut key))?;
+                    send(&frame(kind, method))?;
                 }
             }
         }

@@ -45,6 +45,9 @@ pub struct DevTopology {
     /// The stores that began as standbys of PostgreSQL. They follow the others in numbering.
     #[serde(default)]
     pub standbys: u16,
+    /// Whether clients must use TLS.
+    #[serde(default)]
+    pub secure: bool,
 }
 
 /// The kind of database that the stores run.
@@ -105,21 +108,14 @@ impl DevFolder {
     /// Reads the cluster's secret, or makes one. No data depends on it, so a lost one is replaced.
     pub fn read_or_create_secret(&self) -> Result<Secret> {
         let path = self.secret_file();
-        let Ok(file) = fs::symlink_metadata(&path) else { return Ok(Secret::create(&path)?) };
-        ensure!(
-            file.uid() == Uid::effective().as_raw(),
-            "{} belongs to another user, who could then join the cluster; \
-             delete it, or give another --dir",
-            path.display()
-        );
-        Ok(Secret::read(&path)?)
+        Ok(if is_own_file(&path)? { Secret::read(&path) } else { Secret::create(&path) }?)
     }
 
     /// Writes files from which `psql` and `curl` take credentials. On a command line, every user of
     /// the machine could see them.
     pub fn save_credentials(&self, credentials: &ClientCredentials) -> Result<()> {
         for (file, text) in [
-            (PGPASS_FILE, format!("*:*:*:postgres:{}\n", credentials.sql_password)),
+            (PGPASS_FILE, format!("*:*:*:*:{}\n", credentials.sql_password)),
             (PASSWORD_FILE, credentials.sql_password.clone()),
             (SEARCH_HEADER_FILE, format!("Authorization: Bearer {}\n", credentials.keys.search)),
         ] {
@@ -142,7 +138,24 @@ impl DevFolder {
     }
 }
 
+/// Whether the file exists. It fails if another user has put it there.
+pub fn is_own_file(path: &Path) -> Result<bool> {
+    let Ok(file) = fs::symlink_metadata(path) else { return Ok(false) };
+    ensure!(
+        file.uid() == Uid::effective().as_raw(),
+        "{} belongs to another user, who could then pass for a member of the cluster; \
+         delete it, or give another --dir",
+        path.display()
+    );
+    Ok(true)
+}
+
 impl DevTopology {
+    /// Whether searches and SQL need no credentials.
+    pub fn is_open(&self) -> bool {
+        self.database == DatabaseKind::StandIn && !self.secure
+    }
+
     fn new(arguments: &Arguments) -> Result<DevTopology> {
         let (database, stores) = match arguments.postgres {
             true => (DatabaseKind::Postgres, 1),
@@ -158,6 +171,7 @@ impl DevTopology {
             demo: None,
             database,
             standbys: standbys(database, 0, arguments)?,
+            secure: arguments.secure,
         })
     }
 
@@ -193,6 +207,7 @@ impl DevTopology {
             zones: arguments.zones.or(topology.zones),
             port: arguments.port.unwrap_or(topology.port),
             standbys: standbys(database, topology.standbys, arguments)?,
+            secure: arguments.secure || topology.secure,
             ..topology
         })
     }

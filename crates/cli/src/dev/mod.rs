@@ -4,8 +4,9 @@
 //!   PATH/dev.json        the cluster's name and shape, kept from one run to the next
 //!   PATH/secret          what its members prove to each other
 //!   PATH/cluster.json    its processes and credentials, while it answers
-//!   PATH/pgpass          with PostgreSQL, the password for psql
-//!   PATH/search-header   with PostgreSQL, the search key for curl
+//!   PATH/pgpass          if needed, the password for psql
+//!   PATH/search-header   if needed, the search key for curl
+//!   PATH/ca.pem, tls.*   with --secure, the authority, and the certificate that members show
 //!   PATH/sql-password    with PostgreSQL, the password for a connector
 //!   PATH/logs/           a log for each process, which outlives the loss of its folder
 //!   PATH/store-1/ …      each process's own folder
@@ -14,6 +15,7 @@
 //! It starts the processes and stops them, and in between leaves them alone, so that anyone may
 //! kill, pause or restart them to see what happens.
 
+mod certificates;
 mod demo;
 mod dev_folder;
 mod process_plan;
@@ -88,6 +90,13 @@ pub struct Arguments {
     // Off for the same reason as `postgres`. Turn it on to try docs/managed.md. See journal/connector.md.
     #[arg(long, conflicts_with = "postgres")]
     managed: bool,
+    /// Require TLS and credentials of every client, with a certificate made for this cluster
+    /// [default: no, or as before]
+    // This keeps out the machine's other users, and tries a client as in production. It is off
+    // because every client then needs the authority and a key. Turn it on for either purpose. See
+    // journal/tls.md for its cost.
+    #[arg(long)]
+    secure: bool,
     /// Number of streaming standbys of that PostgreSQL. A larger number than before adds standbys
     /// [default: none, or as before]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(process_plan::STANDBYS))]
@@ -139,7 +148,7 @@ async fn serve(
     children.stop_all().await?;
     process_plan::expect_free_ports(home.topology()).await?;
     home.save()?;
-    if home.topology().database != DatabaseKind::StandIn {
+    if !home.topology().is_open() {
         home.save_credentials(&manifest.credentials)?;
     }
     for process in &mut manifest.processes {

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 
+use super::certificates::DevCertificates;
 use super::dev_folder::{DatabaseKind, DevFolder, DevTopology, PASSWORD_FILE};
 use crate::cluster_manifest::{Manifest, Process, Role};
 use crate::credentials::ClientCredentials;
@@ -46,6 +47,8 @@ pub fn plan(home: &DevFolder, cors_origins: &[snapdex_node::WebOrigin]) -> Resul
     let credentials = ClientCredentials::of(&home.read_or_create_secret()?);
     let secret_file = home.secret_file();
     let secret = ["--secret-file", &text(&secret_file)?];
+    let certificates = || DevCertificates::open(home.path(), &topology.cluster);
+    let certificates = topology.secure.then(certificates).transpose()?;
     let nodes = nodes(topology);
     let stores = stores(topology);
     let all_nodes = members(&nodes);
@@ -67,16 +70,19 @@ pub fn plan(home: &DevFolder, cors_origins: &[snapdex_node::WebOrigin]) -> Resul
             [&binary, verb, "--name", &place.name, "--dir", &text(&dir)?, clients, &place.clients];
         let zone = place.zone.iter().flat_map(|zone| ["--zone", zone]);
         let kind = match (topology.database, &role) {
-            (DatabaseKind::StandIn, _) => vec!["--open-on-loopback"],
+            _ if topology.is_open() => vec!["--open-on-loopback"],
             (DatabaseKind::Postgres, Role::Store { .. }) => vec!["--postgres"],
             (DatabaseKind::Managed, Role::Store { .. }) => vec!["--postgres", "--managed"],
             (_, Role::Connector { .. }) => {
                 vec!["--database", &database, "--password-file", &password_file]
             }
-            (_, Role::Node { .. }) => vec![],
+            (DatabaseKind::StandIn, _) | (_, Role::Node { .. }) => vec![],
         };
         let command = own.into_iter().chain(zone).chain(kind).chain(secret).chain(cluster);
         let mut command: Vec<_> = command.map(String::from).collect();
+        if let Some(DevCertificates { chain, key, .. }) = &certificates {
+            command.extend(["--tls-cert".into(), text(chain)?, "--tls-key".into(), text(key)?]);
+        }
         if verb == "node" {
             command.extend(cors_origins.iter().map(|origin| format!("--cors-origin={origin}")));
         }
@@ -98,7 +104,7 @@ pub fn plan(home: &DevFolder, cors_origins: &[snapdex_node::WebOrigin]) -> Resul
     let connectors =
         connectors.iter().map(|at| process(at, Role::Connector { dblink: at.clients.clone() }));
     let processes = stores.chain(connectors).chain(nodes).collect::<Result<_>>()?;
-    Ok(Manifest { processes, secret_file, credentials })
+    Ok(Manifest { processes, secret_file, ca: certificates.map(|it| it.authority), credentials })
 }
 
 /// Fails if any port is taken, so that no process is started only to be stopped again.

@@ -2,6 +2,7 @@
 
 use std::path::Path;
 
+use super::certificates::AUTHORITY_FILE;
 use super::dev_folder::{DatabaseKind, DevFolder, PGPASS_FILE, SEARCH_HEADER_FILE};
 use crate::cluster_http_client::{ClusterHttpClient, split_address};
 use crate::terminal::count;
@@ -15,19 +16,27 @@ const FIND_UNICORN: &str = r#"{"query": {"match": {"title": "unicorn"}}}"#;
 pub fn text(home: &DevFolder, client: &ClusterHttpClient, has_demo: bool) -> String {
     let topology = home.topology();
     let dir = home.path().display();
-    let node = &client.nodes[0];
+    let urls = Vec::from_iter(client.nodes.iter().map(|it| format!("{}://{it}", client.scheme)));
+    let node = if topology.secure { &urls[0] } else { &client.nodes[0] };
     let nodes = count(topology.nodes, "search node");
     let psql = psql(&client.stores);
     let file = |name| quote(&home.path().join(name));
     let primary = if topology.standbys > 0 { "PGTARGETSESSIONATTRS=primary " } else { "" };
-    let (stores, psql, curl) = match topology.database {
-        DatabaseKind::StandIn => (count(topology.stores, "store"), psql, "curl -s".into()),
-        DatabaseKind::Postgres | DatabaseKind::Managed => (
-            "PostgreSQL".into(),
-            format!("PGPASSFILE={} {primary}{psql} -U postgres", file(PGPASS_FILE)),
-            format!("curl -s -H @{}", file(SEARCH_HEADER_FILE)),
-        ),
+    let (stores, mut psql) = match topology.database {
+        DatabaseKind::StandIn => (count(topology.stores, "store"), psql),
+        DatabaseKind::Postgres | DatabaseKind::Managed => {
+            ("PostgreSQL".into(), format!("{primary}{psql} -U postgres"))
+        }
     };
+    let mut curl = "curl -s".to_owned();
+    if !topology.is_open() {
+        psql = format!("PGPASSFILE={} {psql}", file(PGPASS_FILE));
+        curl = format!("{curl} -H @{}", file(SEARCH_HEADER_FILE));
+    }
+    if topology.secure {
+        psql = format!("PGSSLMODE=verify-full PGSSLROOTCERT={} {psql}", file(AUTHORITY_FILE));
+        curl = format!("{curl} --cacert {}", file(AUTHORITY_FILE));
+    }
     let (first_steps, verify) = match has_demo {
         true => (with_demo(&psql, &curl, node), "listings"),
         false => (without_demo(&psql, &curl, node), "notes"),
@@ -39,8 +48,8 @@ pub fn text(home: &DevFolder, client: &ClusterHttpClient, has_demo: bool) -> Str
         "Snapdex is ready, with {nodes} and {stores} in {dir}
 
   SQL      {psql}
-  Search   http://{all_nodes}
-  Console  http://{node}/_console
+  Search   {all_nodes}
+  Console  {first_node}/_console
   Keys     {program} keys --dir {quoted_dir}
 
 {first_steps}
@@ -51,7 +60,8 @@ Look inside, and check the index against the table:
   $ {program} verify {verify} --dir {quoted_dir}
 
 Ctrl-C stops the cluster.",
-        all_nodes = client.nodes.join("  http://"),
+        all_nodes = urls.join("  "),
+        first_node = urls[0],
     )
 }
 

@@ -5,6 +5,7 @@
 //!   DIR/data/        PostgreSQL's own folder, made by initdb if there is none
 //!   DIR/store.conf   settings, written at each start; ALTER SYSTEM overrules them
 //!   DIR/secret       a copy of the cluster's secret, which the server's user can read
+//!   DIR/tls.*        with TLS, copies of the certificate and its key; DIR/pg_hba.conf then applies
 //!   DIR/pgpass       the password with which a standby reaches its primary
 //!   DIR/extension/   a copy of a checkout's build, if that is what it loads
 //! ```
@@ -18,6 +19,7 @@
 mod installation;
 mod managed;
 mod standby;
+mod tls;
 
 use std::convert::Infallible;
 use std::ffi::OsString;
@@ -35,7 +37,9 @@ use anyhow::{Context, Result, anyhow, ensure};
 use nix::fcntl::{FcntlArg, FdFlag, fcntl};
 use nix::sys::stat::{Mode, umask};
 use nix::unistd::{Uid, User};
-use snapdex_protocol::{Cluster, Credential, Member, Secret, write_atomically, write_privately};
+use snapdex_protocol::{
+    Cluster, Credential, Member, Secret, ServerCertificate, write_atomically, write_privately,
+};
 
 pub use self::installation::Installation;
 use self::installation::LIBRARY;
@@ -69,6 +73,8 @@ pub struct Config {
     pub dir: PathBuf,
     /// Where it takes sessions.
     pub sql: String,
+    /// With a certificate, sessions must use TLS.
+    pub certificate: Option<ServerCertificate>,
     /// What it binds for the nodes, if not the address that they are given.
     pub listen: Option<String>,
     /// Where the servers that it may follow take sessions, if it begins as a standby.
@@ -96,6 +102,9 @@ pub async fn run(config: Config) -> Result<Infallible> {
     server.write_settings(&config)?;
     server.copy_extension().context("cannot copy the extension")?;
     server.copy_secret(&config.cluster.secret).context("cannot copy the secret")?;
+    if let Some(certificate) = &config.certificate {
+        server.write_tls_files(certificate).context("cannot copy the certificate")?;
+    }
     if !config.standby_of.is_empty() {
         server.prepare_standby(&config).await?;
     } else if !server.dir.join("data/PG_VERSION").exists() {
@@ -170,6 +179,7 @@ impl PostgresServer {
             ("snapdex.store", member(&cluster.stores[0])),
         ];
         settings.extend(listen.clone().map(|listen| ("snapdex.listen", listen)));
+        settings.extend(config.certificate.iter().flat_map(|_| self.tls_settings()));
         if !standby_of.is_empty() {
             settings.push(("primary_conninfo", self.primary_conninfo(standby_of)?));
             settings.push(("wal_receiver_create_temp_slot", "on".into()));
@@ -276,7 +286,8 @@ impl PostgresServer {
         let mut command = Command::new(self.installation.program(program));
         command.current_dir("/").env("PGDATA", self.path(data)).env("LC_ALL", "C");
         if let Some(user) = &self.user {
-            command.uid(user.uid.as_raw()).gid(user.gid.as_raw());
+            // libpq fails if it may not look for a client's certificate in the home folder.
+            command.uid(user.uid.as_raw()).gid(user.gid.as_raw()).env("HOME", &user.dir);
         }
         command
     }

@@ -45,7 +45,9 @@ use snapdex_protocol::failure_detector::FailureDetector;
 use snapdex_protocol::maintenance::VouchForSurvivors;
 use snapdex_protocol::map::{NodeInfo, ReplicaGroup};
 use snapdex_protocol::record::ReportStranded;
-use snapdex_protocol::{Cluster, ClusterIdentity, DataFolder, Network, Router, bind};
+use snapdex_protocol::{
+    Cluster, ClusterIdentity, DataFolder, Network, Router, ServerCertificate, bind,
+};
 use snapdex_runtime::priority::Priority;
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
@@ -80,6 +82,8 @@ pub struct Config {
     pub dir: PathBuf,
     /// The address to serve HTTP on.
     pub http: String,
+    /// With a certificate, HTTP is served only over TLS.
+    pub certificate: Option<ServerCertificate>,
     /// Whether searches need no key. It is refused unless `http` is a loopback address.
     pub is_open_on_loopback: bool,
     /// The other sites whose pages may search from a browser.
@@ -115,6 +119,7 @@ pub async fn run(config: Config) -> Result<()> {
         zone,
         dir,
         http,
+        certificate,
         is_open_on_loopback,
         cors_origins,
         listen,
@@ -129,13 +134,14 @@ pub async fn run(config: Config) -> Result<()> {
     let info = NodeInfo { member: member.clone(), zone };
     let peer_listener = bind(listen.as_ref().unwrap_or(&member.address)).await?;
     let http_listener = bind(&http).await?.into_std()?;
-    let access = AccessControl::new(
+    let mut access = AccessControl::new(
         &cluster.secret,
         &http,
         http_listener.local_addr()?,
         is_open_on_loopback,
         cors_origins,
     )?;
+    access.tls = certificate.map(ServerCertificate::into_acceptor);
     let folder = DataFolder::claim(&dir, &cluster, &name)?;
     format7::migrate(&folder)?;
     cluster.identity = ClusterIdentity::open(folder.path(), &cluster, &info.member);

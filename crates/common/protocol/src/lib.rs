@@ -7,6 +7,7 @@
 
 mod atomic_file;
 mod cached_map;
+mod certificate;
 mod cluster;
 mod data_folder;
 pub mod discovery;
@@ -20,6 +21,7 @@ mod leader_lookup;
 pub mod maintenance;
 pub mod map;
 mod membership;
+mod private_file;
 pub mod record;
 mod routing;
 mod search_snapshot;
@@ -35,6 +37,7 @@ pub use atomic_file::{
     write_privately,
 };
 pub use cached_map::CachedMap;
+pub use certificate::{CertificateError, ServerCertificate, crypto_provider, tls_client_config};
 pub use cluster::{Cluster, Member, MemberId, stable_hash};
 pub use data_folder::{DataFolder, FolderError};
 pub use essential_task::essential;
@@ -44,6 +47,6 @@ pub use membership::Membership;
 pub use routing::shard_of;
 pub use secret::{Credential, Secret, SecretError};
 pub use transport::{
-    BindError, CallError, Channel, FrameKey, FrameKeys, MAX_SEARCH_SCALAR_BYTES, Message, Network,
-    Peer, RECEIVED, ReceivedFrameTotals, Request, Router, bind,
+    BindError, CallError, Channel, MAX_SEARCH_SCALAR_BYTES, Message, Network, Peer, PeerStream,
+    RECEIVED, ReceivedFrameTotals, Request, Router, bind,
 };

@@ -3,25 +3,41 @@
 //! Members prove to each other that they have the secret, and never send it. Clients are given
 //! credentials instead. Each is an HMAC of its own label, so none reveals the secret or another
 //! credential, and none opens a peer port.
+//!
+//! A secret is replaced in two steps. The new one is put beside every member's file, with `.next`
+//! added to the name, and both are then accepted. Later it is renamed over the old one.
 
-use std::fmt;
-use std::fs::File;
-use std::io::{self, Read};
-use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::{fmt, io};
 
 use hmac::{Hmac, KeyInit, Mac};
 use sha2::Sha256;
+use subtle::ConstantTimeEq;
+use tokio::sync::watch;
 
-use crate::write_privately;
+use crate::{private_file, write_privately};
 
 const MIN_BYTES: usize = 32;
 const MAX_BYTES: usize = 4096;
 
-/// What every member of a cluster has, and nobody else. It cannot be printed or serialised.
+/// What every member of a cluster has, and nobody else. It cannot be printed or serialised. Clones
+/// share it, and see it replaced.
 #[derive(Clone)]
-pub struct Secret(Arc<[u8]>);
+pub struct Secret {
+    /// Where it can be read again.
+    file: Option<Arc<Path>>,
+    /// One value, or while it is being replaced, the new one and the old one.
+    values: watch::Sender<Vec<SecretValue>>,
+}
+
+/// What one secret file holds.
+#[derive(Clone, PartialEq)]
+pub(crate) struct SecretValue {
+    bytes: Arc<[u8]>,
+    /// The text of each [`Credential`].
+    credentials: Arc<[String; 3]>,
+}
 
 /// Something that a client shows in order to be served.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,51 +59,101 @@ pub struct SecretError {
 }
 
 impl Secret {
-    /// Reads the secret from a file that only its owner can use.
+    /// Reads the secret, and the next one if there is any, from files that other users cannot use.
     pub fn read(path: &Path) -> Result<Secret, SecretError> {
-        read(path).map_err(|reason| SecretError { path: path.into(), reason })
+        // A pipe can be read only once.
+        let file = path.is_file().then(|| path.into());
+        Ok(Secret { file, values: watch::Sender::new(read_values(path)?) })
     }
 
     /// Makes a random secret, and saves it as text.
     pub fn create(path: &Path) -> Result<Secret, SecretError> {
-        let create = || {
-            let secret = Secret(hex::encode(random_bytes::<MIN_BYTES>()?).as_bytes().into());
-            secret.save(path).map(|()| secret)
-        };
-        create().map_err(|reason| SecretError { path: path.into(), reason })
+        let create = || write_privately(path, hex::encode(random_bytes::<MIN_BYTES>()?).as_bytes());
+        create().map_err(|reason| SecretError { path: path.into(), reason })?;
+        Secret::read(path)
     }
 
-    /// Writes the secret to a file that only its owner can use.
+    /// Writes the newest secret to a file that only its owner can use.
     pub fn save(&self, path: &Path) -> io::Result<()> {
-        write_privately(path, &self.0)
+        write_privately(path, &self.values()[0].bytes)
     }
 
-    /// The text of one of the clients' credentials.
+    /// The text of one of the clients' credentials, by the newest secret.
     pub fn derive(&self, credential: Credential) -> String {
-        let label = match credential {
-            Credential::SearchKey => "search key",
-            Credential::AdminKey => "admin key",
-            Credential::SqlPassword => "sql password",
-        };
-        hex::encode(self.mac(label).finalize().into_bytes())
+        self.derive_all(credential).swap_remove(0)
+    }
+
+    /// Every text of a credential that is accepted now, the newest first.
+    pub fn derive_all(&self, credential: Credential) -> Vec<String> {
+        self.values.borrow().iter().map(|it| it.credentials[credential as usize].clone()).collect()
+    }
+
+    /// Which credential `text` is, if any. It compares in constant time.
+    pub fn recognise(&self, text: &[u8]) -> Option<Credential> {
+        let values = self.values.borrow();
+        [Credential::SearchKey, Credential::AdminKey, Credential::SqlPassword].into_iter().find(
+            |&it| values.iter().any(|of| of.credentials[it as usize].as_bytes().ct_eq(text).into()),
+        )
+    }
+
+    /// Keeps the secret up to date with its files. It never ends.
+    pub async fn follow_files(self) {
+        let Some(file) = self.file.clone() else { return std::future::pending().await };
+        private_file::keep_reloading(move || self.reload(&file)).await
+    }
+
+    fn reload(&self, file: &Path) -> Result<(), SecretError> {
+        let values = read_values(file)?;
+        if values != *self.values.borrow() {
+            let which =
+                if values.len() == 1 { "only the secret" } else { "the next secret, and that" };
+            self.values.send_replace(values);
+            tracing::info!("now accepting {which} in {}", file.display());
+        }
+        Ok(())
+    }
+
+    /// The newest is first.
+    pub(crate) fn values(&self) -> Vec<SecretValue> {
+        self.values.borrow().clone()
+    }
+
+    /// Waits until `value` is no longer accepted.
+    pub(crate) async fn retired(&self, value: &SecretValue) {
+        let _ = self.values.subscribe().wait_for(|values| !values.contains(value)).await;
+    }
+}
+
+impl SecretValue {
+    fn new(bytes: &[u8]) -> SecretValue {
+        let value = SecretValue { bytes: bytes.into(), credentials: Arc::default() };
+        let derive = |label| hex::encode(value.mac(label).finalize().into_bytes());
+        let credentials = ["search key", "admin key", "sql password"].map(derive).into();
+        SecretValue { credentials, ..value }
     }
 
     /// Begins an HMAC. The label ends with a zero, so no two uses of the secret share an input.
-    pub(crate) fn mac(&self, label: &str) -> Hmac<Sha256> {
-        let mac = Hmac::<Sha256>::new_from_slice(&self.0).expect("HMAC takes a key of any length");
+    pub fn mac(&self, label: &str) -> Hmac<Sha256> {
+        let mac = Hmac::<Sha256>::new_from_slice(&self.bytes).expect("HMAC takes any key");
         mac.chain_update(label).chain_update([0])
     }
 }
 
 impl From<[u8; MIN_BYTES]> for Secret {
     fn from(bytes: [u8; MIN_BYTES]) -> Secret {
-        Secret(bytes.into())
+        Secret { file: None, values: watch::Sender::new(vec![SecretValue::new(&bytes)]) }
     }
 }
 
 impl fmt::Debug for Secret {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("Secret(..)")
+    }
+}
+
+impl fmt::Debug for SecretValue {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("SecretValue(..)")
     }
 }
 
@@ -98,16 +164,22 @@ pub(crate) fn random_bytes<const N: usize>() -> io::Result<[u8; N]> {
     Ok(bytes)
 }
 
-fn read(path: &Path) -> io::Result<Secret> {
-    let file = File::open(path)?;
-    let mut bytes = Vec::new();
-    (&file).take(MAX_BYTES as u64 + 1).read_to_end(&mut bytes)?;
-    let mode = file.metadata()?.permissions().mode() & 0o777;
-    if mode & 0o077 != 0 {
-        return Err(io::Error::other(format!(
-            "its mode is {mode:04o}, which lets other users in; run `chmod 600` on it"
-        )));
-    }
+fn read_values(path: &Path) -> Result<Vec<SecretValue>, SecretError> {
+    let read = |path: PathBuf| read_value(&path).map_err(|reason| SecretError { path, reason });
+    // The next secret is read first. Otherwise a rename between the two reads would hide it.
+    let mut values = match read(path.with_added_extension("next")) {
+        Err(error) if error.reason.kind() == io::ErrorKind::NotFound || !path.exists() => {
+            Vec::new()
+        }
+        next => vec![next?],
+    };
+    values.push(read(path.into())?);
+    values.dedup();
+    Ok(values)
+}
+
+fn read_value(path: &Path) -> io::Result<SecretValue> {
+    let bytes = private_file::read(path, MAX_BYTES + 1)?;
     // Copies of a text often differ in their last line end. Raw bytes are taken as they are.
     let secret = str::from_utf8(&bytes).map_or(&bytes[..], |text| text.trim_ascii().as_bytes());
     if secret.len() < MIN_BYTES || bytes.len() > MAX_BYTES {
@@ -116,13 +188,14 @@ fn read(path: &Path) -> io::Result<Secret> {
              `(umask 077; head -c 32 /dev/urandom | base64 > FILE)`, and copy it to every member"
         )));
     }
-    Ok(Secret(secret.into()))
+    Ok(SecretValue::new(secret))
 }
 
 #[cfg(test)]
 mod tests {
     use std::collections::HashSet;
     use std::fs::{self, Permissions};
+    use std::os::unix::fs::PermissionsExt;
 
     use super::*;
 
@@ -141,7 +214,7 @@ mod tests {
         for bytes in [&b""[..], &[b'a'; 31], &[b'\n'; 40], &[b'a'; 5000]] {
             assert!(read_from(bytes, 0o600).unwrap_err().contains("from 32 to 4096 bytes"));
         }
-        for mode in [0o640, 0o604, 0o620, 0o602] {
+        for mode in [0o660, 0o604, 0o620, 0o602] {
             assert!(read_from(&[b'a'; 32], mode).unwrap_err().contains("chmod 600"));
         }
     }

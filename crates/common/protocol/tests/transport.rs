@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 use snapdex_protocol::{
-    CallError, Channel, Cluster, Member, MemberId, Message, Network, Router, bind, requests,
+    CallError, Channel, Cluster, Member, MemberId, Message, Network, Router, Secret, bind, requests,
 };
 use snapdex_runtime::memory::MemoryBudget;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -33,9 +33,8 @@ impl Message for TestMessage {
     const METHOD: u16 = 3;
 }
 
-const GREETING_BYTES: usize = 84;
-const PROOF_BYTES: usize = 32;
-const TAG_BYTES: usize = 16;
+/// A record's content is followed by its type and its tag.
+const RECORD_TRAILER_BYTES: usize = 17;
 
 async fn listen() -> (TcpListener, Cluster) {
     let listener = bind("127.0.0.1:0").await.unwrap();
@@ -66,24 +65,47 @@ async fn read(stream: &mut TcpStream, length: usize) -> Vec<u8> {
     bytes
 }
 
+async fn read_record(stream: &mut TcpStream) -> Vec<u8> {
+    let header = read(stream, 5).await;
+    let content = read(stream, u16::from_be_bytes([header[3], header[4]]).into()).await;
+    [header, content].concat()
+}
+
 /// Carries a handshake between two members, and returns what the caller and the callee sent.
 async fn pass_on_handshake(caller: &mut TcpStream, callee: &mut TcpStream) -> [Vec<u8>; 2] {
+    /// No record of TLS's own handshake has the size of the one that holds a greeting.
+    const GREETING_RECORD_BYTES: usize = 69;
     let mut sent = [Vec::new(), Vec::new()];
-    for length in [GREETING_BYTES, PROOF_BYTES] {
-        let bytes = read(caller, length).await;
-        callee.write_all(&bytes).await.unwrap();
-        sent[0].extend(bytes);
-        let bytes = read(callee, length).await;
-        caller.write_all(&bytes).await.unwrap();
-        sent[1].extend(bytes);
+    let mut has_greeted = [false; 2];
+    let ends = [caller, callee];
+    while has_greeted != [true; 2] {
+        let [mut callers, mut callees] = [[0]; 2];
+        let from = tokio::select! {
+            _ = ends[0].peek(&mut callers), if !has_greeted[0] => 0,
+            _ = ends[1].peek(&mut callees), if !has_greeted[1] => 1,
+        };
+        let record = read_record(ends[from]).await;
+        ends[1 - from].write_all(&record).await.unwrap();
+        has_greeted[from] = record.len() == GREETING_RECORD_BYTES;
+        sent[from].extend(record);
     }
     sent
 }
 
-/// Checks that a callee whose greeting has been read answers with a refusal, and hangs up.
-async fn expect_refusal(mut callee: TcpStream) {
-    assert_eq!(read(&mut callee, PROOF_BYTES).await, [0; PROOF_BYTES]);
-    assert_eq!(callee.read(&mut [0]).await.unwrap_or(0), 0);
+async fn send_last(mut stream: TcpStream, bytes: &[u8]) {
+    stream.write_all(bytes).await.unwrap();
+    stream.shutdown().await.unwrap();
+    let _ = stream.read_to_end(&mut Vec::new()).await;
+}
+
+/// Echoes, and reports each text that it is sent.
+fn reporting() -> (Router, mpsc::UnboundedReceiver<String>) {
+    let (taken, served) = mpsc::unbounded_channel();
+    let router = Router::default().request(move |Echo(text)| {
+        taken.send(text.clone()).unwrap();
+        async { text }
+    });
+    (router, served)
 }
 
 #[tokio::test]
@@ -115,11 +137,10 @@ async fn strangers_and_garbage_are_turned_away() {
     assert!(echo(&foreign, "hello").await.unwrap_err().contains("another cluster"));
 
     let address = &cluster.nodes[0].address;
-    let (greeted, _) = Network::connect_at(&cluster, address, None).await.unwrap();
-    for mut stream in [TcpStream::connect(address).await.unwrap(), greeted] {
-        stream.write_all(&[0xff; 100]).await.unwrap();
-        let _ = stream.read_to_end(&mut Vec::new()).await;
-    }
+    let mut greeted = Network::connect_at(&cluster, address, None).await.unwrap();
+    greeted.write_all(&[0xff; 100]).await.unwrap();
+    let _ = greeted.read_to_end(&mut Vec::new()).await;
+    send_last(TcpStream::connect(address).await.unwrap(), &[0xff; 100]).await;
     assert_eq!(echo(&Network::new(&cluster), "hello").await.unwrap(), "hello");
 }
 
@@ -137,54 +158,54 @@ async fn every_channel_needs_the_secret() {
 }
 
 #[tokio::test]
-async fn a_handshake_cannot_be_echoed_replayed_or_altered() {
-    let ((listener, cluster), (tap, tapped)) = (listen().await, listen().await);
-    tokio::spawn(echoing().serve(listener, &cluster));
+async fn a_recorded_connection_cannot_be_replayed() {
+    let (listener, cluster) = listen().await;
+    let (router, mut served) = reporting();
+    tokio::spawn(router.serve(listener, &cluster));
+    let (tap, tapped) = listen().await;
     let connect = async || TcpStream::connect(&cluster.nodes[0].address).await.unwrap();
-    let call_the_tap = || Network::connect_at(&cluster, &tapped.nodes[0].address, None);
-    let (called, [callers, callees]) = tokio::join!(call_the_tap(), async {
-        pass_on_handshake(&mut tap.accept().await.unwrap().0, &mut connect().await).await
-    });
-    called.unwrap();
-
-    // A stranger calls, with the callee's own greeting or a recorded one, and a recorded proof.
-    for echoes in [false, true] {
+    let request = Echo("once".into());
+    let call_the_tap = || Network::call_at(&cluster, &tapped.nodes[0].address, &request);
+    let (_, (callers, callees)) = tokio::join!(call_the_tap(), async {
+        let mut caller = tap.accept().await.unwrap().0;
         let mut callee = connect().await;
-        let greeting = read(&mut callee, GREETING_BYTES).await;
-        let greeting = if echoes { &greeting[..] } else { &callers[..GREETING_BYTES] };
-        callee.write_all(&[greeting, &callers[GREETING_BYTES..]].concat()).await.unwrap();
-        expect_refusal(callee).await;
-    }
-
-    // A stranger answers, with the caller's own words or a recorded answer.
-    for echoes in [false, true] {
-        let (called, _) = tokio::join!(call_the_tap(), async {
-            let (mut caller, _) = tap.accept().await.unwrap();
-            for recorded in callees.chunks(GREETING_BYTES) {
-                let own = read(&mut caller, recorded.len()).await;
-                caller.write_all(if echoes { &own } else { recorded }).await.unwrap();
-            }
-            caller
-        });
-        assert!(called.map(drop).unwrap_err().to_string().contains("the same secret"));
-    }
-
-    // A stranger passes a live handshake on, but changes the channel.
-    let _ = tokio::join!(call_the_tap(), async {
-        let (mut caller, _) = tap.accept().await.unwrap();
-        let mut callee = connect().await;
-        let mut greeting = read(&mut caller, GREETING_BYTES).await;
-        greeting[26] = Channel::Search as u8;
-        callee.write_all(&greeting).await.unwrap();
-        caller.write_all(&read(&mut callee, GREETING_BYTES).await).await.unwrap();
-        callee.write_all(&read(&mut caller, PROOF_BYTES).await).await.unwrap();
-        expect_refusal(callee).await;
+        let [callers, callees] = pass_on_handshake(&mut caller, &mut callee).await;
+        let request = read_record(&mut caller).await;
+        send_last(callee, &request).await;
+        ([callers, request].concat(), callees)
     });
+    assert_eq!(served.try_recv().unwrap(), "once");
+
+    send_last(connect().await, &callers).await;
+    assert!(served.try_recv().is_err());
+    for recorded in [callers, callees] {
+        let answer = async { send_last(tap.accept().await.unwrap().0, &recorded).await };
+        let greet =
+            async { Network::connect_at(&cluster, &tapped.nodes[0].address, None).await.is_ok() };
+        assert!(!tokio::join!(greet, answer).0);
+    }
 }
 
-async fn read_frame(stream: &mut TcpStream) -> Vec<u8> {
-    let length = stream.read_u32_le().await.unwrap();
-    [&length.to_le_bytes(), &read(stream, TAG_BYTES + length as usize).await[..]].concat()
+#[tokio::test]
+async fn a_replaced_secret_opens_nothing_and_its_connections_end() {
+    let dir = tempfile::tempdir().unwrap();
+    let [file, next] = ["secret", "secret.next"].map(|name| dir.path().join(name));
+    let (listener, cluster) = listen().await;
+    let with = |secret| Cluster { secret, ..cluster.clone() };
+    let old = Network::new(&with(Secret::create(&file).unwrap()));
+    tokio::spawn(echoing().serve(listener, &with(Secret::read(&file).unwrap())));
+    echo(&old, "hello").await.unwrap();
+
+    let new = Network::new(&with(Secret::create(&next).unwrap()));
+    let replace = async {
+        while echo(&new, "hello").await.is_err() {}
+        echo(&old, "hello").await.unwrap();
+        std::fs::rename(next, file).unwrap();
+        while !echo(&old, "hello").await.is_err_and(|it| it.contains("the same secret")) {
+            echo(&new, "hello").await.unwrap();
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), replace).await.unwrap();
 }
 
 /// A member calls an address that a stranger holds, and the stranger passes the handshake on to the
@@ -204,32 +225,25 @@ async fn intercept(
 #[tokio::test]
 async fn a_stranger_who_passes_a_handshake_on_cannot_speak_on_the_connection() {
     let (listener, cluster) = listen().await;
-    let (taken, mut served) = mpsc::unbounded_channel();
-    let router = Router::default().request(move |Echo(text)| {
-        taken.send(text.clone()).unwrap();
-        async { text }
-    });
+    let (router, mut served) = reporting();
     tokio::spawn(router.serve(listener, &cluster));
-    let send_last = async |mut callee: TcpStream, frames: &[u8]| {
-        callee.write_all(frames).await.unwrap();
-        callee.shutdown().await.unwrap();
-        let _ = callee.read_to_end(&mut Vec::new()).await;
-    };
 
     // The stranger repeats a request.
-    let (_, mut caller, callee) = intercept(&cluster, "once").await;
-    let recorded = read_frame(&mut caller).await;
-    send_last(callee, &recorded.repeat(2)).await;
-    assert_eq!(served.try_recv().unwrap(), "once");
+    let (_, mut caller, mut callee) = intercept(&cluster, "once").await;
+    let recorded = read_record(&mut caller).await;
+    callee.write_all(&recorded).await.unwrap();
+    assert_eq!(served.recv().await.unwrap(), "once");
+    send_last(callee, &recorded).await;
     assert!(served.try_recv().is_err());
 
     // It sends a request from another connection, and then one that it has changed.
     let (_, _caller, callee) = intercept(&cluster, "once").await;
     send_last(callee, &recorded).await;
     let (_, mut caller, callee) = intercept(&cluster, "keep").await;
-    let mut request = read_frame(&mut caller).await;
+    let mut request = read_record(&mut caller).await;
     // Under a stream cipher with no tag, this would turn one word into the other.
-    for (byte, (old, new)) in zip(request.last_chunk_mut::<4>().unwrap(), zip(b"keep", b"drop")) {
+    let word = request.len() - "keep".len() - RECORD_TRAILER_BYTES;
+    for (byte, (old, new)) in zip(&mut request[word..], zip(b"keep", b"drop")) {
         *byte ^= old ^ new;
     }
     send_last(callee, &request).await;
@@ -237,9 +251,9 @@ async fn a_stranger_who_passes_a_handshake_on_cannot_speak_on_the_connection() {
 
     // It answers the caller with the caller's own frame.
     let (call, mut caller, _callee) = intercept(&cluster, "hello").await;
-    let request = read_frame(&mut caller).await;
+    let request = read_record(&mut caller).await;
     caller.write_all(&request).await.unwrap();
-    assert!(call.await.unwrap().unwrap_err().contains("the wrong signature"));
+    assert!(call.await.unwrap().unwrap_err().contains("damaged or forged"));
 }
 
 #[tokio::test]
@@ -248,9 +262,9 @@ async fn a_stranger_who_passes_a_connection_on_cannot_read_it() {
     tokio::spawn(echoing().serve(listener, &cluster));
     let secret = "top secret";
     let (call, mut caller, mut callee) = intercept(&cluster, secret).await;
-    let request = read_frame(&mut caller).await;
+    let request = read_record(&mut caller).await;
     callee.write_all(&request).await.unwrap();
-    let reply = read_frame(&mut callee).await;
+    let reply = read_record(&mut callee).await;
     caller.write_all(&reply).await.unwrap();
     for frame in [request, reply] {
         assert!(!String::from_utf8_lossy(&frame).contains(secret));

@@ -36,5 +36,5 @@ pub use host::{
     Host, Leadership, NoticeSender, SnapdexFunctionCall, SnapshotPurpose, TransactionHooks,
 };
 pub use memory_host::MemoryHost;
-pub use server::{SharedServerResources, serve};
+pub use server::{LoginPolicy, SharedServerResources, serve};
 pub use wire::Password;

@@ -10,6 +10,7 @@ use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout, timeout_at};
+use tokio_rustls::TlsAcceptor;
 
 use crate::backends::{BackendRegistry, MAX_SESSIONS};
 use crate::error::Result;
@@ -36,8 +37,17 @@ pub struct SharedServerResources {
     pub memory: MemoryBudget,
     /// How many file descriptors the connections may use.
     pub max_files: usize,
-    /// What clients must prove. Without one, anybody who can connect is served.
-    pub password: Option<Arc<Password>>,
+    /// What clients must do before they are served.
+    pub login: Arc<LoginPolicy>,
+}
+
+/// What a client must do before it is served. By default, anybody who can connect is.
+#[derive(Default)]
+pub struct LoginPolicy {
+    /// If it is set, sessions must use TLS.
+    pub tls: Option<TlsAcceptor>,
+    /// What clients must prove.
+    pub password: Option<Password>,
 }
 
 impl Default for SharedServerResources {
@@ -47,7 +57,7 @@ impl Default for SharedServerResources {
             background: Handle::current(),
             memory: MemoryBudget::new(usize::MAX),
             max_files: usize::MAX,
-            password: None,
+            login: Arc::default(),
         }
     }
 }
@@ -74,8 +84,8 @@ pub async fn serve(listener: TcpListener, host: Arc<dyn Host>, resources: Shared
                 Ok((stream, _)) => {
                     let (awaiting_startup, startup_done) = oneshot::channel();
                     recent.push_back((Instant::now() + STARTUP_GRACE, startup_done));
-                    let password = resources.password.clone();
-                    let session = serve_connection(stream, awaiting_startup, password, host.clone(), backends.clone());
+                    let login = resources.login.clone();
+                    let session = serve_connection(stream, awaiting_startup, login, host.clone(), backends.clone());
                     let session = Box::pin(memory_accounting::charge_to(&resources.memory, session));
                     connections.spawn(scheduling::run(session, resources.background.clone()));
                 }
@@ -91,14 +101,13 @@ pub async fn serve(listener: TcpListener, host: Arc<dyn Host>, resources: Shared
 async fn serve_connection(
     stream: TcpStream,
     awaiting_startup: oneshot::Sender<()>,
-    password: Option<Arc<Password>>,
+    login: Arc<LoginPolicy>,
     host: Arc<dyn Host>,
     backends: Arc<BackendRegistry>,
 ) {
     let mut connection = Connection::new(stream);
     if let Err(error) =
-        start_session(&mut connection, awaiting_startup, password.as_deref(), &*host, &backends)
-            .await
+        start_session(&mut connection, awaiting_startup, &login, &*host, &backends).await
     {
         connection.close_with(&error).await;
     }
@@ -107,13 +116,13 @@ async fn serve_connection(
 async fn start_session(
     connection: &mut Connection,
     mut awaiting_startup: oneshot::Sender<()>,
-    password: Option<&Password>,
+    login: &LoginPolicy,
     host: &dyn Host,
     backends: &Arc<BackendRegistry>,
 ) -> Result<()> {
     let startup_request = tokio::select! {
         biased;
-        startup_request = timeout(STARTUP_TIMEOUT, log_in(connection, password)) => {
+        startup_request = timeout(STARTUP_TIMEOUT, log_in(connection, login)) => {
             startup_request.unwrap_or(Ok(StartupRequest::Closed))?
         }
         () = awaiting_startup.closed() => StartupRequest::Closed,
@@ -134,12 +143,9 @@ async fn start_session(
 }
 
 /// Reads the client's first message. If it asks for a session, the client must prove the password.
-async fn log_in(
-    connection: &mut Connection,
-    password: Option<&Password>,
-) -> Result<StartupRequest> {
-    let request = StartupRequest::read(connection).await?;
-    if let (StartupRequest::Session { user, .. }, Some(password)) = (&request, password) {
+async fn log_in(connection: &mut Connection, login: &LoginPolicy) -> Result<StartupRequest> {
+    let request = StartupRequest::read(connection, login.tls.as_ref()).await?;
+    if let (StartupRequest::Session { user, .. }, Some(password)) = (&request, &login.password) {
         password.demand(connection, user).await?;
     }
     Ok(request)

@@ -33,7 +33,9 @@ use snapdex_link::Claimant;
 use snapdex_protocol::discovery::NodeDiscovery;
 use snapdex_protocol::failure_detector::FailureDetector;
 use snapdex_protocol::maintenance::{AcceptLoss, ListAbandoned, VouchForSurvivors};
-use snapdex_protocol::{Cluster, ClusterIdentity, DataFolder, Member, Network, Router, bind};
+use snapdex_protocol::{
+    Cluster, ClusterIdentity, DataFolder, Member, Network, Router, ServerCertificate, bind,
+};
 use tokio::net::TcpListener;
 
 use crate::replica::{StoreReplica, abandoned};
@@ -54,6 +56,8 @@ pub struct Config {
     pub dir: PathBuf,
     /// The address to serve SQL on.
     pub sql: String,
+    /// With a certificate, sessions must use TLS.
+    pub certificate: Option<ServerCertificate>,
     /// Whether sessions need no password. It is refused unless `sql` is a loopback address.
     pub is_open_on_loopback: bool,
     /// The address to listen on for peers, if it differs from the address that they connect to.
@@ -76,6 +80,7 @@ pub async fn run(config: Config) -> Result<()> {
         name,
         dir,
         sql,
+        certificate,
         is_open_on_loopback,
         listen,
         max_tables_bytes,
@@ -86,7 +91,8 @@ pub async fn run(config: Config) -> Result<()> {
     let member = cluster.stores.iter().find(|store| store.name == name);
     let member = member.with_context(|| format!("{name} is not one of the cluster's stores"))?;
     let peer_listener = bind(listen.as_ref().unwrap_or(&member.address)).await?;
-    let sql_listener = SqlListener::bind(&sql, &cluster.secret, is_open_on_loopback).await?;
+    let sql_listener =
+        SqlListener::bind(&sql, cluster.secret.clone(), certificate, is_open_on_loopback).await?;
     let folder = DataFolder::claim(&dir, &cluster, &name)?;
     let identity = ClusterIdentity::open(folder.path(), &cluster, member);
     let cluster = Cluster { identity, ..cluster.clone() };

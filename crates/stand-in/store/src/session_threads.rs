@@ -13,10 +13,10 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use nix::sys::resource::{Resource, getrlimit};
 use snapdex_protocol::latency::CommitStage;
-use snapdex_protocol::{Credential, Secret, bind};
+use snapdex_protocol::{Credential, Secret, ServerCertificate, bind};
 use snapdex_runtime::memory::MemoryBudget;
 use snapdex_runtime::priority::Priority;
-use snapdex_sql::{Host, MAX_SESSIONS, Password, SharedServerResources};
+use snapdex_sql::{Host, LoginPolicy, MAX_SESSIONS, Password, SharedServerResources};
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::time::{Instant, sleep_until};
@@ -35,19 +35,26 @@ pub struct SessionThreads {
 /// The SQL port.
 pub struct SqlListener {
     pub socket: TcpListener,
-    password: Option<Arc<Password>>,
+    login: LoginPolicy,
 }
 
 impl SqlListener {
-    pub async fn bind(address: &str, secret: &Secret, is_open_on_loopback: bool) -> Result<Self> {
+    pub async fn bind(
+        address: &str,
+        secret: Secret,
+        certificate: Option<ServerCertificate>,
+        is_open_on_loopback: bool,
+    ) -> Result<Self> {
         let socket = bind(address).await?;
         ensure!(
             !is_open_on_loopback || socket.local_addr()?.ip().to_canonical().is_loopback(),
             "--open-on-loopback would let anybody run SQL at {address}, which is not a loopback \
              address; leave the flag out, and give clients the password"
         );
-        let password = || Arc::new(Password::new(&secret.derive(Credential::SqlPassword)));
-        Ok(SqlListener { socket, password: (!is_open_on_loopback).then(password) })
+        let password = || Password::new(move || secret.derive_all(Credential::SqlPassword));
+        let password = (!is_open_on_loopback).then(password);
+        let tls = certificate.map(ServerCertificate::into_acceptor);
+        Ok(SqlListener { socket, login: LoginPolicy { tls, password } })
     }
 }
 
@@ -101,7 +108,7 @@ impl SessionThreads {
         let resources = SharedServerResources {
             background: self.runtimes()[1].handle().clone(),
             memory,
-            password: listener.password,
+            login: listener.login.into(),
             max_files: max_files(),
         };
         self.handle().spawn(sample_queue());

@@ -19,7 +19,7 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use snapdex_protocol::{Credential, Secret};
-use subtle::ConstantTimeEq;
+use tokio_rustls::TlsAcceptor;
 
 use super::cors::WebOrigin;
 use super::request::{AdminKey, error_json, json};
@@ -34,8 +34,9 @@ pub enum Right {
 
 /// The keys of one HTTP port, and the names by which it may be called.
 pub struct AccessControl {
-    search_key: String,
-    admin_key: String,
+    secret: Secret,
+    /// If it is set, clients must use TLS.
+    pub tls: Option<TlsAcceptor>,
     /// What any client may do.
     without_key: Right,
     /// If the port is on loopback, the host that it was configured with.
@@ -131,8 +132,8 @@ impl AccessControl {
         );
         let host = address.rsplit_once(':').map_or(address, |(host, _)| host);
         Ok(AccessControl {
-            search_key: secret.derive(Credential::SearchKey),
-            admin_key: secret.derive(Credential::AdminKey),
+            secret: secret.clone(),
+            tls: None,
             without_key: if is_open_on_loopback { Right::Search } else { Right::Public },
             loopback_host: is_loopback.then(|| host.into()),
             origins,
@@ -177,9 +178,11 @@ impl AccessControl {
     }
 
     fn right_of_key(&self, key: &[u8]) -> Option<Right> {
-        let keys = [(&self.search_key, Right::Search), (&self.admin_key, Right::Admin)];
-        let known = keys.into_iter().find(|(known, _)| known.as_bytes().ct_eq(key).into());
-        known.map(|(_, right)| right)
+        match self.secret.recognise(key)? {
+            Credential::SearchKey => Some(Right::Search),
+            Credential::AdminKey => Some(Right::Admin),
+            Credential::SqlPassword => None,
+        }
     }
 
     /// A page can reach a loopback port as its own site, by pointing its name at 127.0.0.1 (DNS
@@ -279,7 +282,7 @@ mod tests {
         let check =
             |value: &str| access.check(&headers(&[("authorization", value)]), Right::Search);
         let basic = |login: &str| format!("Basic {}", BASE64_STANDARD.encode(login));
-        let key = &access.search_key;
+        let key = &access.secret.derive(Credential::SearchKey);
         for right in [format!("bearer  {key}"), format!("ApiKey {key}"), basic(&format!(":{key}"))]
         {
             assert_eq!(check(&right), Ok(()));

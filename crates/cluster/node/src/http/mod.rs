@@ -20,6 +20,7 @@ mod search;
 mod service;
 mod shared_socket;
 mod tasks;
+mod tls;
 
 use std::sync::Arc;
 

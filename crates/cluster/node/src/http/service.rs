@@ -23,6 +23,7 @@ use super::connections::{ConnectionPhase, ConnectionState};
 use super::request::{HttpError, HttpRequest};
 use super::search::search;
 use super::shared_socket::SharedSocket;
+use super::tls;
 use crate::executor::{MAX_SMALL_BODY_BYTES, offload_if};
 use crate::node::Node;
 use crate::search::out_of_memory;
@@ -68,7 +69,14 @@ pub async fn serve(
     let mut builder = http1::Builder::new();
     // Vectored writes send a body from where it is. Otherwise hyper would copy it, uncounted.
     builder.max_buf_size(MAX_BUFFER_BYTES).writev(true);
-    let _ = builder.serve_connection(TokioIo::new(tokio::io::join(reader, socket)), service).await;
+    let stream = tokio::io::join(reader, socket);
+    let Some(acceptor) = &access.tls else {
+        return drop(builder.serve_connection(TokioIo::new(stream), service).await);
+    };
+    match tls::accept(acceptor, socket.0, stream).await {
+        Ok(stream) => drop(builder.serve_connection(TokioIo::new(stream), service).await),
+        Err(error) => tracing::debug!(?client, "a TLS handshake failed: {error}"),
+    }
 }
 
 /// Fails if the request, or its response, would take more memory than the budget allows.

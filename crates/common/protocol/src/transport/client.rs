@@ -13,21 +13,20 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use snapdex_schema::{Error, ErrorKind};
-use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::encryption::FrameKeys;
+use super::dial::dial;
 use super::frame::{self, Frame, FrameKind};
 use super::handshake::Introduction;
 use super::keepalive::ClientKeepalive;
 use super::outbox::Outbox;
+use super::records::{PeerStream, RecordLayer};
 use super::{Channel, Message, Request, handshake};
 use crate::identity::Sighting;
 use crate::{Cluster, ClusterIdentity, Member, MemberId, essential};
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const RECONNECT_PAUSE: Duration = Duration::from_millis(50);
 /// How long a call over a connection of its own may take.
 const ONE_CALL_TIMEOUT: Duration = Duration::from_secs(1);
@@ -251,10 +250,10 @@ impl Network {
         cluster: &Cluster,
         address: &str,
         callee: Option<MemberId>,
-    ) -> io::Result<(TcpStream, FrameKeys)> {
+    ) -> io::Result<PeerStream> {
         let (stream, introduction) = greet(cluster, address, callee, Channel::Control).await?;
         introduction.check()?;
-        Ok((stream, introduction.keys))
+        Ok(stream)
     }
 
     /// Calls whichever member of `cluster` is at `address`, over a connection of its own. It serves
@@ -306,7 +305,8 @@ impl Network {
         callee: Option<MemberId>,
         request: &R,
     ) -> io::Result<R::Reply> {
-        let (stream, keys) = Network::connect_at(cluster, address, callee).await?;
+        let stream = Network::connect_at(cluster, address, callee).await?;
+        let (socket, records) = RecordLayer::detach(*stream);
         let outbox = Outbox::default();
         let mut reply = None;
         outbox.push(&frame::encode(FrameKind::Request, R::METHOD, 0, request).unwrap_or_default());
@@ -316,7 +316,7 @@ impl Network {
             Err(io::Error::other("it gave no answer that could be read"))
         };
         let keepalive = ClientKeepalive::new(Instant::now(), &outbox, || true);
-        let error = frame::run_connection(stream, keys, &outbox, keepalive, receive).await;
+        let error = frame::run_connection(socket, records, &outbox, keepalive, receive).await;
         reply.ok_or(error)
     }
 
@@ -419,12 +419,13 @@ fn keep_connected(peer: &Peer) -> impl Future<Output = Option<()>> + use<> {
     let weak = Arc::downgrade(&peer.0);
     let outbox = peer.0.outbox.clone();
     let epoch = peer.0.epoch;
-    let identity = peer.0.cluster.identity.clone();
+    let cluster = peer.0.cluster.clone();
     async move {
         loop {
             let connected = weak.upgrade()?.connect().await;
             let error = match connected {
-                Ok((stream, Introduction { ours, theirs, keys, .. })) => {
+                Ok((stream, introduction)) => {
+                    let (socket, records) = RecordLayer::detach(*stream);
                     let receive = |frame| match weak.upgrade() {
                         Some(connection) => connection.receive(frame),
                         None => Err(io::ErrorKind::NotConnected.into()),
@@ -432,10 +433,8 @@ fn keep_connected(peer: &Peer) -> impl Future<Output = Option<()>> + use<> {
                     let has_calls = || weak.upgrade().is_some_and(|it| !it.calls.lock().is_empty());
                     let keepalive = ClientKeepalive::new(epoch, &outbox, has_calls);
                     tokio::select! {
-                        error = frame::run_connection(stream, keys, &outbox, keepalive, receive) => error,
-                        () = identity.revoked(ours, theirs, true) => {
-                            io::Error::other("the cluster's id or its database has changed")
-                        }
+                        error = frame::run_connection(socket, records, &outbox, keepalive, receive) => error,
+                        error = introduction.revoked(&cluster, true) => error,
                     }
                 }
                 Err(error) => error,
@@ -451,15 +450,8 @@ async fn greet(
     address: &str,
     callee: Option<MemberId>,
     channel: Channel,
-) -> io::Result<(TcpStream, Introduction)> {
-    let mut stream = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
-    // Connecting to a free local port can pick that same port as the source (a TCP
-    // self-connection), which would keep its owner from binding it.
-    if stream.local_addr()? == stream.peer_addr()? {
-        return Err(io::ErrorKind::ConnectionRefused.into());
-    }
-    let introduction = handshake::call(&mut stream, cluster, callee, channel).await?;
-    Ok((stream, introduction))
+) -> io::Result<(PeerStream, Introduction)> {
+    handshake::call(dial(address).await?, cluster, callee, channel).await
 }
 
 fn sighting_of(introduction: &Introduction) -> Sighting {
@@ -471,7 +463,7 @@ impl Connection {
         self.addresses.lock()[0].clone()
     }
 
-    async fn connect(&self) -> io::Result<(TcpStream, Introduction)> {
+    async fn connect(&self) -> io::Result<(PeerStream, Introduction)> {
         let callee = Some(MemberId::of(&self.name));
         let greeted = greet(&self.cluster, &self.address(), callee, self.channel).await;
         *self.sighting.lock() =
@@ -485,7 +477,8 @@ impl Connection {
         }
         self.is_refusal_logged.store(false, Relaxed);
         if self.down.swap(false, Relaxed) {
-            tracing::info!(channel = ?self.channel, "reached {}", self.name);
+            let protocol = introduction.version;
+            tracing::info!(channel = ?self.channel, protocol, "reached {}", self.name);
         }
         Ok((stream, introduction))
     }

@@ -1,13 +1,11 @@
 //! What goes over a connection: frames, once the handshake is over.
 //!
 //! ```text
-//! length u32 | tag, 16 bytes | kind u8 | method u16 | call u64 | postcard body
+//! length u32 | kind u8 | method u16 | call u64 | postcard body
 //! ```
-//!
-//! A frame may be queued before there is a connection, so it is [encrypted](super::encryption), and its
-//! tag is filled in, only when it is written.
 
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
@@ -16,11 +14,11 @@ use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 use tokio::net::tcp::OwnedReadHalf;
 
-use super::encryption::{FrameKey, FrameKeys, TAG_BYTES};
 use super::keepalive::Keepalive;
 use super::outbox::Outbox;
+use super::records::RecordLayer;
 
-const PREFIX_BYTES: usize = 4 + TAG_BYTES;
+const PREFIX_BYTES: usize = 4;
 const HEADER_BYTES: usize = 11;
 const MAX_FRAME_BYTES: usize = 256 << 20;
 /// The reason that is sent in place of a reply that does not fit a frame.
@@ -83,22 +81,10 @@ pub fn encode(kind: FrameKind, method: u16, call: u64, body: &impl Serialize) ->
     Some(frame)
 }
 
-/// Encrypts some whole frames, and fills in their tags.
-pub fn seal_all(mut frames: &mut [u8], key: &mut FrameKey) {
-    while let Some((length, rest)) = frames.split_first_chunk_mut() {
-        let (tag, rest) = rest.split_at_mut(TAG_BYTES);
-        let content;
-        (content, frames) = rest.split_at_mut(u32::from_le_bytes(*length) as usize);
-        tag.copy_from_slice(key.seal(content).as_ref());
-    }
-}
-
 /// Takes the first frame off `buffer`, if it is all there.
-fn decode(buffer: &mut BytesMut, key: &mut FrameKey) -> io::Result<Option<Frame>> {
+fn decode(buffer: &mut BytesMut) -> io::Result<Option<Frame>> {
     let Some(mut prefix) = buffer.get(..PREFIX_BYTES) else { return Ok(None) };
     let length = prefix.get_u32_le() as usize;
-    let mut tag = [0; TAG_BYTES];
-    prefix.copy_to_slice(&mut tag);
     if !(HEADER_BYTES..=MAX_FRAME_BYTES).contains(&length) {
         return Err(io::Error::other(format!("a frame claims to have {length} bytes")));
     }
@@ -106,9 +92,7 @@ fn decode(buffer: &mut BytesMut, key: &mut FrameKey) -> io::Result<Option<Frame>
         return Ok(None);
     }
     buffer.advance(PREFIX_BYTES);
-    let mut body = buffer.split_to(length);
-    key.open(&mut body, tag)?;
-    let mut body = body.freeze();
+    let mut body = buffer.split_to(length).freeze();
     let kind = *[
         FrameKind::Heartbeat,
         FrameKind::Message,
@@ -124,16 +108,16 @@ fn decode(buffer: &mut BytesMut, key: &mut FrameKey) -> io::Result<Option<Frame>
 
 /// Writes `outbox` to the stream and hands its frames to `receive`, until the connection fails.
 pub async fn run_connection(
-    stream: TcpStream,
-    keys: FrameKeys,
+    socket: TcpStream,
+    records: Arc<RecordLayer>,
     outbox: &Outbox,
     keepalive: impl Keepalive,
     receive: impl FnMut(Frame) -> io::Result<()>,
 ) -> io::Error {
-    let (reader, writer) = stream.into_split();
+    let (reader, writer) = socket.into_split();
     let Err(error) = tokio::select! {
-        end = read_frames(reader, keys.receiving, outbox, keepalive, receive) => end,
-        end = outbox.drain_into(writer, keys.sending) => end,
+        end = read_frames(reader, &records, outbox, keepalive, receive) => end,
+        end = outbox.drain_into(writer, Arc::clone(&records)) => end,
     };
     error
 }
@@ -142,27 +126,38 @@ type ConnectionEnd = io::Result<std::convert::Infallible>;
 
 async fn read_frames(
     mut reader: OwnedReadHalf,
-    mut key: FrameKey,
+    records: &RecordLayer,
     outbox: &Outbox,
     mut keepalive: impl Keepalive,
     mut receive: impl FnMut(Frame) -> io::Result<()>,
 ) -> ConnectionEnd {
     let heartbeat = encode(FrameKind::Heartbeat, 0, 0, &()).unwrap_or_default();
     let mut ticks = keepalive.ticks();
+    let mut received = Vec::with_capacity(READ_BYTES);
+    // This grows with the bytes that arrive, not with the length that a frame claims.
     let mut buffer = BytesMut::new();
     let mut is_used = false;
+    // Frames may have been read together with the greeting.
+    records.open(&[], &mut buffer)?;
+    if deliver_frames(&mut buffer, &mut receive)? && keepalive.on_receive(true) {
+        outbox.push(&heartbeat);
+    }
     loop {
-        // The buffer grows with the bytes that arrive, not with the length that a frame claims.
-        if buffer.capacity() - buffer.len() < READ_BYTES / 4 {
-            buffer.reserve(READ_BYTES);
-        }
         let sends_heartbeat = tokio::select! {
-            read = reader.read_buf(&mut buffer) => {
+            read = reader.read_buf(&mut received) => {
                 if read? == 0 {
                     return Err(io::ErrorKind::ConnectionReset.into());
                 }
                 is_used = true;
-                keepalive.on_receive(deliver_frames(&mut buffer, &mut key, &mut receive)?)
+                if buffer.capacity() - buffer.len() < received.len() {
+                    buffer.reserve(READ_BYTES);
+                }
+                let opened = records.open(&received, &mut buffer);
+                received.clear();
+                // The frames that came before a bad record are good.
+                let has_heartbeat = deliver_frames(&mut buffer, &mut receive)?;
+                opened?;
+                keepalive.on_receive(has_heartbeat)
             }
             _ = ticks.tick() => {
                 // Otherwise the buffer would stay as large as the largest frame ever received.
@@ -181,11 +176,10 @@ async fn read_frames(
 /// Passes each complete frame in `buffer` to `receive`. Returns whether any was a heartbeat.
 fn deliver_frames(
     buffer: &mut BytesMut,
-    key: &mut FrameKey,
     mut receive: impl FnMut(Frame) -> io::Result<()>,
 ) -> io::Result<bool> {
     let mut has_heartbeat = false;
-    while let Some(frame) = decode(buffer, key)? {
+    while let Some(frame) = decode(buffer)? {
         RECEIVED.count(&frame);
         match frame.kind {
             FrameKind::Heartbeat => has_heartbeat = true,

@@ -1,52 +1,40 @@
-//! How a connection begins: each side proves that it has the cluster's secret.
+//! How a connection begins. [TLS](super::tls) proves that each side has the cluster's secret, and each
+//! then sends a greeting:
 //!
 //! ```text
-//! both     greeting   "SNAPDEX\n" | version u16 | hash of the cluster's name u64
-//!                     | the callee's id u64 | channel u8 | role u8
-//!                     | the cluster's id, 16 bytes, or zeros | seat u64 | nonce, 32 bytes
-//! caller   proof      HMAC(secret, "caller" | the caller's greeting | the callee's greeting)
-//! callee   proof      HMAC(secret, "callee" | the same), or zeros if the caller's was wrong
+//! length u8 | oldest version u16 | newest version u16 | hash of the cluster's name u64
+//! | the callee's id u64 | channel u8 | role u8 | the cluster's id, 16 bytes, or zeros | seat u64
 //! ```
 //!
-//! A proof covers both greetings whole. Each holds a fresh nonce, so a proof is of no use on another
-//! connection, and the labels keep one side's proof from being sent back as the other's. Neither
-//! side reads or sends a frame until it has checked the other's proof.
+//! Both use the newest version of the protocol that both speak. Every release must be able to read
+//! that much of another's greeting, so a later one may only add to its end.
 //!
 //! Two clusters may have the same name and secret, so frames also need the same id (see
 //! `identity`). Each side learns the other's even if they differ.
-//!
-//! The frames that follow are [encrypted](super::encryption), with keys that are derived as the
-//! proofs are.
 
 use std::io;
+use std::ops::RangeInclusive;
 
 use bytes::{Buf, BufMut};
-use hmac::{Hmac, Mac};
-use sha2::Sha256;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
-use super::Channel;
-use super::encryption::{FrameKey, FrameKeys};
 use super::keepalive::SILENCE_TIMEOUT;
+use super::records::PeerStream;
+use super::{Channel, tls};
 use crate::identity::{Affiliation, Role};
-use crate::secret::random_bytes;
+use crate::secret::SecretValue;
 use crate::{Cluster, ClusterId, MemberId, stable_hash};
 
-const MAGIC: &[u8; 8] = b"SNAPDEX\n";
-const VERSION: u16 = 13;
-/// The magic and the version, which begin the greeting of every release.
-const PREAMBLE_BYTES: usize = 10;
-const NONCE_BYTES: usize = 32;
-const PROOF_BYTES: usize = 32;
-const CALLER: &str = "caller";
-const CALLEE: &str = "callee";
-const CALLERS_FRAMES: &str = "caller's frames";
-const CALLEES_FRAMES: &str = "callee's frames";
+/// The versions of the protocol that this release speaks.
+const VERSIONS: RangeInclusive<u16> = 14..=14;
+/// The least that follows a greeting's length.
+const GREETING_BYTES: usize = 46;
 
-/// What one side says of itself. None of it may be acted on until that side's proof is checked.
+/// What one side says of itself.
 struct Greeting {
+    versions: RangeInclusive<u16>,
     cluster: u64,
     /// An address may have passed to another member, so the two sides must agree on this, if both
     /// name one.
@@ -54,7 +42,6 @@ struct Greeting {
     /// It means something only in the caller's greeting.
     channel: Channel,
     affiliation: Affiliation,
-    nonce: [u8; NONCE_BYTES],
 }
 
 /// What the two sides have proved of themselves.
@@ -65,10 +52,22 @@ pub struct Introduction {
     pub channel: Channel,
     /// The member that the caller asked for, if it named one.
     pub callee: Option<MemberId>,
-    pub keys: FrameKeys,
+    /// The version of the protocol that both are to speak.
+    pub version: u16,
+    secret: SecretValue,
 }
 
 impl Introduction {
+    /// Waits until the connection must end, because what was proved counts no longer.
+    pub async fn revoked(&self, cluster: &Cluster, is_calling: bool) -> io::Error {
+        io::Error::other(tokio::select! {
+            () = cluster.secret.retired(&self.secret) => "the secret has been replaced",
+            () = cluster.identity.revoked(self.ours, self.theirs, is_calling) => {
+                "the cluster's id or its database has changed"
+            }
+        })
+    }
+
     /// Fails unless the two sides may exchange frames.
     pub fn check(&self) -> io::Result<()> {
         if self.ours.admits(self.theirs) {
@@ -90,42 +89,29 @@ pub fn unseated() -> io::Error {
 
 /// The caller's side. It fails unless the other side is `callee`, or any member if that is `None`.
 pub async fn call(
-    stream: &mut TcpStream,
+    socket: TcpStream,
     cluster: &Cluster,
     callee: Option<MemberId>,
     channel: Channel,
-) -> io::Result<Introduction> {
-    let ours = Greeting::new(cluster, callee, channel)?;
-    let theirs = exchange_greetings(stream, &ours).await?;
-    let proof = |side| proof(cluster, side, &ours, &theirs);
-    stream.write_all(&proof(CALLER).finalize().into_bytes()).await?;
-    check_proof(proof(CALLEE), &read(stream).await?)?;
-    let keys = frame_keys(proof(CALLERS_FRAMES), proof(CALLEES_FRAMES));
-    Ok(Introduction { ours: ours.affiliation, theirs: theirs.affiliation, channel, callee, keys })
+) -> io::Result<(PeerStream, Introduction)> {
+    socket.set_nodelay(true)?;
+    let securing = Box::pin(tls::connect(socket, &cluster.secret));
+    let (stream, secret) = timeout(SILENCE_TIMEOUT, securing).await??;
+    exchange_greetings(stream, secret, Greeting::new(cluster, callee, channel), true).await
 }
 
 /// The callee's side. It fails unless the caller has the secret.
 pub async fn answer(
-    stream: &mut TcpStream,
+    socket: TcpStream,
     cluster: &Cluster,
     me: Option<MemberId>,
-) -> io::Result<Introduction> {
-    let ours = Greeting::new(cluster, me, Channel::Control)?;
-    let theirs = exchange_greetings(stream, &ours).await?;
-    let proof = |side| proof(cluster, side, &theirs, &ours);
-    if let Err(refusal) = check_proof(proof(CALLER), &read(stream).await?) {
-        // This tells a member with the wrong secret why it is refused, and a stranger nothing.
-        let _ = stream.write_all(&[0; PROOF_BYTES]).await;
-        return Err(refusal);
-    }
-    stream.write_all(&proof(CALLEE).finalize().into_bytes()).await?;
-    Ok(Introduction {
-        ours: ours.affiliation,
-        theirs: theirs.affiliation,
-        channel: theirs.channel,
-        callee: theirs.callee,
-        keys: frame_keys(proof(CALLEES_FRAMES), proof(CALLERS_FRAMES)),
-    })
+) -> io::Result<(PeerStream, Introduction)> {
+    socket.set_nodelay(true)?;
+    // A caller that sends nothing costs no cryptography.
+    timeout(SILENCE_TIMEOUT, socket.readable()).await??;
+    let securing = Box::pin(tls::accept(socket, &cluster.secret));
+    let (stream, secret) = timeout(SILENCE_TIMEOUT, securing).await??;
+    exchange_greetings(stream, secret, Greeting::new(cluster, me, Channel::Control), false).await
 }
 
 /// Whether `error` means that the other side answered, but is not who it should be.
@@ -134,27 +120,32 @@ pub fn is_refusal(error: &io::Error) -> bool {
 }
 
 impl Greeting {
-    fn new(cluster: &Cluster, callee: Option<MemberId>, channel: Channel) -> io::Result<Greeting> {
+    fn new(cluster: &Cluster, callee: Option<MemberId>, channel: Channel) -> Greeting {
         let affiliation = cluster.identity.affiliation();
         let cluster = stable_hash(cluster.name.as_bytes());
-        Ok(Greeting { cluster, callee, channel, affiliation, nonce: random_bytes()? })
+        Greeting { versions: VERSIONS, cluster, callee, channel, affiliation }
     }
 
     fn encode(&self) -> Vec<u8> {
-        let mut bytes = MAGIC.to_vec();
-        bytes.put_u16_le(VERSION);
+        let mut bytes = vec![GREETING_BYTES as u8];
+        bytes.put_u16_le(*self.versions.start());
+        bytes.put_u16_le(*self.versions.end());
         bytes.put_u64_le(self.cluster);
         bytes.put_u64_le(self.callee.map_or(0, |callee| callee.0));
         bytes.put_u8(self.channel as u8);
         bytes.put_u8(self.affiliation.role as u8);
         bytes.put_slice(&self.affiliation.id.map_or([0; 16], |id| id.0));
         bytes.put_u64_le(self.affiliation.seat);
-        bytes.put_slice(&self.nonce);
+        assert_eq!(bytes.len(), 1 + GREETING_BYTES);
         bytes
     }
 
-    /// Decodes what follows the preamble.
+    /// Decodes what follows the length.
     fn decode(mut bytes: &[u8]) -> io::Result<Greeting> {
+        if bytes.len() < GREETING_BYTES {
+            return Err(mismatch("its greeting is too short"));
+        }
+        let versions = bytes.get_u16_le()..=bytes.get_u16_le();
         let cluster = bytes.get_u64_le();
         let callee = Some(MemberId(bytes.get_u64_le())).filter(|callee| callee.0 != 0);
         let channel = *[Channel::Control, Channel::Search]
@@ -167,30 +158,37 @@ impl Greeting {
         bytes.copy_to_slice(&mut id);
         let id = (id != [0; 16]).then_some(ClusterId(id));
         let affiliation = Affiliation { role, id, seat: bytes.get_u64_le() };
-        let mut nonce = [0; NONCE_BYTES];
-        bytes.copy_to_slice(&mut nonce);
-        Ok(Greeting { cluster, callee, channel, affiliation, nonce })
+        Ok(Greeting { versions, cluster, callee, channel, affiliation })
+    }
+
+    /// The newest version that both sides speak.
+    fn version_with(&self, theirs: &Greeting) -> io::Result<u16> {
+        let version = *self.versions.end().min(theirs.versions.end());
+        if self.versions.contains(&version) && theirs.versions.contains(&version) {
+            return Ok(version);
+        }
+        Err(mismatch(&format!(
+            "it speaks versions {:?} of the peer protocol, and this member {:?}; upgrade the older",
+            theirs.versions, self.versions
+        )))
     }
 }
 
-async fn exchange_greetings(stream: &mut TcpStream, ours: &Greeting) -> io::Result<Greeting> {
-    let mut bytes = ours.encode();
-    stream.set_nodelay(true)?;
-    stream.write_all(&bytes).await?;
-
-    // Another release's greeting may be shorter, so the preamble is checked before the rest is read.
-    let preamble: [u8; PREAMBLE_BYTES] = read(stream).await?;
-    if !preamble.starts_with(MAGIC) {
-        return Err(mismatch("it does not speak Snapdex's peer protocol; check the port"));
-    }
-    if !bytes.starts_with(&preamble) {
-        return Err(mismatch(
-            "it speaks another version of the peer protocol; run the same release",
-        ));
-    }
-    let rest = &mut bytes[PREAMBLE_BYTES..];
-    timeout(SILENCE_TIMEOUT, stream.read_exact(rest)).await??;
-    let theirs = Greeting::decode(rest)?;
+async fn exchange_greetings(
+    mut stream: PeerStream,
+    secret: SecretValue,
+    ours: Greeting,
+    is_calling: bool,
+) -> io::Result<(PeerStream, Introduction)> {
+    let exchange = async {
+        stream.write_all(&ours.encode()).await?;
+        stream.flush().await?;
+        let mut bytes = vec![0; stream.read_u8().await?.into()];
+        stream.read_exact(&mut bytes).await?;
+        Greeting::decode(&bytes)
+    };
+    let theirs = timeout(SILENCE_TIMEOUT, exchange).await??;
+    let version = ours.version_with(&theirs)?;
     if theirs.cluster != ours.cluster {
         return Err(mismatch(
             "it belongs to another cluster; check the cluster's name and addresses",
@@ -199,32 +197,36 @@ async fn exchange_greetings(stream: &mut TcpStream, ours: &Greeting) -> io::Resu
     if ours.callee.zip(theirs.callee).is_some_and(|(ours, theirs)| ours != theirs) {
         return Err(mismatch("the address is now another member's"));
     }
-    Ok(theirs)
-}
-
-fn proof(cluster: &Cluster, side: &str, caller: &Greeting, callee: &Greeting) -> Hmac<Sha256> {
-    cluster.secret.mac(side).chain_update(caller.encode()).chain_update(callee.encode())
-}
-
-fn frame_keys(sending: Hmac<Sha256>, receiving: Hmac<Sha256>) -> FrameKeys {
-    let key = |mac: Hmac<Sha256>| FrameKey::new(&mac.finalize().into_bytes().into());
-    FrameKeys { sending: key(sending), receiving: key(receiving) }
-}
-
-/// Compares in constant time.
-fn check_proof(expected: Hmac<Sha256>, received: &[u8; PROOF_BYTES]) -> io::Result<()> {
-    let reason = "it does not have the same secret; give every member a copy of one secret file";
-    expected
-        .verify_slice(received)
-        .map_err(|_| io::Error::new(io::ErrorKind::PermissionDenied, reason))
-}
-
-async fn read<const N: usize>(stream: &mut TcpStream) -> io::Result<[u8; N]> {
-    let mut bytes = [0; N];
-    timeout(SILENCE_TIMEOUT, stream.read_exact(&mut bytes)).await??;
-    Ok(bytes)
+    let Greeting { channel, callee, .. } = *if is_calling { &ours } else { &theirs };
+    let [ours, theirs] = [ours.affiliation, theirs.affiliation];
+    Ok((stream, Introduction { ours, theirs, channel, callee, version, secret }))
 }
 
 fn mismatch(reason: &str) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, reason)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A greeting as it arrives from a later release, which has added to it.
+    fn greeting(versions: RangeInclusive<u16>) -> Greeting {
+        let affiliation = Affiliation { role: Role::Node, id: None, seat: 1 };
+        let sent =
+            Greeting { versions, cluster: 1, callee: None, channel: Channel::Search, affiliation };
+        Greeting::decode(&[&sent.encode()[1..], b"more"].concat()).unwrap()
+    }
+
+    #[test]
+    fn both_sides_choose_the_newest_version_that_both_speak() {
+        for (theirs, expected) in
+            [(3..=5, Some(5)), (5..=9, Some(5)), (1..=4, Some(4)), (6..=7, None), (1..=2, None)]
+        {
+            let [ours, theirs] = [3..=5, theirs].map(greeting);
+            assert_eq!(ours.version_with(&theirs).ok(), expected);
+            assert_eq!(theirs.version_with(&ours).ok(), expected);
+        }
+        assert!(Greeting::decode(&[0; GREETING_BYTES - 1]).is_err());
+    }
 }

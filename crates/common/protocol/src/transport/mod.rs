@@ -1,4 +1,4 @@
-//! Typed requests and messages over TCP, with one connection to each peer for each [`Channel`].
+//! Typed requests and messages over TLS, with one connection to each peer for each [`Channel`].
 //!
 //! Senders append frames to the connection's outbox, and one task writes everything that is queued.
 //! So batching grows with load and adds no delay. A silent connection is closed, which turns a
@@ -7,21 +7,23 @@
 
 mod client;
 mod decode;
-mod encryption;
+mod dial;
 mod frame;
 mod handshake;
 mod keepalive;
 mod outbox;
+mod records;
 mod replies;
 mod server;
+mod tls;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub use client::{CallError, Network, Peer};
 pub use decode::MAX_SEARCH_SCALAR_BYTES;
-pub use encryption::{FrameKey, FrameKeys};
 pub use frame::{RECEIVED, ReceivedFrameTotals};
+pub use records::PeerStream;
 pub use server::{BindError, Router, bind};
 
 /// The kind of traffic that a connection carries.

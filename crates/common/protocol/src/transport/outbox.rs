@@ -15,13 +15,14 @@ use tokio::sync::Notify;
 use tokio::time::timeout;
 
 use super::Channel;
-use super::encryption::FrameKey;
-use super::frame::seal_all;
+use super::records::RecordLayer;
 
 /// An outbox that holds this much takes no more.
 const MAX_BYTES: usize = 64 << 20;
 /// A sender writes at most this much to the socket itself. Larger frames are left to the task.
 const MAX_DIRECT_BYTES: usize = 64 << 10;
+/// The task encrypts this much at a time, so that the connection's reader is not kept waiting.
+const MAX_SEALED_BYTES: usize = 256 << 10;
 const RETAINED_CAPACITY_BYTES: usize = 256 << 10;
 
 #[derive(Default)]
@@ -45,7 +46,7 @@ struct SendQueue {
 /// The task and the direct writers take turns, so frames are sealed in the order that they leave.
 struct SealingWriter {
     socket: OwnedWriteHalf,
-    key: Mutex<FrameKey>,
+    records: Arc<RecordLayer>,
 }
 
 /// When a connection ends, this stops direct writes to it, and discards any partly written frame.
@@ -83,9 +84,8 @@ impl Outbox {
         let Some(writer) = queue.idle.as_ref().filter(|_| frame.len() <= MAX_DIRECT_BYTES) else {
             return self.append(&mut queue, frame);
         };
-        let mut sealed = frame.to_vec();
-        seal_all(&mut sealed, &mut writer.key.lock());
-        // An error is ignored here, because the writing task will get it too.
+        // Errors are left to the writing task, which will get them too.
+        let Ok(sealed) = writer.records.seal(frame) else { return self.append(&mut queue, frame) };
         let rest = &sealed[writer.socket.try_write(&sealed).unwrap_or(0)..];
         queue.sealed_bytes = rest.len();
         rest.is_empty() || self.append(&mut queue, rest)
@@ -131,9 +131,9 @@ impl Outbox {
     pub async fn drain_into(
         &self,
         socket: OwnedWriteHalf,
-        key: FrameKey,
+        records: Arc<RecordLayer>,
     ) -> io::Result<Infallible> {
-        let writer = Arc::new(SealingWriter { socket, key: Mutex::new(key) });
+        let writer = Arc::new(SealingWriter { socket, records });
         let _draining = CloseOutboxOnDrop(self);
         let mut writing = Vec::new();
         loop {
@@ -150,8 +150,11 @@ impl Outbox {
                 tokio::task::yield_now().await;
                 continue;
             }
-            seal_all(&mut writing[sealed_bytes..], &mut writer.key.lock());
-            self.write_all(&writer.socket, &writing).await?;
+            let (sealed, unsealed) = writing.split_at(sealed_bytes);
+            self.write_all(&writer.socket, sealed).await?;
+            for part in unsealed.chunks(MAX_SEALED_BYTES) {
+                self.write_all(&writer.socket, &writer.records.seal(part)?).await?;
+            }
             writing.clear();
             writing.shrink_to(RETAINED_CAPACITY_BYTES);
         }
@@ -182,10 +185,10 @@ impl Drop for CloseOutboxOnDrop<'_> {
 mod tests {
     use snapdex_runtime::memory::{AllocationMeter, Allocator};
     use tokio::io::AsyncReadExt;
-    use tokio::net::{TcpListener, TcpStream};
 
     use super::*;
     use crate::transport::frame::{self, FrameKind};
+    use crate::transport::tls;
 
     #[global_allocator]
     static ALLOCATOR: Allocator = Allocator;
@@ -201,15 +204,16 @@ mod tests {
     /// Nothing is read until all is sent, which is more than a socket holds, so some write is partial.
     #[tokio::test]
     async fn frames_keep_their_order_whichever_way_they_go() {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let (caller, callee) = tls::tests::socket_pair().await;
+        let secret = [7; 32].into();
+        let ends = tokio::try_join!(tls::connect(caller, &secret), tls::accept(callee, &secret));
+        let ((stream, _), (mut peer, _)) = ends.unwrap();
+        let (socket, records) = RecordLayer::detach(*stream);
         let outbox = Outbox::default();
-        let mut peer = listener.accept().await.unwrap().0;
         let bodies: Vec<u8> = (0..8_000_000_u32).flat_map(u32::to_le_bytes).collect();
         let encode = |body: &[u8]| frame::encode(FrameKind::Message, 0, 0, &body).unwrap();
         let frames = Vec::from_iter(bodies.chunks(10_001).map(encode));
-        let mut sent = frames.concat();
-        seal_all(&mut sent, &mut FrameKey::new(&[7; 32]));
+        let sent = frames.concat();
         let mut received = vec![0; sent.len()];
         let exchange = async {
             for (number, frame) in frames.iter().enumerate() {
@@ -221,7 +225,7 @@ mod tests {
             peer.read_exact(&mut received).await.unwrap();
         };
         tokio::select! {
-            Err(error) = outbox.drain_into(stream.into_split().1, FrameKey::new(&[7; 32])) => panic!("{error}"),
+            Err(error) = outbox.drain_into(socket.into_split().1, records) => panic!("{error}"),
             () = exchange => assert!(received == sent),
         }
     }

@@ -21,9 +21,9 @@ use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::decode::{MAX_SCALAR_BYTES, decode};
-use super::encryption::FrameKeys;
 use super::frame::{self, Frame, FrameKind};
 use super::keepalive::ServerKeepalive;
+use super::records::{PeerStream, RecordLayer};
 use super::replies::Replies;
 use super::{Channel, Message, Request, handshake};
 use crate::{Cluster, MemberId};
@@ -92,13 +92,30 @@ pub async fn bind(address: &str) -> Result<TcpListener, BindError> {
     let give_up = Instant::now() + PORT_TIMEOUT;
     let reason = loop {
         match listen(address).await {
-            Ok(listener) => return Ok(listener),
+            Ok(listener) => {
+                if let Some(bound) = listener.local_addr().ok().filter(|&it| is_hidden(address, it))
+                {
+                    tracing::warn!(
+                        "{address} is {bound} here, so no other host can reach this port; if they \
+                         should, bind 0.0.0.0 (for members, with --listen), or correct /etc/hosts"
+                    );
+                }
+                return Ok(listener);
+            }
             Err(error) if error.kind() != io::ErrorKind::AddrInUse => break error.to_string(),
             Err(_) if Instant::now() < give_up => sleep(PORT_RETRY).await,
             Err(_) => break "the port is in use; stop what holds it, or choose another".into(),
         }
     };
     Err(BindError { address: address.into(), reason })
+}
+
+/// Whether a name that may be meant for other hosts has led to a loopback address. Debian and Ubuntu
+/// give a host's own name the address 127.0.1.1.
+fn is_hidden(address: &str, bound: SocketAddr) -> bool {
+    let is_meant_to_be_local =
+        address.parse::<SocketAddr>().is_ok() || address.to_lowercase().contains("localhost");
+    bound.ip().is_loopback() && !is_meant_to_be_local
 }
 
 async fn listen(address: &str) -> io::Result<TcpListener> {
@@ -189,7 +206,8 @@ impl Router {
         self
     }
 
-    /// Serves the members of `cluster`. It never ends, and dropping it closes its connections.
+    /// Serves the members of `cluster`, and keeps its secret up to date with the files. It never
+    /// ends, and dropping it closes its connections.
     pub fn serve(
         self,
         listener: TcpListener,
@@ -201,6 +219,8 @@ impl Router {
         let files = getrlimit(Resource::RLIMIT_NOFILE).map_or(u64::MAX, |(soft, _)| soft);
         let places = Arc::new(Semaphore::new(MAX_GREETED.min(files / FILES_PER_GREETED) as usize));
         async move {
+            let _reloading =
+                AbortOnDropHandle::new(tokio::spawn(cluster.secret.clone().follow_files()));
             let mut connections = JoinSet::new();
             // For each recent connection, the end of its grace, and a channel that closes when it has
             // greeted. Dropping the channel before then closes the connection.
@@ -243,14 +263,14 @@ impl Router {
     /// Greets a caller, and serves it on the runtime of its channel until the connection fails.
     async fn accept(
         self: Arc<Self>,
-        mut stream: TcpStream,
+        socket: TcpStream,
         cluster: &Cluster,
         places: &Semaphore,
         mut ungreeted: oneshot::Sender<()>,
     ) -> io::Result<()> {
-        let introduction = tokio::select! {
+        let (stream, introduction) = tokio::select! {
             biased;
-            introduction = handshake::answer(&mut stream, cluster, self.member) => introduction?,
+            greeted = handshake::answer(socket, cluster, self.member) => greeted?,
             () = ungreeted.closed() => return Err(io::ErrorKind::TimedOut.into()),
         };
         let _place = places.try_acquire().map_err(|_| {
@@ -264,34 +284,35 @@ impl Router {
         }
         let is_named = self.member.is_none() || introduction.callee == self.member;
         tokio::select! {
-            ended = self.serve_channel(stream, introduction.keys, introduction.channel, is_named) => ended,
-            () = cluster.identity.revoked(introduction.ours, introduction.theirs, false) => Ok(()),
+            ended = self.serve_channel(stream, introduction.channel, is_named) => ended,
+            _ = introduction.revoked(cluster, false) => Ok(()),
         }
     }
 
     async fn serve_channel(
         self: Arc<Self>,
-        stream: TcpStream,
-        keys: FrameKeys,
+        stream: PeerStream,
         channel: Channel,
         is_named: bool,
     ) -> io::Result<()> {
+        let (socket, records) = RecordLayer::detach(*stream);
         let Some(runtime) = self.search_runtime.clone().filter(|_| channel == Channel::Search)
         else {
-            return Err(self.serve_connection(stream, keys, channel, is_named).await);
+            return Err(self.serve_connection(socket, records, channel, is_named).await);
         };
         // The socket has to leave this runtime's poller, and join the other's.
-        let stream = stream.into_std()?;
+        let socket = socket.into_std()?;
         let serving = async move {
-            Err(self.serve_connection(TcpStream::from_std(stream)?, keys, channel, is_named).await)
+            let socket = TcpStream::from_std(socket)?;
+            Err(self.serve_connection(socket, records, channel, is_named).await)
         };
         AbortOnDropHandle::new(runtime.spawn(serving)).await?
     }
 
     async fn serve_connection(
         &self,
-        stream: TcpStream,
-        keys: FrameKeys,
+        socket: TcpStream,
+        records: Arc<RecordLayer>,
         channel: Channel,
         is_named: bool,
     ) -> io::Error {
@@ -309,7 +330,7 @@ impl Router {
             Ok(())
         };
         tokio::select! {
-            error = frame::run_connection(stream, keys, &replies.outbox, ServerKeepalive::new(), receive) => error,
+            error = frame::run_connection(socket, records, &replies.outbox, ServerKeepalive::new(), receive) => error,
             () = replies.closed.cancelled() => io::Error::other("it does not read its replies"),
         }
     }
@@ -377,6 +398,13 @@ impl RefusalLog {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_hosts_name_on_loopback_is_worth_a_warning() {
+        let is_hidden = |address, bound: &str| is_hidden(address, bound.parse().unwrap());
+        assert!(is_hidden("db-1:1", "127.0.1.1:1") && !is_hidden("db-1:1", "192.0.2.1:1"));
+        assert!(!is_hidden("localhost:1", "[::1]:1") && !is_hidden("127.0.0.1:1", "127.0.0.1:1"));
+    }
 
     #[tokio::test]
     async fn a_port_that_is_in_use_is_waited_for_but_not_for_ever() {

@@ -6,9 +6,10 @@ use std::time::Duration;
 use bytes::{Buf, BytesMut};
 use pgwire::messages::{DecodeContext, Message, PgWireFrontendMessage};
 use socket2::{SockRef, TcpKeepalive};
-use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest, Ready};
+use tokio::io::{Interest, Ready};
 use tokio::net::TcpStream;
 
+use super::stream::Stream;
 use crate::error::{Error, Result, SqlState};
 use crate::memory_accounting::MemoryCharge;
 use crate::value::utf8;
@@ -29,7 +30,7 @@ const KEEPALIVE: TcpKeepalive =
     TcpKeepalive::new().with_time(Duration::from_secs(15)).with_interval(Duration::from_secs(5));
 
 pub(crate) struct Connection {
-    stream: TcpStream,
+    pub(super) stream: Stream,
     pub(super) input: BytesMut,
     pub(super) output: BytesMut,
     /// The number of bytes of a rejected message that remain to be discarded.
@@ -55,7 +56,7 @@ impl Connection {
         let _ = stream.set_nodelay(true);
         let _ = SockRef::from(&stream).set_tcp_keepalive(&KEEPALIVE);
         Connection {
-            stream,
+            stream: Stream::Plain(stream),
             input: BytesMut::new(),
             output: BytesMut::new(),
             excess_bytes: 0,
@@ -118,7 +119,7 @@ impl Connection {
             self.input = BytesMut::new();
         }
         self.input.reserve(BUFFER_BYTES);
-        match self.stream.read_buf(&mut self.input).await {
+        match self.stream.read(&mut self.input).await {
             Ok(1..) => Ok(()),
             _ => Err(gone()),
         }
@@ -149,7 +150,7 @@ impl Connection {
 
     pub(super) async fn flush(&mut self) -> Result<()> {
         let is_large = self.output.len() > READ_AHEAD_BYTES;
-        self.stream.write_all_buf(&mut self.output).await.map_err(|_| gone())?;
+        self.stream.write_all(&mut self.output).await.map_err(|_| gone())?;
         if is_large {
             self.output = BytesMut::new();
         }

@@ -6,6 +6,7 @@ mod connection;
 mod password;
 mod reply;
 mod startup;
+mod stream;
 
 pub(crate) use client::Client;
 pub(crate) use connection::{Connection, ReceivedMessage};

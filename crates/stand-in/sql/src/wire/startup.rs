@@ -1,12 +1,14 @@
-//! The first message of a connection. Encryption is not supported.
+//! The first message of a connection, and the request for TLS that may come before it.
 
 use bytes::{Buf, BufMut};
 use pgwire::messages::startup::{NegotiateProtocolVersion, Startup};
 use pgwire::messages::{DecodeContext, Message};
+use tokio_rustls::TlsAcceptor;
 
 use super::Connection;
 use super::connection::malformed;
-use crate::error::{self, Result};
+use super::stream::Stream;
+use crate::error::{self, Result, SqlState};
 
 const MAX_STARTUP_BYTES: usize = 10_000;
 const CANCEL_REQUEST: u32 = 80_877_102;
@@ -21,14 +23,31 @@ pub(crate) enum StartupRequest {
 }
 
 impl StartupRequest {
-    pub async fn read(connection: &mut Connection) -> Result<StartupRequest> {
+    /// With `tls`, a session must use it. A cancel request need not, since libpq before 17 cannot.
+    pub async fn read(
+        connection: &mut Connection,
+        tls: Option<&TlsAcceptor>,
+    ) -> Result<StartupRequest> {
         loop {
+            let pending_tls = tls.filter(|_| matches!(connection.stream, Stream::Plain(_)));
             let mut header = &connection.input[..];
             let size = header.try_get_u32();
             let code = header.try_get_u32();
             match (size.map(|size| size as usize), code) {
                 (Ok(..8 | MAX_STARTUP_BYTES..), _) => {
                     return Err(malformed("this port speaks PostgreSQL's protocol"));
+                }
+                (Ok(8), Ok(SSL_REQUEST)) if let Some(acceptor) = pending_tls => {
+                    connection.input.advance(8);
+                    // Anybody on the network could have added these bytes (CVE-2021-23214).
+                    if !connection.input.is_empty() {
+                        return Err(malformed("unencrypted data follows the request for TLS"));
+                    }
+                    connection.output.put_u8(b'S');
+                    connection.flush().await?;
+                    if connection.stream.encrypt(acceptor).await.is_err() {
+                        return Ok(StartupRequest::Closed);
+                    }
                 }
                 (Ok(8), Ok(SSL_REQUEST | GSS_REQUEST)) => {
                     connection.input.advance(8);
@@ -43,6 +62,10 @@ impl StartupRequest {
                 }
                 (Ok(size), Ok(version)) if connection.input.len() >= size => {
                     error::refuse([(version >> 16 != 3, "a protocol version other than 3")])?;
+                    if pending_tls.is_some() {
+                        return Err(SqlState::INVALID_AUTHORIZATION_SPECIFICATION
+                            .because("this port needs TLS; connect with sslmode=verify-full"));
+                    }
                     return Self::session(connection);
                 }
                 _ if connection.read().await.is_err() => return Ok(StartupRequest::Closed),

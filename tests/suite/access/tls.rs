@@ -1,0 +1,165 @@
+//! `dev --secure`, as `curl` and `psql` see it, and replacing its certificate and its secret.
+
+use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::mpsc::{self, TryRecvError};
+
+use anyhow::{Context, Result, ensure};
+use serde_json::Value;
+use snapdex_protocol::{Credential, Secret, write_privately};
+use snapdex_tests::{Cluster, Options, Sql, secret, sqlstate, wait_for};
+
+use crate::command_line::{printed, try_everything};
+
+/// A client of the table `notes`.
+struct Client<'a> {
+    cluster: &'a Cluster,
+    authority: PathBuf,
+    secret: Secret,
+}
+
+impl Client<'_> {
+    fn of(cluster: &Cluster) -> Result<Client<'_>> {
+        let manifest: Value =
+            serde_json::from_slice(&fs::read(cluster.dir().join("cluster.json"))?)?;
+        let authority = manifest["ca"].as_str().context("cluster.json has no ca")?.into();
+        Ok(Client { cluster, authority, secret: secret().clone() })
+    }
+
+    fn count(&self, node: &str) -> Result<u64> {
+        let mut curl = Command::new("curl");
+        curl.args(["-sS", "--noproxy", "*", "--cacert"]).arg(&self.authority);
+        curl.args(["--oauth2-bearer", &self.secret.derive(Credential::SearchKey)]);
+        let reply =
+            printed(curl.arg(format!("https://{node}/notes/_count?timeout=60s")).output()?)?;
+        serde_json::from_str::<Value>(&reply)?["count"].as_u64().context(reply)
+    }
+
+    fn sql(&self, statement: &str) -> Result<String> {
+        let connection = format!(
+            "{} password={} sslmode=verify-full sslrootcert={}",
+            self.cluster.connection_string(),
+            self.secret.derive(Credential::SqlPassword),
+            self.authority.display()
+        );
+        printed(Command::new("psql").args(["-XAtc", statement, &connection]).output()?)
+    }
+
+    /// Waits until every port serves this client, or until none does.
+    fn wait_until_served(&self, expected: bool) -> Result<()> {
+        wait_for("every port to notice", || {
+            let nodes = self.cluster.nodes().into_iter();
+            let counts = nodes.map(|node| self.count(&node.address).map(drop));
+            for outcome in counts.chain([self.sql("SELECT 1").map(drop)]) {
+                ensure!(outcome.is_ok() == expected, "{outcome:?}");
+            }
+            Ok(())
+        })
+    }
+
+    /// Runs `change`, and fails if a write or a search goes wrong meanwhile.
+    fn working_through(&self, change: impl FnOnce() -> Result<()>) -> Result<()> {
+        let node = &self.cluster.nodes()[0].address;
+        let (changing, changed) = mpsc::channel::<()>();
+        std::thread::scope(|scope| {
+            let work = scope.spawn(move || {
+                let mut rows = self.count(node)?;
+                while changed.try_recv() == Err(TryRecvError::Empty) {
+                    rows += 1;
+                    self.sql(&format!("INSERT INTO notes VALUES ({rows}, 'more')"))?;
+                    ensure!(self.count(node)? == rows);
+                }
+                Ok(())
+            });
+            let outcome = change();
+            drop(changing);
+            outcome.and(work.join().unwrap())
+        })
+    }
+}
+
+/// Runs the welcome's commands too, which make the table.
+fn start_secure(options: Options) -> Result<Cluster> {
+    let cluster = options.flag("--secure").start()?;
+    let [sql, http, _, verify] = &try_everything(&cluster)?[..] else { panic!() };
+    assert!(sql.contains("Feed the unicorn") && http.contains("Feed the unicorn"), "{sql}{http}");
+    assert!(verify.contains("equal: 1 row"), "{verify}");
+    Ok(cluster)
+}
+
+fn expect_tls_and_credentials(cluster: &Cluster) -> Result<()> {
+    for path in ["/", "/notes/_count"] {
+        let refusal = cluster.http(0).get(path)?;
+        assert!(refusal.status == 400 && refusal.text.contains("https://"), "{refusal:?}");
+    }
+    let refusal = Sql::connect(&cluster.connection_string()).err().context("it took plain text")?;
+    assert_eq!(sqlstate(&refusal), Some("28000"));
+
+    let stranger = Client { secret: [0; 32].into(), ..Client::of(cluster)? };
+    assert!(stranger.count(&cluster.nodes()[0].address).unwrap_err().to_string().contains("401"));
+    assert!(stranger.sql("SELECT 1").unwrap_err().to_string().contains("authentication failed"));
+    Ok(())
+}
+
+#[test]
+fn postgres_and_its_standby_need_tls_and_credentials() -> Result<()> {
+    expect_tls_and_credentials(&start_secure(Cluster::options().nodes(1).postgres().standbys(1))?)
+}
+
+#[test]
+fn clients_need_tls_and_its_certificate_is_replaced_without_a_restart() -> Result<()> {
+    let cluster = start_secure(Cluster::options().nodes(1).stores(1))?;
+    expect_tls_and_credentials(&cluster)?;
+    let mut injected = TcpStream::connect(&cluster.stores()[0].address)?;
+    injected.write_all(b"\0\0\0\x08\x04\xd2\x16\x2f\0\0\0\x10\0\x03\0\0user\0u\0\0")?;
+    let mut reply = Vec::new();
+    injected.read_to_end(&mut reply)?;
+    assert!(String::from_utf8_lossy(&reply).contains("unencrypted data"));
+
+    let at = |name: &str| cluster.dir().join(name);
+    let issue = "req -x509 -newkey rsa:2048 -nodes -keyout new.key -out new.crt -subj /CN=new \
+                 -addext subjectAltName=IP:127.0.0.1";
+    printed(Command::new("openssl").args(issue.split(' ')).current_dir(cluster.dir()).output()?)?;
+    let new = Client { authority: at("new.crt"), ..Client::of(&cluster)? };
+    // A certificate may arrive before its key does.
+    write_privately(&at("tls.crt"), &fs::read(at("new.crt"))?)?;
+    wait_for("a complaint", || {
+        ensure!(fs::read_to_string(at("logs/node-1.log"))?.contains("not the certificate's key"));
+        Ok(())
+    })?;
+    Client::of(&cluster)?.count(&cluster.nodes()[0].address)?;
+    fs::rename(at("new.key"), at("tls.key"))?;
+    new.wait_until_served(true)
+}
+
+#[test]
+fn the_secret_is_replaced_while_clients_work() -> Result<()> {
+    let cluster = start_secure(Cluster::options())?;
+    let next: &Path = &cluster.dir().join("secret.next");
+    let old = Client::of(&cluster)?;
+    let new = Client { secret: [b'n'; 32].into(), ..Client::of(&cluster)? };
+    old.working_through(|| {
+        new.secret.save(next)?;
+        new.wait_until_served(true)?;
+        cluster.processes().iter().try_for_each(|it| wait_for_line(&cluster, &it.name, "the next"))
+    })?;
+    new.working_through(|| {
+        fs::rename(next, cluster.secret_file())?;
+        cluster.processes().iter().try_for_each(|it| wait_for_line(&cluster, &it.name, "only"))?;
+        old.wait_until_served(false)
+    })?;
+    cluster.kill("node-1")?;
+    cluster.restart("node-1")?;
+    new.wait_until_served(true)
+}
+
+fn wait_for_line(cluster: &Cluster, member: &str, accepted: &str) -> Result<()> {
+    wait_for("a member to read its secret", || {
+        let log = fs::read_to_string(cluster.dir().join(format!("logs/{member}.log")))?;
+        ensure!(log.contains(&format!("now accepting {accepted}")), "{member} has not");
+        Ok(())
+    })
+}
