@@ -28,13 +28,12 @@ pub enum CatchUpError {
          remove the duplicates, and reindex the table's primary key"
     )]
     RepeatedKey(Key),
-    /// In an index of a view, the documents that would have to be assembled for this snapshot alone
-    /// take more than so many MiB.
+    /// In an index of a view, too many documents would have to be assembled for this snapshot alone.
     #[error(
-        "uncommitted changes to the view's tables affect more than {0} MiB of documents in one shard; \
+        "uncommitted changes to the view's tables affect more documents than a search can assemble; \
          commit before searching, or change fewer rows at a time"
     )]
-    TooManyDocuments(usize),
+    TooManyDocuments,
     /// In an index of a view, the snapshot sees a document that the index cannot hold.
     #[error("{0}")]
     InvalidDocument(String),

@@ -380,6 +380,7 @@ impl Replica {
     pub fn start_checkpoint(&mut self) -> Option<BackgroundJob> {
         if !self.seal_is_due() {
             self.policy.tick();
+            self.state.document_overlays.iter().for_each(|overlays| overlays.forget_idle());
         }
         if self.checkpointing || self.is_durable() {
             return None;

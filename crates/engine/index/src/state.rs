@@ -22,6 +22,7 @@ use snapdex_mvcc::{
     ShardId, Snapshot, Writer,
 };
 use snapdex_planted_bugs::Bug;
+use snapdex_runtime::memory::MemoryBudget;
 use snapdex_segment::{Part, Segment, View, are_intact};
 
 use crate::assembly::DocumentOverlays;
@@ -164,9 +165,18 @@ impl ReplicaState {
     /// Exactly the versions that `snapshot` sees, if that can be proved. Parts in which it sees
     /// none are left out.
     pub fn views(&self, snapshot: &Snapshot) -> Result<Vec<View>, CatchUpError> {
+        self.views_within(snapshot, &MemoryBudget::new(usize::MAX))
+    }
+
+    /// The same, and documents that must be assembled for the snapshot are charged to `budget`.
+    pub fn views_within(
+        &self,
+        snapshot: &Snapshot,
+        budget: &MemoryBudget,
+    ) -> Result<Vec<View>, CatchUpError> {
         self.proves(snapshot)?;
         let mut views = match &self.document_overlays {
-            Some(overlays) => overlays.views(self, snapshot)?,
+            Some(overlays) => overlays.views(self, snapshot, budget)?,
             None => self.streamed_views(snapshot)?,
         };
         views.retain(|view| view.count() > 0);

@@ -68,19 +68,16 @@ impl Leaf {
         // One search's groups may take a quarter of what all running searches may.
         let group_bytes = request_bytes / 8;
         let limits = CacheLimits { entry_bytes, ordinal_bytes, group_bytes, ..Default::default() };
+        let scheduler = Scheduler::new(cores, request_bytes / 2)?;
         let shared = SharedLeafResources {
+            memory: scheduler.memory().clone(),
             caches: Arc::new(SearchCaches::new(limits)),
             parse_cache: AggregationParseCache::default(),
             contexts: SearchContexts::new(memory.context_bytes),
             stages,
             slow_log: SlowLog::new(slow_search),
         };
-        Ok(Leaf {
-            shards,
-            scheduler: Scheduler::new(cores, request_bytes / 2)?,
-            shared: Arc::new(shared),
-            running: Mutex::default(),
-        })
+        Ok(Leaf { shards, scheduler, shared: Arc::new(shared), running: Mutex::default() })
     }
 
     /// Whether this node's replica of `shard` is likely to answer promptly.

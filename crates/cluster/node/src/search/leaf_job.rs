@@ -6,6 +6,7 @@ use std::sync::Arc;
 use snapdex_index::{CatchUpError, ReplicaState};
 use snapdex_protocol::map::IndexRouting;
 use snapdex_query::AggregationParseCache;
+use snapdex_runtime::memory::{MemoryBudget, uncharged};
 use snapdex_schema::{Error, ErrorKind, Result};
 use snapdex_search::SearchCaches;
 use snapdex_segment::View;
@@ -34,6 +35,7 @@ pub enum RequestSource {
 
 /// What the search threads have in common.
 pub struct SharedLeafResources {
+    pub memory: MemoryBudget,
     pub caches: Arc<SearchCaches>,
     pub parse_cache: AggregationParseCache,
     pub contexts: SearchContexts,
@@ -85,7 +87,8 @@ impl LeafJob {
             Some(context) => (context.request, context.views, Some(context.saved_matches)),
             None => {
                 let bound = source.bind(&shared)?;
-                let views = bound.restrict(views_at(&states, &request)?, permit.clone())?;
+                let views =
+                    bound.restrict(views_at(&states, &request, &shared.memory)?, permit.clone())?;
                 (bound, views, None)
             }
         };
@@ -126,12 +129,16 @@ impl RequestSource {
     }
 }
 
-fn views_at(states: &[ReplicaState], request: &LeafRequest) -> Result<Vec<View>, LeafError> {
+fn views_at(
+    states: &[ReplicaState],
+    request: &LeafRequest,
+    memory: &MemoryBudget,
+) -> Result<Vec<View>, LeafError> {
     let mut views = Vec::new();
     for (state, &number) in states.iter().zip(&request.shards) {
         // The replica caches the views that it computes for pins and writers. Charging those to the
         // search would reject the first search of a writer that has made a very large edit.
-        match snapdex_runtime::memory::uncharged(|| state.views(&request.snapshot)) {
+        match uncharged(|| state.views_within(&request.snapshot, memory)) {
             Ok(more) => views.extend(more),
             Err(CatchUpError::Behind) => return Err(LeafError::Behind(vec![number])),
             Err(error) => return Err(proof_error(error).into()),
@@ -143,7 +150,7 @@ fn views_at(states: &[ReplicaState], request: &LeafRequest) -> Result<Vec<View>,
 pub fn proof_error(error: CatchUpError) -> Error {
     let kind = match error {
         CatchUpError::RepeatedKey(_) | CatchUpError::InvalidDocument(_) => ErrorKind::Invalid,
-        CatchUpError::TooManyDocuments(_) => ErrorKind::Overloaded,
+        CatchUpError::TooManyDocuments => ErrorKind::Overloaded,
         CatchUpError::Closed => ErrorKind::SnapshotClosed,
         CatchUpError::Behind | CatchUpError::Failed(_) => ErrorKind::Unavailable,
     };

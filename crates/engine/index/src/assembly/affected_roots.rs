@@ -5,7 +5,10 @@
 //! both sets. Following the joins upwards from each such row, through the second set alone, therefore
 //! reaches every root that matters.
 
+use std::rc::Rc;
+
 use foldhash::HashSet;
+use roaring::RoaringBitmap;
 use snapdex_schema::joins::{RowAddress, TableId};
 use snapdex_schema::{Key, Mapping, Row};
 use snapdex_segment::{Doc, View};
@@ -21,11 +24,13 @@ pub struct AffectedRoots {
     views: Vec<View>,
     /// The rows whose parents have yet to be found, by the indexes of their views.
     pending: Vec<(usize, Vec<Doc>)>,
-    followed: HashSet<RowAddress>,
-    assembled: HashSet<Key>,
+    /// For each view, the rows that have been taken from `pending`.
+    visited: Vec<RoaringBitmap>,
+    /// The terms that have been looked up, since each may have very many rows.
+    followed: HashSet<String>,
 }
 
-/// Some of the affected documents. No key is in two batches.
+/// Some of the affected documents. No key that has a document is in two batches.
 #[derive(Default)]
 pub struct DocumentBatch {
     /// The keys whose earlier documents, if they had any, are out of date.
@@ -41,10 +46,10 @@ impl AffectedRoots {
         let pending =
             changed.into_iter().enumerate().filter(|(_, docs)| !docs.is_empty()).collect();
         AffectedRoots {
+            visited: vec![RoaringBitmap::new(); views.len()],
             views,
             pending,
             followed: HashSet::default(),
-            assembled: HashSet::default(),
         }
     }
 
@@ -63,18 +68,36 @@ impl AffectedRoots {
         while rows.rows_read < max_rows.min(BATCH_ROWS)
             && let Some((place, docs)) = self.pending.last_mut()
         {
+            let place = *place;
             let doc = docs.pop().expect("no list of pending rows is empty");
-            let (table, row) = rows.read(*place, doc)?;
             self.pending.pop_if(|(_, docs)| docs.is_empty());
-            if let Some(parents) = rows.joins.parents_of(table, &row)
-                && !self.followed.contains(&parents)
-            {
-                self.pending.extend(rows.locate(&parents)?);
-                self.followed.insert(parents);
+            if !self.visited[place].insert(doc.0) {
+                continue;
             }
-            if table == TableId::ROOT && self.assembled.insert(row.key.clone()) {
-                batch.documents.extend(rows.documents_with(&row.key)?);
-                batch.keys.push(row.key);
+            let (table, row) = rows.read(place, doc)?;
+            match rows.joins.parents_of(table, &row) {
+                Some(RowAddress::Term(term)) if !self.followed.insert(term.clone()) => {}
+                Some(parents) => self.pending.extend(rows.locate(&parents)?),
+                None => {}
+            }
+            if table == TableId::ROOT {
+                // The row may have ended, and its key may have other rows. The first visit does them all.
+                let row = Rc::new(row);
+                let found = rows.locate(&RowAddress::of_root(&row.key))?;
+                let roots = found.iter().flat_map(|(at, docs)| docs.iter().map(|doc| (*at, *doc)));
+                let mut others = roots.clone().filter(|&root| root != (place, doc));
+                if others.any(|(at, other)| self.visited[at].contains(other.0)) {
+                    continue;
+                }
+                for (at, visible) in roots {
+                    self.visited[at].insert(visible.0);
+                    let root = match (at, visible) == (place, doc) {
+                        true => row.clone(),
+                        false => Rc::new(rows.read(at, visible)?.1),
+                    };
+                    batch.documents.extend(rows.documents_of(root)?);
+                }
+                batch.keys.push(row.key.clone());
             }
         }
         Ok(DocumentBatch { rows_read: rows.rows_read, ..batch })

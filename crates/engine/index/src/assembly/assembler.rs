@@ -1,8 +1,8 @@
 //! Keeps the documents equal to the join of the committed rows.
 //!
-//! Before a commit is applied, its documents are added as further changes of its writer: a side record
-//! for each affected key, and a version for each new document. So they are sealed and merged like any
-//! unresolved changes, and become visible together with the rows.
+//! Before a commit is applied, its documents are added as further changes of its writer: a version
+//! for each new document, and a side record for each affected key that has none. So they are sealed and
+//! merged like any unresolved changes, and become visible together with the rows.
 //!
 //! One row can affect a million documents, so this is done in slices, between which the replica takes
 //! more of its log. The commit stays at the head of the feed's queue meanwhile, as if its changes had
@@ -21,7 +21,7 @@ use super::commit_run::CommitRun;
 use super::stored_rows::StoredRows;
 use super::{AssemblyError, visible_docs};
 use crate::apply::{ApplyError, LongStepRunner};
-use crate::commit_replay::PartDeltas;
+use crate::commit_replay::{PREFETCHED_KEYS, PartDeltas};
 use crate::part_state::PartSet;
 use crate::pending_feed_events::PendingFeedEventQueue;
 use crate::state::ReplicaState;
@@ -139,9 +139,12 @@ impl Assembler {
             self.slice_rows = self.slice_rows.saturating_sub(batch.rows_read);
             self.assembled_keys += batch.keys.len();
             let tail = state.tail_mut(PartSet::Assembled);
-            let versions =
-                tail.append(&batch.documents).map(|doc| PendingChange::Version(Doc(doc)));
-            let changes = batch.keys.into_iter().map(PendingChange::SideRecord).chain(versions);
+            // The documents are in the order of the keys.
+            let mut kept = batch.documents.chunk_by(|a, b| a.key == b.key).peekable();
+            let gone =
+                batch.keys.into_iter().filter(|key| kept.next_if(|it| it[0].key == *key).is_none());
+            let versions = tail.append(&batch.documents).map(Doc).map(PendingChange::Version);
+            let changes = gone.map(PendingChange::SideRecord).chain(versions);
             changes.for_each(|change| tail.unresolved.push(stamp, change));
         }
         Ok(())
@@ -149,22 +152,29 @@ impl Assembler {
 }
 
 impl ReplicaState {
-    /// What the commit of `writer`, which has been prepared, does to each part of the documents. Unlike
-    /// a table's side record, a document's ends however many versions its key has.
+    /// What the commit of `writer`, which has been prepared, does to each part of the documents. Each of
+    /// its changes ends all the earlier documents of its key.
     pub(crate) fn document_deltas(&self, writer: Writer) -> Result<PartDeltas, ReadError> {
         let parts = &self.assembled_parts;
         let mut deltas: PartDeltas = parts.iter().map(|_| Default::default()).collect();
-        let mut keys = Vec::new();
-        for (part_state, delta) in parts.iter().zip(&mut deltas) {
-            for (_, change) in part_state.unresolved.of(writer) {
-                match change {
-                    PendingChange::Version(doc) => delta.began.insert(*doc),
-                    PendingChange::SideRecord(key) => keys.push(key),
+        for (place, part_state) in parts.iter().enumerate() {
+            let mut changes = part_state.unresolved.of(writer).peekable();
+            while changes.peek().is_some() {
+                let mut keys = Vec::new();
+                for (_, change) in changes.by_ref().take(PREFETCHED_KEYS) {
+                    keys.push(match *change {
+                        PendingChange::SideRecord(ref key) => key.clone(),
+                        PendingChange::Version(doc) => {
+                            deltas[place].began.insert(doc);
+                            part_state.part().key(doc)?
+                        }
+                    });
+                }
+                for (part_state, delta) in parts.iter().zip(&mut deltas) {
+                    let ended = visible_docs(&part_state.newest, &keys)?;
+                    ended.into_iter().for_each(|doc| delta.ended.insert(doc));
                 }
             }
-        }
-        for (part_state, delta) in parts.iter().zip(&mut deltas) {
-            delta.ended = visible_docs(&part_state.newest, &keys)?.into_iter().collect();
         }
         Ok(deltas)
     }

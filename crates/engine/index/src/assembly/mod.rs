@@ -19,8 +19,6 @@ mod commit_run;
 mod overlay;
 mod stored_rows;
 
-use std::borrow::Borrow;
-
 use snapdex_schema::Key;
 use snapdex_segment::{Doc, ReadError, View};
 
@@ -43,18 +41,17 @@ pub enum AssemblyError {
     Unreadable(#[from] ReadError),
 }
 
-/// The docs of `view` that have one of `keys`, in order.
-fn visible_docs(view: &View, keys: &[impl Borrow<Key>]) -> Result<Vec<Doc>, ReadError> {
+/// The docs of `view` that have one of `keys`.
+fn visible_docs(view: &View, keys: &[Key]) -> Result<Vec<Doc>, ReadError> {
     let mut docs = Vec::new();
     for keys in keys.chunks(PREFETCHED_KEYS).filter(|_| view.count() > 0) {
         let reader = view.part().reader();
         if keys.len() > 1 {
-            reader.prefetch_keys(keys.iter().map(Borrow::borrow))?;
+            reader.prefetch_keys(keys.iter())?;
         }
         for key in keys {
-            reader.find(key.borrow(), |doc| docs.extend(view.contains(doc).then_some(doc)))?;
+            reader.find(key, |doc| docs.extend(view.contains(doc).then_some(doc)))?;
         }
     }
-    docs.sort_unstable();
     Ok(docs)
 }

@@ -13,6 +13,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
 use snapdex_mvcc::{Position, RunningWriters, Snapshot, Writer};
+use snapdex_runtime::memory::{MemoryBudget, Reservation};
 use snapdex_schema::Mapping;
 use snapdex_segment::{Doc, Part, Tail, View};
 
@@ -33,6 +34,7 @@ pub struct DocumentOverlays {
 struct CachedOverlay {
     owner: OverlayOwner,
     size_bytes: usize,
+    was_used: bool,
     /// It is locked while it is built, so that searches which arrive together share the work.
     slot: OverlaySlot,
 }
@@ -52,6 +54,7 @@ struct Overlay {
     stored: Vec<View>,
     /// The others.
     assembled: View,
+    memory: Reservation,
     /// How many more rows may be read to move it to other rows.
     allowance_rows: usize,
 }
@@ -66,6 +69,7 @@ impl DocumentOverlays {
         &self,
         state: &ReplicaState,
         snapshot: &Snapshot,
+        budget: &MemoryBudget,
     ) -> Result<Vec<View>, CatchUpError> {
         let (nearest, distance) = nearest_position(state, snapshot);
         let nearest = Snapshot::at(nearest);
@@ -81,10 +85,10 @@ impl DocumentOverlays {
         let mut cached = lock(&slot);
         // The overlay is taken out while it changes, so that an error cannot leave half of a change.
         let moved = match cached.take().filter(|overlay| overlay.is_of(state)) {
-            Some(overlay) => overlay.moved_to(&rows, state).unwrap_or(None),
+            Some(overlay) => overlay.moved_to(&rows).unwrap_or(None),
             None => None,
         };
-        let overlay = moved.map_or_else(|| self.build(state, &nearest, &rows), Ok)?;
+        let overlay = moved.map_or_else(|| self.build(state, &nearest, &rows, budget), Ok)?;
         let views = overlay.stored.iter().chain([&overlay.assembled]).cloned().collect();
         self.account(&slot, overlay.size_bytes(), state);
         *cached = Some(overlay);
@@ -104,42 +108,50 @@ impl DocumentOverlays {
         });
     }
 
+    /// Forgets those that no search has used since the last call, so that an idle writer holds no memory.
+    pub fn forget_idle(&self) {
+        lock(&self.cached).retain_mut(|cached| std::mem::take(&mut cached.was_used));
+    }
+
     fn build(
         &self,
         state: &ReplicaState,
         from: &Snapshot,
         rows: &[View],
+        budget: &MemoryBudget,
     ) -> Result<Overlay, CatchUpError> {
         let start = Overlay {
             rows: state.committed_views(PartSet::Streamed, from),
             stored: state.committed_views(PartSet::Assembled, from),
             assembled: View::none(Part::Tail(Arc::new(Tail::new(self.mapping.clone())))),
-            allowance_rows: usize::MAX,
+            memory: budget.empty_reservation(),
+            allowance_rows: state.limits.overlay_rows,
         };
-        let overlay = start.moved_to(rows, state)?.expect("it may read any number of rows");
-        Ok(Overlay { allowance_rows: usize::MAX - overlay.allowance_rows, ..overlay })
+        let overlay = start.moved_to(rows)?.ok_or(CatchUpError::TooManyDocuments)?;
+        Ok(Overlay {
+            allowance_rows: state.limits.overlay_rows - overlay.allowance_rows,
+            ..overlay
+        })
     }
 
     fn slot(&self, owner: OverlayOwner) -> OverlaySlot {
         let mut all = lock(&self.cached);
-        if let Some(cached) = all.iter().find(|cached| cached.owner == owner) {
+        if let Some(cached) = all.iter_mut().find(|cached| cached.owner == owner) {
+            cached.was_used = true;
             return cached.slot.clone();
         }
         let slot = OverlaySlot::default();
-        all.push(CachedOverlay { owner, size_bytes: 0, slot: slot.clone() });
+        all.push(CachedOverlay { owner, size_bytes: 0, was_used: true, slot: slot.clone() });
         slot
     }
 
-    /// Records an overlay's size, and evicts those that are cheapest to rebuild until the rest fit.
+    /// Records an overlay's size, and evicts those that are cheapest to rebuild if there are too many.
     fn account(&self, slot: &OverlaySlot, size_bytes: usize, state: &ReplicaState) {
         let mut all = lock(&self.cached);
         if let Some(cached) = all.iter_mut().find(|cached| Arc::ptr_eq(&cached.slot, slot)) {
             cached.size_bytes = size_bytes;
         }
-        while all.len() > state.limits.cached_writers
-            || all.iter().map(|cached| cached.size_bytes).sum::<usize>()
-                > state.limits.overlay_bytes
-        {
+        while all.len() > state.limits.cached_writers {
             let is_in_use = |at: usize| Arc::strong_count(&all[at].slot) > 1;
             let cheapest = (0..all.len()).min_by_key(|&at| (is_in_use(at), all[at].size_bytes));
             all.remove(cheapest.expect("an empty cache is within its limits"));
@@ -159,11 +171,7 @@ impl Overlay {
     }
 
     /// The overlay for other rows, unless making it would take more than the allowance.
-    fn moved_to(
-        mut self,
-        rows: &[View],
-        state: &ReplicaState,
-    ) -> Result<Option<Overlay>, CatchUpError> {
+    fn moved_to(mut self, rows: &[View]) -> Result<Option<Overlay>, CatchUpError> {
         let mut rows = rows.to_vec();
         let mut changed = Vec::with_capacity(rows.len());
         for (place, view) in rows.iter_mut().enumerate() {
@@ -188,9 +196,7 @@ impl Overlay {
             };
             self.allowance_rows = left;
             self.replace(&batch)?;
-            if self.size_bytes() > state.limits.overlay_bytes {
-                return Err(CatchUpError::TooManyDocuments(state.limits.overlay_bytes >> 20));
-            }
+            self.memory.resize(self.size_bytes()).or(Err(CatchUpError::TooManyDocuments))?;
         }
         Ok(Some(self))
     }

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use snapdex_schema::joins::{Joins, RowAddress, RowFinder, TableId, TableRow};
-use snapdex_schema::{Document, Key, Mapping, Row};
+use snapdex_schema::{Document, Mapping, Row};
 use snapdex_segment::{BorrowedValue, Doc, PartReader, ReadError, View};
 
 use super::AssemblyError;
@@ -65,16 +65,6 @@ impl<'a> StoredRows<'a> {
             }
         }
         Ok(found)
-    }
-
-    /// The documents with this key.
-    pub fn documents_with(&mut self, key: &Key) -> Result<Vec<Row>, AssemblyError> {
-        self.document_bytes = 0;
-        let mut documents = Vec::new();
-        for root in self.find(&RowAddress::of_root(key))? {
-            documents.extend(self.documents_of(root)?);
-        }
-        Ok(documents)
     }
 
     /// The documents that one row of the root table makes.

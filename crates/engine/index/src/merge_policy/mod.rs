@@ -55,8 +55,8 @@ pub struct ReplicaSizeThresholds {
     pub queued_outcomes: usize,
     /// How many of a view's rows one slice of assembly reads.
     pub assembly_slice_rows: usize,
-    /// The memory for documents that are assembled for searches. A search that needs more is refused.
-    pub overlay_bytes: usize,
+    /// A search is refused if assembling documents for it alone would read more rows than this.
+    pub overlay_rows: usize,
 }
 
 impl ReplicaSizeThresholds {
@@ -79,7 +79,7 @@ impl Default for ReplicaSizeThresholds {
             cached_writers: 32,
             queued_outcomes: 1 << 20,
             assembly_slice_rows: 1024,
-            overlay_bytes: 128 << 20,
+            overlay_rows: 2_000_000,
         }
     }
 }

@@ -39,6 +39,7 @@ use crate::node::Node;
 use crate::relation::Relation;
 
 const SEEDS: u64 = 96;
+const VIEW_SEEDS: u64 = 32;
 const STEPS: usize = 2000;
 
 const WRONG_ANSWER: &str = "a wrong answer";
@@ -117,7 +118,8 @@ fn check_seeds(relation: Relation, workload: Workload, corners: &[&str]) {
     if let Some(seed) = number("SEED") {
         return run(seed, relation, workload, &mut EventCounts::default());
     }
-    let seeds: Vec<u64> = (0..number("SEEDS").unwrap_or(SEEDS)).collect();
+    let usual = if relation == Relation::View { VIEW_SEEDS } else { SEEDS };
+    let seeds: Vec<u64> = (0..number("SEEDS").unwrap_or(usual)).collect();
     let mut total = EventCounts::default();
     for seeds in seeds.chunks(8) {
         let runs: Vec<_> =

@@ -7,6 +7,7 @@ use snapdex_mvcc::{
     Change, ChangeBatch, Command, Commit, FeedEvent, FeedRecord, Horizon, Incarnation, OwnChanges,
     Position, Serial, Snapshot, Stamp, Writer,
 };
+use snapdex_runtime::memory::MemoryBudget;
 use snapdex_schema::joins::{TableId, TableRow};
 use snapdex_schema::{Key, Row, Value};
 use tempfile::TempDir;
@@ -106,17 +107,35 @@ fn commits_that_no_snapshot_can_tell_apart_are_assembled_once() {
 #[test]
 fn a_writer_that_affects_too_many_documents_cannot_search_until_it_commits() {
     let mut shop = Shop::new();
-    let limits = ReplicaSizeThresholds { overlay_bytes: 4096, ..limits() };
-    shop.replica = shop.replica.with_limits(limits);
     let commit = shop.write(row(SELLERS, 0, "new"), true);
-    assert_eq!(
-        shop.count(&within(commit.clone(), 0), "new"),
-        Err(CatchUpError::TooManyDocuments(0))
-    );
+    let large = shop.write(row(LISTINGS, 0, &"x".repeat(1 << 20)), true);
+    let views = shop.replica.state().views_within(&within(large, 0), &MemoryBudget::new(1 << 20));
+    assert_eq!(views.err(), Some(CatchUpError::TooManyDocuments));
+    for (overlay_rows, expected) in
+        [(100, Err(CatchUpError::TooManyDocuments)), (1000, Ok(LISTING_COUNT))]
+    {
+        shop.replica = shop.replica.with_limits(ReplicaSizeThresholds { overlay_rows, ..limits() });
+        assert_eq!(shop.count(&within(commit.clone(), 0), "new"), expected);
+    }
     shop.feed([FeedEvent::Commit(commit)]);
     assert_eq!(shop.count(&Snapshot::at(Position(0)), "old"), Ok(LISTING_COUNT));
     finish_assembly(&mut shop.replica);
     assert_eq!(shop.count(&Snapshot::at(Position(1)), "new"), Ok(LISTING_COUNT));
+}
+
+#[test]
+fn a_writers_next_search_assembles_only_what_has_changed() {
+    let mut shop = Shop::new();
+    let own = shop.write(row(SELLERS, 0, "new"), true);
+    assert_eq!(shop.count(&within(own.clone(), 0), "new"), Ok(LISTING_COUNT));
+    let other = shop.write(row(LISTINGS, 5, "retitled"), true);
+    shop.feed([FeedEvent::Commit(other)]);
+    let views = shop.replica.state().views(&within(own.clone(), 1)).unwrap();
+    assert_eq!(
+        Vec::from_iter(views.iter().map(|it| u64::from(it.part().len()))),
+        [LISTING_COUNT + 1]
+    );
+    assert_eq!(shop.count(&within(own, 1), "retitled"), Ok(1));
 }
 
 #[test]
