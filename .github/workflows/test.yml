@@ -29,6 +29,8 @@ jobs:
     steps:
       - uses: actions/checkout@v4
       - uses: EmbarkStudios/cargo-deny-action@v2
+      - uses: EmbarkStudios/cargo-deny-action@v2
+        with: { manifest-path: postgres/Cargo.toml }
 
   # The whole suite starts hundreds of clusters. Set the variable FULL_TEST_RUNNER to the label of a
   # runner with Debian 12 and at least 16 cores.
