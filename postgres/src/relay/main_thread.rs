@@ -26,7 +26,9 @@ use snapdex_protocol::status::OpenSnapshot;
 use snapdex_protocol::to_database::SearchSnapshot;
 use snapdex_relay::backend_snapshots::BackendSnapshots;
 use snapdex_relay::commit_order::CommitOrder;
-use snapdex_relay::held_snapshots::{HeldSnapshot, HeldSnapshots, SnapshotOwner};
+use snapdex_relay::held_snapshots::{
+    HeldSnapshot, HeldSnapshots, ORPHANED_PIN_TIMEOUT, SnapshotOwner,
+};
 use snapdex_relay::standbys::Standbys;
 use snapdex_schema::Result;
 
@@ -440,6 +442,9 @@ impl MainThread {
         let forgotten = self.linked.iter().filter(|it| !capturing.contains_key(it));
         self.drop_generations(&Vec::from_iter(forgotten.copied()));
         self.has_lock_reserve = self.has_lock_reserve || pg::try_reserve_locks();
+        self.holds.release_orphaned_pins(ORPHANED_PIN_TIMEOUT, |hold| {
+            self.generations.entries(&hold.pg_snapshot, hold.since, &self.catalogues).collect()
+        });
         self.holds.sweep();
         let oldest = self.holds.iter().map(|hold| hold.since).min();
         self.generations.names.forget_before(oldest.unwrap_or_else(Instant::now));

@@ -23,8 +23,17 @@ pub struct PinDeadlines(Mutex<HashMap<Token, OpenPin>>);
 
 struct OpenPin {
     deadline: Instant,
+    /// When it was last used, or reported as idle.
+    idle_since: Instant,
     /// It is not known for a pin of an earlier incarnation.
     client: Option<IpAddr>,
+}
+
+impl OpenPin {
+    fn new(client: Option<IpAddr>) -> OpenPin {
+        let now = Instant::now();
+        OpenPin { deadline: now + MAX_KEEP_ALIVE, idle_since: now, client }
+    }
 }
 
 impl PinDeadlines {
@@ -43,15 +52,14 @@ impl PinDeadlines {
             );
             return Err(ErrorKind::Overloaded.because(reason));
         }
-        deadlines.insert(token, OpenPin { deadline: Instant::now() + MAX_KEEP_ALIVE, client });
+        deadlines.insert(token, OpenPin::new(client));
         Ok(token)
     }
 
     /// Starts a pin's clock.
     pub fn start(&self, token: Token, keep_alive: Duration) {
         let deadline = Instant::now() + keep_alive;
-        self.0.lock().entry(token).or_insert(OpenPin { deadline, client: None }).deadline =
-            deadline;
+        self.0.lock().entry(token).or_insert(OpenPin::new(None)).deadline = deadline;
     }
 
     /// Says whether the pin is open and, if so, keeps it for at least `keep_alive` longer.
@@ -59,11 +67,23 @@ impl PinDeadlines {
         check(keep_alive)?;
         let mut deadlines = self.0.lock();
         let now = Instant::now();
-        let open = deadlines
-            .get_mut(&token)
-            .map(|pin| &mut pin.deadline)
-            .filter(|deadline| **deadline > now);
-        Ok(open.map(|deadline| *deadline = (*deadline).max(now + keep_alive)).is_some())
+        let Some(pin) = deadlines.get_mut(&token).filter(|pin| pin.deadline > now) else {
+            return Ok(false);
+        };
+        pin.deadline = pin.deadline.max(now + keep_alive);
+        pin.idle_since = now;
+        Ok(true)
+    }
+
+    /// The pins that nobody has used for `period`. Each is returned once in every such period.
+    pub fn idle(&self, period: Duration) -> Vec<Token> {
+        let now = Instant::now();
+        let mut idle = Vec::new();
+        for (token, pin) in self.0.lock().iter_mut().filter(|it| now - it.1.idle_since >= period) {
+            pin.idle_since = now;
+            idle.push(*token);
+        }
+        idle
     }
 
     /// How long the pin has left, if it is open.

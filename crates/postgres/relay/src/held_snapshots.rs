@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use snapdex_link::{PinDeadlines, Token};
 use snapdex_mvcc::{Generation, Snapshot};
 use snapdex_protocol::status::{OpenSnapshot, PinStatus};
-use snapdex_protocol::to_database::{IndexCatalogueEntry, PinSnapshot};
+use snapdex_protocol::to_database::{IndexCatalogueEntry, PinSnapshot, SearchSnapshot};
 use snapdex_schema::{ErrorKind, Result};
 
 use crate::backend::{BackendTransaction, RoleId};
@@ -23,6 +23,10 @@ const MAX_TOKEN_BYTES: usize = 128 << 20;
 /// The memory of a held snapshot apart from its lists, including its hash table entries.
 const BYTES_PER_HOLD: usize = 1024;
 
+/// A pin whose indexes are gone can still serve SQL and other indexes. So it is kept while it is used
+/// at least this often.
+pub const ORPHANED_PIN_TIMEOUT: Duration = Duration::from_secs(30);
+
 /// Every held snapshot, by its token.
 pub struct HeldSnapshots {
     /// Whether a process is still in a transaction.
@@ -30,6 +34,9 @@ pub struct HeldSnapshots {
     holds: HashMap<Token, HeldSnapshot>,
     deadlines: PinDeadlines,
     last_pin: u64,
+    /// The pins that were released because their indexes are gone, each with those names. Their clients
+    /// are told so, until the pins would have expired.
+    orphans: HashMap<Token, String>,
     /// No held snapshot that needs the slot has an `xmin` before this.
     xmin: Option<Xid>,
     /// The memory of the tokens of each role that has any.
@@ -84,6 +91,7 @@ impl HeldSnapshots {
             holds: HashMap::new(),
             deadlines: PinDeadlines::default(),
             last_pin: 0,
+            orphans: HashMap::new(),
             xmin: None,
             token_bytes: HashMap::new(),
         }
@@ -137,6 +145,10 @@ impl HeldSnapshots {
 
     /// What an open token stands for. A pin is kept for at least `keep_alive` longer.
     pub fn find(&self, token: &str, keep_alive: Duration) -> Result<&HeldSnapshot> {
+        if let Some(index) = Token::parse(token).and_then(|token| self.orphans.get(&token)) {
+            return Err(ErrorKind::NoIndex
+                .because(format!("[{index}] has been dropped or rebuilt since it was pinned")));
+        }
         let found = Token::parse(token).and_then(|token| self.holds.get_key_value(&token));
         let (token, hold) = found.ok_or_else(Token::not_open_error)?;
         let is_open = match hold.holder {
@@ -167,11 +179,41 @@ impl HeldSnapshots {
             SnapshotOwner::Importer { .. } | SnapshotOwner::Transaction { .. } => false,
         };
         self.holds.extract_if(should_remove).for_each(|(token, _)| self.deadlines.release(token));
+        // No pin has the id 0.
+        let orphans = self.orphans.extract_if(|token, _| unwanted(*token, 0));
+        orphans.for_each(|(token, _)| self.deadlines.release(token));
+    }
+
+    /// Lets go of the snapshots of pins that have been idle for `period`, and at which none of their
+    /// own indexes can be searched any more. `indexes_at` gives the indexes that a snapshot sees.
+    pub fn release_orphaned_pins(
+        &mut self,
+        period: Duration,
+        indexes_at: impl Fn(&HeldSnapshot) -> Vec<IndexCatalogueEntry>,
+    ) {
+        for token in self.deadlines.idle(period) {
+            let Some(hold) = self.holds.get(&token) else { continue };
+            let SnapshotOwner::Pin { index, .. } = &hold.holder else { continue };
+            let at = SearchSnapshot {
+                snapshot: hold.feed_snapshot.clone(),
+                indexes: indexes_at(hold).into(),
+                pinned_index: None,
+            };
+            // The names are joined by commas, but a name may have one too.
+            let is_gone = |name| at.generation(name).is_err_and(|it| it.kind == ErrorKind::NoIndex);
+            if is_gone(index) && index.split(',').all(is_gone) {
+                self.orphans.insert(token, index.clone());
+                self.holds.remove(&token);
+            }
+        }
     }
 
     /// Releases the pins that have expired.
     pub fn sweep(&mut self) {
-        self.deadlines.take_expired().into_iter().for_each(|token| self.close(token));
+        for token in self.deadlines.take_expired() {
+            self.close(token);
+            self.orphans.remove(&token);
+        }
         self.token_bytes.retain(|_, bytes| *bytes > 0);
         self.xmin = self.holds.values().filter_map(HeldSnapshot::slot_xmin).min();
     }
@@ -235,5 +277,39 @@ impl HeldSnapshot {
             holder,
             age_seconds: self.since.elapsed().as_secs(),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use snapdex_mvcc::Position;
+
+    use super::*;
+
+    #[test]
+    fn a_pin_holds_nothing_once_it_is_idle_and_all_its_indexes_are_gone() {
+        let mut holds = HeldSnapshots::new(|_| true);
+        let hour = Duration::from_secs(3600);
+        let tokens = ["dropped", "dropped,rebuilt", "dropped,kept", "a,b"].map(|index| {
+            let request = PinSnapshot { index: index.into(), client: None, keep_alive: hour };
+            let pin = holds.pin(PgSnapshot::default(), Snapshot::at(Position(5)), request);
+            pin.unwrap().to_string()
+        });
+        let indexes =
+            [("kept", 0), ("a,b", 0), ("rebuilt", 6)].map(|(name, since)| IndexCatalogueEntry {
+                name: name.into(),
+                aliases: Vec::new(),
+                generation: Generation::new(1, 1),
+                since: Position(since),
+                instead: None,
+                rewind_refusal: None,
+                has_row_security: false,
+            });
+        holds.release_orphaned_pins(hour, |_| indexes.to_vec());
+        assert_eq!(holds.iter().count(), 4);
+        holds.release_orphaned_pins(Duration::ZERO, |_| indexes.to_vec());
+        assert_eq!(holds.iter().count(), 2);
+        let errors = tokens.map(|token| holds.find(&token, hour).err().map(|error| error.kind));
+        assert_eq!(errors, [Some(ErrorKind::NoIndex), Some(ErrorKind::NoIndex), None, None]);
     }
 }
