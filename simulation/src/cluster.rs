@@ -123,6 +123,7 @@ impl Server {
                     listen,
                     max_tables_bytes: Some(1 << 32),
                     max_changes_bytes,
+                    shutdown: Default::default(),
                     session_memory_bytes: Some(1 << 30),
                 })
             }
@@ -149,6 +150,7 @@ impl Server {
                         ..snapdex_node::MemoryShares::of(8 << 30, 2)
                     },
                     slow_search: snapdex_node::DEFAULT_SLOW_SEARCH,
+                    shutdown: Default::default(),
                     max_connections: 1024,
                     bookmark: Default::default(),
                 })

@@ -77,7 +77,8 @@ fn a_slow_search_is_listed_cancelled_and_logged() -> Result<()> {
 #[test]
 fn the_profile_the_log_and_the_metrics_account_for_a_search_of_several_nodes() -> Result<()> {
     let options = Cluster::options().stores(1).env("SNAPDEX_LOG_FORMAT", "json");
-    let options = options.env("SNAPDEX_SLOW_SEARCH", "0").env("RUST_LOG", "warn,snapdex=debug");
+    let options =
+        options.env("SNAPDEX_SLOW_SEARCH", "0").env("RUST_LOG", "warn,snapdex=debug,commit=debug");
     let cluster = options.start()?;
     let mut sql = sample_table::create(&cluster, 0)?;
     let http = cluster.http(0);
@@ -112,6 +113,16 @@ fn the_profile_the_log_and_the_metrics_account_for_a_search_of_several_nodes() -
         let spans = logged(&cluster, "node-1", "close")?;
         let mut own = spans.iter().filter(|span| span["spans"][0]["task"] == entry["task"]);
         ensure!(own.any(|span| span["span"]["name"] == "leaf_request"));
+        Ok(())
+    })?;
+    sample_table::reprice(&cluster, 1)?;
+    wait_for("the spans of a commit", || {
+        ensure!(
+            logged(&cluster, "store-1", "close")?.iter().any(|it| it["span"]["name"] == "commit")
+        );
+        let spans = logged(&cluster, "node-1", "close")?;
+        let mut of_batches = spans.iter().filter(|span| span["spans"][0]["shard"].is_string());
+        ensure!(of_batches.any(|span| span["span"]["stage"] == "replicate"));
         Ok(())
     })?;
 

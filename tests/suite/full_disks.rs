@@ -40,7 +40,14 @@ fn nodes_that_cannot_write_acknowledge_nothing_and_come_back_by_themselves() -> 
     reprice(&cluster, 2)?;
     (0..3).try_for_each(|node| expect_prices(&cluster.http(node), 2))?;
     assert_eq!(pids()?, pids_before);
-    Ok(())
+    wait_for("a restarted node to have no file of its log open twice", || {
+        let descriptors = fs::read_dir(format!("/proc/{}/fd", pids_before[0]))?.flatten();
+        let mut files = Vec::from_iter(descriptors.flat_map(|it| fs::read_link(it.path())));
+        files.retain(|file| file.extension().is_some_and(|it| it == "raftlog" || it == "rewrite"));
+        files.sort();
+        ensure!(!files.is_empty() && files.is_sorted_by(|a, b| a < b), "{files:?}");
+        Ok(())
+    })
 }
 
 #[test]

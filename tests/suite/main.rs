@@ -44,6 +44,7 @@ mod shard_pruning;
 mod slow_searches;
 mod stale_indexes;
 mod status;
+mod stops;
 mod store_histories;
 mod third_party_clients;
 mod upgrade;

@@ -120,6 +120,7 @@ fn main() -> Result<()> {
         listen,
         max_tables_bytes: None,
         max_changes_bytes: None,
+        shutdown: Default::default(),
         session_memory_bytes: None,
     };
     let mut builder = tokio::runtime::Builder::new_multi_thread();

@@ -32,6 +32,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::{CommandFactory, Parser};
 use snapdex_node::BookmarkKeeper;
+use snapdex_protocol::Shutdown;
 use snapdex_runtime::priority::Priority;
 
 use crate::logging::LogFormat;
@@ -116,8 +117,10 @@ fn run(command: Command) -> Result<ExitCode> {
     #[cfg(feature = "planted-bugs")]
     plant_bug()?;
     let bookmark = BookmarkKeeper::default();
-    if let Command::Node(_) = command {
-        termination::close_on_sigterm(bookmark.clone())?;
+    let shutdown = Shutdown::default();
+    let is_stand_in = matches!(&command, Command::Store(store) if !store.postgres);
+    if is_stand_in || matches!(command, Command::Node(_) | Command::Connector(_)) {
+        termination::handle_signals(shutdown.clone(), bookmark.clone())?;
     }
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     builder.enable_all();
@@ -138,8 +141,8 @@ fn run(command: Command) -> Result<ExitCode> {
     let outcome = runtime.block_on(async {
         match command {
             Command::Dev(arguments) => dev::run(arguments).await.map(done),
-            Command::Node(arguments) => serve::node(arguments, bookmark).await.map(done),
-            Command::Store(arguments) => serve::store(arguments).await.map(done),
+            Command::Node(arguments) => serve::node(arguments, bookmark, shutdown).await.map(done),
+            Command::Store(arguments) => serve::store(arguments, shutdown).await.map(done),
             Command::Connector(arguments) => connector::run(arguments).await.map(done),
             Command::CheckDatabase(arguments) => connector::check(arguments).await,
             Command::Keys(arguments) => credentials::print_keys(arguments).map(done),

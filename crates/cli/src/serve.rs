@@ -8,7 +8,7 @@ use anyhow::{Context, Result, anyhow, bail};
 use clap::Args;
 use snapdex_disk::ProcessRestart;
 use snapdex_node::BookmarkKeeper;
-use snapdex_protocol::{Cluster, Member, ServerCertificate};
+use snapdex_protocol::{Cluster, Member, ServerCertificate, Shutdown};
 
 use crate::config::{Config, MemberConfigEntry};
 use crate::credentials::SecretFileArgument;
@@ -100,7 +100,7 @@ pub struct StoreArguments {
     // because nobody has tuned or backs up that server. Leave it to `dev --postgres` to turn on. See
     // journal/testing-beside-postgres.md.
     #[arg(long, conflicts_with_all = ["max_tables", "max_changes", "open_on_loopback"])]
-    postgres: bool,
+    pub postgres: bool,
     /// Leave the extension out of that PostgreSQL, as `snapdex dev --managed` does
     #[arg(long, requires = "postgres")]
     managed: bool,
@@ -185,7 +185,11 @@ fn max_connections() -> usize {
     (raise_open_file_limit() / 2).min(MAX_CONNECTIONS) as usize
 }
 
-pub async fn node(arguments: NodeArguments, bookmark: BookmarkKeeper) -> Result<()> {
+pub async fn node(
+    arguments: NodeArguments,
+    bookmark: BookmarkKeeper,
+    shutdown: Shutdown,
+) -> Result<()> {
     let cores = arguments.cores();
     let is_default_cores = arguments.cores.is_none();
     let NodeArguments { http, address, join, zone, cors_origin, memory, mut member, .. } =
@@ -226,11 +230,12 @@ pub async fn node(arguments: NodeArguments, bookmark: BookmarkKeeper) -> Result<
         max_connections: max_connections(),
         slow_search: arguments.slow_search.unwrap_or(snapdex_node::DEFAULT_SLOW_SEARCH),
         bookmark,
+        shutdown,
     };
     serve(snapdex_node::run(config)).await
 }
 
-pub async fn store(arguments: StoreArguments) -> Result<()> {
+pub async fn store(arguments: StoreArguments, shutdown: Shutdown) -> Result<()> {
     let MemberSettings {
         cluster,
         name,
@@ -262,6 +267,7 @@ pub async fn store(arguments: StoreArguments) -> Result<()> {
         max_tables_bytes,
         max_changes_bytes,
         session_memory_bytes,
+        shutdown,
     };
     serve(snapdex_store::run(config)).await
 }

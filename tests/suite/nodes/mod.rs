@@ -1,6 +1,6 @@
 //! Nodes are added, drained, lost and replaced, while clients commit and search.
 
-mod bank;
+pub mod bank;
 mod random_membership;
 
 use std::cell::Cell;

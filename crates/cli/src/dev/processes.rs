@@ -79,8 +79,10 @@ impl ChildProcesses {
     /// Stops every process of the cluster, including those that we did not start, and waits for
     /// them.
     pub async fn stop_all(&mut self) -> Result<()> {
-        // A paused process must be resumed before it can handle SIGTERM.
-        let politely = retry(TERMINATE_TIMEOUT, || self.signal(&[Signal::Term, Signal::Continue]));
+        // SIGTERM would have members hand over to others that are stopping too, and PostgreSQL wait
+        // for its clients. A paused process must be resumed before it can handle a signal.
+        let signals = [Signal::Interrupt, Signal::Continue];
+        let politely = retry(TERMINATE_TIMEOUT, || self.signal(&signals));
         if politely.await.is_err() {
             retry(KILL_TIMEOUT, || self.signal(&[Signal::Kill])).await?;
         }
@@ -146,11 +148,9 @@ impl ChildProcesses {
     }
 }
 
-/// Translates a signal for PostgreSQL. SIGTERM would make it wait for its clients to leave, and
-/// SIGKILL would leave its backends running.
+/// Translates a signal for PostgreSQL. SIGKILL would leave its backends running.
 fn for_postmaster(signal: Signal) -> Signal {
     match signal {
-        Signal::Term => Signal::Interrupt,
         Signal::Kill => Signal::Quit,
         other => other,
     }

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use snapdex_protocol::failure_detector::{HealthObservation, MonitoredProcess};
-use snapdex_protocol::{MemberId, Network, Router};
+use snapdex_protocol::{MemberId, Network, Router, Shutdown};
 use snapdex_runtime::priority::Priority;
 use tokio::runtime::Handle;
 use tokio::sync::{oneshot, watch};
@@ -36,6 +36,9 @@ use crate::types::{Error, GroupId, Options, StartMode};
 /// Long enough for a heartbeat to report what every member has, and for the resulting log
 /// compactions to be written.
 const TRUNCATION_DELAY: Duration = Duration::from_millis(6 * TICK_MS);
+
+/// A process that is stopping waits this long for others to lead its groups.
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Runs this process's members of Raft groups. It stops when all its clones and all the handles on
 /// its groups have been dropped.
@@ -284,6 +287,20 @@ impl Consensus {
     /// If the declaration is false, committed entries may be lost.
     pub fn vouch(&self) {
         self.0.inbox.send(DriverInput::Vouch);
+    }
+
+    /// Has `shutdown` wait until other members lead this process's groups, as far as any can. It never
+    /// returns.
+    pub async fn hand_over_at(self, shutdown: Shutdown) {
+        let handover = async {
+            shutdown.begun().await;
+            let (waiter, done) = oneshot::channel();
+            self.0.inbox.send(DriverInput::HandOver(waiter));
+            if tokio::time::timeout(HANDOVER_TIMEOUT, done).await.is_err() {
+                tracing::warn!("stopping although no other member has taken over some groups");
+            }
+        };
+        shutdown.clone().delay_for(handover).await
     }
 }
 

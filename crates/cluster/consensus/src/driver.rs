@@ -75,6 +75,7 @@ pub enum DriverInput {
     Synced(Vec<Option<GroupJoinId>>),
     Observed(HealthObservation),
     Vouch,
+    HandOver(oneshot::Sender<()>),
     Stop,
 }
 
@@ -295,6 +296,8 @@ struct RaftDriver {
     proposals_this_tick: usize,
     are_proposals_frequent: bool,
     vouched: bool,
+    /// It is told once no group is handing over its leadership.
+    handover_waiter: Option<oneshot::Sender<()>>,
     fitness: LeaderFitness,
     ticks: u64,
 }
@@ -382,6 +385,10 @@ impl RaftDriver {
                 self.vouched = true;
                 self.groups.values_mut().for_each(|running| running.member.vouch());
             }
+            DriverInput::HandOver(waiter) => {
+                self.handover_waiter = Some(waiter);
+                self.groups.values_mut().for_each(|running| running.member.prepare_to_stop());
+            }
             DriverInput::Stop => {}
         }
     }
@@ -420,6 +427,10 @@ impl RaftDriver {
                 }
                 running.member.tick();
             }
+        }
+        let is_done = |_: &mut _| self.groups.values().all(|it| !it.member.is_handing_over());
+        if let Some(waiter) = self.handover_waiter.take_if(is_done) {
+            let _ = waiter.send(());
         }
         self.are_proposals_frequent =
             std::mem::take(&mut self.proposals_this_tick) >= FREQUENT_PROPOSALS_PER_TICK;

@@ -43,6 +43,9 @@ impl ProcessRestart {
 
     /// Replaces the process, and returns only if that fails.
     pub fn run(&self) -> io::Error {
+        // `raft_engine` opens its files without `O_CLOEXEC`, and they would keep their space for ever.
+        // SAFETY: this only sets a flag on each descriptor after the standard three.
+        unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC) };
         // SAFETY: the strings end with a zero and the list with a null, which is what `None` is.
         unsafe { libc::execv(self.program.as_ptr(), self.arguments.as_ptr().cast()) };
         io::Error::last_os_error()

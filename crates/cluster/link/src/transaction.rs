@@ -44,6 +44,11 @@ pub struct PendingCommit {
     group_commit: Arc<GroupCommit>,
 }
 
+/// It lasts until the commit's changes are durable on its shards.
+fn commit_span(commit: &Commit) -> tracing::Span {
+    tracing::debug_span!(target: "commit", "commit", writer = ?commit.writer, marks = ?commit.marks)
+}
+
 impl PendingCommit {
     /// Calls `then` with the record to log, once the changes are durable. The call may happen at
     /// once or on the link's thread, so `then` must not block.
@@ -56,12 +61,13 @@ impl PendingCommit {
             return then(commit);
         }
         let began = Instant::now();
+        let span = commit.as_ref().map(commit_span);
         let guard = group_commit.join(marks.clone());
         if Bug::AcknowledgedEarly.is_planted() {
             return then(commit);
         }
         let latch = CountdownLatch::new(marks.len(), move || {
-            drop(guard);
+            drop((guard, span));
             CommitStage::Shards.record(began.elapsed());
             then(commit);
         });
@@ -184,6 +190,7 @@ impl Transaction {
     pub async fn prepare(&self) -> Result<Option<Commit>> {
         let Some(commit) = self.commit() else { return Ok(None) };
         let began = Instant::now();
+        let _span = commit_span(&commit);
         let _guard = self.group_commit.join(self.touched.values().cloned().collect());
         if Bug::AcknowledgedEarly.is_planted() {
             return Ok(Some(commit));

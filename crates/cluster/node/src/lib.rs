@@ -46,7 +46,7 @@ use snapdex_protocol::maintenance::VouchForSurvivors;
 use snapdex_protocol::map::{NodeInfo, ReplicaGroup};
 use snapdex_protocol::record::ReportStranded;
 use snapdex_protocol::{
-    Cluster, ClusterIdentity, DataFolder, Network, Router, ServerCertificate, bind,
+    Cluster, ClusterIdentity, DataFolder, Network, Router, ServerCertificate, Shutdown, bind,
 };
 use snapdex_runtime::priority::Priority;
 use tokio::net::TcpListener;
@@ -98,6 +98,8 @@ pub struct Config {
     pub max_connections: usize,
     /// A search that takes this long is logged.
     pub slow_search: Duration,
+    /// Running a clone of this has the node hand over its leadership, and finish its HTTP requests.
+    pub shutdown: Shutdown,
     /// Whoever ends the process on purpose should first [close](BookmarkKeeper::close) a clone of this.
     pub bookmark: BookmarkKeeper,
 }
@@ -127,6 +129,7 @@ pub async fn run(config: Config) -> Result<()> {
         memory,
         max_connections,
         slow_search,
+        shutdown,
         bookmark,
     } = config;
     let member = cluster.nodes.iter().find(|node| node.name == name);
@@ -152,7 +155,7 @@ pub async fn run(config: Config) -> Result<()> {
         cluster = map::discover_cluster(folder.path(), &cluster, &info.member, &join).await;
     }
     let disk = DiskMonitor::new(&folder, &cluster, info.member.id(), &peer_listener)?;
-    let resources = NodeResources { cores, memory, slow_search, bookmark };
+    let resources = NodeResources { cores, memory, slow_search, shutdown, bookmark };
     let max_connections = max_connections.min(memory.max_connections());
     let http = HttpListener { socket: http_listener, access, max_connections };
     disk.supervise(serve(cluster, info, resources, &folder, &disk, peer_listener, http)).await
@@ -163,13 +166,14 @@ struct NodeResources {
     cores: usize,
     memory: MemoryShares,
     slow_search: Duration,
+    shutdown: Shutdown,
     bookmark: BookmarkKeeper,
 }
 
 async fn serve(
     cluster: Cluster,
     info: NodeInfo,
-    NodeResources { cores, memory, slow_search, bookmark }: NodeResources,
+    NodeResources { cores, memory, slow_search, shutdown, bookmark }: NodeResources,
     folder: &DataFolder,
     disk: &DiskMonitor,
     peer_listener: TcpListener,
@@ -229,6 +233,7 @@ async fn serve(
         executor: executor.clone(),
         change_memory_bytes: memory.change_bytes as u64,
         searches: SearchMonitor::new(metrics.searches.clone(), slow_search, network.clone()),
+        shutdown: shutdown.clone(),
         metrics,
         status,
         store_metrics,
@@ -280,6 +285,7 @@ async fn serve(
     parts.spawn(disk.clone().run_component(async move { keeping.map_voter.follow().await }));
     parts.spawn(discovery.clone().run(info.member.clone()).map(Ok));
     parts.spawn(snapdex_protocol::latency::log_stalls().map(Ok));
+    parts.spawn(consensus.clone().hand_over_at(shutdown).map(Ok));
     parts.spawn(detector.run(consensus).map(Ok));
     parts.spawn(async move {
         tokio::join!(

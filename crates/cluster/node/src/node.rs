@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use snapdex_mvcc::{LostCommits, Position, ShardId};
-use snapdex_protocol::Router;
 use snapdex_protocol::discovery::NodeDiscovery;
 use snapdex_protocol::failover::{ConfirmEpoch, ListLostCommits};
 use snapdex_protocol::maintenance::{CLEANUP_ROUND, CleanUp, CleanupProgress};
@@ -17,6 +16,7 @@ use snapdex_protocol::to_node::{
     AppendBatch, AppendReply, ChangeMap, CommitNotice, GetNodeReport, LONG_POLL, MapOffer,
     NotLeader, Ping, SearchAtSnapshot, WatchMap,
 };
+use snapdex_protocol::{Router, Shutdown};
 use snapdex_schema::{ErrorKind, Result};
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -44,6 +44,7 @@ pub struct Node {
     /// The database keeps the changes of open writers within this.
     pub change_memory_bytes: u64,
     pub searches: SearchMonitor,
+    pub shutdown: Shutdown,
     pub metrics: Metrics,
     pub status: CoalescedPoll<ClusterStatus>,
     /// The stores' metrics, in Prometheus's format.
@@ -93,6 +94,8 @@ impl Node {
         self: Arc<Self>,
         append: AppendBatch,
     ) -> impl Future<Output = Result<AppendReply, NotLeader>> {
+        let _span =
+            tracing::debug_span!(target: "commit", "batch", shard = %append.shard).entered();
         let appending = self.shards.get(append.shard).map(|it| it.append(append.batch.clone()));
         async move {
             if let Some(appending) = appending {

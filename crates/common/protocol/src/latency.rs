@@ -14,13 +14,14 @@
 //! ```
 //!
 //! The histograms belong to the process, because the stages lie in several crates that share
-//! nothing else. `docs/operations.md` explains how to read them.
+//! nothing else. `docs/diagnose.md` explains how to read them.
 
 use std::fmt;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
+use tracing::Instrument;
 
 use crate::requests;
 
@@ -141,10 +142,11 @@ impl CommitStage {
         counters.sum_micros.fetch_add(took.as_micros() as u64, Relaxed);
     }
 
-    /// Counts the time from this call until `work` ends, unless it is cancelled.
+    /// Counts the time from this call until `work` ends, unless it is cancelled. It is a span too.
     pub fn time<F: Future>(self, work: F) -> impl Future<Output = F::Output> {
         let began = Instant::now();
-        futures::FutureExt::inspect(work, move |_| self.record(began.elapsed()))
+        let span = tracing::debug_span!(target: "commit", "stage", stage = self.name());
+        futures::FutureExt::inspect(work.instrument(span), move |_| self.record(began.elapsed()))
     }
 }
 

@@ -16,7 +16,9 @@ use crate::{MemberId, Network, Request};
 
 /// A member that is connected, and has not answered in this time, may be asked again.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
-const RETRY_PAUSE: Duration = Duration::from_millis(20);
+/// The pause between rejections starts short, since a leadership transfer takes only milliseconds.
+const FIRST_RETRY_PAUSE: Duration = Duration::from_millis(1);
+const MAX_RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// While a call is open, other members are asked this many times per `hedge_after`.
 const CALLS_PER_HEDGE_DELAY: u32 = 4;
 
@@ -49,6 +51,7 @@ impl LeaderLookup<'_> {
         let mut next = Some(self.guess);
         let mut last = self.guess;
         let mut rejections = 0;
+        let mut pause = FIRST_RETRY_PAUSE;
         loop {
             if let Some(member) = next {
                 calls.push(ask(member));
@@ -67,7 +70,8 @@ impl LeaderLookup<'_> {
                 until = until.min(Instant::now() + hedge_after / CALLS_PER_HEDGE_DELAY);
             }
             if open.is_empty() && rejections > 1 {
-                tokio::time::sleep(RETRY_PAUSE).await;
+                tokio::time::sleep(pause).await;
+                pause = (2 * pause).min(MAX_RETRY_PAUSE);
             }
             next = self.choose(hint, last, &open, |member| network.is_down(member));
         }

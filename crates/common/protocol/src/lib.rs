@@ -26,6 +26,7 @@ pub mod record;
 mod routing;
 mod search_snapshot;
 mod secret;
+mod shutdown;
 pub mod state_file;
 pub mod status;
 pub mod to_database;
@@ -46,6 +47,7 @@ pub use leader_lookup::LeaderLookup;
 pub use membership::Membership;
 pub use routing::shard_of;
 pub use secret::{Credential, Secret, SecretError};
+pub use shutdown::Shutdown;
 pub use transport::{
     BindError, CallError, Channel, MAX_SEARCH_SCALAR_BYTES, Message, Network, Peer, PeerStream,
     RECEIVED, ReceivedFrameTotals, Request, Router, bind,

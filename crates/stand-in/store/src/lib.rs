@@ -34,7 +34,8 @@ use snapdex_protocol::discovery::NodeDiscovery;
 use snapdex_protocol::failure_detector::FailureDetector;
 use snapdex_protocol::maintenance::{AcceptLoss, ListAbandoned, VouchForSurvivors};
 use snapdex_protocol::{
-    Cluster, ClusterIdentity, DataFolder, Member, Network, Router, ServerCertificate, bind,
+    Cluster, ClusterIdentity, DataFolder, Member, Network, Router, ServerCertificate, Shutdown,
+    bind,
 };
 use tokio::net::TcpListener;
 
@@ -69,6 +70,8 @@ pub struct Config {
     /// The memory for everything else that sessions hold. The default is an eighth of the
     /// machine's.
     pub session_memory_bytes: Option<u64>,
+    /// Running a clone of this has the store hand over its leadership.
+    pub shutdown: Shutdown,
 }
 
 /// Runs a store on a multi-threaded runtime, until a fatal error. It returns `Ok` if the process
@@ -86,6 +89,7 @@ pub async fn run(config: Config) -> Result<()> {
         max_tables_bytes,
         max_changes_bytes,
         session_memory_bytes,
+        shutdown,
     } = config;
     cluster.check().map_err(|problem| anyhow!(problem))?;
     let member = cluster.stores.iter().find(|store| store.name == name);
@@ -102,8 +106,8 @@ pub async fn run(config: Config) -> Result<()> {
         changes: WriteMemoryBudget::new(max_changes_bytes),
         sessions: session_threads::memory_budget(session_memory_bytes),
     });
-    disk.supervise(serve(&cluster, member, &folder, &disk, memory, peer_listener, sql_listener))
-        .await
+    let listeners = (peer_listener, sql_listener);
+    disk.supervise(serve(&cluster, member, &folder, &disk, memory, listeners, shutdown)).await
 }
 
 async fn serve(
@@ -112,8 +116,8 @@ async fn serve(
     folder: &DataFolder,
     disk: &DiskMonitor,
     memory: Arc<MemoryBudgets>,
-    peer_listener: TcpListener,
-    sql_listener: SqlListener,
+    (peer_listener, sql_listener): (TcpListener, SqlListener),
+    shutdown: Shutdown,
 ) -> Result<()> {
     let sessions = session_threads::SessionThreads::start()?;
     // Clients control the size of search responses, so these are read on the sessions' threads and
@@ -166,6 +170,7 @@ async fn serve(
     tracing::info!("{} serves SQL on {}", member.name, sql_listener.socket.local_addr()?);
 
     parts.spawn(router.serve(peer_listener, cluster));
+    parts.spawn(consensus.clone().hand_over_at(shutdown));
     parts.spawn(monitor.run(consensus));
     parts.spawn(sessions.serve(sql_listener, store.clone(), memory.sessions.clone()));
     parts.spawn(low_disk_task);

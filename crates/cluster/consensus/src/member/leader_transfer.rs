@@ -2,6 +2,7 @@
 //!
 //! Followers send their [`LeaderFitness`] with each answer to a heartbeat. The leader transfers to
 //! one that is clearly fitter than itself, and otherwise to the member that the caller prefers.
+//! A leader whose process is stopping transfers to any member that can lead.
 //! None of this affects safety: a transfer is an ordinary election that starts early.
 //!
 //! Three rules keep leadership from flapping:
@@ -32,6 +33,15 @@ pub enum TransferReason {
     Unfit(UnfitReason),
     /// The caller prefers another leader, or wants this member out of the group.
     Placement,
+    /// This member's process is about to end.
+    Stopping,
+}
+
+/// What a member was when its process began to stop.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum StoppingAs {
+    Leader,
+    Follower,
 }
 
 /// The time for which this member is not to be given leadership.
@@ -50,6 +60,7 @@ impl TransferReason {
             TransferReason::Unfit(UnfitReason::CutOff) => 15,
             TransferReason::Unfit(UnfitReason::Degraded) => 80,
             TransferReason::Placement => 20,
+            TransferReason::Stopping => 0,
         }
     }
 
@@ -57,7 +68,7 @@ impl TransferReason {
     pub fn timeout_ticks(self) -> u32 {
         match self {
             TransferReason::Unfit(_) => 40,
-            TransferReason::Placement => 10,
+            TransferReason::Placement | TransferReason::Stopping => 10,
         }
     }
 
@@ -66,6 +77,7 @@ impl TransferReason {
         match self {
             TransferReason::Unfit(UnfitReason::CutOff) => 10,
             TransferReason::Unfit(UnfitReason::Degraded) | TransferReason::Placement => 200,
+            TransferReason::Stopping => 2,
         }
     }
 }
@@ -87,9 +99,22 @@ impl Member {
         self.fitness = fitness;
     }
 
+    /// Gives up leadership as soon as another member can take it, and asks not to be given it again.
+    pub fn prepare_to_stop(&mut self) {
+        let leads = self.leadership.is_some();
+        self.stopping = Some(if leads { StoppingAs::Leader } else { StoppingAs::Follower });
+    }
+
+    /// Whether the group would be without a leader for longer if the process ended now. A former
+    /// leader stays until it knows the next, who may need its vote.
+    pub fn is_handing_over(&self) -> bool {
+        self.successor().is_some()
+            || self.stopping == Some(StoppingAs::Leader) && self.leader().is_none()
+    }
+
     pub(super) fn fitness_report(&self) -> LeaderFitnessReport {
         let backoff = self.backoff.cause.filter(|_| self.ticks < self.backoff.until_tick);
-        LeaderFitnessReport { fitness: self.fitness, backoff }
+        LeaderFitnessReport { fitness: self.fitness, backoff, is_stopping: self.stopping.is_some() }
     }
 
     /// The member that this one should transfer leadership to, if any is ready to take it.
@@ -99,6 +124,15 @@ impl Member {
             |id: &MemberId| *id != self.me() && self.is_voter(*id) && self.is_in_sync(*id);
         let candidates = self.target.members.iter().copied().filter(can_lead);
         let candidates = candidates.filter_map(|id| Some((id, leadership.fitness_report_of(id)?)));
+        let candidates = candidates.filter(|(_, fitness_report)| !fitness_report.is_stopping);
+        let is_acceptable = |(_, fitness_report): &(MemberId, LeaderFitnessReport)| {
+            fitness_report.backoff.is_none()
+                && fitness_report.fitness.is_about_as_good_as(&self.fitness)
+        };
+        if self.stopping.is_some() {
+            let (id, _) = candidates.min_by_key(|candidate| !is_acceptable(candidate))?;
+            return Some((id, TransferReason::Stopping));
+        }
 
         let fitter = candidates.clone().filter_map(|(id, fitness_report)| {
             let unfit_reason = self.fitness.unfit_compared_to(&fitness_report.fitness)?;
@@ -116,10 +150,6 @@ impl Member {
             return Some((id, TransferReason::Unfit(unfit_reason)));
         }
 
-        let is_acceptable = |(_, fitness_report): &(MemberId, LeaderFitnessReport)| {
-            fitness_report.backoff.is_none()
-                && fitness_report.fitness.is_about_as_good_as(&self.fitness)
-        };
         let is_leaving = self.target.is_named && !self.target.members.contains(&self.me());
         let chosen = if is_leaving {
             candidates.min_by_key(|candidate| !is_acceptable(candidate))

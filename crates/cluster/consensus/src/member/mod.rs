@@ -128,6 +128,7 @@ pub struct Member {
     is_abstaining: bool,
     fitness: LeaderFitness,
     backoff: LeadershipBackoff,
+    stopping: Option<leader_transfer::StoppingAs>,
     election: ElectionTimer,
     /// Present while this member leads.
     leadership: Option<LeaderState>,
@@ -217,6 +218,7 @@ impl Member {
             known_commit,
             is_abstaining: false,
             fitness: LeaderFitness::default(),
+            stopping: None,
             backoff: LeadershipBackoff::default(),
             leadership: None,
             rejections: PendingRejections::default(),

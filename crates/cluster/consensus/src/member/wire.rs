@@ -122,6 +122,8 @@ pub struct LeaderFitnessReport {
     pub fitness: LeaderFitness,
     /// Why it is backing off from leadership, if it is.
     pub backoff: Option<UnfitReason>,
+    /// Whether its process is about to end.
+    pub is_stopping: bool,
 }
 
 /// What a member tells one that has restarted.

@@ -8,11 +8,13 @@
 //! A client may be sending a request just as its connection is closed, and that request then fails. So
 //! while most connections have never sent a request, only those are closed, as in a segmented LRU cache.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::serve::Listener;
 use foldhash::HashMap;
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{AbortHandle, Id, JoinSet};
@@ -23,6 +25,10 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 /// How long a client has to send a body, and to read a response.
 pub const TRANSFER_TIMEOUT: Duration = Duration::from_secs(60);
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
+/// A node that is stopping keeps a connection until it has been idle for this long. A busy client will
+/// use it before then, and is told in the response that it closes, so none of its requests is lost.
+const DRAINING_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
+const DRAINING_SWEEP_INTERVAL: Duration = Duration::from_millis(20);
 /// At the limit, one connection in this many is closed, so that the search for them is rare.
 const EVICTION_RATIO: usize = 32;
 
@@ -60,9 +66,9 @@ impl ConnectionState {
         *self.0.lock()
     }
 
-    fn has_timed_out(&self, now: Instant) -> bool {
+    fn has_timed_out(&self, now: Instant, idle_timeout: Duration) -> bool {
         match self.get() {
-            (ConnectionPhase::New | ConnectionPhase::Idle, since) => now >= since + IDLE_TIMEOUT,
+            (ConnectionPhase::New | ConnectionPhase::Idle, since) => now >= since + idle_timeout,
             (ConnectionPhase::Sending, since) => now >= since + TRANSFER_TIMEOUT,
             (ConnectionPhase::Serving, _) => false,
         }
@@ -87,10 +93,22 @@ impl Connections {
         self.open.insert(task.id(), (task, state));
     }
 
-    fn close_timed_out(&mut self) {
+    fn close_timed_out(&mut self, idle_timeout: Duration) {
         let now = Instant::now();
-        let timed_out = self.open.extract_if(|_, (_, state)| state.has_timed_out(now));
+        let timed_out =
+            self.open.extract_if(|_, (_, state)| state.has_timed_out(now, idle_timeout));
         timed_out.for_each(|(_, (task, _))| task.abort());
+    }
+
+    /// Waits until every connection has closed or fallen idle.
+    async fn drain(mut self) {
+        let mut sweeps = interval(DRAINING_SWEEP_INTERVAL);
+        while !self.tasks.is_empty() {
+            tokio::select! {
+                _ = self.tasks.join_next() => {}
+                _ = sweeps.tick() => self.close_timed_out(DRAINING_IDLE_TIMEOUT),
+            }
+        }
     }
 
     fn evict(&mut self) {
@@ -107,15 +125,18 @@ impl Connections {
 }
 
 /// Runs `serve` for each connection, with at most `max_connections` open and one more being accepted.
+/// After `stop` it refuses new connections, and returns once the others have been answered.
 pub async fn accept<F>(
     mut listener: TcpListener,
     max_connections: usize,
+    stop: impl Future<Output = ()>,
     serve: impl Fn(TcpStream, ConnectionState) -> F,
 ) where
     F: Future<Output = ()> + Send + 'static,
 {
     let mut connections = Connections::default();
     let mut sweeps = interval(SWEEP_INTERVAL);
+    let mut stop = pin!(stop);
     loop {
         // A task that has been aborted keeps its socket until it has ended.
         let has_room = connections.tasks.len() <= max_connections;
@@ -124,7 +145,8 @@ pub async fn accept<F>(
             Some(ended) = connections.tasks.join_next_with_id() => {
                 connections.open.remove(&ended.map_or_else(|error| error.id(), |(id, ())| id));
             }
-            _ = sweeps.tick() => connections.close_timed_out(),
+            _ = sweeps.tick() => connections.close_timed_out(IDLE_TIMEOUT),
+            () = &mut stop => break,
             (stream, _) = Listener::accept(&mut listener), if has_room => {
                 if connections.open.len() >= max_connections {
                     connections.evict();
@@ -134,6 +156,14 @@ pub async fn accept<F>(
             }
         }
     }
+    // Closing the listener would reset the connections that the kernel has already accepted.
+    while connections.tasks.len() <= max_connections
+        && let Some(Ok((stream, _))) = TcpListener::accept(&listener).now_or_never()
+    {
+        connections.spawn(|state| serve(stream, state));
+    }
+    drop(listener);
+    connections.drain().await;
 }
 
 #[cfg(test)]
@@ -164,10 +194,10 @@ mod tests {
             open(&mut connections, phase);
         }
         advance(TRANSFER_TIMEOUT).await;
-        connections.close_timed_out();
+        connections.close_timed_out(IDLE_TIMEOUT);
         assert_eq!(phases(&connections), [ConnectionPhase::Idle, ConnectionPhase::Serving]);
         advance(IDLE_TIMEOUT - TRANSFER_TIMEOUT).await;
-        connections.close_timed_out();
+        connections.close_timed_out(IDLE_TIMEOUT);
         assert_eq!(phases(&connections), [ConnectionPhase::Serving]);
     }
 
@@ -183,7 +213,7 @@ mod tests {
         connections.evict();
         assert_eq!(phases(&connections), [ConnectionPhase::New]);
         advance(IDLE_TIMEOUT).await;
-        connections.close_timed_out();
+        connections.close_timed_out(IDLE_TIMEOUT);
         assert_eq!(phases(&connections), []);
     }
 

@@ -125,7 +125,8 @@ pub async fn serve(
             state,
         ))
     };
-    connections::accept(listener, max_connections, serve).await;
+    let accepting = connections::accept(listener, max_connections, node.shutdown.begun(), serve);
+    node.shutdown.clone().delay_for(accepting).await
 }
 
 fn no_handler(status: StatusCode, request: Request) -> Response {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use axum::Router;
 use axum::body::{Body, to_bytes};
 use axum::extract::State;
-use axum::http::{Method, Request, header};
+use axum::http::{HeaderValue, Method, Request, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use hyper::body::{Body as _, Incoming};
@@ -91,7 +91,10 @@ async fn respond(
     let is_large = !is_small_search(&request, request.body().size_hint().upper());
     let routing = pin!(route(node, router, access, request));
     let response = budget.track(offload_if(|| is_large, routing)).await.map_err(out_of_memory)?;
-    let (head, body) = response.into_parts();
+    let (mut head, body) = response.into_parts();
+    if node.shutdown.has_begun() {
+        head.headers.insert(header::CONNECTION, HeaderValue::from_static("close"));
+    }
     // Every handler makes its body in one piece, so this neither waits nor copies.
     let bytes = to_bytes(body, usize::MAX)
         .await

@@ -124,6 +124,7 @@ impl TestCluster {
                     ..snapdex_node::MemoryShares::of(8 << 30, 2)
                 },
                 slow_search: snapdex_node::DEFAULT_SLOW_SEARCH,
+                shutdown: Default::default(),
                 max_connections: 1024,
                 bookmark: Default::default(),
                 join: Vec::new(),
@@ -177,6 +178,7 @@ impl TestCluster {
                 is_open_on_loopback: true,
                 max_tables_bytes: self.budget_bytes,
                 max_changes_bytes: self.budget_bytes,
+                shutdown: Default::default(),
                 session_memory_bytes: self.budget_bytes,
                 listen: None,
             }),

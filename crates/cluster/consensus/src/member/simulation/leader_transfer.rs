@@ -75,3 +75,21 @@ fn a_fault_that_follows_the_leader_or_comes_and_goes_moves_leadership_ever_more_
         |_: &SimulatedGroup, at, second| if at == A && second % 8 < 3 { CUT_OFF } else { slow(0) };
     assert!(elections(&mut group(), 1800, flaky) < 15);
 }
+
+#[test]
+fn a_leader_that_is_stopping_hands_over_at_once_to_one_that_is_not_and_for_good() {
+    let mut world = group();
+    world.member(B).unwrap().prepare_to_stop();
+    assert!(!world.member(B).unwrap().is_handing_over());
+    world.run(1);
+    world.member(A).unwrap().prepare_to_stop();
+    assert!(world.member(A).unwrap().is_handing_over());
+    assert!(world.run_until(|world| world.leads(C)) < 300);
+    assert_eq!(elections(&mut world, 1, |_, _, _| slow(0)), 0);
+    assert!(!world.member(A).unwrap().is_handing_over());
+
+    // The last one has nobody to wait for.
+    world.member(C).unwrap().prepare_to_stop();
+    assert!(!world.member(C).unwrap().is_handing_over());
+    assert_eq!(elections(&mut world, 60, |_, _, _| slow(0)), 0);
+}
