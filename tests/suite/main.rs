@@ -32,6 +32,7 @@ mod map_moves;
 mod memory;
 mod nodes;
 mod overload;
+mod packaging;
 mod postgres;
 mod rebuild;
 mod relays;
