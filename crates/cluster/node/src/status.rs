@@ -122,6 +122,7 @@ async fn gather_groups(discovery: &NodeDiscovery, me: MemberId) -> ClusterStatus
         database: database_status::describe(&map),
         replication: leader.map(|leader| leader.replication.clone()).unwrap_or_default(),
         cluster: cluster.name.clone(),
+        protocol_version: map.protocol_version(),
         tables: leader.map_or(Vec::new(), |leader| leader.tables.clone()),
         health: shards.chain(health).min().unwrap_or(Health::Red),
         problems: awaited.into_iter().chain(locked_out).chain(broken).chain(warnings).collect(),

@@ -279,7 +279,7 @@ fn update_peers(network: &Network, last: &ClusterMap, map: &ClusterMap) {
     for (node, entry) in &map.roster {
         learn(network, &entry.info.member, map.moved.contains(node));
     }
-    network.cluster().identity.follow(&map.record);
+    network.cluster().identity.follow(&map.record, map.protocol_version());
     network.learn_stores();
 }
 

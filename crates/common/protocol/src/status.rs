@@ -13,6 +13,8 @@ use crate::search_snapshot::SearchSnapshot;
 pub struct ClusterStatus {
     /// The cluster's name.
     pub cluster: String,
+    /// The version of the members' protocol that they all speak.
+    pub protocol_version: u16,
     /// The worst health of the database, the map and any shard.
     pub health: Health,
     /// What is wrong with the members and the links between them, and what to do about it.

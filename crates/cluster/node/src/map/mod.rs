@@ -20,6 +20,7 @@ mod epoch_check;
 mod grants;
 mod joining;
 mod pending_proposal;
+mod protocol_version;
 mod refounding;
 mod stalled_copies;
 mod voter_moves;
@@ -274,6 +275,7 @@ impl MapVoter {
             outcome = applier.run(&group, events) => outcome,
             () = member.keep_attesting(&self.witnesses) => Ok(()),
             () = allocator::run(&member, self.me) => Ok(()),
+            () = protocol_version::keep_raising(&member, self.me) => Ok(()),
             () = self.hear_for_new_leader(&member) => Ok(()),
             () = following_target => Ok(()),
         };

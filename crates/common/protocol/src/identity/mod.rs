@@ -111,6 +111,7 @@ struct MemberIdentity {
 struct Allegiance {
     id: Option<ClusterId>,
     record: DatabaseRecord,
+    protocol_version: u16,
 }
 
 /// What the file holds.
@@ -230,7 +231,7 @@ impl ClusterIdentity {
     /// for a store those of its own server.
     pub(crate) fn recorded_stores(&self) -> Option<Vec<Seat>> {
         let member = self.0.as_ref()?;
-        let Allegiance { id, record } = &*member.allegiance.borrow();
+        let Allegiance { id, record, .. } = &*member.allegiance.borrow();
         if !member.is_store {
             return record.holder_in(*id).map(|holder| holder.seats.clone());
         }
@@ -238,12 +239,18 @@ impl ClusterIdentity {
         servers.find(|seats| seats.iter().any(|it| it.member == member.me)).map(Vec::from)
     }
 
-    /// Holds the stores to the addresses in `record` from now on.
-    pub(crate) fn follow(&self, record: &DatabaseRecord) {
+    /// Holds the stores to the addresses in `record` from now on, and every peer to `protocol_version`.
+    pub(crate) fn follow(&self, record: &DatabaseRecord, protocol_version: u16) {
         let Some(member) = &self.0 else { return };
         member.allegiance.send_if_modified(|allegiance| {
+            allegiance.protocol_version = protocol_version;
             std::mem::replace(&mut allegiance.record, record.clone()) != *record
         });
+    }
+
+    /// The oldest version of the protocol that the map allows, if it is known, or else 0.
+    pub(crate) fn protocol_version(&self) -> u16 {
+        self.0.as_ref().map_or(0, |member| member.allegiance.borrow().protocol_version)
     }
 
     /// Whether this member's folder has ever been used at another address.

@@ -1,4 +1,4 @@
-//! Reading maps of folder format 7, which end before `voters_since` and the record.
+//! Reading maps of folder format 7, which end before `voters_since`.
 //!
 //! Their record is vacant, so the first epoch goes to the database that the nodes were configured with.
 
@@ -12,7 +12,7 @@ use crate::{read_checksummed, state_file};
 
 /// Decodes a value of format 7 that ends with a map.
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
-    let added = postcard::to_stdvec(&(0_u64, DatabaseRecord::default())).ok()?;
+    let added = postcard::to_stdvec(&(0_u64, DatabaseRecord::default(), 0_u16)).ok()?;
     postcard::from_bytes(&[bytes, &added].concat()).ok()
 }
 

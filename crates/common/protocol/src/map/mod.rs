@@ -22,7 +22,7 @@ pub use self::history::{MapId, MapTerm};
 pub use self::moves::{MoveStage, ReplicaGroup, ReplicaMove};
 pub use self::roster::{DesiredNodeState, NodeInfo, PlacementSettings, RosterEntry};
 use crate::record::DatabaseRecord;
-use crate::{Member, MemberId, Membership};
+use crate::{Member, MemberId, Membership, PROTOCOL_VERSIONS};
 
 /// One version of the map.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -58,6 +58,8 @@ pub struct ClusterMap {
     /// Which database the cluster follows. Its floors rise without a new version, so only the map's
     /// voters have the latest.
     pub record: DatabaseRecord,
+    /// The version of the protocol that the last rolling upgrade reached, or 0. It never falls.
+    pub raised_protocol_version: u16,
 }
 
 /// The routing table of one generation of an index: its definition, and the nodes of each shard.
@@ -84,6 +86,11 @@ impl ClusterMap {
     /// Whether this is the placeholder that a process has before it has seen a map.
     pub fn is_placeholder(&self) -> bool {
         self.version == 0
+    }
+
+    /// The newest version of the protocol that every member is known to speak, even if it is down.
+    pub fn protocol_version(&self) -> u16 {
+        self.raised_protocol_version.max(*PROTOCOL_VERSIONS.start())
     }
 
     /// The nodes of the roster, by name.

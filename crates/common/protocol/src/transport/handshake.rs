@@ -28,7 +28,7 @@ use crate::secret::SecretValue;
 use crate::{Cluster, ClusterId, MemberId, stable_hash};
 
 /// The versions of the protocol that this release speaks.
-const VERSIONS: RangeInclusive<u16> = 14..=14;
+pub const PROTOCOL_VERSIONS: RangeInclusive<u16> = 14..=14;
 /// The least that follows a greeting's length.
 const GREETING_BYTES: usize = 46;
 
@@ -122,8 +122,10 @@ pub fn is_refusal(error: &io::Error) -> bool {
 impl Greeting {
     fn new(cluster: &Cluster, callee: Option<MemberId>, channel: Channel) -> Greeting {
         let affiliation = cluster.identity.affiliation();
+        let (oldest, newest) = PROTOCOL_VERSIONS.into_inner();
+        let versions = cluster.identity.protocol_version().clamp(oldest, newest)..=newest;
         let cluster = stable_hash(cluster.name.as_bytes());
-        Greeting { versions: VERSIONS, cluster, callee, channel, affiliation }
+        Greeting { versions, cluster, callee, channel, affiliation }
     }
 
     fn encode(&self) -> Vec<u8> {

@@ -23,6 +23,7 @@ use serde::de::DeserializeOwned;
 pub use client::{CallError, Network, Peer};
 pub use decode::MAX_SEARCH_SCALAR_BYTES;
 pub use frame::{RECEIVED, ReceivedFrameTotals};
+pub use handshake::PROTOCOL_VERSIONS;
 pub use records::PeerStream;
 pub use server::{BindError, Router, bind};
 
