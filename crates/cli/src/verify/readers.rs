@@ -19,6 +19,8 @@ pub struct TableAndIndex<'a> {
     index_path: String,
     has_source: bool,
     columns: Vec<String>,
+    /// For each of those, whether a view gathers it from several rows.
+    are_gathered: Vec<bool>,
     key: PrimaryKey,
     /// Its transaction holds the snapshot, which keeps `token` valid.
     session: tokio_postgres::Client,
@@ -62,6 +64,9 @@ impl<'a> TableAndIndex<'a> {
         let has_source = mapping["_source"].is_null();
         let properties = mapping["properties"].as_object().filter(|_| has_source);
         let columns: Vec<_> = properties.into_iter().flat_map(|all| all.keys().cloned()).collect();
+        let gathered = meta["gathered_columns"].as_array().cloned().unwrap_or_default();
+        let are_gathered =
+            columns.iter().map(|name| gathered.iter().any(|it| it == name)).collect();
 
         let (session, relation) = match indexed_table::connect(client, table).await? {
             Some((session, relation)) => (session, Some(relation)),
@@ -104,6 +109,7 @@ impl<'a> TableAndIndex<'a> {
             index_path,
             has_source,
             columns,
+            are_gathered,
             key,
             session,
             token,
@@ -175,7 +181,12 @@ impl<'a> TableAndIndex<'a> {
     fn table_row(&self, row: &Row) -> Result<TableRow> {
         let cells = (0..row.len()).map(|at| row.try_get(at));
         let mut key = cells.collect::<Result<Vec<TableValue>, _>>()?;
-        let cells = key.split_off(self.key.columns.len());
+        let cells = key.split_off(self.key.columns.len()).into_iter().zip(&self.are_gathered);
+        let cells = cells
+            .map(
+                |(it, &is_gathered)| if is_gathered { TableValue::Gathered(it.into()) } else { it },
+            )
+            .collect();
         let id = match key.as_slice() {
             [TableValue::Plain(Value::String(text))] => text.clone(),
             [only] => only.to_string(),

@@ -24,6 +24,8 @@ pub enum TableValue {
     Real(f32),
     /// Equal if each element is.
     Array(Vec<TableValue>),
+    /// Equal whatever the order within its arrays, which SQL leaves open for a view's subquery.
+    Gathered(Box<TableValue>),
 }
 
 impl TableValue {
@@ -81,7 +83,24 @@ impl TableValue {
             (TableValue::Array(values), Value::Array(found)) => {
                 values.len() == found.len() && values.iter().zip(found).all(|(a, b)| a.equals(b))
             }
+            (TableValue::Gathered(value), found) => {
+                value.equals(found) || value.equals_in_any_order(found)
+            }
             _ => false,
+        }
+    }
+
+    fn equals_in_any_order(&self, found: &Value) -> bool {
+        match (self, found) {
+            (TableValue::Plain(value), found) => sorted(value) == sorted(found),
+            (TableValue::Array(values), Value::Array(found)) if values.len() == found.len() => {
+                let mut unmatched = Vec::from_iter(found);
+                values.iter().all(|value| {
+                    let at = unmatched.iter().position(|it| value.equals_in_any_order(it));
+                    at.map(|at| unmatched.swap_remove(at)).is_some()
+                })
+            }
+            _ => self.equals(found),
         }
     }
 }
@@ -94,6 +113,7 @@ impl fmt::Display for TableValue {
             TableValue::Decimal(digits) => trim(digits).fmt(f),
             TableValue::Real(value) => write!(f, "{value:?}"),
             TableValue::Array(values) => TableValue::list(values).fmt(f),
+            TableValue::Gathered(value) => value.fmt(f),
         }
     }
 }
@@ -132,6 +152,23 @@ impl FromSql<'_> for TableValue {
 
     fn accepts(_: &Type) -> bool {
         true
+    }
+}
+
+/// The value with all its arrays and objects sorted.
+fn sorted(value: &Value) -> Value {
+    match value {
+        Value::Array(elements) => {
+            let mut elements = Vec::from_iter(elements.iter().map(sorted));
+            elements.sort_by_cached_key(Value::to_string);
+            elements.into()
+        }
+        Value::Object(members) => {
+            let mut object = Value::from_iter(members.iter().map(|(name, it)| (name, sorted(it))));
+            object.sort_all_objects();
+            object
+        }
+        _ => value.clone(),
     }
 }
 
@@ -208,6 +245,17 @@ mod tests {
         assert!(equals(&numeric(2, 0, &[1]), "100000000"));
         assert!(!equals(&numeric(0, 0, &[10]), "1"));
         assert!(!equals(&numeric(5, 0, &[1, 0, 0, 0, 0, 1]), "100000000000000000000"));
+    }
+
+    #[test]
+    fn gathered_arrays_may_differ_only_in_order() {
+        let json = TableValue::Plain(serde_json::json!([1, 1, 2]));
+        let array = TableValue::Array([1, 1, 2].map(|it| TableValue::Plain(it.into())).into());
+        for value in [json, array] {
+            assert!(!equals(&value, "[2, 1, 1]"));
+            let gathered = TableValue::Gathered(value.into());
+            assert!(equals(&gathered, "[2, 1, 1]") && !equals(&gathered, "[2, 2, 1]"));
+        }
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! Prints a mapping as OpenSearch does.
 
 use serde_json::{Value, json};
+use snapdex_schema::joins::Expression;
 use snapdex_schema::{Field, FieldType, IndexDefinition, Mapping, Nested, Origin};
 
 use crate::source::leads_into;
@@ -15,6 +16,11 @@ pub fn mapping_json(definition: &IndexDefinition) -> Value {
             json!({"_meta": {"key_columns": names}})
         }
     };
+    if let Some(joins) = &mapping.joins {
+        let columns = mapping.columns.iter().zip(&joins.columns);
+        let gathered = columns.filter(|(_, it)| !matches!(it, Expression::Value(_)));
+        json["_meta"]["gathered_columns"] = gathered.map(|(it, _)| it.name.as_str()).collect();
+    }
     if !mapping.source {
         json["_source"] = json!({"enabled": false});
     } else if !mapping.hidden_columns.is_empty() {
