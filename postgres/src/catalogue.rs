@@ -13,11 +13,11 @@ use snapdex_schema::IndexDefinition;
 
 use crate::error::{no_index, raise, refuse};
 use crate::index_name::{IndexName, Naming};
+use crate::index_projection::IndexProjection;
 use crate::pg::{
-    DatabaseId, IndexesTable, PartitionIdentity, Partitions, Snapshot, StoredDescriptor, TableId,
-    TableIdentity, TableStorage, transaction,
+    DatabaseId, IndexesTable, LockMode, PartitionIdentity, Partitions, Snapshot, StoredDescriptor,
+    TableId, TableIdentity, TableStorage, transaction,
 };
-use crate::projection::Projection;
 use crate::xid::{PgSnapshot, Xid};
 
 /// A random id for one unbroken run of the feed.
@@ -68,7 +68,7 @@ pub struct IndexDescriptor {
     /// Whether it gives those snapshots the same answers as the one that it replaced.
     pub has_same_mapping: bool,
     pub definition: Arc<IndexDefinition>,
-    pub projection: Projection,
+    pub projection: IndexProjection,
     /// The generation is exact only while the table has this identity.
     pub identity: TableIdentity,
     /// And only while it has these partitions.
@@ -121,12 +121,19 @@ impl CatalogueChange {
 impl IndexDescriptor {
     /// The identity that its table has at `snapshot`, unless the table is gone.
     pub fn identity_at(&self, snapshot: &Snapshot) -> Option<TableIdentity> {
-        TableIdentity::read(self.table, &self.projection.column_indexes(), snapshot)
+        self.projection.identity(self.table, snapshot)
+    }
+
+    /// Whether this transaction may have altered its table, or its view or one of that's tables.
+    pub fn is_locked(&self) -> bool {
+        let mut all = self.projection.base_tables().into_iter().chain([self.table]);
+        all.any(|it| it.is_locked(LockMode::ShareUpdateExclusive))
     }
 
     /// Where its table's rows are.
     pub fn storages(&self) -> impl Iterator<Item = TableStorage> {
-        let own = (!self.identity.is_partitioned()).then_some(self.identity.storage);
+        let own =
+            Vec::from_iter(self.identity.clone().storages_mut(self.table).iter().map(|it| *it.1));
         own.into_iter().chain(self.partitions.values().filter_map(|partition| partition.storage))
     }
 

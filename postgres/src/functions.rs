@@ -44,12 +44,12 @@ pub extern "C-unwind" fn _PG_init() {
         importing: searches::import,
         imported: searches::imported,
         replacing: backend::record_replaced,
-        replaced: indexes::replaced,
+        replaced: backend::replaced,
         between_commands: backend::between_commands,
         moved: backend::record_moved,
         dropping_tables: backend::partitions::before_drop,
         dropping_extension: backend::dropping_extension,
-        renaming_label: backend::announcements::note_renamed_label,
+        redefining: backend::announcements::note_redefinition,
         created_database: backend::rebuilder::created_database,
     });
 }
@@ -172,7 +172,7 @@ fn truncated(call: FunctionCallInfo) {
     // SAFETY: it is this call's own.
     match unsafe { FunctionCall::new(call) }.truncated_table() {
         (table, true) => indexes::truncating(table),
-        (table, false) => indexes::replaced(table),
+        (table, false) => backend::replaced(table),
     }
 }
 
@@ -190,6 +190,7 @@ fn altered(call: FunctionCallInfo) {
     // Since PostgreSQL 17 a `REINDEX` comes here too, and it changes nothing that an index reads.
     if !pg::is_reindexing() {
         backend::record_write();
+        backend::view_changes::altered();
         indexes::altered();
     }
 }

@@ -25,6 +25,7 @@ mod folder;
 #[allow(unsafe_code)]
 mod functions;
 mod index_name;
+mod index_projection;
 mod membership;
 #[allow(unsafe_code)]
 mod pg;

@@ -9,9 +9,9 @@ use snapdex_link::FeedTrim;
 use snapdex_mvcc::{Commit, Generation, Horizon, Incarnation};
 use snapdex_schema::IndexDefinition;
 
+use crate::index_projection::IndexProjection;
 use crate::pg::transaction::RoleId;
 use crate::pg::{DatabaseId, ServerTable, TableId};
-use crate::projection::Projection;
 use crate::xid::Xid;
 
 /// A WAL record that the extension writes.
@@ -76,7 +76,7 @@ pub struct Capture {
     pub owner: RoleId,
     pub builder: Xid,
     pub definition: Arc<IndexDefinition>,
-    pub projection: Projection,
+    pub projection: IndexProjection,
 }
 
 impl Capture {

@@ -11,9 +11,9 @@ use snapdex_protocol::to_database::IndexCatalogueEntry;
 use snapdex_schema::{IndexDefinition, Key, Row, Value};
 
 use crate::catalogue::{CatalogueRow, FeedId};
+use crate::index_projection::IndexProjection;
 use crate::pg::transaction::RoleId;
 use crate::pg::{BackendTransaction, DatabaseId, TableId};
-use crate::projection::Projection;
 use crate::xid::{PgSnapshot, Xid};
 
 /// The socket is in a folder that base backups leave out.
@@ -33,6 +33,8 @@ pub enum Request {
     Change(Generation, Command, Change),
     /// A row of the build that the last [`Call::Create`] began, and its routing value.
     BackfillRow(Value, Row),
+    /// The rows so far must be in the shards before any that follow.
+    BackfillBarrier,
     /// A checked row of the catalogue, for [`Call::CompleteCatalogue`].
     CatalogueRow(Box<CatalogueRow>),
     /// The commands from this one on are undone, with any build that was under way.
@@ -54,7 +56,7 @@ pub enum Change {
 
 #[derive(Serialize, Deserialize)]
 pub enum Call {
-    /// Which generations need changes to a table: `Vec<CaptureTarget>`.
+    /// The generations of a table or a view, and those of the views that read it: `Vec<CaptureTarget>`.
     Captures(TableId),
     /// Answered with the `RewindAllowance`: how many changes a command may send in one go.
     Allowance,
@@ -87,7 +89,7 @@ pub enum Call {
     Create {
         table: TableId,
         definition: IndexDefinition,
-        projection: Projection,
+        projection: IndexProjection,
         owner: RoleId,
         /// The indexed tables that `owner` has.
         owned: Vec<TableId>,
@@ -112,7 +114,7 @@ pub enum Call {
 pub struct CaptureTarget {
     /// It is `NO_GENERATION` for a lost index, for which rows are only checked.
     pub generation: Generation,
-    pub projection: Projection,
+    pub projection: IndexProjection,
 }
 
 /// A search of the generation that a standby's catalogue names.

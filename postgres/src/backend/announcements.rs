@@ -3,7 +3,7 @@
 //! The relay is connected to no database, so it cannot look for itself. There is no list of commands
 //! here either. No command can alter a table without locking it and invalidating its entry in the
 //! relation cache. A transaction that has done both to any table checks the [`TableIdentity`] of each
-//! indexed table that it has locked so. The same goes for partitions.
+//! indexed table that it has locked so. The same goes for partitions, and for a view's tables.
 //!
 //! [`TableIdentity`]: crate::pg::TableIdentity
 
@@ -17,7 +17,8 @@ use crate::pg::{self, IndexesTable, LockMode, Snapshot, StoredDescriptor, TableI
 #[derive(Default)]
 struct Notes {
     written_rows: BTreeSet<TableId>,
-    has_renamed_a_label: bool,
+    /// Whether an enum's label has been renamed, or a function changed.
+    has_redefinition: bool,
     has_unknown_change: bool,
 }
 
@@ -45,8 +46,8 @@ pub fn update_row(table: TableId, change: impl FnOnce(&mut IndexDescriptor)) {
     catalogue::update(table, change);
 }
 
-pub fn note_renamed_label() {
-    NOTES.with_borrow_mut(|notes| notes.has_renamed_a_label = true);
+pub fn note_redefinition() {
+    NOTES.with_borrow_mut(|notes| notes.has_redefinition = true);
 }
 
 /// Notes that a superuser drops the extension, or writes `snapdex.indexes` or a system catalogue in SQL.
@@ -61,7 +62,7 @@ pub fn forget() {
 
 /// What the relay must be told if the transaction commits.
 pub fn take() -> Option<CatalogueChange> {
-    let Notes { written_rows, has_renamed_a_label, has_unknown_change } = NOTES.take();
+    let Notes { written_rows, has_redefinition, has_unknown_change } = NOTES.take();
     if !transaction::has_xid() {
         return None;
     }
@@ -70,16 +71,16 @@ pub fn take() -> Option<CatalogueChange> {
     if has_unknown_change {
         return Some(CatalogueChange::Unknown);
     }
-    if written_rows.is_empty() && !has_renamed_a_label && !pg::has_altered_a_table() {
+    if written_rows.is_empty() && !has_redefinition && !pg::has_altered_a_table() {
         return None;
     }
     // This puts the announcements of one row in order, whoever has locked its table.
     written_rows.iter().copied().for_each(IndexesTable::lock_row);
-    // Renaming a label locks no table. With this lock, either it sees a build or the build sees it.
-    if has_renamed_a_label && pg::has_extension() {
-        pg::lock_enum_labels(LockMode::Exclusive);
+    // A redefinition locks no table. With this lock, either it sees a build or the build sees it.
+    if has_redefinition && pg::has_extension() {
+        pg::lock_definitions(LockMode::Exclusive);
     } else if !written_rows.is_empty() {
-        pg::lock_enum_labels(LockMode::Read);
+        pg::lock_definitions(LockMode::Read);
     }
 
     let snapshot = Snapshot::latest();
@@ -90,10 +91,11 @@ pub fn take() -> Option<CatalogueChange> {
     let mut touched = catalogue::read(&snapshot);
     touched.retain(|row| {
         let mut partitions = row.descriptor.iter().flat_map(|it| it.partitions.keys().copied());
-        has_renamed_a_label
+        has_redefinition
             || tables.contains(&row.table)
             || is_locked(row.table)
             || partitions.any(is_locked)
+            || row.descriptor.as_ref().is_some_and(IndexDescriptor::is_locked)
     });
     // The commit must not wait for a catalogue that its commands did not need.
     if !touched.is_empty() && !pg::try_lock_system_catalogues() {

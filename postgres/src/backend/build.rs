@@ -9,7 +9,7 @@
 //! builder's own earlier changes go in the backfill, since they cannot be undone without undoing
 //! the build.
 //!
-//! A partitioned table's partitions are all scanned at B, one after the other.
+//! A partitioned table's partitions, or a view's tables, are all scanned at B, one after the other.
 //!
 //! A REPEATABLE READ builder goes on reading at a snapshot from before B. It *rewinds* the backfill:
 //! it sends, as changes of its own that are never committed, whatever turns B's rows into those of
@@ -20,7 +20,7 @@ use std::time::{Duration, Instant};
 
 use snapdex_link::RewindAllowance;
 use snapdex_mvcc::{self as mvcc, Generation};
-use snapdex_schema::{IndexDefinition, PrimaryKey, Result};
+use snapdex_schema::{IndexDefinition, Mapping, Result};
 
 use super::announcements;
 use super::connection::Connection;
@@ -29,9 +29,9 @@ use super::index_changes::{BuiltGeneration, Rewind};
 use super::session::BackendSession;
 use crate::catalogue::{self, FeedId, IndexDescriptor};
 use crate::index_name::{IndexName, qualify};
+use crate::index_projection::IndexProjection;
 use crate::pg::transaction::{self, Isolation};
-use crate::pg::{BuildProgress, LockMode, PartitionIdentity, Snapshot, Table, TableIdentity, Tid};
-use crate::projection::{HeapProjection, Projection};
+use crate::pg::{BuildProgress, PartitionIdentity, Snapshot, Table, Tid};
 use crate::wire::{Call, Change, Request};
 
 const NOTICE_INTERVAL: Duration = Duration::from_secs(1);
@@ -43,7 +43,7 @@ pub struct IndexBuild<'a> {
     pub body: &'a str,
     pub index_name: IndexName,
     pub definition: IndexDefinition,
-    pub projection: Projection,
+    pub projection: IndexProjection,
     /// The generation that it replaces.
     pub retired: Option<Generation>,
     /// The retired generation's definition, if this transaction has not written the table.
@@ -76,14 +76,13 @@ impl IndexBuild<'_> {
         session.transaction.is_creating = false;
         session.transaction.index_changes.record_begun(generation);
         let progress = BuildProgress::start(table.id());
-        let heaps = table.heaps(LockMode::ShareUpdateExclusive).into_iter();
-        let heaps = Vec::from_iter(heaps.map(|heap| Heap::new(table.id(), heap, &projection)));
+        let heaps = Heap::all(table, &projection);
         heaps.iter().for_each(Heap::wait_for_writers);
         transaction::next_command();
 
         let snapshot = Snapshot::latest();
         let connection = session.connection()?;
-        send_backfill(connection, &heaps, &snapshot, &definition.mapping.key, &progress)?;
+        send_backfill(connection, &heaps, &snapshot, &definition.mapping, &progress)?;
         let scanned = snapshot.to_pg_snapshot();
         let (backfill, allowance) = connection.call(Call::CompleteBackfill(scanned.clone()))?;
         let rebuilt_at = predecessor.map(|_| scanned.clone());
@@ -106,7 +105,7 @@ impl IndexBuild<'_> {
         session.transaction.index_changes.record(table.id(), retired, Some(built));
         heaps.iter().for_each(|heap| session.transaction.captured_counts.reset(heap.table.id()));
 
-        let identity = TableIdentity::read(table.id(), &projection.column_indexes(), &snapshot);
+        let identity = projection.identity(table.id(), &snapshot);
         let descriptor = IndexDescriptor {
             feed_id,
             table: table.id(),
@@ -130,15 +129,18 @@ fn send_backfill(
     connection: &mut Connection,
     heaps: &[Heap],
     snapshot: &Snapshot,
-    primary_key: &PrimaryKey,
+    mapping: &Mapping,
     progress: &BuildProgress,
 ) -> Result<()> {
     let pages: u64 = heaps.iter().map(|heap| u64::from(heap.table.pages())).sum();
     let mut earlier_pages = 0;
     let mut rows = 0;
     let mut next_notice = Instant::now() + NOTICE_INTERVAL;
-    for heap in heaps {
-        heap.read_rows(snapshot, primary_key, |page, routing, row| {
+    for (number, heap) in (1..).zip(heaps) {
+        if mapping.joins.is_some() && number == heaps.len() {
+            connection.queue(&Request::BackfillBarrier);
+        }
+        heap.read_rows(snapshot, |page, routing, row| {
             connection.queue(&Request::BackfillRow(routing, row));
             rows += 1;
             if rows % 256 == 0 {
@@ -193,7 +195,7 @@ impl<'a> Difference<'a> {
         allowance: &mut RewindAllowance,
     ) -> Result<()> {
         let Difference { own, only_own, only_scanned } = self;
-        let Heap { table, projection } = heap;
+        let table = &heap.table;
         // The two scans are merged, since each goes through the table in the order of its TIDs.
         let mut own_versions = versions(table, own).peekable();
         let mut scanned_versions = versions(table, scanned).peekable();
@@ -209,12 +211,13 @@ impl<'a> Difference<'a> {
                 scanned_versions.next_if(|_| order.is_ge()),
             ) {
                 (Some((_, tid)), None) => {
-                    projection.check(&table.version(tid))?;
+                    heap.version(&table.version(tid))?;
                     allowance.spend(None)?;
                     only_own.push((heap, tid));
                 }
                 (None, Some((_, tid))) => {
-                    allowance.spend(Some(&projection.key(&table.version(tid))?))?;
+                    let ended = heap.side_record(&table.version(tid))?;
+                    allowance.spend(ended.as_ref().map(|(_, key)| key))?;
                     only_scanned.push((heap, tid));
                 }
                 _ => {}
@@ -232,16 +235,15 @@ impl<'a> Difference<'a> {
         let Difference { own, only_own, only_scanned } = self;
         let command =
             session.transaction.commands.stamp_rewind(own.cid(), transaction::subtransaction());
-        for (Heap { table, projection }, tid) in only_scanned {
-            let tuple = table.version(tid);
-            let side_record =
-                Change::SideRecord(projection.routing(&tuple)?, projection.key(&tuple)?);
-            session.send_stamped(generation, command, side_record)?;
+        for (heap, tid) in only_scanned {
+            if let Some((routing, key)) = heap.side_record(&heap.table.version(tid))? {
+                session.send_stamped(generation, command, Change::SideRecord(routing, key))?;
+            }
         }
-        for (Heap { table, projection }, tid) in only_own {
-            let tuple = table.version(tid);
-            let version = Change::Version(projection.routing(&tuple)?, projection.row(&tuple)?);
-            session.send_stamped(generation, command, version)?;
+        for (heap, tid) in only_own {
+            if let Some((routing, row)) = heap.version(&heap.table.version(tid))? {
+                session.send_stamped(generation, command, Change::Version(routing, row))?;
+            }
         }
         Ok(Rewind { own: own.to_pg_snapshot(), backfill, command })
     }

@@ -10,13 +10,15 @@ use snapdex_schema::Result;
 
 use super::connection::await_deposition;
 use super::session::BackendSession;
+use super::view_rows::ViewRows;
 use super::{announcements, partitions, with_session};
 use crate::error::{OrRaise, refuse};
+use crate::index_projection::{IndexProjection, ViewTable};
 use crate::pg::triggers;
 use crate::pg::{
     self, ChangedRow, CommandId, IndexesTable, LockMode, Table, TableId, Tid, Tuple, transaction,
 };
-use crate::projection::HeapProjection;
+use crate::projection::{HeapProjection, Projection};
 use crate::wire::{CaptureTarget, Change};
 
 /// Fails unless the changes of a statement that is about to write the table can be captured in
@@ -127,49 +129,72 @@ fn send(
     if let Some(inserter) = old.as_ref().and_then(Tuple::concurrent_inserter) {
         session.transaction.concurrent_overwrites.record(table.id(), inserter, cid);
     }
-    for CaptureTarget { generation, projection } in captures {
+    for &CaptureTarget { generation, ref projection } in captures {
         let index_changes = &session.transaction.index_changes;
-        if index_changes.retired().any(|it| it == *generation) {
-            continue;
-        }
-        // A row that a lost index could not hold would make its rebuild fail. That does not matter
-        // if this transaction has dropped or replaced the index.
-        if *generation == NO_GENERATION {
-            if let Some(new) =
-                new.as_ref().filter(|_| index_changes.of(table.id().root()).is_none())
-            {
-                projection.check(new)?;
+        let (old, new) = (old.as_ref(), new.as_ref());
+        match projection {
+            _ if index_changes.retired().any(|it| it == generation) => {}
+            // A row that a lost index could not hold would make its rebuild fail. That does not matter
+            // if this transaction has dropped or replaced the index.
+            IndexProjection::Table(projection) if generation == NO_GENERATION => {
+                if let Some(new) = new.filter(|_| index_changes.of(table.id().root()).is_none()) {
+                    projection.check(new)?;
+                }
             }
-            continue;
+            // The view may have been replaced since, and its functions dropped.
+            IndexProjection::View(_) if generation == NO_GENERATION => {}
+            IndexProjection::Table(projection) => {
+                expect_unique_key(session, table, projection, old, new)?;
+                if old.zip(new).is_some_and(|(old, new)| projection.is_unchanged(old, new)) {
+                    continue;
+                }
+                if let Some(old) = old {
+                    let change = Change::SideRecord(projection.routing(old)?, projection.key(old)?);
+                    session.send(generation, cid, change)?;
+                }
+                if let Some(new) = new {
+                    let change = Change::Version(projection.routing(new)?, projection.row(new)?);
+                    session.send(generation, cid, change)?;
+                }
+            }
+            IndexProjection::View(view) => {
+                for id in view.uses_of(table.id()) {
+                    let ViewTable { key, rest } = &view.tables[id.index()];
+                    expect_unique_key(session, table, key, old, new)?;
+                    if old.zip(new).is_some_and(|(old, new)| rest.is_unchanged(old, new)) {
+                        continue;
+                    }
+                    let rows = session.transaction.view_rows.entry((generation, id));
+                    let rows = rows.or_insert_with(|| ViewRows::new(table, view, id));
+                    for change in rows.changes(table, old, new)?.into_iter().flatten() {
+                        session.send(generation, cid, change)?;
+                    }
+                }
+            }
         }
-        // A side record names a row by its key, which must therefore be unique at every instant.
-        // The primary key can be missing or switched off for a while, so we check the outcome of
-        // the write itself. A table that is being replaced will be scanned anyway.
-        if let Some(new) = &new
-            && !index_changes.is_replaced(table.id())
-            && !projection.has_unique_key(table, old.as_ref(), new)?
-        {
-            refuse!(
-                NOT_SUPPORTED,
-                "cannot write \"{}\" while its primary key is missing or not enforced",
-                table.name()
-            );
-        }
-        let update = old.as_ref().zip(new.as_ref());
-        if update.is_some_and(|(old, new)| projection.is_unchanged(old, new)) {
-            continue;
-        }
-        if let Some(old) = &old {
-            let side_record = Change::SideRecord(projection.routing(old)?, projection.key(old)?);
-            session.send(*generation, cid, side_record)?;
-        }
-        if let Some(new) = &new {
-            session.send(
-                *generation,
-                cid,
-                Change::Version(projection.routing(new)?, projection.row(new)?),
-            )?;
-        }
+    }
+    Ok(())
+}
+
+/// A side record names a row by its key, which must therefore be unique at every instant. The primary key
+/// can be missing or switched off for a while, so we check the outcome of the write itself. A table that is
+/// being replaced will be scanned anyway.
+fn expect_unique_key(
+    session: &BackendSession,
+    table: &Table,
+    projection: &Projection,
+    old: Option<&Tuple>,
+    new: Option<&Tuple>,
+) -> Result<()> {
+    if let Some(new) = new
+        && !session.transaction.index_changes.is_replaced(table.id())
+        && !projection.has_unique_key(table, old, new)?
+    {
+        refuse!(
+            NOT_SUPPORTED,
+            "cannot write \"{}\" while its primary key is missing or not enforced",
+            table.name()
+        );
     }
     Ok(())
 }

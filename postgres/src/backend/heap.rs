@@ -1,21 +1,44 @@
 //! Reading all the rows of a table that has no partitions, or of one partition, for an index.
 
-use snapdex_schema::{PrimaryKey, Result, Row, Value};
+use snapdex_schema::{Key, Result, Row, Value, joins};
 
+use super::view_rows::ViewRows;
 use crate::error::refuse;
-use crate::pg::{PrimaryKeyCheck, RunningTransactions, Snapshot, Table, TableId, Tid};
+use crate::index_projection::IndexProjection;
+use crate::pg::{
+    LockMode, PrimaryKeyCheck, RunningTransactions, Snapshot, Table, TableId, Tid, Tuple,
+};
 use crate::projection::{HeapProjection, Projection};
 
 /// A table that stores rows of an index.
 pub struct Heap {
     pub table: Table,
-    /// Where the index's values are in those rows.
+    /// Where the index's values are in those rows. For a view's table, it has only the key.
     pub projection: Projection,
+    view_rows: Option<ViewRows>,
 }
 
 impl Heap {
+    /// All that a build reads, in order. A view's root comes last, since it is joined as it arrives.
+    pub fn all(indexed: &Table, projection: &IndexProjection) -> Vec<Heap> {
+        let IndexProjection::View(view) = projection else {
+            let heaps = indexed.heaps(LockMode::ShareUpdateExclusive).into_iter();
+            return heaps.map(|heap| Heap::new(indexed.id(), heap, projection)).collect();
+        };
+        let heap = |at: usize| {
+            let table =
+                Table::open(view.tables[at].rest.table, LockMode::Held).expect("it is locked");
+            let view_rows = Some(ViewRows::new(&table, view, joins::TableId(at as u16)));
+            Heap { table, projection: view.tables[at].key.clone(), view_rows }
+        };
+        (0..view.tables.len()).rev().map(heap).collect()
+    }
+
     /// `table` is the `indexed` one, whose `projection` is given, or is one of its partitions.
-    pub fn new(indexed: TableId, table: Table, projection: &Projection) -> Heap {
+    pub fn new(indexed: TableId, table: Table, projection: &IndexProjection) -> Heap {
+        let IndexProjection::Table(projection) = projection else {
+            unreachable!("a view has no rows")
+        };
         let projection = projection.for_heap(indexed, table.id());
         let key = projection.key_columns().iter().map(|column| column.column_index);
         if !key.eq(table.key_column_indexes()) {
@@ -25,7 +48,23 @@ impl Heap {
                 table.name()
             );
         }
-        Heap { table, projection }
+        Heap { table, projection, view_rows: None }
+    }
+
+    /// The routing value and the contents of one of its rows, unless the index leaves that out.
+    pub fn version(&self, tuple: &Tuple) -> Result<Option<(Value, Row)>> {
+        match &self.view_rows {
+            Some(rows) => rows.version(&self.table, tuple),
+            None => Ok(Some((self.projection.routing(tuple)?, self.projection.row(tuple)?))),
+        }
+    }
+
+    /// The routing value and the key of that version.
+    pub fn side_record(&self, tuple: &Tuple) -> Result<Option<(Value, Key)>> {
+        match &self.view_rows {
+            Some(rows) => rows.side_record(&self.table, tuple),
+            None => Ok(Some((self.projection.routing(tuple)?, self.projection.key(tuple)?))),
+        }
     }
 
     /// Waits for the other transactions that have written it so far. They are found by their locks,
@@ -50,18 +89,18 @@ impl Heap {
     pub fn read_rows(
         &self,
         snapshot: &Snapshot,
-        primary_key: &PrimaryKey,
         mut visit: impl FnMut(u32, Value, Row) -> Result<()>,
     ) -> Result<()> {
-        let Heap { table, projection } = self;
+        let Heap { table, projection, .. } = self;
         let mut scan = table.scan(snapshot);
         let mut keys = PrimaryKeyCheck::new(table, projection.key_columns());
         while let Some(tuple) = scan.next() {
-            let row = projection.row(&tuple)?;
-            keys.add(&tuple, &row.key);
-            visit(tuple.tuple_id().0, projection.routing(&tuple)?, row)?;
+            keys.add(&tuple, &projection.key(&tuple)?);
+            if let Some((routing, row)) = self.version(&tuple)? {
+                visit(tuple.tuple_id().0, routing, row)?;
+            }
         }
-        if let Some(damage) = keys.find_damage(primary_key) {
+        if let Some(damage) = keys.find_damage() {
             refuse!(
                 INDEX_CORRUPTED,
                 "cannot index \"{}\", because its primary key {damage}; the table or one of its SQL \

@@ -1,12 +1,14 @@
 //! A transaction's uncommitted changes to indexes: builds, drops, table rewrites and moves.
 
+use std::collections::BTreeSet;
+
 use snapdex_mvcc::{Command, Generation, Snapshot};
 use snapdex_schema::Error;
 
 use super::partition_changes::PartitionChanges;
 use crate::catalogue::IndexDescriptor;
 use crate::pg::transaction::{self, Subtransaction};
-use crate::pg::{self, CommandId, LockMode, Partitions, TableId, TableStorage};
+use crate::pg::{self, CommandId, LockMode, Partitions, TableId, TableIdentity, TableStorage};
 use crate::xid::PgSnapshot;
 
 #[derive(Default)]
@@ -26,6 +28,8 @@ pub struct IndexChanges {
 struct TableRewrite {
     subtransaction: Subtransaction,
     table: TableId,
+    /// The table itself, or a view that reads it.
+    indexed: TableId,
     /// How many commands were running, that one included.
     command_depth: usize,
     /// The subtransaction that rebuilt the index, if any. It can be rolled back while the command
@@ -94,12 +98,13 @@ impl IndexChanges {
         });
     }
 
-    pub fn record_replaced(&mut self, table: TableId) {
+    pub fn record_replaced(&mut self, table: TableId, indexed: TableId) {
         let subtransaction = transaction::subtransaction();
         let command_depth = pg::command_depth();
         self.replacements.push(TableRewrite {
             subtransaction,
             table,
+            indexed,
             command_depth,
             settled_in: None,
         });
@@ -114,20 +119,33 @@ impl IndexChanges {
         });
     }
 
-    /// Records that the table's index has been rebuilt, or does not need to be.
-    pub fn settle(&mut self, table: TableId) {
-        for replacement in self.replacements.iter_mut().filter(|it| it.table == table) {
-            replacement.settled_in.get_or_insert_with(transaction::subtransaction);
+    /// Records that the index of a table or a view has been rebuilt, or does not need to be. Returns the
+    /// replaced tables that awaited this.
+    pub fn settle(&mut self, indexed: TableId) -> Vec<TableId> {
+        let mut tables = Vec::new();
+        for it in self.replacements.iter_mut().filter(|it| it.indexed == indexed) {
+            // An outer command has yet to replace its own table of the view.
+            if it.table == indexed || it.is_by_innermost_command() {
+                tables.extend(it.is_pending().then_some(it.table));
+                it.settled_in.get_or_insert_with(transaction::subtransaction);
+            }
         }
+        tables
     }
 
-    /// The truncated or rewritten tables whose indexes have not been rebuilt yet.
+    /// The truncated or rewritten tables whose indexes have not been rebuilt yet, and their views.
     pub fn replaced(&self) -> impl Iterator<Item = TableId> {
-        let unsettled = self.replacements.iter().filter(|it| it.settled_in.is_none());
-        unsettled.map(|it| it.table).filter(|table| table.is_locked(LockMode::Exclusive))
+        self.replacements.iter().filter(|it| it.is_pending()).flat_map(|it| [it.table, it.indexed])
     }
 
-    /// Whether the table is one of those, or a partition of one.
+    /// Those of the views whose tables the innermost command has replaced.
+    pub fn replaced_views(&self) -> BTreeSet<TableId> {
+        let own =
+            self.replacements.iter().filter(|it| it.is_pending() && it.is_by_innermost_command());
+        own.filter(|it| it.indexed != it.table).map(|it| it.indexed).collect()
+    }
+
+    /// Whether the table or the view is [replaced](Self::replaced), or a partition of one that is.
     pub fn is_replaced(&self, table: TableId) -> bool {
         self.replaced().any(|it| it == table.root())
     }
@@ -155,6 +173,15 @@ impl IndexChanges {
     pub fn follow_moves(&self, table: TableId, storage: TableStorage) -> TableStorage {
         let moves = self.moves.iter().filter(|it| it.table == table);
         moves.fold(storage, |storage, it| if it.from == storage { it.to } else { storage })
+    }
+
+    /// The identity that an index has recorded, with the moves that this transaction has made.
+    pub fn expected_identity(&self, index: &IndexDescriptor) -> TableIdentity {
+        let mut identity = index.identity.clone();
+        for (table, storage) in identity.storages_mut(index.table) {
+            *storage = self.follow_moves(table, *storage);
+        }
+        identity
     }
 
     /// The partitions that an index has recorded, with what this transaction has done to them.
@@ -213,6 +240,16 @@ impl IndexChanges {
     pub fn built(&self) -> impl Iterator<Item = &BuiltGeneration> {
         let built = self.index_changes.iter().filter_map(|edit| edit.built.as_ref());
         built.filter(|built| self.retired().all(|retired| retired != built.generation))
+    }
+}
+
+impl TableRewrite {
+    fn is_pending(&self) -> bool {
+        self.settled_in.is_none() && self.table.is_locked(LockMode::Exclusive)
+    }
+
+    fn is_by_innermost_command(&self) -> bool {
+        self.command_depth >= pg::command_depth()
     }
 }
 

@@ -18,12 +18,13 @@ use super::index_changes::IndexChanges;
 use super::partitions::{self, Followed};
 use super::{
     announcements, expect_named, naming, record_catalogue_change, record_replaced, record_write,
-    refuse_change, restores, trigger_installer, with_session,
+    refuse_change, restores, trigger_installer, view_tables, with_session,
 };
 use crate::catalogue::{self, CatalogueRow, IndexDescriptor};
 use crate::collation;
 use crate::error::{OrRaise, no_index, raise, refuse};
 use crate::index_name::IndexName;
+use crate::index_projection::{IndexProjection, Unindexable};
 use crate::pg::triggers::{self, TriggerState};
 use crate::pg::{
     self, ChangedRowCounts, LockMode, PartitionIdentity, Snapshot, Table, TableId, TableIdentity,
@@ -38,7 +39,7 @@ pub fn create(name: &str, body: &str) {
     connection::await_epoch().or_raise();
     let table = lock_for_build(id, name, |table| {
         expect_no_index(table);
-        describe(table, &infer_mapping(table, body).or_raise().body);
+        describe(table, &infer_mapping(table, body).or_raise().body).1
     });
     build(&table, &announce(infer_mapping(&table, body).or_raise()), None, None);
 }
@@ -49,7 +50,7 @@ pub fn rebuild(name: &str, body: Option<&str>) {
     let id = find_own(name, "snapdex.rebuild_index");
     connection::await_epoch().or_raise();
     let is_touched = |id: TableId| id.is_locked(LockMode::Write) || ChangedRowCounts::has_any(id);
-    let is_untouched = !id.with_partitions().into_iter().any(is_touched);
+    let is_untouched = !with_parts(id).into_iter().any(is_touched);
     let entry = || catalogue::find(id).unwrap_or_else(|| raise(no_index(name)));
     let body = |table: &Table| match body {
         Some(body) => infer_mapping(table, body).or_raise(),
@@ -57,7 +58,7 @@ pub fn rebuild(name: &str, body: Option<&str>) {
     };
     let table = lock_for_build(id, name, |table| {
         entry();
-        describe(table, &body(table).body);
+        describe(table, &body(table).body).1
     });
     let old = entry();
     let retired = live_generation(&old);
@@ -87,13 +88,19 @@ fn announce(inferred: InferredBody) -> String {
 /// This needs neither the relay nor the cluster, so it is always a way to make a table writable.
 pub fn drop(name: &str) {
     let id = find_own(name, "snapdex.drop_index");
+    if id.is_view() {
+        return drop_of_view(id, name);
+    }
     // Writers may be waiting for the cluster, and readers would queue behind an exclusive lock.
     id.try_lock_after_writers();
     let table = Table::open(id, LockMode::Exclusive).unwrap_or_else(|| raise(no_index(name)));
     expect_named(id, name);
     expect_owned(id, name);
+    let is_in_a_view = !view_tables::views_of(id).is_empty();
     match catalogue::find(id) {
+        Some(entry) if is_in_a_view => return forget(&entry),
         Some(entry) => forget(&entry),
+        None if is_in_a_view => raise(no_index(name)),
         // A first build that failed has left its triggers.
         None if triggers::state(&table) != TriggerState::Absent && !table.is_partition() => {}
         None => raise(no_index(name)),
@@ -102,6 +109,30 @@ pub fn drop(name: &str) {
     if id.is_partitioned() {
         table.heaps(LockMode::Exclusive).iter().for_each(triggers::remove);
     }
+}
+
+fn drop_of_view(id: TableId, name: &str) {
+    let tables = || {
+        let all = Table::peek(id, Table::base_tables).into_iter().flatten();
+        view_tables::needed_only_by(id, all.filter(|it| it.is_owned()).collect())
+    };
+    tables().into_iter().for_each(TableId::wait_for_writers);
+    pg::lock_together(&tables().into_iter().chain([id]).collect(), LockMode::Exclusive);
+    expect_named(id, name);
+    expect_owned(id, name);
+    match catalogue::find(id) {
+        Some(entry) => forget(&entry),
+        // A first build that failed has left its triggers.
+        None if !tables().is_empty() => {}
+        None => raise(no_index(name)),
+    }
+    view_tables::remove_triggers(id, tables());
+}
+
+/// The table with its partitions, or the view with its tables.
+fn with_parts(id: TableId) -> Vec<TableId> {
+    let tables = id.is_view().then(|| Table::peek(id, Table::base_tables)).flatten();
+    id.with_partitions().into_iter().chain(tables.into_iter().flatten()).collect()
 }
 
 /// Makes an index stale at once, so that writes go on without the cluster. It takes no lock on the
@@ -186,6 +217,9 @@ fn has_lost_partition_rows(id: TableId) -> bool {
 pub fn altered() {
     restores::follow_new_table();
     for entry in catalogue::read(&Snapshot::latest()) {
+        if entry.descriptor.as_ref().is_some_and(|it| it.projection.is_view()) {
+            continue;
+        }
         if pg::is_altering_an_enum() {
             follow_enums(&entry);
         } else if entry.table.is_locked(LockMode::ShareUpdateExclusive) {
@@ -243,12 +277,12 @@ pub fn before_commit() {
             let changes = &mut session.transaction.index_changes;
             let has_changed_rows = changes.partitions.has_changed_rows(old.generation);
             if has_changed_rows
-                || expected_identity(&old, changes) != old.identity
+                || changes.expected_identity(&old) != old.identity
                 || changes.expected_partitions(&old) != old.partitions
             {
                 changes.record_other();
                 announcements::update_row(old.table, |index| {
-                    index.identity = expected_identity(index, changes);
+                    index.identity = changes.expected_identity(index);
                     index.partitions = changes.expected_partitions(index);
                     if has_changed_rows {
                         index.repartitioned_by = Some(transaction::xid());
@@ -265,26 +299,16 @@ pub fn outdated(index_changes: &IndexChanges) -> Vec<IndexDescriptor> {
     let snapshot = Snapshot::latest();
     let descriptors = catalogue::read(&snapshot).into_iter().filter_map(|entry| entry.descriptor);
     descriptors
+        .filter(|it| it.is_locked() || partitions::are_locked(it, index_changes))
         .filter(|it| {
-            it.table.is_locked(LockMode::ShareUpdateExclusive)
-                || partitions::are_locked(it, index_changes)
-        })
-        .filter(|it| {
-            it.identity_at(&snapshot) != Some(expected_identity(it, index_changes))
+            it.identity_at(&snapshot) != Some(index_changes.expected_identity(it))
                 || PartitionIdentity::read_all(it.table, &snapshot)
                     != index_changes.expected_partitions(it)
         })
         .collect()
 }
 
-/// The recorded identity, brought up to date with the moves that this transaction has made.
-fn expected_identity(descriptor: &IndexDescriptor, index_changes: &IndexChanges) -> TableIdentity {
-    let mut identity = descriptor.identity.clone();
-    identity.storage = index_changes.follow_moves(descriptor.table, identity.storage);
-    identity
-}
-
-fn update_row(old: &IndexDescriptor, identity: TableIdentity, name: IndexName) {
+pub(super) fn update_row(old: &IndexDescriptor, identity: TableIdentity, name: IndexName) {
     if identity != old.identity || name != old.name {
         record_catalogue_change();
         announcements::update_row(old.table, |index| {
@@ -310,7 +334,7 @@ fn review(table: &Table, entry: &CatalogueRow) {
     }
     let found = old.identity_at(&Snapshot::latest()).expect("the table is locked");
     let mut expected =
-        with_session(|session| expected_identity(old, &session.transaction.index_changes));
+        with_session(|session| session.transaction.index_changes.expected_identity(old));
     let is_rewritten = found.storage != expected.storage;
     if is_replaced(table.id()) && !is_rewritten {
         // This command was run by the one that is rewriting the table, which has yet to finish.
@@ -349,7 +373,7 @@ fn review(table: &Table, entry: &CatalogueRow) {
         (_, Ok((definition, projection)))
             if IndexDefinition { name: old.definition.name.clone(), ..definition.clone() }
                 == *old.definition
-                && projection == old.projection =>
+                && IndexProjection::Table(projection.clone()) == old.projection =>
         {
             if has_new_key {
                 return renew(table, entry);
@@ -367,7 +391,12 @@ fn review(table: &Table, entry: &CatalogueRow) {
 }
 
 /// Rebuilds an index from a body that has the new names. A stale one only gets the body.
-fn follow_renamed_columns(table: &Table, entry: &CatalogueRow, body: &str, found: TableIdentity) {
+pub(super) fn follow_renamed_columns(
+    table: &Table,
+    entry: &CatalogueRow,
+    body: &str,
+    found: TableIdentity,
+) {
     match (live_generation(entry), entry.descriptor.clone()) {
         (None, Some(mut stale)) => {
             stale.identity.columns = found.columns;
@@ -386,7 +415,7 @@ fn is_replaced(table: TableId) -> bool {
 }
 
 /// Rebuilds the index of a table that is locked. A stale index stays stale.
-fn renew(table: &Table, entry: &CatalogueRow) {
+pub(super) fn renew(table: &Table, entry: &CatalogueRow) {
     if let Some(retired) = live_generation(entry).filter(|_| !table.is_taken_over()) {
         prepare_partitions(table);
         build(table, &catalogue::body(entry.table), Some(retired), None);
@@ -395,13 +424,12 @@ fn renew(table: &Table, entry: &CatalogueRow) {
 }
 
 /// Records that the table's index has been rebuilt for the running command, or does not need to be.
-fn settle(table: TableId) {
+pub(super) fn settle(table: TableId) {
     with_session(|session| {
         // Any command can come here for a stale index, even while a row has yet to be captured.
-        if session.transaction.index_changes.replaced().any(|it| it == table) {
-            session.transaction.captured_counts.reset(table);
+        for replaced in session.transaction.index_changes.settle(table) {
+            session.transaction.captured_counts.reset(replaced);
         }
-        session.transaction.index_changes.settle(table);
     });
 }
 
@@ -411,6 +439,10 @@ fn build(
     retired: Option<Generation>,
     predecessor: Option<&IndexDefinition>,
 ) {
+    // A view says which tables to lock, and is then read again.
+    if table.is_view() {
+        view_tables::prepare(table, &describe(table, body).1.base_tables());
+    }
     let (mut definition, projection) = describe(table, body);
     let index_name = naming::choose(table, body);
     definition.name = index_name.in_database(&transaction::database_name());
@@ -433,13 +465,13 @@ fn build(
     }
 }
 
-fn forget(entry: &CatalogueRow) {
+pub(super) fn forget(entry: &CatalogueRow) {
     retire(entry);
     announcements::write_row(entry.table, None);
 }
 
 /// Records that no generation serves the table any more.
-fn retire(entry: &CatalogueRow) {
+pub(super) fn retire(entry: &CatalogueRow) {
     let retired = entry.descriptor.as_ref().map(|descriptor| descriptor.generation);
     with_session(|session| session.transaction.index_changes.record(entry.table, retired, None));
     settle(entry.table);
@@ -454,27 +486,35 @@ pub(super) fn live_generation(entry: &CatalogueRow) -> Option<Generation> {
 
 /// Locks the table for a build, with its triggers in place. It must pass `check` before anything is
 /// done to it, and again once it is locked.
-fn lock_for_build(id: TableId, name: &str, check: impl Fn(&Table)) -> Table {
-    Table::peek(id, |table| {
-        check(table);
+fn lock_for_build(id: TableId, name: &str, check: impl Fn(&Table) -> IndexProjection) -> Table {
+    let projection = Table::peek(id, |table| {
+        let projection = check(table);
         for partition in id.with_partitions().into_iter().skip(1) {
             Table::peek(partition, |partition| expect_supported_partition(table, partition));
         }
+        projection
     });
     with_session(|session| session.connection().map(|_| ())).or_raise();
-    trigger_installer::install_triggers(id);
+    match projection.filter(IndexProjection::is_view) {
+        Some(view) => view_tables::install_triggers(&view.base_tables()),
+        None => trigger_installer::install_triggers(id),
+    }
     let table = Table::open(id, LockMode::ShareUpdateExclusive).unwrap_or_else(|| {
         refuse!(UNDEFINED_TABLE, "the table has just been dropped");
     });
     expect_named(id, name);
     expect_owned(id, name);
-    let is_exclusive = || id.with_partitions().iter().any(|it| it.is_locked(LockMode::Exclusive));
+    let is_exclusive = || with_parts(id).iter().any(|it| it.is_locked(LockMode::Exclusive));
     if is_replaced(id) || (pg::is_altering_or_truncating() && is_exclusive()) {
         // Its rows may still be the old ones, even if its columns already have their new types.
         refuse!(
             NOT_SUPPORTED,
             "cannot build an index while a command alters or truncates its table"
         );
+    }
+    if table.is_view() {
+        check(&table);
+        return table;
     }
     // A row that is yet to be captured would be in the backfill, and then be sent again.
     with_session(|session| session.transaction.captured_counts.expect_all_before_build(&table));
@@ -521,22 +561,24 @@ fn expect_no_index(table: &Table) {
     }
 }
 
-fn describe(table: &Table, body: &str) -> (IndexDefinition, Projection) {
-    if let Some(unsupported_reason) = table.unsupported_reason() {
-        refuse!(
-            NOT_SUPPORTED,
-            "cannot index \"{}\", because it {unsupported_reason}",
-            table.name()
-        );
+fn describe(table: &Table, body: &str) -> (IndexDefinition, IndexProjection) {
+    let name = table.name();
+    match IndexProjection::parse(table, body) {
+        Err(Unindexable::Unowned(reason)) => {
+            refuse!(NO_PRIVILEGE, "cannot index \"{name}\": {reason}");
+        }
+        Err(Unindexable::Relation(reason)) => {
+            refuse!(NOT_SUPPORTED, "cannot index \"{name}\", because it {reason}");
+        }
+        _ if !transaction::has_unicode() => {
+            refuse!(NOT_SUPPORTED, "only a database in UTF-8 can be indexed");
+        }
+        Err(Unindexable::Collation(conflict)) => {
+            refuse!(NOT_SUPPORTED, "cannot index \"{name}\": {conflict}");
+        }
+        Err(Unindexable::Body(error)) => raise(error),
+        Ok(described) => described,
     }
-    if !transaction::has_unicode() {
-        refuse!(NOT_SUPPORTED, "only a database in UTF-8 can be indexed");
-    }
-    let (definition, projection) = Projection::parse(table, body).or_raise();
-    if let Some(conflict) = collation::conflict(table, &definition.mapping) {
-        refuse!(NOT_SUPPORTED, "cannot index \"{}\": {conflict}", table.name());
-    }
-    (definition, projection)
 }
 
 fn find_own(name: &str, function: &str) -> TableId {

@@ -31,6 +31,9 @@ mod standby_searches;
 pub mod trigger_installer;
 mod uncaptured_rows;
 pub mod uncaptured_write_check;
+pub mod view_changes;
+mod view_rows;
+mod view_tables;
 
 use std::cell::{Cell, RefCell};
 
@@ -179,9 +182,18 @@ pub fn record_replaced(table: TableId) {
     Table::open(table, LockMode::Held).inspect(capture::guard_catalogue);
     // Without the triggers there is no index, and nothing would settle this replacement.
     let has_triggers = |table: Table| triggers::state(&table) != TriggerState::Absent;
-    if Table::open(table, LockMode::Held).is_some_and(has_triggers)
-        && catalogue::find(table).is_some()
-    {
-        with_session(|session| session.transaction.index_changes.record_replaced(table));
+    if Table::open(table, LockMode::Held).is_some_and(has_triggers) {
+        let own = catalogue::find(table).map(|_| table);
+        for indexed in view_tables::views_of(table).into_iter().chain(own) {
+            with_session(|session| {
+                session.transaction.index_changes.record_replaced(table, indexed)
+            });
+        }
     }
+}
+
+/// Replaces the indexes that read a table which has just been emptied, or copied from an SQL index.
+pub fn replaced(table: TableId) {
+    view_changes::replaced();
+    indexes::replaced(table);
 }

@@ -243,11 +243,9 @@ fn send_rows(index: &IndexDescriptor, partition: Table, direction: Direction) ->
         }
         let mut send = |change| session.send(index.generation, cid, change);
         if direction == Direction::Adding {
-            heap.read_rows(&snapshot, &index.definition.mapping.key, |_, routing, row| {
-                send(Change::Version(routing, row))
-            })?;
+            heap.read_rows(&snapshot, |_, routing, row| send(Change::Version(routing, row)))?;
         } else {
-            let Heap { table, projection } = &heap;
+            let Heap { table, projection, .. } = &heap;
             let mut scan = table.scan(&snapshot);
             while let Some(tuple) = scan.next() {
                 send(Change::SideRecord(projection.routing(&tuple)?, projection.key(&tuple)?))?;

@@ -9,11 +9,12 @@ use std::rc::Rc;
 
 use snapdex_mvcc::Generation;
 use snapdex_query::{Body, RowCondition};
-use snapdex_schema::{ErrorKind, Result};
+use snapdex_schema::{ErrorKind, Result, joins};
 
 use crate::catalogue::{self, IndexDescriptor};
 use crate::error::{no_index, refuse, stale};
-use crate::pg::{Table, TableId};
+use crate::index_projection::IndexProjection;
+use crate::pg::{LockMode, Table, TableId};
 
 const MAX_CACHED_DESCRIPTORS: usize = 256;
 /// Each further attempt needs a rebuild to have committed during the last.
@@ -32,7 +33,9 @@ pub fn search_visible_rows(
     body: &str,
     search: impl Fn(&str) -> Result<(Generation, String)>,
 ) -> Result<String> {
-    let Some(condition) = table.visible_rows() else { return Ok(search(body)?.1) };
+    let base_table = restricted_base_table(table);
+    let restricted = base_table.as_ref().unwrap_or(table);
+    let Some(condition) = restricted.visible_rows() else { return Ok(search(body)?.1) };
     let condition = condition.unwrap_or_else(|reason| refuse_policy(table, reason));
     let body = Body::parse(body)?;
     let attempt = |index: &IndexDescriptor, restriction| {
@@ -42,7 +45,7 @@ pub fn search_visible_rows(
 
     // A failure with the cached index may only mean that it has been replaced.
     if let Some(index) = DESCRIPTORS.with_borrow(|all| all.get(&table.id()).cloned())
-        && let Ok(restriction) = restriction(table, &condition, &index)
+        && let Ok(restriction) = restriction(restricted, &condition, &index)
         && let Some(outcome) = attempt(&index, restriction).transpose()
         && (outcome.is_ok() || read_descriptor(table)?.generation == index.generation)
     {
@@ -50,13 +53,31 @@ pub fn search_visible_rows(
     }
     for _ in 0..MAX_ATTEMPTS {
         let index = read_descriptor(table)?;
-        let restriction = restriction(table, &condition, &index);
+        let restriction = restriction(restricted, &condition, &index);
         let restriction = restriction.unwrap_or_else(|reason| refuse_policy(table, &reason));
         if let Some(response) = attempt(&index, restriction)? {
             return Ok(response);
         }
     }
     Err(ErrorKind::Unavailable.because("the index was replaced during the search; try again"))
+}
+
+/// The one table of a view whose policies apply to the current role, if there is one.
+fn restricted_base_table(view: &Table) -> Option<Table> {
+    match view.restricted_base_tables()[..] {
+        [] => None,
+        [only] if view.is_security_invoker() => Table::open(only, LockMode::Held),
+        [.., last] => refuse_base_table(last),
+    }
+}
+
+fn refuse_base_table(table: TableId) -> ! {
+    refuse!(
+        NOT_SUPPORTED,
+        "this role cannot search the view, because row-level security applies to its table \"{}\"; a \
+         search can obey the policies of only the root table of a security_invoker view",
+        table.name().unwrap_or_default()
+    );
 }
 
 fn read_descriptor(table: &Table) -> Result<Rc<IndexDescriptor>> {
@@ -76,6 +97,11 @@ fn restriction(
     condition: &RowCondition,
     index: &IndexDescriptor,
 ) -> Result<serde_json::Value, String> {
+    if let IndexProjection::View(view) = &index.projection
+        && !view.uses_of(table.id()).eq([joins::TableId::ROOT])
+    {
+        return Err(format!("is that of \"{}\", which is not just the view's root", table.name()));
+    }
     let mapping = &index.definition.mapping;
     let query = condition.to_query(mapping, &|column| index.projection.name_in(mapping, column));
     query.map_err(|(column_index, reason)| {

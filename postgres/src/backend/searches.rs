@@ -1,5 +1,7 @@
 //! Searching at the calling statement's snapshot, and exporting and importing snapshots as tokens.
 
+use std::collections::BTreeSet;
+
 use serde::Deserialize;
 use snapdex_link::Token;
 use snapdex_mvcc::{Generation, Position};
@@ -36,6 +38,7 @@ pub fn search(name: &str, body: &str) -> String {
     let table = Table::open(id, LockMode::Read).unwrap_or_else(|| raise(no_index(name)));
     expect_named(id, name);
     expect_readable(id, name);
+    table.expect_view_privileges();
     let search = |body: &str| with_session(|session| ask(session, &table, body));
     row_security::search_visible_rows(&table, body, search).or_raise()
 }
@@ -44,7 +47,8 @@ pub fn search(name: &str, body: &str) -> String {
 /// search that has to wait for a command such as `TRUNCATE` then sees its outcome, and is not refused.
 pub fn planning(name: &str) {
     if let Some(id) = TableId::find(name).filter(|id| id.may_select()) {
-        Table::open(id, LockMode::Read);
+        let tables = Table::open(id, LockMode::Read).into_iter().flat_map(|it| it.base_tables());
+        tables.for_each(|table| _ = Table::open(table, LockMode::Read));
     }
 }
 
@@ -164,20 +168,21 @@ pub fn imported() {
 
 fn ask(session: &mut BackendSession, table: &Table, body: &str) -> Result<(Generation, String)> {
     let snapshot = Snapshot::executing();
-    let mut view = view(session, &snapshot, Some(table.id()));
+    let tables = BTreeSet::from_iter(table.base_tables().into_iter().chain([table.id()]));
+    let mut view = view(session, &snapshot, Some(&tables));
     if transaction::is_standby() {
         return standby_searches::ask(table, view, body);
     }
     // Without a strong lock, this transaction cannot have changed the table's definition.
     if (table.id().is_locked(LockMode::ShareUpdateExclusive)
-        || (pg::has_altered_a_table() && table.id().is_partitioned()))
+        || (pg::has_altered_a_table() && (table.id().is_partitioned() || table.is_view())))
         && indexes::outdated(&session.transaction.index_changes)
             .iter()
             .any(|it| it.table == table.id())
     {
         return Err(stale(&table.name()));
     }
-    session.transaction.captured_counts.expect_all(table.id());
+    tables.iter().for_each(|&it| session.transaction.captured_counts.expect_all(it));
     let target = match session.transaction.index_changes.of(table.id()) {
         None => {
             let new_mapping = new_mapping(&session.transaction, table.id(), &view.pg_snapshot);
@@ -228,13 +233,13 @@ fn new_mapping(state: &TransactionState, table: TableId, pg_snapshot: &PgSnapsho
     }
 }
 
-/// What a snapshot sees of one table, or of all tables if `table` is `None`.
+/// What a snapshot sees of some tables, or of all if `tables` is `None`.
 fn view(
     session: &mut BackendSession,
     snapshot: &Snapshot,
-    table: Option<TableId>,
+    tables: Option<&BTreeSet<TableId>>,
 ) -> StatementSnapshot {
-    let is_asked = |changed: TableId| table.is_none_or(|table| table == changed.root());
+    let is_asked = |changed: TableId| tables.is_none_or(|tables| tables.contains(&changed.root()));
     if session.transaction.concurrent_overwrites.seen_by(snapshot).any(is_asked) {
         raise(ErrorKind::Unavailable.because(
             "could not search, because this statement has changed a row that a concurrent \

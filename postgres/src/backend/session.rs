@@ -9,15 +9,17 @@ use std::time::{Duration, Instant};
 
 use snapdex_link::Token;
 use snapdex_mvcc::{Command, Commit, Generation, Incarnation};
-use snapdex_schema::Result;
+use snapdex_schema::{Result, joins};
 
 use super::command_numbering::CommandNumbering;
 use super::concurrent_overwrites::ConcurrentOverwrites;
 use super::connection::{Connection, StreamOffset, commit_timeout, lost, shared, short_timeout};
 use super::index_changes::IndexChanges;
 use super::uncaptured_rows::CapturedRowTotals;
+use super::view_rows::ViewRows;
 use crate::catalogue;
 use crate::error::refuse;
+use crate::index_projection::IndexProjection;
 use crate::pg::shared_memory::IncarnationCommitFence;
 use crate::pg::transaction::{self, Subtransaction};
 use crate::pg::{
@@ -56,6 +58,8 @@ pub struct TransactionState {
     token_guard: Option<(Xid, SnapshotGuard)>,
     pub concurrent_overwrites: ConcurrentOverwrites,
     pub captured_counts: CapturedRowTotals,
+    /// The compiled expressions of the views whose tables it has written.
+    pub view_rows: BTreeMap<(Generation, joins::TableId), ViewRows>,
 }
 
 impl TransactionState {
@@ -99,7 +103,11 @@ impl BackendSession {
     pub fn captures(&mut self, table: TableId) -> Result<Rc<[CaptureTarget]>> {
         // The index of a table that has changed may be stale, and so may want no more changes.
         if let Some(invalidated) = InvalidatedTables::take() {
-            self.captures.retain(|&cached, _| !invalidated.any(|table| table == cached));
+            self.captures.retain(|&cached, captures| {
+                !invalidated.any(|it| {
+                    it == cached || captures.iter().any(|of| of.projection.depends_on(it))
+                })
+            });
         }
         let now = (self.connection()?.incarnation(), shared().captures_version());
         if std::mem::replace(&mut self.captures_as_of, now) != now {
@@ -112,11 +120,14 @@ impl BackendSession {
             None => Rc::default(),
             Some(root) if root == table => self.connection()?.call(Call::Captures(table))?,
             Some(root) => {
-                let translate = |it: &CaptureTarget| CaptureTarget {
-                    generation: it.generation,
-                    projection: it.projection.for_heap(root, table),
+                let translate = |it: &CaptureTarget| match &it.projection {
+                    IndexProjection::Table(projection) => Some(CaptureTarget {
+                        generation: it.generation,
+                        projection: IndexProjection::Table(projection.for_heap(root, table)),
+                    }),
+                    IndexProjection::View(_) => None,
                 };
-                self.captures(root)?.iter().map(translate).collect()
+                self.captures(root)?.iter().filter_map(translate).collect()
             }
         };
         self.captures.insert(table, captures.clone());
@@ -238,8 +249,11 @@ impl BackendSession {
             index_changes,
             concurrent_overwrites,
             captured_counts,
+            view_rows,
             ..
         } = &mut self.transaction;
+        // The rollback may take away the lock, a column or a function that they rest on.
+        view_rows.clear();
         if index_changes.partitions.has_any() {
             self.captures.clear();
         }

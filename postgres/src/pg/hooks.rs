@@ -45,7 +45,8 @@ pub struct Hooks {
     /// `DROP TABLE` has locked these tables, and has yet to delete anything.
     pub dropping_tables: fn(&[TableId]),
     pub dropping_extension: fn(),
-    pub renaming_label: fn(),
+    /// A command is about to rename an enum's label or to change a function. Neither locks a table.
+    pub redefining: fn(),
     /// `CREATE DATABASE` has made one with this name, and has yet to commit.
     pub created_database: fn(&str),
 }
@@ -88,7 +89,7 @@ struct RunningUtilityCommand {
     dropped_names: Option<*mut pg_sys::List>,
     /// The tables that it has detached from their parents, or attached.
     reparented: Vec<TableId>,
-    /// For `CREATE TABLE`, the first relation that it has made itself.
+    /// For `CREATE TABLE` or `CREATE VIEW`, the first relation that it has made itself.
     created_table: Option<TableId>,
     /// For `RENAME COLUMN`, the former and the new name.
     column_names: Option<(String, String)>,
@@ -159,6 +160,12 @@ pub fn is_altering_an_enum() -> bool {
     with_innermost(|it| it.kind == NodeTag::T_AlterEnumStmt) == Some(true)
 }
 
+/// Whether the innermost command creates, replaces or alters a function.
+pub fn is_altering_a_function() -> bool {
+    let kinds = [NodeTag::T_CreateFunctionStmt, NodeTag::T_AlterFunctionStmt];
+    with_innermost(|it| kinds.contains(&it.kind)) == Some(true)
+}
+
 /// Whether the innermost command is a `REINDEX`.
 pub fn is_reindexing() -> bool {
     with_innermost(|it| it.kind == NodeTag::T_ReindexStmt) == Some(true)
@@ -182,7 +189,7 @@ pub fn is_detaching(table: TableId) -> bool {
         && table.root() == table
 }
 
-/// The table that the innermost command has made, if that is a `CREATE TABLE`.
+/// The table that the innermost command has made, if that is a `CREATE TABLE` or `CREATE VIEW`.
 pub fn created_table() -> Option<TableId> {
     with_innermost(|it| it.created_table).flatten()
 }
@@ -362,7 +369,8 @@ unsafe extern "C-unwind" fn on_access(
         with_innermost(|it| it.reparented.push(TableId(object.to_u32())));
     } else if access == pg_sys::ObjectAccessType::OAT_POST_CREATE
         && class == pg_sys::RelationRelationId
-        && with_innermost(|it| it.kind == NodeTag::T_CreateStmt) == Some(true)
+        && with_innermost(|it| matches!(it.kind, NodeTag::T_CreateStmt | NodeTag::T_ViewStmt))
+            == Some(true)
     {
         with_innermost(|it| *it.created_table.get_or_insert(TableId(object.to_u32())));
     } else if access == pg_sys::ObjectAccessType::OAT_POST_ALTER
@@ -631,10 +639,13 @@ unsafe extern "C-unwind" fn before_command(command: *mut pg_sys::Node) {
             || (is_a(command, NodeTag::T_CopyStmt) && (*command.cast::<pg_sys::CopyStmt>()).is_from)
         {
             record_write();
-        } else if is_a(command, NodeTag::T_AlterEnumStmt)
-            && !(*command.cast::<pg_sys::AlterEnumStmt>()).oldVal.is_null()
+        } else if (is_a(command, NodeTag::T_AlterEnumStmt)
+            && !(*command.cast::<pg_sys::AlterEnumStmt>()).oldVal.is_null())
+            || (is_a(command, NodeTag::T_CreateFunctionStmt)
+                && (*command.cast::<pg_sys::CreateFunctionStmt>()).replace)
+            || is_a(command, NodeTag::T_AlterFunctionStmt)
         {
-            (hooks.renaming_label)();
+            (hooks.redefining)();
         }
     }
 }

@@ -6,35 +6,14 @@ use std::ffi::CStr;
 
 use pgrx::pg_sys::{self, HeapTuple, Oid};
 
-use super::system_catalogue::{form, oid_is, scan_by};
+use super::system_catalogue::{dependencies, scan_by};
 use super::{LockMode, Snapshot, Table, TableId};
-
-const PG_DEPEND: u32 = 2608;
-const PG_DEPEND_DEPENDER_INDEX: u32 = 2673;
-
-/// A row of `pg_depend`.
-#[repr(C)]
-struct Dependency {
-    class: Oid,
-    object: Oid,
-    part: i32,
-    referenced_class: Oid,
-    referenced_object: Oid,
-    referenced_part: i32,
-    kind: u8,
-}
 
 /// Whether the table has a normal dependency on an extension. No SQL command makes one. Citus
 /// records it for each table that it distributes, replicates or adds to its metadata.
 pub(super) fn is_managed_by_extension(table: TableId, snapshot: &Snapshot) -> bool {
-    let read = |tuple| {
-        // SAFETY: the tuple is a row of `pg_depend`.
-        let dependency = unsafe { &*form::<Dependency>(tuple) };
-        (dependency.referenced_class == pg_sys::ExtensionRelationId && dependency.kind == b'n')
-            .then_some(())
-    };
-    let mut keys = [oid_is(1, pg_sys::RelationRelationId), oid_is(2, table.oid())];
-    !scan_by(PG_DEPEND.into(), PG_DEPEND_DEPENDER_INDEX, &mut keys, snapshot.0, read).is_empty()
+    let all = dependencies(pg_sys::RelationRelationId, table.oid(), snapshot.0);
+    all.iter().any(|(class, _)| *class == pg_sys::ExtensionRelationId)
 }
 
 /// Whether TimescaleDB lists the table, which the caller has locked, as a hypertable.

@@ -21,6 +21,7 @@ pub mod heap_page;
 mod hooks;
 mod indexes_table;
 mod invalidation;
+mod joint_locks;
 mod lock_reserve;
 mod logged_changes;
 mod managed_tables;
@@ -47,6 +48,7 @@ pub mod triggers;
 mod tuple;
 pub mod unfinished_writers;
 mod version;
+pub mod views;
 pub mod wal;
 pub mod worker;
 
@@ -61,14 +63,15 @@ pub use self::database::{Database, DatabaseId, ServerTable};
 pub use self::future_changes::{RunningTransactions, updaters};
 pub use self::hooks::{
     FunctionCall, Hooks, TransactionEvent, command_depth, created_table, detached_tables,
-    install_hooks, is_altering_an_enum, is_altering_or_truncating, is_detaching, is_moving_rows,
-    is_nested_in_alteration, is_preloading, is_reindexing, renamed_column, reserve_settings,
-    rewritten_table,
+    install_hooks, is_altering_a_function, is_altering_an_enum, is_altering_or_truncating,
+    is_detaching, is_moving_rows, is_nested_in_alteration, is_preloading, is_reindexing,
+    renamed_column, reserve_settings, rewritten_table,
 };
 pub use self::indexes_table::{IndexesTable, StoredDescriptor, relation_named};
 pub use self::invalidation::{
     InvalidatedTables, has_altered_a_table, have_databases_changed, listen_for_invalidations,
 };
+pub use self::joint_locks::lock_together;
 pub use self::lock_reserve::try_reserve_locks;
 pub use self::logged_changes::LoggedChange;
 pub use self::partitions::{PartitionIdentity, Partitions};
@@ -82,10 +85,11 @@ pub use self::snapshot::{
     CommandId, ImportError, Snapshot, SnapshotGuard, current_backend, import_snapshot, is_running,
     processes,
 };
+use self::sql_type::{SqlType, StoredType};
 pub use self::table::{LockMode, Table, TableId};
 pub use self::table_file::TableFile;
 pub use self::table_identity::{
-    TableIdentity, TableStorage, has_own_catalogue_rows, is_source_of_identity, lock_enum_labels,
+    TableIdentity, TableStorage, has_own_catalogue_rows, is_source_of_identity, lock_definitions,
     try_lock_system_catalogues,
 };
 pub use self::trigger_fast_path::{ChangedRow, install_trigger_fast_path};

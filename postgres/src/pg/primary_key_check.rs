@@ -79,7 +79,9 @@ impl<'a> PrimaryKeyCheck<'a> {
     }
 
     /// What is wrong with the primary key, if anything is.
-    pub fn find_damage(self, primary: &PrimaryKey) -> Option<String> {
+    pub fn find_damage(self) -> Option<String> {
+        let unnamed = |it: &MappedColumn| Some((String::new(), it.kind.element.key_type()?));
+        let primary = PrimaryKey { columns: self.columns.iter().filter_map(unnamed).collect() };
         // SAFETY: the table is open.
         let id = unsafe { version::primary_key_index(self.table.0) };
         let index = Table::open(TableId(id.to_u32()), LockMode::Read).expect("the table has a key");

@@ -4,6 +4,32 @@ use pgrx::pg_sys::{self, HeapTuple, Oid};
 
 use super::LockMode;
 
+const PG_DEPEND: u32 = 2608;
+const PG_DEPEND_DEPENDER_INDEX: u32 = 2673;
+
+/// A row of `pg_depend`.
+#[repr(C)]
+struct Dependency {
+    class: Oid,
+    object: Oid,
+    part: i32,
+    referenced_class: Oid,
+    referenced_object: Oid,
+    referenced_part: i32,
+    kind: u8,
+}
+
+/// The catalogue and the OID of each object on which this one has a normal dependency.
+pub(super) fn dependencies(class: Oid, object: Oid, snapshot: pg_sys::Snapshot) -> Vec<(Oid, Oid)> {
+    let read = |tuple| {
+        // SAFETY: the tuple is a row of `pg_depend`.
+        let it = unsafe { &*form::<Dependency>(tuple) };
+        (it.kind == b'n').then_some((it.referenced_class, it.referenced_object))
+    };
+    let mut keys = [oid_is(1, class), oid_is(2, object)];
+    scan_by(PG_DEPEND.into(), PG_DEPEND_DEPENDER_INDEX, &mut keys, snapshot, read)
+}
+
 /// Reads a system catalogue's rows that have `object` in `column`, the first column of `index`.
 pub(super) fn scan<T>(
     catalogue: Oid,

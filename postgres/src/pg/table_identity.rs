@@ -7,6 +7,8 @@
 //! caches. It therefore agrees with `snapdex.indexes` as the same snapshot sees that, and reading
 //! it needs no lock on the table.
 
+use std::collections::BTreeMap;
+
 use pgrx::pg_sys::{self, HeapTuple, Oid};
 use serde::{Deserialize, Serialize};
 
@@ -21,11 +23,13 @@ use super::{DatabaseId, LockMode, Snapshot, TableId, string};
 pub(super) const PG_INHERITS: u32 = 2611;
 pub(super) const PG_INHERITS_CHILD_INDEX: u32 = 2680;
 pub(super) const PG_INHERITS_PARENT_INDEX: u32 = 2187;
+pub(super) const PG_REWRITE: u32 = 2618;
+pub(super) const PG_REWRITE_TABLE_INDEX: u32 = 2693;
 const PG_CONSTRAINT: u32 = 2606;
 const PG_CONSTRAINT_TABLE_INDEX: u32 = 2665;
 
 /// The system catalogues and indexes that a catalogue reader reads, directly or to refill a cache.
-const CATALOGUES: [&[u32]; 14] = [
+const CATALOGUES: [&[u32]; 16] = [
     &[1259, 2662, 2663], // pg_class
     &[1249, 2659],       // pg_attribute
     &[2610, 2678, 2679], // pg_index
@@ -40,6 +44,8 @@ const CATALOGUES: [&[u32]; 14] = [
     &[2603, 2655], // pg_amproc
     &[1247, 2703], // pg_type
     &[3501, 3503], // pg_enum
+    &[PG_REWRITE, PG_REWRITE_TABLE_INDEX],
+    &[1255, 2690], // pg_proc
 ];
 
 /// Everything about a table that must stay the same for its index to stay exact.
@@ -72,6 +78,23 @@ pub struct TableIdentity {
     /// The OID and the `xmin` of each label of those columns' enums whose row has been updated. A new
     /// label changes no value, and so is not among them.
     pub renamed_labels: Vec<(u32, u32)>,
+    /// What its rows are made from, if it is a view.
+    view: Option<ViewIdentity>,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct ViewIdentity {
+    /// The `xmin` of the rule that has its query.
+    pub(super) query: Option<u32>,
+    pub(super) tables: BTreeMap<TableId, TableIdentity>,
+    /// All the columns of the tables whose whole rows it reads.
+    pub(super) whole_rows: Vec<ColumnIdentity>,
+    /// Whether each join that is to find one row still has its unique key.
+    pub(super) has_unique_keys: bool,
+    /// A checksum of each function that it calls, apart from PostgreSQL's own.
+    pub(super) functions: Vec<Option<u32>>,
+    /// As for a table, of the enums in its expressions.
+    pub(super) renamed_labels: Vec<(u32, u32)>,
 }
 
 /// The file that has a table's rows.
@@ -92,10 +115,6 @@ pub struct ColumnIdentity {
 }
 
 impl TableIdentity {
-    pub fn is_partitioned(&self) -> bool {
-        self.kind == pg_sys::RELKIND_PARTITIONED_TABLE
-    }
-
     /// The table's identity at `snapshot`, for an index that reads the columns with these indexes.
     /// There is none if the snapshot sees no such table.
     pub fn read(
@@ -128,7 +147,46 @@ impl TableIdentity {
             key: primary_key(table, snapshot),
             key_constraint: key_constraint(table, snapshot),
             triggers: triggers(table, snapshot),
+            view: None,
         })
+    }
+
+    /// Completes the identity of a view. It has row-level security if any of its tables has, and does not
+    /// depend on what those or their columns are called.
+    pub fn of_view(mut self, mut view: ViewIdentity) -> TableIdentity {
+        for table in view.tables.values_mut() {
+            self.has_row_security |= table.has_row_security;
+            table.name.clear();
+            table.columns.iter_mut().for_each(|column| column.name.clear());
+        }
+        TableIdentity { has_triggers: false, view: Some(view), ..self }
+    }
+
+    pub fn has_query_of(&self, other: &Self) -> bool {
+        self.view.as_ref().map(|it| it.query) == other.view.as_ref().map(|it| it.query)
+    }
+
+    /// Whether two identities of a view differ in no more than its name, its query and row-level security.
+    pub fn has_inputs_of(&self, other: &Self) -> bool {
+        let inputs = |it: &Self| {
+            let mut it =
+                TableIdentity { name: String::new(), has_row_security: false, ..it.clone() };
+            if let Some(view) = &mut it.view {
+                view.query = None;
+                view.tables.values_mut().for_each(|table| table.has_row_security = false);
+            }
+            it
+        };
+        inputs(self) == inputs(other)
+    }
+
+    /// The storage of `table`, whose identity this is, or else those of the view's tables.
+    pub fn storages_mut(&mut self, table: TableId) -> Vec<(TableId, &mut TableStorage)> {
+        match &mut self.view {
+            Some(view) => view.tables.iter_mut().map(|(&id, it)| (id, &mut it.storage)).collect(),
+            None if self.kind == pg_sys::RELKIND_PARTITIONED_TABLE => Vec::new(),
+            None => vec![(table, &mut self.storage)],
+        }
     }
 
     /// The former and the present name of each column that is called otherwise in `later`.
@@ -168,8 +226,8 @@ pub fn is_source_of_identity(table: TableId) -> bool {
     CATALOGUES.iter().any(|catalogue| catalogue[0] == table.0)
 }
 
-/// Takes a lock that stands for the labels of all this database's enums, until the transaction ends.
-pub fn lock_enum_labels(mode: LockMode) {
+/// Takes a lock that stands for all this database's enum labels and functions, until the transaction ends.
+pub fn lock_definitions(mode: LockMode) {
     // SAFETY: any object can be locked.
     unsafe { pg_sys::LockDatabaseObject(pg_sys::EnumRelationId, Oid::INVALID, 0, mode as _) }
 }
@@ -185,7 +243,11 @@ pub(super) fn class(
         .pop()
 }
 
-fn columns(table: TableId, column_indexes: &[u16], snapshot: &Snapshot) -> Vec<ColumnIdentity> {
+pub(super) fn columns(
+    table: TableId,
+    column_indexes: &[u16],
+    snapshot: &Snapshot,
+) -> Vec<ColumnIdentity> {
     // SAFETY: the tuple is a row of `pg_attribute`, and a name ends with a NUL.
     let read = |tuple| unsafe {
         let column = &*form::<pg_sys::FormData_pg_attribute>(tuple);
@@ -209,7 +271,7 @@ fn columns(table: TableId, column_indexes: &[u16], snapshot: &Snapshot) -> Vec<C
 }
 
 /// The updated labels of a type, if it is an enum, or a domain or an array over one.
-fn renamed_labels(kind: Oid, snapshot: &Snapshot) -> Vec<(u32, u32)> {
+pub(super) fn renamed_labels(kind: Oid, snapshot: &Snapshot) -> Vec<(u32, u32)> {
     if kind.to_u32() < pg_sys::FirstNormalObjectId {
         return Vec::new();
     }

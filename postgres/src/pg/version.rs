@@ -221,6 +221,69 @@ pub fn owns_table(table: Oid) -> bool {
     }
 }
 
+/// Whether the current role may call the function.
+pub fn may_execute(function: Oid) -> bool {
+    let execute = pg_sys::ACL_EXECUTE as _;
+    // SAFETY: it raises an error if there is no such function.
+    let outcome = unsafe {
+        let role = pg_sys::GetUserId();
+        cfg_select! {
+            feature = "pg15" => pg_sys::pg_proc_aclcheck(function, role, execute),
+            _ => pg_sys::object_aclcheck(pg_sys::ProcedureRelationId, function, role, execute),
+        }
+    };
+    outcome == pg_sys::AclResult::ACLCHECK_OK
+}
+
+/// `ExecCheckPermissions`, for the tables of one query without its subqueries.
+pub unsafe fn expect_table_privileges(query: &pg_sys::Query) {
+    // SAFETY: the caller gives an analysed query.
+    unsafe {
+        cfg_select! {
+            feature = "pg15" => pg_sys::ExecCheckRTPerms(query.rtable, true),
+            _ => pg_sys::ExecCheckPermissions(query.rtable, query.rteperminfos, true),
+        }
+    };
+}
+
+/// `flatten_join_alias_vars`.
+pub unsafe fn flatten_join_columns(
+    query: *mut pg_sys::Query,
+    node: *mut pg_sys::Node,
+) -> *mut pg_sys::Node {
+    // SAFETY: the caller gives one of the query's expressions.
+    unsafe {
+        cfg_select! {
+            feature = "pg15" => pg_sys::flatten_join_alias_vars(query, node),
+            _ => pg_sys::flatten_join_alias_vars(null_mut(), query, node),
+        }
+    }
+}
+
+/// `ReplaceVarsFromTargetList`, for the columns of the range table's entry with this number.
+pub unsafe fn replace_columns(
+    node: *mut pg_sys::Node,
+    number: c_int,
+    entry: *mut pg_sys::RangeTblEntry,
+    targets: *mut pg_sys::List,
+) -> *mut pg_sys::Node {
+    // SAFETY: the caller gives an expression, and a target for each of the entry's columns.
+    unsafe {
+        pg_sys::ReplaceVarsFromTargetList(
+            node,
+            number,
+            0,
+            entry,
+            targets,
+            #[cfg(feature = "pg18")]
+            0,
+            pg_sys::ReplaceVarsNoMatchOption::REPLACEVARS_REPORT_ERROR,
+            0,
+            &mut false,
+        )
+    }
+}
+
 /// The index of an open table's primary key, unless that is deferrable.
 pub unsafe fn primary_key_index(table: pg_sys::Relation) -> Oid {
     // SAFETY: the caller has the table open.

@@ -23,9 +23,9 @@ use super::index_names::IndexNames;
 use super::wal_state::WalReplayState;
 use crate::catalogue::IndexDescriptor;
 use crate::error::{no_index, stale, too_early};
+use crate::index_projection::IndexProjection;
 use crate::pg::transaction::RoleId;
 use crate::pg::{DatabaseId, ServerTable, TableId};
-use crate::projection::Projection;
 use crate::wal_record::Capture;
 use crate::wire::{CaptureTarget, NewMapping};
 use crate::xid::{PgSnapshot, Xid};
@@ -36,7 +36,7 @@ pub struct GenerationRegistry {
     /// The tables whose rows are stale.
     stale: BTreeSet<ServerTable>,
     /// Those of them whose generations the cluster has lost.
-    lost: BTreeMap<ServerTable, Projection>,
+    lost: BTreeMap<ServerTable, IndexProjection>,
     /// Those of them that are rebuilt automatically, with their indexes' names.
     to_rebuild: BTreeMap<ServerTable, String>,
     pub names: IndexNames,
@@ -292,6 +292,17 @@ impl GenerationRegistry {
     /// Forgets a build that its transaction has rolled back.
     pub fn abandon(&mut self, generation: Generation) {
         self.builds.retain(|build| build.capture.generation != generation);
+    }
+
+    /// As [`GenerationRegistry::captures`], and also those of the views that read the table.
+    pub fn captures_with_views(&self, table: ServerTable) -> Vec<CaptureTarget> {
+        let served = self.served.iter().map(|(view, it)| (view, &it.descriptor.projection));
+        let builds = self.builds.iter().map(|it| (&it.table, &it.capture.projection));
+        let all = served.chain(&self.lost).chain(builds);
+        let readers = all
+            .filter(|(view, it)| view.database == table.database && it.has_base_table(table.table));
+        let indexed: BTreeSet<_> = readers.map(|(&view, _)| view).chain([table]).collect();
+        indexed.into_iter().flat_map(|it| self.captures(it)).collect()
     }
 
     pub fn captures(&self, table: ServerTable) -> Vec<CaptureTarget> {

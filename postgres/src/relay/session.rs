@@ -24,9 +24,9 @@ use super::main_thread::MainThread;
 use super::memory::UnsentReplies;
 use super::writer::{self, Writer};
 use crate::catalogue::FeedId;
+use crate::index_projection::IndexProjection;
 use crate::pg::transaction::RoleId;
 use crate::pg::{BackendTransaction, DatabaseId, ServerTable, TableId};
-use crate::projection::Projection;
 use crate::wal_record::{Capture, WalRecord};
 use crate::wire::{self, Call, Request, SearchTarget, StatementSnapshot};
 use crate::xid::{PgSnapshot, Xid};
@@ -125,6 +125,16 @@ impl RelaySession {
                     self.backfill = Err(error);
                 }
             }
+            Request::BackfillBarrier => {
+                if let Ok(Some((index, backfill))) = &mut self.backfill
+                    && let Err(error) =
+                        std::mem::replace(backfill, BackfillSender::new(index.clone()))
+                            .finish()
+                            .await
+                {
+                    self.backfill = Err(error);
+                }
+            }
             Request::CatalogueRow(row) => _ = self.catalogue.insert(row.table, *row),
             Request::RolledBack(from) => {
                 self.release(Some(from));
@@ -146,8 +156,9 @@ impl RelaySession {
         match call {
             Call::Captures(table) => {
                 let table = ServerTable { database, table };
-                let captures =
-                    self.relay.ask_after_readers(move |it| it.generations.captures(table));
+                let captures = self
+                    .relay
+                    .ask_after_readers(move |it| it.generations.captures_with_views(table));
                 frame(number, Ok(captures.await))
             }
             Call::Allowance => frame(number, self.link().map(Link::rewind_allowance)),
@@ -383,7 +394,7 @@ impl RelaySession {
         &mut self,
         table: TableId,
         definition: IndexDefinition,
-        projection: Projection,
+        projection: IndexProjection,
         owner: RoleId,
         owned: Vec<TableId>,
         is_superuser: bool,

@@ -25,6 +25,7 @@ mod switchover;
 mod tokens;
 mod vacuum;
 mod versions;
+mod views;
 mod wal;
 mod wraparound;
 

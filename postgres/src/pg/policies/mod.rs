@@ -25,9 +25,11 @@ const NOT_A_COMPARISON: &str =
     "does more than compare columns with values that are fixed for the statement";
 
 impl TableId {
-    /// Whether it has row-level security, for any role.
+    /// Whether it has row-level security, for any role. A view has if one of its tables has.
     pub fn has_row_security(self) -> bool {
-        self.class().is_some_and(|class| class.relrowsecurity)
+        let is_enabled = |id: TableId| id.class().is_some_and(|class| class.relrowsecurity);
+        let tables = self.is_view().then(|| Table::peek(self, Table::base_tables)).flatten();
+        is_enabled(self) || tables.into_iter().flatten().any(is_enabled)
     }
 }
 

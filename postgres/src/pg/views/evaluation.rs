@@ -1,0 +1,248 @@
+//! Evaluating a view's expressions on one stored row.
+//!
+//! Every session must get the same value, and a writer must neither need privileges nor lend its own.
+//! So an expression runs as `REINDEX` runs that of an SQL index: as the table's owner, in a
+//! security-restricted operation, with a fixed search path. The settings by which values are printed
+//! are fixed too.
+
+use std::ffi::c_int;
+use std::ptr::null_mut;
+
+use pgrx::pg_sys::{self, Datum, Oid};
+use serde::{Deserialize, Serialize};
+use snapdex_schema::{ErrorKind, Result, Value};
+
+use super::node::Node;
+use crate::pg::{MappedColumn, SqlType, StoredType, Table, Tuple, c_string, string};
+
+unsafe extern "C" {
+    static mut bytea_output: c_int;
+}
+
+const BYTEA_OUTPUT_HEX: c_int = 1;
+
+/// An immutable expression of one table's row.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub enum RowExpression {
+    Column(MappedColumn),
+    /// Its tree, as PostgreSQL stores one, and the kind of its result.
+    Computed(String, SqlType),
+}
+
+/// Evaluates expressions on the rows of one table, for as long as that keeps its columns.
+pub struct RowEvaluator {
+    expressions: Vec<Compiled>,
+    /// Whether any of them may run code that is not PostgreSQL's own.
+    runs_user_code: bool,
+    /// It has the compiled expressions and their context. Both are null if there are only columns.
+    memory: pg_sys::MemoryContext,
+    context: *mut pg_sys::ExprContext,
+}
+
+enum Compiled {
+    Column(MappedColumn),
+    Computed(*mut pg_sys::ExprState, SqlType),
+}
+
+/// The values of a [`RowEvaluator`]'s expressions for one row.
+pub struct EvaluatedRow<'a> {
+    evaluator: &'a RowEvaluator,
+    table: &'a Table,
+    tuple: Option<&'a Tuple<'a>>,
+}
+
+/// The settings that no abort would put back.
+struct FormerSettings(*mut pg_sys::pg_tz, c_int, c_int, pg_sys::MemoryContext);
+
+impl RowExpression {
+    /// `node` is immutable, names only the ordinary columns of one table, and can be read as `kind`.
+    pub(super) fn of(node: Node, kind: SqlType) -> RowExpression {
+        if let Some(column) = node.column().filter(|_| node.kind() == kind) {
+            return RowExpression::Column(MappedColumn {
+                column_index: column.varattno as u16 - 1,
+                kind,
+            });
+        }
+        // SAFETY: it prints any node. The executor takes the columns of any table from its scan slot.
+        let tree = unsafe { string(pg_sys::nodeToString(node.pointer())) };
+        RowExpression::Computed(tree.expect("a node has a text"), kind)
+    }
+
+    pub fn kind(&self) -> SqlType {
+        match self {
+            RowExpression::Column(MappedColumn { kind, .. }) | RowExpression::Computed(_, kind) => {
+                *kind
+            }
+        }
+    }
+}
+
+impl RowEvaluator {
+    pub fn new(table: &Table, expressions: &[RowExpression], runs_user_code: bool) -> RowEvaluator {
+        let mut it = RowEvaluator {
+            expressions: Vec::new(),
+            runs_user_code,
+            memory: null_mut(),
+            context: null_mut(),
+        };
+        if expressions.iter().any(|it| matches!(it, RowExpression::Computed(..))) {
+            // SAFETY: the slot has its own copy of the table's layout, and all lives in `memory`.
+            unsafe {
+                it.memory = pg_sys::AllocSetContextCreateInternal(
+                    pg_sys::TopMemoryContext,
+                    c"Snapdex expressions".as_ptr(),
+                    pg_sys::ALLOCSET_DEFAULT_MINSIZE as _,
+                    pg_sys::ALLOCSET_DEFAULT_INITSIZE as _,
+                    pg_sys::ALLOCSET_DEFAULT_MAXSIZE as _,
+                );
+                let _former = FormerSettings::replace(it.memory);
+                it.context = pg_sys::CreateStandaloneExprContext();
+                let layout = pg_sys::CreateTupleDescCopy(table.relation().rd_att);
+                (*it.context).ecxt_scantuple =
+                    pg_sys::MakeSingleTupleTableSlot(layout, &raw const pg_sys::TTSOpsVirtual);
+            }
+        }
+        let compile = |expression: &RowExpression| match expression {
+            RowExpression::Column(column) => Compiled::Column(*column),
+            // SAFETY: this version of PostgreSQL has printed the tree, from an expression.
+            RowExpression::Computed(tree, kind) => unsafe {
+                let tree = pg_sys::stringToNode(c_string(tree).as_ptr());
+                let planned = pg_sys::expression_planner(tree.cast());
+                Compiled::Computed(pg_sys::ExecInitExpr(planned, null_mut()), *kind)
+            },
+        };
+        it.expressions =
+            it.sandboxed(table, it.memory, || expressions.iter().map(compile).collect());
+        it
+    }
+
+    /// Calls `read` with one of the table's rows, or with the row of NULLs that a left join supplies.
+    pub fn with_row<T>(
+        &self,
+        table: &Table,
+        tuple: Option<&Tuple>,
+        read: impl FnOnce(&EvaluatedRow) -> T,
+    ) -> T {
+        let row = EvaluatedRow { evaluator: self, table, tuple };
+        if self.context.is_null() {
+            return read(&row);
+        }
+        // SAFETY: the slot has `natts` places, and the table's columns still have the slot's types. The
+        // values that are read do not point into the memory that is reset.
+        unsafe {
+            let slot = (*self.context).ecxt_scantuple;
+            let layout = crate::pg::version::attributes((*slot).tts_tupleDescriptor);
+            for (at, (compiled, present)) in layout.iter().zip(table.forms()).enumerate() {
+                let tuple = tuple.filter(|_| compiled.atttypid == present.atttypid);
+                let datum = tuple.and_then(|it| it.raw(at));
+                *(*slot).tts_values.add(at) = datum.unwrap_or(Datum::null());
+                *(*slot).tts_isnull.add(at) = datum.is_none();
+            }
+            (*slot).tts_flags &= !(pg_sys::TTS_FLAG_EMPTY as u16);
+            (*slot).tts_nvalid = layout.len() as _;
+            let memory = (*self.context).ecxt_per_tuple_memory;
+            let outcome = self.sandboxed(table, memory, || read(&row));
+            pg_sys::MemoryContextReset(memory);
+            outcome
+        }
+    }
+
+    fn sandboxed<T>(
+        &self,
+        table: &Table,
+        memory: pg_sys::MemoryContext,
+        work: impl FnOnce() -> T,
+    ) -> T {
+        if memory.is_null() {
+            return work();
+        }
+        // SAFETY: after an error, the abort puts the role and the search path back.
+        unsafe {
+            let _former = FormerSettings::replace(memory);
+            let (mut role, mut restrictions) = (Oid::INVALID, 0);
+            pg_sys::GetUserIdAndSecContext(&mut role, &mut restrictions);
+            let restricted = restrictions | pg_sys::SECURITY_RESTRICTED_OPERATION as c_int;
+            pg_sys::SetUserIdAndSecContext(table.class().relowner, restricted);
+            let level = self.runs_user_code.then(|| {
+                let level = pg_sys::NewGUCNestLevel();
+                pg_sys::set_config_option(
+                    c"search_path".as_ptr(),
+                    c"pg_catalog, pg_temp".as_ptr(),
+                    pg_sys::GucContext::PGC_USERSET,
+                    pg_sys::GucSource::PGC_S_SESSION,
+                    pg_sys::GucAction::GUC_ACTION_SAVE,
+                    true,
+                    0,
+                    false,
+                );
+                level
+            });
+            let outcome = work();
+            level.inspect(|&level| pg_sys::AtEOXact_GUC(false, level));
+            pg_sys::SetUserIdAndSecContext(role, restrictions);
+            outcome
+        }
+    }
+}
+
+impl Drop for RowEvaluator {
+    fn drop(&mut self) {
+        // SAFETY: the memory is ours, and no abort frees it.
+        unsafe {
+            if !self.memory.is_null() && !pg_sys::proc_exit_inprogress {
+                pg_sys::MemoryContextDelete(self.memory);
+            }
+        }
+    }
+}
+
+impl EvaluatedRow<'_> {
+    /// The value of the expression with this index. It is computed only now.
+    pub fn value(&self, index: usize) -> Result<Value> {
+        match self.evaluator.expressions[index] {
+            Compiled::Column(column) => self.tuple.map_or(Ok(Value::Null), |it| it.value(column)),
+            // SAFETY: the context has the row, and the result has this kind.
+            Compiled::Computed(state, kind) => unsafe {
+                let evaluate = (*state).evalfunc.expect("it is compiled");
+                let context = self.evaluator.context;
+                let mut is_null = false;
+                let datum =
+                    pg_sys::ffi::pg_guard_ffi_boundary(|| evaluate(state, context, &mut is_null));
+                if is_null { Ok(Value::Null) } else { kind.read(datum) }.map_err(|what| {
+                    ErrorKind::Invalid.because(format!(
+                        "the index of a view of \"{}\" cannot hold {what}",
+                        self.table.name()
+                    ))
+                })
+            },
+        }
+    }
+}
+
+impl FormerSettings {
+    /// Fixes how values are printed, and allocates in `memory`, until the result is dropped.
+    unsafe fn replace(memory: pg_sys::MemoryContext) -> FormerSettings {
+        // SAFETY: they are this process's own variables, and a time zone is never freed.
+        unsafe {
+            let utc = pg_sys::pg_tzset(c"GMT".as_ptr());
+            FormerSettings(
+                (&raw mut pg_sys::session_timezone).replace(utc),
+                (&raw mut pg_sys::extra_float_digits).replace(1),
+                (&raw mut bytea_output).replace(BYTEA_OUTPUT_HEX),
+                (&raw mut pg_sys::CurrentMemoryContext).replace(memory),
+            )
+        }
+    }
+}
+
+impl Drop for FormerSettings {
+    fn drop(&mut self) {
+        // SAFETY: they are this process's own variables.
+        unsafe {
+            pg_sys::session_timezone = self.0;
+            pg_sys::extra_float_digits = self.1;
+            bytea_output = self.2;
+            pg_sys::CurrentMemoryContext = self.3;
+        }
+    }
+}

@@ -1,0 +1,80 @@
+//! A search of a view is allowed just when a `SELECT` of it is.
+
+use anyhow::Result;
+use snapdex_tests::sqlstate;
+
+use super::{CATALOGUE, SHARDS, create_indexed_view, expect_same_rows, with_shop};
+use crate::postgres::assert_fails;
+
+#[test]
+fn a_search_needs_what_a_select_does() -> Result<()> {
+    let (cluster, mut sql) = with_shop()?;
+    sql.run(
+        "CREATE ROLE reader; CREATE ROLE keeper;
+         CREATE FUNCTION f(text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1; END'",
+    )?;
+    create_indexed_view(
+        &mut sql,
+        "v",
+        &CATALOGUE.replace("l.title,", "f(l.title) AS title,"),
+        SHARDS,
+    )?;
+    let mut reader = cluster.sql()?;
+    reader.run("SET ROLE reader")?;
+    for (command, is_allowed) in [
+        ("SELECT", false),
+        ("GRANT SELECT ON v TO reader", true),
+        ("REVOKE EXECUTE ON FUNCTION f FROM PUBLIC", false),
+        ("GRANT EXECUTE ON FUNCTION f TO reader", true),
+        ("ALTER VIEW v OWNER TO keeper", false),
+        ("GRANT SELECT ON ALL TABLES IN SCHEMA public TO keeper", true),
+        ("ALTER VIEW v SET (security_invoker)", false),
+        ("GRANT SELECT ON listings, sellers, countries, variants, listing_tags TO reader", false),
+        ("GRANT SELECT (id, name) ON tags TO reader", true),
+        ("ALTER TABLE listings ENABLE ROW LEVEL SECURITY", true),
+        ("CREATE POLICY cheap ON listings USING (price < 20 AND id <> 3)", true),
+    ] {
+        sql.run(command)?;
+        assert_eq!(reader.run("TABLE v").is_ok(), is_allowed, "{command}");
+        match reader.search("v", "{}") {
+            Ok(_) if is_allowed => expect_same_rows(&mut reader, "v")?,
+            outcome => assert!(
+                !is_allowed && outcome.as_ref().err().and_then(sqlstate) == Some("42501"),
+                "{command}: {outcome:?}"
+            ),
+        }
+    }
+    for command in [
+        "ALTER VIEW v RESET (security_invoker)",
+        "ALTER VIEW v SET (security_invoker); ALTER TABLE countries ENABLE ROW LEVEL SECURITY",
+        "ALTER TABLE listings DISABLE ROW LEVEL SECURITY",
+    ] {
+        sql.run(command)?;
+        assert_fails(reader.search("v", "{}"), "0A000", "row-level security");
+    }
+    expect_same_rows(&mut sql, "v")
+}
+
+#[test]
+fn expressions_are_chosen_by_and_run_as_the_tables_owner() -> Result<()> {
+    let (_cluster, mut sql) = with_shop()?;
+    sql.run(
+        "CREATE ROLE keeper; GRANT CREATE ON SCHEMA public TO keeper; GRANT ALL ON sellers TO keeper;
+         CREATE FUNCTION who(int) RETURNS text IMMUTABLE LANGUAGE plpgsql
+             AS $$ BEGIN RETURN current_user || ' ' || current_setting('search_path'); END $$;
+         SET ROLE keeper",
+    )?;
+    let query = "SELECT id, who(id) FROM sellers";
+    // Reading this view would evaluate its default.
+    let failing =
+        "SELECT id, coalesce((SELECT id FROM tags WHERE id = s.id), 1 / 0) AS tag FROM sellers s";
+    for query in [query, failing] {
+        assert_fails(create_indexed_view(&mut sql, "v", query, SHARDS), "42501", "does not own");
+    }
+    sql.run("RESET ROLE; ALTER TABLE sellers OWNER TO keeper; SET ROLE keeper")?;
+    create_indexed_view(&mut sql, "v", query, SHARDS)?;
+    sql.run("RESET ROLE; INSERT INTO sellers VALUES (9)")?;
+    let found = sql.search("v", r#"{"query": {"term": {"id": 9}}}"#)?;
+    assert_eq!(found["hits"]["hits"][0]["_source"]["who"], "keeper pg_catalog, pg_temp");
+    Ok(())
+}
