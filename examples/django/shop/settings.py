@@ -6,7 +6,8 @@ import secrets
 DEBUG = True
 # The shop signs nothing that must outlive the process.
 SECRET_KEY = secrets.token_urlsafe()
-INSTALLED_APPS = ["shop"]
+# A connector cannot index the marketplace's view.
+INSTALLED_APPS = ["shop"] if "SHOP_HAS_CONNECTOR" in os.environ else ["shop", "marketplace"]
 ROOT_URLCONF = "shop.urls"
 DATABASES = {
     "default": {

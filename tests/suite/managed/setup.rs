@@ -113,7 +113,8 @@ fn the_django_example_passes_its_tests() -> Result<()> {
     let cluster = Cluster::options().managed().start()?;
     let (host, port) = cluster.stores()[0].address.rsplit_once(':').context("no port")?;
     let mut test = Command::new(python);
-    test.current_dir(root.join("examples/django")).args(["manage.py", "test", "--keepdb"]);
+    test.current_dir(root.join("examples/django")).args(["manage.py", "test", "shop", "--keepdb"]);
+    test.env("SHOP_HAS_CONNECTOR", "1");
     test.envs([("PGHOST", host), ("PGPORT", port)]).env("PGPASSWORD", sql_password());
     test.envs(["PGUSER", "PGDATABASE", "SHOP_TEST_DATABASE"].map(|name| (name, "postgres")));
     let output = test.output()?;
