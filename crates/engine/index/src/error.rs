@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use snapdex_mvcc::Position;
 use snapdex_schema::Key;
+use snapdex_schema::joins::AmbiguousJoin;
 use snapdex_segment::{ReadError, SegmentError};
 
 /// Why a replica cannot prove that it is caught up with a snapshot.
@@ -37,6 +38,9 @@ pub enum CatchUpError {
     /// In an index of a view, the snapshot sees a document that the index cannot hold.
     #[error("{0}")]
     InvalidDocument(String),
+    /// The caller has added a row whose key an older row, which it still sees, has too.
+    #[error("{0}, one of which has been deleted since this snapshot; try the transaction again")]
+    AmbiguousJoin(AmbiguousJoin),
 }
 
 impl From<ReadError> for CatchUpError {

@@ -152,7 +152,9 @@ pub fn proof_error(error: CatchUpError) -> Error {
         CatchUpError::RepeatedKey(_) | CatchUpError::InvalidDocument(_) => ErrorKind::Invalid,
         CatchUpError::TooManyDocuments => ErrorKind::Overloaded,
         CatchUpError::Closed => ErrorKind::SnapshotClosed,
-        CatchUpError::Behind | CatchUpError::Failed(_) => ErrorKind::Unavailable,
+        CatchUpError::Behind | CatchUpError::Failed(_) | CatchUpError::AmbiguousJoin(_) => {
+            ErrorKind::Unavailable
+        }
     };
     kind.because(error.to_string())
 }

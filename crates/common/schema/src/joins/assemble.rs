@@ -1,8 +1,8 @@
 //! Makes the document of one row of the root table, by nested-loop joins.
 //!
 //! A join by a unique key can still find two rows: a REPEATABLE READ writer sees both its own row and
-//! one with the same key that has been deleted since its snapshot. SQL then returns the root twice,
-//! and so does this.
+//! one with the same key that has been deleted since its snapshot. PostgreSQL then returns one match or
+//! both, depending on its plan, so here it is an error.
 
 use std::cmp::Ordering;
 use std::rc::Rc;
@@ -13,10 +13,15 @@ use super::{
 };
 use crate::{Row, Value};
 
+/// A join by a unique key found several rows in the table with this name.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the view's join finds two rows of [{0}] with the same unique key")]
+pub struct AmbiguousJoin(pub String);
+
 /// The stored rows that one snapshot sees.
 pub trait RowFinder {
-    /// Why they could not be read.
-    type Error;
+    /// Why they could not be read or joined.
+    type Error: From<AmbiguousJoin>;
 
     /// The rows at `address`, in any order.
     fn find(&mut self, address: &RowAddress) -> Result<Vec<Rc<TableRow>>, Self::Error>;
@@ -26,19 +31,19 @@ pub trait RowFinder {
 type Tuple = Vec<Option<Rc<TableRow>>>;
 
 impl Joins {
-    /// The rows that the view has for one row of its root table.
+    /// The row that the view has for one row of its root table, if it has one.
     pub fn assemble<F: RowFinder>(
         &self,
         root: Rc<TableRow>,
         finder: &mut F,
-    ) -> Result<Vec<Row>, F::Error> {
-        let tuples =
-            self.extend(vec![None; self.tables.len()], TableId::ROOT, Some(root.clone()), finder)?;
-        let document = |tuple: Tuple| {
-            let values = self.columns.iter().map(|column| self.evaluate(column, &tuple, finder));
-            Ok(Row { key: root.key.clone(), values: values.collect::<Result<_, _>>()? })
-        };
-        tuples.into_iter().map(document).collect()
+    ) -> Result<Option<Row>, F::Error> {
+        let key = root.key.clone();
+        let mut tuple = vec![None; self.tables.len()];
+        if !self.extend(&mut tuple, TableId::ROOT, Some(root), finder)? {
+            return Ok(None);
+        }
+        let values = self.columns.iter().map(|column| self.evaluate(column, &tuple, finder));
+        Ok(Some(Row { key, values: values.collect::<Result<_, _>>()? }))
     }
 
     /// The values of a document that has only what one row gives it.
@@ -57,31 +62,30 @@ impl Joins {
     }
 
     /// Adds to `tuple` a row of `table`, or the lack of one, and then all that is looked up from it.
+    /// Returns whether the joins and conditions keep the tuple.
     fn extend<F: RowFinder>(
         &self,
-        mut tuple: Tuple,
+        tuple: &mut Tuple,
         table: TableId,
         row: Option<Rc<TableRow>>,
         finder: &mut F,
-    ) -> Result<Vec<Tuple>, F::Error> {
+    ) -> Result<bool, F::Error> {
         if row.as_ref().is_some_and(|row| !row.passes) {
-            return Ok(Vec::new());
+            return Ok(false);
         }
         tuple[table.index()] = row;
-        let mut tuples = vec![tuple];
         let lookups = self.joined_to(table).filter(|(_, it)| !matches!(it.kind, JoinKind::Many));
         for (lookup, join) in lookups {
-            for tuple in std::mem::take(&mut tuples) {
-                let rows = matches(lookup, join, &tuple, finder)?;
-                if rows.is_empty() && matches!(join.kind, JoinKind::Left { .. }) {
-                    tuples.extend(self.extend(tuple.clone(), lookup, None, finder)?);
-                }
-                for row in rows {
-                    tuples.extend(self.extend(tuple.clone(), lookup, Some(row), finder)?);
-                }
+            let mut rows = matches(lookup, join, tuple, finder)?;
+            if rows.len() > 1 {
+                return Err(AmbiguousJoin(self.tables[lookup.index()].name.clone()).into());
+            }
+            let is_dropped = rows.is_empty() && matches!(join.kind, JoinKind::Inner);
+            if is_dropped || !self.extend(tuple, lookup, rows.pop(), finder)? {
+                return Ok(false);
             }
         }
-        Ok(tuples)
+        Ok(true)
     }
 
     fn evaluate<F: RowFinder>(
@@ -95,7 +99,7 @@ impl Joins {
             Expression::Object(members) => {
                 let values =
                     members.iter().map(|(name, it)| Ok((name, self.evaluate(it, tuple, finder)?)));
-                object(values.collect::<Result<Vec<_>, _>>()?)
+                object(values.collect::<Result<Vec<_>, F::Error>>()?)
             }
             Expression::Array(it) => array(it, self.elements(it, tuple, finder)?),
         })
@@ -111,7 +115,8 @@ impl Joins {
         let join = self.join(array.table).expect("an array's table is not the root");
         let mut elements = Vec::new();
         for row in matches(array.table, join, outer, finder)? {
-            for tuple in self.extend(outer.clone(), array.table, Some(row.clone()), finder)? {
+            let mut tuple = outer.clone();
+            if self.extend(&mut tuple, array.table, Some(row.clone()), finder)? {
                 elements.push((self.evaluate(&array.element, &tuple, finder)?, row.clone(), tuple));
             }
         }

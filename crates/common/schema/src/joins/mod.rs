@@ -21,7 +21,7 @@ mod validate;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::assemble::RowFinder;
+pub use self::assemble::{AmbiguousJoin, RowFinder};
 pub use self::stored::RowAddress;
 use crate::{Key, Value};
 
@@ -69,7 +69,7 @@ pub enum JoinKey {
     Other(u16),
 }
 
-/// The kinds of join.
+/// The kinds of join. Only `Many` may find several rows.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum JoinKind {
     /// A parent that finds no row is dropped.

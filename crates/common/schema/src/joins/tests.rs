@@ -1,6 +1,5 @@
 //! The joins themselves are compared with a model in the index's tests.
 
-use std::convert::Infallible;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -13,9 +12,9 @@ const LOOKUP: TableId = TableId(2);
 struct Children(Vec<Rc<TableRow>>);
 
 impl RowFinder for Children {
-    type Error = Infallible;
+    type Error = AmbiguousJoin;
 
-    fn find(&mut self, address: &RowAddress) -> Result<Vec<Rc<TableRow>>, Infallible> {
+    fn find(&mut self, address: &RowAddress) -> Result<Vec<Rc<TableRow>>, AmbiguousJoin> {
         Ok(if matches!(address, RowAddress::Term(_)) { self.0.clone() } else { Vec::new() })
     }
 }
@@ -73,9 +72,9 @@ fn arrays_are_ordered_as_in_postgresql() {
         (joins(true, true, false), "-nbaa"),
         (joins(true, false, true), "nba-"),
     ] {
-        let Ok(documents) = joins.assemble(Rc::new(row(7, Vec::new())), &mut children);
+        let document = joins.assemble(Rc::new(row(7, Vec::new())), &mut children);
         let tags = expected.chars().map(|tag| Some(tag.to_string()));
-        assert_eq!(documents[0].values, [Value::Texts(tags.collect())]);
+        assert_eq!(document.unwrap().unwrap().values, [Value::Texts(tags.collect())]);
     }
 }
 

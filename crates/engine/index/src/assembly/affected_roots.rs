@@ -95,7 +95,7 @@ impl AffectedRoots {
                         true => row.clone(),
                         false => Rc::new(rows.read(at, visible)?.1),
                     };
-                    batch.documents.extend(rows.documents_of(root)?);
+                    batch.documents.extend(rows.document_of(root)?);
                 }
                 batch.keys.push(row.key.clone());
             }

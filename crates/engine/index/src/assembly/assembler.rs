@@ -82,9 +82,9 @@ impl Assembler {
             let (table, row) = rows.read(views.len() - 1, doc).map_err(|it| it.to_string())?;
             if table == TableId::ROOT {
                 self.has_backfilled_roots = true;
-                let documents = rows.documents_of(Rc::new(row)).map_err(|it| it.to_string())?;
+                let document = rows.document_of(Rc::new(row)).map_err(|it| it.to_string())?;
                 let tail = state.tail_mut(PartSet::Assembled);
-                let docs = tail.append(&documents);
+                let docs = tail.append(&document);
                 tail.newest.set(docs.map(Doc), true);
             } else if self.has_backfilled_roots {
                 return Err("its backfill had rows of another table after those of the root".into());

@@ -20,6 +20,7 @@ mod overlay;
 mod stored_rows;
 
 use snapdex_schema::Key;
+use snapdex_schema::joins::AmbiguousJoin;
 use snapdex_segment::{Doc, ReadError, View};
 
 pub use self::assembler::Assembler;
@@ -37,6 +38,8 @@ pub enum AssemblyError {
     TooLarge(String),
     #[error("a row of one of the view's tables does not fit the mapping")]
     Malformed,
+    #[error(transparent)]
+    Ambiguous(#[from] AmbiguousJoin),
     #[error("a document could not be assembled, because {0}")]
     Unreadable(#[from] ReadError),
 }

@@ -245,6 +245,7 @@ impl From<AssemblyError> for CatchUpError {
     fn from(error: AssemblyError) -> Self {
         match error {
             AssemblyError::Unreadable(error) => error.into(),
+            AssemblyError::Ambiguous(error) => CatchUpError::AmbiguousJoin(error),
             AssemblyError::TooLarge(_) | AssemblyError::Malformed => {
                 CatchUpError::InvalidDocument(error.to_string())
             }

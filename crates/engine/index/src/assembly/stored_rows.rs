@@ -67,16 +67,16 @@ impl<'a> StoredRows<'a> {
         Ok(found)
     }
 
-    /// The documents that one row of the root table makes.
-    pub fn documents_of(&mut self, root: Rc<TableRow>) -> Result<Vec<Row>, AssemblyError> {
+    /// The document that one row of the root table makes, if any.
+    pub fn document_of(&mut self, root: Rc<TableRow>) -> Result<Option<Row>, AssemblyError> {
         self.document_bytes = 0;
-        let documents = self.joins.assemble(root.clone(), self)?;
+        let document = self.joins.assemble(root.clone(), self)?;
         let has_too_many_tokens =
             |row| Document::new(self.mapping, row).has_more_tokens_than(Document::MAX_TOKENS);
-        if self.document_bytes > MAX_DOCUMENT_BYTES || documents.iter().any(has_too_many_tokens) {
+        if self.document_bytes > MAX_DOCUMENT_BYTES || document.iter().any(has_too_many_tokens) {
             Err(AssemblyError::TooLarge(self.mapping.key.print(&root.key)))
-        } else if documents.iter().all(|row| self.mapping.fits(row)) {
-            Ok(documents)
+        } else if document.iter().all(|row| self.mapping.fits(row)) {
+            Ok(document)
         } else {
             Err(AssemblyError::Malformed)
         }
@@ -86,7 +86,7 @@ impl<'a> StoredRows<'a> {
 impl RowFinder for StoredRows<'_> {
     type Error = AssemblyError;
 
-    /// Stops reading once the document is too large, which `documents_of` then reports.
+    /// Stops reading once the document is too large, which `document_of` then reports.
     fn find(&mut self, address: &RowAddress) -> Result<Vec<Rc<TableRow>>, AssemblyError> {
         let mut rows = Vec::new();
         for (place, docs) in self.locate(address)? {

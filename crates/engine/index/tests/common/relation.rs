@@ -12,7 +12,7 @@
 //!    FROM variants v WHERE v.first = l.id AND v.passes)
 //! FROM listings l JOIN sellers s ON s.id = l.first
 //!   LEFT JOIN countries c ON c.id = s.first
-//!   LEFT JOIN details d ON d.first = l.id -- not unique, so that keys are repeated
+//!   LEFT JOIN details d ON d.first = l.id
 //! WHERE l.passes AND s.passes AND c.passes IS NOT FALSE AND d.passes IS NOT FALSE
 //! ```
 
@@ -88,6 +88,11 @@ impl Relation {
         self == Relation::Table || key % TABLES == 0
     }
 
+    pub fn is_looked_up(self, key: i64) -> bool {
+        self == Relation::View
+            && [SELLERS, COUNTRIES, DETAILS, TAGS].contains(&ModelRow::new(key, "").table)
+    }
+
     /// What the stream carries for a version, if anything.
     pub fn row(self, key: i64, label: &str) -> Option<Row> {
         if self == Relation::Table {
@@ -154,11 +159,13 @@ impl ModelRow {
             let number = (hasher.finish() % 13) as i64;
             (number > 0).then_some(number % 3)
         };
+        let table = TableId((key % TABLES) as u16);
+        let id = key / TABLES;
         ModelRow {
-            table: TableId((key % TABLES) as u16),
-            id: key / TABLES,
+            table,
+            id,
             label: label.into(),
-            first: draw(0),
+            first: if table == DETAILS { draw(0).and(Some(id ^ 1)) } else { draw(0) },
             second: draw(1),
             passes: draw(2).is_some(),
         }

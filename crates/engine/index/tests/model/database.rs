@@ -6,7 +6,7 @@
 //! Like PostgreSQL, it logs a commit first and makes it visible later, and reuses ids after a
 //! crash.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use rand::RngExt;
@@ -104,6 +104,12 @@ impl Database {
     pub fn read(&self, snapshot: &Snapshot) -> Vec<(i64, String)> {
         let row = |id: usize| (self.versions[id].key, id.to_string());
         self.relation.select(self.visible(snapshot).map(row).collect())
+    }
+
+    pub fn sees_a_looked_up_key_twice(&self, snapshot: &Snapshot) -> bool {
+        let mut seen = HashSet::new();
+        let mut keys = self.visible(snapshot).map(|id| self.versions[id].key);
+        keys.any(|key| self.relation.is_looked_up(key) && !seen.insert(key))
     }
 
     /// Whether the whole backfill is in the shard's log.

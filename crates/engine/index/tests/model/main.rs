@@ -105,12 +105,18 @@ fn every_view_of_a_long_transaction_is_the_models() {
 
 #[test]
 fn the_documents_of_a_view_are_the_join_of_its_visible_rows() {
-    check_seeds(Relation::View, Workload::Short, &[&CORNERS[..], &ASSEMBLY_CORNERS].concat());
+    // Few of the keys are roots, so only long transactions see one twice often enough.
+    let corners = CORNERS.into_iter().filter(|&corner| corner != "answers with a key twice");
+    check_seeds(Relation::View, Workload::Short, &Vec::from_iter(corners.chain(ASSEMBLY_CORNERS)));
 }
 
 #[test]
 fn a_long_transaction_sees_the_join_of_its_own_rows() {
-    check_seeds(Relation::View, Workload::Long, &["answers after many own commands"]);
+    check_seeds(
+        Relation::View,
+        Workload::Long,
+        &["answers after many own commands", "answers with a key twice", "refusals as ambiguous"],
+    );
 }
 
 fn check_seeds(relation: Relation, workload: Workload, corners: &[&str]) {
@@ -307,6 +313,10 @@ fn check(
             assert!(own_has_ended || !after_backfill || is_let_go, "closed {snapshot:?}");
             tally.count_if("refusals after closing", !own_has_ended && *after_backfill);
             tally.count("refusals as closed");
+        }
+        Err(CatchUpError::AmbiguousJoin(_)) => {
+            assert!(database.sees_a_looked_up_key_twice(snapshot), "ambiguous {snapshot:?}");
+            tally.count("refusals as ambiguous");
         }
         Err(error) => panic!("{error}"),
     }
