@@ -47,9 +47,12 @@ pub fn of(
         held.filter_map(|step| step[rate].as_f64()).fold(0.0, f64::max)
     };
     let failed_pinned: usize = all().map(|record| record.audit.failures.len()).sum();
-    let spread = |millis: SortedMeasurements| {
-        let [p50, p99, worst] = [50, 99, 100].map(|percent| millis.percentile(percent));
-        json!({"count": millis.len(), "p50_ms": p50, "p99_ms": p99, "worst_ms": worst})
+    let of_round = |round: &Vec<DriverRoundRecord>| {
+        json!({
+            "began": round[0].start_seconds,
+            "reports": spread(round.iter().flat_map(|it| &it.audit.report_millis)),
+            "seller_searches": spread(round.iter().flat_map(|it| &it.seller_search_millis)),
+        })
     };
     Ok(json!({
         "drivers": rounds.first().map(Vec::len),
@@ -57,13 +60,20 @@ pub fn of(
         "searches_per_second_per_core": best("searches_held", "searches_per_second_per_core"),
         "commits_per_second": best("commits_held", "commits_per_second"),
         "failed_searches": PerSecondStats::sum(seconds.values().copied()).failed_searches + failed_pinned as u64,
-        "reports": spread(all().flat_map(|record| record.audit.report_millis.clone()).collect()),
-        "seller_searches": spread(all().flat_map(|record| record.seller_search_millis.clone()).collect()),
+        "reports": spread(all().flat_map(|record| &record.audit.report_millis)),
+        "seller_searches": spread(all().flat_map(|record| &record.seller_search_millis)),
+        "rounds": Vec::from_iter(rounds.iter().map(of_round)),
         "largest_node": largest(usage, true),
         "largest_store": largest(usage, false),
         "faults": all().flat_map(|record| faults(record, &seconds)).collect::<Vec<_>>(),
         "steps": steps,
     }))
+}
+
+fn spread<'a>(millis: impl Iterator<Item = &'a f64>) -> Value {
+    let millis = SortedMeasurements::from_iter(millis.copied());
+    let [p50, p99, worst] = [50, 99, 100].map(|percent| millis.percentile(percent));
+    json!({"count": millis.len(), "p50_ms": p50, "p99_ms": p99, "worst_ms": worst})
 }
 
 fn merge(round: &[DriverRoundRecord]) -> impl Iterator<Item = CombinedLoadStep<'_>> {
@@ -93,6 +103,7 @@ impl CombinedLoadStep<'_> {
         let count = searches.len() as f64;
         let offered = sum(|part| part.rates.searches);
         let node = |name: &str| nodes[name].as_f64().unwrap_or(f64::NAN);
+        let commit_p99s = self.timeline.0.iter().map(|second| second.commits.millis(990));
         json!({
             "began": began as u64,
             "seconds": seconds,
@@ -107,6 +118,7 @@ impl CombinedLoadStep<'_> {
             "pipelined": is_pipelined,
             "commits_per_second": commits.len() as f64 / seconds,
             "commit_ms": percentiles(commits),
+            "commit_p99_ms_in_worst_second": commit_p99s.fold(0.0, f64::max),
             "failed_writes": failed_writes,
             "commits_held": *failed_writes == 0 && commits.millis(990) <= COMMIT_LIMIT_MILLIS,
             "matches_mean": sum(|part| part.matches) / count,

@@ -1,6 +1,7 @@
 //! A cluster that is already running, and is known only by its addresses.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use async_trait::async_trait;
@@ -8,12 +9,17 @@ use bytes::Bytes;
 use hyper::Method;
 use serde_json::Value;
 use snapdex_larkspur::table::NAME;
+use tokio::time::sleep;
 use tokio_postgres::Client;
 
 use super::http::HttpClient;
 use super::load_balancer::LoadBalancer;
 use super::snapdex::{call, read_counters, wait_for_green};
 use super::{NodeCounters, PinnedSnapshot, ProcessIds, SystemUnderTest, Table};
+
+/// A question about the cluster's state is repeated for about as long as a node takes to restart.
+const MAX_RETRIES: usize = 120;
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
 pub struct RemoteCluster {
     balancer: Arc<LoadBalancer>,
@@ -34,7 +40,7 @@ impl RemoteCluster {
     }
 
     pub async fn wait_for_green(&self) -> Result<()> {
-        wait_for_green(&self.http).await
+        with_retries(|| wait_for_green(&self.http)).await
     }
 
     /// Green, yellow or red.
@@ -46,8 +52,20 @@ impl RemoteCluster {
 
     /// As [`SystemUnderTest::counters`], which needs every node to be up.
     pub async fn read_counters(&self) -> Result<NodeCounters> {
-        read_counters(&self.http).await
+        with_retries(|| read_counters(&self.http)).await
     }
+}
+
+/// Among dozens of machines some connection is reset now and then, which must not end a long run.
+async fn with_retries<T, F: Future<Output = Result<T>>>(ask: impl Fn() -> F) -> Result<T> {
+    for _ in 0..MAX_RETRIES {
+        match ask().await {
+            Ok(answer) => return Ok(answer),
+            Err(error) => println!("asking again after: {error:#}"),
+        }
+        sleep(RETRY_PAUSE).await;
+    }
+    ask().await
 }
 
 #[async_trait]
@@ -87,5 +105,29 @@ impl SystemUnderTest for RemoteCluster {
 
     fn logs(&self) -> String {
         String::new()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_connection_that_a_node_drops_is_tried_again() -> Result<()> {
+        let listener = TcpListener::bind("127.0.0.1:0").await?;
+        let nodes = vec![listener.local_addr()?.to_string()];
+        let balancer = LoadBalancer::new(nodes.clone(), &[]);
+        let hosts = RemoteCluster { balancer, http: HttpClient::new(nodes.into_iter()) };
+        let node = async {
+            drop(listener.accept().await?);
+            let (mut connection, _) = listener.accept().await?;
+            connection.read_u8().await?;
+            connection.write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 0\r\n\r\n").await?;
+            Ok(connection)
+        };
+        tokio::try_join!(hosts.wait_for_green(), node).map(drop)
     }
 }
