@@ -17,6 +17,10 @@
 //!
 //! A node that is refusing searches earns no allowance. Its own refusals leave gaps in which nothing
 //! finishes, and to count those as stalls would let the queue grow, and cause more gaps.
+//!
+//! Heavy searches are refused before cheap ones. A search is *spared* while most of the work that
+//! this node has in progress is for far heavier searches, since refusing it would not shorten the
+//! queue. That limits itself: once the cheap searches are half of the work, they are refused too.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -24,6 +28,9 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use snapdex_schema::{ErrorKind, Result};
 use tokio::time::Instant;
+
+use super::cost_estimates::{CostEstimates, SearchFingerprint};
+use super::run_queue::LONG;
 
 const BURST_DELAYS: Range<Duration> = Duration::from_millis(200)..Duration::from_millis(400);
 const OVERLOAD_DELAYS: Range<Duration> = Duration::from_millis(50)..Duration::from_millis(150);
@@ -49,14 +56,24 @@ const STALL_RECOVERY_FACTOR: u32 = 5;
 /// A gap that a refusal causes comes one search's latency later, which is less than this.
 const REFUSAL_MEMORY: Duration = Duration::from_secs(5);
 
+/// A search of the first class costs this much, and one of each further class twice as much. Long
+/// searches get only a share of the cores, so they all fall in the last.
+const FIRST_CLASS_COST: Duration = Duration::from_nanos(LONG.as_nanos() as u64 >> (CLASSES - 1));
+const CLASSES: usize = 11;
+/// A search is far heavier than another if its class is this much higher.
+const FAR_HEAVIER_CLASSES: usize = 3;
+
 /// Watches the searches that one node has received, and decides on new ones.
 pub struct AdmissionControl {
     cores: usize,
+    costs: CostEstimates,
     state: Mutex<AdmissionState>,
 }
 
 struct AdmissionState {
     in_progress: usize,
+    /// How many of those have been admitted, by the class of their expected cost.
+    admitted: [u64; CLASSES],
     /// When a search last succeeded, or when one arrived at a node that had very few.
     last_progress: Instant,
     /// The stall allowance as of `last_progress`.
@@ -67,15 +84,23 @@ struct AdmissionState {
 /// Counts a search as in progress until it is dropped.
 struct SearchInProgressGuard<'a>(&'a AdmissionControl);
 
+/// Counts a search's expected cost as work in progress until it is dropped.
+pub struct AdmittedSearch<'a> {
+    control: &'a AdmissionControl,
+    search: SearchFingerprint,
+    class: usize,
+}
+
 impl AdmissionControl {
     pub fn new(cores: usize) -> Self {
         let state = AdmissionState {
             in_progress: 0,
+            admitted: [0; CLASSES],
             last_progress: Instant::now(),
             allowance: Duration::ZERO,
             last_refusal: None,
         };
-        AdmissionControl { cores, state: Mutex::new(state) }
+        AdmissionControl { cores, costs: CostEstimates::new(), state: Mutex::new(state) }
     }
 
     /// Runs a search. Its wait for a snapshot must be part of `search`, or stalls go unnoticed.
@@ -86,7 +111,20 @@ impl AdmissionControl {
 
     /// Fails if a tracked search should be refused. `delay` gives the longest queueing delay among
     /// the nodes that the search would use, and is called only when this node is busy.
-    pub fn admit(&self, delay: impl FnOnce() -> Duration) -> Result<()> {
+    pub fn admit(
+        &self,
+        search: SearchFingerprint,
+        delay: impl FnOnce() -> Duration,
+    ) -> Result<AdmittedSearch<'_>> {
+        // A search of which none has finished yet may be one that never does.
+        let cost = self.costs.get(search).unwrap_or(LONG).clamp(FIRST_CLASS_COST, LONG);
+        let class = (cost.as_nanos() / FIRST_CLASS_COST.as_nanos()).ilog2() as usize;
+        self.expect_room(class, delay)?;
+        self.state.lock().admitted[class] += 1;
+        Ok(AdmittedSearch { control: self, search, class })
+    }
+
+    fn expect_room(&self, class: usize, delay: impl FnOnce() -> Duration) -> Result<()> {
         let state = self.state.lock();
         let in_progress = state.in_progress;
         if in_progress <= MIN_CONCURRENCY.max(MIN_CONCURRENCY_PER_CORE * self.cores) {
@@ -98,13 +136,14 @@ impl AdmissionControl {
             true => OVERLOAD_DELAYS,
             false => BURST_DELAYS,
         };
+        let is_spared = state.spares(class);
         drop(state);
 
         let excess = delay().saturating_sub(delays.start + allowance);
         let refusal_chance = excess.div_duration_f32(delays.end - delays.start);
         let has_too_many =
             allowance.is_zero() && in_progress > MAX_CONCURRENCY_PER_CORE * self.cores;
-        if has_too_many || rand::random::<f32>() < refusal_chance {
+        if has_too_many || !is_spared && rand::random::<f32>() < refusal_chance {
             self.state.lock().last_refusal = Some(Instant::now());
             return Err(ErrorKind::Overloaded
                 .because("the cluster has more searches than it can serve; try again shortly"));
@@ -113,7 +152,25 @@ impl AdmissionControl {
     }
 }
 
+impl AdmittedSearch<'_> {
+    /// Ends a search that has succeeded, and kept a core of its busiest leaf for `cost`.
+    pub fn finish(self, cost: Duration) {
+        self.control.costs.record(self.search, cost.min(LONG));
+    }
+}
+
+impl Drop for AdmittedSearch<'_> {
+    fn drop(&mut self) {
+        self.control.state.lock().admitted[self.class] -= 1;
+    }
+}
+
 impl AdmissionState {
+    fn spares(&self, class: usize) -> bool {
+        let work_from = |first| (first..CLASSES).map(|at| self.admitted[at] << at).sum::<u64>();
+        2 * work_from(class + FAR_HEAVIER_CLASSES) > work_from(0)
+    }
+
     fn has_refused_within(&self, time: Duration, now: Instant) -> bool {
         self.last_refusal.is_some_and(|at| now < at + time)
     }
@@ -158,6 +215,25 @@ mod tests {
 
     use super::*;
 
+    const ANY: SearchFingerprint = SearchFingerprint { shape: 0, query: 0 };
+
+    #[tokio::test(start_paused = true)]
+    async fn cheap_searches_are_spared_until_they_are_half_of_the_work() {
+        const CHEAP: SearchFingerprint = SearchFingerprint { shape: 1, query: 0 };
+        let control = AdmissionControl::new(1);
+        let _flood: Vec<_> = (0..100).map(|_| SearchInProgressGuard::begin(&control)).collect();
+        let admit = |search, delay| control.admit(search, || delay).ok();
+        admit(CHEAP, Duration::ZERO).unwrap().finish(LONG / 64);
+        assert!(admit(CHEAP, BURST_DELAYS.end).is_none());
+
+        let heavy = [(); 2].map(|()| admit(ANY, Duration::ZERO).unwrap());
+        assert!(admit(ANY, BURST_DELAYS.end).is_none());
+        let spared: Vec<_> = (0..1000).filter_map(|_| admit(CHEAP, BURST_DELAYS.end)).collect();
+        assert_eq!(spared.len(), 2 * 64);
+        drop((heavy, spared));
+        assert!(admit(CHEAP, BURST_DELAYS.end).is_none());
+    }
+
     /// Offers a search every `interval_ms` for 30 s to a server that needs 4 ms for each. No search
     /// gets its snapshot during `stall_ms`. Returns the latencies of those that were served.
     async fn simulate(interval_ms: usize, stall_ms: Range<u64>) -> Vec<Duration> {
@@ -170,7 +246,7 @@ mod tests {
                 sleep_until(at(stall_ms.end)).await;
             }
             let now = Instant::now();
-            control.admit(|| busy_until.lock().saturating_duration_since(now))?;
+            control.admit(ANY, || busy_until.lock().saturating_duration_since(now))?;
             let end = now.max(*busy_until.lock()) + Duration::from_millis(4);
             *busy_until.lock() = end;
             sleep_until(end).await;
@@ -198,7 +274,7 @@ mod tests {
         let control = AdmissionControl::new(8);
         let search = async |place: u32| {
             let delay = BURST_DELAYS.start * place / 4000;
-            control.admit(|| delay)?;
+            control.admit(ANY, || delay)?;
             sleep_until(Instant::now() + delay + Duration::from_millis(1)).await;
             Ok(())
         };
@@ -217,7 +293,7 @@ mod tests {
         let _waiting: Vec<_> = (0..100).map(|_| SearchInProgressGuard::begin(&control)).collect();
         tokio::time::advance(Duration::from_secs(1)).await;
         control.track(async { Ok(()) }).await.unwrap();
-        assert!(control.admit(|| Duration::from_secs(2)).is_ok());
+        assert!(control.admit(ANY, || Duration::from_secs(2)).is_ok());
     }
 
     #[tokio::test(start_paused = true)]
@@ -226,7 +302,7 @@ mod tests {
         let _slow = SearchInProgressGuard::begin(&control);
         tokio::time::advance(Duration::from_secs(2)).await;
         let _flood: Vec<_> = (0..100).map(|_| SearchInProgressGuard::begin(&control)).collect();
-        assert!(control.admit(|| BURST_DELAYS.end).is_err());
+        assert!(control.admit(ANY, || BURST_DELAYS.end).is_err());
     }
 
     #[tokio::test(start_paused = true)]
@@ -234,7 +310,7 @@ mod tests {
         let control = AdmissionControl::new(1);
         let _waiting: Vec<_> = (0..100).map(|_| SearchInProgressGuard::begin(&control)).collect();
         for _ in 0..20 {
-            assert!(control.admit(|| BURST_DELAYS.end).is_err());
+            assert!(control.admit(ANY, || BURST_DELAYS.end).is_err());
             tokio::time::advance(3 * MIN_STALL).await;
             control.track(async { Ok(()) }).await.unwrap();
         }

@@ -17,6 +17,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::admission::AdmissionControl;
+use super::cost_estimates::SearchFingerprint;
 use super::leaf::{Leaf, SearchResources};
 use super::leaf_client::{BusyNotice, LeafClient};
 use super::leaf_messages::{IsAttemptRunning, LeafError, RemoteLeafRequest, TimedResponse};
@@ -261,15 +262,20 @@ impl Coordinator {
             let costs = ReplicaCosts::new(&plan, &[]);
             let selection = costs.select(&plan.shards);
             // A writer holds row locks while it searches, and would have to roll back if refused.
-            if snapshot.own.is_none() {
-                self.admission.admit(|| costs.queueing_delay(&selection))?;
-            }
+            let admitted = snapshot.own.is_none().then(|| {
+                let search = SearchFingerprint::of(generation, &request.parsed);
+                self.admission.admit(search, || costs.queueing_delay(&selection))
+            });
+            let admitted = admitted.transpose()?;
             let running = root::run(&plan, selection, &self.map);
             match timeout_at(deadline.instant(), running)
                 .await
                 .map_err(|_| plan.timeout_error())??
             {
-                Some(response) => return Ok(response),
+                Some(response) => {
+                    admitted.into_iter().for_each(|it| it.finish(*plan.longest_execution.lock()));
+                    return Ok(response);
+                }
                 None => routing = self.routing(generation, deadline).await?,
             }
         }

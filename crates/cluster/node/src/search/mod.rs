@@ -17,6 +17,7 @@ mod admission;
 mod attempts;
 mod contexts;
 mod coordinator;
+mod cost_estimates;
 mod deadline;
 mod index_selector;
 mod joint_root;

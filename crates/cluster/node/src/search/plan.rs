@@ -1,6 +1,7 @@
 //! What the root knows of one search: the request, the shards to visit, and the replicas that have failed.
 
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use snapdex_mvcc::Snapshot;
@@ -22,6 +23,8 @@ pub struct SearchPlan<'a> {
     pub snapshot: Arc<Snapshot>,
     pub failures: FailedReplicas,
     pub shards: Vec<u16>,
+    /// The most time that any of its leaf requests has spent on a core.
+    pub longest_execution: Mutex<Duration>,
     body: &'a Body,
     /// The body as JSON, if another node has needed it.
     text: OnceLock<Arc<str>>,
@@ -50,6 +53,7 @@ impl<'a> SearchPlan<'a> {
             snapshot,
             failures: FailedReplicas::default(),
             shards: shards_to_visit(&request.parsed, &routing.definition),
+            longest_execution: Mutex::default(),
             body,
             text: OnceLock::new(),
         }
@@ -58,6 +62,11 @@ impl<'a> SearchPlan<'a> {
     /// The body, as other nodes are sent it.
     pub fn text(&self) -> Arc<str> {
         self.text.get_or_init(|| self.body.to_text().into()).clone()
+    }
+
+    pub fn record_execution(&self, took: Duration) {
+        let mut longest = self.longest_execution.lock();
+        *longest = took.max(*longest);
     }
 
     /// The error for when the time is up.
