@@ -35,6 +35,7 @@ use tokio::sync::{Mutex, Semaphore, mpsc, oneshot, watch};
 use tokio::time::{sleep, timeout};
 
 use crate::map::{EpochCheck, PendingEpoch};
+use crate::shared_calls;
 
 /// How long a store may take before the others are asked as well, in case it has been paused.
 const HEDGE_AFTER: Duration = Duration::from_millis(100);
@@ -95,7 +96,10 @@ impl DatabaseClient {
             relay: watch::Sender::new(None),
         });
         let (waiting, waiters) = mpsc::channel(MAX_WAITING);
-        requests.spawn(essential(fetch_snapshots_in_batches(stores.clone(), waiters)));
+        let asked = stores.clone();
+        requests.spawn(essential(async move {
+            shared_calls::serve(waiters, || asked.snapshot(&GetFreshSnapshot)).await
+        }));
         tokio::spawn(essential(follow_holder(stores.clone())));
         DatabaseClient { stores, waiting, epochs }
     }
@@ -278,21 +282,6 @@ impl DatabaseClient {
                 },
                 _ = guess.changed() => {}
             }
-        }
-    }
-}
-
-/// Serves all waiting searches with one round trip. A search that arrives meanwhile waits for the
-/// next round trip, because this one's snapshot may be older than the search.
-async fn fetch_snapshots_in_batches(
-    stores: Arc<StoreClient>,
-    mut waiters: mpsc::Receiver<SnapshotWaiter>,
-) {
-    let mut round = Vec::new();
-    while waiters.recv_many(&mut round, MAX_WAITING).await > 0 {
-        let search_snapshot = stores.snapshot(&GetFreshSnapshot).await;
-        for waiter in round.drain(..) {
-            let _ = waiter.send(search_snapshot.clone());
         }
     }
 }

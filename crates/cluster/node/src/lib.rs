@@ -29,6 +29,7 @@ mod problem_diagnosis;
 mod raft_group_helpers;
 mod search;
 mod shards;
+mod shared_calls;
 mod status;
 mod witness;
 
