@@ -9,8 +9,7 @@
 //! A late attempt is hedged if its node is silent, or is still waiting for a replica to catch up. A
 //! running attempt may be late only because the search is heavy, and it would be no faster
 //! elsewhere. So it is hedged only if the other leaves finished far sooner. While most leaves are
-//! late, the problem is not one node, and hedges would only add load. Later searches avoid a node
-//! only if it blocked a request. Otherwise they use the load that nodes report.
+//! late, the problem is not one node, and hedges would only add load.
 
 use std::future::pending;
 use std::pin::pin;
@@ -25,7 +24,7 @@ use tokio::time::{Instant, sleep};
 
 use super::contexts::SearchContextId;
 use super::leaf_messages::{AttemptId, LeafError, LeafRequest, LeafResponse, LeafWork};
-use super::node_loads::HedgeReason;
+use super::node_loads::{HedgeReason, MIN_LATENESS};
 use super::plan::SearchPlan;
 use super::replica_costs::{ReplicaCosts, UNAVAILABLE_WAIT};
 use super::replica_selection::SelectedNode;
@@ -98,18 +97,26 @@ impl RoundAttempts<'_> {
         let mut original = pin!(self.send(&attempt));
         let tried = || [tried, &[attempt.assignment.node]].concat();
         // Wait until the attempt ends, or until it stalls and there are backups to hedge with.
+        let mut blocked = pin!(self.blocks(&attempt));
+        let mut left_behind = pin!(self.falls_behind(&attempt));
         let backups = loop {
-            tokio::select! {
+            let stall = tokio::select! {
                 biased;
                 outcome = &mut original => return match outcome {
                     Err(error) => self.retry(&attempt, tried(), error).await,
                     done => done,
                 },
-                stall = self.stalls(&attempt) => {
-                    if let Some(backups) = self.hedge(&attempt, stall, &tried())? {
-                        break backups;
-                    }
+                () = &mut blocked => {
+                    blocked.set(self.blocks(&attempt));
+                    HedgeReason::Blocked
                 }
+                () = &mut left_behind, if self.leaves > 1 => {
+                    left_behind.set(self.falls_behind(&attempt));
+                    HedgeReason::Slow
+                }
+            };
+            if let Some(backups) = self.hedge(&attempt, stall, &tried())? {
+                break backups;
             }
         };
         // Race the original against its backups. If one side fails with an error that is not final,
@@ -142,6 +149,7 @@ impl RoundAttempts<'_> {
 
         let took = attempt.sent.elapsed();
         plan.leaves.loads.record_latency(took);
+        plan.leaves.record_overhead(node, took.saturating_sub(timings.total() - timings.catch_up));
         plan.leaves.local.shared.stages.leaf_request.observe(took.as_secs_f64());
         let mut finished = self.finished.lock();
         finished.attempts += 1;
@@ -194,10 +202,19 @@ impl RoundAttempts<'_> {
         if stall == HedgeReason::Blocked {
             leaves.loads.record_delay(node, 2 * waited);
         }
-        let backups = ReplicaCosts::new(self.plan, tried).backups(shards, waited);
-        let Some(backups) = backups.filter(|_| leaves.loads.buy_hedge(stall)) else {
-            return Ok(None);
+        let costs = ReplicaCosts::new(self.plan, tried);
+        let Some(backups) = costs.backups(shards, waited) else { return Ok(None) };
+        let reason = match stall {
+            HedgeReason::Slow if costs.have_spare_cores(&backups) => {
+                HedgeReason::SlowBesideIdleCores
+            }
+            _ => stall,
         };
+        if !leaves.loads.buy_hedge(reason) {
+            return Ok(None);
+        }
+        // An attempt that loses the race reports nothing, which would hide a node's worst requests.
+        leaves.record_overhead(node, waited);
         leaves.hedges.inc();
         match self.can_use(&backups) {
             true => Ok(Some(backups)),
@@ -210,9 +227,21 @@ impl RoundAttempts<'_> {
         backups.len() == 1 || matches!(self.work, LeafWork::Round { .. })
     }
 
-    /// Returns when the attempt should be hedged: it is later than most, and is either far behind
-    /// the others or not known to be running.
-    async fn stalls(&self, attempt: &LeafAttempt) -> HedgeReason {
+    /// Returns when the attempt is far behind the others. Its node is not asked, since a node that
+    /// is slow to answer the attempt is as slow to answer a question.
+    async fn falls_behind(&self, attempt: &LeafAttempt) {
+        sleep(MIN_LATENESS.max(attempt.sent.elapsed())).await;
+        loop {
+            let finished = *self.finished.lock();
+            if finished.are_half_of(self.leaves) && finished.have_left_behind(attempt) {
+                return;
+            }
+            sleep((attempt.sent.elapsed() / 4).min(MAX_CHECK_INTERVAL)).await;
+        }
+    }
+
+    /// Returns when the attempt is later than most, and is not known to be running.
+    async fn blocks(&self, attempt: &LeafAttempt) {
         let leaves = self.plan.leaves;
         let node = attempt.assignment.node;
         if self.leaves == 1 && node == leaves.me && leaves.local.is_running(attempt.id) {
@@ -226,10 +255,7 @@ impl RoundAttempts<'_> {
                 continue;
             }
             if !leaves.is_running(node, attempt.id, interval).await {
-                return HedgeReason::Blocked;
-            }
-            if finished.have_left_behind(attempt) {
-                return HedgeReason::Slow;
+                return;
             }
             interval = (2 * interval).min(MAX_CHECK_INTERVAL);
         }

@@ -85,6 +85,13 @@ impl LeafClient {
         response
     }
 
+    /// A delay on this node would hold a search up wherever its leaves were, so it is not recorded.
+    pub fn record_overhead(&self, node: MemberId, overhead: Duration) {
+        if node != self.me {
+            self.loads.record_overhead(node, overhead);
+        }
+    }
+
     /// Whether a leaf says, within `time_limit`, that an attempt waits for nothing but a core.
     pub async fn is_running(
         &self,

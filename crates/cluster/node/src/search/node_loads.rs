@@ -1,7 +1,9 @@
 //! The load that a root expects on each node, for adaptive replica selection. No answer depends on
 //! it.
 //!
-//! With every reply, a node reports how busy it has been and how long its queue is. A node that
+//! With every reply, a node reports how busy it has been and how long its queue is. But a node
+//! whose host starves it, or whose links are congested, can look idle in that report. So the root
+//! also measures each request's *overhead*: its time in transit and waiting for replicas. A node that
 //! blocks a request for anything but a core gets a penalty too. All of these decay exponentially,
 //! so a node that was slow is soon tried again.
 //!
@@ -18,13 +20,17 @@ use snapdex_protocol::MemberId;
 use tokio::time::Instant;
 
 const WAIT_HALF_LIFE: Duration = Duration::from_millis(100);
+/// Hosts starve a node for seconds at a time, and each search that tries it too soon is slow.
+const OVERHEAD_HALF_LIFE: Duration = Duration::from_secs(1);
+/// A node's overhead is a moving average over about this many requests.
+const OVERHEAD_MEMORY: u32 = 8;
 /// A load is a mean over about this long.
 pub const LOAD_HALF_LIFE: Duration = Duration::from_millis(1400);
 /// A node's reported load starts to decay once it has been silent for this long.
 const LOAD_GRACE: Duration = Duration::from_millis(100);
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(10);
 const MAX_DELAY: Duration = Duration::from_secs(5);
-const MIN_LATENESS: Duration = Duration::from_millis(10);
+pub const MIN_LATENESS: Duration = Duration::from_millis(10);
 const MAX_LATENESS: Duration = Duration::from_millis(100);
 /// The usual latency is a moving average over about this many requests.
 const MEMORY: u32 = 32;
@@ -44,6 +50,8 @@ pub struct NodeStatus {
     pub report: LoadReport,
     /// The recent time for which it blocked requests before they joined its queue.
     pub delay: Duration,
+    /// The mean time that its recent requests took, apart from queueing and executing.
+    pub overhead: Duration,
 }
 
 /// Why an attempt is worth hedging.
@@ -53,6 +61,8 @@ pub enum HedgeReason {
     Blocked,
     /// It is queued or running, but far behind the other leaves. A hedge doubles its work.
     Slow,
+    /// The same, but other replicas have cores to spare for that work.
+    SlowBesideIdleCores,
 }
 
 /// The recent load and latency of the nodes, and the budgets for hedges.
@@ -65,7 +75,7 @@ struct LoadHistory {
     usual: Duration,
     deviation: Duration,
     /// For each kind of [`HedgeReason`], the requests that must finish before its budget is full again.
-    owed_requests: [u32; 2],
+    owed_requests: [u32; 3],
 }
 
 impl HedgeReason {
@@ -74,6 +84,7 @@ impl HedgeReason {
         match self {
             HedgeReason::Blocked => 10,
             HedgeReason::Slow => 100,
+            HedgeReason::SlowBesideIdleCores => 25,
         }
     }
 
@@ -83,6 +94,7 @@ impl HedgeReason {
             // This is enough for all that are in flight to a node at the moment that it stops.
             HedgeReason::Blocked => 1000,
             HedgeReason::Slow => 10,
+            HedgeReason::SlowBesideIdleCores => 50,
         }
     }
 }
@@ -96,6 +108,14 @@ impl NodeLoads {
     /// Records that `node` keeps requests out of its queue for this long.
     pub fn record_delay(&self, node: MemberId, delay: Duration) {
         self.revise(node, |status| status.delay = status.delay.max(delay.min(MAX_DELAY)));
+    }
+
+    /// Records the overhead of one request to `node`.
+    pub fn record_overhead(&self, node: MemberId, overhead: Duration) {
+        self.revise(node, |status| {
+            let sum = status.overhead * (OVERHEAD_MEMORY - 1) + overhead.min(MAX_LATENESS);
+            status.overhead = sum / OVERHEAD_MEMORY;
+        });
     }
 
     fn revise(&self, node: MemberId, revise: impl FnOnce(&mut NodeStatus)) {
@@ -147,6 +167,7 @@ fn faded((status, since): (NodeStatus, Instant), now: Instant) -> NodeStatus {
     NodeStatus {
         report: LoadReport { wait: wait.mul_f32(of_waits), load: load * of_load },
         delay: status.delay.mul_f32(of_waits),
+        overhead: status.overhead.mul_f32(left_after(age, OVERHEAD_HALF_LIFE)),
     }
 }
 
@@ -185,6 +206,19 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn the_overhead_is_little_moved_by_one_request_and_outlasts_a_queue() {
+        let loads = NodeLoads::default();
+        let node = MemberId(1);
+        let after = |requests| {
+            (0..requests).for_each(|_| loads.record_overhead(node, Duration::from_millis(24)));
+            loads.statuses()[&node].overhead.as_millis()
+        };
+        assert_eq!([1, 50].map(after), [3, 23]);
+        tokio::time::sleep(10 * WAIT_HALF_LIFE).await;
+        assert_eq!(after(0), 11);
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn a_slow_node_is_forgiven() {
         let loads = NodeLoads::default();
         let node = MemberId(1);
@@ -192,7 +226,7 @@ mod tests {
         loads.record_delay(node, Duration::from_millis(800));
         tokio::time::sleep(2 * WAIT_HALF_LIFE).await;
         loads.record_delay(node, Duration::from_millis(10));
-        let NodeStatus { report: LoadReport { wait, load }, delay } = loads.statuses()[&node];
+        let NodeStatus { report: LoadReport { wait, load }, delay, .. } = loads.statuses()[&node];
         assert!(matches!((wait.as_millis(), load), (99..=100, 0.94..0.96)));
         assert!(matches!(delay.as_millis(), 199..=200));
         tokio::time::sleep(FORGOTTEN_AFTER).await;

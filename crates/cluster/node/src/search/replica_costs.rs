@@ -19,6 +19,8 @@ pub const UNAVAILABLE_WAIT: Duration = Duration::from_secs(60);
 /// The wait that is added each time a replica fails this search, so that replicas are tried in
 /// turn.
 const WAIT_PER_FAILURE: Duration = Duration::from_secs(3600);
+/// A node has cores to spare while its load is below this.
+const SPARE_BELOW_LOAD: f32 = 0.7;
 
 /// What a search expects of the replicas, at one moment.
 pub struct ReplicaCosts<'a> {
@@ -38,7 +40,7 @@ impl<'a> ReplicaCosts<'a> {
             nodes.entry(node).or_insert_with(|| {
                 let mut status = statuses.get(&node).copied().unwrap_or_default();
                 let is_down = node != leaves.me && leaves.network.is_down(node);
-                status.delay += leaves.round_trips.round_trip(node)
+                status.delay += leaves.round_trips.round_trip(node).max(status.overhead)
                     + UNAVAILABLE_WAIT * u32::from(is_down)
                     + WAIT_PER_FAILURE * u32::from(tried.contains(&node));
                 status
@@ -67,6 +69,10 @@ impl<'a> ReplicaCosts<'a> {
             shards.iter().all(|&shard| wait(shard) < too_long.min(WAIT_PER_FAILURE))
         };
         Some(self.select(shards)).filter(|backups| backups.iter().all(is_prompt))
+    }
+
+    pub fn have_spare_cores(&self, selection: &[SelectedNode]) -> bool {
+        selection.iter().all(|it| self.report(it.node).load < SPARE_BELOW_LOAD)
     }
 
     /// The longest wait for a core among the selected nodes.

@@ -17,10 +17,10 @@
 //!   node d           ━━━━━━━━━       and of those with shard 4, d has
 //! ```
 //!
-//! Then single shards move off nodes that are unavailable, or much busier than another node with
-//! that shard. A move leaves the rest of the cover alone. The difference in load that a move needs
-//! is derived from a hash of the query, so a busy node always sheds the same queries first, and
-//! they warm the caches where they go.
+//! Then single shards move off nodes that are unavailable, or much busier or slower to reach than
+//! another node with that shard. A move leaves the rest of the cover alone. The difference in load
+//! that a move needs is derived from a hash of the query, so a busy node always sheds the same
+//! queries first, and they warm the caches where they go.
 //!
 //! To avoid every node that has a queue would be unstable. The diverted searches miss the cache,
 //! which makes queues on the neighbours, which divert more searches (see `journal/even-covers.md`).
@@ -49,6 +49,11 @@ const MAX_STICKINESS: f32 = 0.25;
 const EXTRA_LEAF_COST: f32 = 0.04;
 /// A queue of this length adds 1. Every query thus leaves a queue long before it would be refused for it.
 const QUEUE_PER_LOAD: Duration = Duration::from_millis(500);
+/// A delay counts if it is this much longer than the best other node's wait, and half as long again.
+const DELAY_NOISE: Duration = Duration::from_millis(3);
+/// Each so much beyond that adds 1. It weighs far more than a queue, because the searches that it
+/// diverts do not make the next node's delay longer.
+const DELAY_PER_LOAD: Duration = Duration::from_millis(16);
 
 /// In the usual cover, a node's score is lowered at random by up to this, so that queries differ. Having
 /// only half of its shards left to cover lowers it by 1.
@@ -109,10 +114,15 @@ pub fn choose(
     let stickiness = MAX_STICKINESS * fraction(query);
     for (&shard, chosen) in shards.iter().zip(&mut nodes) {
         let usual = *chosen;
+        let others = replica_nodes[usize::from(shard)].iter().filter(|&&node| node != me);
+        let least_wait = others.map(|&node| wait(node, shard)).min().unwrap_or_default();
         let cost = |node| {
+            let delay = costs.delay(node, shard).saturating_sub(least_wait * 3 / 2 + DELAY_NOISE);
             let LoadReport { wait, load } = costs.report(node);
             let is_asked = shard_counts.get(&node).is_some_and(|&count| count > 0);
-            let busyness = load + wait.div_duration_f32(QUEUE_PER_LOAD);
+            let busyness = load
+                + wait.div_duration_f32(QUEUE_PER_LOAD)
+                + delay.div_duration_f32(DELAY_PER_LOAD);
             match (node == usual, is_asked) {
                 (true, _) => busyness - stickiness,
                 (false, true) => busyness,
@@ -299,6 +309,20 @@ pub mod tests {
                 }
             }
         }
+    }
+
+    #[test]
+    fn the_slower_a_node_is_to_reach_the_more_queries_leave_it() {
+        let staying = |millis| {
+            let costs =
+                FixedCosts(HashMap::default(), |node, _| if node == 120 { millis } else { 4 });
+            let queries = (0..300).map(|number| FixedState::default().hash_one(number));
+            let leaves = queries.flat_map(|query| cover(&ring(), query, &costs));
+            leaves.filter(|selected| selected.node == MemberId(120)).count()
+        };
+        let [equal, a_little_slower, slower, far_slower] = [4, 9, 11, 15].map(staying);
+        assert_eq!((a_little_slower, far_slower), (equal, 0));
+        assert!((equal / 4..equal * 3 / 4).contains(&slower), "{slower} of {equal}");
     }
 
     #[test]
