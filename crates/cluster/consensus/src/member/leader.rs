@@ -65,6 +65,8 @@ pub struct LeaderState {
     logged: VecDeque<(u64, ProposalWaiter)>,
     /// The commit index that each member is known to have on its disk.
     pub saved_commits: BTreeMap<MemberId, u64>,
+    /// Followers may commit up to here before the leader does. See `saved_commits.rs`.
+    pub announced: u64,
     unpolled: Vec<ReadIndexWaiter>,
     rounds: VecDeque<ReadIndexRound>,
     last_round: u64,
@@ -113,6 +115,7 @@ impl LeaderState {
             queued: Vec::new(),
             logged: VecDeque::new(),
             saved_commits: BTreeMap::new(),
+            announced: 0,
             unpolled: Vec::new(),
             rounds: VecDeque::new(),
             last_round: 0,
@@ -197,18 +200,19 @@ impl LeaderState {
             let waiting = std::mem::take(&mut self.unpolled);
             self.rounds.push_back(ReadIndexRound {
                 number: self.last_round,
-                commit: raft.raft_log.committed,
+                commit: raft.raft_log.committed.max(self.announced),
                 waiting,
             });
         }
         due
     }
 
-    fn finish_rounds(&mut self, membership: &Membership) {
+    fn finish_rounds(&mut self, membership: &Membership, committed: u64) {
         let is_answered = |round: &mut ReadIndexRound| {
-            membership.has_majority(|id| {
-                self.followers.iter().all(|f| f.id != id || f.round >= round.number)
-            })
+            round.commit <= committed
+                && membership.has_majority(|id| {
+                    self.followers.iter().all(|f| f.id != id || f.round >= round.number)
+                })
         };
         // An answer to a later round also counts for earlier ones, so rounds finish in order.
         while let Some(round) = self.rounds.pop_front_if(is_answered) {
@@ -326,9 +330,9 @@ impl Member {
         let membership = in_force(self.raft.store().memberships(), &self.given);
         // Finishing a round makes room for the next. In a group of one, the new round finishes at
         // once too.
-        leadership.finish_rounds(membership);
+        leadership.finish_rounds(membership, self.raft.raft_log.committed);
         let is_new_round = leadership.start_round(&self.raft);
-        leadership.finish_rounds(membership);
+        leadership.finish_rounds(membership, self.raft.raft_log.committed);
         if is_new_round {
             self.poll();
         }

@@ -125,6 +125,8 @@ pub struct Member {
     compared: ComparedLog,
     /// The commit index at the last flush, and the term by which that entry was committed.
     known_commit: (u64, u64),
+    /// The last entry that a leader has said is on its own disk.
+    leader_saved: LogId,
     is_abstaining: bool,
     fitness: LeaderFitness,
     backoff: LeadershipBackoff,
@@ -216,6 +218,7 @@ impl Member {
             is_superseded: false,
             compared: ComparedLog::default(),
             known_commit,
+            leader_saved: LogId::default(),
             is_abstaining: false,
             fitness: LeaderFitness::default(),
             stopping: None,
@@ -321,6 +324,7 @@ impl Member {
 
     /// Ends a turn.
     pub fn flush(&mut self) -> MemberEffects {
+        self.commit_with_leader();
         self.compare_checkpoint();
         self.forget_settled_copies();
         self.flush_rejections();
@@ -349,8 +353,12 @@ impl Member {
         write.install_waiters.into_iter().for_each(|waiter| _ = waiter.send(()));
         self.note_saved_commit(self.me(), write.commit);
         let last = self.log_id(write.last);
+        let has_entries = last.index > self.raft.raft_log.persisted;
         self.raft.on_persist_entries(last.index, last.term);
         self.follow_role();
+        if has_entries {
+            self.announce_saved_entries(last);
+        }
         self.update_rejoin(|_| ());
     }
 

@@ -386,7 +386,7 @@ impl Member {
         self.sessions.get(peer).is_some_and(|session| session.was_heard_within(within_ticks))
     }
 
-    fn is_membership_settled(&self) -> bool {
+    pub(super) fn is_membership_settled(&self) -> bool {
         (self.given.index.max(1)..=self.raft.raft_log.committed).contains(&self.membership().index)
     }
 

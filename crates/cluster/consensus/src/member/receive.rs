@@ -78,6 +78,7 @@ impl Member {
             }
             MessageBody::Commit { term, index, .. } => self.learn_commit(from, term, index),
             MessageBody::CommitSaved { index } => self.note_saved_commit(from, index),
+            MessageBody::LeaderSaved(last) => self.note_leader_saved(from, last),
             MessageBody::Everywhere { index } => self.applied.everywhere = index,
             MessageBody::Poll { term, .. } | MessageBody::PollReply { term, .. }
                 if term != self.raft.term => {}

@@ -17,11 +17,25 @@
 //! is left that conflicts with the copy's (see `history.rs`).
 //!
 //! This only delays answers. It plays no part in what is committed, or in who may vote.
+//!
+//! **Its cost** would be a second round trip, if followers had to hear of the commit from the leader.
+//! But in a group of two or three, the leader and any one follower are a majority. So the leader says
+//! what its own disk has, and a follower that has an entry of the leader's term on disk too knows by
+//! Raft's usual rule that it is committed. That leaves one round trip and two fsyncs:
+//!
+//! ```text
+//!   leader     Append ─┬─ fsync ─ LeaderSaved ─┐       ┌─► commit ─ fsync ─┬─► acknowledge
+//!   follower           └────────► fsync ───────┴─► commit ─ fsync ─ CommitSaved
+//! ```
+//!
+//! The rejoin rule needs every commit that rests on a lost disk to be complete once the others have
+//! heard of the restart. That still holds, since a follower that hears of it has no leader. A ReadIndex
+//! must cover what a follower may have committed, so it waits for all that has been announced.
 
 use snapdex_protocol::MemberId;
 
 use super::Member;
-use super::wire::MessageBody;
+use super::wire::{LogId, MessageBody};
 
 impl Member {
     /// Whether the rule holds in this group. An only member has nobody to contradict.
@@ -46,6 +60,40 @@ impl Member {
         if let Some(leadership) = &mut self.leadership {
             let saved = leadership.saved_commits.entry(member).or_default();
             *saved = index.max(*saved);
+        }
+    }
+
+    /// If this member leads, tells the followers that are a majority with it that its disk has `last`.
+    pub(super) fn announce_saved_entries(&mut self, last: LogId) {
+        let is_own_entry = self.leadership.is_some() && last.term == self.raft.term;
+        // A term's first entry and a change of members are committed only by the leader.
+        let is_steady = self.raft.commit_to_current_term() && self.is_membership_settled();
+        if !(is_own_entry && is_steady && self.saves_commits()) {
+            return;
+        }
+        let me = self.me();
+        let is_enough =
+            |&peer: &MemberId| self.membership().has_majority(|id| id == me || id == peer);
+        for peer in Vec::from_iter(self.peers().filter(is_enough)) {
+            self.leadership.iter_mut().for_each(|leadership| leadership.announced = last.index);
+            self.send(peer, MessageBody::LeaderSaved(last));
+        }
+    }
+
+    pub(super) fn note_leader_saved(&mut self, from: MemberId, last: LogId) {
+        if last.term == self.raft.term && self.leader() == Some(from) {
+            self.leader_saved = last;
+        }
+    }
+
+    /// Commits what both the leader and this follower have on disk.
+    pub(super) fn commit_with_leader(&mut self) {
+        let LogId { term, index } = self.leader_saved;
+        let index = index.min(self.raft.raft_log.persisted);
+        if self.leader().is_none() {
+            self.leader_saved = LogId::default();
+        } else if index > self.raft.raft_log.committed && self.rejoin.is_recovered() {
+            self.hear_of_commit(term, index);
         }
     }
 

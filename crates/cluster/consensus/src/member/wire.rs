@@ -76,6 +76,9 @@ pub enum MessageBody {
     CommitSaved {
         index: u64,
     },
+    /// The leader's own disk has its log up to this entry of its term, and it is a majority together
+    /// with the receiver. See `saved_commits.rs`.
+    LeaderSaved(LogId),
     /// Every member has the leader's log up to this index, so the receiver may compact its own up
     /// to there.
     Everywhere {

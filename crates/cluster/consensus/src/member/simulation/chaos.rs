@@ -613,6 +613,7 @@ fn nonsense(random: &mut impl RngExt, term: u64, last: u64) -> MessageBody {
     let message = match kind {
         0 if flag => return MessageBody::CommitSaved { index },
         0 => return MessageBody::Commit { term, index, is_awaited: false },
+        1 if flag => return MessageBody::LeaderSaved(log_id),
         1 => return MessageBody::Poll { term, round: index },
         2 => return MessageBody::PollReply { term, round: index },
         3 => {

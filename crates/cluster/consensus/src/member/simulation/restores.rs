@@ -7,7 +7,7 @@ use super::machine::Disk;
 use super::scenarios::{A, B, C, nobody_leads, raft_message, restart, settled, split};
 use super::simulated_group::{GroupBackup, PacketFate, SimulatedGroup, id};
 use crate::member::CheckpointOrigin;
-use crate::member::wire::{HistoryStanding, LogId, MessageBody};
+use crate::member::wire::{HistoryStanding, LogId, MessageBody, RaftMessage};
 use crate::types::Completeness;
 
 /// A quiet group of three that joins as the stores do.
@@ -182,6 +182,26 @@ fn a_store_neither_acknowledges_nor_applies_an_entry_until_a_majority_has_saved_
     // The reports are repeated, although nothing more is committed.
     world.network = Box::new(|_| PacketFate::Arrives);
     world.run_until(|world| told(world) == (before.0 + 1, before.1 + 1));
+}
+
+#[test]
+fn a_follower_saves_a_commit_without_a_second_round_trip_only_if_two_are_a_majority() {
+    for (size, commits) in [(3, 1), (5, 0)] {
+        let mut world = stores_of(size);
+        world.run(1);
+        let leader = (0..size).find(|&at| world.leads(at)).unwrap();
+        let before = world.checker.commit();
+        world.network = Box::new(|packet| match packet.envelope.body {
+            MessageBody::Raft { message: RaftMessage::Appended { .. }, .. } => PacketFate::Lost,
+            _ => PacketFate::Arrives,
+        });
+        world.propose(leader);
+        world.run(1);
+        for at in 0..size {
+            let expected = if at == leader { before } else { before + commits };
+            assert_eq!(world.member(at).unwrap().progress().commit, expected);
+        }
+    }
 }
 
 #[test]
