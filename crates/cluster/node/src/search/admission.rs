@@ -3,7 +3,7 @@
 //! A search may need a dozen nodes. If each decided for itself, one would refuse a search after the
 //! others had worked on it, and an overloaded cluster would spend its time on searches that fail. So
 //! the node that receives the search decides once, before it sends any work, from the queueing delays
-//! that the other nodes report with their replies.
+//! that the other nodes report with their replies, and the time for which those replies were in transit.
 //!
 //! The chance of a refusal rises from 0 to 1 as that delay goes through [`BURST_DELAYS`], as in random
 //! early detection (Floyd and Jacobson, 1993). With a single threshold, all nodes would start and stop

@@ -149,7 +149,8 @@ impl RoundAttempts<'_> {
 
         let took = attempt.sent.elapsed();
         plan.leaves.loads.record_latency(took);
-        plan.leaves.record_overhead(node, took.saturating_sub(timings.total() - timings.catch_up));
+        let transit = took.saturating_sub(timings.total());
+        plan.leaves.record_overhead(node, transit + timings.catch_up, Some(transit));
         plan.leaves.local.shared.stages.leaf_request.observe(took.as_secs_f64());
         let mut finished = self.finished.lock();
         finished.attempts += 1;
@@ -214,7 +215,7 @@ impl RoundAttempts<'_> {
             return Ok(None);
         }
         // An attempt that loses the race reports nothing, which would hide a node's worst requests.
-        leaves.record_overhead(node, waited);
+        leaves.record_overhead(node, waited, None);
         leaves.hedges.inc();
         match self.can_use(&backups) {
             true => Ok(Some(backups)),

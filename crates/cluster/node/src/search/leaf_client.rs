@@ -86,9 +86,9 @@ impl LeafClient {
     }
 
     /// A delay on this node would hold a search up wherever its leaves were, so it is not recorded.
-    pub fn record_overhead(&self, node: MemberId, overhead: Duration) {
+    pub fn record_overhead(&self, node: MemberId, overhead: Duration, transit: Option<Duration>) {
         if node != self.me {
-            self.loads.record_overhead(node, overhead);
+            self.loads.record_overhead(node, overhead, transit);
         }
     }
 

@@ -24,6 +24,8 @@ const WAIT_HALF_LIFE: Duration = Duration::from_millis(100);
 const OVERHEAD_HALF_LIFE: Duration = Duration::from_secs(1);
 /// A node's overhead is a moving average over about this many requests.
 const OVERHEAD_MEMORY: u32 = 8;
+/// A longer round trip is taken for a queue that the pings have been in too.
+const MAX_DISTANCE: Duration = Duration::from_millis(100);
 /// A load is a mean over about this long.
 pub const LOAD_HALF_LIFE: Duration = Duration::from_millis(1400);
 /// A node's reported load starts to decay once it has been silent for this long.
@@ -52,6 +54,8 @@ pub struct NodeStatus {
     pub delay: Duration,
     /// The mean time that its recent requests took, apart from queueing and executing.
     pub overhead: Duration,
+    /// The mean time for which they were in transit, which includes the queues of sockets.
+    pub transit: Duration,
 }
 
 /// Why an attempt is worth hedging.
@@ -76,6 +80,14 @@ struct LoadHistory {
     deviation: Duration,
     /// For each kind of [`HedgeReason`], the requests that must finish before its budget is full again.
     owed_requests: [u32; 3],
+}
+
+impl NodeStatus {
+    /// How long requests queue for the node. If the threads that read its sockets cannot keep up,
+    /// that is before they reach the queue that it reports.
+    pub fn queueing_delay(&self, round_trip: Duration) -> Duration {
+        self.report.wait + self.transit.saturating_sub(round_trip.min(MAX_DISTANCE))
+    }
 }
 
 impl HedgeReason {
@@ -110,11 +122,13 @@ impl NodeLoads {
         self.revise(node, |status| status.delay = status.delay.max(delay.min(MAX_DELAY)));
     }
 
-    /// Records the overhead of one request to `node`.
-    pub fn record_overhead(&self, node: MemberId, overhead: Duration) {
+    /// Records the overhead of one request to `node`, and the part of it in `transit` if that is known.
+    pub fn record_overhead(&self, node: MemberId, overhead: Duration, transit: Option<Duration>) {
+        let blend = |old: Duration, new| (old * (OVERHEAD_MEMORY - 1) + new) / OVERHEAD_MEMORY;
         self.revise(node, |status| {
-            let sum = status.overhead * (OVERHEAD_MEMORY - 1) + overhead.min(MAX_LATENESS);
-            status.overhead = sum / OVERHEAD_MEMORY;
+            status.overhead = blend(status.overhead, overhead.min(MAX_LATENESS));
+            status.transit =
+                blend(status.transit, transit.unwrap_or(status.transit).min(MAX_DELAY));
         });
     }
 
@@ -162,12 +176,14 @@ impl NodeLoads {
 fn faded((status, since): (NodeStatus, Instant), now: Instant) -> NodeStatus {
     let age = now.saturating_duration_since(since);
     let of_waits = left_after(age, WAIT_HALF_LIFE);
+    let of_overhead = left_after(age, OVERHEAD_HALF_LIFE);
     let of_load = left_after(age.saturating_sub(LOAD_GRACE), LOAD_HALF_LIFE);
     let LoadReport { wait, load } = status.report;
     NodeStatus {
         report: LoadReport { wait: wait.mul_f32(of_waits), load: load * of_load },
         delay: status.delay.mul_f32(of_waits),
-        overhead: status.overhead.mul_f32(left_after(age, OVERHEAD_HALF_LIFE)),
+        overhead: status.overhead.mul_f32(of_overhead),
+        transit: status.transit.mul_f32(of_overhead),
     }
 }
 
@@ -210,12 +226,26 @@ mod tests {
         let loads = NodeLoads::default();
         let node = MemberId(1);
         let after = |requests| {
-            (0..requests).for_each(|_| loads.record_overhead(node, Duration::from_millis(24)));
+            (0..requests)
+                .for_each(|_| loads.record_overhead(node, Duration::from_millis(24), None));
             loads.statuses()[&node].overhead.as_millis()
         };
         assert_eq!([1, 50].map(after), [3, 23]);
         tokio::time::sleep(10 * WAIT_HALF_LIFE).await;
         assert_eq!(after(0), 11);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn time_in_transit_is_a_queue_unless_it_is_distance_or_a_replica_catching_up() {
+        let queueing_millis = |transit, round_trip| {
+            let loads = NodeLoads::default();
+            let node = MemberId(1);
+            let transit = Some(Duration::from_millis(transit));
+            (0..100).for_each(|_| loads.record_overhead(node, Duration::from_secs(1), transit));
+            loads.statuses()[&node].queueing_delay(Duration::from_millis(round_trip)).as_millis()
+        };
+        assert_eq!([queueing_millis(2, 2), queueing_millis(80, 80)], [0, 0]);
+        assert_eq!([queueing_millis(900, 2), queueing_millis(900, 900)], [897, 799]);
     }
 
     #[tokio::test(start_paused = true)]

@@ -40,9 +40,10 @@ impl<'a> ReplicaCosts<'a> {
             nodes.entry(node).or_insert_with(|| {
                 let mut status = statuses.get(&node).copied().unwrap_or_default();
                 let is_down = node != leaves.me && leaves.network.is_down(node);
-                status.delay += leaves.round_trips.round_trip(node).max(status.overhead)
-                    + UNAVAILABLE_WAIT * u32::from(is_down)
-                    + WAIT_PER_FAILURE * u32::from(tried.contains(&node));
+                status.delay +=
+                    leaves.round_trips.round_trip(node).max(status.overhead).max(status.transit)
+                        + UNAVAILABLE_WAIT * u32::from(is_down)
+                        + WAIT_PER_FAILURE * u32::from(tried.contains(&node));
                 status
             });
         }
@@ -75,9 +76,11 @@ impl<'a> ReplicaCosts<'a> {
         selection.iter().all(|it| self.report(it.node).load < SPARE_BELOW_LOAD)
     }
 
-    /// The longest wait for a core among the selected nodes.
+    /// The longest queue among the selected nodes.
     pub fn queueing_delay(&self, selection: &[SelectedNode]) -> Duration {
-        selection.iter().map(|it| self.nodes[&it.node].report.wait).max().unwrap_or_default()
+        let round_trips = &self.plan.leaves.round_trips;
+        let delay = |node| self.nodes[&node].queueing_delay(round_trips.round_trip(node));
+        selection.iter().map(|it| delay(it.node)).max().unwrap_or_default()
     }
 }
 

@@ -51,8 +51,8 @@ const EXTRA_LEAF_COST: f32 = 0.04;
 const QUEUE_PER_LOAD: Duration = Duration::from_millis(500);
 /// A delay counts if it is this much longer than the best other node's wait, and half as long again.
 const DELAY_NOISE: Duration = Duration::from_millis(3);
-/// Each so much beyond that adds 1. It weighs far more than a queue, because the searches that it
-/// diverts do not make the next node's delay longer.
+/// Each so much beyond that adds 1, which weighs far more than a queue. When all the replicas are
+/// slow, it takes twice the best one's wait, so that an overload does not scatter the queries.
 const DELAY_PER_LOAD: Duration = Duration::from_millis(16);
 
 /// In the usual cover, a node's score is lowered at random by up to this, so that queries differ. Having
@@ -122,7 +122,7 @@ pub fn choose(
             let is_asked = shard_counts.get(&node).is_some_and(|&count| count > 0);
             let busyness = load
                 + wait.div_duration_f32(QUEUE_PER_LOAD)
-                + delay.div_duration_f32(DELAY_PER_LOAD);
+                + delay.div_duration_f32(DELAY_PER_LOAD.max(2 * least_wait));
             match (node == usual, is_asked) {
                 (true, _) => busyness - stickiness,
                 (false, true) => busyness,
