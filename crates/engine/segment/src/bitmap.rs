@@ -9,6 +9,10 @@ use smallvec::SmallVec;
 
 use crate::ids::Doc;
 use crate::paged_bitmap::{PAGE_DOCS, PagedBitmap};
+use crate::simd::vectorised;
+
+/// The cache misses of this many docs overlap.
+const BATCH_DOCS: usize = 128;
 
 /// Appends the docs that some words of a bitmap stand for. The first bit is `first`.
 pub fn push_bits(docs: &mut Vec<Doc>, first: Doc, words: &[u64]) {
@@ -62,51 +66,62 @@ pub fn set_bits(words: &mut [u64], first: Doc, docs: &[Doc]) {
     back.last().into_iter().for_each(set);
 }
 
+/// Whether some ascending docs lie so far apart that few share a cache line of a bitmap.
+#[inline]
+fn are_sparse(docs: &[Doc]) -> bool {
+    const MIN_SPARSE_GAP: usize = 48;
+    let &[first, .., last] = docs else { return false };
+    last.index().saturating_sub(first.index()) >= MIN_SPARSE_GAP * docs.len()
+}
+
+/// The word of each of up to [`BATCH_DOCS`] docs. They are all prefetched before any is read, and no
+/// branch depends on where the pages end, so the cache misses overlap.
+#[inline(always)]
+fn words_of<'a>(pages: &'a PagedBitmap, docs: &[Doc]) -> [&'a u64; BATCH_DOCS] {
+    let mut words = [&0; BATCH_DOCS];
+    words.iter_mut().zip(docs).for_each(|(word, doc)| *word = pages.prefetched(doc.index() / 64));
+    words
+}
+
 /// Moves the docs whose bits are set to the front, and returns their number. The docs must ascend.
 pub(crate) fn retain_set(pages: &PagedBitmap, docs: &mut [Doc]) -> usize {
-    /// If docs lie further apart than this on average, few share a cache line of the bitmap.
-    const MIN_SPARSE_GAP: usize = 48;
-    const BATCH_DOCS: usize = 128;
-    let &mut [first, .., last] = docs else { return retain_set_batch(pages, docs) };
-    if last.index().saturating_sub(first.index()) < MIN_SPARSE_GAP * docs.len() {
-        return retain_set_batch(pages, docs);
-    }
-    // The position at which each doc is stored depends on the words of all earlier docs, so the
-    // cache misses cannot overlap. Prefetching a batch's words is over twice as fast on a large,
-    // cold bitmap.
-    let mut kept = 0;
-    for start in (0..docs.len()).step_by(BATCH_DOCS) {
-        let end = docs.len().min(start + BATCH_DOCS);
-        docs[start..end].iter().for_each(|doc| pages.prefetch(doc.index() / 64));
-        let more = retain_set_batch(pages, &mut docs[start..end]);
-        if kept < start {
-            docs.copy_within(start..start + more, kept);
-        }
-        kept += more;
-    }
-    kept
+    if are_sparse(docs) { retain_where(pages, docs, true) } else { retain_set_batch(pages, docs) }
+}
+
+/// Like [`retain_set`], for the docs whose bits have either value.
+#[inline]
+pub(crate) fn retain_where(pages: &PagedBitmap, docs: &mut [Doc], is_set: bool) -> usize {
+    vectorised(
+        #[inline(always)]
+        move || {
+            let mut kept = 0;
+            for start in (0..docs.len()).step_by(BATCH_DOCS) {
+                let batch = start..docs.len().min(start + BATCH_DOCS);
+                for (&&word, at) in words_of(pages, &docs[batch.clone()]).iter().zip(batch) {
+                    let doc = docs[at];
+                    docs[kept] = doc;
+                    kept += usize::from((word >> (doc.0 % 64) & 1 == 1) == is_set);
+                }
+            }
+            kept
+        },
+    )
 }
 
 /// How many of some ascending docs have their bits set.
-#[inline]
+#[inline(always)]
 pub(crate) fn count_set(pages: &PagedBitmap, docs: &[Doc]) -> usize {
-    // Nothing here waits for a load, so the cache misses overlap.
+    let bit = |word: u64, doc: &Doc| (word >> (doc.0 % 64) & 1) as usize;
+    if let [first, .., last] = docs
+        && first.index() / PAGE_DOCS == last.index() / PAGE_DOCS
+        && let Some(words) = pages.get(first.index() / PAGE_DOCS)
+    {
+        return docs.iter().map(|doc| bit(words[doc.index() % PAGE_DOCS / 64], doc)).sum();
+    }
     let mut count = 0;
-    let mut rest = docs;
-    while let Some(first) = rest.first() {
-        let page = first.index() / PAGE_DOCS;
-        let is_within = |doc: &Doc| doc.index() / PAGE_DOCS == page;
-        let len = if rest.last().is_some_and(is_within) {
-            rest.len()
-        } else {
-            rest.partition_point(is_within)
-        };
-        let within;
-        (within, rest) = rest.split_at(len.max(1));
-        if let Some(words) = pages.get(page) {
-            let bit =
-                |doc: &Doc| (words[doc.index() % PAGE_DOCS / 64] >> (doc.0 % 64) & 1) as usize;
-            count += within.iter().map(bit).sum::<usize>();
+    for docs in docs.chunks(BATCH_DOCS) {
+        for (&&word, doc) in words_of(pages, docs).iter().zip(docs) {
+            count += bit(word, doc);
         }
     }
     count
@@ -339,6 +354,9 @@ mod tests {
             let kept = [retain_set(&pages, &mut chosen), scalar::retain_set(&pages, &mut plainly, 0..docs.len(), 0)];
             prop_assert_eq!(&chosen[..kept[0]], &expected);
             prop_assert_eq!(&plainly[..kept[1]], &expected);
+            let mut clear = Vec::from_iter(docs.iter().copied());
+            let kept = retain_where(&pages, &mut clear, false);
+            prop_assert!(clear[..kept].iter().eq(docs.iter().filter(|doc| !is_set(doc))));
         }
     }
 }

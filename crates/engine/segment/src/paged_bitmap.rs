@@ -36,12 +36,12 @@ impl PagedBitmap {
         self.get(index / PAGE_WORDS).map_or(0, |page| page[index % PAGE_WORDS])
     }
 
-    /// Prefetches a word.
-    #[inline]
-    pub fn prefetch(&self, index: usize) {
-        if let Some(page) = self.get(index / PAGE_WORDS) {
-            crate::simd::prefetch::<1>(bytemuck::bytes_of(&page[index % PAGE_WORDS]));
-        }
+    /// A word, which is prefetched and not yet read.
+    #[inline(always)]
+    pub fn prefetched(&self, index: usize) -> &u64 {
+        let word = self.get(index / PAGE_WORDS).map_or(&0, |page| &page[index % PAGE_WORDS]);
+        crate::simd::prefetch::<1>(bytemuck::bytes_of(word));
+        word
     }
 
     /// Intersects `words` with this bitmap, starting at its word `index`.

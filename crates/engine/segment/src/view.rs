@@ -258,11 +258,9 @@ impl View {
         postings.each_chunk(|chunk| match chunk {
             PostingsChunk::Docs(docs) => {
                 buffer[..docs.len()].copy_from_slice(docs);
-                let kept = bitmap::retain_set(&self.visible.pages, &mut buffer[..docs.len()]);
-                if kept < docs.len() {
-                    let mut visible = buffer[..kept].iter().peekable();
-                    hidden.extend(docs.iter().filter(|doc| visible.next_if_eq(doc).is_none()));
-                }
+                let kept =
+                    bitmap::retain_where(&self.visible.pages, &mut buffer[..docs.len()], false);
+                hidden.extend_from_slice(&buffer[..kept]);
             }
             PostingsChunk::Bits { first, words } => {
                 for (&word, at) in words.iter().zip(first.index() / 64..) {

@@ -22,7 +22,7 @@ use crate::matching::{PostingsCursor, QueryCompiler};
 
 /// Looking up a doc that has changed costs about as much as testing this many postings, if the
 /// view's bitmap is not in the CPU cache.
-const POSTINGS_PER_CHANGE: u32 = 16;
+const POSTINGS_PER_CHANGE: u32 = 32;
 /// A term is cached only if it has this many times the docs of the smallest result that is cached.
 const MIN_POSTINGS_FACTOR: u64 = 8;
 
