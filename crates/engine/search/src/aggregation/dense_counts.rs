@@ -9,7 +9,7 @@ use snapdex_segment::{bounds_of, count_where};
 
 use super::part_scan::PartScanInfo;
 use super::row_block::{
-    BucketOrdinal, RowBlock, RowSelection, count_buckets, each_nonzero, map_into, update,
+    BucketOrdinal, RowSelection, count_buckets, each_nonzero, map_into, update,
 };
 
 /// Clearing this many counts and looking through them costs less than finding one row's group.
@@ -27,6 +27,7 @@ pub(super) struct DenseCounts {
     places: Vec<u32>,
     inside: RowSelection,
     outside: RowSelection,
+    outside_buckets: Vec<BucketOrdinal>,
 }
 
 impl DenseCounts {
@@ -58,24 +59,24 @@ impl DenseCounts {
         true
     }
 
-    /// Counts the rows whose keys the array covers. Returns the other rows, and leaves only their
-    /// keys in `keys`.
+    /// Counts the rows whose keys the array covers. Returns the parent buckets of the other rows,
+    /// and leaves only their keys in `keys`.
     pub fn count<'b>(
         &'b mut self,
         keys: &mut Vec<i64>,
-        block: RowBlock<'b>,
+        buckets: Option<&'b [BucketOrdinal]>,
         parents: usize,
         scan: &PartScanInfo,
-    ) -> RowBlock<'b> {
+    ) -> Option<&'b [BucketOrdinal]> {
         if self.is_disabled || keys.is_empty() {
-            return block;
+            return buckets;
         }
         let mut outside = 0;
         if !self.find_places(keys) {
             outside = self.cover(keys, keys.len() / 16, parents, scan);
             if 2 * outside > keys.len() {
                 self.is_disabled = true;
-                return block;
+                return buckets;
             }
             self.find_places(keys);
         }
@@ -83,9 +84,7 @@ impl DenseCounts {
         if outside > 0 {
             self.inside.select(&self.places, move |place| place < span);
         }
-        update(&mut self.places, block.buckets.unwrap_or_default(), move |it, parent| {
-            it + parent * span
-        });
+        update(&mut self.places, buckets.unwrap_or_default(), move |it, parent| it + parent * span);
         if outside > 0 {
             self.inside.compact(&mut self.places);
         } else {
@@ -93,7 +92,10 @@ impl DenseCounts {
         }
         count_buckets(&mut self.counts, &self.places, 1);
         self.outside.compact(keys);
-        self.outside.rows(block)
+        self.outside_buckets.clear();
+        self.outside_buckets.extend_from_slice(if outside > 0 { buckets? } else { &buckets?[..0] });
+        self.outside.compact(&mut self.outside_buckets);
+        Some(&self.outside_buckets)
     }
 
     /// Finds each key's index within its parent bucket, or `span` if it is not covered. Returns

@@ -6,6 +6,7 @@
 //! | stage | is indexed by | is emptied |
 //! |---|---|---|
 //! | [`TermOrdinalTable`] | a part's own ordinals | after each part |
+//! | a list of the keys of small blocks | nothing | when it has a block's worth |
 //! | [`DenseCounts`] | keys | after the last part |
 //! | the [`GroupTable`] | any key | never |
 
@@ -21,13 +22,16 @@ use super::group_table::GroupTable;
 use super::metric::MetricAccumulator;
 use super::page_key_range::PageKeyRanges;
 use super::part_scan::{AggregationContext, PartScanInfo};
-use super::row_block::{BucketOrdinal, RowBlock, count_buckets, count_rows};
+use super::row_block::{BLOCK_ROWS, BucketOrdinal, RowBlock, count_buckets, count_rows};
 use super::saved_state::{CollectorStateReader, CollectorStateWriter};
 use super::term_ordinal_table::TermOrdinalTable;
 use crate::cache::CacheKey;
 use crate::deadline::Deadline;
 use crate::messages::{GroupColumns, GroupResult, inline_metrics};
 use crate::ordered_key::OrderedKey;
+
+/// Counting a block has a fixed cost of about this many rows, so smaller ones are put together.
+const MIN_COUNTED_ROWS: usize = 512;
 
 /// Groups as they appear, with their counts and the metrics that are sent with them.
 pub(super) struct GroupAccumulator<'a> {
@@ -38,6 +42,9 @@ pub(super) struct GroupAccumulator<'a> {
     /// Rows that have not reached their groups yet, if there is one source and there are no
     /// metrics.
     dense: Option<DenseCounts>,
+    /// The keys of rows that wait for more, if there is one parent bucket. Most parts have only a
+    /// few matches.
+    waiting_keys: Vec<i64>,
     /// Rows of the current part that have not reached their groups yet, counted by the part's own
     /// term ordinals.
     term_counts: TermOrdinalTable,
@@ -64,6 +71,7 @@ impl<'a> GroupAccumulator<'a> {
             counts: Vec::new(),
             metrics,
             dense,
+            waiting_keys: Vec::new(),
             term_counts,
             last_scan: None,
         })
@@ -81,12 +89,12 @@ impl<'a> GroupAccumulator<'a> {
         let is_first_block = self.last_scan.replace(scan.id) != Some(scan.id);
         // A table that is soon to be cleared has to see its groups as they come.
         let is_expected_to_grow = self.by.levels[0].table.max_rows.is_none();
-        let Some(dense) = self.dense.as_mut().filter(|_| is_expected_to_grow) else {
+        if self.dense.is_none() || !is_expected_to_grow {
             let (block, len) = self.by.assign(block, windows, scan)?;
             self.counts.resize(len, 0);
             count_rows(&mut self.counts, block, scan.sign);
             return self.metrics.iter_mut().try_for_each(|it| it.collect(block, len, scan));
-        };
+        }
         let GroupByLevel { source, reader, table, groups, .. } = &mut self.by.levels[0];
         let field = source.values.field;
         if source.is_of_terms() && self.term_counts.prepare_counts(field, self.by.parents, scan) {
@@ -106,11 +114,39 @@ impl<'a> GroupAccumulator<'a> {
             add_counts(table, &mut self.counts, None, keys, &lengths, scan);
             return Ok(());
         }
-        let rest = dense.count(keys, rows, self.by.parents, scan);
-        table.look_up(keys, rest.buckets, groups, scan);
-        self.counts.resize(table.len(), 0);
-        count_buckets(&mut self.counts, groups, scan.sign);
-        if dense.is_disabled() { self.flush_counts(scan) } else { Ok(()) }
+        if self.by.parents == 1 && keys.len() < MIN_COUNTED_ROWS {
+            self.waiting_keys.extend_from_slice(keys);
+            if self.waiting_keys.len() < BLOCK_ROWS {
+                return Ok(());
+            }
+            self.count_waiting(scan);
+        } else {
+            let dense = self.dense.as_mut().expect("only counts are wanted");
+            let rest = dense.count(keys, rows.buckets, self.by.parents, scan);
+            table.look_up(keys, rest, groups, scan);
+            self.counts.resize(table.len(), 0);
+            count_buckets(&mut self.counts, groups, scan.sign);
+        }
+        if self.dense.as_ref().is_some_and(DenseCounts::is_disabled) {
+            self.flush_counts(scan)?;
+        }
+        Ok(())
+    }
+
+    fn count_waiting(&mut self, scan: &PartScanInfo) {
+        let keys = &mut self.waiting_keys;
+        let GroupByLevel { table, groups, .. } = &mut self.by.levels[0];
+        if let Some(dense) = &mut self.dense
+            && (keys.len() >= MIN_COUNTED_ROWS || !dense.is_empty())
+        {
+            dense.count(keys, None, 1, scan);
+        }
+        if !keys.is_empty() {
+            table.look_up(keys, None, groups, scan);
+            self.counts.resize(table.len(), 0);
+            count_buckets(&mut self.counts, groups, scan.sign);
+            keys.clear();
+        }
     }
 
     /// Drops all but the first `len` metrics, in the middle of a scan.
@@ -146,12 +182,13 @@ impl<'a> GroupAccumulator<'a> {
 
     /// Whether all the rows so far are in their groups, if those are of numbers.
     pub fn are_counts_flushed(&self) -> bool {
-        self.dense.as_ref().is_none_or(DenseCounts::is_empty)
+        self.waiting_keys.is_empty() && self.dense.as_ref().is_none_or(DenseCounts::is_empty)
     }
 
     /// Moves all pending counts to their groups.
     pub fn flush_counts(&mut self, scan: &PartScanInfo) -> Result<()> {
         self.translate_counts(scan)?;
+        self.count_waiting(scan);
         let Some(dense) = self.dense.as_mut().filter(|it| !it.is_empty()) else { return Ok(()) };
         let table = &mut self.by.levels[0].table;
         let are_all_new = table.len() == 0;
@@ -253,6 +290,7 @@ impl<'a> GroupAccumulator<'a> {
         self.by.clear_groups();
         self.filter.iter_mut().for_each(GroupFilter::clear);
         self.term_counts.clear();
+        self.waiting_keys.clear();
         self.dense.iter_mut().for_each(DenseCounts::clear);
         self.counts = Vec::new();
         self.metrics.iter_mut().for_each(MetricAccumulator::clear);

@@ -18,7 +18,7 @@ use crate::doc_set::DocSet;
 /// Marks a term whose group has not been looked up yet.
 const UNSEEN: BucketOrdinal = NO_BUCKET - 1;
 /// With fewer rows in a part, it is not worth finding out how many terms it has.
-const MIN_PART_ROWS: u64 = 64;
+const MIN_PART_ROWS: u64 = 384;
 /// How many slots a part may have for each of its rows.
 const MAX_SLOTS_PER_ROW: u64 = 2;
 

@@ -61,7 +61,8 @@ struct GroupsOmittedFromCache {
 
 /// The groups of one parent bucket.
 struct GroupRanking {
-    /// The groups whose counts are exact and above `bound`, each with its count.
+    /// The groups whose counts are exact and above `bound`, each with its count. Those that are too
+    /// small to be sent or saved may be left out.
     known: Vec<(i64, BucketOrdinal)>,
     /// No other group has more rows than this.
     bound: i64,
@@ -154,7 +155,8 @@ impl<'a> TopGroupsCollector<'a> {
         self.groups.apply_filter(deadline)
     }
 
-    fn ranking(&self, parent: usize, groups: &[BucketOrdinal]) -> GroupRanking {
+    /// Ranks the groups of a parent bucket, of which at most `max_sent` will be sent.
+    fn ranking(&self, parent: usize, groups: &[BucketOrdinal], max_sent: usize) -> GroupRanking {
         let omitted = self.omitted.get(parent).copied().unwrap_or_default();
         let count = |&group: &BucketOrdinal| self.groups.counts[group as usize];
         // A group that appeared after loading may be one that was omitted, so its count is only
@@ -164,9 +166,23 @@ impl<'a> TopGroupsCollector<'a> {
             _ => groups.split_at(groups.partition_point(|&it| (it as usize) < self.loaded_groups)),
         };
         let bound = omitted.max_count + gained.iter().map(count).fold(0, i64::max);
-        let mut known: Vec<_> = exact.iter().map(|group| (count(group), *group)).collect();
-        known.retain(|&(count, _)| count > bound);
-        GroupRanking { known, bound, total: omitted.total + groups.iter().map(count).sum::<i64>() }
+        let wanted = 2 * max_sent.clamp(1, u32::MAX as usize) + self.spare_groups + 1;
+        let mut capacity = 2 * wanted;
+        let mut known = Vec::with_capacity(capacity.min(exact.len()));
+        let mut least = bound + 1;
+        let mut total = omitted.total + gained.iter().map(count).sum::<i64>();
+        for group in exact {
+            total += count(group);
+            if count(group) >= least {
+                known.push((count(group), *group));
+                if known.len() == capacity {
+                    least = known.select_nth_unstable_by_key(wanted, |it| Reverse(it.0)).1.0;
+                    known.retain(|it| it.0 >= least);
+                    capacity = 2 * known.len();
+                }
+            }
+        }
+        GroupRanking { known, bound, total }
     }
 
     /// The reply to [`AggregationRequest::TopByCount`], unless the cache has left out too much.
@@ -356,7 +372,12 @@ impl<'a> AggregationCollector<'a> for TopGroupsCollector<'a> {
             let reply = if self.charged_bytes.is_none() {
                 Some(AggregationReply::TooManyGroups)
             } else if let &AggregationRequest::TopByCount { size, spare } = request {
-                self.top(&self.ranking(parent, groups), size, spare, replies)?
+                self.top(
+                    &self.ranking(parent, groups, size.max(1).saturating_add(spare)),
+                    size,
+                    spare,
+                    replies,
+                )?
             } else if let &AggregationRequest::TopByOrder { size, min_count } = request {
                 let key = self.ranking_key.ok_or_else(malformed)?;
                 self.best(groups, key, size, min_count, replies)?
@@ -382,7 +403,7 @@ impl<'a> AggregationCollector<'a> for TopGroupsCollector<'a> {
                 kept.extend(groups);
                 continue;
             };
-            let ranking = self.ranking(parent, groups);
+            let ranking = self.ranking(parent, groups, size.max(1).saturating_add(spare));
             let sent = ranking.worth_sending(size.clamp(1, u32::MAX as usize), spare);
             let max_count =
                 ranking.nth_largest(2 * sent + self.spare_groups + 1).max(ranking.bound);

@@ -21,7 +21,7 @@ use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use parking_lot::{RwLock, RwLockReadGuard};
 use snapdex_schema::Result;
-use snapdex_segment::{Ordinal, Part, PartId, TermDictionary, bounds_of, look_up, vectorised};
+use snapdex_segment::{Ordinal, Part, PartId, TermDictionary, bounds_of, look_up};
 
 use crate::deadline::Deadline;
 
@@ -98,19 +98,17 @@ impl GlobalOrdinals {
         globals: &mut Vec<u32>,
         deadline: &Deadline,
     ) -> Result<()> {
-        let mut places = vec![0; ordinals.len()];
-        vectorised(
-            #[inline(always)]
-            || {
-                places
-                    .iter_mut()
-                    .zip(ordinals)
-                    .for_each(|(to, &ordinal)| *to = place(ordinal) as u32)
-            },
-        );
+        /// With fewer ordinals, a plain loop is quicker than a vector kernel.
+        const MIN_VECTORISED: usize = 256;
         let contents = self.contents.read();
         let table = contents.tables.get(&part.address()).map_or(&[UNKNOWN][..], Vec::as_slice);
-        look_up(table, &places, globals);
+        let places = ordinals.iter().map(|&ordinal| place(ordinal));
+        if ordinals.len() < MIN_VECTORISED {
+            globals.clear();
+            globals.extend(places.map(|place| table.get(place).copied().unwrap_or(UNKNOWN)));
+        } else {
+            look_up(table, &Vec::from_iter(places.map(|place| place as u32)), globals);
+        }
         drop(contents);
         if let Some((_, UNKNOWN)) = bounds_of(globals) {
             self.add_unknown_terms(part, &terms(), ordinals, globals, deadline)?;
