@@ -1,7 +1,10 @@
-//! Caches a query's matches in a segment, like Lucene's `LRUQueryCache`.
+//! Caches a query's matches in each segment, like Lucene's `LRUQueryCache`.
 //!
 //! What a query matches in a segment never changes. Only the visibility of those docs does. So the
 //! cached matches include hidden docs, and each search removes those that its own view hides.
+//!
+//! One entry holds all of a query's segments. A lookup costs as much as searching a small segment, so
+//! only then is it worth caching those too.
 //!
 //! Only queries that have to test docs are cached. A term's postings are such a list already.
 //!
@@ -10,6 +13,7 @@
 //! only the latter are listed.
 
 use std::borrow::Cow;
+use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 
 use snapdex_query::{Bool, Query};
@@ -17,7 +21,9 @@ use snapdex_schema::{FieldId, Mapping, Result};
 use snapdex_segment::{Part, PartId, View};
 
 use super::compressed_doc_set::CompressedDocSet;
+use super::entry_table::CacheSlot;
 use super::{CacheKey, IndexCacheHandle, key};
+use crate::doc_set::DocSet;
 use crate::lazy_doc_set::{LazyDocSet, TermHiddenDocs};
 use crate::matching::{QueryCompiler, count, find, find_all, is_worth_counting};
 
@@ -33,16 +39,72 @@ pub(crate) struct CachingMatcher<'a> {
     term: Option<(FieldId, &'a str)>,
     /// Finds the matches that lack the term, if there can be any.
     others: Option<Box<CachingMatcher<'a>>>,
-    /// The query's cache key and its hash, if the matches are to be cached.
-    query_key: Option<(Arc<[u8]>, u64)>,
+    /// Present if the matches are to be cached.
+    cached: Option<CachedMatches<'a>>,
     /// Whether the matches may be only [counted](LazyDocSet::counted).
     may_count: bool,
 }
 
 struct MatchCacheEntry {
+    query_key: CacheKey,
+    segments: Vec<SegmentMatches>,
+}
+
+/// The matches of one segment, hidden or not.
+#[derive(Clone)]
+struct SegmentMatches {
     part: PartId,
-    query_key: Arc<[u8]>,
-    docs: CompressedDocSet,
+    /// It is `None` if there are none.
+    docs: Option<Arc<CompressedDocSet>>,
+}
+
+/// A query's entry, and what one search will add to it when it is dropped.
+struct CachedMatches<'a> {
+    cache: IndexCacheHandle<'a>,
+    slot: CacheSlot<'a, MatchCacheEntry>,
+    query_key: CacheKey,
+    entry: Option<Arc<MatchCacheEntry>>,
+    found: RefCell<Vec<SegmentMatches>>,
+    /// What finding those took.
+    work: Cell<u64>,
+}
+
+impl<'a> CachedMatches<'a> {
+    fn open(query: &Query, mapping: &Mapping, cache: IndexCacheHandle<'a>) -> Option<Self> {
+        if !cache.is_enabled || key::has_postings_already(query, mapping) {
+            return None;
+        }
+        let mut query_key = CacheKey::default();
+        query_key.add_query(query);
+        let slot =
+            cache.slot((cache.index, &query_key), u64::MAX).filter(|_| query_key.is_short())?;
+        let entry = slot.find(|it: &MatchCacheEntry| it.query_key == query_key);
+        let (found, work) = Default::default();
+        Some(CachedMatches { cache, slot, query_key, entry, found, work })
+    }
+
+    fn segments(&self) -> impl Iterator<Item = &SegmentMatches> {
+        self.entry.iter().flat_map(|entry| &entry.segments)
+    }
+}
+
+impl Drop for CachedMatches<'_> {
+    fn drop(&mut self) {
+        let mut segments = self.found.take();
+        if segments.is_empty()
+            || self.entry.is_none() && !self.cache.is_worth_caching(self.work.get())
+        {
+            return;
+        }
+        segments.extend(self.segments().filter(|it| it.part.exists()).cloned());
+        segments.shrink_to_fit();
+        let sets = segments.iter().flat_map(|it| &it.docs);
+        let heap_bytes = self.query_key.len()
+            + size_of_val(&segments[..])
+            + sets.map(|docs| 2 * size_of::<CompressedDocSet>() + docs.size_bytes()).sum::<usize>();
+        self.slot
+            .insert(MatchCacheEntry { query_key: self.query_key.clone(), segments }, heap_bytes);
+    }
 }
 
 impl<'a> CachingMatcher<'a> {
@@ -68,15 +130,8 @@ impl<'a> CachingMatcher<'a> {
         mapping: &Mapping,
         cache: IndexCacheHandle<'a>,
     ) -> Self {
-        let query_key =
-            (cache.is_enabled && !key::has_postings_already(&query, mapping)).then(|| {
-                let mut query_key = CacheKey::default();
-                query_key.add_query(&query);
-                query_key
-            });
-        let query_key = query_key.filter(CacheKey::is_short).map(|key| key.0);
-        let query_key = query_key.map(|bytes| (Arc::from(&bytes[..]), key::hash(bytes)));
-        CachingMatcher { query, cache, term: None, others: None, query_key, may_count: false }
+        let cached = CachedMatches::open(&query, mapping, cache);
+        CachingMatcher { query, cache, term: None, others: None, cached, may_count: false }
     }
 
     /// With `may_count`, the matcher only counts a part's matches when that is much cheaper than
@@ -105,32 +160,26 @@ impl<'a> CachingMatcher<'a> {
         let docs = u64::from(part.reader.len());
         // Where most docs are hidden, it is cheaper not to test them.
         let is_fit = matches!(view.part(), Part::Segment(_)) && 2 * view.count() >= docs;
-        let query_key = self.query_key.as_ref().filter(|_| is_fit);
-        let slot = |work| self.cache.slot::<MatchCacheEntry>((address, query_key?.1), work);
-        let fits = |entry: &MatchCacheEntry| {
-            entry.part.address() == address && query_key.is_some_and(|it| entry.query_key == it.0)
-        };
-        if let Some(entry) = slot(docs).and_then(|slot| slot.find(fits)) {
-            part.deadline.spend(entry.docs.size_bytes())?;
-            return Ok(entry.docs.visible(view).into());
+        let cached = self.cached.as_ref().filter(|_| is_fit);
+        if let Some(segment) =
+            cached.and_then(|it| it.segments().find(|it| it.part.address() == address))
+        {
+            let Some(docs) = &segment.docs else { return Ok(DocSet::new(0).into()) };
+            part.deadline.spend(docs.size_bytes())?;
+            return Ok(docs.visible(view).into());
         }
+        let before = part.deadline.spent();
         let filter = part.filter(&self.query)?;
         if self.may_count && is_worth_counting(&filter, view)? {
             return count(filter, view, part.deadline).map(LazyDocSet::counted);
         }
-        let Some((query_key, _)) = query_key else {
+        let Some(cached) = cached else {
             return find(filter, view, part.deadline).map(LazyDocSet::from);
         };
-        let before = part.deadline.spent();
         let mut matches = find_all(filter, part.reader.len(), part.deadline)?.compact();
-        if let Some(slot) = slot(part.deadline.spent() - before) {
-            let docs = CompressedDocSet::new(&matches);
-            let heap_bytes = docs.size_bytes() + query_key.len();
-            slot.insert(
-                MatchCacheEntry { part: view.part().id(), query_key: query_key.clone(), docs },
-                heap_bytes,
-            );
-        }
+        cached.work.set(cached.work.get() + part.deadline.spent() - before);
+        let docs = (matches.len() > 0).then(|| CompressedDocSet::new(&matches).into());
+        cached.found.borrow_mut().push(SegmentMatches { part: view.part().id(), docs });
         matches.keep_visible(view);
         Ok(matches.into())
     }
