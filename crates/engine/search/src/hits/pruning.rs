@@ -307,7 +307,8 @@ pub(super) fn offer_by_score(
         if !competitive.next(threshold, &mut docs, part.deadline)? {
             return Ok(());
         }
-        top.offer_scored(&docs, scores.of(&docs)?)?;
+        let exact = competitive.exact_scores(query).map_or_else(|| scores.of(&docs), Ok)?;
+        top.offer_scored(&docs, exact)?;
     }
 }
 
