@@ -5,11 +5,11 @@ use std::borrow::Cow;
 use snapdex_schema::{FieldType, Value};
 
 use crate::block_cache::BlockSet;
-use crate::column::{KeywordColumn, LengthColumn, NumericColumn, StoredText, text_of, value_of};
+use crate::column::{
+    KeywordColumn, LengthColumn, NumericColumn, StoredText, StringArray, text_of, value_of,
+};
 use crate::error::ReadError;
 use crate::ids::{Doc, Ordinal};
-
-use crate::terms::TermDictionary;
 
 const FEW_TERMS: u32 = 256;
 
@@ -22,8 +22,22 @@ pub(crate) enum ValueStorage<'a> {
     Numbers(NumericColumn<'a>, FieldType),
     /// If the text is not stored, no doc is said to have any.
     Text(LengthColumn<'a>, StoredText<'a>),
-    Keyword(KeywordColumn<'a>, TermDictionary<'a>),
-    Array(LengthColumn<'a>, KeywordColumn<'a>, TermDictionary<'a>),
+    Keyword(KeywordColumn<'a>, TermTexts<'a>),
+    Array(LengthColumn<'a>, KeywordColumn<'a>, TermTexts<'a>),
+}
+
+/// The part of a dictionary that gives the text of an ordinal.
+#[derive(Clone, Copy)]
+pub(crate) struct TermTexts<'a> {
+    pub len: u32,
+    pub texts: StringArray<'a>,
+}
+
+impl<'a> TermTexts<'a> {
+    #[inline]
+    fn text(&self, ordinal: Ordinal) -> Result<Cow<'a, str>, ReadError> {
+        self.texts.get(ordinal.index()).map(text_of)
+    }
 }
 
 /// One element of an array: a keyword, or NULL.
@@ -40,11 +54,27 @@ pub enum BorrowedValue<'a, Elements> {
 }
 
 impl<'a> FieldValueReader<'a> {
-    /// The longest chain of loads that leads to a value.
-    pub(crate) const LINKS: usize = 3;
+    /// Fetches together the values of some docs in some fields, which may be of different parts.
+    ///
+    /// Reading a value takes a chain of up to four loads. Row by row, their misses would come one
+    /// after another. So this takes the first link of every chain, then the second, and so on.
+    pub fn prefetch_all<'r>(
+        wanted: impl Iterator<Item = (&'r Self, &'r [Doc])> + Clone,
+    ) -> Result<(), ReadError>
+    where
+        'a: 'r,
+    {
+        const LINKS: usize = 4;
+        let mut blocks = BlockSet::default();
+        for link in 0..LINKS {
+            wanted.clone().try_for_each(|(field, docs)| field.prefetch(docs, link, &mut blocks))?;
+            blocks.load()?;
+        }
+        Ok(())
+    }
 
     /// Announces one link of the chain to each doc's value. Load the earlier links first.
-    pub(crate) fn prefetch(
+    fn prefetch(
         &self,
         docs: &[Doc],
         link: usize,
@@ -73,12 +103,23 @@ impl<'a> FieldValueReader<'a> {
                 }
             }
             // If there are few terms, most are in the cache already.
-            (
-                ValueStorage::Keyword(keywords, terms) | ValueStorage::Array(_, keywords, terms),
-                2,
-            ) if terms.len() > FEW_TERMS => {
+            (ValueStorage::Keyword(keywords, terms), 1)
+            | (ValueStorage::Array(_, keywords, terms), 2)
+                if terms.len > FEW_TERMS =>
+            {
                 for &doc in docs {
-                    keywords.each(doc, |ordinal| terms.prefetch_text(ordinal, blocks))?;
+                    keywords.each(doc, |ordinal| {
+                        terms.texts.spans.prefetch(ordinal.index(), blocks);
+                        Ok(())
+                    })?;
+                }
+            }
+            (ValueStorage::Keyword(keywords, terms), 2)
+            | (ValueStorage::Array(_, keywords, terms), 3)
+                if terms.len > FEW_TERMS =>
+            {
+                for &doc in docs {
+                    keywords.each(doc, |ordinal| terms.texts.prefetch(ordinal.index(), blocks))?;
                 }
             }
             _ => {}

@@ -18,7 +18,7 @@ use crate::column::{
     ZoneMap,
 };
 use crate::error::ReadError;
-use crate::field_values::{FieldValueReader, ValueStorage};
+use crate::field_values::{FieldValueReader, TermTexts, ValueStorage};
 use crate::ids::Doc;
 use crate::segment::{Segment, SegmentReader};
 use crate::tail::Tail;
@@ -188,24 +188,6 @@ impl<'a> PartReader<'a> {
         blocks.load()
     }
 
-    /// Fetches together the values of some docs in some of this part's fields.
-    ///
-    /// Reading a value takes a chain of two or three loads. Row by row, their misses would come one
-    /// after another. So this takes the first link of every chain, then the second, and so on.
-    pub fn prefetch_rows<'r>(
-        &'r self,
-        fields: impl Iterator<Item = &'r FieldValueReader<'r>> + Clone,
-        docs: &[Doc],
-    ) -> Result<(), ReadError> {
-        let mut blocks = BlockSet::default();
-
-        for link in 0..FieldValueReader::LINKS {
-            fields.clone().try_for_each(|field| field.prefetch(docs, link, &mut blocks))?;
-            blocks.load()?;
-        }
-        Ok(())
-    }
-
     /// The row that was pushed. A column that no field stores is NULL, and one that is stored only
     /// for `_source` is its JSON text.
     pub fn row(&self, doc: Doc) -> Result<Row, ReadError> {
@@ -230,15 +212,27 @@ impl<'a> PartReader<'a> {
                 ValueStorage::Text(LengthColumn::default(), StoredText::default())
             }
             FieldStorage::Keyword { array: false } => {
-                ValueStorage::Keyword(self.keywords(field), self.terms(field))
+                ValueStorage::Keyword(self.keywords(field), self.term_texts(field))
             }
-            FieldStorage::Keyword { array: true } => {
-                ValueStorage::Array(self.lengths(field), self.keywords(field), self.terms(field))
-            }
+            FieldStorage::Keyword { array: true } => ValueStorage::Array(
+                self.lengths(field),
+                self.keywords(field),
+                self.term_texts(field),
+            ),
             FieldStorage::Integer | FieldStorage::Double => {
                 ValueStorage::Numbers(self.numbers(field), self.kind(field))
             }
         })
+    }
+
+    fn term_texts(&self, field: FieldId) -> TermTexts<'_> {
+        match &self.source {
+            PartRef::Tail(tail) => {
+                let terms = tail.field(field).terms();
+                TermTexts { len: terms.len(), texts: terms.texts() }
+            }
+            PartRef::Segment(segment) => segment.term_texts(field),
+        }
     }
 
     pub(crate) fn stored(&self, field: FieldId) -> StoredText<'_> {

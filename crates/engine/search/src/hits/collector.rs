@@ -493,10 +493,9 @@ impl<'a> TopHitsCollector<'a> {
             ..Hit::default()
         };
         let mut best: Vec<_> = on_page.iter().chain(&before_page).map(hit).collect();
-        if self.request.source.is_some()
-            || !self.request.fetched.is_empty()
-            || !self.request.nested_hits.is_empty()
-        {
+        let rows = Vec::from_iter(on_page.iter().map(|it| (it.view, it.doc)));
+        write_sources(self.request, mapping, &rows, &mut best, deadline)?;
+        if !self.request.nested_hits.is_empty() {
             let mut rest = &mut best[..];
             // Each part's candidates are still together.
             for of_part in on_page.chunk_by(|a, b| std::ptr::eq(a.view, b.view)) {
@@ -504,7 +503,6 @@ impl<'a> TopHitsCollector<'a> {
                 (hits, rest) = rest.split_at_mut(of_part.len());
                 let docs: Vec<_> = of_part.iter().map(|candidate| candidate.doc).collect();
                 let reader = of_part[0].view.part().reader();
-                write_sources(self.request, mapping, &reader, &docs, hits, deadline)?;
                 for of in &self.request.nested_hits {
                     let part = QueryCompiler::new(mapping, &reader, deadline);
                     ChildHitFinder { of, weights: self.weights, part }.add_to(&docs, hits)?;

@@ -269,20 +269,14 @@ impl LocallyScoredCandidates<'_> {
         }
 
         best.sort_unstable_by_key(|it| std::ptr::from_ref(it.view));
-        let mut hits = Vec::with_capacity(best.len());
-        for of_part in best.chunk_by(|a, b| std::ptr::eq(a.view, b.view)) {
-            let first = hits.len();
-            hits.extend(of_part.iter().map(|it| Hit {
-                ordered_key: it.ordered_key.clone(),
-                score: it.score,
-                ..Hit::default()
-            }));
-            if self.request.source.is_some() || !self.request.fetched.is_empty() {
-                let docs: Vec<_> = of_part.iter().map(|it| it.doc).collect();
-                let reader = of_part[0].view.part().reader();
-                write_sources(self.request, mapping, &reader, &docs, &mut hits[first..], deadline)?;
-            }
-        }
+        let hit = |it: &ScoredDoc| Hit {
+            ordered_key: it.ordered_key.clone(),
+            score: it.score,
+            ..Hit::default()
+        };
+        let mut hits = Vec::from_iter(best.iter().map(hit));
+        let rows = Vec::from_iter(best.iter().map(|it| (it.view, it.doc)));
+        write_sources(self.request, mapping, &rows, &mut hits, deadline)?;
         Ok(LocallyScoredHits {
             hits: best.into_iter().map(|it| it.inputs).zip(hits).collect(),
             runners_up: runners_up.into_iter().collect(),

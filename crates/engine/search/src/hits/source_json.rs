@@ -2,7 +2,7 @@
 
 use snapdex_query::{Request, SourceColumn, iso_8601, real_json};
 use snapdex_schema::{ColumnType, FieldType, Mapping, Result, Value};
-use snapdex_segment::{BorrowedValue, Doc, PartReader, ReadError};
+use snapdex_segment::{BorrowedValue, Doc, FieldValueReader, PartReader, ReadError, View};
 
 use crate::deadline::Deadline;
 use crate::json_writer::{JsonWriter, double_text, is_plain, number_text};
@@ -11,20 +11,44 @@ use crate::messages::Hit;
 /// How many rows' values are brought into the cache together.
 const ROWS_PER_PREFETCH: usize = 64;
 
-/// Writes `_source` and the fetched columns into each of some hits, which are all in one part.
+/// Writes `_source` and the fetched columns into some hits, given each one's view and doc. Those of
+/// one part should be together.
 pub(super) fn write_sources(
     request: &Request,
     mapping: &Mapping,
-    reader: &PartReader,
-    docs: &[Doc],
+    rows: &[(&View, Doc)],
+    hits: &mut [Hit],
+    deadline: &Deadline,
+) -> Result<()> {
+    if request.source.is_none() && request.fetched.is_empty() {
+        return Ok(());
+    }
+    for (rows, hits) in rows.chunks(ROWS_PER_PREFETCH).zip(hits.chunks_mut(ROWS_PER_PREFETCH)) {
+        let docs = Vec::from_iter(rows.iter().map(|&(_, doc)| doc));
+        let of_each_part = rows.chunk_by(|a, b| std::ptr::eq(a.0, b.0));
+        let readers =
+            Vec::from_iter(of_each_part.map(|rows| (rows[0].0.part().reader(), rows.len())));
+        let mut rest = &docs[..];
+        let parts =
+            readers.iter().map_while(|(reader, len)| Some((reader, rest.split_off(..*len)?)));
+        write_batch(request, mapping, &Vec::from_iter(parts), hits, deadline)?;
+    }
+    Ok(())
+}
+
+/// Like [`write_sources`], for a few docs of some open parts.
+fn write_batch(
+    request: &Request,
+    mapping: &Mapping,
+    parts: &[(&PartReader, &[Doc])],
     hits: &mut [Hit],
     deadline: &Deadline,
 ) -> Result<()> {
     if let Some(columns) = &request.source {
-        write_columns(columns, |hit| &mut hit.source, mapping, reader, docs, hits, deadline)?;
+        write_columns(columns, |hit| &mut hit.source, mapping, parts, hits, deadline)?;
     }
     if let columns @ [_, ..] = &request.fetched[..] {
-        write_columns(columns, |hit| &mut hit.fetched, mapping, reader, docs, hits, deadline)?;
+        write_columns(columns, |hit| &mut hit.fetched, mapping, parts, hits, deadline)?;
     }
     Ok(())
 }
@@ -33,48 +57,54 @@ fn write_columns<'a>(
     columns: &'a [SourceColumn],
     target: fn(&mut Hit) -> &mut String,
     mapping: &Mapping,
-    reader: &PartReader,
-    docs: &[Doc],
+    parts: &[(&PartReader, &[Doc])],
     hits: &mut [Hit],
     deadline: &Deadline,
 ) -> Result<()> {
-    let open = |wanted: &'a SourceColumn| {
+    let describe = |wanted: &'a SourceColumn| {
         let field = mapping.source_field(wanted.id)?;
-        Some((wanted, mapping.column(wanted.id), mapping.field(field).kind, reader.cells(field)))
+        Some((wanted, mapping.column(wanted.id), mapping.field(field).kind, field))
     };
-    let columns: Vec<_> = columns.iter().filter_map(open).collect();
+    let columns: Vec<_> = columns.iter().filter_map(describe).collect();
     let are_names_plain = columns.iter().all(|(_, column, ..)| is_plain(&column.name));
+    let mut readers = Vec::with_capacity(parts.len() * columns.len());
+    for &(reader, docs) in parts {
+        deadline.spend(64 * docs.len())?;
+        readers.extend(columns.iter().map(|&(.., field)| reader.cells(field)));
+    }
+    let of_part = |place: usize| &readers[place * columns.len()..][..columns.len()];
+    let parts = parts.iter().enumerate().map(|(place, &(_, docs))| (of_part(place), docs));
+    FieldValueReader::prefetch_all(
+        parts.clone().flat_map(|(readers, docs)| readers.iter().map(move |it| (it, docs))),
+    )?;
+
     let mut buffer = Vec::new();
     let mut size_bytes = 32 * columns.len();
-    for (docs, hits) in docs.chunks(ROWS_PER_PREFETCH).zip(hits.chunks_mut(ROWS_PER_PREFETCH)) {
-        deadline.spend(64 * docs.len())?;
-        reader.prefetch_rows(columns.iter().map(|(.., cells)| cells), docs)?;
-        for (&doc, hit) in docs.iter().zip(hits) {
-            let mut json = JsonWriter::with_capacity(size_bytes);
-            json.object(|json| {
-                for (wanted, column, kind, cells) in &columns {
-                    let cell = cells.get(doc, &mut buffer)?;
-                    if *kind == FieldType::Source {
-                        let whole =
-                            if let BorrowedValue::Text(text) = &cell { text } else { "null" };
-                        if let Some(text) = wanted.wanted(&column.name, whole) {
-                            json.name(&column.name).text(&text);
-                        }
-                        continue;
+    let rows = parts.flat_map(|(readers, docs)| docs.iter().map(move |&doc| (readers, doc)));
+    for ((readers, doc), hit) in rows.zip(hits) {
+        let mut json = JsonWriter::with_capacity(size_bytes);
+        json.object(|json| {
+            for ((wanted, column, kind, _), cells) in columns.iter().zip(readers) {
+                let cell = cells.get(doc, &mut buffer)?;
+                if *kind == FieldType::Source {
+                    let whole = if let BorrowedValue::Text(text) = &cell { text } else { "null" };
+                    if let Some(text) = wanted.wanted(&column.name, whole) {
+                        json.name(&column.name).text(&text);
                     }
-                    let json = match are_names_plain {
-                        true => json.plain_name(&column.name),
-                        false => json.name(&column.name),
-                    };
-                    write_cell(json, cell, column.kind, *kind)?;
+                    continue;
                 }
-                Ok::<_, ReadError>(())
-            })?;
-            let json = json.finish();
-            deadline.spend_bytes(json.len())?;
-            size_bytes = json.len() + json.len() / 2;
-            *target(hit) = json;
-        }
+                let json = match are_names_plain {
+                    true => json.plain_name(&column.name),
+                    false => json.name(&column.name),
+                };
+                write_cell(json, cell, column.kind, *kind)?;
+            }
+            Ok::<_, ReadError>(())
+        })?;
+        let json = json.finish();
+        deadline.spend_bytes(json.len())?;
+        size_bytes = json.len() + json.len() / 2;
+        *target(hit) = json;
     }
     Ok(())
 }

@@ -14,6 +14,7 @@ use crate::column::{
     StoredText, StringArray, ZoneMap,
 };
 use crate::error::ReadError;
+use crate::field_values::TermTexts;
 use crate::terms::{ColumnSketch, PostingLists, RangePostings, TermDictionary, TermHashTable};
 
 /// A segment, and the pins of one piece of work on it. Opening a structure reads none of its bytes.
@@ -110,6 +111,13 @@ impl<'a> SegmentReader<'a> {
             table,
             trie,
         )
+    }
+
+    pub fn term_texts(&self, field: FieldId) -> TermTexts<'_> {
+        let dictionary = self.field(field).terms.as_ref().map(|it| &it.dictionary);
+        let (len, texts) =
+            dictionary.map(|it| (it.len, self.strings(it.texts))).unwrap_or_default();
+        TermTexts { len, texts }
     }
 
     /// Keywords that are nearly unique get no table, since it would grow as the docs do.
