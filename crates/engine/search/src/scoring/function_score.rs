@@ -132,13 +132,12 @@ impl<'a> BoundFunction<'a> {
                 })?;
             }
             FunctionKind::Random(random) => {
-                let keys = reader.keys();
-                for &doc in docs {
-                    give(Some(match keys.get(doc)? {
+                reader.keys().with_each(docs, |key| {
+                    give(Some(match key {
                         KeyRef::Int(key) => random.of_integer(key),
                         KeyRef::Text(key) => random.of_text(key),
                     }));
-                }
+                })?;
             }
         }
         Ok(())

@@ -70,10 +70,8 @@ impl<'a> KeyColumn<'a> {
             KeyStorage::Text(strings, prefix) => {
                 let sort_key =
                     |text: &[u8]| abbreviate(text.get(prefix.len()..).unwrap_or_default());
-                for (key, doc) in keys.iter_mut().zip(docs) {
-                    *key = strings.with(doc.index(), sort_key)?;
-                }
-                Ok(())
+                keys.clear();
+                strings.with_each(bytemuck::cast_slice(docs), |text| keys.push(sort_key(text)))
             }
         }
     }
@@ -89,6 +87,23 @@ impl<'a> KeyColumn<'a> {
         match &self.kind {
             KeyStorage::Int(ints) => ints.get(doc.index()).map(KeyRef::Int),
             KeyStorage::Text(strings, _) => strings.get(doc.index()).map(KeyRef::Text),
+        }
+    }
+
+    /// Lends the key of each of some docs to `read` in turn.
+    #[inline]
+    pub fn with_each(&self, docs: &[Doc], mut read: impl FnMut(KeyRef)) -> Result<(), ReadError> {
+        let places = bytemuck::cast_slice(docs);
+        match &self.kind {
+            KeyStorage::Int(ints) => {
+                let mut keys = vec![0; docs.len()];
+                ints.gather(places, &mut keys)?;
+                keys.into_iter().map(KeyRef::Int).for_each(read);
+                Ok(())
+            }
+            KeyStorage::Text(strings, _) => {
+                strings.with_each(places, |key| read(KeyRef::Text(key)))
+            }
         }
     }
 

@@ -6,7 +6,7 @@ use std::ops::Range;
 use super::packed_ints::PackedInts;
 use crate::block_cache::{BlockSet, Bytes};
 use crate::error::ReadError;
-use crate::simd::vectorised;
+use crate::simd::{prefetch, vectorised};
 use crate::simd_kernels::bounds_of;
 
 /// The end offset of each item, stored relative to the base of its block to keep it small. An
@@ -157,6 +157,24 @@ impl<'a> StringArray<'a> {
     #[inline(always)]
     pub fn with<T>(&self, index: usize, read: impl FnOnce(&[u8]) -> T) -> Result<T, ReadError> {
         self.bytes.with(self.spans.get(index)?, read)
+    }
+
+    /// Lends each of some strings to `read` in turn. Their cache misses overlap.
+    #[inline]
+    pub fn with_each(&self, indexes: &[u32], mut read: impl FnMut(&[u8])) -> Result<(), ReadError> {
+        const BATCH: usize = 128;
+        let Some((_, last)) = bounds_of(indexes) else { return Ok(()) };
+        if self.bytes.is_paged() || u32::try_from(self.spans.end(last as usize)?).is_err() {
+            return indexes.iter().try_for_each(|&index| self.with(index as usize, &mut read));
+        }
+        let (starts, lengths) = self.spans.low_starts_and_lengths(indexes)?;
+        for (starts, lengths) in starts.chunks(BATCH).zip(lengths.chunks(BATCH)) {
+            starts.iter().for_each(|&start| prefetch::<1>(self.bytes.skip(start as usize).plain));
+            for (&start, &len) in starts.iter().zip(lengths) {
+                self.bytes.with(start as usize..start as usize + len as usize, &mut read)?;
+            }
+        }
+        Ok(())
     }
 
     /// A string of a tail, which is always in memory.
