@@ -14,6 +14,7 @@ use regex_automata::nfa::thompson;
 use regex_automata::util::primitives::StateID;
 use regex_automata::util::start;
 use regex_automata::{Anchored, MatchKind};
+use regex_syntax::hir::{Hir, HirKind};
 use snapdex_schema::Result;
 
 pub(crate) use self::regexp::RegexpFlags;
@@ -28,6 +29,7 @@ struct Compiled {
     regexes: Vec<String>,
     dfa: dense::DFA<Vec<u32>>,
     start: StateID,
+    inner_literal: Option<Box<[u8]>>,
 }
 
 /// Where a [`TermPattern`]'s automaton is after some bytes.
@@ -58,6 +60,17 @@ pub(crate) fn wildcard_parts(pattern: &str) -> Vec<WildcardPart> {
         }
     }
     parts
+}
+
+/// The longest literal of a sequence in which a repetition without limit comes before any literal.
+fn inner_literal(syntax: &Hir) -> Option<Box<[u8]>> {
+    let HirKind::Concat(items) = syntax.kind() else { return None };
+    let is_endless = |it: &Hir| matches!(it.kind(), HirKind::Repetition(it) if it.max.is_none());
+    let (before, after) = items.split_at(items.iter().position(is_endless)?);
+    let literal =
+        |it: &Hir| if let HirKind::Literal(it) = it.kind() { Some(it.0.clone()) } else { None };
+    let longest = after.iter().filter_map(literal).max_by_key(|it| it.len());
+    longest.filter(|_| before.iter().all(|it| literal(it).is_none()))
 }
 
 impl TermPattern {
@@ -115,11 +128,17 @@ impl TermPattern {
         };
         let start = dfa.start_state(&start::Config::new().anchored(Anchored::Yes));
         let start = start.expect("the automaton was built for anchored searches");
-        Ok(TermPattern(Arc::new(Compiled { regexes, dfa, start })))
+        let inner_literal = syntax.iter().find_map(inner_literal);
+        Ok(TermPattern(Arc::new(Compiled { regexes, dfa, start, inner_literal })))
     }
 
     pub(crate) fn size_bytes(&self) -> usize {
         self.0.dfa.memory_usage()
+    }
+
+    /// Bytes that every term of the set contains, if the pattern has some and no fixed start.
+    pub fn inner_literal(&self) -> Option<&[u8]> {
+        self.0.inner_literal.as_deref()
     }
 
     /// Whether a term is in the set.

@@ -11,7 +11,13 @@ pub(super) fn fitting_terms(
     pattern: &TermPattern,
     deadline: &Deadline,
 ) -> Result<Vec<Ordinal>> {
-    terms.intersect(&PatternAutomaton(pattern), 0..terms.len(), |steps| deadline.spend(steps))
+    let automaton = &PatternAutomaton(pattern);
+    let progress = |steps| deadline.spend(steps);
+    // One byte is in too many terms.
+    match pattern.inner_literal().filter(|literal| literal.len() > 1) {
+        Some(literal) => terms.intersect_containing(automaton, literal, progress),
+        None => terms.intersect(automaton, 0..terms.len(), progress),
+    }
 }
 
 struct PatternAutomaton<'a>(&'a TermPattern);

@@ -6,8 +6,11 @@
 
 use std::ops::Range;
 
+use memchr::memmem::Finder;
+
 use super::TermDictionary;
 use super::trie::{TermTrie, end_of_run};
+use crate::column::partition_point;
 use crate::error::ReadError;
 use crate::ids::Ordinal;
 
@@ -61,6 +64,39 @@ impl TermDictionary<'_> {
             }
         }
         accepted.sort();
+        Ok(accepted)
+    }
+
+    /// Like [`intersect`](Self::intersect) over all terms, for an automaton that accepts only terms
+    /// with a `literal` somewhere in them. The terms lie end to end, so one substring search finds those.
+    pub fn intersect_containing<E: From<ReadError>>(
+        &self,
+        automaton: &impl TermAutomaton,
+        literal: &[u8],
+        mut progress: impl FnMut(usize) -> Result<(), E>,
+    ) -> Result<Vec<Ordinal>, E> {
+        const TERMS_PER_SEARCH: usize = 1024;
+        let finder = Finder::new(literal);
+        let spans = &self.texts.spans;
+        let mut accepted = Vec::new();
+        for mut next in (0..self.len() as usize).step_by(TERMS_PER_SEARCH) {
+            let end = (next + TERMS_PER_SEARCH).min(self.len() as usize);
+            let bytes = spans.start(next)?..spans.start(end)?;
+            progress(bytes.len() / 16)?;
+            let search = |text: &[u8]| Vec::from_iter(finder.find_iter(text));
+            for offset in self.texts.bytes.with(bytes.clone(), search)? {
+                // An occurrence that spans several terms may hide one that lies within the last.
+                let found = bytes.start + offset;
+                let first = partition_point(next..end, |at| spans.end(at).map(|it| it <= found))?;
+                next = first;
+                while next < end && spans.start(next)? < found + literal.len() {
+                    next += 1;
+                }
+                let run =
+                    Run { terms: first as u32..next as u32, depth: 0, state: automaton.start() };
+                self.read_run(automaton, &run, &mut accepted, &mut progress)?;
+            }
+        }
         Ok(accepted)
     }
 
