@@ -1,6 +1,7 @@
 //! Feeding rows to collectors, part by part and block by block.
 
 use std::borrow::Cow;
+use std::cell::RefCell;
 use std::ops::Range;
 
 use snapdex_query::Query;
@@ -82,6 +83,7 @@ impl<'a> CollectionPass<'a> {
         let max_filter_bytes = (self.context.cache.limits().group_bytes / 4).max(MIN_FILTER_BYTES);
         let pass_rows = rows.len();
         let mut rows_to_come = pass_rows;
+        let records = &RefCell::default();
         for (view, docs) in rows.parts() {
             let docs = docs.listed()?;
             let reader = view.part().reader();
@@ -106,6 +108,7 @@ impl<'a> CollectionPass<'a> {
                     group_bytes: &mut self.group_bytes,
                     docs: &docs,
                     root: [].as_ptr_range(),
+                    records,
                     is_top: true,
                     queries: self.filters,
                     filters: vec![None; self.filters.len()],
@@ -113,6 +116,7 @@ impl<'a> CollectionPass<'a> {
                 };
                 docs.each_block_of(BLOCK_ROWS, self.context.deadline, |docs| {
                     scan.root = docs.as_ptr_range();
+                    records.borrow_mut().begin(docs);
                     let block = RowBlock { docs, buckets: None };
                     collectors.iter_mut().try_for_each(|it| {
                         scan.is_top = true;

@@ -165,7 +165,7 @@ impl NumberColumnReader {
                 block = selection.rows(block);
             }
         }
-        column.gather(block.docs, &mut values.narrow)?;
+        column.gather_with(&mut scan.records.borrow_mut(), block.docs, &mut values.narrow)?;
         let is_double = scan.context.mapping.field(field).kind.is_double();
         vectorised(
             #[inline(always)]
@@ -282,7 +282,7 @@ fn gather_single_values(
         ordinals.resize(docs.len(), only);
         return Ok(());
     }
-    column.gather(docs, ordinals)?;
+    column.gather_with(&mut scan.records.borrow_mut(), docs, ordinals)?;
     Ok(())
 }
 

@@ -1,10 +1,11 @@
 //! What a collector knows of the part that it is reading, and the filters that collectors share.
 
+use std::cell::RefCell;
 use std::ops::Range;
 
 use snapdex_query::{Query, Request};
 use snapdex_schema::{Mapping, Result};
-use snapdex_segment::{Doc, PartReader, View, look_up};
+use snapdex_segment::{Doc, PartReader, RecordCache, View, look_up};
 
 use super::row_block::{RowBlock, RowSelection, map_into, update};
 use crate::cache::IndexCacheHandle;
@@ -73,6 +74,8 @@ pub(super) struct PartScanInfo<'a> {
     /// The address range of the current top-level block. A collector uses it to tell whether rows
     /// have been left out since.
     pub root: Range<*const Doc>,
+    /// The records of that block.
+    pub records: &'a RefCell<RecordCache>,
     /// Whether the collector is at the top of the tree, and so is given all of `docs`.
     pub is_top: bool,
     pub queries: &'a [&'a Query],

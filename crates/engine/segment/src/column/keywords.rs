@@ -13,6 +13,7 @@ use std::ops::Range;
 use bytemuck::{cast_slice, cast_slice_mut};
 
 use super::packed_ints::PackedInts;
+use super::record_cache::RecordCache;
 use super::strings::OffsetTable;
 use crate::error::ReadError;
 use crate::ids::{Doc, Ordinal};
@@ -78,6 +79,16 @@ impl KeywordColumn<'_> {
     /// Replaces `ordinals` with each doc's [`first`](Self::first), or [`Ordinal::NULL`]. The loads
     /// overlap, so this is the way to read scattered docs.
     pub fn gather(&self, docs: &[Doc], ordinals: &mut Vec<Ordinal>) -> Result<(), ReadError> {
+        self.gather_with(&mut RecordCache::default(), docs, ordinals)
+    }
+
+    /// Like [`gather`](Self::gather), for a reader of several fields.
+    pub fn gather_with(
+        &self,
+        records: &mut RecordCache,
+        docs: &[Doc],
+        ordinals: &mut Vec<Ordinal>,
+    ) -> Result<(), ReadError> {
         ordinals.resize(docs.len(), Ordinal::NULL);
         if self.is_array() {
             for (ordinal, &doc) in ordinals.iter_mut().zip(docs) {
@@ -85,7 +96,7 @@ impl KeywordColumn<'_> {
             }
             return Ok(());
         }
-        self.codes.gather::<u32>(cast_slice(docs), cast_slice_mut(ordinals))?;
+        self.codes.gather_with::<u32>(records, cast_slice(docs), cast_slice_mut(ordinals))?;
         let Some(ints) = &self.bases else { return Ok(()) };
         const AT_ONCE: usize = 128;
         let (mut blocks, mut bases) = ([0; AT_ONCE], [0; AT_ONCE]);

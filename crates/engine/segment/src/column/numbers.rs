@@ -17,6 +17,7 @@ use bytemuck::cast_slice;
 use snapdex_schema::{FieldType, Number, Value};
 
 use super::packed_ints::PackedInts;
+use super::record_cache::RecordCache;
 use super::zone_map::ZoneMap;
 use crate::error::ReadError;
 use crate::ids::Doc;
@@ -80,6 +81,17 @@ impl<'a> NumericColumn<'a> {
     pub fn gather(&self, docs: &[Doc], numbers: &mut Vec<i64>) -> Result<(), ReadError> {
         numbers.resize(docs.len(), 0);
         self.low.gather(cast_slice(docs), numbers)
+    }
+
+    /// Like [`gather`](Self::gather), for a reader of several fields.
+    pub fn gather_with(
+        &self,
+        records: &mut RecordCache,
+        docs: &[Doc],
+        numbers: &mut Vec<i64>,
+    ) -> Result<(), ReadError> {
+        numbers.resize(docs.len(), 0);
+        self.low.gather_with(records, cast_slice(docs), numbers)
     }
 
     /// Replaces `flags` with 1 for each doc that [`has`](Self::has) a number, and 0 for each NULL.

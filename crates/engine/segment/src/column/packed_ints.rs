@@ -24,6 +24,7 @@ use bytemuck::cast_slice;
 use super::bit_packing::IntEncoding;
 use super::gather::{GatherOutput, WINDOW_BYTES};
 use super::packed_slice::PackedSlice;
+use super::record_cache::RecordCache;
 use crate::block_cache::{BlockSet, Bytes};
 use crate::error::ReadError;
 use crate::ids::Doc;
@@ -133,6 +134,23 @@ impl<'a> PackedInts<'a> {
         }
         ints.over(ints.bytes.plain).gather(0, places, values);
         Ok(())
+    }
+
+    /// Like [`gather`](Self::gather), for a reader of several fields.
+    #[inline]
+    pub fn gather_with<T: GatherOutput>(
+        &self,
+        records: &mut RecordCache,
+        places: &[u32],
+        values: &mut [T],
+    ) -> Result<(), ReadError> {
+        let needs_records = self.best_for(places).stride_bits == self.stride_bits;
+        if !self.bytes.is_paged()
+            && records.gather(&self.over(self.bytes.plain), needs_records, places, values)
+        {
+            return Ok(());
+        }
+        self.gather(places, values)
     }
 
     fn gather_paged<T: GatherOutput>(
