@@ -14,6 +14,8 @@
 //! A descending value is inverted. No value's bytes are a prefix of another's, so lists compare
 //! value by value.
 
+use std::cmp::Ordering;
+
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 use snapdex_query::{Nulls, Scalar};
@@ -28,7 +30,7 @@ const TEXT_DESCENDING: u8 = 0x81;
 const NULL_LAST: u8 = 0xff;
 
 /// A list of values, encoded so that the order of the bytes is the sort order.
-#[derive(Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct OrderedKey(SmallVec<[u8; 24]>);
 
 /// One value of an ordered key. A number is what a column holds, so it may stand for a double.
@@ -156,6 +158,26 @@ impl Clone for OrderedKey {
     #[inline]
     fn clone(&self) -> Self {
         OrderedKey(SmallVec::from_slice(&self.0))
+    }
+}
+
+impl Ord for OrderedKey {
+    /// Most keys differ in their first eight bytes, which need no call of `memcmp`.
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        match (self.0.first_chunk::<8>(), other.0.first_chunk::<8>()) {
+            (Some(&ours), Some(&theirs)) if ours != theirs => {
+                u64::from_be_bytes(ours).cmp(&u64::from_be_bytes(theirs))
+            }
+            _ => self.bytes().cmp(other.bytes()),
+        }
+    }
+}
+
+impl PartialOrd for OrderedKey {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
     }
 }
 

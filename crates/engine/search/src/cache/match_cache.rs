@@ -3,9 +3,6 @@
 //! What a query matches in a segment never changes. Only the visibility of those docs does. So the
 //! cached matches include hidden docs, and each search removes those that its own view hides.
 //!
-//! One entry holds all of a query's segments. A lookup costs as much as searching a small segment, so
-//! only then is it worth caching those too.
-//!
 //! Only queries that have to test docs are cached. A term's postings are such a list already.
 //!
 //! The matches of a single term are not listed at all: its [`TermHiddenDocs`] stands for them. A
@@ -13,16 +10,14 @@
 //! only the latter are listed.
 
 use std::borrow::Cow;
-use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 
 use snapdex_query::{Bool, Query};
 use snapdex_schema::{FieldId, Mapping, Result};
-use snapdex_segment::{Part, PartId, View};
+use snapdex_segment::{Part, View};
 
 use super::compressed_doc_set::CompressedDocSet;
-use super::entry_table::CacheSlot;
-use super::{CacheKey, IndexCacheHandle, key};
+use super::{IndexCacheHandle, PerSegmentCache, SegmentResult, key};
 use crate::doc_set::DocSet;
 use crate::lazy_doc_set::{LazyDocSet, TermHiddenDocs};
 use crate::matching::{QueryCompiler, count, find, find_all, is_worth_counting};
@@ -40,70 +35,18 @@ pub(crate) struct CachingMatcher<'a> {
     /// Finds the matches that lack the term, if there can be any.
     others: Option<Box<CachingMatcher<'a>>>,
     /// Present if the matches are to be cached.
-    cached: Option<CachedMatches<'a>>,
+    cached: Option<PerSegmentCache<'a, SegmentMatches>>,
     /// Whether the matches may be only [counted](LazyDocSet::counted).
     may_count: bool,
 }
 
-struct MatchCacheEntry {
-    query_key: CacheKey,
-    segments: Vec<SegmentMatches>,
-}
-
-/// The matches of one segment, hidden or not.
+/// The matches of one segment, hidden or not, if there are any.
 #[derive(Clone)]
-struct SegmentMatches {
-    part: PartId,
-    /// It is `None` if there are none.
-    docs: Option<Arc<CompressedDocSet>>,
-}
+struct SegmentMatches(Option<Arc<CompressedDocSet>>);
 
-/// A query's entry, and what one search will add to it when it is dropped.
-struct CachedMatches<'a> {
-    cache: IndexCacheHandle<'a>,
-    slot: CacheSlot<'a, MatchCacheEntry>,
-    query_key: CacheKey,
-    entry: Option<Arc<MatchCacheEntry>>,
-    found: RefCell<Vec<SegmentMatches>>,
-    /// What finding those took.
-    work: Cell<u64>,
-}
-
-impl<'a> CachedMatches<'a> {
-    fn open(query: &Query, mapping: &Mapping, cache: IndexCacheHandle<'a>) -> Option<Self> {
-        if !cache.is_enabled || key::has_postings_already(query, mapping) {
-            return None;
-        }
-        let mut query_key = CacheKey::default();
-        query_key.add_query(query);
-        let slot =
-            cache.slot((cache.index, &query_key), u64::MAX).filter(|_| query_key.is_short())?;
-        let entry = slot.find(|it: &MatchCacheEntry| it.query_key == query_key);
-        let (found, work) = Default::default();
-        Some(CachedMatches { cache, slot, query_key, entry, found, work })
-    }
-
-    fn segments(&self) -> impl Iterator<Item = &SegmentMatches> {
-        self.entry.iter().flat_map(|entry| &entry.segments)
-    }
-}
-
-impl Drop for CachedMatches<'_> {
-    fn drop(&mut self) {
-        let mut segments = self.found.take();
-        if segments.is_empty()
-            || self.entry.is_none() && !self.cache.is_worth_caching(self.work.get())
-        {
-            return;
-        }
-        segments.extend(self.segments().filter(|it| it.part.exists()).cloned());
-        segments.shrink_to_fit();
-        let sets = segments.iter().flat_map(|it| &it.docs);
-        let heap_bytes = self.query_key.len()
-            + size_of_val(&segments[..])
-            + sets.map(|docs| 2 * size_of::<CompressedDocSet>() + docs.size_bytes()).sum::<usize>();
-        self.slot
-            .insert(MatchCacheEntry { query_key: self.query_key.clone(), segments }, heap_bytes);
+impl SegmentResult for SegmentMatches {
+    fn heap_bytes(&self) -> usize {
+        self.0.as_ref().map_or(0, |docs| 2 * size_of::<CompressedDocSet>() + docs.size_bytes())
     }
 }
 
@@ -130,7 +73,9 @@ impl<'a> CachingMatcher<'a> {
         mapping: &Mapping,
         cache: IndexCacheHandle<'a>,
     ) -> Self {
-        let cached = CachedMatches::open(&query, mapping, cache);
+        let cached = (!key::has_postings_already(&query, mapping))
+            .then(|| PerSegmentCache::open(cache, |key| key.add_query(&query)))
+            .flatten();
         CachingMatcher { query, cache, term: None, others: None, cached, may_count: false }
     }
 
@@ -156,15 +101,12 @@ impl<'a> CachingMatcher<'a> {
     }
 
     fn list(&self, part: QueryCompiler, view: &View) -> Result<LazyDocSet> {
-        let address = view.part().address();
         let docs = u64::from(part.reader.len());
         // Where most docs are hidden, it is cheaper not to test them.
         let is_fit = matches!(view.part(), Part::Segment(_)) && 2 * view.count() >= docs;
         let cached = self.cached.as_ref().filter(|_| is_fit);
-        if let Some(segment) =
-            cached.and_then(|it| it.segments().find(|it| it.part.address() == address))
-        {
-            let Some(docs) = &segment.docs else { return Ok(DocSet::new(0).into()) };
+        if let Some(SegmentMatches(docs)) = cached.and_then(|it| it.get(view.part())) {
+            let Some(docs) = docs else { return Ok(DocSet::new(0).into()) };
             part.deadline.spend(docs.size_bytes())?;
             return Ok(docs.visible(view).into());
         }
@@ -177,9 +119,8 @@ impl<'a> CachingMatcher<'a> {
             return find(filter, view, part.deadline).map(LazyDocSet::from);
         };
         let mut matches = find_all(filter, part.reader.len(), part.deadline)?.compact();
-        cached.work.set(cached.work.get() + part.deadline.spent() - before);
         let docs = (matches.len() > 0).then(|| CompressedDocSet::new(&matches).into());
-        cached.found.borrow_mut().push(SegmentMatches { part: view.part().id(), docs });
+        cached.insert(view.part(), SegmentMatches(docs), part.deadline.spent() - before);
         matches.keep_visible(view);
         Ok(matches.into())
     }

@@ -8,7 +8,8 @@
 //! |---|---|---|
 //! | [`AggregationCache`] | the states of a query's aggregations | collects the matches that were added or removed |
 //! | [`match_cache`] | a query's matches in a segment | removes the hidden docs |
-//! | `hits::sorted_docs_cache` | a query's first matches in a sort by fields | sorts those docs |
+//! | `hits::sorted_docs_cache` | a query's first matches in a sort by fields | merges those lists |
+//! | `hits::source_cache` | the `_source` of a query's last page | reads the rows that are new on it |
 //! | [`term_visibility`] | the hidden docs of a common term | looks up the docs that have changed |
 //! | `scoring::champion_list` | the docs that score best for a term | scores those docs |
 //!
@@ -22,6 +23,7 @@ mod entry_table;
 mod global_ordinals;
 mod key;
 mod match_cache;
+mod per_segment;
 mod term_visibility;
 
 use std::any::Any;
@@ -40,6 +42,7 @@ pub(crate) use self::global_ordinals::{GlobalOrdinals, NULL_ORDINAL, first_batch
 pub(crate) use self::key::CacheKey;
 pub use self::key::of_query as query_key;
 pub(crate) use self::match_cache::CachingMatcher;
+pub(crate) use self::per_segment::{PerSegmentCache, SegmentResult};
 pub(crate) use self::term_visibility::{visible_among, visible_docs};
 
 /// The typical memory that global ordinals use per term.

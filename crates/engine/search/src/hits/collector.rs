@@ -58,8 +58,8 @@ pub(crate) struct TopHitsCollector<'a> {
     after: Option<Vec<SortValue<'a>>>,
     k: usize,
     best: Vec<CandidateHit<&'a View>>,
-    /// The sort values of the k-th best hit, once there are that many.
-    threshold: Option<Vec<SortValue<'a>>>,
+    /// The key of the k-th best hit, once there are that many.
+    threshold: Option<OrderedKey>,
     max_score: Option<f32>,
     sorted_docs_cache: Option<SortedDocsCache<'a>>,
     /// Finds `max_score` when the sort does not begin with the best score.
@@ -120,9 +120,9 @@ impl<'a> TopHitsCollector<'a> {
             best_by_score: (request.max_score && !sees_max_score)
                 .then(|| Box::new(collector(from_ref(BY_SCORE), 1))),
             // Which docs reach a `min_score` depends on the snapshot.
-            sorted_docs_cache: (has_constant_score(scored) && request.min_score.is_none())
-                .then(|| SortedDocsCache::new(request, cache, k))
-                .flatten(),
+            sorted_docs_cache: max_score(scored, &[])
+                .filter(|_| has_constant_score(scored) && request.min_score.is_none())
+                .and_then(|score| SortedDocsCache::new(request, cache, k, score)),
             collapse: request.collapse.as_ref().map(|it| &it.key),
             ..collector(&request.sort, k)
         }
@@ -166,21 +166,27 @@ impl<'a> TopHitsCollector<'a> {
 
     /// Takes the hits among matches that all have one score.
     fn collect_by_fields(&mut self, matches: PartMatches<'a, '_>, score: f32) -> Result<()> {
-        let Some(sorted_docs_cache) = self.sorted_docs_cache.take() else {
-            return self.collect_set(matches, Some(score));
-        };
-        let query = &self.request.query;
-        let sort_keys = self.sort_keys();
-        let sort = |all: PartMatches, depth| {
-            let columns = sort_keys.filter_map(|key| SortColumn::open(key, all.part).transpose());
-            let mut top = TopK::new(depth, columns.collect::<Result<_>>()?, None, None);
-            offer_by_field(&mut top, all, query)?;
-            Ok(top.finish()?.iter().map(|entry| entry.doc).collect())
-        };
-        sorted_docs_cache
-            .narrow(matches, sort, |matches| self.collect_set(matches, Some(score)))?;
-        self.sorted_docs_cache = Some(sorted_docs_cache);
-        Ok(())
+        let view = matches.view;
+        let cache = self.sorted_docs_cache.as_ref();
+        if let Some(hits) = cache.and_then(|it| it.hits(view, self.threshold.as_ref())) {
+            for (ordered_key, doc) in hits.into_iter().cloned() {
+                matches.part.deadline.spend_bytes(ordered_key.bytes().len())?;
+                self.best.push(CandidateHit {
+                    ordered_key,
+                    group: OrderedKey::default(),
+                    score,
+                    view,
+                    doc,
+                });
+            }
+            self.max_score = Some(score);
+            self.shrink_if_due();
+            return Ok(());
+        }
+        let before = matches.part.deadline.spent();
+        self.collect_set(matches, Some(score))?;
+        let spent = matches.part.deadline.spent() - before;
+        self.sorted_docs_cache.as_ref().map_or(Ok(()), |it| it.record_miss(matches, spent))
     }
 
     /// Collects the hits of a query that scores terms. If few matches have any of the terms, the
@@ -306,6 +312,8 @@ impl<'a> TopHitsCollector<'a> {
             return self.collect_few(matches, docs, scores.of(docs)?);
         }
 
+        let values_of = |key: &OrderedKey| Vec::from_iter(key.values().map(SortValue::of_decoded));
+        let threshold = self.threshold.as_ref().map(values_of);
         // A score that is the same for all docs orders nothing, so it gets no column.
         let has_column = |key: &&SortKey| constant_score.is_none() || !is_score(key);
         let columns = self.sort_keys().filter(has_column);
@@ -317,7 +325,7 @@ impl<'a> TopHitsCollector<'a> {
         let after =
             self.after.as_deref().map(|values| boundary(values, Ordering::Greater)).transpose()?;
         let threshold =
-            self.threshold.as_deref().map(|values| boundary(values, Ordering::Less)).transpose()?;
+            threshold.as_deref().map(|values| boundary(values, Ordering::Less)).transpose()?;
         if let Some(key) = self.collapse {
             let mut leaders = GroupLeaders::new(self.k, columns, open(key)?, after, threshold);
             matches.docs.all()?.each_block(part.deadline, |docs| leaders.offer(docs))?;
@@ -370,7 +378,8 @@ impl<'a> TopHitsCollector<'a> {
         scores: &[f32],
     ) -> Result<()> {
         self.max_score = self.max_score.iter().chain(scores).copied().reduce(f32::max);
-        let mut least = self.threshold.as_ref().map(|values| values[0].borrowed());
+        let mut least =
+            self.threshold.as_ref().and_then(OrderedKey::first_number).map(SortValue::Number);
         if scores.len() > self.k {
             let kth = *scores.to_vec().select_nth_unstable_by(self.k - 1, |a, b| b.total_cmp(a)).1;
             least = least.max(Some(SortValue::of_score(kth)));
@@ -400,11 +409,15 @@ impl<'a> TopHitsCollector<'a> {
             let group = groups.next().unwrap_or_default();
             self.best.push(CandidateHit { ordered_key, group, score, view, doc });
         }
+        self.shrink_if_due();
+        Ok(())
+    }
+
+    fn shrink_if_due(&mut self) {
         // Waiting for a few more hits keeps the cost of cutting back constant for each hit.
-        if self.threshold.is_none() || self.best.len() > self.k + self.k / 4 {
+        if self.best.len() >= self.k + self.threshold.as_ref().map_or(0, |_| self.k / 4 + 1) {
             self.shrink_to_k();
         }
-        Ok(())
     }
 
     fn sort_keys(&self) -> impl Iterator<Item = &'a SortKey> + use<'a> {
@@ -448,7 +461,7 @@ impl<'a> TopHitsCollector<'a> {
         }
         if let Some(last) = self.k.checked_sub(1).and_then(|last| self.nth_ordered_key(last)) {
             self.best.retain(|candidate| candidate.ordered_key <= last);
-            self.threshold = Some(last.values().map(SortValue::of_decoded).collect());
+            self.threshold = Some(last);
         }
     }
 
