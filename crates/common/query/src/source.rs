@@ -12,7 +12,7 @@ use crate::limits::MAX_SOURCE_NAMES;
 use crate::options::{check_pattern, fits, text};
 
 /// One column of a hit's `_source`.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Hash)]
 pub struct SourceColumn {
     /// The column.
     pub id: ColumnId,
@@ -21,7 +21,7 @@ pub struct SourceColumn {
 }
 
 /// The patterns of `_source`.
-#[derive(Debug)]
+#[derive(Debug, Hash)]
 pub(crate) struct SourceFilter {
     includes: Vec<String>,
     excludes: Vec<String>,

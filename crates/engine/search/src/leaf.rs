@@ -297,7 +297,7 @@ impl<'a> LeafSearch<'a> {
                 )?;
             }
         }
-        candidates.finish(self.mapping, &self.deadline).map(Some)
+        candidates.finish(self.mapping, self.cache, &self.deadline).map(Some)
     }
 
     /// The parts that have matches which can be hits.

@@ -165,6 +165,11 @@ impl IndexCacheHandle<'_> {
         }
     }
 
+    /// Tells apart the entries of different indexes and tenants, so that they do not displace each other.
+    pub(crate) fn scope(&self) -> (u64, u64) {
+        (self.index, self.restriction_key)
+    }
+
     pub(crate) fn limits(&self) -> &CacheLimits {
         &self.caches.limits
     }

@@ -507,7 +507,7 @@ impl<'a> TopHitsCollector<'a> {
         };
         let mut best: Vec<_> = on_page.iter().chain(&before_page).map(hit).collect();
         let rows = Vec::from_iter(on_page.iter().map(|it| (it.view, it.doc)));
-        write_sources(self.request, mapping, &rows, &mut best, deadline)?;
+        write_sources(self.request, mapping, &rows, &mut best, self.cache, deadline)?;
         if !self.request.nested_hits.is_empty() {
             let mut rest = &mut best[..];
             // Each part's candidates are still together.

@@ -247,7 +247,12 @@ impl LocallyScoredCandidates<'_> {
     }
 
     /// Builds the message for the root. Every view must have been [read](Self::read).
-    pub fn finish(self, mapping: &Mapping, deadline: &Deadline) -> Result<LocallyScoredHits> {
+    pub fn finish(
+        self,
+        mapping: &Mapping,
+        cache: IndexCacheHandle,
+        deadline: &Deadline,
+    ) -> Result<LocallyScoredHits> {
         let mut best = self.docs;
         let mut left_out = Vec::new();
         if best.len() > self.hits {
@@ -276,7 +281,7 @@ impl LocallyScoredCandidates<'_> {
         };
         let mut hits = Vec::from_iter(best.iter().map(hit));
         let rows = Vec::from_iter(best.iter().map(|it| (it.view, it.doc)));
-        write_sources(self.request, mapping, &rows, &mut hits, deadline)?;
+        write_sources(self.request, mapping, &rows, &mut hits, cache, deadline)?;
         Ok(LocallyScoredHits {
             hits: best.into_iter().map(|it| it.inputs).zip(hits).collect(),
             runners_up: runners_up.into_iter().collect(),

@@ -31,6 +31,7 @@ mod sort_key_encoding;
 mod sort_mode;
 mod sorted_docs_cache;
 mod sorted_postings;
+mod source_cache;
 mod source_json;
 mod top_k;
 

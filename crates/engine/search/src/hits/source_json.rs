@@ -4,6 +4,8 @@ use snapdex_query::{Request, SourceColumn, iso_8601, real_json};
 use snapdex_schema::{ColumnType, FieldType, Mapping, Result, Value};
 use snapdex_segment::{BorrowedValue, Doc, FieldValueReader, PartReader, ReadError, View};
 
+use super::source_cache::sources;
+use crate::cache::IndexCacheHandle;
 use crate::deadline::Deadline;
 use crate::json_writer::{JsonWriter, double_text, is_plain, number_text};
 use crate::messages::Hit;
@@ -18,12 +20,30 @@ pub(super) fn write_sources(
     mapping: &Mapping,
     rows: &[(&View, Doc)],
     hits: &mut [Hit],
+    cache: IndexCacheHandle,
     deadline: &Deadline,
 ) -> Result<()> {
-    if request.source.is_none() && request.fetched.is_empty() {
-        return Ok(());
+    if let Some(columns) = &request.source {
+        let sources =
+            sources(request, cache, rows, |rows| read_rows(columns, mapping, rows, deadline))?;
+        hits.iter_mut().zip(sources).for_each(|(hit, json)| hit.source = json);
     }
-    for (rows, hits) in rows.chunks(ROWS_PER_PREFETCH).zip(hits.chunks_mut(ROWS_PER_PREFETCH)) {
+    if let columns @ [_, ..] = &request.fetched[..] {
+        let fetched = read_rows(columns, mapping, rows, deadline)?;
+        hits.iter_mut().zip(fetched).for_each(|(hit, json)| hit.fetched = json);
+    }
+    Ok(())
+}
+
+/// Some columns of each row, as a JSON object.
+fn read_rows(
+    columns: &[SourceColumn],
+    mapping: &Mapping,
+    rows: &[(&View, Doc)],
+    deadline: &Deadline,
+) -> Result<Vec<String>> {
+    let mut objects = Vec::with_capacity(rows.len());
+    for rows in rows.chunks(ROWS_PER_PREFETCH) {
         let docs = Vec::from_iter(rows.iter().map(|&(_, doc)| doc));
         let of_each_part = rows.chunk_by(|a, b| std::ptr::eq(a.0, b.0));
         let readers =
@@ -31,34 +51,16 @@ pub(super) fn write_sources(
         let mut rest = &docs[..];
         let parts =
             readers.iter().map_while(|(reader, len)| Some((reader, rest.split_off(..*len)?)));
-        write_batch(request, mapping, &Vec::from_iter(parts), hits, deadline)?;
+        read_batch(columns, mapping, &Vec::from_iter(parts), &mut objects, deadline)?;
     }
-    Ok(())
+    Ok(objects)
 }
 
-/// Like [`write_sources`], for a few docs of some open parts.
-fn write_batch(
-    request: &Request,
-    mapping: &Mapping,
-    parts: &[(&PartReader, &[Doc])],
-    hits: &mut [Hit],
-    deadline: &Deadline,
-) -> Result<()> {
-    if let Some(columns) = &request.source {
-        write_columns(columns, |hit| &mut hit.source, mapping, parts, hits, deadline)?;
-    }
-    if let columns @ [_, ..] = &request.fetched[..] {
-        write_columns(columns, |hit| &mut hit.fetched, mapping, parts, hits, deadline)?;
-    }
-    Ok(())
-}
-
-fn write_columns<'a>(
+fn read_batch<'a>(
     columns: &'a [SourceColumn],
-    target: fn(&mut Hit) -> &mut String,
     mapping: &Mapping,
     parts: &[(&PartReader, &[Doc])],
-    hits: &mut [Hit],
+    objects: &mut Vec<String>,
     deadline: &Deadline,
 ) -> Result<()> {
     let describe = |wanted: &'a SourceColumn| {
@@ -81,7 +83,7 @@ fn write_columns<'a>(
     let mut buffer = Vec::new();
     let mut size_bytes = 32 * columns.len();
     let rows = parts.flat_map(|(readers, docs)| docs.iter().map(move |&doc| (readers, doc)));
-    for ((readers, doc), hit) in rows.zip(hits) {
+    for (readers, doc) in rows {
         let mut json = JsonWriter::with_capacity(size_bytes);
         json.object(|json| {
             for ((wanted, column, kind, _), cells) in columns.iter().zip(readers) {
@@ -104,7 +106,7 @@ fn write_columns<'a>(
         let json = json.finish();
         deadline.spend_bytes(json.len())?;
         size_bytes = json.len() + json.len() / 2;
-        *target(hit) = json;
+        objects.push(json);
     }
     Ok(())
 }
