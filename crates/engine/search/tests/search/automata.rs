@@ -38,7 +38,11 @@ fn the_terms_that_automata_find_are_the_oracles() {
         let visible = OracleRows(rows);
         for _ in 0..60 {
             let word = word(random);
-            let query = match random.below(5) {
+            let query = match random.below(7) {
+                5 => {
+                    json!({"wildcard": {"word": format!("*{word}{}", pick(random, &["", "*", "?b*"]))}})
+                }
+                6 => json!({"regexp": {"word": format!("[ab]*{word}(é|b.*)?")}}),
                 0 => json!({"wildcard": {"word": word.replace('b', "?").replacen('é', "*", 1)}}),
                 1 => {
                     json!({"prefix": {"word": {"value": word.to_uppercase(), "case_insensitive": true}}})

@@ -109,7 +109,7 @@ proptest! {
 }
 
 /// Replaces some of a shard's last parts with one segment, which lacks a few of their hidden docs.
-fn merge(views: &mut Vec<View>, random: &mut Random) {
+pub fn merge(views: &mut Vec<View>, random: &mut Random) {
     let inputs =
         views.split_off(views.len() - random.within(1..=3).min(views.len() as u64) as usize);
     let mut rows = Vec::new();

@@ -1,5 +1,5 @@
-//! Cached matches, term counts and champion lists change no answer, in whatever order snapshots use
-//! them.
+//! Cached matches, term counts, champion lists, sorted docs and sources change no answer, in whatever
+//! order snapshots use them.
 //!
 //! Each snapshot is derived from another by the changes that are hardest for these caches: a few
 //! random docs, exactly the hits of a search, or enough long or short texts to move the mean
@@ -11,12 +11,13 @@ use proptest::prelude::*;
 use serde_json::{Value as Json, json};
 use snapdex_larkspur::Random;
 use snapdex_query::Request;
-use snapdex_schema::{FieldId, Key, KeyType, Value};
+use snapdex_schema::{FieldId, Key, KeyType, Row, Value};
 use snapdex_segment::{Doc, View};
 
+use crate::cache::merge;
 use crate::hit_pruning::{body, row, words};
 use crate::row_generator::{RowGenerator, mapping, pick};
-use crate::test_index::TestIndex;
+use crate::test_index::{TestIndex, view};
 
 const ROWS: i64 = 8000;
 const TITLE: FieldId = FieldId(0);
@@ -28,11 +29,15 @@ pub fn flip_a_few(view: &mut View, random: &mut Random) {
     }
 }
 
-pub fn hide_hits(view: &mut View, response: &str) {
+fn ids_of_hits(response: &str) -> Vec<i64> {
     let response: Json = serde_json::from_str(response).unwrap();
-    for hit in response["hits"]["hits"].as_array().unwrap() {
-        let key = Key::Int(hit["_id"].as_str().unwrap().parse().unwrap());
-        view.part().clone().find(&key, |doc| view.hide(doc)).unwrap();
+    let hits = response["hits"]["hits"].as_array().unwrap();
+    hits.iter().map(|hit| hit["_id"].as_str().unwrap().parse().unwrap()).collect()
+}
+
+pub fn hide_hits(view: &mut View, response: &str) {
+    for id in ids_of_hits(response) {
+        view.part().clone().find(&Key::Int(id), |doc| view.hide(doc)).unwrap();
     }
 }
 
@@ -89,6 +94,66 @@ proptest! {
                 let plain = plain_answer(&layout, request);
                 prop_assert_eq!(&layout.answer(request).unwrap(), &plain, "in one leaf: {}", body);
                 prop_assert_eq!(layout.search_in_rounds(request).unwrap().json, plain, "in rounds: {}", body);
+            }
+        }
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 6, max_shrink_iters: 0, ..Default::default() })]
+
+    /// Each step updates the rows of a page, and may merge. Some steps begin from an earlier one, as a
+    /// pinned snapshot or a writer's own view does.
+    #[test]
+    fn pages_stay_exact_through_updates_merges_and_branches(seed: u64) {
+        let random = &mut Random::new(seed);
+        let table = RowGenerator { key_type: KeyType::Int, null_percent: 5, extreme_percent: 0 };
+        let mapping = Arc::new(mapping(table.key_type, pick(random, &[None, Some(2)])));
+        let rows: Vec<_> = (0..500).map(|id| table.row(id, random)).collect();
+        let mut layout = TestIndex::sealed(&mapping, &rows);
+        let small = json!({"range": {"small": {"lt": 3}}});
+        let queries = [
+            json!({"constant_score": {"filter": small, "boost": 2}}),
+            json!({"constant_score": {"filter": small, "boost": 3}}),
+            json!({"match": {"title": {"query": "red wool", "operator": "and"}}}),
+        ];
+        let sorts = [json!(["_score"]), json!([{"price": "desc"}]), json!(["small", "_score"]), json!(["name"])];
+        let sources = [json!(true), json!(["name"]), json!(["price", "title"])];
+        let draw = |_| {
+            let mut body = json!({"query": pick(random, &queries), "sort": pick(random, &sorts)});
+            body["_source"] = pick(random, &sources);
+            body["size"] = pick(random, &[2, 6, 30]).into();
+            body["from"] = pick(random, &[0, 0, 3]).into();
+            if random.percent(30) {
+                body["post_filter"] = json!({"exists": {"field": "tags"}});
+            }
+            body.to_string()
+        };
+        let bodies: Vec<_> = (0..16).map(draw).collect();
+
+        let mut history = vec![layout.leaves.concat()];
+        for _ in 0..16 {
+            let before = if random.percent(70) { history[history.len() - 1].clone() } else { pick(random, &history) };
+            layout.leaves = vec![before, Vec::new()];
+            let page = plain_answer(&layout, &layout.request(&pick(random, &bodies)).unwrap());
+            layout.each_view(|view| hide_hits(view, &page));
+            // A version that is unchanged ties with its hidden one on every sort key.
+            let update = |id| {
+                let first = rows.iter().find(|row| row.key == Key::Int(id)).unwrap().clone();
+                if random.percent(50) { first } else { Row { key: first.key, ..table.row(0, random) } }
+            };
+            let versions = Vec::from_iter(ids_of_hits(&page).into_iter().map(update));
+            let versions = Vec::from_iter(versions.iter().map(|row| (row, true)));
+            layout.leaves[0].push(view(&mapping, &versions, random.percent(70)));
+            if random.percent(30) {
+                merge(&mut layout.leaves[0], random);
+            }
+            history.push(layout.leaves[0].clone());
+            for body in &bodies {
+                let request = layout.request(body).unwrap();
+                let expected = layout.oracle_answer(&request).unwrap();
+                prop_assert_eq!(&layout.answer(&request).unwrap(), &expected, "in one leaf: {}", body);
+                prop_assert_eq!(layout.search_in_rounds(&request).unwrap().json, expected, "in rounds: {}", body);
             }
         }
     }

@@ -123,6 +123,31 @@ fn percentiles_of_many_distinct_values_need_only_small_replies() {
 }
 
 #[test]
+fn percentiles_of_spread_numbers_with_outliers_are_exact_as_rows_go() {
+    let random = &mut Random::new(1);
+    for bits in [12, 40, 64] {
+        let row = |id| {
+            let number = match random.below(200) {
+                0 => pick(random, &[i64::MIN, i64::MAX]),
+                _ => random.bits() as i64 >> (64 - bits),
+            };
+            row_with(id, "count", Value::Int(number))
+        };
+        let rows = Vec::from_iter((0..9000).map(row));
+        let mut index = TestIndex::sealed(&Arc::new(mapping(KeyType::Int, None)), &rows);
+        let percentiles =
+            json!({"percentiles": {"field": "count", "percents": [0, 0.4, 1, 50, 99.9]}});
+        let signs = json!({"range": {"field": "count", "ranges": [{"to": 0}, {"from": 0}]}, "aggs": {"p": percentiles}});
+        let body = json!({"size": 0, "aggs": {"p": percentiles, "signs": signs}});
+        let request = index.request(&body.to_string()).unwrap();
+        for hidden in [100, 2500, 0] {
+            assert_eq!(index.answer(&request).unwrap(), index.oracle_answer(&request).unwrap());
+            index.each_view(|view| view.set((0..hidden).map(Doc), false));
+        }
+    }
+}
+
+#[test]
 fn collapsed_hits_can_be_paged_by_their_field() {
     let rows =
         Vec::from_iter((0..30).map(|id| {
