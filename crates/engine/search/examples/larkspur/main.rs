@@ -9,8 +9,10 @@
 mod full_scan_requests;
 mod index;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
+use std::fs::File;
 use std::hash::{DefaultHasher, Hash, Hasher};
+use std::io::{Read, Write};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -33,6 +35,7 @@ use self::index::LarkspurIndex;
 static ALLOCATOR: snapdex_runtime::memory::Allocator = snapdex_runtime::memory::Allocator;
 
 const TIMEOUT: Duration = Duration::from_secs(600);
+const SEARCHES_PER_TURN: usize = 100;
 
 #[derive(Parser)]
 struct BenchmarkOptions {
@@ -63,6 +66,10 @@ struct BenchmarkOptions {
     /// up.
     #[arg(long)]
     every: Option<usize>,
+    /// Takes turns with other processes on the same core, so that a busy machine slows them all alike.
+    /// It waits for a byte from the first named pipe, and after some searches writes one to the second.
+    #[arg(long, num_args = 2)]
+    turns: Vec<PathBuf>,
     /// How many searches of the mix are timed.
     #[arg(long, default_value_t = 10_000)]
     searches: usize,
@@ -119,6 +126,8 @@ struct SearchCost {
     read_bytes: u64,
     page_faults: u64,
     matches: u64,
+    /// Whether an earlier search had the same body.
+    is_repeated: bool,
 }
 
 struct SearchRunner<'a> {
@@ -156,8 +165,17 @@ fn main() {
     let mix: Vec<_> = mix.take(options.warm_up + options.searches).collect();
     let pinned = index.leaves(options.leaves);
     let mut searches = 0;
+    let mut seen = HashSet::new();
+    let open = |path| File::options().read(true).write(true).open(path).expect("a named pipe");
+    let mut pipes = Vec::from_iter(options.turns.iter().map(open));
     let mut finance_reports = Vec::new();
     let mut run = |body: &str| {
+        if let ([own, next], 0) = (&mut pipes[..], searches % SEARCHES_PER_TURN) {
+            if searches > 0 {
+                next.write_all(b"x").unwrap();
+            }
+            own.read_exact(&mut [0]).unwrap();
+        }
         searches += 1;
         if options.report_every.is_some_and(|every| searches % every == 0) {
             finance_reports.push(runner.run(FINANCE_REPORT, &pinned));
@@ -165,7 +183,8 @@ fn main() {
         for _ in 0..options.writes / 100 + u64::from(writes.percent(options.writes % 100)) {
             index.write(&mut writes);
         }
-        runner.run(body, &index.leaves(options.leaves))
+        let is_repeated = !seen.insert(body.to_owned());
+        SearchCost { is_repeated, ..runner.run(body, &index.leaves(options.leaves)) }
     };
     let costs: Vec<_> = mix.iter().map(|(kind, body)| (kind, run(body))).collect();
 
@@ -177,8 +196,11 @@ fn main() {
     }
     let costs = &costs[options.warm_up..];
     let mut kinds = BTreeMap::<_, Vec<_>>::new();
-    costs.iter().for_each(|(kind, cost)| kinds.entry(kind).or_default().push(cost));
-    kinds.into_iter().for_each(|(kind, costs)| report(kind, costs));
+    for (kind, cost) in costs {
+        let name = if cost.is_repeated { format!("{kind} again") } else { kind.to_string() };
+        kinds.entry(name).or_default().push(cost);
+    }
+    kinds.into_iter().for_each(|(kind, costs)| report(&kind, costs));
     report("all", costs.iter().map(|(_, cost)| cost).collect());
     let is_chosen = |(name, _): &(&str, _)| {
         options.only_heavy.as_ref().is_none_or(|only| name.starts_with(only))
@@ -196,6 +218,7 @@ fn main() {
         report(name, costs.iter().collect());
     }
     finance_reports.iter().for_each(|cost| report("pinned report", vec![cost]));
+    pipes.iter_mut().skip(1).for_each(|next| next.write_all(b"x").unwrap());
     println!("{:?}", caches.report());
     println!("{:?}", BlockCache::global().stats());
     let digest = runner.digest.finish();
