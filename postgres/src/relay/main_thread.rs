@@ -442,7 +442,7 @@ impl MainThread {
         let forgotten = self.linked.iter().filter(|it| !capturing.contains_key(it));
         self.drop_generations(&Vec::from_iter(forgotten.copied()));
         self.has_lock_reserve = self.has_lock_reserve || pg::try_reserve_locks();
-        self.holds.release_orphaned_pins(ORPHANED_PIN_TIMEOUT, |hold| {
+        self.holds.release_orphaned_pins(ORPHANED_PIN_TIMEOUT, |_, hold| {
             self.generations.entries(&hold.pg_snapshot, hold.since, &self.catalogues).collect()
         });
         self.holds.sweep();

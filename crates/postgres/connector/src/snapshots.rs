@@ -98,6 +98,14 @@ impl State {
         Ok(self.grant(&latest.catalogue, snapshot, None))
     }
 
+    pub fn release_orphaned_pins(&mut self) {
+        let latest = &self.latest.catalogue;
+        self.tokens.release_orphaned_pins(|seen, snapshot| {
+            let rows = seen.0.iter().filter(|row| latest.get(row.table).is_some());
+            rows.map(|row| self.generations.entry(row, latest, snapshot)).collect()
+        });
+    }
+
     fn grant(&self, seen: &Catalogue, snapshot: Snapshot, searched: Option<TableId>) -> Grant {
         let latest = &self.latest.catalogue;
         let rows = Vec::from_iter(seen.0.iter().filter(|row| latest.get(row.table).is_some()));

@@ -9,9 +9,11 @@ use std::sync::{Arc, Weak};
 
 use serde::Deserialize;
 use snapdex_link::{Link, Token};
+use snapdex_mvcc::Snapshot;
+use snapdex_protocol::to_database::IndexCatalogueEntry;
 use snapdex_relay::backend::{BackendTransaction, RoleId};
 use snapdex_relay::commit_order::CommitOrder;
-use snapdex_relay::held_snapshots::{HeldSnapshots, SnapshotOwner};
+use snapdex_relay::held_snapshots::{HeldSnapshots, ORPHANED_PIN_TIMEOUT, SnapshotOwner};
 use snapdex_relay::xid::Xid;
 use snapdex_schema::{Error, ErrorKind, Result};
 
@@ -164,6 +166,17 @@ impl Tokens {
 
     pub fn locks(&self) -> BTreeSet<i32> {
         self.issued.keys().copied().collect()
+    }
+
+    /// Lets go of idle pins whose indexes are gone.
+    pub fn release_orphaned_pins(
+        &mut self,
+        indexes_at: impl Fn(&Catalogue, &Snapshot) -> Vec<IndexCatalogueEntry>,
+    ) {
+        self.holds.release_orphaned_pins(ORPHANED_PIN_TIMEOUT, |token, hold| {
+            let sight = self.pins.get(&token);
+            sight.map_or(Vec::new(), |it| indexes_at(&it.catalogue, &hold.feed_snapshot))
+        });
     }
 
     /// Closes the tokens of these locks, and the pins that have expired.

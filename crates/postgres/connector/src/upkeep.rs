@@ -43,6 +43,7 @@ pub async fn sweep_tokens(tenure: &Tenure) -> Result<()> {
         let mut locks = tenure.state.lock().tokens.locks();
         let probe = tenure.probe(locks.iter().copied().collect()).await?;
         probe.held_locks.iter().for_each(|held| _ = locks.remove(held));
+        tenure.state.lock().release_orphaned_pins();
         tenure.state.lock().tokens.sweep(locks);
         sleep(INTERVAL).await;
     }

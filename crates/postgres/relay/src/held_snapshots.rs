@@ -189,14 +189,14 @@ impl HeldSnapshots {
     pub fn release_orphaned_pins(
         &mut self,
         period: Duration,
-        indexes_at: impl Fn(&HeldSnapshot) -> Vec<IndexCatalogueEntry>,
+        indexes_at: impl Fn(Token, &HeldSnapshot) -> Vec<IndexCatalogueEntry>,
     ) {
         for token in self.deadlines.idle(period) {
             let Some(hold) = self.holds.get(&token) else { continue };
             let SnapshotOwner::Pin { index, .. } = &hold.holder else { continue };
             let at = SearchSnapshot {
                 snapshot: hold.feed_snapshot.clone(),
-                indexes: indexes_at(hold).into(),
+                indexes: indexes_at(token, hold).into(),
                 pinned_index: None,
             };
             // The names are joined by commas, but a name may have one too.
@@ -305,9 +305,9 @@ mod tests {
                 rewind_refusal: None,
                 has_row_security: false,
             });
-        holds.release_orphaned_pins(hour, |_| indexes.to_vec());
+        holds.release_orphaned_pins(hour, |_, _| indexes.to_vec());
         assert_eq!(holds.iter().count(), 4);
-        holds.release_orphaned_pins(Duration::ZERO, |_| indexes.to_vec());
+        holds.release_orphaned_pins(Duration::ZERO, |_, _| indexes.to_vec());
         assert_eq!(holds.iter().count(), 2);
         let errors = tokens.map(|token| holds.find(&token, hour).err().map(|error| error.kind));
         assert_eq!(errors, [Some(ErrorKind::NoIndex), Some(ErrorKind::NoIndex), None, None]);
