@@ -91,8 +91,11 @@ fn the_profile_the_log_and_the_metrics_account_for_a_search_of_several_nodes() -
         assert_eq!(stages.values().map(number).sum::<f64>(), number(&profile["time_in_nanos"]));
         let requests = profile["shards"].as_array().context("no shards")?;
         let executed = requests.iter().filter(|request| {
-            let execute = &request["searches"][0]["collector"][3];
-            execute["name"] == "execute" && number(&execute["time_in_nanos"]) > 0.0
+            let parts = request["searches"][0]["collector"].as_array().into_iter().flatten();
+            let spent = Vec::from_iter(parts.filter(|part| part["time_in_nanos"] != 0));
+            ["views", "query", "aggregations"]
+                .iter()
+                .all(|&it| spent.iter().any(|part| part["name"] == it))
         });
         let shards = executed.filter_map(|request| request["id"].as_str()?.split_once("[shop]"));
         let shards: String = shards.map(|(_, shards)| shards).collect();
@@ -107,7 +110,7 @@ fn the_profile_the_log_and_the_metrics_account_for_a_search_of_several_nodes() -
             .find(|entry| entry["source"].to_string().contains("pit"))
             .context("none")
     })?;
-    ensure!(number(&entry["execute_ms"]) <= number(&entry["took_ms"]), "{entry}");
+    ensure!(number(&entry["query_ms"]) <= number(&entry["took_ms"]), "{entry}");
     ensure!(!cluster.log("node-1")?.contains(&token), "the log has the pin's token");
     wait_for("the spans of the search", || {
         let spans = logged(&cluster, "node-1", "close")?;

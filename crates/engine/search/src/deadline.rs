@@ -18,6 +18,22 @@ pub trait YieldCheck: 'static {
     /// Fails if the search must stop. It may first block for a while, so the caller must not hold a
     /// lock.
     fn check(&self) -> Result<()>;
+
+    /// Is told what the search does from now on, so that it can time that.
+    fn enter(&self, _: ExecutionPhase) {}
+}
+
+/// A part of a leaf's work on a request.
+#[derive(Clone, Copy)]
+pub enum ExecutionPhase {
+    /// Working out which versions the snapshot sees.
+    Views,
+    /// Matching, scoring, and reading the hits.
+    Query,
+    /// Aggregating, with any matching that only this needs.
+    Aggregations,
+    /// Printing and highlighting, if this is the only leaf.
+    Response,
 }
 
 impl YieldCheck for Instant {
@@ -33,6 +49,10 @@ impl YieldCheck for Instant {
 impl<T: YieldCheck> YieldCheck for Rc<T> {
     fn check(&self) -> Result<()> {
         T::check(self)
+    }
+
+    fn enter(&self, phase: ExecutionPhase) {
+        T::enter(self, phase);
     }
 }
 
@@ -57,6 +77,10 @@ impl Deadline {
         self.checked.set(self.spent());
         self.unchecked.set(0);
         self.yield_check.check()
+    }
+
+    pub fn enter(&self, phase: ExecutionPhase) {
+        self.yield_check.enter(phase);
     }
 
     /// All the work so far.

@@ -17,7 +17,7 @@ use snapdex_segment::{PartReader, View};
 
 use crate::aggregation::{AggregationContext, MatchAggregator};
 use crate::cache::{CachingMatcher, IndexCacheHandle};
-use crate::deadline::{Deadline, YieldCheck};
+use crate::deadline::{Deadline, ExecutionPhase, YieldCheck};
 use crate::doc_set::DocSet;
 use crate::hits::{LocalScoreCollector, PartMatches, TopHitsCollector, wanted};
 use crate::lazy_doc_set::{LazyDocSet, LeafDocs};
@@ -136,6 +136,7 @@ impl<'a> LeafSearch<'a> {
 
     /// Computes the response to one round.
     pub fn reply(&mut self, round: &RoundRequest) -> Result<RoundResponse> {
+        self.deadline.enter(ExecutionPhase::Query);
         self.deadline.check()?;
         match &round.terms {
             TermsRequest::Find => {
@@ -182,6 +183,7 @@ impl<'a> LeafSearch<'a> {
             }
         };
         response.counts = self.count_for_suggesters(&round.questions)?;
+        self.deadline.enter(ExecutionPhase::Aggregations);
         response.replies = self.aggregate(&round.requests)?;
         Ok(response)
     }

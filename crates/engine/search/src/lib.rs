@@ -50,7 +50,7 @@ mod scoring;
 mod suggest;
 
 pub use cache::{CacheLimits, CacheStatistics, IndexCacheHandle, SearchCaches, query_key};
-pub use deadline::YieldCheck;
+pub use deadline::{ExecutionPhase, YieldCheck};
 pub use joint_aggregations::JointAggregations;
 pub use json::{HitRank, ResponseMetadata, SearchResult};
 pub use leaf::{LeafSearch, MatchesBetweenRounds};

@@ -42,7 +42,7 @@ impl IndexMetrics {
             counts.seconds.observe(trace.total().as_secs_f64());
             counts.failures.inc_by((!has_succeeded).into());
             let requests = trace.leaf_requests.iter().filter(|it| it.generation == generation);
-            let executing = requests.filter_map(|it| Some(it.timings?.execute.as_secs_f64()));
+            let executing = requests.filter_map(|it| Some(it.timings?.execute().as_secs_f64()));
             counts.execute_seconds.inc_by(executing.sum());
         }
     }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde_json::{Map, Value, json};
 use snapdex_protocol::Network;
+use snapdex_search::ExecutionPhase::{Aggregations, Query, Response, Views};
 
 use super::trace::{LeafRequestRecord, SearchTrace, Stage};
 
@@ -29,7 +30,10 @@ fn leaf_json(request: &LeafRequestRecord, trace: &SearchTrace, network: &Network
             part("catch_up", "waiting for replicas to reach the snapshot", timings.catch_up),
             part("queue", "waiting for a core", timings.queue),
             part("disk", "reading blocks that were not in memory", timings.disk),
-            part("execute", "running on a core", timings.execute),
+            part("views", "finding the versions that the snapshot sees", timings.spent(Views)),
+            part("query", "matching, scoring and reading hits", timings.spent(Query)),
+            part("aggregations", "aggregating", timings.spent(Aggregations)),
+            part("response", "printing and highlighting", timings.spent(Response)),
             part("transit", "between the root and the leaf", transit),
         ],
         None => vec![part("unanswered", "it failed, or another node answered first", request.took)],

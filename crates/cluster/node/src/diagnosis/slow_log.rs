@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use snapdex_protocol::Network;
+use snapdex_search::ExecutionPhase::{Aggregations, Query, Response, Views};
 use tokio::time::Instant;
 
 use super::trace::{LeafTimings, SearchTrace, Stage};
@@ -88,7 +89,10 @@ impl SlowLog {
             catch_up_ms = timings.map(|it| millis(it.catch_up)),
             queue_ms = timings.map(|it| millis(it.queue)),
             disk_ms = timings.map(|it| millis(it.disk)),
-            execute_ms = timings.map(|it| millis(it.execute)),
+            views_ms = timings.map(|it| millis(it.spent(Views))),
+            query_ms = timings.map(|it| millis(it.spent(Query))),
+            aggregations_ms = timings.map(|it| millis(it.spent(Aggregations))),
+            response_ms = timings.map(|it| millis(it.spent(Response))),
             transit_ms = slowest.and_then(|request| request.transit()).map(millis),
             omitted = (omitted > 0).then_some(omitted),
             // It is JSON, so it has no line break.
@@ -106,7 +110,10 @@ impl SlowLog {
             catch_up_ms = millis(timings.catch_up),
             queue_ms = millis(timings.queue),
             disk_ms = millis(timings.disk),
-            execute_ms = millis(timings.execute),
+            views_ms = millis(timings.spent(Views)),
+            query_ms = millis(timings.spent(Query)),
+            aggregations_ms = millis(timings.spent(Aggregations)),
+            response_ms = millis(timings.spent(Response)),
             omitted = (omitted > 0).then_some(omitted),
             "a slow leaf request ended unanswered"
         );

@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use snapdex_mvcc::Generation;
 use snapdex_protocol::MemberId;
+use snapdex_search::ExecutionPhase;
 use tokio::time::Instant;
 use tracing::{Span, debug_span};
 
@@ -42,8 +43,8 @@ pub struct LeafTimings {
     pub queue: Duration,
     /// Reading blocks that were not in memory.
     pub disk: Duration,
-    /// On a core.
-    pub execute: Duration,
+    /// On a core, in each [`ExecutionPhase`].
+    pub phases: [Duration; 4],
 }
 
 /// A request to a leaf that has ended.
@@ -147,8 +148,17 @@ impl Drop for LeafRequestTimer {
 }
 
 impl LeafTimings {
+    pub fn spent(&self, phase: ExecutionPhase) -> Duration {
+        self.phases[phase as usize]
+    }
+
+    /// All the time on a core.
+    pub fn execute(&self) -> Duration {
+        self.phases.into_iter().fold(Duration::ZERO, Duration::saturating_add)
+    }
+
     pub fn total(&self) -> Duration {
-        let parts = [self.catch_up, self.queue, self.disk, self.execute];
+        let parts = [self.catch_up, self.queue, self.disk, self.execute()];
         parts.into_iter().fold(Duration::ZERO, Duration::saturating_add)
     }
 }

@@ -145,7 +145,7 @@ impl RoundAttempts<'_> {
         let (response, timings) =
             response.map_err(|error| plan.failures.record(plan.routing, node, error))?;
         timer.succeed(timings);
-        plan.record_execution(timings.execute);
+        plan.record_execution(timings.execute());
 
         let took = attempt.sent.elapsed();
         plan.leaves.loads.record_latency(took);

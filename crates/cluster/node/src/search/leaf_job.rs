@@ -66,15 +66,9 @@ impl LeafJob {
         let _span = tracing::debug_span!(parent: &self.span, "execute").entered();
         shared.stages.queue.observe((began - queued).as_secs_f64());
         let response = self.execute(permit.clone());
-        let took = began.elapsed();
-        shared.stages.execute.observe(took.as_secs_f64());
-        let (disk, gave_way) = permit.waits();
-        let timings = LeafTimings {
-            catch_up: queued - arrived,
-            queue: began - queued + gave_way,
-            disk,
-            execute: took.saturating_sub(disk + gave_way),
-        };
+        shared.stages.execute.observe(began.elapsed().as_secs_f64());
+        let mut timings = LeafTimings { catch_up: queued - arrived, ..permit.timings() };
+        timings.queue += began - queued;
         if response.is_err() {
             shared.slow_log.unanswered_leaf_request(shards, &timings);
         }

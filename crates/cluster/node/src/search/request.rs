@@ -7,7 +7,8 @@ use snapdex_protocol::map::IndexRouting;
 use snapdex_query::{Body, Request};
 use snapdex_schema::{Mapping, Result};
 use snapdex_search::{
-    HitRank, IndexCacheHandle, LeafSearch, ResponseMetadata, SearchCaches, SearchResult, YieldCheck,
+    ExecutionPhase, HitRank, IndexCacheHandle, LeafSearch, ResponseMetadata, SearchCaches,
+    SearchResult, YieldCheck,
 };
 use snapdex_segment::View;
 
@@ -84,6 +85,7 @@ impl ParsedIndexRequest {
             self.cache(),
             permit.clone(),
         );
+        permit.enter(ExecutionPhase::Response);
         self.print(&answer?, &|_| permit.check())
     }
 

@@ -25,13 +25,14 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use snapdex_runtime::memory::{AllocationMeter, MemoryBudget, Reservation};
 use snapdex_runtime::priority::{Priority, ThreadAffinity};
 use snapdex_schema::{ErrorKind, Result};
-use snapdex_search::YieldCheck;
+use snapdex_search::{ExecutionPhase, YieldCheck};
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 use super::node_loads::LoadReport;
 use super::out_of_memory;
 use super::run_queue::{CpuAccount, LONG_QUEUE_PER_CORE, QueueKey, RunQueue, TimeSliceOutcome};
+use crate::diagnosis::{ExecutionClock, LeafTimings};
 
 /// How long a search runs before it may have to give way. A core stands idle while the next thread wakes,
 /// so slices should be long. With one millisecond for each core, some slice still ends every millisecond.
@@ -109,8 +110,7 @@ struct CorePermitState {
     is_cancelled: Arc<AtomicBool>,
     account: Cell<CpuAccount>,
     slice_began: Cell<Instant>,
-    disk_wait: Cell<Duration>,
-    core_wait: Cell<Duration>,
+    clock: ExecutionClock,
     /// A search has its thread to itself from start to end, so the thread's allocations are its own.
     allocations: AllocationMeter,
     memory: RefCell<Reservation>,
@@ -293,8 +293,7 @@ impl Scheduler {
             is_cancelled: job.is_cancelled,
             account: Cell::new(job.account),
             slice_began: Cell::new(Instant::now()),
-            disk_wait: Cell::default(),
-            core_wait: Cell::default(),
+            clock: ExecutionClock::start(),
             allocations: AllocationMeter::start(),
             memory: RefCell::new(self.0.memory.empty_reservation()),
         });
@@ -312,7 +311,7 @@ fn wait_for_disk(wait: &mut dyn FnMut()) {
     let Some(permit) = RUNNING.with_borrow(Clone::clone) else { return wait() };
     let began = Instant::now();
     permit.without_core(wait);
-    permit.disk_wait.update(|waited| waited + began.elapsed());
+    permit.clock.add_disk_wait(began.elapsed());
 }
 
 impl SchedulerState {
@@ -324,13 +323,17 @@ impl SchedulerState {
 }
 
 impl CorePermit {
-    /// How long the search has waited for the disk, and for a core after giving way.
-    pub fn waits(&self) -> (Duration, Duration) {
-        (self.0.disk_wait.get(), self.0.core_wait.get())
+    /// Where the time has gone since the search first had a core.
+    pub fn timings(&self) -> LeafTimings {
+        self.0.clock.timings()
     }
 }
 
 impl YieldCheck for CorePermit {
+    fn enter(&self, phase: ExecutionPhase) {
+        self.0.clock.enter(phase);
+    }
+
     fn check(&self) -> Result<()> {
         let meter = &self.0;
         let held_bytes = meter.allocations.net_bytes().try_into().unwrap_or(0);
@@ -380,7 +383,7 @@ impl CorePermitState {
         if let Ok(TimeSliceOutcome::Wait(key)) = slice_outcome {
             state.asleep += 1;
             self.sleep(&mut state, key, &mut account);
-            self.core_wait.update(|waited| waited + now.elapsed());
+            self.clock.add_core_wait(now.elapsed());
             state.asleep -= 1;
         }
         drop(state);
