@@ -25,8 +25,8 @@ pub struct ConnectorArguments {
     #[command(flatten)]
     database: DatabaseArguments,
     /// Serve snapdex.search and snapdex.hits here. The database must be able to reach this address
-    // This gains searches in SQL, and so joins. It is off because it opens a port whose traffic is not
-    // encrypted. Turn it on if the network between the two is private. See journal/connector.md.
+    // This gains searches in SQL, and so joins. It is off because it opens a port whose certificate the
+    // database seldom can check. Turn it on if the network between the two is private. See journal/connector.md.
     #[arg(long, value_name = "HOST:PORT", value_parser = parse_address)]
     dblink: Option<String>,
     /// The address to bind for that, if it differs
@@ -74,12 +74,13 @@ impl DatabaseArguments {
 pub async fn run(arguments: ConnectorArguments) -> Result<()> {
     let ConnectorArguments { database, dblink, dblink_listen, old_primary_is_fenced, member } =
         arguments;
-    let (cluster, dir, listen) = member.resolve_connector()?;
+    let (cluster, dir, listen, certificate) = member.resolve_connector()?;
     raise_open_file_limit();
     let config = Config {
         cluster,
         dir,
         listen,
+        certificate,
         login: database.login()?,
         dblink: dblink.map(|address| (address.clone(), dblink_listen.unwrap_or(address))),
         is_old_primary_fenced: old_primary_is_fenced,

@@ -282,9 +282,11 @@ async fn serve(member: impl Future<Output = Result<()>>) -> Result<()> {
 
 impl MemberArguments {
     /// A connector's cluster, folder and address to bind. It is a store that has no clients.
-    pub fn resolve_connector(self) -> Result<(Cluster, PathBuf, Option<String>)> {
+    pub fn resolve_connector(
+        self,
+    ) -> Result<(Cluster, PathBuf, Option<String>, Option<ServerCertificate>)> {
         let settings = self.resolve(MemberRole::Store, Some(String::new()))?;
-        Ok((settings.cluster, settings.dir, settings.listen))
+        Ok((settings.cluster, settings.dir, settings.listen, settings.certificate))
     }
 
     /// Combines the flags with the configuration file, if there is one. Flags take precedence.

@@ -110,6 +110,14 @@ fn postgres_and_its_standby_need_tls_and_credentials() -> Result<()> {
 }
 
 #[test]
+fn a_connector_and_its_database_use_tls_both_ways() -> Result<()> {
+    let cluster = start_secure(Cluster::options().nodes(1).managed())?;
+    let dblink = &cluster.connector().context("there is no connector")?.address;
+    assert!(Sql::connect(&format!("postgresql://snapdex:token@{dblink}")).is_err());
+    expect_tls_and_credentials(&cluster)
+}
+
+#[test]
 fn clients_need_tls_and_its_certificate_is_replaced_without_a_restart() -> Result<()> {
     let cluster = start_secure(Cluster::options().nodes(1).stores(1))?;
     expect_tls_and_credentials(&cluster)?;

@@ -55,7 +55,8 @@ pub fn plan(home: &DevFolder, cors_origins: &[snapdex_node::WebOrigin]) -> Resul
     let (founders, standbys) = stores.split_at(topology.stores.into());
     let connectors = connectors(topology);
     let hosts = Vec::from_iter(stores.iter().map(|store| store.clients.as_str())).join(",");
-    let database = format!("postgresql://postgres@{hosts}/postgres");
+    let options = if topology.secure { "?sslmode=require" } else { "" };
+    let database = format!("postgresql://postgres@{hosts}/postgres{options}");
     let password_file = text(&home.path().join(PASSWORD_FILE))?;
     let cluster = ["--cluster", &topology.cluster, "--nodes", &all_nodes];
 
@@ -80,8 +81,11 @@ pub fn plan(home: &DevFolder, cors_origins: &[snapdex_node::WebOrigin]) -> Resul
         };
         let command = own.into_iter().chain(zone).chain(kind).chain(secret).chain(cluster);
         let mut command: Vec<_> = command.map(String::from).collect();
-        if let Some(DevCertificates { chain, key, .. }) = &certificates {
+        if let Some(DevCertificates { authority, chain, key }) = &certificates {
             command.extend(["--tls-cert".into(), text(chain)?, "--tls-key".into(), text(key)?]);
+            if verb == "connector" {
+                command.extend(["--database-ca".into(), text(authority)?]);
+            }
         }
         if verb == "node" {
             command.extend(cors_origins.iter().map(|origin| format!("--cors-origin={origin}")));

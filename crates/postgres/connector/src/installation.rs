@@ -62,7 +62,7 @@ pub fn is_locked(class: i32, key: impl std::fmt::Display) -> String {
 }
 
 impl Installation {
-    /// Installs or updates the schema. `search_address` is where `dblink` reaches this connector.
+    /// Installs or updates the schema. `search_address` is how `dblink` reaches this connector.
     pub async fn install(
         session: &Session,
         cluster: &str,
@@ -77,13 +77,9 @@ impl Installation {
             );
             session.batch_execute(&script).await.context("cannot install the schema snapdex")?;
         }
-        let connection = search_address.and_then(|it| it.rsplit_once(':')).map(|(host, port)| {
-            let host = host.trim_matches(['[', ']']);
-            format!("host={host} port={port} user=snapdex connect_timeout=10 gssencmode=disable")
-        });
         let update = "INSERT INTO snapdex.installation (cluster, search_address) VALUES ($1, $2)
             ON CONFLICT (cluster) DO UPDATE SET search_address = $2";
-        session.execute(update, &[&cluster, &connection]).await?;
+        session.execute(update, &[&cluster, &search_address]).await?;
         session.batch_execute("SELECT snapdex.prepare_publication()").await?;
         Installation::read(session, cluster).await?.context("snapdex.installation is empty")
     }

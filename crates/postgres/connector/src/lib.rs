@@ -44,7 +44,7 @@ use std::sync::Arc;
 use anyhow::{Result, bail};
 use snapdex_protocol::maintenance::CheckDisk;
 use snapdex_protocol::status::DiskReport;
-use snapdex_protocol::{Cluster, DataFolder, Router, bind, essential};
+use snapdex_protocol::{Cluster, DataFolder, Router, ServerCertificate, bind, essential};
 use snapdex_relay::membership::Membership;
 use tokio::runtime::Handle;
 
@@ -65,13 +65,15 @@ pub struct Config {
     pub login: Login,
     /// Where the database reaches it for searches in SQL, and what it binds for those.
     pub dblink: Option<(String, String)>,
+    /// With a certificate, those must use TLS.
+    pub certificate: Option<ServerCertificate>,
     /// Whether a primary is known to stop taking sessions before its standby is promoted.
     pub is_old_primary_fenced: bool,
 }
 
 /// Runs a connector. It returns only if it cannot start.
 pub async fn run(config: Config) -> Result<()> {
-    let Config { cluster, dir, listen, login, dblink, is_old_primary_fenced } = config;
+    let Config { cluster, dir, listen, login, dblink, certificate, is_old_primary_fenced } = config;
     let [me] = cluster.stores.as_slice() else {
         bail!("a connector must be the only member in its --stores, even if it has a standby");
     };
@@ -83,7 +85,8 @@ pub async fn run(config: Config) -> Result<()> {
         claiming: Default::default(),
     });
     if let Some((_, listen)) = &dblink {
-        tokio::spawn(essential(search_port::serve(bind(listen).await?, connector.clone())));
+        let tls = certificate.clone().map(ServerCertificate::into_acceptor);
+        tokio::spawn(essential(search_port::serve(bind(listen).await?, tls, connector.clone())));
     }
     let folder = DataFolder::claim(&dir, &cluster, &me.name)?;
     let member = Membership::open(folder.path(), &cluster, Handle::current(), None);
@@ -92,7 +95,9 @@ pub async fn run(config: Config) -> Result<()> {
         claimant: member.claimant.clone(),
         network: member.network.clone(),
         login,
-        search_address: dblink.map(|(address, _)| address),
+        search_address: dblink.and_then(|(address, _)| {
+            search_port::connection_string(&address, certificate.is_some())
+        }),
         is_old_primary_fenced,
     };
     tokio::spawn(essential(supervisor.run()));

@@ -24,6 +24,9 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use tokio_postgres::types::Type;
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::server::TlsStream;
+use tokio_util::either::Either;
 
 use crate::database::Connector;
 
@@ -35,10 +38,21 @@ const LOGIN_TIMEOUT: Duration = Duration::from_secs(10);
 const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
-type Socket = BufReader<TcpStream>;
+type Socket = BufReader<Either<TcpStream, TlsStream<TcpStream>>>;
+
+/// How `dblink` reaches this port. libpq checks the certificate only if the server has been given
+/// authorities, which a managed one seldom can be.
+pub fn connection_string(address: &str, has_tls: bool) -> Option<String> {
+    let (host, port) = address.rsplit_once(':')?;
+    let host = host.trim_matches(['[', ']']);
+    let mode = if has_tls { "require" } else { "disable" };
+    Some(format!(
+        "host={host} port={port} user=snapdex connect_timeout=10 gssencmode=disable sslmode={mode}"
+    ))
+}
 
 /// It never returns.
-pub async fn serve(listener: TcpListener, connector: Arc<Connector>) {
+pub async fn serve(listener: TcpListener, tls: Option<TlsAcceptor>, connector: Arc<Connector>) {
     let room = Arc::new(Semaphore::new(MAX_CONNECTIONS));
     loop {
         let place = room.clone().acquire_owned().await;
@@ -47,15 +61,24 @@ pub async fn serve(listener: TcpListener, connector: Arc<Connector>) {
             continue;
         };
         let connector = connector.clone();
+        let tls = tls.clone();
         tokio::spawn(async move {
-            _ = converse(BufReader::new(socket), &connector).await;
+            _ = converse(socket, tls, &connector).await;
             drop(place);
         });
     }
 }
 
-async fn converse(mut socket: Socket, connector: &Connector) -> Result<()> {
-    socket.get_ref().set_nodelay(true)?;
+async fn converse(
+    socket: TcpStream,
+    tls: Option<TlsAcceptor>,
+    connector: &Connector,
+) -> Result<()> {
+    socket.set_nodelay(true)?;
+    let mut socket = BufReader::new(match tls {
+        None => Either::Left(socket),
+        Some(acceptor) => Either::Right(timeout(LOGIN_TIMEOUT, encrypt(socket, acceptor)).await??),
+    });
     let token = timeout(LOGIN_TIMEOUT, log_in(&mut socket)).await??;
     let resolved =
         timeout(SNAPSHOT_TIMEOUT, resolve(connector, &token)).await.unwrap_or_else(|_| {
@@ -107,6 +130,13 @@ async fn converse(mut socket: Socket, connector: &Connector) -> Result<()> {
     Ok(())
 }
 
+/// It reads only the request for TLS, so nothing that was sent in the clear can pass for encrypted.
+async fn encrypt(mut socket: TcpStream, acceptor: TlsAcceptor) -> Result<TlsStream<TcpStream>> {
+    ensure!(socket.read_u64().await?.to_be_bytes().ends_with(&SSL_REQUEST), "TLS is required");
+    socket.write_u8(b'S').await?;
+    Ok(acceptor.accept(socket).await?)
+}
+
 /// Returns the password.
 async fn log_in(socket: &mut Socket) -> Result<String> {
     while read_packet(socket, MAX_STARTUP_BYTES).await?.as_deref() == Some(&SSL_REQUEST) {
@@ -115,11 +145,13 @@ async fn log_in(socket: &mut Socket) -> Result<String> {
     let out = &mut BytesMut::new();
     Authentication::CleartextPassword.encode(out)?;
     socket.write_all_buf(out).await?;
+    socket.flush().await?;
     let token = read_text(socket, b'p', MAX_STARTUP_BYTES).await?;
     Authentication::Ok.encode(out)?;
     ParameterStatus::new("client_encoding".into(), "UTF8".into()).encode(out)?;
     ReadyForQuery::new(TransactionStatus::Idle).encode(out)?;
     socket.write_all_buf(out).await?;
+    socket.flush().await?;
     Ok(token.unwrap_or_default())
 }
 
