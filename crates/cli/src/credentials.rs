@@ -1,15 +1,13 @@
-//! Finding the cluster's secret, and `snapdex keys`, which prints what clients need.
+//! Finding the cluster's secret, and the credentials that are derived from it.
 
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use clap::{Args, ValueEnum};
+use clap::Args;
 use serde::{Deserialize, Serialize};
 use snapdex_protocol::{Credential, Secret};
 
-use crate::cluster_manifest::SECRET_FILE;
 use crate::config::Config;
-use crate::terminal::say;
 
 const VARIABLE: &str = "SNAPDEX_SECRET_FILE";
 
@@ -62,48 +60,4 @@ impl ClientCredentials {
         let sql_password = secret.derive(Credential::SqlPassword);
         ClientCredentials { sql_password, keys: HttpKeys { search, admin } }
     }
-}
-
-/// Print the keys and the SQL password that clients need
-///
-/// They are derived from the cluster's secret, so no member needs to be running. Without WHICH, all
-/// three are printed as JSON.
-#[derive(Args)]
-pub struct KeysArguments {
-    /// Print only this one
-    which: Option<CredentialName>,
-    /// The folder of a cluster that `snapdex dev` made
-    #[arg(long, value_name = "PATH", conflicts_with_all = ["config", "secret_file"])]
-    dir: Option<PathBuf>,
-    /// The cluster's TOML file
-    #[arg(long, value_name = "FILE")]
-    config: Option<PathBuf>,
-    #[command(flatten)]
-    secret: SecretFileArgument,
-}
-
-#[derive(Clone, Copy, ValueEnum)]
-enum CredentialName {
-    /// The key that searches every index over HTTP
-    Search,
-    /// The key that also uses the operators' endpoints
-    Admin,
-    /// The password of the stand-in database, or of the PostgreSQL that `dev` runs
-    Sql,
-}
-
-pub fn print_keys(arguments: KeysArguments) -> Result<()> {
-    let config = arguments.config.as_deref().map(Config::read).transpose()?;
-    let secret = match arguments.dir {
-        Some(dir) => Secret::read(&dir.join(SECRET_FILE))?,
-        None => arguments.secret.read(config.as_ref())?,
-    };
-    let credentials = ClientCredentials::of(&secret);
-    say(match arguments.which {
-        Some(CredentialName::Search) => credentials.keys.search,
-        Some(CredentialName::Admin) => credentials.keys.admin,
-        Some(CredentialName::Sql) => credentials.sql_password,
-        None => serde_json::to_string_pretty(&credentials)?,
-    });
-    Ok(())
 }

@@ -12,6 +12,7 @@ mod credentials;
 mod database_commands;
 mod dev;
 mod indexed_table;
+mod keys;
 mod logging;
 mod maintenance;
 mod node_admin_commands;
@@ -19,6 +20,7 @@ mod node_memory;
 mod postgres;
 mod rebuild;
 mod retry;
+mod scoped_keys;
 mod serve;
 mod status;
 mod terminal;
@@ -63,7 +65,7 @@ enum Command {
     Store(serve::StoreArguments),
     Connector(connector::ConnectorArguments),
     CheckDatabase(connector::CheckArguments),
-    Keys(credentials::KeysArguments),
+    Keys(keys::KeysArguments),
     Status(status::Arguments),
     Verify(verify::Arguments),
     Rebuild(rebuild::Arguments),
@@ -145,7 +147,7 @@ fn run(command: Command) -> Result<ExitCode> {
             Command::Store(arguments) => serve::store(arguments, shutdown).await.map(done),
             Command::Connector(arguments) => connector::run(arguments).await.map(done),
             Command::CheckDatabase(arguments) => connector::check(arguments).await,
-            Command::Keys(arguments) => credentials::print_keys(arguments).map(done),
+            Command::Keys(arguments) => keys::run(arguments).await.map(done),
             Command::Status(arguments) => status::run(arguments).await.map(done),
             Command::Verify(arguments) => verify::run(arguments).await,
             Command::Rebuild(arguments) => rebuild::run(arguments).await.map(done),

@@ -11,7 +11,8 @@ use snapdex_tests::{Cluster, Sql, TIMEOUT, secret, sql_password, sqlstate};
 use super::closed_cluster;
 use crate::command_line::{assert_refused, printed, snapdex};
 
-const PUBLIC: [&str; 5] = ["/", "/_cluster/health", "/metrics", "/metrics/cluster", "/_console"];
+pub const PUBLIC: [&str; 5] =
+    ["/", "/_cluster/health", "/metrics", "/metrics/cluster", "/_console"];
 const FOR_SEARCHERS: [&str; 31] = [
     "/_search",
     "/_msearch",
@@ -47,7 +48,7 @@ const FOR_SEARCHERS: [&str; 31] = [
 ];
 
 /// Every route, read from the router's source, so that a new one is tried too.
-fn routes() -> Vec<&'static str> {
+pub fn routes() -> Vec<&'static str> {
     let source = include_str!("../../../crates/cluster/node/src/http/mod.rs");
     let routes = source.split(".route(").skip(1).filter_map(|rest| rest.split('"').nth(1));
     routes.collect()

@@ -3,6 +3,7 @@
 mod clients;
 mod machine;
 mod members;
+mod scoped_keys;
 mod tls;
 
 use anyhow::Result;

@@ -226,6 +226,7 @@ async fn serve(
     let polled = network.clone();
     let store_metrics = CoalescedPoll::start(move || metrics::fetch_from_stores(polled.clone()));
     let node = Arc::new(Node {
+        keys: map::KeyRing::new(discovery.clone()),
         name,
         discovery: discovery.clone(),
         map_voter,

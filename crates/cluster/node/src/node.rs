@@ -24,7 +24,7 @@ use crate::cleanup_rounds::CleanupRound;
 use crate::coalesced_poll::CoalescedPoll;
 use crate::diagnosis::{SearchMonitor, SearchOrigin};
 use crate::executor::{MAX_SMALL_BODY_BYTES, RequestExecutor, offload_if};
-use crate::map::{ChangeRoster, EpochCheck, MapVoter};
+use crate::map::{ChangeRoster, EpochCheck, KeyRing, MapVoter};
 use crate::metrics::Metrics;
 use crate::search::{Coordinator, Deadline, now_micros, out_of_memory};
 use crate::shards::LocalReplicas;
@@ -38,6 +38,7 @@ pub struct Node {
     pub name: String,
     pub discovery: NodeDiscovery,
     pub map_voter: Arc<MapVoter>,
+    pub keys: KeyRing,
     pub shards: Arc<LocalReplicas>,
     pub coordinator: Arc<Coordinator>,
     pub executor: RequestExecutor,
@@ -58,7 +59,7 @@ impl Node {
         let shards = self.shards.clone();
         let voter = &self.map_voter;
         self.coordinator
-            .routes(EpochCheck::routes(voter, router))
+            .routes(KeyRing::routes(voter, EpochCheck::routes(voter, router)))
             .request_with(voter, async |it, ask: AskTerms| it.member()?.terms(&ask).await)
             .request_with(voter, async |it, claim: ClaimEpoch| it.member()?.grant(claim).await)
             .request_with(voter, async |it, raise: RaiseFloors| {

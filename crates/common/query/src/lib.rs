@@ -33,6 +33,7 @@ mod parse_cache;
 mod pattern;
 mod request;
 mod row_condition;
+mod scroll_id;
 mod source;
 mod suggest;
 
@@ -51,5 +52,6 @@ pub use parse_cache::AggregationParseCache;
 pub use pattern::{PatternState, TermPattern};
 pub use request::*;
 pub use row_condition::{ColumnTest, RowCondition};
+pub use scroll_id::ScrollId;
 pub use source::{SourceColumn, array_value, real_json};
 pub use suggest::{CountAnswer, CountQuestion, Suggest, SuggestProgress, TermCounts};

@@ -1,14 +1,15 @@
 //! Who may make which request.
 //!
-//! A request is checked before it waits for a rate limiter, and before its body is read. A route
-//! needs the admin key unless [`right_for`] lists it, so a new route is closed until it is opened.
+//! A request is checked before it waits for a rate limiter, and before its body is read.
 //!
 //! A browser sends requests for any page that its user visits, with any password that it remembers.
 //! So requests that come from another site's page are refused, whatever key they have. A site
 //! that the operator has listed may search, and no more.
 
+use std::borrow::Cow;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::ensure;
 use axum::body::Body;
@@ -18,27 +19,29 @@ use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use base64::prelude::{BASE64_STANDARD, Engine};
+use snapdex_protocol::map::{KeyHash, KeyRight};
 use snapdex_protocol::{Credential, Secret};
+use snapdex_schema::ErrorKind;
+use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 
 use super::cors::WebOrigin;
-use super::request::{AdminKey, error_json, json};
+use super::request::{Caller, HttpError, error_json, json, missing_right};
+use super::rights::{Right, right_for};
+use crate::map::KeyRing;
+use crate::node::Node;
+use crate::search::now_micros;
 
-/// What a client may do. Each right includes the ones before it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Right {
-    Public,
-    Search,
-    Admin,
-}
+/// How long a request waits for this node to learn whether its scoped key is good.
+const KEY_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The keys of one HTTP port, and the names by which it may be called.
 pub struct AccessControl {
     secret: Secret,
     /// If it is set, clients must use TLS.
     pub tls: Option<TlsAcceptor>,
-    /// What any client may do.
-    without_key: Right,
+    /// Whether a client without a key counts as having the search key.
+    is_open: bool,
     /// If the port is on loopback, the host that it was configured with.
     loopback_host: Option<String>,
     /// The other sites whose pages may search.
@@ -50,66 +53,30 @@ pub struct AccessControl {
 pub enum Refusal {
     NoKey(Right),
     WrongKey,
-    NotAdmin,
+    ExpiredKey,
+    /// This node cannot tell whether a scoped key has been issued or revoked.
+    UncheckedKey,
+    MissingRight(Right),
     ForeignHost,
     ForeignPage,
-}
-
-/// The right that a route needs, given its pattern in the router.
-fn right_for(route: &str) -> Right {
-    match route {
-        "/" | "/_cluster/health" | "/metrics" | "/metrics/cluster" | "/_console" => Right::Public,
-        "/_search"
-        | "/_msearch"
-        | "/_analyze"
-        | "/_search/point_in_time"
-        | "/_status"
-        | "/metrics/stores"
-        | "/{index}"
-        | "/{index}/_search"
-        | "/{index}/_count"
-        | "/{index}/_msearch"
-        | "/{index}/_mapping"
-        | "/{index}/_analyze"
-        | "/_count"
-        | "/_search/scroll"
-        | "/_search/scroll/{id}"
-        | "/{index}/_doc/{id}"
-        | "/{index}/_source/{id}"
-        | "/_mget"
-        | "/{index}/_mget"
-        | "/_mapping"
-        | "/{index}/_settings"
-        | "/{index}/_refresh"
-        | "/_alias"
-        | "/_alias/{name}"
-        | "/{index}/_alias"
-        | "/{index}/_alias/{name}"
-        | "/_field_caps"
-        | "/{index}/_field_caps"
-        | "/_cat/indices"
-        | "/_cat/indices/{index}"
-        | "/{index}/_search/point_in_time" => Right::Search,
-        _ => Right::Admin,
-    }
 }
 
 /// The router's outermost layer. It goes by the route that has matched, and not by the path, so it
 /// cannot understand a path differently from the router.
 pub async fn guard(
-    State(access): State<Arc<AccessControl>>,
+    State((access, node)): State<(Arc<AccessControl>, Arc<Node>)>,
     mut request: Request,
     next: Next,
 ) -> Response {
     let route = request.extensions().get::<MatchedPath>();
     // A request that matches no route is only told so.
-    let right = route.map_or(Right::Search, |route| right_for(route.as_str()));
+    let right = route.map_or(Right::Scoped(KeyRight::Search), |route| right_for(route.as_str()));
     // No public route takes a body, and a stranger's would take the memory that searches need.
     if right == Right::Public {
         *request.body_mut() = Body::empty();
         request.headers_mut().remove(header::CONTENT_ENCODING);
     }
-    match access.admit(&mut request, right) {
+    match access.admit(&mut request, right, &node.keys).await {
         Ok(()) => next.run(request).await,
         Err(refusal) => refusal.into_response(),
     }
@@ -134,55 +101,57 @@ impl AccessControl {
         Ok(AccessControl {
             secret: secret.clone(),
             tls: None,
-            without_key: if is_open_on_loopback { Right::Search } else { Right::Public },
+            is_open: is_open_on_loopback,
             loopback_host: is_loopback.then(|| host.into()),
             origins,
         })
     }
 
-    /// Fails unless the request has the right, and marks it if it has the admin key.
-    pub fn admit<B>(&self, request: &mut Request<B>, needed: Right) -> Result<(), Refusal> {
-        self.check(request.headers(), needed)?;
-        let key = request.headers().get(header::AUTHORIZATION);
-        if key.and_then(|key| self.right_of(key)) == Some(Right::Admin) {
-            request.extensions_mut().insert(AdminKey);
+    /// Fails unless the request has the right, and marks it with its [`Caller`].
+    pub async fn admit<B>(
+        &self,
+        request: &mut Request<B>,
+        needed: Right,
+        keys: &KeyRing,
+    ) -> Result<(), Refusal> {
+        let headers = request.headers();
+        self.check_source(headers, needed)?;
+        let key = headers.get(header::AUTHORIZATION).map(|it| key_in(it).unwrap_or_default());
+        let caller = match key.as_deref().and_then(KeyHash::of) {
+            _ if needed == Right::Public => Caller::Stranger,
+            Some(hash) => Box::pin(holder_of(hash, keys)).await?,
+            None => self.holder_of_derived(key.as_deref()),
+        };
+        match (&caller, needed) {
+            (_, Right::Public)
+            | (Caller::Admin, _)
+            | (Caller::Searcher, Right::Scoped(_) | Right::Search) => {}
+            (Caller::Scoped(key), Right::Scoped(right)) if key.rights.contains(&right) => {}
+            (Caller::Stranger, Right::Scoped(_) | Right::Search) if self.is_open => {}
+            (Caller::Stranger, _) if key.is_some() => return Err(Refusal::WrongKey),
+            (Caller::Stranger, _) => return Err(Refusal::NoKey(needed)),
+            _ => return Err(Refusal::MissingRight(needed)),
         }
+        request.extensions_mut().insert(caller);
         Ok(())
     }
 
-    /// Fails unless a request with these headers has the right.
-    pub fn check(&self, headers: &HeaderMap, needed: Right) -> Result<(), Refusal> {
+    fn holder_of_derived(&self, key: Option<&[u8]>) -> Caller {
+        match key.and_then(|key| self.secret.recognise(key)) {
+            Some(Credential::AdminKey) => Caller::Admin,
+            Some(Credential::SearchKey) => Caller::Searcher,
+            Some(Credential::SqlPassword) | None => Caller::Stranger,
+        }
+    }
+
+    /// Fails if the request comes from a page that may not make it.
+    fn check_source(&self, headers: &HeaderMap, needed: Right) -> Result<(), Refusal> {
         self.check_host(headers)?;
         let is_from = |site: &WebOrigin| headers.get(header::ORIGIN) == Some(&site.0);
         if needed == Right::Admin || !self.origins.iter().any(is_from) {
             check_site(headers, needed)?;
         }
-        if needed <= self.without_key {
-            return Ok(());
-        }
-        let authorization = headers.get(header::AUTHORIZATION).ok_or(Refusal::NoKey(needed))?;
-        let right = self.right_of(authorization).ok_or(Refusal::WrongKey)?;
-        if needed <= right { Ok(()) } else { Err(Refusal::NotAdmin) }
-    }
-
-    fn right_of(&self, authorization: &HeaderValue) -> Option<Right> {
-        let (scheme, value) = authorization.to_str().ok()?.split_once(' ')?;
-        if scheme.eq_ignore_ascii_case("bearer") || scheme.eq_ignore_ascii_case("apikey") {
-            self.right_of_key(value.trim().as_bytes())
-        } else if scheme.eq_ignore_ascii_case("basic") {
-            let login = BASE64_STANDARD.decode(value.trim()).ok()?;
-            self.right_of_key(login.splitn(2, |&byte| byte == b':').nth(1)?)
-        } else {
-            None
-        }
-    }
-
-    fn right_of_key(&self, key: &[u8]) -> Option<Right> {
-        match self.secret.recognise(key)? {
-            Credential::SearchKey => Some(Right::Search),
-            Credential::AdminKey => Some(Right::Admin),
-            Credential::SqlPassword => None,
-        }
+        Ok(())
     }
 
     /// A page can reach a loopback port as its own site, by pointing its name at 127.0.0.1 (DNS
@@ -203,6 +172,27 @@ impl AccessControl {
     }
 }
 
+fn key_in(authorization: &HeaderValue) -> Option<Cow<'_, [u8]>> {
+    let (scheme, value) = authorization.to_str().ok()?.split_once(' ')?;
+    if scheme.eq_ignore_ascii_case("bearer") || scheme.eq_ignore_ascii_case("apikey") {
+        Some(value.trim().as_bytes().into())
+    } else if scheme.eq_ignore_ascii_case("basic") {
+        let login = BASE64_STANDARD.decode(value.trim()).ok()?;
+        Some(login.splitn(2, |&byte| byte == b':').nth(1)?.to_vec().into())
+    } else {
+        None
+    }
+}
+
+async fn holder_of(hash: KeyHash, keys: &KeyRing) -> Result<Caller, Refusal> {
+    match timeout(KEY_TIMEOUT, keys.find(hash)).await {
+        Ok(Some(key)) if key.has_expired(now_micros()) => Err(Refusal::ExpiredKey),
+        Ok(Some(key)) => Ok(Caller::Scoped(key)),
+        Ok(None) => Err(Refusal::WrongKey),
+        Err(_) => Err(Refusal::UncheckedKey),
+    }
+}
+
 /// Refuses a request that a browser says comes from another site's page.
 fn check_site(headers: &HeaderMap, needed: Right) -> Result<(), Refusal> {
     let is_host = |origin: &HeaderValue| {
@@ -212,7 +202,7 @@ fn check_site(headers: &HeaderMap, needed: Right) -> Result<(), Refusal> {
     let has_foreign_origin =
         headers.get(header::ORIGIN).is_some_and(|origin| is_host(origin) != Some(true));
     // A link or an image sends no `Origin`. A link to the console should still work.
-    let is_foreign_link = needed > Right::Public
+    let is_foreign_link = needed != Right::Public
         && headers
             .get("sec-fetch-site")
             .is_some_and(|site| site != "same-origin" && site != "none");
@@ -232,11 +222,24 @@ impl IntoResponse for Refusal {
             }
             Refusal::WrongKey => (
                 StatusCode::UNAUTHORIZED,
-                format!("the key is not one of this cluster's; find the right one, and {send}"),
+                format!(
+                    "the key is not one of this cluster's, or has been revoked; find the right one, and {send}"
+                ),
             ),
-            Refusal::NotAdmin => (
+            Refusal::ExpiredKey => (StatusCode::UNAUTHORIZED, "the key has expired".into()),
+            Refusal::UncheckedKey => {
+                let reason = "this node cannot check the key, because it does not reach the map's leader; try another";
+                return HttpError::from(ErrorKind::Unavailable.because(reason)).into_response();
+            }
+            Refusal::MissingRight(Right::Scoped(right)) => {
+                (StatusCode::FORBIDDEN, missing_right(right).reason)
+            }
+            Refusal::MissingRight(Right::Admin) => {
+                (StatusCode::FORBIDDEN, "this request needs the admin key, and has another".into())
+            }
+            Refusal::MissingRight(_) => (
                 StatusCode::FORBIDDEN,
-                "this request needs the admin key, and has only the search key".into(),
+                "this request needs the search key, and has a scoped one".into(),
             ),
             Refusal::ForeignHost => (
                 StatusCode::FORBIDDEN,
@@ -280,25 +283,25 @@ mod tests {
     fn only_a_whole_key_is_accepted() {
         let access = port("0.0.0.0:1", "0.0.0.0:1", false).unwrap();
         let check =
-            |value: &str| access.check(&headers(&[("authorization", value)]), Right::Search);
+            |value: &str| access.holder_of_derived(key_in(&value.parse().unwrap()).as_deref());
         let basic = |login: &str| format!("Basic {}", BASE64_STANDARD.encode(login));
         let key = &access.secret.derive(Credential::SearchKey);
         for right in [format!("bearer  {key}"), format!("ApiKey {key}"), basic(&format!(":{key}"))]
         {
-            assert_eq!(check(&right), Ok(()));
+            assert_eq!(check(&right), Caller::Searcher);
         }
         let bearers =
             ["", &key[1..], &key[..63], &format!("{key}0")].map(|it| format!("Bearer {it}"));
         let others = [key.clone(), format!("Digest {key}"), basic(key), basic(&format!("{key}:"))];
         for wrong in bearers.into_iter().chain(others) {
-            assert_eq!(check(&wrong), Err(Refusal::WrongKey), "{wrong}");
+            assert_eq!(check(&wrong), Caller::Stranger, "{wrong}");
         }
     }
 
     #[test]
     fn only_a_loopback_port_can_be_open_or_minds_its_name() {
         let check = |access: &AccessControl, host| {
-            access.check(&headers(&[("host", host)]), Right::Public).is_ok()
+            access.check_source(&headers(&[("host", host)]), Right::Public).is_ok()
         };
         let local = port("laptop:1", "127.0.1.1:1", true).unwrap();
         for host in ["localhost", "LOCALHOST:1", "127.0.0.1:1", "[::1]:1", "laptop:1"] {

@@ -106,8 +106,13 @@ async fn rows(
             indexes.generation(&at, name).ok().filter(|_| health != Health::Red)
         {
             let searches = [(generation, &count_all)];
-            let counting =
-                node.coordinator.search_together(&searches, at.clone(), now_micros(), deadline);
+            let counting = node.coordinator.search_together(
+                indexes,
+                &searches,
+                at.clone(),
+                now_micros(),
+                deadline,
+            );
             count = Cell::Count(counting.await?.total);
         }
         let routing =
@@ -116,6 +121,8 @@ async fn rows(
         let of_shards = |figure: fn(&ReplicaReport) -> u64| {
             shards.iter().map(move |it| it.replicas.iter().flat_map(|it| &it.report).map(figure))
         };
+        let is_filtered = indexes.filter()?.is_some();
+        let of_all_rows = |cell| if is_filtered { Cell::Unknown } else { cell };
         rows.push([
             Cell::Text(json!(health).as_str().unwrap_or_default().into()),
             Cell::Text("open".into()),
@@ -124,9 +131,11 @@ async fn rows(
             definition.map_or(Cell::Unknown, |it| Cell::Count(it.shards.into())),
             definition.map_or(Cell::Unknown, |it| Cell::Count(it.replicas.into())),
             count,
-            Cell::Count(of_shards(|it| it.dead_versions).filter_map(Iterator::max).sum()),
-            Cell::Bytes(of_shards(|it| it.disk_bytes).flatten().sum()),
-            Cell::Bytes(of_shards(|it| it.disk_bytes).filter_map(Iterator::max).sum()),
+            of_all_rows(Cell::Count(
+                of_shards(|it| it.dead_versions).filter_map(Iterator::max).sum(),
+            )),
+            of_all_rows(Cell::Bytes(of_shards(|it| it.disk_bytes).flatten().sum())),
+            of_all_rows(Cell::Bytes(of_shards(|it| it.disk_bytes).filter_map(Iterator::max).sum())),
         ]);
     }
     Ok(rows)

@@ -222,8 +222,13 @@ impl<'a> RowReader<'a> {
         let mut body = Body::parse(&search.to_string())?;
         body.set_parameters(&Vec::from_iter(parameters.cloned()))?;
         let searches = [(generation, &body)];
-        let searching =
-            coordinator.search_together(&searches, at.clone(), now_micros(), self.deadline);
+        let searching = coordinator.search_together(
+            self.call.selector(),
+            &searches,
+            at.clone(),
+            now_micros(),
+            self.deadline,
+        );
         let page: WithHits<WithHits<Vec<Hit>>> = serde_json::from_str(&searching.await?.json)
             .map_err(|_| invalid("[stored_fields] cannot be [_none_] here"))?;
         let hits = page.hits.hits.into_iter().map(|hit| (hit.id.clone(), Arc::new(hit)));

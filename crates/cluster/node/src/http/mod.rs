@@ -10,11 +10,13 @@ mod database;
 mod documents;
 mod filter_path;
 mod indexes;
+mod keys;
 mod maintenance;
 mod nodes;
 mod pins;
 mod rate_limit;
 mod request;
+mod rights;
 mod scroll;
 mod search;
 mod service;
@@ -30,7 +32,9 @@ use axum::http::StatusCode;
 use axum::middleware::from_fn_with_state;
 use axum::response::{Html, Response};
 use axum::routing::{delete, get, post, put};
+use snapdex_protocol::essential;
 use tokio::net::TcpListener;
+use tokio_util::task::AbortOnDropHandle;
 use tower_http::decompression::RequestDecompressionLayer;
 
 pub use self::access::AccessControl;
@@ -43,7 +47,7 @@ use crate::node::Node;
 const OPERATIONS_PER_SECOND: u32 = 10;
 const SCRAPES_PER_SECOND: u32 = 100;
 
-/// Serves HTTP for ever. A route needs the admin key, unless [`access`] says otherwise.
+/// Serves HTTP for ever. A route needs the admin key, unless [`rights`] says otherwise.
 pub async fn serve(
     node: Arc<Node>,
     listener: TcpListener,
@@ -70,6 +74,8 @@ pub async fn serve(
         .route("/{index}/_mget", get(documents::multi_get).post(documents::multi_get))
         .route("/{index}/_search/point_in_time", post(pins::pin))
         .route("/_search/point_in_time", delete(pins::unpin))
+        .route("/_keys", operation(get(keys::list)))
+        .route("/_keys/{name}", operation(put(keys::issue).delete(keys::revoke)))
         .route("/_pins", operation(get(pins::list)))
         .route("/_pins/{id}", operation(delete(pins::release)))
         .route("/_tasks", operation(get(tasks::list)))
@@ -111,11 +117,14 @@ pub async fn serve(
             no_handler(StatusCode::METHOD_NOT_ALLOWED, request)
         })
         .layer(RequestDecompressionLayer::new())
-        .layer(from_fn_with_state(access.clone(), access::guard))
+        .layer(from_fn_with_state((access.clone(), node.clone()), access::guard))
         .with_state(node.clone());
     if !access.origins.is_empty() {
         router = router.layer(cors::layer(&access.origins));
     }
+    let keeper = node.clone();
+    let _renewing =
+        AbortOnDropHandle::new(tokio::spawn(essential(async move { keeper.keys.renew().await })));
     let serve = |stream, state| {
         node.executor.spawn(service::serve(
             node.clone(),

@@ -1,6 +1,7 @@
 //! A parsed HTTP request, and helpers for building responses and errors.
 
 use std::net::IpAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::RequestExt;
@@ -11,6 +12,7 @@ use axum::response::{IntoResponse, Response};
 use futures::StreamExt;
 use serde::de::DeserializeOwned;
 use serde_json::json;
+use snapdex_protocol::map::{KeyRight, ScopedKey};
 use snapdex_query::limits::MAX_BODY_BYTES;
 use snapdex_query::parse_duration;
 use snapdex_schema::{Error, ErrorKind, Result};
@@ -37,7 +39,7 @@ pub struct HttpRequest {
     pub body: String,
     /// The address that it came from, if the router has served it.
     pub client: Option<IpAddr>,
-    has_admin_key: bool,
+    caller: Caller,
     pretty: bool,
     filter_path: Option<FilterPath>,
 }
@@ -49,9 +51,15 @@ pub struct IndexOptions {
     pub allows_none: bool,
 }
 
-/// Marks a request that came with the admin key.
-#[derive(Clone)]
-pub struct AdminKey;
+/// Who has sent a request.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Caller {
+    /// It has shown no key, or has come to a route that looks at none.
+    Stranger,
+    Scoped(Arc<ScopedKey>),
+    Searcher,
+    Admin,
+}
 
 /// An error that is to be sent to the client.
 pub struct HttpError(Error);
@@ -76,7 +84,8 @@ impl HttpRequest {
     pub async fn read(index: Option<String>, request: Request) -> Result<Self, HttpError> {
         let Query(mut parameters) =
             Query::try_from_uri(request.uri()).map_err(|e| invalid(e.body_text()))?;
-        let has_admin_key = request.extensions().get::<AdminKey>().is_some();
+        let caller =
+            request.extensions().get::<Caller>().expect("every request is admitted first").clone();
         let client = request.extensions().get().copied();
         let body = timeout(TRANSFER_TIMEOUT, read(request.into_body())).await.map_err(|_| {
             invalid(format!("the body did not arrive within {TRANSFER_TIMEOUT:?}"))
@@ -94,7 +103,7 @@ impl HttpRequest {
             parameters,
             body,
             client,
-            has_admin_key,
+            caller,
             pretty,
             filter_path,
         })
@@ -107,7 +116,22 @@ impl HttpRequest {
             names: self.index.as_deref(),
             ignores_missing,
             allows_none,
-            bypasses_row_security: self.has_admin_key,
+            bypasses_row_security: self.caller == Caller::Admin
+                || self.key().is_some_and(|key| key.rights.contains(&KeyRight::BypassRowSecurity)),
+            key: self.key(),
+        }
+    }
+
+    /// The caller's key, if it has a scope.
+    pub fn key(&self) -> Option<&ScopedKey> {
+        if let Caller::Scoped(key) = &self.caller { Some(key) } else { None }
+    }
+
+    /// Fails if the caller's key lacks a right that this request needs beside its route's.
+    pub fn expect_right(&self, right: KeyRight) -> Result<()> {
+        match self.key() {
+            Some(key) if !key.rights.contains(&right) => Err(missing_right(right)),
+            _ => Ok(()),
         }
     }
 
@@ -220,6 +244,11 @@ async fn read(body: Body) -> Result<Vec<u8>> {
         return Err(ErrorKind::Invalid.because(reason));
     }
     Ok(kept)
+}
+
+pub fn missing_right(right: KeyRight) -> Error {
+    ErrorKind::Forbidden
+        .because(format!("this request needs a key with the right {}", json!(right)))
 }
 
 pub fn invalid(reason: impl Into<String>) -> Error {

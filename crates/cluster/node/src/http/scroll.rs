@@ -2,20 +2,21 @@
 //!
 //! Its id holds the pin's token, the search and the place reached, so any node can serve the next
 //! page, and a request that is sent again gets the same page. A client that makes up an id can only
-//! ask what it could have asked with the token.
+//! ask what it could have asked with the token, at a time of its choosing. A scoped key's filter may
+//! depend on the time, so such a key's ids are signed.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::State;
 use axum::http::StatusCode;
-use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 use serde_json::json;
 use serde_json::value::RawValue;
+use snapdex_protocol::map::{KeyRight, ScopedKey};
 use snapdex_protocol::to_database::MAX_PINS;
 use snapdex_query::limits::MAX_BODY_BYTES;
-use snapdex_query::{Body, PointInTime, parse_duration};
+use snapdex_query::{Body, PointInTime, ScrollId, parse_duration};
 use snapdex_schema::{ErrorKind, Result};
 
 use super::pins::{OneOrMany, open_pin};
@@ -26,20 +27,6 @@ use crate::search::{Deadline, IndexSelector, Response, now_micros};
 
 /// The id must fit the body of the next request.
 const MAX_ID_BYTES: usize = MAX_BODY_BYTES - 1024;
-
-/// What a scroll's id stands for.
-#[derive(Serialize, Deserialize)]
-struct Scroll {
-    token: String,
-    /// The search, whose sort ends with `_id`.
-    body: String,
-    /// Whether the client gave a sort, and so expects hits to have its values.
-    has_own_sort: bool,
-    /// `now` is the same for every page, or rows could move from one to another.
-    now_micros: i64,
-    /// Each index, in order, with the sort values of the last hit that came from it.
-    places: Vec<(String, Option<String>)>,
-}
 
 /// The body of a request for a page, or for the end of scrolls.
 #[derive(Default, Deserialize)]
@@ -57,6 +44,7 @@ pub async fn begin(
     keep_alive: Duration,
     deadline: Deadline,
 ) -> Result<String> {
+    call.expect_right(KeyRight::Pin)?;
     let indexes = call.selector();
     let has_own_sort = body.prepare_to_scroll()?;
     let routings = node.coordinator.present_routings(indexes, deadline).await?;
@@ -64,32 +52,39 @@ pub async fn begin(
         return Ok(Response::merge(&body, &[], deadline)?.json);
     }
     let token = open_pin(node, call, &routings, keep_alive, deadline).await?;
-    let scroll = Scroll {
+    let mut scroll = ScrollId {
         token: token.clone(),
         body: body.for_later_pages().to_text(),
         has_own_sort,
         now_micros: now_micros(),
         places: routings.into_iter().map(|(name, _)| (name, None)).collect(),
+        signature: None,
     };
-    let page = scroll.page(node, indexes, &body, None, deadline).await;
-    if page.is_err() {
+    scroll.signature = call.key().map(|key| key.sign(&scroll.origin()));
+    let first = page(scroll, node, indexes, &body, None, deadline).await;
+    if first.is_err() {
         // If this fails too, the pin expires.
         let _ = Deadline::after(None).database(node.coordinator.database.unpin(vec![token])).await;
     }
-    page
+    first
 }
 
 pub async fn next_page(State(node): State<Arc<Node>>, mut call: HttpRequest) -> HandlerResult {
     let timeout = call.take_duration("timeout")?;
     let (ids, keep_alive) = take_ids(&mut call)?;
     let [id] = &ids[..] else { Err(invalid("give one [scroll_id]"))? };
-    let scroll = Scroll::decode(id)?;
+    let scroll = ScrollId::decode(id)?;
+    let is_own =
+        |key: &ScopedKey| scroll.signature.is_some_and(|it| key.has_signed(&scroll.origin(), &it));
+    if !call.key().is_none_or(is_own) {
+        Err(ErrorKind::Forbidden.because("this scroll was not begun with this key"))?;
+    }
     let mut body = Body::parse(&scroll.body)?;
     let totals = "rest_total_hits_as_int";
     body.set_parameters(&[(totals.into(), call.take_flag(totals)?.unwrap_or(false).to_string())])?;
     call.expect_no_more()?;
     let deadline = Deadline::after(timeout.or(body.timeout()?));
-    call.reply(scroll.page(&node, call.selector(), &body, keep_alive, deadline).await?)
+    call.reply(page(scroll, &node, call.selector(), &body, keep_alive, deadline).await?)
 }
 
 pub async fn clear(State(node): State<Arc<Node>>, mut call: HttpRequest) -> HandlerResult {
@@ -99,7 +94,7 @@ pub async fn clear(State(node): State<Arc<Node>>, mut call: HttpRequest) -> Hand
     if !(1..=MAX_PINS).contains(&ids.len()) || ids == ["_all"] {
         Err(invalid(format!("give the ids of 1 to {MAX_PINS} scrolls; [_all] is not supported")))?;
     }
-    let tokens = ids.iter().map(|id| Ok(Scroll::decode(id)?.token));
+    let tokens = ids.iter().map(|id| Ok(ScrollId::decode(id)?.token));
     let mut tokens = tokens.collect::<Result<Vec<_>>>()?;
     tokens.sort_unstable();
     tokens.dedup();
@@ -118,84 +113,73 @@ fn take_ids(call: &mut HttpRequest) -> Result<(Vec<String>, Option<Duration>)> {
     Ok((scroll_id.map(Vec::from).or(in_url).unwrap_or_default(), keep_alive))
 }
 
-impl Scroll {
-    fn decode(id: &str) -> Result<Scroll> {
-        let bytes = BASE64_URL_SAFE_NO_PAD.decode(id).ok();
-        let scroll = bytes.and_then(|bytes| postcard::from_bytes::<Scroll>(&bytes).ok());
-        let scroll = scroll.filter(|it| it.places.is_sorted_by(|a, b| a.0 < b.0));
-        scroll.ok_or_else(|| invalid("[scroll_id] is not the id of a scroll"))
-    }
-
-    /// The response with the hits that follow the place reached, and with the id of the next page.
-    async fn page(
-        mut self,
-        node: &Node,
-        indexes: IndexSelector<'_>,
-        body: &Body,
-        keep_alive: Option<Duration>,
-        deadline: Deadline,
-    ) -> Result<String> {
-        let pit = PointInTime { id: self.token.clone(), keep_alive };
-        let scroll = &self;
-        let search = |at| async move {
-            let mut searches = Vec::new();
-            for (index, after) in &scroll.places {
-                searches.push((indexes.generation(&at, index)?, body.after(after.as_deref())?));
-                // The memory budget is checked only at a wait.
-                tokio::task::yield_now().await;
-            }
-            let searches: Vec<_> = searches.iter().map(|(it, body)| (*it, body)).collect();
-            node.coordinator.search_together(&searches, at, scroll.now_micros, deadline).await
-        };
-        let searching = || node.coordinator.at_snapshot(Some(&pit), deadline, search);
-        let response = node.searches.run_search(SearchOrigin::Http, body, searching).await?;
-        let pieces = self.advance(&response.json)?;
-        let id = postcard::to_stdvec(&self).expect("plain data always encodes");
-        let id = BASE64_URL_SAFE_NO_PAD.encode(id);
-        if id.len() > MAX_ID_BYTES {
-            return Err(invalid(format!(
-                "a scroll's id holds its search and its sort values, and would pass the limit of \
+/// The response with the hits that follow the place reached, and with the id of the next page.
+async fn page(
+    mut scroll: ScrollId,
+    node: &Node,
+    indexes: IndexSelector<'_>,
+    body: &Body,
+    keep_alive: Option<Duration>,
+    deadline: Deadline,
+) -> Result<String> {
+    let pit = PointInTime { id: scroll.token.clone(), keep_alive };
+    let ScrollId { places, now_micros, .. } = &scroll;
+    let search = |at| async move {
+        let mut searches = Vec::new();
+        for (index, after) in places {
+            searches.push((indexes.generation(&at, index)?, body.after(after.as_deref())?));
+            // The memory budget is checked only at a wait.
+            tokio::task::yield_now().await;
+        }
+        let searches: Vec<_> = searches.iter().map(|(it, body)| (*it, body)).collect();
+        node.coordinator.search_together(indexes, &searches, at, *now_micros, deadline).await
+    };
+    let searching = || node.coordinator.at_snapshot(Some(&pit), deadline, search);
+    let response = node.searches.run_search(SearchOrigin::Http, body, searching).await?;
+    let pieces = advance(&mut scroll, &response.json)?;
+    let id = scroll.encode();
+    if id.len() > MAX_ID_BYTES {
+        return Err(invalid(format!(
+            "a scroll's id holds its search and its sort values, and would pass the limit of \
                  {MAX_ID_BYTES} bytes; page with [pit] and [search_after]"
-            )));
-        }
-        Ok([&[r#"{"_scroll_id":""#, &id, r#"","#], &pieces[..]].concat().concat())
+        )));
     }
+    Ok([&[r#"{"_scroll_id":""#, &id, r#"","#], &pieces[..]].concat().concat())
+}
 
-    /// Moves past the hits of a response. Returns the pieces of it that follow its opening brace,
-    /// without the sort values that the client did not ask for.
-    fn advance<'a>(&mut self, json: &'a str) -> Result<Vec<&'a str>> {
-        #[derive(Deserialize)]
-        struct WithHits<T> {
-            hits: T,
-        }
-        #[derive(Deserialize)]
-        struct Hit<'a> {
-            #[serde(rename = "_index")]
-            index: String,
-            #[serde(borrow)]
-            sort: &'a RawValue,
-        }
-        let malformed = || ErrorKind::Unavailable.because("a node sent a malformed page");
-        let page: WithHits<WithHits<Vec<Hit>>> =
-            serde_json::from_str(json).map_err(|_| malformed())?;
-        let offset = |part: &str| part.as_ptr().addr() - json.as_ptr().addr();
-        let mut pieces = Vec::new();
-        let mut copied = "{".len();
-        for Hit { index, sort } in page.hits.hits {
-            let sort = sort.get();
-            let end = offset(sort) + sort.len();
-            let hidden = if self.has_own_sort {
-                let values: Vec<&RawValue> = serde_json::from_str(sort).map_err(|_| malformed())?;
-                offset(values.last().ok_or_else(malformed)?.get()) - ",".len()..end - "]".len()
-            } else {
-                offset(sort) - r#","sort":"#.len()..end
-            };
-            pieces.push(&json[copied..hidden.start]);
-            copied = hidden.end;
-            let place = self.places.binary_search_by_key(&&index, |(name, _)| name);
-            self.places[place.map_err(|_| malformed())?].1 = Some(sort.into());
-        }
-        pieces.push(&json[copied..]);
-        Ok(pieces)
+/// Moves past the hits of a response. Returns the pieces of it that follow its opening brace,
+/// without the sort values that the client did not ask for.
+fn advance<'a>(scroll: &mut ScrollId, json: &'a str) -> Result<Vec<&'a str>> {
+    #[derive(Deserialize)]
+    struct WithHits<T> {
+        hits: T,
     }
+    #[derive(Deserialize)]
+    struct Hit<'a> {
+        #[serde(rename = "_index")]
+        index: String,
+        #[serde(borrow)]
+        sort: &'a RawValue,
+    }
+    let malformed = || ErrorKind::Unavailable.because("a node sent a malformed page");
+    let page: WithHits<WithHits<Vec<Hit>>> = serde_json::from_str(json).map_err(|_| malformed())?;
+    let offset = |part: &str| part.as_ptr().addr() - json.as_ptr().addr();
+    let mut pieces = Vec::new();
+    let mut copied = "{".len();
+    for Hit { index, sort } in page.hits.hits {
+        let sort = sort.get();
+        let end = offset(sort) + sort.len();
+        let hidden = if scroll.has_own_sort {
+            let values: Vec<&RawValue> = serde_json::from_str(sort).map_err(|_| malformed())?;
+            offset(values.last().ok_or_else(malformed)?.get()) - ",".len()..end - "]".len()
+        } else {
+            offset(sort) - r#","sort":"#.len()..end
+        };
+        pieces.push(&json[copied..hidden.start]);
+        copied = hidden.end;
+        let place = scroll.places.binary_search_by_key(&&index, |(name, _)| name);
+        scroll.places[place.map_err(|_| malformed())?].1 = Some(sort.into());
+    }
+    pieces.push(&json[copied..]);
+    Ok(pieces)
 }

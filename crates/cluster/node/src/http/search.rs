@@ -119,7 +119,7 @@ async fn respond(
         if searches.is_empty() {
             return Response::merge(body, &[], deadline);
         }
-        node.coordinator.search_together(&searches, at, now_micros(), deadline).await
+        node.coordinator.search_together(indexes, &searches, at, now_micros(), deadline).await
     };
     let pit = body.pit()?;
     let searching = || node.coordinator.at_snapshot(pit.as_ref(), deadline, search);

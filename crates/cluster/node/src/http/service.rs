@@ -14,13 +14,15 @@ use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
+use snapdex_protocol::map::KeyRight;
 use snapdex_runtime::memory::Reservation;
 use snapdex_schema::{ErrorKind, Result};
 use tokio::net::TcpStream;
 
-use super::access::{AccessControl, Right};
+use super::access::AccessControl;
 use super::connections::{ConnectionPhase, ConnectionState};
 use super::request::{HttpError, HttpRequest};
+use super::rights::Right;
 use super::search::search;
 use super::shared_socket::SharedSocket;
 use super::tls;
@@ -116,7 +118,9 @@ async fn route(
     let Some(index) = plainly_searched(&request).map(String::from) else {
         return router.call(request).await.into_response();
     };
-    if let Err(refusal) = access.admit(&mut request, Right::Search) {
+    if let Err(refusal) =
+        access.admit(&mut request, Right::Scoped(KeyRight::Search), &node.keys).await
+    {
         return refusal.into_response();
     }
     let reply = match HttpRequest::read(Some(index), request.map(Body::new)).await {

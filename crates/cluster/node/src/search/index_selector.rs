@@ -2,12 +2,17 @@
 //!
 //! They are looked up in the catalogue that comes with the request's snapshot. An index that they
 //! select is searched, or the request fails. A stale one is never passed over.
+//!
+//! To a scoped key, patterns fit only the indexes that it opens. Naming any other is forbidden, whether
+//! it exists or not.
 
 use std::collections::BTreeSet;
 
+use serde_json::Value;
 use snapdex_mvcc::Generation;
+use snapdex_protocol::map::ScopedKey;
 use snapdex_protocol::to_database::{IndexCatalogueEntry, SearchSnapshot};
-use snapdex_query::{check_pattern, fits};
+use snapdex_query::{check_pattern, fits, read_object};
 use snapdex_schema::{Error, ErrorKind, Result};
 
 /// The names and patterns of one request.
@@ -24,17 +29,36 @@ pub struct IndexSelector<'a> {
     pub allows_none: bool,
     /// Whether the caller may see the rows that row-level security hides.
     pub bypasses_row_security: bool,
+    /// The caller's key, if it has a scope.
+    pub key: Option<&'a ScopedKey>,
 }
 
-impl IndexSelector<'_> {
+impl<'a> IndexSelector<'a> {
     /// The same request's selector for other names, all of which must exist.
-    pub fn of<'n>(self, names: &'n str) -> IndexSelector<'n> {
-        IndexSelector {
-            names: Some(names),
-            ignores_missing: false,
-            allows_none: false,
-            bypasses_row_security: self.bypasses_row_security,
-        }
+    pub fn of(self, names: &'a str) -> IndexSelector<'a> {
+        IndexSelector { names: Some(names), ignores_missing: false, allows_none: false, ..self }
+    }
+
+    /// The query that a row must match for the caller to see it.
+    pub fn filter(self) -> Result<Option<Value>> {
+        let text = self.key.and_then(|key| key.filter.as_deref());
+        Ok(text.map(read_object).transpose()?.map(Value::from))
+    }
+
+    /// Whether the caller's key opens the index of this name.
+    fn opens(self, at: &SearchSnapshot, index: &str) -> bool {
+        let Some(key) = self.key else { return true };
+        let entry = at.indexes.iter().find(|entry| entry.name == index);
+        let covers = |it: &String| entry.map_or(fits(it, index), |entry| is_named(at, entry, it));
+        key.indexes.iter().any(covers)
+    }
+
+    /// Fails unless the caller's key opens all that one name stands for.
+    fn expect_to_open(self, at: &SearchSnapshot, name: &str) -> Result<()> {
+        let is_open = self.key.is_none()
+            || self.opens(at, name)
+            || (named(at, name).next().is_some() && named(at, name).all(|it| self.opens(at, it)));
+        if is_open { Ok(()) } else { Err(not_opened(name)) }
     }
 
     /// The selected indexes, by name, with the generations that serve them.
@@ -44,6 +68,9 @@ impl IndexSelector<'_> {
 
     /// The generation of one index. Every request over HTTP gets its generations here.
     pub fn generation(self, at: &SearchSnapshot, index: &str) -> Result<Generation> {
+        if !self.opens(at, index) {
+            return Err(not_opened(index));
+        }
         let is_secured =
             |entry: &IndexCatalogueEntry| entry.has_row_security && entry.name == index;
         if !self.bypasses_row_security && at.indexes.iter().any(is_secured) {
@@ -60,6 +87,7 @@ impl IndexSelector<'_> {
         let names = self.names.or(at.pinned_index.as_deref());
         // A table's name may have any character.
         if let Some(entry) = at.indexes.iter().find(|entry| Some(entry.name.as_str()) == names) {
+            self.expect_to_open(at, &entry.name)?;
             return Ok(vec![&entry.name]);
         }
         let names = names.unwrap_or("*");
@@ -72,14 +100,18 @@ impl IndexSelector<'_> {
             check_pattern(name)?;
             match name.strip_prefix('-').filter(|_| follows_pattern) {
                 Some(excluded) => named(at, excluded).for_each(|it| _ = selected.remove(it)),
-                None if name.contains('*') || self.ignores_missing => {
-                    selected.extend(named(at, name))
+                None if name.contains('*') => selected.extend(named(at, name)),
+                None => {
+                    self.expect_to_open(at, name)?;
+                    if named(at, name).next().is_none() && !self.ignores_missing {
+                        return Err(no_such_index(name));
+                    }
+                    selected.extend(named(at, name));
                 }
-                None if named(at, name).next().is_none() => return Err(no_such_index(name)),
-                None => selected.extend(named(at, name)),
             }
             follows_pattern |= name.contains('*');
         }
+        selected.retain(|index| self.opens(at, index));
         if selected.is_empty() && !self.allows_none {
             return Err(no_such_index(names));
         }
@@ -90,13 +122,22 @@ impl IndexSelector<'_> {
     }
 }
 
-/// The indexes that one name or pattern stands for. An index's own name hides an alias.
+/// The indexes that one name or pattern stands for.
 fn named<'s>(at: &'s SearchSnapshot, name: &str) -> impl Iterator<Item = &'s str> {
+    at.indexes
+        .iter()
+        .filter(move |entry| is_named(at, entry, name))
+        .map(|entry| entry.name.as_str())
+}
+
+/// Whether a name or a pattern stands for an index. An index's own name hides an alias.
+fn is_named(at: &SearchSnapshot, entry: &IndexCatalogueEntry, name: &str) -> bool {
     let is_index = |name: &str| at.indexes.iter().any(|entry| entry.name == name);
-    let is_named = move |entry: &&IndexCatalogueEntry| {
-        fits(name, &entry.name) || entry.aliases.iter().any(|it| fits(name, it) && !is_index(it))
-    };
-    at.indexes.iter().filter(is_named).map(|entry| entry.name.as_str())
+    fits(name, &entry.name) || entry.aliases.iter().any(|it| fits(name, it) && !is_index(it))
+}
+
+fn not_opened(name: &str) -> Error {
+    ErrorKind::Forbidden.because(format!("this key does not open [{name}]"))
 }
 
 fn no_such_index(name: &str) -> Error {

@@ -21,7 +21,7 @@ use tokio::time::timeout_at;
 use super::coordinator::Coordinator;
 use super::plan::SearchPlan;
 use super::request::{ParsedIndexRequest, Response};
-use super::{Deadline, joint_root};
+use super::{Deadline, IndexSelector, joint_root};
 use crate::executor::offload_if;
 
 /// The indexes of one search.
@@ -47,13 +47,39 @@ struct ComparedTypes(BTreeMap<String, (FieldType, String)>);
 
 impl Coordinator {
     /// Searches some generations for one response. Their bodies differ at most in `search_after`.
+    /// Every search over HTTP comes here, and is bound here by the filter of the caller's key.
     pub async fn search_together(
         &self,
+        caller: IndexSelector<'_>,
         searches: &[(Generation, &Body)],
         at: SearchSnapshot,
         now_micros: i64,
         deadline: Deadline,
     ) -> Result<Response> {
+        if caller.key.is_some()
+            && let [(_, body), ..] = searches
+            && body.wants_profile()?
+        {
+            let reason =
+                "[profile] describes the nodes and their work, so a scoped key cannot ask for it";
+            return Err(ErrorKind::Forbidden.because(reason));
+        }
+        let mut filtered_bodies = Vec::new();
+        let filtered_searches: Vec<_>;
+        let searches = match caller.filter()? {
+            None => searches,
+            Some(filter) => {
+                for &(_, body) in searches {
+                    filtered_bodies.push(body.clone().restricted_to(filter.clone()));
+                    if searches.len() > 1 {
+                        // The memory budget is checked only at a wait.
+                        tokio::task::yield_now().await;
+                    }
+                }
+                filtered_searches = searches.iter().map(|it| it.0).zip(&filtered_bodies).collect();
+                &filtered_searches
+            }
+        };
         match *searches {
             [(generation, body)] => {
                 let index = at.name_of(generation).map(String::from);

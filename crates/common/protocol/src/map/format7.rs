@@ -7,12 +7,14 @@ use std::path::Path;
 
 use serde::de::DeserializeOwned;
 
+use super::keys::ScopedKeys;
 use crate::record::DatabaseRecord;
 use crate::{read_checksummed, state_file};
 
 /// Decodes a value of format 7 that ends with a map.
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
-    let added = postcard::to_stdvec(&(0_u64, DatabaseRecord::default(), 0_u16)).ok()?;
+    let added =
+        postcard::to_stdvec(&(0_u64, DatabaseRecord::default(), 0_u16, ScopedKeys::new())).ok()?;
     postcard::from_bytes(&[bytes, &added].concat()).ok()
 }
 

@@ -7,6 +7,7 @@
 
 pub mod format7;
 mod history;
+mod keys;
 mod moves;
 pub(crate) mod record;
 mod roster;
@@ -19,6 +20,7 @@ use snapdex_mvcc::{FeedCursor, Generation, ShardId};
 use snapdex_schema::IndexDefinition;
 
 pub use self::history::{MapId, MapTerm};
+pub use self::keys::{KeyHash, KeyRight, ScopedKey, ScopedKeys};
 pub use self::moves::{MoveStage, ReplicaGroup, ReplicaMove};
 pub use self::roster::{DesiredNodeState, NodeInfo, PlacementSettings, RosterEntry};
 use crate::record::DatabaseRecord;
@@ -60,6 +62,8 @@ pub struct ClusterMap {
     pub record: DatabaseRecord,
     /// The version of the protocol that the last rolling upgrade reached, or 0. It never falls.
     pub raised_protocol_version: u16,
+    /// The keys that operators have issued.
+    pub keys: Arc<ScopedKeys>,
 }
 
 /// The routing table of one generation of an index: its definition, and the nodes of each shard.
