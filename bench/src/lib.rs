@@ -91,6 +91,10 @@ fn run_through(
         snapdex_tests::extension();
         report.add(json!({"database": "postgres"}));
     }
+    if options.secure {
+        ensure!(matches!(options.scenario, Scenario::Slice), "--secure is only for slice");
+        report.add(json!({"secure": true}));
+    }
 
     rlimit::increase_nofile_limit(u64::MAX)?;
     match (options.scenario, options.system) {

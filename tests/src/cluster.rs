@@ -27,6 +27,7 @@ pub struct Options {
     stores: usize,
     demo_rows: Option<u64>,
     flags: Vec<String>,
+    is_secure: bool,
     parent: PathBuf,
     environment: Vec<(String, String)>,
     /// What runs `dev`, in place of the binary under test.
@@ -107,6 +108,11 @@ impl Options {
         self.flag(&format!("--standbys={standbys}"))
     }
 
+    /// With TLS and credentials. Every client in this process [then uses TLS](crate::tls).
+    pub fn secure(self) -> Self {
+        Options { is_secure: true, ..self.flag("--secure") }
+    }
+
     /// With a Larkspur catalogue of this many rows, indexed.
     pub fn demo(self, rows: u64) -> Self {
         Options { demo_rows: Some(rows), ..self }
@@ -150,11 +156,12 @@ impl Options {
         };
         secret().save(&cluster.secret_file())?;
         cluster.processes = cluster.run_dev()?;
-        // The harness's own clients do not speak TLS.
-        if cluster.is_postgres()
-            && cluster.connector().is_none()
-            && !cluster.options.flags.contains(&"--secure".into())
-        {
+        let Options { is_secure, flags, .. } = &cluster.options;
+        if *is_secure {
+            crate::tls::trust(&cluster.dir().join("ca.pem"))?;
+        }
+        let can_connect = *is_secure || !flags.contains(&"--secure".into());
+        if cluster.is_postgres() && cluster.connector().is_none() && can_connect {
             cluster.sql()?.run(oracle::FUNCTION)?;
         }
         Ok(cluster)
@@ -175,6 +182,7 @@ impl Cluster {
             stores: 3,
             demo_rows: None,
             flags: Vec::new(),
+            is_secure: false,
             parent,
             environment: Vec::new(),
             binary: None,

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use serde_json::Value;
 use ureq::Agent;
 
-use crate::{TIMEOUT, authorization};
+use crate::{TIMEOUT, authorization, tls};
 
 /// A client of one node, which keeps its connections open.
 #[derive(Clone, Debug)]
@@ -35,6 +35,7 @@ impl Http {
     pub fn with_timeout(address: &str, timeout: Duration) -> Self {
         let config = Agent::config_builder()
             .proxy(None)
+            .tls_config(tls::for_http())
             .http_status_as_error(false)
             .timeout_global(Some(timeout));
         let headers = vec![("authorization", authorization().into())];
@@ -66,7 +67,7 @@ impl Http {
     pub fn request(&self, method: &str, path: &str, body: &str) -> Result<Response> {
         let request = ureq::http::Request::builder()
             .method(method)
-            .uri(format!("http://{}{path}", self.address))
+            .uri(format!("{}://{}{path}", tls::scheme(), self.address))
             .header("content-type", "application/json");
         let request = self
             .headers

@@ -38,6 +38,7 @@ pub mod random;
 mod released;
 mod seeds;
 mod sql;
+pub mod tls;
 mod wait;
 mod watchdog;
 

@@ -19,7 +19,11 @@ pub struct Sql(Client);
 impl Sql {
     /// Opens a session, given a libpq connection string.
     pub fn connect(connection: &str) -> Result<Sql> {
-        Ok(Sql(watched("a request for a session", || Client::connect(connection, NoTls))?))
+        let connect = || match crate::tls::for_sql() {
+            Some(tls) => Client::connect(connection, tls),
+            None => Client::connect(connection, NoTls),
+        };
+        Ok(Sql(watched("a request for a session", connect)?))
     }
 
     /// Runs statements by the simple protocol, and returns their rows. If they hang, the test program ends.

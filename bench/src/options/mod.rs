@@ -29,6 +29,11 @@ pub struct Options {
     // measure the extension and its relay. See journal/postgres-commit-cost.md.
     #[arg(long, conflicts_with_all = ["system", "store_dir"])]
     pub(crate) postgres: bool,
+    /// Run Snapdex with TLS and credentials on every port, in slice
+    // This gains no speed. It is off because the other systems are measured without TLS. Turn it on to
+    // measure what TLS costs. See journal/tls.md.
+    #[arg(long, conflicts_with = "system")]
+    pub(crate) secure: bool,
     /// How many listings to load. For dead it is 33000000 unless given, for memory 50000000, for text and wide 2000000, for cliffs 3000000, for hostile 1000000, and for report 200000
     #[arg(long, value_name = "N", default_value_t = 10_000_000)]
     #[arg(default_value_ifs = [("scenario", "dead", "33000000"), ("scenario", "memory", "50000000"), ("scenario", "report", "200000"), ("scenario", "wide", "2000000"), ("scenario", "text", "2000000"), ("scenario", "cliffs", "3000000"), ("scenario", "hostile", "1000000")])]

@@ -7,17 +7,20 @@ use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
 use hyper::header::{AUTHORIZATION, CONTENT_TYPE};
 use hyper::{Method, Request};
+use hyper_rustls::HttpsConnector;
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioExecutor;
 use serde_json::Value;
+use snapdex_tests::tls;
 use tokio::sync::Semaphore;
 
 /// Far more than it takes to keep a node busy. A request that waits for one is late all the same.
 const CONNECTIONS_PER_NODE: usize = 256;
 
 pub struct HttpClient {
-    client: Client<HttpConnector, Full<Bytes>>,
+    client: Client<HttpsConnector<HttpConnector>, Full<Bytes>>,
+    scheme: &'static str,
     nodes: Vec<Node>,
     turn: AtomicUsize,
 }
@@ -31,9 +34,12 @@ impl HttpClient {
     pub fn new(addresses: impl Iterator<Item = String>) -> Self {
         let mut connector = HttpConnector::new();
         connector.set_nodelay(true);
+        connector.enforce_http(false);
+        let connector = HttpsConnector::from((connector, tls::client_config()));
         let node = |address| Node { address, connections: Semaphore::new(CONNECTIONS_PER_NODE) };
         HttpClient {
             client: Client::builder(TokioExecutor::new()).build(connector),
+            scheme: tls::scheme(),
             nodes: addresses.map(node).collect(),
             turn: AtomicUsize::new(0),
         }
@@ -76,7 +82,7 @@ impl HttpClient {
         let _connection = node.connections.acquire().await?;
         let request = Request::builder()
             .method(method)
-            .uri(format!("http://{}{path}", node.address))
+            .uri(format!("{}://{}{path}", self.scheme, node.address))
             .header(CONTENT_TYPE, "application/json")
             .header(AUTHORIZATION, snapdex_tests::authorization())
             .body(Full::from(body))?;

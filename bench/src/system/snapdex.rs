@@ -101,6 +101,7 @@ impl Snapdex {
             (true, _) => cluster.postgres(),
             (false, _) => cluster,
         };
+        let cluster = if options.secure { cluster.secure() } else { cluster };
         let cluster = machines.into_iter().fold(cluster, |cluster, it| it.host(cluster));
         let mut cluster = cluster.under(&options.dir).start()?;
         if options.postgres {

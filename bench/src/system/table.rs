@@ -68,6 +68,11 @@ impl IndexOptions {
 
 /// A session, given a libpq connection string.
 pub async fn connect(connection: &str) -> Result<Client> {
+    if let Some(tls) = snapdex_tests::tls::for_sql() {
+        let (client, connection) = tokio_postgres::connect(connection, tls).await?;
+        tokio::spawn(connection);
+        return Ok(client);
+    }
     let (client, connection) = tokio_postgres::connect(connection, NoTls).await?;
     tokio::spawn(connection);
     Ok(client)
