@@ -36,6 +36,8 @@ use crate::secret::{Secret, SecretValue};
 
 /// What precedes the 32 bytes of an Ed25519 key in PKCS #8: see RFC 8410, section 7.
 const PKCS8_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
+/// What precedes a common name of 24 bytes in DER.
+const COMMON_NAME_PREFIX: &[u8] = b"\x31\x21\x30\x1f\x06\x03\x55\x04\x03\x0c\x18";
 
 /// One side's keys for one handshake. It both shows a key and checks the other side's.
 #[derive(Debug)]
@@ -50,7 +52,9 @@ struct MemberKeys {
 #[derive(Clone, Debug)]
 struct MemberKey {
     secret: SecretValue,
-    fingerprint: DistinguishedName,
+    fingerprint: Vec<u8>,
+    /// The fingerprint as a common name.
+    authority: DistinguishedName,
     pair: Arc<CertifiedKey>,
 }
 
@@ -67,12 +71,15 @@ pub async fn accept(stream: TcpStream, secret: &Secret) -> io::Result<(PeerStrea
 impl MemberKey {
     fn derive(secret: SecretValue) -> MemberKey {
         let bytes = |label| secret.mac(label).finalize().into_bytes();
-        let fingerprint = format!("snapdex/{}", hex::encode(&bytes("fingerprint")[..8]));
+        let fingerprint =
+            format!("snapdex/{}", hex::encode(&bytes("fingerprint")[..8])).into_bytes();
+        let authority =
+            DistinguishedName::in_sequence(&[COMMON_NAME_PREFIX, &fingerprint].concat());
         let private = sign::any_eddsa_type(&[PKCS8_PREFIX, &bytes("member key")].concat().into())
             .expect("any 32 bytes are an Ed25519 key");
         let public = private.public_key().expect("an Ed25519 key has a public half").to_vec();
         let pair = Arc::new(CertifiedKey::new(vec![public.into()], private));
-        MemberKey { secret, fingerprint: fingerprint.into_bytes().into(), pair }
+        MemberKey { secret, fingerprint, authority, pair }
     }
 }
 
@@ -93,8 +100,7 @@ impl MemberKeys {
             .dangerous()
             .with_custom_certificate_verifier(self.clone())
             .with_client_cert_resolver(self.clone());
-        config.alpn_protocols =
-            self.candidates.iter().map(|key| key.fingerprint.as_ref().into()).collect();
+        config.alpn_protocols = self.candidates.iter().map(|key| key.fingerprint.clone()).collect();
         config.resumption = Resumption::disabled();
         let no_name = Ipv4Addr::UNSPECIFIED.into();
         let outcome = TlsConnector::from(Arc::new(config)).connect(no_name, stream).await;
@@ -165,9 +171,7 @@ impl MemberKeys {
 impl ResolvesServerCert for MemberKeys {
     fn resolve(&self, hello: ClientHello) -> Option<Arc<CertifiedKey>> {
         let offered = || hello.alpn().into_iter().flatten();
-        Some(
-            self.choose(|key| offered().any(|name| name == key.fingerprint.as_ref()))?.pair.clone(),
-        )
+        Some(self.choose(|key| offered().any(|name| name == key.fingerprint))?.pair.clone())
     }
 
     fn only_raw_public_keys(&self) -> bool {
@@ -177,7 +181,7 @@ impl ResolvesServerCert for MemberKeys {
 
 impl ResolvesClientCert for MemberKeys {
     fn resolve(&self, authorities: &[&[u8]], _: &[SignatureScheme]) -> Option<Arc<CertifiedKey>> {
-        Some(self.choose(|key| authorities == [key.fingerprint.as_ref()])?.pair.clone())
+        Some(self.choose(|key| authorities == [key.authority.as_ref()])?.pair.clone())
     }
 
     fn only_raw_public_keys(&self) -> bool {
@@ -237,7 +241,7 @@ impl ServerCertVerifier for MemberKeys {
 
 impl ClientCertVerifier for MemberKeys {
     fn root_hint_subjects(&self) -> &[DistinguishedName] {
-        self.chosen().map_or(&[], |key| std::slice::from_ref(&key.fingerprint))
+        self.chosen().map_or(&[], |key| std::slice::from_ref(&key.authority))
     }
 
     fn verify_client_cert(
