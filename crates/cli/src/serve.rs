@@ -49,9 +49,9 @@ pub struct NodeArguments {
     #[arg(long, value_name = "NAME")]
     zone: Option<String>,
     /// Let the pages of these sites search from a browser, as in https://shop.example. They still
-    /// need the search key
+    /// need a key
     // This spares a front end a server of its own. It is off because a key in a page lets every
-    // visitor read every index that the key opens. Turn it on if those are all public. See
+    // visitor read every index that the key opens. Turn it on with a scoped key. See
     // journal/front-ends.md.
     #[arg(long, value_name = "ORIGIN,…", value_delimiter = ',')]
     cors_origin: Vec<snapdex_node::WebOrigin>,
