@@ -232,6 +232,7 @@ pub async fn node(
         bookmark,
         shutdown,
     };
+    snapdex_runtime::stolen_time::watch()?;
     serve(snapdex_node::run(config)).await
 }
 

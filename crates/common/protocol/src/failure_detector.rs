@@ -281,6 +281,7 @@ impl DetectorState {
                 served.into_iter().filter_map(PeerConnectionHealth::round_trip),
             ) + median(peers.filter_map(PeerConnectionHealth::round_trip)),
             disk_latency: self.writes.lower_quartile().unwrap_or_default(),
+            stolen_percent: snapdex_runtime::stolen_time::percent(),
         };
         self.fitness
     }

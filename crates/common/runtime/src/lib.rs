@@ -2,3 +2,4 @@
 
 pub mod memory;
 pub mod priority;
+pub mod stolen_time;

@@ -14,6 +14,7 @@ const fn slow(millis: u64) -> LeaderFitness {
     LeaderFitness {
         unreachable_groups: 0,
         unreachable_nodes: 0,
+        stolen_percent: 0,
         network_latency: Duration::from_millis(millis),
         disk_latency: Duration::ZERO,
     }
