@@ -124,3 +124,4 @@ in the history, at the commit that its page names. Many things have since been r
 - [TLS from one secret](tls.md)
 - [Keys with a scope](scoped-keys.md)
 - [Fuzzing](fuzzing.md)
+- [Where the documents of a view are joined](documents-of-views.md)
