@@ -145,11 +145,6 @@ impl DatabaseClient {
         })
     }
 
-    /// A snapshot that includes every commit that any client could have seen before this call.
-    pub async fn fresh(&self) -> Result<SearchSnapshot> {
-        self.confirmed(|| self.unconfirmed_snapshot()).await
-    }
-
     /// A snapshot that includes every commit that the feed had before this call. No shard can delay it.
     pub async fn logged(&self) -> Result<SearchSnapshot> {
         self.confirmed(|| self.stores.snapshot(&GetLoggedSnapshot)).await

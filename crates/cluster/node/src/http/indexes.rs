@@ -59,7 +59,7 @@ fn describe(
 
 pub async fn index(State(node): State<Arc<Node>>, mut call: HttpRequest) -> HandlerResult {
     let deadline = take_parameters(&mut call)?;
-    let at = deadline.database(node.coordinator.database.fresh()).await?;
+    let at = deadline.database(node.coordinator.database.logged()).await?;
     let indexes = node.coordinator.present_routings(call.selector(), deadline).await?;
     describe(&call, &indexes, |name, it| {
         let aliases = aliases_json(&at, name, "*");
@@ -103,7 +103,7 @@ pub async fn aliases(State(node): State<Arc<Node>>, mut call: HttpRequest) -> Ha
     let patterns = names.as_deref().unwrap_or("*");
     patterns.split(',').try_for_each(check_pattern)?;
     let deadline = take_parameters(&mut call)?;
-    let at = deadline.database(node.coordinator.database.fresh()).await?;
+    let at = deadline.database(node.coordinator.database.logged()).await?;
     let indexes = call.selector().select(&at)?;
     let all = indexes.into_iter().map(|name| (name, aliases_json(&at, name, patterns)));
     let listed = all.filter(|(_, aliases)| names.is_none() || *aliases != json!({}));

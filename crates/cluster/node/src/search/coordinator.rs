@@ -289,10 +289,10 @@ impl Coordinator {
         deadline: Deadline,
     ) -> Result<Vec<NamedRouting>> {
         let attempt = || async move {
-            let (_, mut at) = deadline.database(self.database.unconfirmed_snapshot()).await?;
-            if indexes.names.is_none_or(|name| at.generation(name).is_err()) {
-                at = deadline.database(self.database.fresh()).await?;
-            }
+            let at = match deadline.database(self.database.unconfirmed_snapshot()).await {
+                Ok((_, at)) if indexes.names.is_some_and(|name| at.generation(name).is_ok()) => at,
+                _ => deadline.database(self.database.logged()).await?,
+            };
             let mut routings = Vec::new();
             for (name, generation) in indexes.generations(&at)? {
                 routings.push((name.to_owned(), self.routing(generation, deadline).await?));
