@@ -28,6 +28,7 @@ mod fault_shim;
 mod faults;
 pub mod hosts;
 mod http;
+mod managed;
 mod opensearch;
 mod oracle;
 mod ports;

@@ -9,6 +9,7 @@ use snapdex_connector::{Config, Finding, Login};
 
 use crate::serve::{MemberArguments, parse_address, raise_open_file_limit};
 use crate::terminal::say;
+use crate::tls::Trust;
 
 /// Follow a PostgreSQL that cannot load the extension, such as a managed one
 ///
@@ -67,7 +68,9 @@ struct DatabaseArguments {
 
 impl DatabaseArguments {
     fn login(self) -> Result<Login> {
-        Login::new(&self.database, self.password_file, self.database_ca.as_deref())
+        let is_tls_expected = self.database_ca.is_some();
+        let tls = self.database_ca.map_or(Trust::System, Trust::File).client_config()?;
+        Login::new(&self.database, self.password_file, tls, is_tls_expected)
     }
 }
 

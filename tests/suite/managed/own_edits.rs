@@ -70,5 +70,11 @@ fn edits_that_are_too_many_or_unknown_are_refused_and_still_commit() -> Result<(
         sql.run("ROLLBACK TO s; COMMIT")?;
         wait_until_exact(&cluster, &mut sql)?;
     }
+
+    assert!(cluster.command(&["rebuild", "items"])?.status.success());
+    sql.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")?;
+    cluster.sql()?.run("ALTER TABLE items DISABLE TRIGGER USER")?;
+    sql.run(&insert(1, 1))?;
+    assert_fails(sql.search("items", "{}"), "22023", "ENABLE ALWAYS");
     Ok(())
 }

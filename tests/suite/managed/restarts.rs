@@ -1,8 +1,9 @@
-//! The loss of the connector, the server and nodes, none of which costs a rebuild.
+//! The loss of the connector, the server and nodes.
 
 use std::process::Command;
 
 use snapdex_tests::Ports;
+use snapdex_tests::promises::copy_folder;
 
 use super::*;
 
@@ -16,6 +17,9 @@ fn commits_go_on_while_anything_else_is_down_and_none_is_lost() -> Result<()> {
         victims.iter().try_for_each(|name| cluster.kill(name))?;
         let mut sql = cluster.sql()?;
         sql.run(EDIT)?;
+        if victims.contains(&CONNECTOR) {
+            assert_fails(sql.search("items", "{}"), "57014", "does not answer");
+        }
         victims.iter().try_for_each(|name| cluster.restart(name))?;
         wait_until_exact(&cluster, &mut sql)?;
 
@@ -30,6 +34,33 @@ fn commits_go_on_while_anything_else_is_down_and_none_is_lost() -> Result<()> {
     cluster.verify("items")?;
     assert_eq!(builds(&cluster)?, 1);
     Ok(())
+}
+
+#[test]
+fn a_restored_server_is_followed_only_once_it_has_been_adopted() -> Result<()> {
+    let (cluster, _) = with_items(100)?;
+    let folder = &cluster.process("store-1")?.dir;
+    let backup = cluster.dir().join("backup");
+    cluster.kill("store-1")?;
+    copy_folder(folder, &backup)?;
+    cluster.restart("store-1")?;
+    let mut sql = cluster.sql()?;
+    sql.run(EDIT)?;
+    wait_until_exact(&cluster, &mut sql)?;
+
+    cluster.kill("store-1")?;
+    cluster.wipe("store-1")?;
+    copy_folder(&backup, folder)?;
+    cluster.restart("store-1")?;
+    wait_for("the status to name the command", || {
+        let response = cluster.http(0).get("/items/_count?timeout=100ms")?;
+        assert_eq!(response.status, 503, "{}", response.text);
+        ensure!(String::from_utf8(cluster.command(&["status"])?.stdout)?.contains("accept-loss"));
+        Ok(())
+    })?;
+    let address = format!("127.0.0.1:{}", cluster.process(CONNECTOR)?.peer_port()?);
+    crate::command_line::printed(cluster.command(&["adopt", &address, "--accept-loss"])?)?;
+    wait_until_exact(&cluster, &mut cluster.sql()?)
 }
 
 #[test]

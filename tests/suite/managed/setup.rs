@@ -24,6 +24,7 @@ fn the_check_says_what_to_change() -> Result<()> {
 
     let mut administrator = cluster.administrator("store-1")?;
     administrator.run("CREATE ROLE plain LOGIN PASSWORD 'plain'")?;
+    administrator.run("ALTER SYSTEM SET synchronous_standby_names = '*'")?;
     administrator.run("ALTER SYSTEM SET max_slot_wal_keep_size = -1")?;
     administrator.run("SELECT pg_reload_conf()")?;
     wait_until(&mut administrator, "SELECT current_setting('max_slot_wal_keep_size') = '-1'")?;
@@ -33,6 +34,7 @@ fn the_check_says_what_to_change() -> Result<()> {
     for advice in [
         "ALTER ROLE plain REPLICATION",
         "GRANT CREATE ON DATABASE postgres TO plain",
+        "name the standbys",
         "set max_slot_wal_keep_size",
     ] {
         assert!(said.contains(advice), "{said}");
@@ -61,6 +63,9 @@ fn what_the_connector_cannot_index_is_refused_by_name() -> Result<()> {
         );
     }
     assert_fails(sql.run("SELECT snapdex.create_index('items')"), "42P07", "already has");
+    sql.run("BEGIN ISOLATION LEVEL SERIALIZABLE")?;
+    assert_fails(sql.search("items", "{}"), "0A000", "SERIALIZABLE");
+    sql.run("ROLLBACK")?;
 
     sql.run("ALTER TABLE items ADD twice bigint GENERATED ALWAYS AS (2 * price) STORED")?;
     for (field, reason) in [("twice", "[twice] is generated"), ("absent", "absent")] {
@@ -99,6 +104,15 @@ fn other_roles_need_their_own_rights() -> Result<()> {
         "SELECT * FROM dblink('host={host} port={port} password=' || snapdex.snapshot(), '{{}}') it (a json)"
     );
     assert_fails(clerk.run(&with_a_token_for_http), "72000", "not open");
+
+    // A cascade runs the triggers' condition as the table's owner, so it must not use the clerk's types.
+    sql.run(
+        "CREATE TABLE owners AS SELECT id FROM items; ALTER TABLE owners ADD PRIMARY KEY (id);
+         ALTER TABLE items ADD FOREIGN KEY (id) REFERENCES owners ON DELETE CASCADE;
+         GRANT SELECT, DELETE ON owners TO clerk",
+    )?;
+    clerk.run("CREATE DOMAIN pg_temp.text AS varchar CHECK (current_user = 'clerk')")?;
+    clerk.run("DELETE FROM owners WHERE id > 8")?;
 
     sql.run("GRANT SELECT, UPDATE ON items TO clerk")?;
     clerk.run("BEGIN; UPDATE items SET price = 0 WHERE id = 1")?;

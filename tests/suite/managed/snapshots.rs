@@ -120,3 +120,30 @@ fn a_toast_value_that_an_update_leaves_alone_stays_in_the_index() -> Result<()> 
     assert_eq!(builds(&cluster)?, 2);
     Ok(())
 }
+
+#[test]
+fn transaction_ids_wrap_around() -> Result<()> {
+    let (cluster, mut sql) = with_items(10)?;
+    cluster.kill(CONNECTOR)?;
+    wait_until(&mut sql, "SELECT NOT active FROM pg_replication_slots")?;
+    sql.run("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots")?;
+    cluster.configure("store-1", "autovacuum", "off")?;
+    crate::postgres::wraparound::reset_wal(&cluster, cluster.administrator("store-1")?)?;
+    cluster.restart(CONNECTOR)?;
+    let mut sql = cluster.sql()?;
+    wait_until_exact(&cluster, &mut sql)?;
+
+    let mut early = cluster.sql()?;
+    early.run("BEGIN; DELETE FROM items WHERE id = 1")?;
+    let epoch = "SELECT txid_current() >> 32";
+    for _ in 0..60 {
+        sql.run("UPDATE items SET price = price + 1 WHERE id = 2")?;
+        compare(&mut sql)?;
+    }
+    assert_ne!(early.value(epoch)?, sql.value(epoch)?);
+    compare(&mut early)?;
+    sql.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")?;
+    early.run("COMMIT")?;
+    compare(&mut sql)?;
+    compare(&mut early)
+}

@@ -11,13 +11,6 @@ fn with_standby() -> Result<(Cluster, Sql)> {
     Ok((cluster, sql))
 }
 
-fn configure(cluster: &Cluster, server: &str, name: &str, value: &str) -> Result<()> {
-    let mut administrator = cluster.administrator(server)?;
-    administrator.run(&format!("ALTER SYSTEM SET {name} = '{value}'"))?;
-    administrator.run("SELECT pg_reload_conf()")?;
-    wait_until(&mut administrator, &format!("SELECT current_setting('{name}') = '{value}'"))
-}
-
 #[test]
 fn a_standby_gives_no_token_and_its_primary_demands_one_unless_it_waits_for_it() -> Result<()> {
     let (cluster, mut sql) = with_standby()?;
@@ -25,9 +18,10 @@ fn a_standby_gives_no_token_and_its_primary_demands_one_unless_it_waits_for_it()
     wait_until(&mut standby, "SELECT to_regclass('items') IS NOT NULL")?;
     assert_fails(standby.run("SELECT snapdex.snapshot()"), "0A000", "only the primary");
     assert_refused(over_http(&cluster, None), 503, "needs a token");
+    cluster.verify("items")?;
     compare(&mut sql)?;
 
-    configure(&cluster, "store-1", "synchronous_standby_names", "walreceiver")?;
+    cluster.configure("store-1", "synchronous_standby_names", "walreceiver")?;
     wait_until_exact(&cluster, &mut sql)?;
 
     // The old primary lives on, and the connector stays with it.
@@ -44,7 +38,7 @@ fn a_standby_gives_no_token_and_its_primary_demands_one_unless_it_waits_for_it()
 #[test]
 fn a_commit_that_has_been_decoded_is_not_seen_while_it_waits_for_the_standby() -> Result<()> {
     let (cluster, mut sql) = with_standby()?;
-    configure(&cluster, "store-1", "synchronous_standby_names", "walreceiver")?;
+    cluster.configure("store-1", "synchronous_standby_names", "walreceiver")?;
     let mut administrator = cluster.administrator("store-1")?;
     wait_until(&mut administrator, "SELECT bool_or(sync_state = 'sync') FROM pg_stat_replication")?;
     administrator.run("CHECKPOINT")?;
@@ -75,22 +69,9 @@ fn a_promotion_keeps_the_index_if_the_slot_fails_over_and_rebuilds_it_otherwise(
     let mut standby = cluster.administrator("store-2")?;
     let keeps_slot = postgres_version() >= 17;
     if keeps_slot {
-        sql.run("SELECT pg_create_physical_replication_slot('standby')")?;
-        let primary = standby.value("SHOW primary_conninfo")? + " dbname=postgres";
-        configure(&cluster, "store-2", "primary_conninfo", &primary)?;
-        configure(&cluster, "store-2", "primary_slot_name", "standby")?;
-        configure(&cluster, "store-2", "hot_standby_feedback", "on")?;
-        configure(&cluster, "store-2", "sync_replication_slots", "on")?;
-        configure(&cluster, "store-1", "synchronized_standby_slots", "standby")?;
-        let mut administrator = cluster.administrator("store-1")?;
-        wait_for("the standby to have the slot", || {
-            administrator
-                .run("UPDATE items SET price = price + 1; SELECT pg_log_standby_snapshot()")?;
-            standby.value("SELECT 1 FROM pg_replication_slots WHERE synced AND NOT temporary")
-        })?;
-        sql.run("SELECT snapdex.forget_standbys()")?;
+        cluster.synchronize_slot()?;
     } else {
-        configure(&cluster, "store-1", "synchronous_standby_names", "walreceiver")?;
+        cluster.configure("store-1", "synchronous_standby_names", "walreceiver")?;
     }
     sql.run("DELETE FROM items WHERE id <= 10")?;
     wait_until_exact(&cluster, &mut sql)?;

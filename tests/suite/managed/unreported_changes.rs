@@ -75,6 +75,9 @@ fn partitions_come_and_go() -> Result<()> {
     )?;
     sql.run(&insert(1, 20))?;
     create_index(&mut sql, BODY)?;
+    sql.run("BEGIN; UPDATE items SET id = 50 WHERE id = 5; DELETE FROM middle WHERE id = 12")?;
+    compare(&mut sql)?;
+    sql.run("COMMIT")?;
     expect_exact_after_each(
         &cluster,
         &mut sql,

@@ -27,7 +27,7 @@ mod vacuum;
 mod versions;
 mod views;
 mod wal;
-mod wraparound;
+pub(crate) mod wraparound;
 
 use anyhow::{Result, ensure};
 use snapdex_tests::{Cluster, Sql, sqlstate, wait_for};

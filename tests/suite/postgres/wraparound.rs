@@ -16,7 +16,7 @@ const EPOCH: u64 = 3;
 const XIDS_BEFORE_WRAPAROUND: u32 = 50;
 
 /// Discards the WAL, and starts the server again shortly before a wraparound.
-fn reset_wal(cluster: &Cluster, mut sql: Sql) -> Result<()> {
+pub(crate) fn reset_wal(cluster: &Cluster, mut sql: Sql) -> Result<()> {
     // Any row that is not frozen would seem to come from the future.
     wait_for("every row to be frozen", || {
         sql.run("VACUUM FREEZE")?;

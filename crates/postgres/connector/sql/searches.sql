@@ -8,27 +8,32 @@
 --
 -- The setting begins with the number of full chunks, which are in settings of their own so that no
 -- long text is copied for each row. RESET ALL empties them all, but leaves the lock as evidence.
+--
+-- A cascade runs it as the table's owner, with another role's search path. So every name has its schema,
+-- which costs a writer less than a SET clause would.
 CREATE OR REPLACE FUNCTION snapdex.note(root regclass, old_key anyelement, new_key anyelement) RETURNS boolean
 LANGUAGE plpgsql AS $$
 DECLARE
-    notes text := pg_catalog.current_setting('snapdex_edits.keys', true);
+    notes pg_catalog.text := pg_catalog.current_setting('snapdex_edits.keys', true);
     chunks integer;
 BEGIN
-    IF notes IS NULL OR notes = '' THEN
-        notes := '0' || pg_catalog.pg_advisory_xact_lock_shared(
-            1936613476, pg_catalog.date_part('microseconds', pg_catalog.clock_timestamp())::integer)::text;
-    ELSIF notes = 'full' THEN
+    IF (notes OPERATOR(pg_catalog.<>) '') IS NOT TRUE THEN
+        -- The lock's function returns an empty text.
+        RETURN pg_catalog.set_config('snapdex_edits.keys', pg_catalog.concat(
+            pg_catalog.pg_advisory_xact_lock_shared(1936613476, pg_catalog.date_part('us', pg_catalog.clock_timestamp())::integer),
+            '0,', pg_catalog.json_build_array(root::pg_catalog.oid, old_key, new_key)), true) IS NULL;
+    ELSIF notes OPERATOR(pg_catalog.=) 'full' THEN
         RETURN false;
-    ELSIF pg_catalog.octet_length(notes) > 8192 THEN
-        chunks := pg_catalog.split_part(notes, ',', 1)::integer + 1;
-        IF chunks > 512 THEN
+    ELSIF pg_catalog.octet_length(notes) OPERATOR(pg_catalog.>) 8192 THEN
+        chunks := pg_catalog.split_part(notes, ',', 1)::integer OPERATOR(pg_catalog.+) 1;
+        IF chunks OPERATOR(pg_catalog.>) 512 THEN
             RETURN pg_catalog.set_config('snapdex_edits.keys', 'full', true) IS NULL;
         END IF;
-        PERFORM pg_catalog.set_config('snapdex_edits.keys_' || chunks, notes, true);
+        PERFORM pg_catalog.set_config(pg_catalog.concat('snapdex_edits.keys_', chunks), notes, true);
         notes := chunks;
     END IF;
-    RETURN pg_catalog.set_config('snapdex_edits.keys',
-        notes || ',' || pg_catalog.json_build_array(root::oid, old_key, new_key)::text, true) IS NULL;
+    RETURN pg_catalog.set_config('snapdex_edits.keys', notes OPERATOR(pg_catalog.||)
+        pg_catalog.concat(',', pg_catalog.json_build_array(root::pg_catalog.oid, old_key, new_key)), true) IS NULL;
 END $$;
 
 CREATE OR REPLACE FUNCTION snapdex.never_called() RETURNS trigger LANGUAGE plpgsql AS $$
@@ -73,6 +78,13 @@ BEGIN
     RETURN CASE WHEN octet_length(edits::text) > 64 << 20 THEN '"too_large"' ELSE json_build_object('rows', edits) END;
 END $$;
 
+-- Given the `xmax` of a row that the snapshot sees, whether another transaction has replaced it since.
+CREATE OR REPLACE FUNCTION snapdex.has_committed(id xid) RETURNS boolean LANGUAGE sql AS $$
+    SELECT CASE WHEN id = 0 THEN false ELSE
+        pg_xact_status((recent + (id::text::bigint - recent)::bit(32)::integer)::text::xid8) IS NOT DISTINCT FROM 'committed'
+    END FROM CAST(pg_snapshot_xmax(pg_current_snapshot())::text AS bigint) recent
+$$;
+
 -- For each indexed table that the transaction has changed, its edits or why they are not known.
 CREATE OR REPLACE FUNCTION snapdex.own_edits() RETURNS json LANGUAGE plpgsql STABLE SET jit = off AS $$
 DECLARE
@@ -112,6 +124,7 @@ BEGIN
                     bool_or((
                         SELECT count(*) < 3 FROM pg_trigger
                         WHERE tgrelid = member AND tgfoid = 'snapdex.never_called'::regproc AND tgenabled = 'A'
+                            AND NOT snapdex.has_committed(xmax)
                     )) AS lacks_triggers
                 FROM snapdex.members(i.relation)
             ) m
@@ -189,6 +202,7 @@ DECLARE
     dblink regnamespace := (SELECT extnamespace FROM pg_extension WHERE extname = 'dblink');
     address text := (SELECT search_address FROM snapdex.installation);
     response json;
+    cause text;
 BEGIN
     IF has_table_privilege(snapdex.caller(), root, 'SELECT') IS NOT TRUE
         OR NOT has_schema_privilege(snapdex.caller(), (SELECT relnamespace FROM pg_class WHERE oid = root), 'USAGE')
@@ -196,13 +210,27 @@ BEGIN
         RAISE insufficient_privilege USING MESSAGE = format('permission denied for table %s', root);
     END IF;
     PERFORM snapdex.expect_index(root);
+    IF current_setting('transaction_isolation') = 'serializable'
+        AND 'off' IN (current_setting('transaction_read_only'), current_setting('transaction_deferrable'))
+    THEN
+        RAISE feature_not_supported USING
+            MESSAGE = 'a search cannot be SERIALIZABLE, since PostgreSQL would not know what it read',
+            HINT = 'Use REPEATABLE READ, or SERIALIZABLE READ ONLY DEFERRABLE.';
+    END IF;
     IF dblink IS NULL OR address IS NULL THEN
         RAISE feature_not_supported USING
             MESSAGE = 'a search in SQL needs CREATE EXTENSION dblink, and a connector that was started with --dblink',
             HINT = 'Or search over HTTP, with a token from snapdex.snapshot().';
     END IF;
-    EXECUTE format('SELECT response FROM %s.dblink($1, $2) AS reply (response json)', dblink)
-    INTO response USING address || ' password=' || snapdex.issue_token(root), body;
+    address := address || ' password=' || snapdex.issue_token(root);
+    BEGIN
+        EXECUTE format('SELECT response FROM %s.dblink($1, $2) AS reply (response json)', dblink)
+        INTO response USING address, body;
+    EXCEPTION WHEN connection_exception THEN
+        GET STACKED DIAGNOSTICS cause = PG_EXCEPTION_DETAIL;
+        RAISE query_canceled USING DETAIL = concat_ws(': ', SQLERRM, nullif(cause, '')),
+            MESSAGE = 'the Snapdex connector does not answer at its --dblink address';
+    END;
     RETURN response;
 END $$;
 

@@ -37,6 +37,7 @@ const BEGIN: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
 /// Gives up the generations whose tables have changed, and begins the builds that are due.
 pub async fn run(tenure: &Arc<Tenure>) -> Result<()> {
     loop {
+        ensure!(!tenure.link.is_out_of_generations(), "this incarnation has no generations left");
         let (outdated, due) = {
             let State { generations, latest, .. } = &mut *tenure.state.lock();
             let catalogue = &latest.catalogue;

@@ -19,7 +19,7 @@ pub struct Finding {
 /// A requirement, its SQL condition, and the remedy.
 type Check = (&'static str, &'static str, &'static str);
 
-const ESSENTIAL: [Check; 8] = [
+const ESSENTIAL: [Check; 9] = [
     (
         "PostgreSQL 15 or later",
         "current_setting('server_version_num')::integer >= 150000",
@@ -41,6 +41,11 @@ const ESSENTIAL: [Check; 8] = [
         "current_setting('max_slot_wal_keep_size') <> '-1'",
         "set max_slot_wal_keep_size to what the disk can spare, such as 20GB. A connector that falls \
          further behind rebuilds its indexes",
+    ),
+    (
+        "no commit can wait for the connector",
+        "current_setting('synchronous_standby_names') !~* '[*]|snapdex connector'",
+        "name the standbys in synchronous_standby_names, where * would match the connector too",
     ),
     (
         "there is room for a replication slot",

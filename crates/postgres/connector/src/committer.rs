@@ -103,7 +103,7 @@ impl Effects {
                 log.state.decoded = Some(end);
             }
             Step::Reached(position) => log.state.decoded = log.state.decoded.max(Some(position)),
-            Step::Token(message) => self.tokens.push(*message),
+            Step::Token(message, _memory) => self.tokens.push(*message),
             Step::Serve(table, built) => {
                 // Only a generation that has been sent every commit may serve.
                 let generation = built.capture.generation;

@@ -5,6 +5,7 @@
 //! decoding waits, and the slot keeps the WAL.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
@@ -14,7 +15,7 @@ use snapdex_mvcc::{Command, Generation};
 use snapdex_relay::projection::Projection;
 use snapdex_relay::xid::Xid;
 use snapdex_schema::ErrorKind;
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, mpsc};
 
 use crate::pgoutput::{self, Change, Event, RelationColumn};
 use crate::replication::{Lsn, Receiver, Streamed};
@@ -23,12 +24,14 @@ use crate::text_row::TextRow;
 use crate::tokens::TokenMessage;
 
 pub const RETRY_PAUSE: Duration = Duration::from_millis(20);
+const MAX_QUEUED_TOKEN_BYTES: usize = 128 << 20;
 
 pub struct Decoder<'a> {
     tenure: &'a Tenure,
     steps: mpsc::Sender<Step>,
     token_prefix: String,
     echo_prefix: String,
+    token_memory: Arc<Semaphore>,
     relations: HashMap<u32, Vec<RelationColumn>>,
     /// The generations that read each table, as of `captures_version`.
     targets: HashMap<u32, Vec<(Index, Projection)>>,
@@ -68,6 +71,7 @@ impl<'a> Decoder<'a> {
             steps,
             token_prefix,
             echo_prefix,
+            token_memory: Arc::new(Semaphore::new(MAX_QUEUED_TOKEN_BYTES)),
             relations: HashMap::new(),
             targets: HashMap::new(),
             captures_version: 0,
@@ -135,11 +139,13 @@ impl<'a> Decoder<'a> {
                 }
             }
             Event::Message { prefix, content } if prefix == self.token_prefix.as_bytes() => {
+                let bytes = content.len().min(MAX_QUEUED_TOKEN_BYTES) as u32;
+                let memory = self.token_memory.clone().acquire_many_owned(bytes).await?;
                 // Ending the tenure would only decode the same message again.
                 let message = TokenMessage::parse(content);
                 let message =
                     message.inspect_err(|error| tracing::warn!("a token is unreadable: {error}"));
-                return Ok(message.ok().map(|message| Step::Token(message.into())));
+                return Ok(message.ok().map(|message| Step::Token(message.into(), memory)));
             }
             Event::Message { prefix, content } if prefix == self.echo_prefix.as_bytes() => {
                 self.tenure.state.lock().echo = Some(postcard::from_bytes(content)?);

@@ -2,14 +2,12 @@
 
 use std::net::IpAddr;
 use std::ops::Deref;
-use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
-use rustls::pki_types::CertificateDer;
-use rustls::pki_types::pem::PemObject;
-use rustls::{ClientConfig, RootCertStore};
+use anyhow::{Context, Result, bail, ensure};
+use rustls::ClientConfig;
+use socket2::{SockRef, TcpKeepalive};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_postgres::config::{Host, SslMode};
@@ -19,6 +17,9 @@ use tokio_postgres_rustls::MakeRustlsConnect;
 use tokio_util::task::AbortOnDropHandle;
 
 pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+/// A server that does not answer for this long is given up, and the primary is looked for again.
+pub const SERVER_TIMEOUT: Duration = Duration::from_secs(20);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
 const DEFAULT_PORT: u16 = 5432;
 
 /// These fix the text of every value, and undo whatever defaults the role or the database has.
@@ -55,16 +56,20 @@ pub struct Session {
 
 impl Login {
     /// Reads a connection string or URL as libpq has them. Unless it says `sslmode=disable`, any host
-    /// but loopback must use TLS, with a certificate for its name from `ca` or else from one of the
-    /// system's authorities.
-    pub fn new(text: &str, password_file: Option<PathBuf>, ca: Option<&Path>) -> Result<Login> {
+    /// but loopback must use TLS, and so must loopback if `is_tls_expected`.
+    pub fn new(
+        text: &str,
+        password_file: Option<PathBuf>,
+        tls: ClientConfig,
+        is_tls_expected: bool,
+    ) -> Result<Login> {
         let text = text.replace("sslmode=verify-full", "sslmode=require");
         let mut config: Config = text.parse().context("cannot read the connection string")?;
         ensure!(config.get_user().is_some(), "the connection string names no user");
         ensure!(config.get_hostaddrs().is_empty(), "give host in place of hostaddr");
         ensure!(!config.get_hosts().is_empty(), "the connection string names no host");
         config.application_name("snapdex connector");
-        let tls = tls(ca)?;
+        let tls = MakeRustlsConnect::new(tls);
         let ports = config.get_ports();
         let server = |(at, host): (usize, &Host)| {
             let Host::Tcp(host) = host else { bail!("the database must be reached by TCP") };
@@ -72,7 +77,7 @@ impl Login {
             if config.get_ssl_mode() == SslMode::Prefer {
                 let is_local =
                     host == "localhost" || host.parse().is_ok_and(|it: IpAddr| it.is_loopback());
-                let is_plain = is_local && ca.is_none();
+                let is_plain = is_local && !is_tls_expected;
                 config.ssl_mode(if is_plain { SslMode::Disable } else { SslMode::Require });
             }
             Ok(Server {
@@ -137,6 +142,11 @@ impl Server {
     pub async fn dial(&self) -> Result<TcpStream> {
         let socket = TcpStream::connect((self.host.as_str(), self.port)).await?;
         socket.set_nodelay(true)?;
+        // A failover may take the server's machine away without closing its connections.
+        let probes =
+            TcpKeepalive::new().with_time(CONNECT_TIMEOUT).with_interval(KEEPALIVE_INTERVAL);
+        SockRef::from(&socket).set_tcp_keepalive(&probes)?;
+        SockRef::from(&socket).set_tcp_user_timeout(Some(SERVER_TIMEOUT))?;
         Ok(socket)
     }
 
@@ -151,21 +161,4 @@ impl Deref for Session {
     fn deref(&self) -> &Client {
         &self.client
     }
-}
-
-#[allow(deprecated, reason = "it lacks only post-quantum key exchange")]
-fn tls(ca: Option<&Path>) -> Result<MakeRustlsConnect> {
-    let mut roots = RootCertStore::empty();
-    roots.add_parsable_certificates(match ca {
-        Some(path) => {
-            CertificateDer::pem_file_iter(path).and_then(Iterator::collect).map_err(|error| {
-                anyhow!("cannot read certificates from {}: {error}", path.display())
-            })?
-        }
-        None => rustls_native_certs::load_native_certs().certs,
-    });
-    let provider = Arc::new(rustls::crypto::ring::default_provider());
-    let config =
-        ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions()?;
-    Ok(MakeRustlsConnect::new(config.with_root_certificates(roots).with_no_client_auth()))
 }

@@ -10,9 +10,8 @@
 //! Callers that wait together share one statement, which begins after they have all called.
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use snapdex_relay::xid::{PgSnapshot, Xid};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
@@ -20,12 +19,10 @@ use tokio_postgres::Statement;
 
 use crate::catalogue::Catalogue;
 use crate::installation::{TOKEN_LOCKS, is_locked};
-use crate::login::Session;
+use crate::login::{SERVER_TIMEOUT, Session};
 use crate::replication::Lsn;
 use crate::standbys::Standbys;
 
-/// A server that does not answer for this long is given up, and the primary is looked for again.
-const SERVER_TIMEOUT: Duration = Duration::from_secs(20);
 pub const MAX_WAITING: usize = 4096;
 
 /// What the server said at one moment.
@@ -74,6 +71,8 @@ impl Prober {
         if text != self.catalogue.0 {
             self.catalogue = (text.into(), serde_json::from_str(text)?);
         }
+        // As a synchronous standby it would hold up every commit, its own included.
+        ensure!(!row.get::<_, &str>(6).contains('*'), "synchronous_standby_names has become *");
         self.number += 1;
         Ok(Arc::new(Probe {
             number: self.number,

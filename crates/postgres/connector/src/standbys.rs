@@ -59,7 +59,7 @@ mod tests {
         for (known, names, slots, expected) in [
             (0, "", "", Standbys::None),
             (1, "", "", Standbys::SomeNotAwaited),
-            (1, "*", "", Standbys::AllAwaited),
+            (1, "a", "", Standbys::AllAwaited),
             (2, "a, b", "", Standbys::SomeNotAwaited),
             (2, "ANY 1 (a, b)", "a", Standbys::SomeNotAwaited),
             (2, "FIRST 2 (a, b)", "", Standbys::AllAwaited),

@@ -49,7 +49,7 @@ impl Supervisor {
     pub async fn run(mut self) {
         loop {
             let Err(error) = self.follow_primary().await;
-            self.claimant.set_role(Role::Follower);
+            self.claimant.resign();
             *self.connector.claiming.lock().await = None;
             let problem = format!("{error:#}");
             {
@@ -113,6 +113,8 @@ impl Supervisor {
 
     /// Lends the log to the claimant until that has the epoch.
     async fn claim(&self, log: Log) -> Result<(Log, Epoch)> {
+        // A grant may have arrived just as the last attempt was given up.
+        self.claimant.resign();
         *self.connector.claiming.lock().await = Some(log);
         self.claimant.set_role(Role::Primary);
         let began = Instant::now();

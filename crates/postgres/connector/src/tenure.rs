@@ -14,7 +14,7 @@ use snapdex_relay::backend_snapshots::BackendSnapshots;
 use snapdex_relay::commit_order::CommitOrder;
 use snapdex_relay::held_snapshots::HeldSnapshot;
 use snapdex_relay::xid::Xid;
-use tokio::sync::{Notify, Semaphore, mpsc, oneshot, watch};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
@@ -82,7 +82,8 @@ pub enum Step {
     Commit(DecodedCommit),
     /// There is nothing more up to this position.
     Reached(Lsn),
-    Token(Box<TokenMessage>),
+    /// The permit is for its memory while it is queued.
+    Token(Box<TokenMessage>, OwnedSemaphorePermit),
     Serve(TableId, BuiltGeneration),
     Retire(Generation, Retirement),
     Horizon(Horizon),

@@ -183,6 +183,12 @@ impl Claimant {
         });
     }
 
+    /// Gives up the grant and becomes a follower, because the log may be another by the next claim.
+    pub fn resign(&self) {
+        self.set_role(Role::Follower);
+        *self.0.grant.lock() = None;
+    }
+
     /// Where this process stands now.
     pub fn standing(&self) -> Standing {
         *self.0.standing.borrow()
