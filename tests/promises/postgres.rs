@@ -21,6 +21,12 @@ fn they_hold_when_the_relay_is_stopped() {
 }
 
 #[test]
+fn they_hold_beside_a_connector_through_crashes_and_a_promotion() {
+    let schedule = FaultSchedule::Managed(std::time::Duration::ZERO);
+    assert!(super::run(RunPlan { seed: 30_003, schedule, postgres: true }).has_connector());
+}
+
+#[test]
 fn they_hold_when_backends_the_relay_and_the_postmaster_are_killed() {
     let faults = [KillCommitter, KillRelay, StopBackends, KillLeader, KillBackend, DatabasePower];
     assert!(RunStatistics::of(&check(30_003, &faults)).get("backends struck within a commit") > 0);

@@ -48,6 +48,11 @@ struct Arguments {
     // journal/failover.md.
     #[arg(long, conflicts_with_all = ["faults", "histories", "failovers"])]
     patroni: bool,
+    /// Run a PostgreSQL without the extension, with a connector, and end with a promotion.
+    // This checks the connector. It is off because it replaces the other faults. Turn it on after a change
+    // to the connector or the link. See journal/connector.md.
+    #[arg(long, conflicts_with_all = ["faults", "histories", "failovers", "patroni"])]
+    managed: bool,
     /// With PostgreSQL as the database, in place of the stand-in.
     // This checks the extension and its relay; how much more it finds has not been measured. It is
     // off because it needs PostgreSQL. Turn it on after a change to either, or to the link. See
@@ -72,6 +77,7 @@ fn main() -> Result<ExitCode> {
         histories,
         failovers,
         patroni,
+        managed,
         postgres,
         keep,
         judge,
@@ -79,9 +85,10 @@ fn main() -> Result<ExitCode> {
     if let Some(path) = judge {
         return judge_again(&path);
     }
-    let postgres = postgres || patroni;
+    let postgres = postgres || patroni || managed;
     let schedule = match faults.is_empty() {
         true if histories => FaultSchedule::Histories(Duration::from_secs(seconds)),
+        true if managed => FaultSchedule::Managed(Duration::from_secs(seconds)),
         true if patroni => FaultSchedule::Patroni(Duration::from_secs(seconds)),
         true if failovers => FaultSchedule::Failovers(Duration::from_secs(seconds)),
         true => FaultSchedule::Drawn(Duration::from_secs(seconds)),

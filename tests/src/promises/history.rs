@@ -141,6 +141,9 @@ pub struct CopyRequest {
 /// What happens only with PostgreSQL.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct PostgresEvents {
+    /// Whether it has a connector in place of the extension, so that no commit waits for the cluster.
+    #[serde(default)]
+    pub has_connector: bool,
     /// Each time that the relay was made to end, alone or with the server.
     pub restarts: Vec<RelayRestart>,
     /// The relay's pid, each time that the cluster had recovered.
@@ -438,6 +441,11 @@ impl RequestError {
 }
 
 impl RunHistory {
+    /// Whether the database was a PostgreSQL with a connector.
+    pub fn has_connector(&self) -> bool {
+        self.postgres.as_ref().is_some_and(|it| it.has_connector)
+    }
+
     /// The number of the history that the database was in at `moment`.
     pub fn history_at(&self, moment: Micros) -> usize {
         self.restores.partition_point(|restore| restore.at < moment)

@@ -41,6 +41,13 @@ const ENOUGH_OF_POSTGRES: [(&str, usize); 6] = [
     ("searches that pass over a logged commit", SEARCHES_PAST_A_STALL),
     ("pinned selects across a vacuum", 3),
 ];
+/// Those of both lists that cannot happen without the extension.
+const ONLY_WITH_THE_EXTENSION: [&str; 4] = [
+    "pinned selects",
+    "pinned selects across a vacuum",
+    "serialisation failures after the shards' word",
+    "commits with synchronous_commit off",
+];
 /// How many searches must show a later commit while an earlier one waits for a standby.
 pub(super) const SEARCHES_PAST_A_STALL: usize = 20;
 const FAILOVER_FAULTS: [&str; 7] = [
@@ -100,6 +107,8 @@ impl RunStatistics {
             ("cache hits", record.cache_hits_due as usize),
         ];
         let due = ENOUGH.iter().chain(of_postgres).chain(&of_plan);
+        let due = due
+            .filter(|(name, _)| !record.has_connector() || !ONLY_WITH_THE_EXTENSION.contains(name));
         let short = due.filter(|(name, least)| had(name) < *least);
         short.map(|(name, least)| format!("{name}: {}, not {least}", had(name))).collect()
     }

@@ -83,7 +83,10 @@ pub struct Client<'a> {
 impl<'a> SharedRunState<'a> {
     pub fn new(cluster: &'a Cluster, plan: &'a RunPlan, spare: Option<String>) -> Self {
         let record = RunHistory {
-            postgres: plan.postgres.then(PostgresEvents::default),
+            postgres: plan.postgres.then(|| PostgresEvents {
+                has_connector: plan.is_managed(),
+                ..PostgresEvents::default()
+            }),
             ..RunHistory::default()
         };
         SharedRunState {
@@ -118,7 +121,7 @@ impl<'a> SharedRunState<'a> {
     /// Those, and the stores that are the database now.
     pub fn members(&self) -> Vec<&'a Process> {
         let nodes = self.serving().into_iter().map(|(_, node)| node);
-        self.cluster.stores().into_iter().chain(nodes).collect()
+        self.cluster.stores().into_iter().chain(self.cluster.connector()).chain(nodes).collect()
     }
 
     /// How many failovers there have been, and the stores that are the database now.

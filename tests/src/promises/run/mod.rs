@@ -105,9 +105,15 @@ pub fn run(plan: &RunPlan) -> Result<(Cluster, RunHistory)> {
     ensure!(misfit.is_none(), "{misfit:?} cannot be done to this database");
     let machines = FaultShim::new()?;
     let options = Cluster::options().nodes(plan.nodes());
-    let mut cluster =
-        machines.host(if plan.postgres { options.postgres() } else { options }).start()?;
-    if plan.postgres {
+    let options = match plan.postgres {
+        true if plan.is_managed() => options.managed().standbys(1),
+        true => options.postgres(),
+        false => options,
+    };
+    let mut cluster = machines.host(options).start()?;
+    if plan.is_managed() {
+        postgres_maintenance::set_up_managed(&cluster)?;
+    } else if plan.postgres {
         postgres_maintenance::set_up(&mut cluster.sql()?, plan.has_patroni())?;
     }
     cluster.kill_all()?;
@@ -269,6 +275,12 @@ fn build_index(client: &mut Client, plan: &RunPlan) -> Result<()> {
             _ => Ok(()),
         }
     })?;
+    if plan.is_managed() {
+        wait_for("the connector to build it", || {
+            ensure!(client.connect(), "no store gives a session");
+            client.try_sql("SELECT snapdex.wait_for_index('items')").map_err(|it| anyhow!("{it:?}"))
+        })?;
+    }
     client.shared.unindexed.store(false, Ordering::SeqCst);
     Ok(())
 }
@@ -291,6 +303,17 @@ fn sabotage(mut injector: FaultInjector) -> Result<()> {
                 }
                 injector.inject(deck.remove(0))?;
             }
+        }
+        FaultSchedule::Managed(length) => {
+            let deadline = Instant::now() + *length;
+            let mut faults = plan.faults();
+            faults[..3].iter().try_for_each(|fault| injector.inject(*fault))?;
+            faults.shuffle(&mut injector.rng);
+            let mut drawn = faults.iter().cycle().take_while(|_| Instant::now() < deadline);
+            drawn.try_for_each(|fault| injector.inject(*fault))?;
+            // Commits can stall only while there is a standby.
+            _ = wait_for_enough(shared);
+            injector.promote_the_standby()?;
         }
         FaultSchedule::Failovers(length) => {
             let deadline = Instant::now() + *length;

@@ -46,6 +46,9 @@ pub enum FaultSchedule {
     Failovers(Duration),
     /// The faults that Patroni answers: one of each, and more for this long.
     Patroni(Duration),
+    /// Faults of a server without the extension, of its connector and of nodes for this long, and then
+    /// a promotion.
+    Managed(Duration),
 }
 
 /// Something that is done to a green cluster, and then undone.
@@ -235,6 +238,27 @@ impl Fault {
         Fault::Rebuild,
     ];
 
+    /// What a run with a connector draws from. It begins with the first three, and takes the connector
+    /// for the relay.
+    const MANAGED: [Fault; 16] = [
+        Fault::KillRelay,
+        Fault::KillLeader,
+        Fault::NoShardMajority,
+        Fault::KillCommitter,
+        Fault::KillOne,
+        Fault::KillSeveral,
+        Fault::Storm,
+        Fault::PauseOne,
+        Fault::PauseRelay,
+        Fault::EmptyDisk,
+        Fault::OlderDisk,
+        Fault::FaultDuringCatchUp,
+        Fault::Isolate,
+        Fault::OneWay,
+        Fault::RandomCuts,
+        Fault::Rebuild,
+    ];
+
     /// Whether it can be done to a cluster with that database.
     pub(super) fn applies(self, postgres: bool) -> bool {
         match postgres {
@@ -296,6 +320,7 @@ impl RunPlan {
     pub(super) fn faults(&self) -> Vec<Fault> {
         let mut faults = match &self.schedule {
             FaultSchedule::Listed(faults) => return faults.clone(),
+            FaultSchedule::Managed(_) => return Fault::MANAGED.to_vec(),
             FaultSchedule::Histories(_) => return vec![Fault::Restore, Fault::Reload],
             FaultSchedule::Failovers(_) => {
                 let all = Fault::value_variants().iter().copied();
@@ -328,6 +353,11 @@ impl RunPlan {
     pub(super) fn needs_sites(&self) -> bool {
         let moves = |fault: Fault| fault.is_promotion() || fault == Fault::StagingCopy;
         self.has_patroni() || self.faults().into_iter().any(moves)
+    }
+
+    /// Whether PostgreSQL has a connector, and not the extension.
+    pub(super) fn is_managed(&self) -> bool {
+        matches!(self.schedule, FaultSchedule::Managed(_))
     }
 
     /// Whether Patroni is in charge of the database.

@@ -13,12 +13,13 @@ use rand::RngExt;
 
 use super::client::{Client, SharedRunState};
 use super::{HASTY, PATIENT};
-use crate::Sql;
+use crate::managed::{PRIMARY, STANDBY};
 use crate::promises::history::{
     Micros, RequestKind, RunHistory, TimeSpan, Transaction, TransactionNumber, TransactionOutcome,
 };
 use crate::promises::statistics::{SEARCHES_PAST_A_STALL, searches_past};
 use crate::promises::table::LANES;
+use crate::{Cluster, Sql, postgres_version};
 
 const STALLED: &str = "FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
 const LONGEST_STALL: Duration = Duration::from_secs(5);
@@ -26,9 +27,8 @@ const LONGEST_STALL: Duration = Duration::from_secs(5);
 /// The settings hold from the next start. The log is short, so that its files are soon used again.
 pub fn set_up(sql: &mut Sql, has_patroni: bool) -> Result<()> {
     let statements = [
-        "CREATE EXTENSION pg_walinspect; CREATE TABLE flushes (n int)",
-        "CREATE TABLE skew (id bigint PRIMARY KEY, n bigint)",
-        &format!("INSERT INTO skew SELECT n, 0 FROM generate_series(0, 2 * {LANES}) n"),
+        "CREATE EXTENSION pg_walinspect",
+        &create_tables(),
         // After a crash every file is synced, one by one, and most of them are the templates'.
         "ALTER DATABASE template0 IS_TEMPLATE false; ALTER DATABASE template1 IS_TEMPLATE false",
         "DROP DATABASE template0",
@@ -42,6 +42,29 @@ pub fn set_up(sql: &mut Sql, has_patroni: bool) -> Result<()> {
         "ALTER SYSTEM SET log_min_error_statement = panic",
     ];
     statements.iter().try_for_each(|statement| sql.run(statement).map(drop))
+}
+
+/// The standby is real, since the connector's own commits wait for it. It is slow to apply the WAL, so
+/// the commits that ask for that stall.
+pub fn set_up_managed(cluster: &Cluster) -> Result<()> {
+    cluster.choose_stores(&[cluster.process(PRIMARY)?]);
+    cluster.sql()?.run(&create_tables())?;
+    cluster.configure(STANDBY, "wal_retrieve_retry_interval", "100ms")?;
+    if postgres_version() >= 17 {
+        cluster.synchronize_slot()?;
+    }
+    cluster.configure(STANDBY, "recovery_min_apply_delay", "3s")?;
+    cluster.configure(STANDBY, "max_standby_streaming_delay", "-1")?;
+    cluster.configure(PRIMARY, "wal_keep_size", "512MB")?;
+    cluster.configure(PRIMARY, "log_min_error_statement", "panic")?;
+    cluster.configure(PRIMARY, "synchronous_standby_names", "walreceiver")
+}
+
+fn create_tables() -> String {
+    format!(
+        "CREATE TABLE flushes (n int); CREATE TABLE skew (id bigint PRIMARY KEY, n bigint);
+         INSERT INTO skew SELECT n, 0 FROM generate_series(0, 2 * {LANES}) n"
+    )
 }
 
 /// Does `work` with the maintenance client at hand, if the database is PostgreSQL.

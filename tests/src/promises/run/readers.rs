@@ -182,6 +182,10 @@ impl Client<'_> {
     /// Begins at a token's snapshot, which leaves out its maker's writes. The snapshot then
     /// belongs to this transaction, and must stay whole even if the token closes.
     fn import(&mut self, token: &HeldToken) -> Option<Snapshot> {
+        // Only the extension can import a token.
+        if self.shared.plan.is_managed() {
+            return self.begin_repeatable();
+        }
         let from = self.shared.now();
         let snapshot = Snapshot { own: None, ..token.snapshot };
         let begin = "BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT";

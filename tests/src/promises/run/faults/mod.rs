@@ -12,6 +12,7 @@ mod copies;
 mod disks;
 mod failovers;
 mod histories;
+mod managed;
 mod membership;
 mod network_faults;
 mod persistent;
@@ -83,6 +84,12 @@ impl<'a> FaultInjector<'a> {
             Fault::KillEach => all.iter().try_for_each(|name| self.kill_one(fault, name)),
             Fault::KillOne => self.kill_one(fault, one),
             Fault::KillLeader => self.kill_one(fault, leader),
+            Fault::KillRelay if let Some(it) = cluster.connector() => {
+                self.kill_one(fault, &it.name)
+            }
+            Fault::PauseRelay if let Some(it) = cluster.connector() => {
+                self.pause_one(fault, &it.name)
+            }
             Fault::KillSeveral => {
                 let several = &all[..self.rng.random_range(2..all.len())];
                 self.note(fault, several);
@@ -190,10 +197,12 @@ impl<'a> FaultInjector<'a> {
     /// What the database has logged each time that it gave an index up.
     fn losses(&self) -> Result<Vec<String>> {
         let mut losses = Vec::new();
-        for store in self.cluster.stores() {
+        for store in self.cluster.stores().into_iter().chain(self.cluster.connector()) {
             let log = self.cluster.log(&store.name)?;
-            losses
-                .extend(log.lines().filter(|line| line.contains("] is lost: ")).map(String::from));
+            let is_loss = |line: &&str| {
+                line.contains("] is lost: ") || line.contains("slot was lost or moved")
+            };
+            losses.extend(log.lines().filter(is_loss).map(String::from));
         }
         Ok(losses)
     }

@@ -80,7 +80,7 @@ impl<'a> FaultInjector<'a> {
     /// Kills a process, even one that is starting itself again and has let go of its folder.
     pub(super) fn kill(&self, name: &str) -> Result<()> {
         let kill = || wait_for("a process to kill", || self.cluster.kill(name));
-        if self.is_postgres(name) {
+        if self.is_postgres(name) || self.is_connector(name) {
             ending_the_relay(self.shared, kill)?
         } else {
             kill()?
@@ -149,6 +149,15 @@ impl<'a> FaultInjector<'a> {
             );
             Ok(())
         })?;
+        // Commits do not wait for a connector, and no search is answered without it.
+        if away.iter().any(|name| self.is_connector(name)) {
+            return Ok(());
+        } else if self.shared.plan.is_managed() {
+            wait_for("an answer in SQL", || {
+                self.probe.connect();
+                self.probe.read_fresh(ReadChannel::Search).map_err(|refusal| anyhow!("{refusal:?}"))
+            })?;
+        }
         let now = self.shared.now();
         self.shared.postgres(|it| it.restarts.iter_mut().for_each(|it| it.back = it.back.min(now)));
         let nodes = self.shared.serving().into_iter().map(|(node, it)| (node, it.name.as_str()));

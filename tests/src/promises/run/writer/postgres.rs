@@ -58,6 +58,8 @@ impl Writer<'_, '_> {
         let shared = self.client.shared;
         let stamp = self.transaction.stamp;
         match self.client.rng.random_range(0..20) {
+            // Only the extension makes such a commit durable.
+            0..8 if shared.plan.is_managed() => {}
             // It has locked the table, so an index that is there now stays until it ends.
             0..8 if !shared.unindexed.load(Ordering::SeqCst) => {
                 self.run("SET LOCAL synchronous_commit = off")?;
@@ -65,7 +67,8 @@ impl Writer<'_, '_> {
             }
             8 if !two_phase => {
                 let name = format!("SET LOCAL application_name = '{stamp}'");
-                self.run(&format!("{name}; SET LOCAL synchronous_commit = on"))?;
+                let level = if shared.plan.is_managed() { "remote_apply" } else { "on" };
+                self.run(&format!("{name}; SET LOCAL synchronous_commit = {level}"))?;
             }
             _ => {}
         }
