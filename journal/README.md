@@ -125,3 +125,4 @@ in the history, at the commit that its page names. Many things have since been r
 - [Keys with a scope](scoped-keys.md)
 - [Fuzzing](fuzzing.md)
 - [Where the documents of a view are joined](documents-of-views.md)
+- [A connector for servers that cannot load the extension](connector.md)
