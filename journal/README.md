@@ -21,6 +21,7 @@ in the history, at the commit that its page names. Many things have since been r
 
 **Replication**
 
+- [Rolling restarts, and the version in the map](rolling-restarts.md)
 - [The Raft library, and one log for all groups](raft-library.md)
 - [The rejoin rule](rejoin-rule.md)
 - [The stand-in as one server of the map](stand-in-and-the-epoch.md)
@@ -100,6 +101,7 @@ in the history, at the commit that its page names. Many things have since been r
 - [Simulating the whole cluster](simulation.md)
 - [Separate hosts, and cutting their power](power-loss.md)
 - [The first time under load](first-benchmark.md)
+- [Tracing every search](tracing-searches.md)
 - [The baseline](baseline.md)
 - [On the way to two billion rows](full-size.md)
 - [Where searches and commits wait on forty machines](waits-at-full-size.md)

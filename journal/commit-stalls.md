@@ -15,7 +15,7 @@ and the time that they stole from the leading store went from 3% to 240% of a co
 
 ## The measure
 
-Each stage of a commit now has [a histogram](../docs/operations.md#when-commits-are-slow), and `bench/stages` prints them. Beside those we
+Each stage of a commit now has [a histogram](../docs/diagnose.md#slow-commits), and `bench/stages` prints them. Beside those we
 timed the kernel's own round trip, with a connection to a closed port, and read each thread's CPU time from `/proc`.
 
 ## The cause

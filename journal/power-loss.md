@@ -8,7 +8,7 @@ time](#again-after-the-commit-path-was-rewritten) is the one that counts.
 
 Two clusters, on virtual machines of two cores with one process each: three nodes and three stores,
 and one node and one store, which have no peer to heal from. Each was started from one file, as
-[the guide](../docs/operations.md#on-several-hosts) says, and that worked as written. A power cut
+[the guide](../docs/deploy.md) says, and that worked as written. A power cut
 killed a machine's processes without closing their connections, and dropped its unsynced writes.
 
 The client was a throw-away script on a ninth machine. Six writers inserted, updated and deleted up
