@@ -29,6 +29,7 @@ mod text;
 mod traffic;
 mod usage;
 mod varied;
+mod views;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -84,9 +85,13 @@ fn run_through(
     if options.postgres {
         let is_ready = matches!(
             options.scenario,
-            Scenario::Slice | Scenario::Writes | Scenario::Hostile | Scenario::Failover
+            Scenario::Slice
+                | Scenario::Writes
+                | Scenario::Hostile
+                | Scenario::Failover
+                | Scenario::Views
         );
-        ensure!(is_ready, "--postgres is only for slice, writes, failover and hostile");
+        ensure!(is_ready, "--postgres is only for slice, writes, failover, hostile and views");
         // Built now, while this process still has every core.
         snapdex_tests::extension();
         report.add(json!({"database": "postgres"}));
@@ -114,6 +119,10 @@ fn run_through(
             scenarios::promotions::run(options, seed, &mut report)?
         }
         (Scenario::Varied, _) => varied::run(options, seed, &mut report)?,
+        (Scenario::Views, SystemName::Snapdex) if !options.postgres => {
+            bail!("views needs --postgres")
+        }
+        (Scenario::Views, _) => views::run(options, seed, &mut report)?,
         (Scenario::Text, _) => text::run(options, seed, &mut report)?,
         _ => run_script(options, seed, wrap, &mut report)?,
     }

@@ -97,6 +97,15 @@ fn every_kind_of_varied_is_measured_and_checked() {
 }
 
 #[test]
+fn views_is_measured_and_checked() {
+    let report = run(&options("views --postgres")).unwrap();
+    assert!(
+        report.exit_code() == 0 && last_line(&report)["checked"].as_u64() > Some(0),
+        "{report}"
+    );
+}
+
+#[test]
 fn cliffs_runs() {
     let report = run(&options("cliffs --kinds facet,page,report,1000_edits,17_open")).unwrap();
     assert!(report.exit_code() == 0 && last_line(&report)["checked"] == 10, "{report}");

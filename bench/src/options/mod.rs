@@ -24,7 +24,7 @@ pub struct Options {
     /// What to measure
     #[arg(long, default_value = "snapdex")]
     pub(crate) system: SystemName,
-    /// Give Snapdex PostgreSQL with the extension as its database, in slice, writes, failover or hostile
+    /// Give Snapdex PostgreSQL with the extension as its database, in slice, writes, failover, hostile or views
     // This gains no speed. It is off because the extension must be installed first. Turn it on to
     // measure the extension and its relay. See journal/postgres-commit-cost.md.
     #[arg(long, conflicts_with_all = ["system", "store_dir"])]
@@ -116,6 +116,8 @@ pub enum Scenario {
     Text,
     /// Four tables drawn from the seed, and many kinds of request, under writes: CPU per search
     Varied,
+    /// A view of listings, variants and sellers against a flat table, under writes: CPU per search
+    Views,
     /// Requests that differ only a little from fast ones, with caches off: CPU per search
     Cliffs,
     /// Slice at 60% of its peak, while a node and then the leading store is killed, paused, cut off
@@ -168,7 +170,7 @@ impl Scenario {
 
     /// Whether it uses the Larkspur catalogue. Only then is OpenSearch fed from a database.
     pub fn has_listings(self) -> bool {
-        !matches!(self, Scenario::Text | Scenario::Varied)
+        !matches!(self, Scenario::Text | Scenario::Varied | Scenario::Views)
     }
 }
 
