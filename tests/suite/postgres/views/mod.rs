@@ -1,6 +1,7 @@
 //! Indexes of views. What a search must return is always asked of `SELECT` on the view.
 
 mod changes;
+mod concurrent;
 mod forms;
 mod privileges;
 
