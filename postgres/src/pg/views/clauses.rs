@@ -142,10 +142,14 @@ impl Select {
             reference.ok_or("has an outer join to a join; join one table at a time")?.rtindex;
         let entry = entry_of(self.query, number);
         // SAFETY: it is null or a query.
-        let makes_array = unsafe { Node::new(entry.subquery) }.and_then(only_aggregate).is_some();
+        let array = unsafe { Node::new(entry.subquery) }.filter(|&it| only_aggregate(it).is_some());
         let is_true =
             |it: &Node| it.cast::<pg_sys::Const>().is_some_and(|it| it.constvalue.value() != 0);
-        if makes_array && left_join.iter().flatten().all(is_true) {
+        if let Some(query) = array.and_then(Node::cast)
+            && left_join.iter().flatten().all(is_true)
+        {
+            // It must have exactly one row, even if no mapped column reads it.
+            expect_plain(query, self.depth + 1)?;
             self.laterals.push(number);
             return Ok(());
         }

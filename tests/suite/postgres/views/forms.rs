@@ -14,6 +14,7 @@ const MORE_TABLES: &str = "
     CREATE TABLE lines (id int PRIMARY KEY, order_id uuid, shop varchar, at timestamptz, weight float8);
     INSERT INTO orders SELECT shop, md5(n::text)::uuid FROM generate_series(1, 3) n, unnest(ARRAY['a', 'b']) shop;
     INSERT INTO lines SELECT n, md5((n % 4)::text)::uuid, 'a', '2020-01-01 12:00Z', n / 3.0 FROM generate_series(1, 9) n;
+    CREATE TABLE carts AS SELECT DISTINCT id FROM orders; ALTER TABLE carts ADD PRIMARY KEY (id);
     CREATE FUNCTION shout(text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN RETURN upper($1); END $$";
 
 const ACCEPTED: &[&str] = &[
@@ -62,6 +63,7 @@ const ACCEPTED: &[&str] = &[
             FROM listing_tags JOIN tags ON id = tag_id WHERE listing_id = l.id ORDER BY name) t) AS c
      FROM listings l LEFT JOIN LATERAL
         (SELECT array_agg(size ORDER BY id) AS sizes FROM variants WHERE listing_id = l.id) v ON true",
+    "SELECT id, ARRAY(SELECT id FROM lines WHERE order_id = c.id ORDER BY id) AS lines FROM carts c",
     "SELECT id, shop, (SELECT jsonb_agg(jsonb_build_object('at', at, 'weight', weight) ORDER BY id) FROM lines
         WHERE order_id = o.id AND shop = o.shop) AS lines FROM orders o",
 ];
@@ -141,6 +143,10 @@ fn every_other_form_is_refused_by_name() -> Result<()> {
             "join to a join",
         ),
         (joined(", LATERAL (SELECT l.price) p"), "LATERAL"),
+        (
+            joined(&format!(", LATERAL {} p", children("array_agg(id)", "GROUP BY size"))),
+            "GROUP BY",
+        ),
         (joined(", (SELECT 1) p"), "subquery in FROM"),
         (joined("JOIN inner_view USING (id)"), "is a view too"),
         (joined("JOIN parted USING (id)"), "is partitioned"),
