@@ -78,9 +78,9 @@ pub fn take() -> Option<CatalogueChange> {
     written_rows.iter().copied().for_each(IndexesTable::lock_row);
     // A redefinition locks no table. With this lock, either it sees a build or the build sees it.
     if has_redefinition && pg::has_extension() {
-        pg::lock_definitions(LockMode::Exclusive);
+        pg::lock_definitions(LockMode::Write);
     } else if !written_rows.is_empty() {
-        pg::lock_definitions(LockMode::Read);
+        pg::lock_definitions(LockMode::Share);
     }
 
     let snapshot = Snapshot::latest();

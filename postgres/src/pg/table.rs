@@ -33,6 +33,8 @@ pub enum LockMode {
     Write = pg_sys::RowExclusiveLock,
     /// Keeps out other builds and every `ALTER`, but not writers.
     ShareUpdateExclusive = pg_sys::ShareUpdateExclusiveLock,
+    /// Conflicts with `Write`, and not with itself.
+    Share = pg_sys::ShareLock,
     /// Keeps out writers too.
     ShareRowExclusive = pg_sys::ShareRowExclusiveLock,
     Exclusive = pg_sys::AccessExclusiveLock,
