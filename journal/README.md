@@ -83,6 +83,7 @@ in the history, at the commit that its page names. Many things have since been r
 - [Getting a feed out of PostgreSQL](postgres-feed.md)
 - [Capturing PostgreSQL's changes](postgres-capture.md)
 - [Failing closed beside PostgreSQL](postgres-identity.md)
+- [Evaluating a view in PostgreSQL](views-in-postgres.md)
 - [Partitioned tables](partitioned-tables.md)
 - [Small transactions on a logical subscriber](subscriber-commits.md)
 - [Writes while a shard is down](failing-fast.md)
