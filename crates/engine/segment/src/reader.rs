@@ -126,16 +126,27 @@ impl<'a> PartReader<'a> {
         if let PartRef::Segment(it) = &self.source { it.ordinal_zone_map(field) } else { None }
     }
 
-    /// The values of a field in which a row can have several numbers, if it is one.
+    /// Whether a doc of this part may have several values in a field.
+    pub fn has_lists(&self, field: FieldId) -> bool {
+        let mapped = self.mapping.field(field);
+        mapped.is_multi_valued
+            && match &self.source {
+                _ if mapped.kind.is_string() => self.keywords(field).is_array(),
+                PartRef::Tail(tail) => tail.field(field).has_lists(),
+                PartRef::Segment(segment) => !segment.has_numbers(field),
+            }
+    }
+
+    /// The values of a field of numbers, if it [has lists](Self::has_lists) in this part.
     pub fn number_lists(&self, field: FieldId) -> Option<NumberLists<'_>> {
         let open = || NumberLists { keywords: self.keywords(field), terms: self.terms(field) };
-        self.mapping.field(field).is_number_list().then(open)
+        (self.mapping.field(field).is_number_list() && self.has_lists(field)).then(open)
     }
 
     /// The values of any other field.
     pub fn numbers(&self, field: FieldId) -> NumericColumn<'_> {
         match &self.source {
-            _ if self.has_terms(field) => NumericColumn::default(),
+            _ if self.kind(field).is_string() || self.has_lists(field) => NumericColumn::default(),
             PartRef::Tail(tail) => tail.field(field).numbers(),
             PartRef::Segment(segment) => segment.numbers(field),
         }

@@ -222,8 +222,9 @@ impl<'a> AggregationCollector<'a> for AggregationNode<'a> {
             rows.buckets = rows.buckets.filter(|_| branch.len > 1);
             // Arrays make blocks longer at every level, unless they are cut again.
             for rows in rows.chunks(2 * BLOCK_ROWS) {
-                let mut arrays = self.arrays.iter().map(|&field| scan.reader.keywords(field));
-                let Some(array) = arrays.next().filter(|it| it.is_array()) else {
+                let lists = self.arrays.iter().filter(|&&field| scan.reader.has_lists(field));
+                let mut arrays = lists.map(|&field| scan.reader.keywords(field)).peekable();
+                let Some(array) = arrays.next() else {
                     branch.collector.collect(rows, scan)?;
                     continue;
                 };
@@ -231,7 +232,10 @@ impl<'a> AggregationCollector<'a> for AggregationNode<'a> {
                 // small.
                 let elements =
                     array.elements_between(rows.docs[0], rows.docs[rows.docs.len() - 1])?;
-                if rows.buckets.is_none() && arrays.len() == 0 && elements <= MAX_BLOCK_ELEMENTS {
+                if rows.buckets.is_none()
+                    && arrays.peek().is_none()
+                    && elements <= MAX_BLOCK_ELEMENTS
+                {
                     scan.context.deadline.spend(elements)?;
                     branch.collector.collect(rows, scan)?;
                     continue;

@@ -155,6 +155,7 @@ impl NumberColumnReader {
             return Ok((lists.read(column, missing, block, values)?, values));
         }
         let column = scan.reader.numbers(field);
+        values.list_lengths.clear();
         let mut stand_in = None;
         if !column.is_full() {
             column.gather_present(block.docs, present)?;

@@ -353,7 +353,7 @@ impl NumberKeyEncoder<'_> {
     ) -> Result<(RowBlock<'b>, Option<Vec<u32>>)> {
         let NumberKeyBuffers { numbers, with_keys } = reader;
         if let (Some(dates), None) = (&mut self.dates, missing)
-            && !scan.context.mapping.field(values.field).is_multi_valued
+            && !scan.reader.has_lists(values.field)
             && are_all_finite(scan.reader.numbers(values.field).bounds())
         {
             let block = numbers.present(values.field, block, scan)?;

@@ -79,7 +79,7 @@ impl MetricAccumulator {
         }
         let mut block = block;
         self.least.iter_mut().chain(&mut self.greatest).for_each(|extremes| extremes.resize(len));
-        if scan.context.mapping.field(self.field).is_multi_valued {
+        if scan.reader.has_lists(self.field) {
             return pieces(self.field, block, scan)?.into_iter().try_for_each(
                 |(piece, numbers)| {
                     scan.context.deadline.spend(numbers)?;

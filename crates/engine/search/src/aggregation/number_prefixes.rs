@@ -210,7 +210,7 @@ impl<'a> AggregationCollector<'a> for PrefixCollector<'a> {
     }
 
     fn collect(&mut self, block: RowBlock, scan: &mut PartScanInfo) -> Result<()> {
-        if !scan.context.mapping.field(self.values.field).is_multi_valued {
+        if !scan.reader.has_lists(self.values.field) {
             return self.count(block, scan);
         }
         pieces(self.values.field, block, scan)?

@@ -12,7 +12,7 @@ use snapdex_schema::Result;
 use super::collector::{AggregationCollector, CollectorPlanner, PredefinedBuckets, ReplyBuilder};
 use super::column_readers::{NumberColumnReader, pieces};
 use super::part_scan::PartScanInfo;
-use super::row_block::{BucketOrdinal, RowBlock};
+use super::row_block::{BucketOrdinal, RowBlock, RowSelection, map_into};
 use super::saved_state::{CollectorStateReader, CollectorStateWriter};
 use crate::cache::CacheKey;
 use crate::column_encoding::numbers_in;
@@ -37,10 +37,36 @@ impl<'a> ListRangeCollector<'a> {
         }
     }
 
+    /// For a part in which each doc has at most one number, and that fits 64 bits.
+    fn collect_single(&mut self, block: RowBlock, scan: &mut PartScanInfo) -> Result<()> {
+        let (block, values) = self.numbers.read(self.values.field, None, block, scan)?;
+        let per_parent = self.ranges.len() as BucketOrdinal;
+        let mut selection = RowSelection::default();
+        let mut buckets = Vec::new();
+        for (range, place) in self.ranges.iter().zip(0..) {
+            scan.context.deadline.spend(block.docs.len())?;
+            let least = i64::try_from(*range.start().max(&i64::MIN.into()));
+            let most = i64::try_from(*range.end().min(&i64::MAX.into()));
+            let (Ok(least), Ok(most)) = (least, most) else { continue };
+            selection.select(&values.narrow, move |number| (least <= number) & (number <= most));
+            let rows = selection.rows(block);
+            let Some(parents) = rows.buckets else {
+                self.buckets.collect_into(place, rows.docs, scan)?;
+                continue;
+            };
+            map_into(parents, &mut buckets, move |parent| parent * per_parent + place);
+            self.buckets.collect(RowBlock { buckets: Some(&buckets), ..rows }, scan)?;
+        }
+        Ok(())
+    }
+
     fn collect_piece(&mut self, block: RowBlock, scan: &mut PartScanInfo) -> Result<()> {
         let missing = self.values.missing.as_ref().map(number_of);
         let (block, values) = self.numbers.read(self.values.field, missing, block, scan)?;
         let numbers: Vec<_> = values.iter().collect();
+        if values.list_lengths.is_empty() {
+            values.list_lengths.resize(numbers.len(), 1);
+        }
         let per_parent = self.ranges.len() as BucketOrdinal;
         for (range, place) in self.ranges.iter().zip(0..) {
             scan.context.deadline.spend(numbers.len())?;
@@ -70,6 +96,13 @@ impl<'a> AggregationCollector<'a> for ListRangeCollector<'a> {
     }
 
     fn collect(&mut self, block: RowBlock, scan: &mut PartScanInfo) -> Result<()> {
+        let ValuesSource { field, missing } = self.values;
+        if !scan.reader.has_lists(*field) {
+            return match missing.is_none() && scan.reader.numbers(*field).is_narrow() {
+                true => self.collect_single(block, scan),
+                false => self.collect_piece(block, scan),
+            };
+        }
         let pieces = pieces(self.values.field, block, scan)?;
         pieces.into_iter().try_for_each(|(piece, _)| self.collect_piece(piece, scan))
     }

@@ -52,9 +52,7 @@ impl<'a> SelectedGroupsCollector<'a> {
         let [level] = &self.groups.levels[..] else { return Ok(None) };
         let &ValuesSource { field, missing: None } = level.source.values else { return Ok(None) };
         let ordered_keys = self.ordered_keys.iter().copied().flatten();
-        let Field { kind: FieldType::Keyword, is_multi_valued: array, .. } =
-            *scan.context.mapping.field(field)
-        else {
+        let Field { kind: FieldType::Keyword, .. } = *scan.context.mapping.field(field) else {
             return Ok(None);
         };
         if scan.part_rows
@@ -74,7 +72,8 @@ impl<'a> SelectedGroupsCollector<'a> {
         let ordinals = ordinals.collect::<Result<Vec<_>, _>>()?;
         let postings = ordinals.iter().map(|&it| terms.doc_count(it).map(u64::from));
         let postings = postings.sum::<Result<u64, _>>()?;
-        let max_postings = if array { 2 * scan.part_rows } else { scan.part_rows / 6 };
+        let max_postings =
+            if scan.reader.has_lists(field) { 2 * scan.part_rows } else { scan.part_rows / 6 };
         if postings > max_postings.min(u64::from(scan.reader.len()) / 2) {
             return Ok(None);
         }

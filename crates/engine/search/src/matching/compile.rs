@@ -167,7 +167,7 @@ impl<'a> QueryCompiler<'a> {
     }
 
     fn range(self, field: FieldId, range: &Range) -> Result<Filter<'a>> {
-        if !self.has_terms(field) {
+        if !self.mapping.field(field).kind.is_string() && !self.reader.has_lists(field) {
             return Ok(self.numbers(field, vec![numbers_in(range)]));
         }
         let [from, to] = [&range.from, &range.to].map(|end| end.as_ref().map(term_of));

@@ -3,7 +3,8 @@
 //!
 //! An array is stored once, as it was written, because `_source` needs its order, duplicates and
 //! NULLs. Aggregations need none of those, so each element has a flag that says whether to count
-//! it.
+//! it. If `_source` does not read the field, and no doc of a segment has two values, that segment
+//! stores single values instead.
 //!
 //! In the field that a segment is sorted by, adjacent docs have the same ordinal or the next. There
 //! a doc stores only its difference from the base of its block, which takes one or two bits.
@@ -53,7 +54,9 @@ impl KeywordColumn<'_> {
     #[inline]
     pub fn first(&self, doc: Doc) -> Result<Option<Ordinal>, ReadError> {
         if self.is_array() {
-            let mut counted = self.elements(doc)?.map(|it| it.map(ArrayElement::counted));
+            let codes = self.span(doc)?.map(|at| self.codes.get(at));
+            let mut counted =
+                codes.map(|code| code.map(|it| ArrayElement::from_code(it).counted()));
             return counted.find_map(Result::transpose).transpose();
         }
         let block = doc.index() / Self::BLOCK_DOCS;
@@ -167,13 +170,23 @@ impl KeywordColumn<'_> {
         &self,
         doc: Doc,
     ) -> Result<impl Iterator<Item = Result<ArrayElement, ReadError>>, ReadError> {
-        Ok(self.span(doc)?.map(|at| self.codes.get(at).map(ArrayElement::from_code)))
+        Ok(self.span(doc)?.map(|at| self.element(at)))
     }
 
-    /// The indexes of an array's codes.
+    /// The element with an index from some [span](Self::span).
+    #[inline]
+    pub(crate) fn element(&self, at: usize) -> Result<ArrayElement, ReadError> {
+        if self.is_array() {
+            return self.codes.get(at).map(ArrayElement::from_code);
+        }
+        let only = self.first(Doc(at as u32))?;
+        Ok(ArrayElement { ordinal: only.unwrap_or(Ordinal::NULL), counts: only.is_some() })
+    }
+
+    /// The indexes of an array's elements. A single value, even NULL, counts as an array of one.
     #[inline]
     pub(crate) fn span(&self, doc: Doc) -> Result<Range<usize>, ReadError> {
-        self.spans.as_ref().map_or(Ok(0..0), |spans| spans.get(doc.index()))
+        self.spans.as_ref().map_or(Ok(doc.index()..doc.index() + 1), |spans| spans.get(doc.index()))
     }
 }
 

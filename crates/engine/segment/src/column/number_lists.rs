@@ -3,6 +3,9 @@
 //! They are stored as arrays of keywords, with each number packed into a term that orders as it does.
 //! So a `term` or a `range` reads postings, and segments need no structure of their own for them. A
 //! row's numbers are in ascending order, with their repeats.
+//!
+//! Any member of a JSON value might be an array, but few ever are. So a part in which no doc has two
+//! numbers also keeps a plain [`NumericColumn`](super::NumericColumn), which is read in their place.
 
 use snapdex_schema::Number;
 use snapdex_schema::packing::{pack_integer, unpack_integer};
@@ -29,13 +32,17 @@ impl NumberLists<'_> {
         term
     }
 
-    /// The array that stands for a row's numbers.
-    pub(crate) fn terms_of(numbers: &[Number]) -> Vec<Option<String>> {
-        let stored = |&number: &Number| match number {
+    /// A number as it is stored.
+    pub(crate) fn stored(number: &Number) -> i128 {
+        match *number {
             Number::Double(double) => number_of(Number::Double(double + 0.0)),
             Number::Exact(exact) => exact,
-        };
-        let mut numbers: Vec<_> = numbers.iter().map(stored).collect();
+        }
+    }
+
+    /// The array that stands for a row's numbers.
+    pub(crate) fn terms_of(numbers: &[Number]) -> Vec<Option<String>> {
+        let mut numbers: Vec<_> = numbers.iter().map(Self::stored).collect();
         numbers.sort_unstable();
         numbers.into_iter().map(|number| Some(Self::term_of(number))).collect()
     }

@@ -53,6 +53,10 @@ impl<'a> SegmentReader<'a> {
         PrimaryKeyHashTable { hasher: layout.hasher, buckets: layout.buckets, heads, docs }
     }
 
+    pub fn has_numbers(&self, field: FieldId) -> bool {
+        self.field(field).numbers.is_some()
+    }
+
     pub fn numbers(&self, field: FieldId) -> NumericColumn<'_> {
         let Some(NumbersLayout { present, low, high, zones, extremes }) = self.field(field).numbers
         else {

@@ -44,6 +44,8 @@ pub(super) struct GrowingField {
 pub(super) struct TailFieldSummary {
     has_nulls: bool,
     is_wide: bool,
+    /// Whether any doc has several numbers.
+    has_lists: bool,
     extremes: MinMax,
     /// The bounds of the zone that is not yet full.
     open_zone: MinMax,
@@ -99,6 +101,17 @@ impl GrowingField {
         values: &FieldValues,
         appender: &mut Appender,
     ) -> u32 {
+        if self.storage == (FieldStorage::Keyword { array: true }) && !self.kind.is_string() {
+            state.has_lists |= values.numbers().len() > 1;
+            if !state.has_lists {
+                self.push_number(
+                    state,
+                    doc,
+                    values.numbers().first().map(NumberLists::stored),
+                    appender,
+                );
+            }
+        }
         let mut tokens = 0;
         let text = if let FieldValues::Text(text) = values { Some(&**text) } else { None };
         let texts = if let FieldValues::Texts(texts) = values { Some(&**texts) } else { None };
@@ -228,6 +241,10 @@ impl TailFieldSummary {
 }
 
 impl<'a> TailField<'a> {
+    pub fn has_lists(&self) -> bool {
+        self.state.has_lists
+    }
+
     pub fn numbers(&self) -> NumericColumn<'a> {
         let full_zones = self.docs / NumericColumn::ZONE_DOCS as usize;
         NumericColumn {

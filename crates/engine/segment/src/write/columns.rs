@@ -4,7 +4,7 @@ use std::io;
 use std::ops::Range;
 
 use itertools::Itertools;
-use snapdex_schema::FieldId;
+use snapdex_schema::{Field, FieldId, FieldType};
 
 use super::SegmentMergeInputs;
 use super::delta_varint_list::DeltaVarintList;
@@ -170,6 +170,17 @@ impl<'a> SegmentMergeInputs<'a> {
         Ok(KeywordsLayout { codes: out.column(distances)?, bases, spans: None, zones })
     }
 
+    /// Whether a field of arrays loses nothing that is needed if each doc keeps only its first keyword.
+    pub(super) fn has_single_keywords(self, field: FieldId) -> Result<bool, ReadError> {
+        let Field { kind: FieldType::Keyword, is_source: false, .. } = self.mapping.field(field)
+        else {
+            return Ok(false);
+        };
+        let lengths = self.each(|part| part.lengths(field).lengths);
+        let windows = self.order.windows().map(|window| window.values(&lengths));
+        windows.process_results(|all| all.flatten().all(|length| length <= 1))
+    }
+
     pub(super) fn arrays(
         self,
         out: &mut SegmentFileWriter<'a>,
@@ -184,9 +195,9 @@ impl<'a> SegmentMergeInputs<'a> {
             origins.map(|(input, doc)| Ok((input, columns[input].span(doc)?))).collect()
         };
         let elements = |(input, span): (usize, Range<usize>)| {
-            let codes = &columns[input].codes;
+            let column = &columns[input];
             span.map(move |at| {
-                let old = ArrayElement::from_code(codes.get(at)?);
+                let old = column.element(at)?;
                 let ordinal = ordinals[input].get(old.ordinal.index());
                 Ok(ArrayElement { ordinal: ordinal.copied().unwrap_or(Ordinal::NULL), ..old })
             })

@@ -159,6 +159,14 @@ impl<'a> SegmentMergeInputs<'a> {
             }
             FieldStorage::Keyword { array: true } => {
                 let ordinals = self.terms(out, field)?;
+                if self.has_single_keywords(field)? {
+                    return out.section(Some(field), |out| self.keyword(out, field, ordinals));
+                }
+                if self.mapping.field(field).is_number_list()
+                    && !self.inputs.iter().any(|it| it.has_lists(field))
+                {
+                    out.section(Some(field), |out| self.numbers(out, field))?;
+                }
                 out.section(Some(field), |out| self.arrays(out, field, &ordinals))
             }
             FieldStorage::Integer | FieldStorage::Double => {
