@@ -50,6 +50,11 @@ pub enum ValueDistribution {
         ranks: Zipf,
         max: u64,
     },
+    /// From 1 to `max` nested objects with these members.
+    Children {
+        max: u64,
+        members: Vec<Column>,
+    },
     /// A keyword that no other row has.
     Unique,
     /// A point near one of some hundred towns, of which the first are the largest.
@@ -110,6 +115,7 @@ impl Column {
             | ValueDistribution::Place
             | ValueDistribution::Unique => "text",
             ValueDistribution::Keywords { .. } => "text[]",
+            ValueDistribution::Children { .. } => "json",
             ValueDistribution::Id { .. }
             | ValueDistribution::Number { kind: NumberType::Long, .. } => "bigint",
             ValueDistribution::Code(_)
@@ -144,6 +150,10 @@ impl Column {
             ValueDistribution::Boolean { .. } => "boolean",
             ValueDistribution::Date { .. } => "date",
             ValueDistribution::Place => "geo_point",
+            ValueDistribution::Children { ref members, .. } => {
+                let properties = Value::from_iter(members.iter().map(|it| (it.name, it.mapping())));
+                return json!({"type": "nested", "properties": properties});
+            }
         };
         json!({"type": field_type})
     }
@@ -182,6 +192,13 @@ impl Column {
                         + 0.1 * standard_normal(random)
                 };
                 format!("{:.5},{:.5}", degrees(38), degrees(0)).into()
+            }
+            ValueDistribution::Children { max, members } => {
+                let count = random.within(1..=*max);
+                let child = |_| {
+                    Value::from_iter(members.iter().map(|it| (it.name, it.draw(random, progress))))
+                };
+                (0..count).map(child).collect()
             }
             ValueDistribution::Unique => format!("{:016x}", random.bits()).into(),
             ValueDistribution::Id { ranks, is_sparse: false, .. } => {

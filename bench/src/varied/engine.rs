@@ -8,7 +8,7 @@ use futures::future::try_join_all;
 use serde_json::{Value, json};
 use snapdex_larkspur::CopyRowSource;
 
-use super::column::ValueDistribution;
+use super::column::{Column, ValueDistribution};
 use super::kinds::Request;
 use super::schema::Schema;
 use crate::core_assignment::CoreAssignment;
@@ -83,16 +83,23 @@ impl Engine {
 fn tuned(schema: &Schema) -> Value {
     let mut body = schema.index();
     body["settings"]["index.search.concurrent_segment_search.mode"] = json!("none");
-    for column in &schema.columns {
+    tune(&mut body["mappings"], &schema.columns);
+    body
+}
+
+fn tune(mapping: &mut Value, columns: &[Column]) {
+    for column in columns {
+        if let ValueDistribution::Children { members, .. } = &column.values {
+            tune(&mut mapping["properties"][column.name], members);
+        }
         // Its documentation advises keywords for ids. Eager global ordinals move the cost of
         // building them from searches to refreshes, which count as writes and are subtracted.
         if let ValueDistribution::Id { .. }
         | ValueDistribution::Keyword { .. }
         | ValueDistribution::Keywords { .. } = column.values
         {
-            body["mappings"]["properties"][column.name] =
+            mapping["properties"][column.name] =
                 json!({"type": "keyword", "eager_global_ordinals": true});
         }
     }
-    body
 }

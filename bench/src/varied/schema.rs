@@ -1,4 +1,4 @@
-//! The four tables. Their columns are fixed, and the seed draws everything else: how many values a
+//! The tables. Their columns are fixed, and the seed draws everything else: how many values a
 //! column has, how often it is NULL, whether ids are dense, the type of the key, whether the index
 //! is sorted, and how many shards it has.
 //!
@@ -24,6 +24,8 @@ pub enum TableName {
     Orders,
     /// Long text.
     Articles,
+    /// A catalogue whose rows have nested variants.
+    Listings,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,20 +51,23 @@ pub struct Schema {
 }
 
 impl TableName {
-    pub const ALL: [TableName; 4] = [Self::Products, Self::Events, Self::Orders, Self::Articles];
+    pub const ALL: [TableName; 5] =
+        [Self::Products, Self::Events, Self::Orders, Self::Articles, Self::Listings];
+    /// The first so many have only plain columns.
+    pub const PLAIN: usize = 4;
 
     pub fn as_str(self) -> &'static str {
-        ["products", "events", "orders", "articles"][self as usize]
+        ["products", "events", "orders", "articles", "listings"][self as usize]
     }
 
     fn percent_of_rows(self) -> u64 {
-        [35, 40, 15, 10][self as usize]
+        [35, 40, 15, 10, 10][self as usize]
     }
 
     /// The order that an expert would give the index.
     fn natural_sort(self) -> (&'static str, &'static str) {
         match self {
-            Self::Products => ("category", "asc"),
+            Self::Products | Self::Listings => ("category", "asc"),
             Self::Events => ("timestamp", "desc"),
             Self::Orders => ("customer_id", "asc"),
             Self::Articles => ("published_at", "desc"),
@@ -71,8 +76,8 @@ impl TableName {
 }
 
 impl Schema {
-    /// Draws all four tables, which have `rows` among them. Two have six shards and two have one,
-    /// one of each pair is sorted, and every type of key is used.
+    /// Draws all the tables. The plain ones have `rows` among them. Two have six shards and two have
+    /// one, one of each pair is sorted, and every type of key is used.
     pub fn draw_all(seed: u64, rows: u64) -> Vec<Schema> {
         let root = Random::new(seed);
         let mut random = root.fork(u64::MAX);
@@ -80,7 +85,7 @@ impl Schema {
         let key_types = [KeyType::Dense, KeyType::Dense, KeyType::Sparse, KeyType::Text];
         let key_types = shuffled(key_types, &mut random);
         let draw = |table: TableName| {
-            let (shards, is_sorted) = layouts[table as usize];
+            let (shards, is_sorted) = layouts[table as usize % TableName::PLAIN];
             let mut drawer = RandomColumnFactory(Random::new(random.bits()));
             Schema {
                 table,
@@ -90,8 +95,9 @@ impl Schema {
                     TableName::Events => drawer.events(),
                     TableName::Orders => drawer.orders(),
                     TableName::Articles => drawer.articles(),
+                    TableName::Listings => drawer.listings(),
                 },
-                key_type: key_types[table as usize],
+                key_type: key_types[table as usize % TableName::PLAIN],
                 shards,
                 sort: is_sorted.then(|| table.natural_sort()),
                 root: root.fork(table as u64),
@@ -193,7 +199,7 @@ fn sql_text(value: Value) -> Option<String> {
     match value {
         Value::Null => None,
         Value::String(text) => Some(text),
-        Value::Array(elements) => {
+        Value::Array(elements) if elements.iter().all(Value::is_string) => {
             let elements = Vec::from_iter(elements.into_iter().filter_map(sql_text));
             Some(format!("{{{}}}", elements.join(",")))
         }
@@ -279,6 +285,22 @@ impl RandomColumnFactory {
             self.keywords("topics", 300..=3_000, 4),
             number("views", Long, 300.0, 2.0).updated(),
             date("published_at", 3_650, self.0.percent(50)),
+        ]
+    }
+
+    fn listings(&mut self) -> Vec<Column> {
+        let members = vec![
+            self.keyword("colour", 16..=60),
+            self.keyword("size", 6..=20),
+            number("price", Decimal, 30.0, 1.2),
+            number("stock", Integer, 4.0, 1.5),
+        ];
+        vec![
+            text("title", 3..=9, 20),
+            self.keyword("category", 200..=2_000),
+            self.keyword("brand", 2_000..=40_000),
+            number("sales", Long, 20.0, 2.0),
+            Column::new("variants", ValueDistribution::Children { max: 6, members }).updated(),
         ]
     }
 

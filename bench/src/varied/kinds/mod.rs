@@ -7,6 +7,7 @@
 mod articles;
 mod dashboards;
 mod grammar;
+mod nested;
 mod ranking;
 mod reports;
 mod shop;
@@ -22,8 +23,8 @@ use super::schema::{Schema, TableName};
 /// A kind's name, its weight, and the function that draws its requests.
 type KindDefinition = (&'static str, u32, fn(&mut RequestSampler) -> Value);
 
-/// Each family of kinds, with the table that it searches, or `None` for all of them.
-const FAMILIES: [(&str, Option<TableName>, &[KindDefinition]); 8] = [
+/// Each family of kinds, with the table that it searches, or `None` for all the plain ones.
+const FAMILIES: [(&str, Option<TableName>, &[KindDefinition]); 9] = [
     ("shop", Some(TableName::Products), shop::KINDS),
     ("typing", Some(TableName::Products), typing::KINDS),
     ("ranking", Some(TableName::Products), ranking::KINDS),
@@ -31,6 +32,7 @@ const FAMILIES: [(&str, Option<TableName>, &[KindDefinition]); 8] = [
     ("workload", Some(TableName::Events), workloads::KINDS),
     ("report", Some(TableName::Orders), reports::KINDS),
     ("text", Some(TableName::Articles), articles::KINDS),
+    ("nested", Some(TableName::Listings), nested::KINDS),
     ("random", None, grammar::KINDS),
 ];
 
@@ -63,13 +65,14 @@ impl RequestKind {
     }
 
     pub fn searches(&self, table: TableName) -> bool {
-        self.table.is_none_or(|own| own == table)
+        self.table.map_or((table as usize) < TableName::PLAIN, |own| own == table)
     }
 
     /// The request with this number. It is the same whichever system and other kinds are run.
     pub fn request(&self, schemas: &[Schema], seed: u64, number: u64) -> Request {
         let stream = self.name.bytes().fold(Random::new(!seed), |it, byte| it.fork(byte.into()));
-        let position = self.table.map_or(number as usize % schemas.len(), |table| table as usize);
+        let position =
+            self.table.map_or(number as usize % TableName::PLAIN, |table| table as usize);
         let schema = &schemas[position];
         let body = (self.draw)(&mut RequestSampler::new(schema, stream.fork(number)));
         Request { index: schema.name(), body }

@@ -49,6 +49,8 @@ pub enum ColumnType {
     Timestamptz,
     /// `text[]`.
     TextArray,
+    /// `json`, which is stored as its text.
+    Json,
 }
 
 /// The `(p,s)` of a `numeric`.
@@ -80,7 +82,7 @@ impl ColumnType {
             Datum::Int(_) => matches!(self, Self::BigInt | Self::Integer),
             Datum::Double(_) => self == Self::Double,
             Datum::Numeric(_) => matches!(self, Self::Numeric(_)),
-            Datum::Text(_) => self == Self::Text,
+            Datum::Text(_) => matches!(self, Self::Text | Self::Json),
             Datum::Timestamp(_) => self == Self::Timestamptz,
             Datum::TextArray(_) => self == Self::TextArray,
         }
@@ -132,6 +134,7 @@ impl fmt::Display for ColumnType {
             Self::Boolean => "boolean",
             Self::Timestamptz => "timestamp with time zone",
             Self::TextArray => "text[]",
+            Self::Json => "json",
         })
     }
 }

@@ -49,7 +49,7 @@ impl IndexEntry {
         low: Option<&Datum>,
         high: Option<&Datum>,
     ) -> Option<RangeInclusive<IndexEntry>> {
-        let ordered = !matches!(kind, ColumnType::Text | ColumnType::TextArray);
+        let ordered = !matches!(kind, ColumnType::Text | ColumnType::TextArray | ColumnType::Json);
         if !(ordered || low == high) || !low.into_iter().chain(high).all(|end| kind.holds(end)) {
             return None;
         }

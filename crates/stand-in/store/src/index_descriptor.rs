@@ -38,6 +38,8 @@ pub struct Projection {
     key: usize,
     routing: usize,
     columns: Vec<usize>,
+    /// The places in `columns` of those that are JSON.
+    json_places: Vec<usize>,
 }
 
 impl IndexDescriptor {
@@ -150,6 +152,7 @@ fn column_type(kind: rows::ColumnType) -> ColumnType {
         Numeric(_) => ColumnType::Unsupported,
         Text | TextArray => ColumnType::Text,
         Boolean => ColumnType::Boolean,
+        Json => ColumnType::Json,
         Timestamptz => ColumnType::Timestamptz,
     }
 }
@@ -163,7 +166,10 @@ impl Projection {
         let columns = definition.mapping.columns.iter().map(|column| find(&column.name));
         let columns = columns.collect::<Result<_>>()?;
         let routing = definition.routing_column.as_deref().map_or(Ok(schema.key), find)?;
-        Ok(Projection { key: schema.key, routing, columns })
+        let places = definition.mapping.columns.iter().enumerate();
+        let json_places =
+            places.filter(|(_, it)| it.kind.is_json()).map(|(place, _)| place).collect();
+        Ok(Projection { key: schema.key, routing, columns, json_places })
     }
 
     pub fn key(&self, row: &rows::Row) -> Key {
@@ -177,7 +183,7 @@ impl Projection {
     /// Adds a row to a backfill. A small row cannot be too large for an index, and its values have
     /// the columns' types. So it needs no checks, and is copied without being unpacked.
     pub fn add_to_backfill(&self, row: &rows::Row, sender: &mut BackfillSender) -> Result<()> {
-        if row.size_bytes() > MAX_UNCHECKED_ROW_BYTES {
+        if row.size_bytes() > MAX_UNCHECKED_ROW_BYTES || !self.json_places.is_empty() {
             return Ok(sender.add(&self.routing(row), self.row(row))?);
         }
         sender.add_encoded(&self.routing(row), |out| {
@@ -191,7 +197,13 @@ impl Projection {
         let mut take = |column: usize| {
             data.get_mut(column).map_or(Datum::Null, |datum| std::mem::replace(datum, Datum::Null))
         };
-        let values = self.columns.iter().map(|&column| take(column).into()).collect();
+        let mut values: Vec<Value> =
+            self.columns.iter().map(|&column| take(column).into()).collect();
+        for &place in &self.json_places {
+            if let Value::Text(text) = &mut values[place] {
+                values[place] = Value::Json(std::mem::take(text));
+            }
+        }
         Row { key: self.key(row), values }
     }
 }
