@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 use snapdex_query::{Spread, iso_8601};
 
 use crate::compare::{
-    AggregationPair, Comparison, buckets, is_close, is_same_score, items, untyped,
+    AggregationPair, Comparison, buckets, is_close, is_same_json, is_same_score, items, untyped,
 };
 
 /// A row of the manual's table, which says what differs and why.
@@ -60,6 +60,8 @@ const ITS_OWN_REFUSALS: &[&str] = &[
     "array_index_out_of_bounds_exception",
     // A `top_hits` that is collected breadth-first can lack its scorer.
     "Scorable.score()",
+    // Below `reverse_nested`, it scores a `top_hits` as if its rows were children.
+    "doesn't match the query",
     // It counts the buckets inside terms that it then leaves out.
     "too_many_buckets_exception",
     // The `missing` of a sort by a boolean or a date must be a number.
@@ -327,6 +329,19 @@ pub fn of_hits(comparison: &Comparison, keys: &[(String, Value)]) -> Result<Opti
         && pairs().all(|(a, b)| is_same_score(a, b))
         && pairs().any(|(a, b)| bits(a) != bits(b));
     Ok(is_rounding.then_some(Difference::RoundedScores))
+}
+
+/// A hit's `fields` differ. OpenSearch does not keep the order of a child's values there.
+pub fn of_fields(ours: &Value, theirs: &Value) -> Option<Difference> {
+    let sorted = |fields: &Value| {
+        let mut fields = fields.as_object().cloned().unwrap_or_default();
+        let children = fields.values_mut().filter_map(Value::as_array_mut).flatten();
+        for values in children.filter_map(Value::as_object_mut).flat_map(|it| it.values_mut()) {
+            values.as_array_mut()?.sort_by_key(Value::to_string);
+        }
+        Some(Value::from(fields))
+    };
+    is_same_json(&sorted(ours)?, &sorted(theirs)?).then_some(Difference::ResponseMembers)
 }
 
 /// The pages are the same, but not `max_score`.

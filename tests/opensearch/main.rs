@@ -34,6 +34,8 @@ use crate::differences::Difference;
 use crate::table::Table;
 
 const SEEDS: std::ops::Range<u64> = 0..24;
+/// One seed in this many makes a second table, whose rows have children.
+const SEEDS_PER_TABLE_WITH_CHILDREN: usize = 4;
 const REQUESTS_PER_SEED: usize = 200;
 const THREADS: usize = 4;
 const FAILURES_SHOWN: usize = 20;
@@ -57,12 +59,17 @@ fn random_searches_are_answered_as_opensearch_answers_them() -> Result<()> {
     let cluster = Cluster::options().postgres().start()?;
     let requests =
         std::env::var("SNAPDEX_REQUESTS").map_or(Ok(REQUESTS_PER_SEED), |it| it.parse())?;
-    let try_seed = |seed| {
-        try_seed(&cluster, &opensearch, seed, requests).with_context(|| format!("seed {seed}"))
+    let plain = seeds(SEEDS).map(|seed| (seed.to_string(), Random::new(seed)));
+    let with_children = |seed| (format!("{seed}_with_children"), Random::new(seed).with_children());
+    let with_children = seeds(SEEDS).step_by(SEEDS_PER_TABLE_WITH_CHILDREN).map(with_children);
+    let sources = Vec::from_iter(with_children.chain(plain));
+    let try_seed = |(seed, random): (String, Random)| {
+        try_seed(&cluster, &opensearch, (&seed, random.within_opensearch()), requests)
+            .with_context(|| format!("seed {seed}"))
     };
     let pool = rayon::ThreadPoolBuilder::new().num_threads(THREADS).build()?;
     let tallies: Vec<Tally> =
-        pool.install(|| seeds(SEEDS).into_par_iter().map(try_seed).collect::<Result<_>>())?;
+        pool.install(|| sources.into_par_iter().map(try_seed).collect::<Result<_>>())?;
 
     let mut all = Tally::default();
     for tally in tallies {
@@ -86,10 +93,9 @@ fn random_searches_are_answered_as_opensearch_answers_them() -> Result<()> {
 fn try_seed(
     cluster: &Cluster,
     opensearch: &OpenSearch,
-    seed: u64,
+    (seed, mut random): (&str, Random),
     requests: usize,
 ) -> Result<Tally> {
-    let mut random = Random::new(seed).within_opensearch();
     let table = Table::create(cluster, opensearch, &format!("t{seed}"), &mut random)?;
     let mut tally = Tally::default();
     while tally.requests < requests {

@@ -76,6 +76,7 @@ struct RunConfig {
     routing_column: &'static str,
     /// How often the index is built while the writers run. If never, it is built before they start.
     builds: usize,
+    has_children: bool,
 }
 
 impl RunConfig {
@@ -94,6 +95,7 @@ const PLAIN: RunConfig = RunConfig {
     key_count: 600,
     routing_column: "id",
     builds: 0,
+    has_children: false,
 };
 
 #[test]
@@ -147,12 +149,19 @@ fn postgres_asynchronous_repeatable_read_without_copies() -> Result<()> {
     })
 }
 
+#[test]
+fn postgres_rows_with_children() -> Result<()> {
+    let database = Database::POSTGRES[0];
+    check(RunConfig { database, seed: 8, shards: 3, key_count: 120, has_children: true, ..PLAIN })
+}
+
 fn check(mut shape: RunConfig) -> Result<()> {
     if let Ok(seed) = std::env::var("SNAPDEX_SEED") {
         shape.seed += 10 * seed.parse::<u64>().context("SNAPDEX_SEED must be a number")?;
     }
     println!("SNAPDEX_SEED={}: {shape:?}", shape.seed / 10);
-    let mut random = Random::new(shape.seed).with_keys(shape.keys);
+    let random = Random::new(shape.seed).with_keys(shape.keys);
+    let mut random = if shape.has_children { random.with_children() } else { random };
     let run =
         SharedRunState::new(shape.database.start(Cluster::options().nodes(shape.nodes))?, shape);
     let mut sql = run.cluster.sql()?;

@@ -148,7 +148,8 @@ pub fn of_nested_queries(context: &ParseContext) -> Result<Vec<NestedHits>> {
         // As in OpenSearch, no sort but the default one shows scores.
         let scores =
             matches!(request.sort[..], [SortKey { by: SortBy::Score, descending: true, .. }]);
-        let request = Request { query, scores, max_score: scores && request.size > 0, ..request };
+        let max_score = (scores || options.flag("track_scores")?) && request.size > 0;
+        let request = Request { query, scores, max_score, ..request };
         all.push(NestedHits { name: repeated("name", name)?.to_owned(), path: *path, request });
     }
     Ok(all)

@@ -30,7 +30,7 @@ impl Request {
     /// Whether the hits' order or their printing depends on scores.
     pub fn needs_scores(&self) -> bool {
         let sorts_by_score = self.sort.iter().any(|key| matches!(key.by, SortBy::Score));
-        self.size > 0 && (self.scores || sorts_by_score || self.explain)
+        self.size > 0 && (self.scores || self.max_score || sorts_by_score || self.explain)
     }
 
     /// Whether that is so for some `top_hits` or `inner_hits`, with the scores of this query.
