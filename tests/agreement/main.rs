@@ -24,6 +24,7 @@ use snapdex_tests::random::{Random, next_page};
 
 const SEEDS: Range<u64> = 0..200;
 const SEEDS_WITH_CHILDREN: Range<u64> = 0..40;
+const SEEDS_WITH_VECTORS: Range<u64> = 0..40;
 const SEARCHES_PER_SEED: usize = 40;
 const RESTRICTIONS_PER_SEED: usize = 3;
 
@@ -35,6 +36,11 @@ fn search_gives_the_oracles_response() {
 #[test]
 fn search_of_children_gives_the_oracles_response() {
     try_seeds(SEEDS_WITH_CHILDREN, |seed| Random::new(seed).with_children());
+}
+
+#[test]
+fn search_of_vectors_gives_the_oracles_response() {
+    try_seeds(SEEDS_WITH_VECTORS, |seed| Random::new(seed).with_vectors());
 }
 
 fn try_seeds(default: Range<u64>, source: fn(u64) -> Random) {
@@ -103,7 +109,23 @@ impl RandomIndex {
             let docs = random.below(max_docs);
             index.add_part(random, docs, &folder.join(number.to_string()));
         }
+        // The segment crate's own tests merge the other kinds of column.
+        if index.mapping.columns.iter().any(|it| it.kind.is_json()) {
+            index.merge_parts_from(random.below(index.views.len()), &folder.join("merged"));
+        }
         index
+    }
+
+    fn merge_parts_from(&mut self, first: usize, path: &Path) {
+        let views = self.views.split_off(first);
+        let parts = Vec::from_iter(views.iter().map(|view| view.part().clone()));
+        let keep = |input: usize, doc: Doc| !doc.0.is_multiple_of(3) || views[input].contains(doc);
+        let (segment, map) = snapdex_segment::write(path, &self.mapping, &parts, keep).unwrap();
+        let mut merged = View::none(Part::Segment(Arc::new(segment)));
+        for (input, view) in views.iter().enumerate() {
+            view.docs().for_each(|doc| merged.show(map.get(input, doc).unwrap()));
+        }
+        self.views.push(merged);
     }
 
     fn add_part(&mut self, random: &mut Random, docs: usize, path: &Path) {

@@ -335,8 +335,9 @@ pub fn of_hits(comparison: &Comparison, keys: &[(String, Value)]) -> Result<Opti
 pub fn of_fields(ours: &Value, theirs: &Value) -> Option<Difference> {
     let sorted = |fields: &Value| {
         let mut fields = fields.as_object().cloned().unwrap_or_default();
-        let children = fields.values_mut().filter_map(Value::as_array_mut).flatten();
-        for values in children.filter_map(Value::as_object_mut).flat_map(|it| it.values_mut()) {
+        let is_of_children =
+            |name: &str| name.starts_with("variants.") || name.starts_with("shop.offers.");
+        for (_, values) in fields.iter_mut().filter(|(name, _)| is_of_children(name)) {
             values.as_array_mut()?.sort_by_key(Value::to_string);
         }
         Some(Value::from(fields))

@@ -87,6 +87,7 @@ pub(crate) fn column(name: &str, type_name: &str) -> Column {
         "json" => ColumnType::Json,
         "jsonb" => ColumnType::Jsonb,
         "point" => ColumnType::Point,
+        "vector" => ColumnType::Vector { dimension: modifier.parse().unwrap_or(0) },
         _ => ColumnType::Unsupported,
     };
     Column { is_array: element != type_name, ..Column::new(name, kind) }
@@ -138,6 +139,10 @@ fn value(kind: ColumnType, cell: &str) -> Result<Value> {
         Point => {
             let (x, y) = text.trim_matches(['(', ')']).split_once(',').context("not a point")?;
             snapdex_schema::GeoPoint::column_value(x.parse()?, y.parse()?)
+        }
+        Vector { .. } => {
+            let components: Vec<f32> = serde_json::from_str(text)?;
+            array_value(Real, components.into_iter().map(|it| Value::Double(it.into())))
         }
         Unsupported => bail!("{json} cannot be indexed"),
     })

@@ -55,6 +55,10 @@ pub enum ValueDistribution {
         max: u64,
         members: Vec<Column>,
     },
+    /// A vector near one of a thousand topics, as JSON text.
+    Embedding {
+        dimension: usize,
+    },
     /// A keyword that no other row has.
     Unique,
     /// A point near one of some hundred towns, of which the first are the largest.
@@ -115,7 +119,7 @@ impl Column {
             | ValueDistribution::Place
             | ValueDistribution::Unique => "text",
             ValueDistribution::Keywords { .. } => "text[]",
-            ValueDistribution::Children { .. } => "json",
+            ValueDistribution::Children { .. } | ValueDistribution::Embedding { .. } => "json",
             ValueDistribution::Id { .. }
             | ValueDistribution::Number { kind: NumberType::Long, .. } => "bigint",
             ValueDistribution::Code(_)
@@ -150,6 +154,9 @@ impl Column {
             ValueDistribution::Boolean { .. } => "boolean",
             ValueDistribution::Date { .. } => "date",
             ValueDistribution::Place => "geo_point",
+            ValueDistribution::Embedding { dimension } => {
+                return json!({"type": "knn_vector", "dimension": dimension, "space_type": "cosinesimil"});
+            }
             ValueDistribution::Children { ref members, .. } => {
                 let properties = Value::from_iter(members.iter().map(|it| (it.name, it.mapping())));
                 return json!({"type": "nested", "properties": properties});
@@ -199,6 +206,11 @@ impl Column {
                     Value::from_iter(members.iter().map(|it| (it.name, it.draw(random, progress))))
                 };
                 (0..count).map(child).collect()
+            }
+            ValueDistribution::Embedding { dimension } => {
+                let mut topic = Random::new(random.below(1_000));
+                let component = |_| (1e4 * (topic.fraction() - random.fraction())).round() / 1e4;
+                Value::from_iter((0..*dimension).map(component)).to_string().into()
             }
             ValueDistribution::Unique => format!("{:016x}", random.bits()).into(),
             ValueDistribution::Id { ranks, is_sparse: false, .. } => {

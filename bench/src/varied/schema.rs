@@ -26,6 +26,8 @@ pub enum TableName {
     Articles,
     /// A catalogue whose rows have nested variants.
     Listings,
+    /// Short texts, each with an embedding.
+    Passages,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,23 +53,29 @@ pub struct Schema {
 }
 
 impl TableName {
-    pub const ALL: [TableName; 5] =
-        [Self::Products, Self::Events, Self::Orders, Self::Articles, Self::Listings];
+    pub const ALL: [TableName; 6] = [
+        Self::Products,
+        Self::Events,
+        Self::Orders,
+        Self::Articles,
+        Self::Listings,
+        Self::Passages,
+    ];
     /// The first so many have only plain columns.
     pub const PLAIN: usize = 4;
 
     pub fn as_str(self) -> &'static str {
-        ["products", "events", "orders", "articles", "listings"][self as usize]
+        ["products", "events", "orders", "articles", "listings", "passages"][self as usize]
     }
 
     fn percent_of_rows(self) -> u64 {
-        [35, 40, 15, 10, 10][self as usize]
+        [35, 40, 15, 10, 10, 2][self as usize]
     }
 
     /// The order that an expert would give the index.
     fn natural_sort(self) -> (&'static str, &'static str) {
         match self {
-            Self::Products | Self::Listings => ("category", "asc"),
+            Self::Products | Self::Listings | Self::Passages => ("category", "asc"),
             Self::Events => ("timestamp", "desc"),
             Self::Orders => ("customer_id", "asc"),
             Self::Articles => ("published_at", "desc"),
@@ -96,6 +104,7 @@ impl Schema {
                     TableName::Orders => drawer.orders(),
                     TableName::Articles => drawer.articles(),
                     TableName::Listings => drawer.listings(),
+                    TableName::Passages => drawer.passages(),
                 },
                 key_type: key_types[table as usize % TableName::PLAIN],
                 shards,
@@ -301,6 +310,15 @@ impl RandomColumnFactory {
             self.keyword("brand", 2_000..=40_000),
             number("sales", Long, 20.0, 2.0),
             Column::new("variants", ValueDistribution::Children { max: 6, members }).updated(),
+        ]
+    }
+
+    fn passages(&mut self) -> Vec<Column> {
+        vec![
+            text("title", 3..=9, 20),
+            self.keyword("category", 200..=2_000),
+            self.keyword("author", 200..=2_000),
+            Column::new("embedding", ValueDistribution::Embedding { dimension: 384 }),
         ]
     }
 

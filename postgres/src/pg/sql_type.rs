@@ -8,7 +8,7 @@ use std::ptr::null_mut;
 use pgrx::PgMemoryContexts;
 use pgrx::pg_sys::{self, Datum, Oid};
 pub use snapdex_relay::sql_type::SqlType;
-use snapdex_relay::sql_type::{DAY_MICROS, ReadResult, built_in, date, wide_numeric};
+use snapdex_relay::sql_type::{DAY_MICROS, ReadResult, built_in, date, of_extension, wide_numeric};
 use snapdex_schema::{ColumnType, GeoPoint, Value, decimal_units};
 
 /// A type as the server itself has it.
@@ -50,7 +50,7 @@ impl StoredType for SqlType {
         // An array's modifier is that of its elements.
         let (id, modifier) = if is_array { base_type(element, modifier) } else { (id, modifier) };
         SqlType {
-            element: built_in(id.to_u32(), modifier).unwrap_or_else(|| user_defined(id)),
+            element: built_in(id.to_u32(), modifier).unwrap_or_else(|| user_defined(id, modifier)),
             is_array,
         }
     }
@@ -84,7 +84,7 @@ fn base_type(id: Oid, mut modifier: i32) -> (Oid, i32) {
     (unsafe { pg_sys::getBaseTypeAndTypmod(id, &mut modifier) }, modifier)
 }
 
-fn user_defined(id: Oid) -> ColumnType {
+fn user_defined(id: Oid, modifier: i32) -> ColumnType {
     // SAFETY: the entry is a row of `pg_type`, which is read before it is released.
     unsafe {
         let entry = pg_sys::SearchSysCache1(pg_sys::SysCacheIdentifier::TYPEOID as _, id.into());
@@ -92,12 +92,10 @@ fn user_defined(id: Oid) -> ColumnType {
             return ColumnType::Unsupported;
         }
         let form = &*pg_sys::GETSTRUCT(entry).cast::<pg_sys::FormData_pg_type>();
-        // Anybody can call a type `citext`, but only a superuser can make a base type.
-        let is_citext =
-            form.typlen == -1 && CStr::from_ptr(form.typname.data.as_ptr()) == c"citext";
+        let name = CStr::from_ptr(form.typname.data.as_ptr());
         let kind = match form.typtype as u8 {
             pg_sys::TYPTYPE_ENUM => ColumnType::Enum,
-            pg_sys::TYPTYPE_BASE if is_citext => ColumnType::Citext,
+            pg_sys::TYPTYPE_BASE if form.typlen == -1 => of_extension(name.to_bytes(), modifier),
             _ => ColumnType::Unsupported,
         };
         pg_sys::ReleaseSysCache(entry);
@@ -140,6 +138,17 @@ unsafe fn read(kind: ColumnType, datum: Datum) -> ReadResult {
             // SAFETY: a `point` is two doubles, passed by reference.
             let [x, y] = unsafe { datum.cast_mut_ptr::<[f64; 2]>().read_unaligned() };
             GeoPoint::column_value(x, y)
+        }
+        ColumnType::Vector { .. } => {
+            // SAFETY: it has a variable length. The floats follow a 16-bit dimension and as much padding.
+            let bytes = unsafe { bytes(datum) };
+            let floats = bytes
+                .as_chunks()
+                .0
+                .iter()
+                .skip(1)
+                .map(|&it| Value::Double(f32::from_ne_bytes(it).into()));
+            snapdex_query::array_value(ColumnType::Real, floats)
         }
         ColumnType::Unsupported => return Err("a value of this type"),
     })

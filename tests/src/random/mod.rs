@@ -20,12 +20,13 @@ mod suggest;
 mod table;
 mod typing;
 mod values;
+mod vectors;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 pub use searches::next_page;
 use serde_json::Value;
-use snapdex_schema::KeyType;
+use snapdex_schema::{KeyType, VectorType};
 pub use table::{copy_line, document, sql_key, sql_row, sql_value};
 
 /// A source of rows for one table, and of searches on it.
@@ -41,6 +42,7 @@ pub struct Random {
     is_within_opensearch: bool,
     /// Whether the table also has the columns that only PostgreSQL can hold.
     has_children: bool,
+    vectors: Option<VectorType>,
     /// The nested path that the current part of a search is about.
     path: Option<&'static str>,
 }
@@ -56,6 +58,7 @@ impl Random {
             extreme_share: 0.0,
             is_within_opensearch: false,
             has_children: false,
+            vectors: None,
             path: None,
         };
         random.key_type = random.pick(&[KeyType::Int, KeyType::Text]);

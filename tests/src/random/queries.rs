@@ -31,6 +31,11 @@ pub(super) fn to_seconds(bounds: &mut Value) {
 impl Random {
     /// A query with at most `depth` levels of compound ones.
     pub fn query(&mut self, depth: usize) -> Value {
+        if let (Some(kind), None) = (self.vectors, self.path)
+            && self.chance(0.4)
+        {
+            return self.knn(kind);
+        }
         if self.goes_to_children(0.4) {
             return self.nested_query(depth);
         }

@@ -59,7 +59,10 @@ impl Random {
     pub fn columns(
         &self,
     ) -> impl Iterator<Item = (&'static str, &'static str, &'static str)> + use<> {
-        COLUMNS.into_iter().chain(self.has_children.then_some(JSON_COLUMNS).into_iter().flatten())
+        COLUMNS
+            .into_iter()
+            .chain(self.has_children.then_some(JSON_COLUMNS).into_iter().flatten())
+            .chain(self.vectors.map(|_| ("embedding", "json", "knn_vector")))
     }
 
     /// The `properties` of a mapping, with this one for decimals.
@@ -69,10 +72,12 @@ impl Random {
         let members =
             serde_json::Value::from_iter(COLUMNS.map(|(name, _, kind)| (name, plain(kind))));
         let nested = json!({"type": "nested", "properties": members});
-        let property = |kind| match kind {
-            "nested" => nested.clone(),
+        let property = |kind| {
+            match kind {
+            "nested" => nested.clone(), "knn_vector" => self.vectors.map(|it| json!({"type": kind, "dimension": it.dimension, "space_type": it.space.name()})).into(),
             "object" => json!({"properties": {"offers": nested}}),
             kind => plain(kind),
+        }
         };
         self.columns().map(|(name, _, kind)| (name, property(kind))).collect()
     }

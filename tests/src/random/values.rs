@@ -30,6 +30,9 @@ impl Random {
         if let "variants" | "shop" = column {
             return Value::Json(self.json_column(column).to_string());
         }
+        if let ("embedding", Some(kind)) = (column, self.vectors) {
+            return Value::Json(self.embedding(kind).to_string());
+        }
         if column == "tags" {
             let tag = |random: &mut Self| (!random.chance(0.05)).then(|| random.keyword());
             return Value::Texts(self.several(0, 4, tag));

@@ -76,7 +76,8 @@ struct RunConfig {
     routing_column: &'static str,
     /// How often the index is built while the writers run. If never, it is built before they start.
     builds: usize,
-    has_children: bool,
+    /// Whether rows have nested children and a vector.
+    has_json: bool,
 }
 
 impl RunConfig {
@@ -95,7 +96,7 @@ const PLAIN: RunConfig = RunConfig {
     key_count: 600,
     routing_column: "id",
     builds: 0,
-    has_children: false,
+    has_json: false,
 };
 
 #[test]
@@ -150,9 +151,9 @@ fn postgres_asynchronous_repeatable_read_without_copies() -> Result<()> {
 }
 
 #[test]
-fn postgres_rows_with_children() -> Result<()> {
+fn postgres_rows_with_children_and_vectors() -> Result<()> {
     let database = Database::POSTGRES[0];
-    check(RunConfig { database, seed: 8, shards: 3, key_count: 120, has_children: true, ..PLAIN })
+    check(RunConfig { database, seed: 8, shards: 3, key_count: 120, has_json: true, ..PLAIN })
 }
 
 fn check(mut shape: RunConfig) -> Result<()> {
@@ -161,7 +162,7 @@ fn check(mut shape: RunConfig) -> Result<()> {
     }
     println!("SNAPDEX_SEED={}: {shape:?}", shape.seed / 10);
     let random = Random::new(shape.seed).with_keys(shape.keys);
-    let mut random = if shape.has_children { random.with_children() } else { random };
+    let mut random = if shape.has_json { random.with_children().with_vectors() } else { random };
     let run =
         SharedRunState::new(shape.database.start(Cluster::options().nodes(shape.nodes))?, shape);
     let mut sql = run.cluster.sql()?;

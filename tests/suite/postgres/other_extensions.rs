@@ -1,9 +1,10 @@
-//! Snapdex beside extensions whose hooks run before or after its own.
+//! Snapdex beside extensions whose hooks run before or after its own, or whose types it reads.
 
 use std::process::Command;
 
 use anyhow::{Result, ensure};
-use snapdex_tests::{Cluster, Sql};
+use serde_json::json;
+use snapdex_tests::{Cluster, Sql, postgres_version};
 
 use super::{assert_fails, create_index, restart_with, with_items};
 
@@ -74,4 +75,52 @@ fn a_vacuum_full_that_an_earlier_hook_runs_keeps_the_index() -> Result<()> {
     )?;
     assert_fails(sql.run("VACUUM FULL items"), "0A000", "moves its rows");
     cluster.verify("items")
+}
+
+#[test]
+fn the_nearest_rows_are_those_of_pgvector() -> Result<()> {
+    compare_with_pgvector(|| Cluster::options().postgres().start())
+}
+
+#[test]
+fn the_nearest_rows_are_those_of_pgvector_on_a_managed_server() -> Result<()> {
+    compare_with_pgvector(|| Cluster::options().managed().start())
+}
+
+fn compare_with_pgvector(start: fn() -> Result<Cluster>) -> Result<()> {
+    // Debian has no pgvector for 15. `tests/other-versions` installs it.
+    if postgres_version() == 15 {
+        return Ok(());
+    }
+    let cluster = start()?;
+    let mut sql = cluster.sql()?;
+    cluster.administrator("store-1")?.run("CREATE EXTENSION vector")?;
+    let vector = "ARRAY(SELECT sin(n * at * at) FROM generate_series(1, 600) at)::vector";
+    for (space, operator) in
+        [("l2", "<->"), ("cosinesimil", "<=>"), ("innerproduct", "<#>"), ("l1", "<+>")]
+    {
+        let insert =
+            |ids| format!("INSERT INTO {space} SELECT n, {vector} FROM generate_series({ids}) n");
+        let property = json!({"type": "knn_vector", "dimension": 600, "space_type": space});
+        let body = json!({"settings": {"number_of_shards": 3}, "mappings": {"properties": {"v": property}}});
+        sql.run(&format!("CREATE TABLE {space} (id int PRIMARY KEY, v vector(600))"))?;
+        sql.run(&insert("1, 200"))?;
+        sql.run(&format!("SELECT snapdex.create_index('{space}', '{body}')"))?;
+        cluster.wait_for_green()?;
+        sql.run(&insert("201, 400"))?;
+        for n in 401..410 {
+            let near = sql.value(&format!("SELECT {vector} FROM (VALUES ({n})) it (n)"))?;
+            let body = format!(r#"{{"query": {{"knn": {{"v": {{"vector": {near}, "k": 7}}}}}}}}"#);
+            let response = sql.search(space, &body)?;
+            let hits = response["hits"]["hits"].as_array().into_iter().flatten();
+            let ids = Vec::from_iter(hits.filter_map(|hit| hit["_id"].as_str()));
+            let nearest = format!("SELECT id FROM {space} ORDER BY v {operator} '{near}' LIMIT 7");
+            assert_eq!(
+                ids.join(","),
+                sql.value(&format!("SELECT array_to_string(ARRAY({nearest}), ',')"))?
+            );
+        }
+        cluster.verify(space)?;
+    }
+    Ok(())
 }

@@ -12,6 +12,7 @@ mod ranking;
 mod reports;
 mod shop;
 mod typing;
+mod vectors;
 mod workloads;
 
 use serde_json::{Value, json};
@@ -24,7 +25,7 @@ use super::schema::{Schema, TableName};
 type KindDefinition = (&'static str, u32, fn(&mut RequestSampler) -> Value);
 
 /// Each family of kinds, with the table that it searches, or `None` for all the plain ones.
-const FAMILIES: [(&str, Option<TableName>, &[KindDefinition]); 9] = [
+const FAMILIES: [(&str, Option<TableName>, &[KindDefinition]); 10] = [
     ("shop", Some(TableName::Products), shop::KINDS),
     ("typing", Some(TableName::Products), typing::KINDS),
     ("ranking", Some(TableName::Products), ranking::KINDS),
@@ -33,6 +34,7 @@ const FAMILIES: [(&str, Option<TableName>, &[KindDefinition]); 9] = [
     ("report", Some(TableName::Orders), reports::KINDS),
     ("text", Some(TableName::Articles), articles::KINDS),
     ("nested", Some(TableName::Listings), nested::KINDS),
+    ("vector", Some(TableName::Passages), vectors::KINDS),
     ("random", None, grammar::KINDS),
 ];
 

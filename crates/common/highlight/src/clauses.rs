@@ -98,12 +98,15 @@ impl<'a> Clauses<'a> {
                     let terms = terms.iter().filter(|(field, ..)| counts(field));
                     terms.for_each(|(_, term, _)| self.add_term(term));
                 }
-                Expansion::Fuzzy { .. } | Expansion::PhrasePrefix { .. } => {}
+                Expansion::Fuzzy { .. }
+                | Expansion::PhrasePrefix { .. }
+                | Expansion::Neighbours { .. } => {}
             },
             Query::Bool(it) => {
                 let wanted = it.must.iter().chain(&it.filter).chain(&it.should);
                 wanted.for_each(|query| self.add(query, counts));
             }
+            Query::Vector(_) => {}
             Query::FunctionScore(it) => self.add(&it.query, counts),
             _ => query.children().for_each(|query| self.add(query, counts)),
         }

@@ -103,6 +103,9 @@ pub fn explain(
                 format!("score_mode {:?} and boost_mode {:?}", it.score_mode, it.boost_mode);
             (format!("function score, with {}, of:", modes.to_lowercase()), details)
         }
+        Query::Vector(it) => {
+            (format!("knn({}), in the space {}", name(&it.field), it.space.name()), Vec::new())
+        }
         Query::Nested(it) => {
             let mode = format!("{:?}", it.score_mode).to_lowercase();
             (

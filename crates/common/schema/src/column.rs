@@ -73,6 +73,11 @@ pub enum ColumnType {
     Jsonb,
     /// `point`, taken as a longitude and a latitude.
     Point,
+    /// pgvector's `vector`.
+    Vector {
+        /// The declared dimension, or 0 if there is none.
+        dimension: u16,
+    },
 }
 
 impl ColumnId {
@@ -115,7 +120,9 @@ impl Column {
             (Value::Texts(_), is_array) => is_array && self.kind.is_string(),
             (Value::Json(_), true) => !self.kind.is_string(),
             (_, true) => false,
-            (Value::Json(_), _) => matches!(self.kind, WideNumeric | Json | Jsonb | Point),
+            (Value::Json(_), _) => {
+                matches!(self.kind, WideNumeric | Json | Jsonb | Point | Vector { .. })
+            }
             (Value::Bool(_), _) => self.kind == Boolean,
             (Value::Int(_), _) => matches!(self.kind, BigInt | Integer | SmallInt),
             (Value::Double(_), _) => matches!(self.kind, Double | Real),
@@ -128,7 +135,7 @@ impl Column {
     /// Whether the column's values can be read back, unchanged, from a field of this type.
     pub(crate) fn is_recoverable_from(&self, field: FieldType) -> bool {
         match self.kind {
-            _ if field == FieldType::GeoPoint => false,
+            _ if matches!(field, FieldType::GeoPoint | FieldType::Vector(_)) => false,
             kind if self.is_array => kind.is_string() && field == FieldType::Keyword,
             ColumnType::WideNumeric | ColumnType::Json | ColumnType::Jsonb => false,
             ColumnType::Numeric { scale } => {
@@ -143,7 +150,7 @@ impl ColumnType {
     /// The types that can be indexed, for messages.
     pub const NAMES: &str = "text, varchar, char, citext, uuid, enums, inet, cidr, smallint, \
         integer, bigint, real, double precision, numeric, boolean, timestamptz, timestamp, date, \
-        point, json and jsonb, with their arrays and domains";
+        point, vector, json and jsonb, with their arrays and domains";
     /// The types that a primary key's columns can have, for messages.
     pub const KEY_NAMES: &str = "smallint, integer, bigint, text, varchar, char, citext, uuid, an \
         enum, inet, cidr, boolean, timestamptz, timestamp or date";
@@ -178,7 +185,15 @@ impl ColumnType {
             Timestamptz => KeyType::Timestamptz,
             Timestamp => KeyType::Timestamp,
             Date => KeyType::Date,
-            Unsupported | Double | Real | Numeric { .. } | WideNumeric | Json | Jsonb | Point => {
+            Unsupported
+            | Double
+            | Real
+            | Numeric { .. }
+            | WideNumeric
+            | Json
+            | Jsonb
+            | Point
+            | Vector { .. } => {
                 return None;
             }
         })
@@ -197,7 +212,8 @@ impl ColumnType {
         };
         let by_factor = || scaled(digits_of(scaling_factor.unwrap_or(1.0)));
         match self {
-            ColumnType::Unsupported => Vec::new(),
+            // A vector needs a space, which only a mapping can give.
+            ColumnType::Unsupported | ColumnType::Vector { .. } => Vec::new(),
             ColumnType::BigInt => vec![Long],
             ColumnType::Integer => vec![Integer, Long],
             ColumnType::SmallInt => vec![Short, Integer, Long],
@@ -255,6 +271,7 @@ impl ColumnType {
             FieldType::ScaledFloat { scale, .. } => ColumnType::Numeric { scale },
             FieldType::Boolean => ColumnType::Boolean,
             FieldType::GeoPoint => ColumnType::Point,
+            FieldType::Vector(it) => ColumnType::Vector { dimension: it.dimension },
             FieldType::Date => ColumnType::Timestamptz,
         }
     }

@@ -144,6 +144,9 @@ impl<'a> Document<'a> {
             let json = field.origins.first().and_then(|origin| self.source_json(origin));
             return json.map_or(FieldValues::None, FieldValues::Text);
         }
+        if let FieldType::Vector(_) = field.kind {
+            return FieldValues::None;
+        }
         if field.kind == FieldType::GeoPoint {
             let mut numbers =
                 self.points(field).into_iter().map(|it| Number::Exact(it.encode().into()));
@@ -164,6 +167,21 @@ impl<'a> Document<'a> {
             (false, true) => FieldValues::Numbers(numbers.collect()),
             (false, false) => numbers.next().map_or(FieldValues::None, FieldValues::Number),
         }
+    }
+
+    /// The value of a `knn_vector`, which has no other [values](Self::values).
+    pub fn vector(&self, id: FieldId) -> Option<Vec<f32>> {
+        let Field { kind: FieldType::Vector(kind), origins, .. } = self.mapping.field(id) else {
+            return None;
+        };
+        let origin = origins.first()?;
+        let Value::Json(json) = self.value(origin) else { return None };
+        if origin.path.is_empty() {
+            return kind.read(json);
+        }
+        let mut first = None;
+        self.visit(origin, json, &mut |value| _ = first.get_or_insert(value));
+        kind.read(first?)
     }
 
     /// The values of a `geo_point`, before they are rounded to be stored.

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ColumnId, Scope};
+use crate::{ColumnId, Scope, VectorType};
 
 /// Something that a request can search, sort or aggregate.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -71,6 +71,8 @@ pub enum FieldType {
     Source,
     /// A [place](crate::GeoPoint), stored as one integer.
     GeoPoint,
+    /// A fixed number of 32-bit floats.
+    Vector(VectorType),
 }
 
 /// The options of a field, besides its type.
@@ -149,6 +151,8 @@ pub enum FieldStorage {
     },
     /// A numeric column of exact integers, in the type's own unit.
     Integer,
+    /// At most one vector for each row.
+    Vector,
     /// A numeric column of doubles.
     Double,
 }
@@ -193,6 +197,7 @@ impl Field {
             FieldType::Text | FieldType::Source => FieldStorage::Text,
             _ if self.is_multi_valued => FieldStorage::Keyword { array: true },
             FieldType::Keyword => FieldStorage::Keyword { array: false },
+            FieldType::Vector(_) => FieldStorage::Vector,
             FieldType::Double | FieldType::Float => FieldStorage::Double,
             FieldType::Long
             | FieldType::Integer
@@ -249,6 +254,7 @@ impl FieldType {
             FieldType::Boolean => "boolean",
             FieldType::Date => "date",
             FieldType::GeoPoint => "geo_point",
+            FieldType::Vector(_) => "knn_vector",
             FieldType::Source => "_source",
         }
     }
@@ -293,6 +299,7 @@ impl FieldType {
             | FieldType::Float
             | FieldType::Boolean
             | FieldType::GeoPoint
+            | FieldType::Vector(_)
             | FieldType::Source => 0,
         }
     }

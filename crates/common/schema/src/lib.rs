@@ -29,6 +29,7 @@ pub mod packing;
 mod printed_row;
 mod row;
 mod scalar_text;
+mod vector;
 mod versions;
 
 pub use column::{Column, ColumnId, ColumnType};
@@ -47,4 +48,5 @@ pub use scalar_text::{
     read_infinite_date,
 };
 pub use snapdex_analysis as analysis;
+pub use vector::{VectorSpace, VectorType};
 pub use versions::IndexVersions;

@@ -28,7 +28,11 @@ pub(crate) fn read_number(text: &str, kind: FieldType) -> Option<Number> {
         FieldType::ScaledFloat { scale, .. } => decimal_units(text, scale),
         FieldType::Boolean => text.parse::<bool>().ok().map(i128::from),
         FieldType::Date => read_date(text).map(i128::from),
-        FieldType::Text | FieldType::Keyword | FieldType::Source | FieldType::GeoPoint => None,
+        FieldType::Text
+        | FieldType::Keyword
+        | FieldType::Source
+        | FieldType::GeoPoint
+        | FieldType::Vector(_) => None,
     };
     exact.map(Number::Exact)
 }

@@ -48,6 +48,7 @@ mod restriction;
 mod root;
 mod scoring;
 mod suggest;
+mod vector_distance;
 
 pub use cache::{CacheLimits, CacheStatistics, IndexCacheHandle, SearchCaches, query_key};
 pub use deadline::{ExecutionPhase, YieldCheck};

@@ -11,7 +11,7 @@ use snapdex_query::{
     Aggregation, AggregationKind, CountAnswer, CountQuestion, Metric, MetricKind, OrderBy, Request,
     ValuesSource,
 };
-use snapdex_schema::{Error, ErrorKind, FieldType, Mapping, Result};
+use snapdex_schema::{Error, ErrorKind, FieldType, Key, Mapping, Result};
 
 use crate::aggregation_shape::GroupingRules;
 use crate::metric_state::MetricState;
@@ -54,6 +54,8 @@ pub(crate) enum TermsRequest {
 pub(crate) struct TermFindings {
     /// The result of each lookup.
     pub terms: Vec<FoundTerms>,
+    /// For each `knn` query, the distances and the keys of the nearest rows, nearest first.
+    pub neighbours: Vec<Vec<(f64, Key)>>,
     /// Those of the scored terms that the request itself names.
     pub statistics: Vec<TermStatistics>,
 }

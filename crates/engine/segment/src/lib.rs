@@ -44,8 +44,8 @@ pub use bitmap::{push_bits, set_bits};
 pub use block_cache::{BlockCache, BlockCacheStats, set_disk_wait_hook};
 pub use column::{
     BlockJoin, KeyColumn, KeyRef, KeywordColumn, LengthColumn, NumberLists, NumericColumn,
-    RangeFilter, RecordCache, ZoneMap, abbreviate, double_to_number, is_whole_text,
-    number_to_double,
+    Quantisation, RangeFilter, RecordCache, VectorColumn, ZoneMap, abbreviate, double_to_number,
+    is_whole_text, number_to_double,
 };
 pub use doc_bitmap::{DocBitmap, and, and_not, count_bits};
 pub use error::{ReadError, SegmentError};

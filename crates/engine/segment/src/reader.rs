@@ -15,7 +15,7 @@ use snapdex_schema::{
 use crate::block_cache::{BlockSet, Priority};
 use crate::column::{
     BlockJoin, KeyColumn, KeywordColumn, LengthColumn, NumberLists, NumericColumn, StoredText,
-    ZoneMap,
+    VectorColumn, ZoneMap,
 };
 use crate::error::ReadError;
 use crate::field_values::{FieldValueReader, TermTexts, ValueStorage};
@@ -152,6 +152,14 @@ impl<'a> PartReader<'a> {
         }
     }
 
+    /// The values of a field, which must be a `knn_vector`.
+    pub fn vectors(&self, field: FieldId) -> VectorColumn<'_> {
+        match &self.source {
+            PartRef::Tail(tail) => tail.field(field).vectors(),
+            PartRef::Segment(segment) => segment.vectors(field),
+        }
+    }
+
     /// A numeric field's range postings, if the part has them.
     pub fn bands(&self, field: FieldId) -> Option<RangePostings<'_>> {
         if let PartRef::Segment(segment) = &self.source { segment.bands(field) } else { None }
@@ -219,7 +227,7 @@ impl<'a> PartReader<'a> {
             FieldStorage::Text if self.mapping.stores_text(field) => {
                 ValueStorage::Text(self.lengths(field), self.stored(field))
             }
-            FieldStorage::Text => {
+            FieldStorage::Text | FieldStorage::Vector => {
                 ValueStorage::Text(LengthColumn::default(), StoredText::default())
             }
             FieldStorage::Keyword { array: false } => {

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail};
 use serde::{Deserialize, Serialize};
 use snapdex_relay::collation::{self, BYTEWISE};
 use snapdex_relay::projection::{Projection, infer_mapping};
-use snapdex_relay::sql_type::built_in;
+use snapdex_relay::sql_type::{built_in, of_extension};
 use snapdex_relay::table::{Attribute, TableColumns};
 use snapdex_schema::{Column, ColumnType, IndexDefinition};
 
@@ -22,7 +22,7 @@ const INDEX: &str = "
 
 const COLUMNS: &str = "
     SELECT attnum, attname::text, atttypid, atttypmod, attgenerated <> '', b.id, b.modifier, b.is_array,
-        t.typtype = 'e', t.typtype = 'b' AND t.typname = 'citext',
+        t.typtype = 'e', CASE t.typtype WHEN 'b' THEN t.typname::text ELSE '' END,
         (SELECT collname::text FROM pg_collation c WHERE c.oid = attcollation
             AND NOT (c.oid < 16384 AND collname = ANY ($2::text[] || 'default'::text)))
     FROM pg_attribute, snapdex.base_type(atttypid, atttypmod) b JOIN pg_type t ON t.oid = b.id
@@ -134,8 +134,7 @@ impl TableColumn {
         let kind = match built_in(row.get(5), row.get(6)) {
             Some(kind) => kind,
             None if row.get(8) => ColumnType::Enum,
-            None if row.get(9) => ColumnType::Citext,
-            None => ColumnType::Unsupported,
+            None => of_extension(row.get::<_, &str>(9).as_bytes(), row.get(6)),
         };
         let column = Column { name: name.clone(), kind, is_array: row.get(7) };
         TableColumn {

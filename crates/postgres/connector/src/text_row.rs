@@ -60,6 +60,10 @@ fn scalar(kind: ColumnType, text: &str) -> ReadResult {
             let (x, y) = text.trim_matches(['(', ')']).split_once(',').ok_or(MALFORMED)?;
             GeoPoint::column_value(parse(x)?, parse(y)?)
         }
+        Vector { .. } => {
+            let components = text.trim_matches(['[', ']']).split(',').map(|it| scalar(Real, it));
+            snapdex_query::array_value(Real, components.collect::<ReadResult<Vec<_>>>()?)
+        }
         Unsupported => return Err("a value of this type"),
     })
 }

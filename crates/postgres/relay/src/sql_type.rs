@@ -54,6 +54,15 @@ pub fn built_in(id: u32, modifier: i32) -> Option<ColumnType> {
     })
 }
 
+/// An extension's base type. Anybody can call a type `citext`, but only a superuser can make a base type.
+pub fn of_extension(name: &[u8], modifier: i32) -> ColumnType {
+    match name {
+        b"citext" => ColumnType::Citext,
+        b"vector" => ColumnType::Vector { dimension: modifier.try_into().unwrap_or(0) },
+        _ => ColumnType::Unsupported,
+    }
+}
+
 /// A count of units since 2000, in a type whose two ends stand for the infinities.
 pub fn date(units: i64, greatest: i64, unit_micros: i64) -> ReadResult {
     let micros = units.saturating_mul(unit_micros).saturating_add(EPOCH_MICROS);

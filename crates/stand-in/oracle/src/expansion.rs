@@ -47,6 +47,7 @@ pub fn rewrite(expansion: &Expansion, vocabulary: &Vocabulary, request: &Request
             steps.push(paths.into_iter().collect());
             Query::Spans { field, spans: Spans { kind, steps, slop, scored }.into(), boost }
         }
+        Expansion::Neighbours { .. } => unreachable!("it has no terms"),
         Expansion::Blended { ref terms, tie_breaker } => {
             let rows_with = |it: &(FieldId, String, f32)| vocabulary.field(it.0).rows_with(&it.1);
             let present: Vec<_> = terms.iter().filter(|term| rows_with(term) > 0).collect();

@@ -30,6 +30,7 @@ mod print_aggregations;
 mod sloppy_phrase;
 mod table_statistics;
 mod values;
+mod vectors;
 mod vocabulary;
 mod words;
 
@@ -44,6 +45,7 @@ use crate::json::JsonObject;
 use crate::matching::{RowMatcher, scored_terms};
 use crate::print_aggregations::AggregationPrinter;
 use crate::table_statistics::TableStatistics;
+use crate::vectors::Neighbours;
 use crate::vocabulary::Vocabulary;
 
 /// The rows of a table at one snapshot, in chunks that can be read in parallel.
@@ -119,8 +121,19 @@ pub fn scan(
         };
         vocabulary = fold(rows, || vocabulary.clone(), add, Vocabulary::merge)?;
     }
+    let mut neighbours = Neighbours::needed_by(request);
+    if !neighbours.needs_no_rows() {
+        let add = |neighbours: &mut Neighbours, row| {
+            let document = Document::new(mapping, &row);
+            neighbours.add(&document, |query| RowMatcher::new(&document).matches(query));
+            Ok(())
+        };
+        neighbours = fold(rows, || neighbours.clone(), add, Neighbours::merge)?;
+    }
     let searched = request;
-    let request = &request.rewritten(&|it| expansion::rewrite(it, &vocabulary, request));
+    let request = &request.rewritten(&|it| {
+        neighbours.rewrite(it).unwrap_or_else(|| expansion::rewrite(it, &vocabulary, request))
+    });
 
     let scored = request.nested_hits.iter().map(|it| &it.request.query).chain([&request.query]);
     let mut statistics =

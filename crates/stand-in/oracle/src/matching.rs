@@ -10,7 +10,7 @@ use snapdex_schema::{Document, FieldId, FieldStorage, Result};
 use crate::table_statistics::TableStatistics;
 use crate::values::{self, is_within};
 use crate::words::Words;
-use crate::{function_score, geo, nested};
+use crate::{function_score, geo, nested, vectors};
 
 /// Tests one row against queries.
 pub struct RowMatcher<'a, 'r> {
@@ -46,7 +46,16 @@ impl<'a, 'r> RowMatcher<'a, 'r> {
                 self.terms(*field).iter().any(fits)
             }
             Query::Expansion(_) => unreachable!("the request has been rewritten"),
-            Query::Exists(field) => !values::of_field(self.row, *field).is_empty(),
+            Query::Exists(field) => {
+                !values::of_field(self.row, *field).is_empty() || self.row.vector(*field).is_some()
+            }
+            Query::Vector(it) => {
+                matches(&it.filter)
+                    && vectors::distance(it, self.row).is_some_and(|distance| {
+                        distance <= it.max_distance
+                            && vectors::score(it.space, distance, 1.0) >= it.min_score
+                    })
+            }
             Query::Ids(keys) => keys.binary_search(&self.row.row.key).is_ok(),
             Query::Word { field, word, .. } => self.frequency(*field, slice::from_ref(word)) > 0,
             Query::Phrase { field, words, .. } => self.frequency(*field, words) > 0,
@@ -89,6 +98,9 @@ impl<'a, 'r> RowMatcher<'a, 'r> {
                 statistics.bm25(*field, &weighed, *boost, words.frequency(spans), words.length())
             }),
             Query::Constant { score: ConstantScore::Given(score), .. } => *score,
+            Query::Vector(it) => {
+                vectors::score(it.space, vectors::distance(it, self.row)?, it.boost)
+            }
             Query::Nested(it) => {
                 let children = self.row.children(it.path);
                 let scores = children
@@ -134,9 +146,10 @@ impl<'a, 'r> RowMatcher<'a, 'r> {
             FieldStorage::Text => {
                 self.with_words(field, |words| words.terms().cloned().map(Scalar::Text).collect())
             }
-            FieldStorage::Keyword { .. } | FieldStorage::Integer | FieldStorage::Double => {
-                values::of_field(self.row, field)
-            }
+            FieldStorage::Keyword { .. }
+            | FieldStorage::Integer
+            | FieldStorage::Double
+            | FieldStorage::Vector => values::of_field(self.row, field),
         }
     }
 
@@ -193,6 +206,7 @@ pub fn scored_terms(query: &Query) -> Vec<(FieldId, String)> {
         | Query::Ids(_)
         | Query::Pattern { .. }
         | Query::Expansion(_)
+        | Query::Vector(_)
         | Query::Constant { .. } => Vec::new(),
     }
 }

@@ -32,6 +32,7 @@ impl Vocabulary {
     pub fn needed_by(request: &Request) -> Vocabulary {
         let fields = request.expansions().into_iter().flat_map(|expansion| match expansion {
             Expansion::Fuzzy { field, .. } | Expansion::PhrasePrefix { field, .. } => vec![*field],
+            Expansion::Neighbours { .. } => Vec::new(),
             Expansion::Blended { terms, .. } => terms.iter().map(|term| term.0).collect(),
         });
         let fields = fields.chain(request.suggest.iter().flat_map(Suggest::fields));

@@ -8,7 +8,7 @@ use snapdex_schema::{
     Result,
 };
 
-use super::{analysis_options, column, date_format};
+use super::{analysis_options, column, date_format, vectors};
 use crate::limits::MAX_FIELDS;
 use crate::options::{JsonOptions, choice, finite, flag, object, text};
 use crate::source::{SourceFilter, leads_into, source_patterns};
@@ -89,7 +89,10 @@ pub fn check_nested(mapping: &Mapping) -> Result<()> {
             refuse!("the [nested] path [{name}] needs a json or jsonb column");
         }
     }
-    for Field { name, scope, origins, .. } in &mapping.fields {
+    for Field { name, kind, scope, origins, .. } in &mapping.fields {
+        if let (FieldType::Vector(_), Some(_)) = (kind, scope) {
+            refuse!("the [knn_vector] [{name}] is not supported inside [nested]");
+        }
         let reads_only = |nested: &Nested| origins.iter().all(|it| nested.path_to(it).is_some());
         if scope.is_some_and(|path| !mapping.nested.get(path.index()).is_some_and(reads_only)) {
             refuse!("[copy_to] cannot fill [{name}] from outside its [nested] path");
@@ -155,8 +158,15 @@ impl MappingReader<'_> {
                 }
                 self.object(name, property, origin)
             }
-            Some(kind @ "knn_vector") => {
-                refuse!("the type [{kind}] of [{name}] is not supported")
+            Some("knn_vector") => {
+                self.check_new_field(name, Some(origin))?;
+                let kind = FieldType::Vector(vectors::read(
+                    name,
+                    property,
+                    &self.columns[origin.column.index()],
+                )?);
+                self.fields.push(Field { origins: vec![origin.clone()], ..Field::new(name, kind) });
+                Ok(())
             }
             None | Some("object") if is_json => self.object(name, property, origin),
             _ => self.field_with_multi_fields(name, property, Some(origin)),
@@ -236,7 +246,7 @@ impl MappingReader<'_> {
         Ok(())
     }
 
-    fn field(&mut self, name: &str, options: JsonOptions, origin: Option<&Origin>) -> Result<()> {
+    fn check_new_field(&self, name: &str, origin: Option<&Origin>) -> Result<()> {
         if self.fields.len() == MAX_FIELDS {
             refuse!("the mapping has too many fields: the limit is {MAX_FIELDS}");
         }
@@ -252,6 +262,11 @@ impl MappingReader<'_> {
         if others.any(|(other, own)| encloses(other, own) || encloses(own, other)) {
             refuse!("[{name}] makes one JSON value both a field and an object");
         }
+        Ok(())
+    }
+
+    fn field(&mut self, name: &str, options: JsonOptions, origin: Option<&Origin>) -> Result<()> {
+        self.check_new_field(name, origin)?;
         let copied = Column::new(name, ColumnType::Text);
         let column = origin.map_or(&copied, |origin| &self.columns[origin.column.index()]);
         let kind = field_type(name, options, column)?;

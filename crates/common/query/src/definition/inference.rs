@@ -53,7 +53,12 @@ pub fn infer_mapping(columns: &[Column], body: &str) -> Result<InferredBody> {
             continue;
         }
         let Some(property) = property(column, &templates) else {
-            notices.push(format!("column [{name}] cannot be indexed, and is left out"));
+            notices.push(match column.kind {
+                ColumnType::Vector { .. } => format!(
+                    "column [{name}] is left out; map it as a knn_vector, with a space_type"
+                ),
+                _ => format!("column [{name}] cannot be indexed, and is left out"),
+            });
             continue;
         };
         if column.kind == ColumnType::WideNumeric && property["type"] == "double" {

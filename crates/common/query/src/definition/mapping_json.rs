@@ -80,6 +80,10 @@ fn property(field: &Field) -> Value {
     if let FieldType::ScaledFloat { scaling_factor, .. } = field.kind {
         property["scaling_factor"] = scaling_factor.into();
     }
+    if let FieldType::Vector(kind) = field.kind {
+        property["dimension"] = kind.dimension.into();
+        property["space_type"] = kind.space.name().into();
+    }
     super::analysis_options::print(&field.options, &mut property);
     if field.options.is_stored {
         property["store"] = true.into();

@@ -9,6 +9,7 @@ mod names;
 mod renaming;
 mod similarity;
 mod templates;
+mod vectors;
 
 use serde_json::{Map, Value, json};
 use snapdex_schema::{
@@ -28,6 +29,10 @@ const SETTINGS: &str = "number_of_shards number_of_replicas routing_column sort.
 /// Settings that tune OpenSearch and change no answer.
 const IGNORED_SETTINGS: &[&str] = &[
     "codec",
+    "knn",
+    "knn.advanced.*",
+    "knn.algo_param.*",
+    "knn.derived_source.enabled",
     "merge.*",
     "queries.cache.enabled",
     "refresh_interval",
@@ -125,7 +130,8 @@ pub fn check_definition(definition: &IndexDefinition) -> Result<()> {
 }
 
 fn is_sortable(field: &Field) -> bool {
-    !field.is_multi_valued && !matches!(field.kind, FieldType::Text | FieldType::Source)
+    !field.is_multi_valued
+        && !matches!(field.kind, FieldType::Text | FieldType::Source | FieldType::Vector(_))
 }
 
 fn primary_key(names: &[&str], columns: &[Column]) -> Result<PrimaryKey> {
@@ -167,7 +173,7 @@ fn index_sort(settings: JsonOptions, mapping: &Mapping) -> Result<Vec<IndexSort>
         };
         if !is_sortable(mapping.field(field)) {
             refuse!(
-                "[sort.field] [{name}] must not be a text field, an array or a part of a JSON value"
+                "[sort.field] [{name}] must not be a text field, a vector, an array or a part of a JSON value"
             );
         }
         let order = orders.get(place).map(|order| descending("sort.order", order));

@@ -16,7 +16,10 @@ use crate::limits::{
 use crate::options::{JsonOptions, check_pattern, fits, flag, repeated, text};
 use crate::request::is_far_date;
 use crate::source::leads_into;
-use crate::{Format, Scalar, ValuesSource};
+use crate::{Format, Query, Scalar, ValuesSource};
+
+/// Parses a query below boosts with the given product.
+pub type QueryParser = fn(&ParseContext, &Value, f32) -> Result<Query>;
 
 /// The mapping and the limits with which one request is parsed.
 pub struct ParseContext<'a> {
@@ -29,6 +32,7 @@ pub struct ParseContext<'a> {
     pub analysed_bytes: RequestItemLimit,
     pub field_patterns: RequestItemLimit,
     pub expanded_terms: RequestItemLimit,
+    pub neighbours: RequestItemLimit,
     pub automaton_bytes: RequestItemLimit,
     /// Whether the next `function_score` may have a `min_score`.
     pub takes_min_score: Cell<bool>,
@@ -103,6 +107,7 @@ impl<'a> ParseContext<'a> {
             ),
             field_patterns: count_limit("names in [fields]", MAX_CLAUSES),
             expanded_terms: count_limit("[max_expansions], added up over its words", MAX_TERMS),
+            neighbours: count_limit("[k], added up over its [knn] queries", MAX_TERMS),
             automaton_bytes: count_limit(
                 "bytes in the automata of its patterns",
                 MAX_REQUEST_AUTOMATON_BYTES,
@@ -243,7 +248,10 @@ impl ResolvedField<'_> {
 
     pub fn is_number(&self) -> bool {
         !self.is_string()
-            && !matches!(self.kind, FieldType::Boolean | FieldType::Date | FieldType::GeoPoint)
+            && !matches!(
+                self.kind,
+                FieldType::Boolean | FieldType::Date | FieldType::GeoPoint | FieldType::Vector(_)
+            )
     }
 
     /// Whether a query for one of its two values is scored by BM25.
@@ -284,6 +292,9 @@ impl ResolvedField<'_> {
     pub fn values(&self, missing: Option<&Value>) -> Result<ValuesSource> {
         if self.kind == FieldType::Text {
             refuse!("the text field [{}] cannot be sorted or aggregated; use a keyword", self.name);
+        }
+        if let FieldType::Vector(_) = self.kind {
+            refuse!("the knn_vector [{}] cannot be sorted or aggregated", self.name);
         }
         if self.kind == FieldType::GeoPoint {
             refuse!(
@@ -399,7 +410,7 @@ impl ResolvedField<'_> {
             FieldType::ScaledFloat { scale, .. } => {
                 FlooredDecimal::read(given, scale).map(ParsedValue::Units)
             }
-            FieldType::GeoPoint => None,
+            FieldType::GeoPoint | FieldType::Vector(_) => None,
             FieldType::Double => given.parse().ok().map(ParsedValue::Double),
             FieldType::Boolean => {
                 Some(ParsedValue::Units(FlooredDecimal::exactly(flag(self.name, value)?)))

@@ -100,6 +100,10 @@ fn fitting(
         })?;
         match list {
             FieldList::Stored if !mapped.options.is_stored => continue,
+            _ if matches!(field.kind, FieldType::Vector(_)) => {
+                field.must_be(pattern.contains('*'), "fields")?;
+                continue;
+            }
             FieldList::DocValues if field.kind == FieldType::Text => {
                 field.must_be(pattern.contains('*'), "docvalue_fields")?;
                 continue;

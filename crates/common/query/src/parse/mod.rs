@@ -14,6 +14,7 @@ mod highlight;
 mod histogram;
 mod hit_members;
 mod hits;
+mod knn;
 mod nested;
 mod order;
 mod pattern_queries;
@@ -114,7 +115,7 @@ fn restriction(value: &Value, mapping: &Mapping, now_micros: i64) -> Result<Quer
     let restriction = query::filter(&ParseContext::new(mapping, now_micros, false), value)?;
     if restriction.depends_on_other_rows() {
         refuse!(
-            "[restriction] cannot have a query whose terms depend on other rows, such as a fuzzy one"
+            "[restriction] cannot have a query that depends on other rows, such as a fuzzy one"
         );
     }
     Ok(restriction)

@@ -4,12 +4,9 @@ use serde_json::Value;
 use snapdex_schema::{NestedId, Result, Scope};
 
 use super::clauses::boosted;
-use super::field::ParseContext;
+use super::field::{ParseContext, QueryParser};
 use crate::options::{JsonOptions, choice, text};
 use crate::{AggregationKind, ChildScoreMode, NestedQuery, Query};
-
-/// Parses a query below boosts with the given product.
-type QueryParser = fn(&ParseContext, &Value, f32) -> Result<Query>;
 
 pub fn query(
     context: &ParseContext,

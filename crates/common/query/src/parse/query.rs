@@ -7,7 +7,7 @@ use snapdex_schema::{FieldType, Result};
 use super::clauses::{self, RangeBounds, boolean_term, boosted, field_options, term, times};
 use super::field::{ParseContext, ResolvedField};
 use super::{full_text_queries, fuzziness, pattern_queries, query_string};
-use super::{function_score, geo, nested};
+use super::{function_score, geo, knn, nested};
 use crate::json::read_object;
 use crate::limits::MAX_TERMS;
 use crate::options::{JsonOptions, array, finite, flag, list, object, single, text};
@@ -39,6 +39,7 @@ pub fn parse(context: &ParseContext, query: &Value, boost: f32) -> Result<Query>
         "bool" => boolean(context, body, boost),
         "geo_distance" | "geo_bounding_box" => geo::query(context, kind, body, boost),
         "function_score" => function_score::parse(context, body, boost, parse),
+        "knn" => knn::parse(context, body, boost, parse),
         "nested" => nested::query(context, body, boost, parse),
         "dis_max" => dis_max(context, body, boost),
         "boosting" => boosting(context, body, boost),

@@ -1,4 +1,4 @@
-//! Queries that depend on which terms the visible rows have.
+//! Queries that depend on which terms or vectors the visible rows have.
 //!
 //! Like Lucene's `MultiTermQuery`, each is rewritten to plain queries before any row is matched.
 //! `docs/text-queries.md` specifies the rewriting.
@@ -7,7 +7,7 @@ use std::hash::{Hash, Hasher};
 
 use snapdex_schema::FieldId;
 
-use super::Spans;
+use super::{Spans, VectorQuery};
 
 /// A query that is rewritten once its terms have been looked up in the whole index.
 #[derive(Clone, Debug, PartialEq)]
@@ -36,6 +36,13 @@ pub enum Expansion {
         /// The product of the boosts above it.
         boost: f32,
     },
+    /// The nearest matches of a query. Of two that are as near, the one with the lower key is kept.
+    Neighbours {
+        /// Its filter has no expansions.
+        query: VectorQuery,
+        /// How many are kept, at least 1.
+        k: usize,
+    },
     /// A `dis_max` of terms in several `text` fields, which all get nearly the same idf.
     Blended {
         /// Each term, with its field and the product of the boosts above it.
@@ -54,6 +61,7 @@ impl Hash for Expansion {
             Self::PhrasePrefix { field, spans, max_terms, .. } => {
                 (field, spans, max_terms).hash(state)
             }
+            Self::Neighbours { query, k } => (query, k).hash(state),
             Self::Blended { terms, .. } => {
                 terms.len().hash(state);
                 terms.iter().for_each(|(field, term, _)| (field, term).hash(state));

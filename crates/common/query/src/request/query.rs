@@ -8,7 +8,7 @@ use std::slice::{from_mut, from_ref};
 
 use snapdex_schema::{FieldId, Key};
 
-use super::{Expansion, FunctionScore, GeoArea, NestedQuery, Range, Scalar};
+use super::{Expansion, FunctionScore, GeoArea, NestedQuery, Range, Scalar, VectorQuery};
 use crate::TermPattern;
 
 /// A set of rows, each with an `f32` score.
@@ -92,6 +92,8 @@ pub enum Query {
     FunctionScore(Box<FunctionScore>),
     /// Rows with a child that matches.
     Nested(Box<NestedQuery>),
+    /// Rows with a vector near a given one.
+    Vector(Box<VectorQuery>),
     /// A boolean combination.
     Bool(Bool),
     /// Rows that match any of the queries. The score is the best score plus a fraction of the
@@ -143,6 +145,7 @@ impl Query {
             Query::Constant { filter, .. } => [from_ref(filter), &[], &[], &[]],
             Query::Bool(it) => [&it.must, &it.filter, &it.should, &it.must_not],
             Query::DisMax { queries, .. } => [queries, &[], &[], &[]],
+            Query::Vector(it) => [from_ref(&it.filter), &[], &[], &[]],
             Query::Nested(it) => [from_ref(&it.query), &[], &[], &[]],
             Query::FunctionScore(it) => {
                 functions = &it.functions;
@@ -160,6 +163,7 @@ impl Query {
             Query::Constant { filter, .. } => [from_mut(filter), &mut [], &mut [], &mut []],
             Query::Bool(it) => [&mut it.must, &mut it.filter, &mut it.should, &mut it.must_not],
             Query::DisMax { queries, .. } => [queries, &mut [], &mut [], &mut []],
+            Query::Vector(it) => [from_mut(&mut it.filter), &mut [], &mut [], &mut []],
             Query::Nested(it) => [from_mut(&mut it.query), &mut [], &mut [], &mut []],
             Query::FunctionScore(it) => {
                 functions = &mut it.functions;

@@ -5,6 +5,7 @@ mod bodies;
 mod dates;
 mod definitions;
 mod mapping_options;
+mod nested_and_vectors;
 mod parse_cache;
 mod queries;
 mod templates;

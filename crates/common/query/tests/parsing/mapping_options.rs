@@ -6,7 +6,7 @@ use snapdex_schema::Result;
 
 use crate::{NOW_MICROS, assert_refused, define};
 
-fn request(mappings: &Value, body: Value) -> Result<Request> {
+pub fn request(mappings: &Value, body: Value) -> Result<Request> {
     let mapping = define(&json!({"mappings": mappings}).to_string()).unwrap().mapping;
     Request::parse(&Body::parse(&body.to_string())?, &mapping, NOW_MICROS)
 }

@@ -28,6 +28,7 @@ pub fn of_query(query: &Query) -> u64 {
         Query::Constant { filter, .. } => of_query(filter),
         Query::FunctionScore(it) => of_query(&it.query),
         Query::Nested(it) => hash((21u8, it.path, of_query(&it.query))),
+        Query::Vector(it) => hash((22u8, it, of_query(&it.filter))),
         Query::Geo { field, area } => hash((20u8, field, area)),
         Query::DisMax { queries, .. } => at_least(1, queries),
         Query::Bool(it) => {
@@ -63,7 +64,7 @@ pub(super) fn has_postings_already(query: &Query, mapping: &Mapping) -> bool {
             let kind = mapping.field(*field).kind;
             values.len() == 1 && matches!(kind, FieldType::Text | FieldType::Keyword)
         }
-        Query::Pattern { .. } | Query::Expansion(_) | Query::Nested(_) => false,
+        Query::Pattern { .. } | Query::Expansion(_) | Query::Nested(_) | Query::Vector(_) => false,
         Query::Range { .. } | Query::Exists(_) | Query::Geo { .. } | Query::Phrase { .. } => false,
         Query::Spans { spans, .. } => spans.kind == SpansKind::Synonyms,
         Query::Constant { filter, .. } => has_postings_already(filter, mapping),
@@ -120,6 +121,10 @@ impl CacheKey {
             Query::Nested(it) => {
                 it.path.hash(self);
                 self.add_query(&it.query);
+            }
+            Query::Vector(it) => {
+                it.hash(self);
+                self.add_query(&it.filter);
             }
             Query::Geo { field, area } => (field, area).hash(self),
             Query::DisMax { queries, .. } => self.add_queries(queries),

@@ -39,6 +39,7 @@ impl<'a> TermLookup<'a> {
                 let sought = ends.map(|(_, prefix)| SoughtTerms::Prefix(prefix));
                 sought.map(|sought| TermLookup { sought, field, max_terms }).collect()
             }
+            Expansion::Neighbours { .. } => Vec::new(),
             Expansion::Blended { ref terms, .. } => {
                 terms.iter().map(|(field, term, _)| TermLookup::exact(*field, term)).collect()
             }

@@ -8,14 +8,17 @@
 //! A term that is among the first of the whole index is among the first of each leaf that has it. So
 //! one round finds exactly those terms, with their whole document frequencies.
 //!
+//! A `knn` query's [`neighbours`] are found in the same way.
+//!
 //! The round also counts the request's other scored terms. The next round can then score with the
 //! true statistics, which `min_score` needs before it can match.
 
 mod fuzzy;
 mod lookup;
+mod neighbours;
 mod rewrite;
 
-use snapdex_query::Request;
+use snapdex_query::{Expansion, Request, VectorQuery};
 use snapdex_schema::Result;
 use snapdex_segment::View;
 
@@ -40,6 +43,15 @@ fn lookups(request: &Request) -> Vec<TermLookup<'_>> {
     lookups
 }
 
+/// Each of a request's searches for neighbours, with its `k`.
+fn knn_queries(request: &Request) -> Vec<(&VectorQuery, usize)> {
+    let of_expansion = |expansion| {
+        let &Expansion::Neighbours { ref query, k } = expansion else { return None };
+        Some((query, k))
+    };
+    request.expansions().into_iter().filter_map(of_expansion).collect()
+}
+
 impl TermFindings {
     /// What is true of the parts of one leaf.
     pub fn find(
@@ -54,7 +66,10 @@ impl TermFindings {
             named.count(part.with_term_states(states), view, None, cache, &mut statistics)?;
         }
         let terms = TermLookup::find_all(&lookups(request), parts, cache)?;
-        Ok(TermFindings { terms, statistics })
+        let neighbours = knn_queries(request)
+            .into_iter()
+            .map(|(query, k)| neighbours::find(query, k, parts, cache));
+        Ok(TermFindings { terms, statistics, neighbours: neighbours.collect::<Result<_>>()? })
     }
 
     /// What is true of the whole index, given what each leaf has found.
@@ -62,9 +77,17 @@ impl TermFindings {
         let lookups = lookups(request);
         let mut terms = vec![FoundTerms::default(); lookups.len()];
         let mut statistics = Vec::new();
+        let knn_queries = knn_queries(request);
+        let mut neighbours = vec![Vec::new(); knn_queries.len()];
         for leaf in leaves {
-            if leaf.terms.len() != lookups.len() {
+            if leaf.terms.len() != lookups.len() || leaf.neighbours.len() != neighbours.len() {
                 return Err(malformed());
+            }
+            for ((&(_, k), all), more) in
+                knn_queries.iter().zip(&mut neighbours).zip(leaf.neighbours)
+            {
+                all.extend(more);
+                neighbours::keep_nearest(all, k);
             }
             for ((lookup, all), more) in lookups.iter().zip(&mut terms).zip(leaf.terms) {
                 lookup.merge(all, more);
@@ -72,19 +95,25 @@ impl TermFindings {
             statistics.push(leaf.statistics);
         }
         let statistics = ScoredTerms::of(request).add_up(statistics.into_iter())?;
-        Ok(TermFindings { terms, statistics })
+        Ok(TermFindings { terms, statistics, neighbours })
     }
 
     /// The request without expansions, and the statistics of its scored terms.
     pub fn rewrite(&self, request: &Request) -> Result<(Request, Vec<TermStatistics>)> {
         let lookups = lookups(request);
-        if lookups.len() != self.terms.len() {
+        let knn_queries = knn_queries(request);
+        if lookups.len() != self.terms.len() || knn_queries.len() != self.neighbours.len() {
             return Err(malformed());
         }
         let found = |lookup: TermLookup| {
             &self.terms[lookups.binary_search(&lookup).expect("every expansion has its lookups")]
         };
         let rewritten = request.rewritten(&|expansion| {
+            if let &Expansion::Neighbours { ref query, k } = expansion {
+                let place = knn_queries.iter().position(|&it| it == (query, k));
+                return query
+                    .of_neighbours(&self.neighbours[place.expect("it is one of the request's")]);
+            }
             let found = Vec::from_iter(TermLookup::of(expansion).into_iter().map(found));
             rewrite::to_plain_query(expansion, &found, request)
         });

@@ -34,6 +34,7 @@ pub(super) fn to_plain_query(
         Expansion::PhrasePrefix { field, ref spans, boost, .. } => {
             complete_phrase(field, spans.clone(), found, boost)
         }
+        Expansion::Neighbours { .. } => unreachable!("it has no terms"),
         Expansion::Blended { ref terms, tie_breaker } => {
             combine(blend(terms, found), |queries| Query::DisMax { queries, tie_breaker })
         }

@@ -19,6 +19,7 @@ use super::postings_cursor::PostingsCursor;
 use super::spans::SpanMatcher;
 use super::term_states::TermStates;
 use super::value_filters::{KeywordSetFilter, NumberRangeFilter, NumberSetFilter, overlaps};
+use super::vector::VectorMatcher;
 use crate::column_encoding::{numbers_equal_to, numbers_in};
 use crate::deadline::Deadline;
 use crate::doc_numbers::DocNumbers;
@@ -90,6 +91,10 @@ impl<'a> QueryCompiler<'a> {
                 | NestedFilter { part_children: 0, .. } => Filter::None,
                 nested => Filter::Nested(Box::new(nested)),
             },
+            Query::Vector(it) => {
+                let is_near = Filter::Vector(Box::new(VectorMatcher::new(it, self.reader)));
+                Filter::and(vec![self.filter(&it.filter)?, is_near])
+            }
             Query::Geo { field, area } => self.geo(*field, *area)?,
             Query::DisMax { queries, .. } => Filter::at_least(1, self.filters(queries)?),
         })
@@ -190,6 +195,7 @@ impl<'a> QueryCompiler<'a> {
 
     fn exists(self, field: FieldId) -> Filter<'a> {
         match self.mapping.field(field).storage() {
+            FieldStorage::Vector => Filter::HasText(self.reader.vectors(field).presence()),
             FieldStorage::Text => Filter::HasText(self.reader.lengths(field)),
             FieldStorage::Keyword { .. } => Filter::HasKeyword(self.reader.lengths(field)),
             FieldStorage::Integer | FieldStorage::Double => {

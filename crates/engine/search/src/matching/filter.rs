@@ -20,6 +20,7 @@ use super::phrase::PhraseMatcher;
 use super::postings_cursor::PostingsCursor;
 use super::spans::SpanMatcher;
 use super::value_filters::{KeywordSetFilter, NumberRangeFilter, NumberSetFilter};
+use super::vector::VectorMatcher;
 use crate::deadline::Deadline;
 use crate::doc_set::DocSet;
 
@@ -41,8 +42,9 @@ pub(crate) enum Filter<'a> {
     Numbers(Box<NumberSetFilter<'a>>),
     Range(Box<NumberRangeFilter<'a>>),
     Geo(Box<GeoFilter<'a>>),
+    Vector(Box<VectorMatcher<'a>>),
     Nested(Box<NestedFilter<'a>>),
-    /// A text that is not NULL.
+    /// A text or a vector that is not NULL.
     HasText(LengthColumn<'a>),
     /// A keyword with a value.
     HasKeyword(LengthColumn<'a>),
@@ -139,6 +141,7 @@ impl<'a> Filter<'a> {
     fn effort(&self) -> u8 {
         match self {
             Filter::Phrase(_) | Filter::Spans(_) | Filter::Nested(_) => 3,
+            Filter::Vector(_) => 4,
             Filter::Keywords(_) | Filter::Numbers(_) | Filter::Geo(_) => 2,
             Filter::Range(_) => 1,
             Filter::Not(filter) => filter.effort(),
@@ -172,6 +175,7 @@ impl<'a> Filter<'a> {
             Filter::Keywords(set) => set.retain(docs, deadline)?,
             Filter::Numbers(set) => set.retain(docs)?,
             Filter::Geo(area) => area.retain(docs)?,
+            Filter::Vector(matcher) => matcher.retain(docs, deadline)?,
             Filter::Nested(nested) => nested.retain(docs, deadline)?,
             Filter::Range(range) => range.filter.retain(docs)?,
             Filter::HasText(lengths) => Doc::try_retain(docs, |doc| lengths.has(doc))?,

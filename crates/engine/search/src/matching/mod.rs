@@ -27,6 +27,7 @@ mod sloppy;
 mod spans;
 mod term_states;
 mod value_filters;
+mod vector;
 
 pub(crate) use compile::QueryCompiler;
 pub(crate) use count::{count, is_worth_counting};
@@ -38,3 +39,4 @@ pub(crate) use planner::{find, find_all, find_among};
 pub(crate) use postings_cursor::PostingsCursor;
 pub(crate) use spans::SpanMatcher;
 pub(crate) use term_states::{TermOrdinals, TermStates};
+pub(crate) use vector::VectorMatcher;

@@ -438,7 +438,7 @@ impl<'q> ScoringClauses<'q> {
         self.count += 1;
         match ScoreKind::of(query) {
             ScoreKind::Zero => {}
-            ScoreKind::Functions(_) | ScoreKind::Nested(_) => {
+            ScoreKind::Functions(_) | ScoreKind::Nested(_) | ScoreKind::Vector(_) => {
                 unreachable!("these scores have no bounds")
             }
             ScoreKind::Constant(score) => self.constants += score,

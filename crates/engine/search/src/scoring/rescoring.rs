@@ -56,7 +56,7 @@ fn read_clause(
     }
     match kind {
         ScoreKind::Zero | ScoreKind::Constant(_) => {}
-        ScoreKind::Functions(_) | ScoreKind::Nested(_) => {
+        ScoreKind::Functions(_) | ScoreKind::Nested(_) | ScoreKind::Vector(_) => {
             unreachable!("these are never scored provisionally")
         }
         ScoreKind::Bm25 { field, terms: [term], .. } => {
@@ -123,7 +123,7 @@ fn score_clause(
     let kind = ScoreKind::of(query);
     let passes = !(is_optional && kind.needs_a_filter()) || inputs.next()? == 1;
     let score = match kind {
-        ScoreKind::Functions(_) | ScoreKind::Nested(_) => return None,
+        ScoreKind::Functions(_) | ScoreKind::Nested(_) | ScoreKind::Vector(_) => return None,
         ScoreKind::Zero => 0.0,
         ScoreKind::Constant(score) => score,
         ScoreKind::Bm25 { field, terms, boost } => {
@@ -201,7 +201,7 @@ fn top_score(query: &Query, weights: &QueryWeights) -> f32 {
         ScoreKind::Spans { field, spans, boost } => {
             weights.spans_bm25(field, spans, boost).weight()
         }
-        ScoreKind::Functions(_) | ScoreKind::Nested(_) => f32::INFINITY,
+        ScoreKind::Functions(_) | ScoreKind::Nested(_) | ScoreKind::Vector(_) => f32::INFINITY,
         kind @ (ScoreKind::Sum { .. } | ScoreKind::DisMax { .. }) => {
             kind.clauses().map(|(clause, _)| top_score(clause, weights)).sum()
         }

@@ -6,7 +6,7 @@
 use std::slice::from_ref;
 
 use snapdex_query::{
-    Bool, ChildScoreMode, ConstantScore, FunctionScore, NestedQuery, Query, Spans,
+    Bool, ChildScoreMode, ConstantScore, FunctionScore, NestedQuery, Query, Spans, VectorQuery,
 };
 use snapdex_schema::FieldId;
 
@@ -29,6 +29,8 @@ pub(crate) enum ScoreKind<'a> {
     Functions(&'a FunctionScore),
     /// The scores of the row's children.
     Nested(&'a NestedQuery),
+    /// The distance of the row's vector.
+    Vector(&'a VectorQuery),
 }
 
 impl<'a> ScoreKind<'a> {
@@ -58,6 +60,7 @@ impl<'a> ScoreKind<'a> {
             Query::Spans { field, ref spans, boost } => ScoreKind::Spans { field, spans, boost },
             Query::Bool(Bool { ref must, ref should, .. }) => ScoreKind::Sum { must, should },
             Query::FunctionScore(ref it) => ScoreKind::Functions(it),
+            Query::Vector(ref it) => ScoreKind::Vector(it),
             Query::Nested(ref it) => ScoreKind::of_nested(it),
             Query::DisMax { ref queries, tie_breaker } => {
                 ScoreKind::DisMax { queries, tie_breaker }
@@ -93,7 +96,8 @@ impl<'a> ScoreKind<'a> {
             | ScoreKind::Spans { .. }
             | ScoreKind::DisMax { .. }
             | ScoreKind::Functions(_)
-            | ScoreKind::Nested(_) => None,
+            | ScoreKind::Nested(_)
+            | ScoreKind::Vector(_) => None,
         }
     }
 
@@ -108,16 +112,17 @@ impl<'a> ScoreKind<'a> {
             ScoreKind::Zero
             | ScoreKind::Constant(_)
             | ScoreKind::Bm25 { .. }
+            | ScoreKind::Vector(_)
             | ScoreKind::Spans { .. } => (&[], &[]),
         };
         let required = required.iter().map(|clause| (clause, false));
         required.chain(optional.iter().map(|clause| (clause, true)))
     }
 
-    /// Whether any part of the score comes from functions or from children. Nothing in the index bounds
+    /// Whether any part of the score comes from functions, children or vectors. Nothing in the index bounds
     /// those, so every match must then be scored.
     pub fn is_unbounded(self) -> bool {
-        matches!(self, ScoreKind::Functions(_) | ScoreKind::Nested(_))
+        matches!(self, ScoreKind::Functions(_) | ScoreKind::Nested(_) | ScoreKind::Vector(_))
             || self.clauses().any(|(clause, _)| ScoreKind::of(clause).is_unbounded())
     }
 
@@ -125,7 +130,10 @@ impl<'a> ScoreKind<'a> {
     /// query is optional, each doc must first be tested against it.
     pub fn needs_a_filter(self) -> bool {
         match self {
-            ScoreKind::Constant(_) | ScoreKind::Sum { .. } | ScoreKind::Functions(_) => true,
+            ScoreKind::Constant(_)
+            | ScoreKind::Sum { .. }
+            | ScoreKind::Vector(_)
+            | ScoreKind::Functions(_) => true,
             ScoreKind::Zero
             | ScoreKind::Bm25 { .. }
             | ScoreKind::Spans { .. }

@@ -150,6 +150,7 @@ pub(crate) fn clauses_with_terms(query: &Query) -> Vec<&Query> {
         | ScoreKind::Spans { .. }
         | ScoreKind::Functions(_)
         | ScoreKind::Nested(_)
+        | ScoreKind::Vector(_)
         | ScoreKind::DisMax { .. } => vec![query],
         ScoreKind::Zero | ScoreKind::Constant(_) => Vec::new(),
     }
@@ -185,6 +186,7 @@ pub(crate) fn max_score(query: &Query, failed: &[&Query]) -> Option<f32> {
         | ScoreKind::Spans { .. }
         | ScoreKind::Functions(_)
         | ScoreKind::Nested(_)
+        | ScoreKind::Vector(_)
         | ScoreKind::DisMax { .. } => None,
         ScoreKind::Sum { must, should } => {
             let add = |sum: f64, clause| Some(sum + f64::from(max_score(clause, failed)?));

@@ -14,7 +14,7 @@ use super::score_kind::ScoreKind;
 use super::statistics::QueryWeights;
 use crate::deadline::Deadline;
 use crate::matching::{
-    Filter, NestedFilter, PhraseMatcher, PostingsCursor, QueryCompiler, SpanMatcher,
+    Filter, NestedFilter, PhraseMatcher, PostingsCursor, QueryCompiler, SpanMatcher, VectorMatcher,
 };
 
 /// Scores docs, which must ascend from call to call.
@@ -24,6 +24,7 @@ pub(crate) enum Scorer<'a> {
     Phrase(PhraseMatcher<'a>, Bm25Scorer<'a>),
     Spans(SpanMatcher<'a>, Bm25Scorer<'a>),
     Sum(Vec<Scorer<'a>>),
+    Vector(Box<VectorMatcher<'a>>),
     /// The best clause's score, plus this fraction of the others'.
     DisMax(Vec<Scorer<'a>>, f32),
     Functions(Box<Scorer<'a>>, FunctionScorer<'a>),
@@ -70,6 +71,7 @@ impl<'a> Scorer<'a> {
                 it.score_mode,
                 Box::new(Scorer::new(&it.query, weights, part.children(it.path))?),
             ),
+            ScoreKind::Vector(it) => Scorer::Vector(Box::new(VectorMatcher::new(it, part.reader))),
             ScoreKind::Sum { must: [only], should: [] } => Scorer::new(only, weights, part)?,
             ScoreKind::Sum { must, should } => {
                 let must = must.iter().map(|query| Scorer::new(query, weights, part));
@@ -123,6 +125,7 @@ impl<'a> Scorer<'a> {
                     &mut |docs: &_, scores: &mut _| scorer.score(docs, scores, deadline);
                 score_rows((filter, *mode), docs, scores, deadline, of_children)?;
             }
+            Scorer::Vector(matcher) => matcher.score(docs, scores, deadline)?,
             Scorer::Sum(clauses) => sum(clauses, docs, scores, deadline)?,
             Scorer::DisMax(clauses, tie_breaker) => {
                 best(clauses, *tie_breaker, docs, scores, deadline)?

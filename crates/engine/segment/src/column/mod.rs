@@ -20,6 +20,7 @@ mod range_mask;
 mod record_cache;
 mod stored;
 mod strings;
+mod vectors;
 mod zone_map;
 
 pub(crate) use bit_packing::{BitWriter, IntEncoding, width_of};
@@ -36,4 +37,5 @@ pub use range::RangeFilter;
 pub use record_cache::RecordCache;
 pub(crate) use stored::{FsstSymbol, StoredText};
 pub(crate) use strings::{OffsetTable, StringArray, text_of};
+pub use vectors::{Quantisation, VectorColumn};
 pub use zone_map::{ZoneMap, abbreviate, is_whole_text};

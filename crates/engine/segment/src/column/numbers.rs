@@ -256,6 +256,8 @@ pub(crate) fn value_of(number: i128, kind: FieldType) -> Value {
         FieldType::Date => Value::Date(number as i64),
         FieldType::Double | FieldType::Float => Value::Double(number_to_double(number as i64)),
         FieldType::ScaledFloat { .. } => Value::Decimal(number),
-        FieldType::Text | FieldType::Keyword | FieldType::Source => Value::Null,
+        FieldType::Text | FieldType::Keyword | FieldType::Source | FieldType::Vector(_) => {
+            Value::Null
+        }
     }
 }

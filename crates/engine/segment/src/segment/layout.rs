@@ -11,6 +11,7 @@
 //! | `BAND` | a numeric field | its range postings and sketch |
 //! | `TERM` | a text or keyword field | its postings, positions and dictionary |
 //! | `KWRD` | a keyword field | its zone map, and an array's elements |
+//! | `VECS` | a vector field | its vectors, exact and quantised |
 //! | `TEXT` | a text field | its stored text |
 
 use serde::{Deserialize, Serialize};
@@ -38,6 +39,7 @@ pub(crate) struct FieldLayout {
     pub terms: Option<TermsLayout>,
     pub keywords: Option<KeywordsLayout>,
     pub stored: Option<StoredTextLayout>,
+    pub vectors: Option<VectorsLayout>,
 }
 
 impl SegmentLayout {
@@ -67,6 +69,7 @@ impl FieldLayout {
             terms: directory.take(Some(field))?,
             keywords: directory.take(Some(field))?,
             stored: directory.take(Some(field))?,
+            vectors: directory.take(Some(field))?,
         })
     }
 }
@@ -231,4 +234,15 @@ pub(crate) struct BlockJoinLayout {
     pub docs: u32,
     pub children: OffsetTableLayout,
     pub parents: OffsetTableLayout,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct VectorsLayout {
+    pub present: PackedIntsId,
+    pub exact: StringArrayLayout,
+    pub quantised: StringArrayLayout,
+}
+
+impl Section for VectorsLayout {
+    const TAG: [u8; 4] = *b"VECS";
 }

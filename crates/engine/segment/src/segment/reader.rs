@@ -11,7 +11,7 @@ use super::layout::{
 use crate::block_cache::{Bytes, FileReader, Priority};
 use crate::column::{
     BlockJoin, KeyColumn, KeywordColumn, LengthColumn, NumericColumn, OffsetTable, PackedInts,
-    StoredText, StringArray, ZoneMap,
+    StoredText, StringArray, VectorColumn, ZoneMap,
 };
 use crate::error::ReadError;
 use crate::field_values::TermTexts;
@@ -147,6 +147,17 @@ impl<'a> SegmentReader<'a> {
         let StringArray { spans, bytes } = self.strings(stored.texts);
         let texts = StringArray { spans, bytes: bytes.at_most(Priority::Text) };
         StoredText { texts, symbols: &stored.symbols }
+    }
+
+    pub fn vectors(&self, field: FieldId) -> VectorColumn<'_> {
+        let Some(layout) = &self.field(field).vectors else { return VectorColumn::default() };
+        let StringArray { spans, bytes } = self.strings(layout.exact);
+        let exact = StringArray { spans, bytes: bytes.at_most(Priority::Text) };
+        VectorColumn {
+            present: self.ints(layout.present),
+            exact,
+            quantised: self.strings(layout.quantised),
+        }
     }
 
     pub fn join(&self, path: NestedId) -> BlockJoin<'_> {

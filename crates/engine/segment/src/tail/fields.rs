@@ -12,7 +12,7 @@ use super::columns::{GrowingInts, GrowingStringArray};
 use super::terms::{GrowingTerms, TailTerms, TailTermsState, TermPrefetch};
 use crate::column::{
     ArrayElement, KeywordColumn, LengthColumn, MinMax, NumberLists, NumericColumn, OffsetTable,
-    PackedInts, StoredText, number_of, split,
+    PackedInts, StoredText, VectorColumn, number_of, split,
 };
 use crate::ids::{Doc, Ordinal};
 use crate::occurrence::Occurrence;
@@ -37,6 +37,8 @@ pub(super) struct GrowingField {
     codes: GrowingInts<4>,
     code_ends: GrowingInts<8>,
     stored: Option<GrowingStringArray>,
+    /// The exact and the quantised vectors.
+    vectors: [GrowingStringArray; 2],
 }
 
 /// What is true of one field in one state of the tail.
@@ -77,6 +79,7 @@ impl GrowingField {
             lengths: GrowingInts::default(),
             codes: GrowingInts::default(),
             code_ends: GrowingInts::default(),
+            vectors: Default::default(),
             stored: (mapping.stores_text(id) && storage == FieldStorage::Text)
                 .then(GrowingStringArray::default),
         }
@@ -125,6 +128,7 @@ impl GrowingField {
             FieldStorage::Keyword { array: true } if !values.numbers().is_empty() => self
                 .push_array(terms, doc, Some(&NumberLists::terms_of(values.numbers())), appender),
             FieldStorage::Keyword { array: true } => self.push_array(terms, doc, texts, appender),
+            FieldStorage::Vector => unreachable!("vectors are pushed by `push_vector`"),
             FieldStorage::Integer | FieldStorage::Double => self.push_number(
                 state,
                 doc,
@@ -135,6 +139,18 @@ impl GrowingField {
         self.present.push(present.into(), appender);
         state.has_nulls |= !present;
         tokens
+    }
+
+    pub fn push_vector(
+        &self,
+        state: &mut TailFieldSummary,
+        vector: Option<&[f32]>,
+        appender: &mut Appender,
+    ) {
+        let strings = vector.map(VectorColumn::encode).unwrap_or_default();
+        self.vectors.iter().zip(strings).for_each(|(array, string)| array.push(&string, appender));
+        self.present.push(vector.is_some().into(), appender);
+        state.has_nulls |= vector.is_none();
     }
 
     /// Appends to a field that only counts another's tokens.
@@ -279,6 +295,12 @@ impl<'a> TailField<'a> {
             present,
             lengths: if is_single { present } else { self.per_doc(&self.arrays.lengths) },
         }
+    }
+
+    pub fn vectors(&self) -> VectorColumn<'a> {
+        let [exact, quantised] =
+            self.arrays.vectors.each_ref().map(|it| it.strings(self.docs, self.epoch));
+        VectorColumn { present: self.present(), exact, quantised }
     }
 
     pub fn stored(&self) -> StoredText<'a> {

@@ -32,7 +32,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use smallvec::SmallVec;
-use snapdex_schema::{Document, FieldId, Mapping, NestedId, Row, Scope};
+use snapdex_schema::{Document, FieldId, FieldStorage, Mapping, NestedId, Row, Scope};
 
 use self::append_vec::{Appender, ReclamationEpoch};
 use self::block_join::GrowingBlockJoin;
@@ -242,6 +242,10 @@ impl SharedTailArrays {
             self.mapping.iter().zip(self.fields.iter().zip(states))
         {
             if mapped.is_token_counter() || mapped.scope != scope {
+                continue;
+            }
+            if mapped.storage() == FieldStorage::Vector {
+                field.push_vector(state, document.vector(id).as_deref(), appender);
                 continue;
             }
             let tokens = field.push(state, doc, &document.values(id), appender);

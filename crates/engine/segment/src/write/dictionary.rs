@@ -60,7 +60,7 @@ impl<'a> SegmentMergeInputs<'a> {
                 let lengths = out.copy(self.each(|part| part.lengths(field).lengths))?;
                 out.keep_apart(lengths)
             }
-            FieldStorage::Integer | FieldStorage::Double => {
+            FieldStorage::Integer | FieldStorage::Double | FieldStorage::Vector => {
                 out.copy(self.each(|part| part.lengths(field).lengths))?
             }
         };

@@ -20,6 +20,7 @@ mod file_writer;
 mod range_postings;
 mod stored;
 mod term_merger;
+mod vectors;
 
 use std::fs::{self, File};
 use std::io;
@@ -169,6 +170,7 @@ impl<'a> SegmentMergeInputs<'a> {
                 }
                 out.section(Some(field), |out| self.arrays(out, field, &ordinals))
             }
+            FieldStorage::Vector => out.section(Some(field), |out| self.vectors(out, field)),
             FieldStorage::Integer | FieldStorage::Double => {
                 out.section(Some(field), |out| self.numbers(out, field))
             }

@@ -65,7 +65,7 @@ pub fn rows(key: &PrimaryKey, most: usize) -> impl Strategy<Value = Vec<Row>> + 
 
 fn value(field: &Field, variety: RandomRowVariety) -> BoxedStrategy<Value> {
     let value = match field.kind {
-        FieldType::Text | FieldType::Source | FieldType::GeoPoint => {
+        FieldType::Text | FieldType::Source | FieldType::GeoPoint | FieldType::Vector(_) => {
             text().prop_map(Value::Text).boxed()
         }
         FieldType::Keyword if !field.is_multi_valued => keyword().prop_map(Value::Text).boxed(),
