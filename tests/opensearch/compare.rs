@@ -147,9 +147,11 @@ impl Comparison<'_> {
         for (ours, theirs) in our_hits.iter().zip(their_hits) {
             for name in ["_source", "fields", "_version"] {
                 if !is_same_json(&ours[name], &theirs[name]) {
-                    let difference = differences::of_fields(&ours[name], &theirs[name])
-                        .filter(|_| name == "fields");
-                    self.allow(difference, name, &ours[name], &theirs[name])?;
+                    let [ours, theirs] =
+                        [ours, theirs].map(|it| differences::with_sorted_children(&it[name]));
+                    let difference =
+                        is_same_json(&ours, &theirs).then_some(Difference::ResponseMembers);
+                    self.allow(difference, name, &ours, &theirs)?;
                 }
             }
             // OpenSearch's own explanation of a function does not always add up to its score.

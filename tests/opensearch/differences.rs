@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 use snapdex_query::{Spread, iso_8601};
 
 use crate::compare::{
-    AggregationPair, Comparison, buckets, is_close, is_same_json, is_same_score, items, untyped,
+    AggregationPair, Comparison, buckets, is_close, is_same_score, items, untyped,
 };
 
 /// A row of the manual's table, which says what differs and why.
@@ -331,18 +331,17 @@ pub fn of_hits(comparison: &Comparison, keys: &[(String, Value)]) -> Result<Opti
     Ok(is_rounding.then_some(Difference::RoundedScores))
 }
 
-/// A hit's `fields` differ. OpenSearch does not keep the order of a child's values there.
-pub fn of_fields(ours: &Value, theirs: &Value) -> Option<Difference> {
-    let sorted = |fields: &Value| {
-        let mut fields = fields.as_object().cloned().unwrap_or_default();
-        let is_of_children =
-            |name: &str| name.starts_with("variants.") || name.starts_with("shop.offers.");
-        for (_, values) in fields.iter_mut().filter(|(name, _)| is_of_children(name)) {
-            values.as_array_mut()?.sort_by_key(Value::to_string);
+/// A hit's `fields` with its children's values sorted, since OpenSearch does not keep their order.
+pub fn with_sorted_children(fields: &Value) -> Value {
+    let mut fields = fields.clone();
+    for (name, values) in fields.as_object_mut().into_iter().flatten() {
+        if let Value::Array(values) = values
+            && (name.starts_with("variants.") || name.starts_with("shop.offers."))
+        {
+            values.sort_by_key(|it| (it.as_f64().map(f64::to_bits), it.to_string()));
         }
-        Some(Value::from(fields))
-    };
-    is_same_json(&sorted(ours)?, &sorted(theirs)?).then_some(Difference::ResponseMembers)
+    }
+    fields
 }
 
 /// The pages are the same, but not `max_score`.
