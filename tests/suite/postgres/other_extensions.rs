@@ -94,7 +94,12 @@ fn compare_with_pgvector(start: fn() -> Result<Cluster>) -> Result<()> {
     }
     let cluster = start()?;
     let mut sql = cluster.sql()?;
-    cluster.administrator("store-1")?.run("CREATE EXTENSION vector")?;
+    let mut superuser = if cluster.connector().is_some() {
+        cluster.administrator("store-1")?
+    } else {
+        cluster.sql()?
+    };
+    superuser.run("CREATE EXTENSION vector")?;
     let vector = "ARRAY(SELECT sin(n * at * at) FROM generate_series(1, 600) at)::vector";
     for (space, operator) in
         [("l2", "<->"), ("cosinesimil", "<=>"), ("innerproduct", "<#>"), ("l1", "<+>")]

@@ -55,6 +55,12 @@ impl TableValue {
             | Type::TEXT
             | Type::VARCHAR => column,
             Type::BPCHAR => format!("{column}::text{}", if is_array { "[]" } else { "" }),
+            _ if !is_array
+                && element_type(kind).name() == "vector"
+                && *element_type(kind).kind() == Kind::Simple =>
+            {
+                format!("{column}::real[]")
+            }
             _ => format!("to_json({column})"),
         }
     }
