@@ -22,6 +22,9 @@ use crate::group_commit::GroupCommit;
 use crate::latch::CountdownLatch;
 use crate::stream::ChangeStream;
 
+/// A writer that has sent more than this is doing bulk work, which gives way to short commits.
+const MAX_SHORT_BYTES: usize = 64 << 10;
+
 /// An open writer. Dropping it tells the shards that it aborted, so close its tokens first, and
 /// call [`Transaction::disarm_abort`] if its commit may have been logged.
 ///
@@ -35,6 +38,7 @@ pub struct Transaction {
     touched: BTreeMap<ShardId, (Arc<ChangeStream>, Serial)>,
     group_commit: Arc<GroupCommit>,
     replica_memory: ChangeReservation,
+    sent_bytes: usize,
 }
 
 /// A commit that is waiting for its changes to become durable on the shards.
@@ -90,6 +94,7 @@ impl Transaction {
             touched: BTreeMap::new(),
             group_commit,
             replica_memory,
+            sent_bytes: 0,
         }
     }
 
@@ -155,7 +160,8 @@ impl Transaction {
         // Each range that is added later needs a change, so this bounds the list.
         self.rolled_back.expect_short()?;
         self.replica_memory.add(&change)?;
-        let serial = stream.send(change).await?;
+        let (serial, bytes) = stream.send(change, self.is_bulk()).await?;
+        self.sent_bytes += bytes;
         let (_, mark) =
             self.touched.entry(stream.shard()).or_insert_with(|| (stream.clone(), serial));
         assert!(serial >= *mark, "a writer's mark must cover all its earlier changes");
@@ -191,7 +197,7 @@ impl Transaction {
         let Some(commit) = self.commit() else { return Ok(None) };
         let began = Instant::now();
         let _span = commit_span(&commit);
-        let _guard = self.group_commit.join(self.touched.values().cloned().collect());
+        let _guard = self.group_commit.join(self.marks_to_commit());
         if Bug::AcknowledgedEarly.is_planted() {
             return Ok(Some(commit));
         }
@@ -203,7 +209,7 @@ impl Transaction {
     /// Like [`prepare`](Self::prepare), but with a callback. It saves the database from waking one
     /// of its own tasks between the shards' answers and its log write.
     pub fn preparation(&self) -> PendingCommit {
-        let marks = self.touched.values().cloned().collect();
+        let marks = self.marks_to_commit();
         PendingCommit { commit: self.commit(), marks, group_commit: self.group_commit.clone() }
     }
 
@@ -220,6 +226,17 @@ impl Transaction {
     /// the log, the incarnation must end, which tells the shards that the writer aborted.
     pub fn disarm_abort(mut self) {
         self.touched.clear();
+    }
+
+    fn is_bulk(&self) -> bool {
+        self.sent_bytes > MAX_SHORT_BYTES
+    }
+
+    fn marks_to_commit(&self) -> Vec<(Arc<ChangeStream>, Serial)> {
+        if !self.is_bulk() {
+            self.touched.values().for_each(|(stream, _)| stream.record_short_commit());
+        }
+        self.touched.values().cloned().collect()
     }
 
     fn commit(&self) -> Option<Commit> {

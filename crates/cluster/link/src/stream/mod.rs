@@ -11,6 +11,7 @@
 //! Both are bounded, so a writer that is faster than the shard waits. Each shard has its own pair,
 //! so a stuck shard delays only the writers that change it.
 
+mod bulk_pacing;
 mod encoded_changes;
 mod outage;
 mod queue;
@@ -31,6 +32,7 @@ use snapdex_schema::{ErrorKind, Result};
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use self::bulk_pacing::BulkPacer;
 pub use self::encoded_changes::{EncodedChanges, encode};
 use self::outage::OutageDetector;
 pub use self::queue::{ChangeQueue, FlushUrgency};
@@ -66,6 +68,7 @@ pub struct ChangeStream {
     label: String,
     capacity_bytes: usize,
     queue: Mutex<ChangeQueue>,
+    pacer: Mutex<BulkPacer>,
     /// Tells the sender that the next batch has become due sooner.
     wakeup: Notify,
     /// The last change that a search waits for, possibly at a follower.
@@ -128,6 +131,7 @@ impl ChangeStream {
             label: format!("shard {} of index [{index_name}]", shard.number),
             capacity_bytes,
             queue: Mutex::new(ChangeQueue::new(capacity_bytes / QUEUES_PER_WINDOW)),
+            pacer: Mutex::default(),
             wakeup: Notify::new(),
             read_waits_for: watch::Sender::default(),
             replicated: watch::Sender::default(),
@@ -144,22 +148,58 @@ impl ChangeStream {
         self.shard
     }
 
-    /// Queues a writer's change, once there is room.
-    pub async fn send(&self, change: Change) -> Result<Serial> {
-        self.as_writer(self.room()).await?;
-        Ok(self.push(change))
+    /// Queues a writer's change, once there is room. Returns its serial and its size in bytes.
+    pub async fn send(&self, change: Change, is_bulk: bool) -> Result<(Serial, usize)> {
+        if !self.has_room(is_bulk) {
+            self.as_writer(self.room(is_bulk)).await?;
+        }
+        Ok(self.enqueue(is_bulk, |queue| queue.push(&change)))
     }
 
-    /// Empties `run` into the queue, once there is room.
+    /// Empties `run`, which is bulk work, into the queue once there is room.
     pub async fn send_encoded(&self, run: &mut EncodedChanges) -> Result<()> {
-        self.room().await?;
-        self.update_queue(|queue| queue.append(run));
+        if !self.has_room(true) {
+            self.room(true).await?;
+        }
+        self.enqueue(true, |queue| queue.append(run));
         Ok(())
     }
 
-    async fn room(&self) -> Result<()> {
-        let has_room = || self.queue.lock().has_room();
-        if has_room() { Ok(()) } else { self.wait_until(Serial(0), |_| has_room()).await }
+    fn has_room(&self, is_bulk: bool) -> bool {
+        let durable = match *self.state.borrow() {
+            StreamState::Durable(durable) => durable,
+            _ => Serial(u64::MAX),
+        };
+        self.has_room_at(durable, is_bulk)
+    }
+
+    fn has_room_at(&self, durable: Serial, is_bulk: bool) -> bool {
+        let must_wait = is_bulk && durable < self.pacer.lock().awaited();
+        !must_wait && self.queue.lock().has_room()
+    }
+
+    async fn room(&self, is_bulk: bool) -> Result<()> {
+        self.wait_until(Serial(0), |durable| self.has_room_at(durable, is_bulk)).await
+    }
+
+    fn enqueue(
+        &self,
+        is_bulk: bool,
+        add: impl FnOnce(&mut ChangeQueue) -> Serial,
+    ) -> (Serial, usize) {
+        self.update_queue(|queue| {
+            let before = queue.size_bytes();
+            let (last, bytes) = (add(queue), queue.size_bytes() - before);
+            if is_bulk && self.pacer.lock().add(last, bytes) {
+                queue.flush(last);
+            }
+            (last, bytes)
+        })
+    }
+
+    /// Notes that a writer which is not doing bulk work commits.
+    pub fn record_short_commit(&self) {
+        self.pacer.lock().record_short_commit();
     }
 
     /// Queues a change, even if the queue is full.
@@ -417,7 +457,12 @@ impl ChangeStream {
             }
             while let Some((batch, sent)) = window.send() {
                 let append = AppendBatch { shard: self.shard, batch };
-                let call = async move { (sent, leader.call(nodes, &append).await) };
+                let call = async move {
+                    let began = Instant::now();
+                    let reply = leader.call(nodes, &append).await;
+                    self.pacer.lock().record_round_trip(began.elapsed());
+                    (sent, reply)
+                };
                 calls.push(CommitStage::ShardsAppend.time(call));
             }
             if !calls.is_empty() {

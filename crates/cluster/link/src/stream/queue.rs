@@ -50,6 +50,11 @@ impl ChangeQueue {
         self.bytes < self.capacity_bytes
     }
 
+    /// The size of the changes that it holds.
+    pub fn size_bytes(&self) -> usize {
+        self.bytes
+    }
+
     /// Adds a change, even if the queue is full, and returns its serial.
     pub fn push(&mut self, change: &Change) -> Serial {
         self.add(1, |last| last.push(change))
