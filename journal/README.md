@@ -88,6 +88,7 @@ in the history, at the commit that its page names. Many things have since been r
 - [Small transactions on a logical subscriber](subscriber-commits.md)
 - [Writes while a shard is down](failing-fast.md)
 - [Commits with 1 and 16 clients, and designs for faster writes](commits-of-few-clients.md)
+- [Short commits beside bulk work](short-commits-first.md)
 - [PostgreSQL and the map's epoch](postgres-epochs.md)
 - [A failover without a rebuild](failover.md)
 - [What an index costs a PostgreSQL commit](postgres-commit-cost.md)

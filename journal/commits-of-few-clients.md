@@ -22,6 +22,16 @@ The machine had a load of 130 to 240 on 32 cores, and the nodes got about one co
 These do not separate the rules. The choice rests on an argument: clients that come straight back never wait for the timer, and arrivals from many clients still gather, which [saved the nodes 30%](commits-without-waiting.md#steps).
 Raft's pause was left alone, since it was not tried at 25,000 commits a second, which it is there for.
 
+A second try had less in its way: a load of 80, mostly at the lowest priority. One cluster, in memory, took updates of 100,000 listings in six shards, and changed its rule every 3 s.
+
+| commits a second | 4 clients | 16 | 90 | the nodes' µs a commit at 6,000 a second |
+|---|---|---|---|---|
+| **until as large as the last** | 1,740; 2,161; 1,986 | 3,399; 4,454; 4,144 | 9,812; 14,852; 15,106 | 165; 262; 212 |
+| no pause | 1,752; 2,000; 2,212 | 3,676; 4,397; 3,238 | 14,855; 12,266; 7,619 | 243; 259; 217 |
+| no pause, and groups overlap | 2,908; 2,827; 2,776 | 5,175; 5,302; 4,944 | 15,392; 15,787; 8,431 | 307; 297; 230 |
+
+So the pause now costs nothing, and overlapping would gain a fifth to two thirds with few clients. We did not adopt it, because it gives each commit a round of its own on nodes that are also searching. What that costs `slice` was not measured.
+
 ## The floor
 
 A bare round trip over loopback took 13 to 17 µs, an fsync in memory 1 µs, and a plain update 29 to 39 µs. That makes a floor of about 65 µs. One client's median was 833, 1,047 and 1,129 µs, and the link never pauses for one client.
@@ -45,9 +55,6 @@ The spool of a prepared transaction holds these frames, so it needs a reader for
 
 **Parallel builds.** The nodes use 20 to 60 times the scanner's CPU, so more scanners help only once the nodes have that many cores. Building each shard once and copying its segments would save up to two thirds, and should come first.
 Then workers import the builder's snapshot, take ranges of each `Heap`'s pages, and each get a connection and a `BackfillSender`. The builder must hear that each has finished before it completes the backfill. One that has written the table scans alone.
-
-**Short commits first.** A stream is one queue, so a commit can wait behind 5 MiB, which is 3,000 wide rows or 0.2 s of a replica's time. Serials cannot be reordered, but bulk changes can be kept from getting theirs.
-Admit a backfill, or a writer past its first 64 KiB, only while the shard's unanswered bytes are below what it applies in a millisecond or two. Do so only if a short commit came in the last second. That changes `ChangeStream::room`, and no protocol.
 
 **Unchanged text.** It is over four fifths of a wide update's cost on the nodes. Sending only the changed columns saves bytes but no indexing, and makes a replica depend on the old version. Reusing tokens saves the analysis, but not postings, seals or merges.
 To save it all, a version must point at an earlier doc for its text, and searches must map text docs to the visible version. That adds a step to every text search, so measure it on `slice` first, and use it only for long fields. The undo log must cover the pointer.

@@ -98,3 +98,15 @@ Nor was caching an entry only when it is seen again, which matters where request
 | 6a5a5e05 | 1,425; 1,088; 1,215 | 198,000; 177,000; 195,000 |
 
 So searches are unchanged within the noise, and builds are slower. Holds this short warm up for only 10 s, and four runs were still getting faster.
+
+## The check of the epoch
+
+Three nodes threw a temporary switch together every half second, for a minute, while other work kept the machine busy.
+
+| the nodes' CPU, against the unchanged rule | no check of the epoch | snapshots and reads of the feed 3 to 4 ms apart |
+|---|---|---|
+| `slice` at 16,000 searches a second, 5.8 cores | +0.1%, standard error 1.9 | −1.2%, 1.6 |
+| 20,000 searches a second of a stale index, which do nothing else | −0.08 cores | −0.08 cores |
+| 6,000 of those | −0.18 cores | −0.18 cores |
+
+The first run was saturated at times, which hides a difference. The other two put the check at 1 to 2% of the 9 cores that `slice` uses at its peak.
