@@ -104,6 +104,24 @@ fn a_large_transaction_is_streamed_and_only_what_it_commits_is_seen() -> Result<
     cluster.verify("items")
 }
 
+/// The server cannot stream half a row, so it spills the savepoint's changes to disk first.
+#[test]
+fn a_savepoint_is_rolled_back_even_if_the_server_does_not_report_that() -> Result<()> {
+    let (cluster, mut sql) = with_items(20)?;
+    sql.run("ALTER TABLE items ADD story text, ALTER story SET STORAGE EXTERNAL")?;
+    let mut large = cluster.sql()?;
+    large.run("BEGIN; UPDATE items SET price = -1 WHERE id = 1; SAVEPOINT a")?;
+    large.run("DELETE FROM items WHERE id < 5; SAVEPOINT b; DELETE FROM items; RELEASE b")?;
+    large.run(&insert(100, 10_000))?;
+    large.run("INSERT INTO items VALUES (0, 'long', 1, repeat('x', 6000000))")?;
+    compare(&mut sql)?;
+    large.run("ROLLBACK TO a; UPDATE items SET price = -2 WHERE id = 2; RELEASE a")?;
+    large.run("UPDATE items SET price = -3 WHERE id = 3; COMMIT")?;
+    compare(&mut sql)?;
+    assert_eq!(builds(&cluster)?, 1);
+    cluster.verify("items")
+}
+
 #[test]
 fn a_toast_value_that_an_update_leaves_alone_stays_in_the_index() -> Result<()> {
     let (cluster, mut sql) = with_items(5)?;

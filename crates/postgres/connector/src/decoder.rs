@@ -5,6 +5,7 @@
 //! decoding waits, and the slot keeps the WAL.
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
@@ -17,6 +18,7 @@ use snapdex_relay::xid::Xid;
 use snapdex_schema::ErrorKind;
 use tokio::sync::{Semaphore, mpsc};
 
+use crate::login::Session;
 use crate::pgoutput::{self, Change, Event, RelationColumn};
 use crate::replication::{Lsn, Receiver, Streamed};
 use crate::tenure::{DecodedCommit, Ended, Retirement, Step, Tenure};
@@ -25,6 +27,11 @@ use crate::tokens::TokenMessage;
 
 pub const RETRY_PAUSE: Duration = Duration::from_millis(20);
 const MAX_QUEUED_TOKEN_BYTES: usize = 128 << 20;
+
+/// The slot keeps the server from forgetting these outcomes.
+const ABORTED: &str = "
+    SELECT id, status FROM unnest($1::bigint[]) id, pg_xact_status(id::text::xid8) status
+    WHERE status IS NULL OR status = 'aborted'";
 
 pub struct Decoder<'a> {
     tenure: &'a Tenure,
@@ -45,9 +52,11 @@ pub struct Decoder<'a> {
 
 struct Writer {
     transaction: Transaction,
-    /// It is raised whenever a subtransaction makes its first change, or is rolled back.
+    /// It is raised whenever another subtransaction makes a change, or one is rolled back.
     command: Command,
-    first_commands: HashMap<u32, Command>,
+    /// The commands from each one's first change to its last. All were made by it or within it.
+    subtransactions: HashMap<u32, Range<Command>>,
+    rolled_back: Vec<Range<Command>>,
     streamed_tables: Vec<u32>,
     spoiled: Vec<Spoilage>,
 }
@@ -82,9 +91,10 @@ impl<'a> Decoder<'a> {
     }
 
     pub async fn run(mut self, mut stream: Receiver) -> Result<()> {
+        let session = self.tenure.server.connect().await?;
         loop {
             let step = match stream.next().await? {
-                Streamed::Data(data) => self.decode(&data).await?,
+                Streamed::Data(data) => self.decode(&data, &session).await?,
                 Streamed::Reached(position) => Some(Step::Reached(position)),
             };
             let Some(step) = step else { continue };
@@ -95,7 +105,7 @@ impl<'a> Decoder<'a> {
         }
     }
 
-    async fn decode(&mut self, data: &[u8]) -> Result<Option<Step>> {
+    async fn decode(&mut self, data: &[u8], session: &Session) -> Result<Option<Step>> {
         let (subtransaction, event) = pgoutput::parse(data, self.is_streamed)?;
         match event {
             Event::Begin { xid, is_streamed } => {
@@ -106,7 +116,10 @@ impl<'a> Decoder<'a> {
             Event::Commit { xid, end } => {
                 let xid = xid.map_or(self.current, |xid| self.current.nearest(xid));
                 return Ok(Some(match self.end(xid) {
-                    Some(writer) => Step::Commit(writer.commit(xid, Lsn(end))),
+                    Some(mut writer) => {
+                        writer.roll_back_unreported(xid, session).await?;
+                        Step::Commit(writer.commit(xid, Lsn(end)))
+                    }
                     None => Step::Reached(Lsn(end)),
                 }));
             }
@@ -172,7 +185,8 @@ impl<'a> Decoder<'a> {
         let writer = self.writers.entry(self.current).or_insert_with(|| Writer {
             transaction: link.transaction(self.current.0),
             command: Command(0),
-            first_commands: HashMap::new(),
+            subtransactions: HashMap::new(),
+            rolled_back: Vec::new(),
             streamed_tables: Vec::new(),
             spoiled: Vec::new(),
         });
@@ -182,10 +196,7 @@ impl<'a> Decoder<'a> {
                 writer.streamed_tables.push(table);
                 state.lock().streamed.push((self.current, table));
             }
-            writer.first_commands.entry(subtransaction).or_insert_with(|| {
-                writer.command.0 += 1;
-                writer.command
-            });
+            writer.enter(subtransaction);
         }
         let version = captures_version.load(SeqCst);
         if std::mem::replace(&mut self.captures_version, version) != version {
@@ -263,16 +274,42 @@ impl Writer {
         self.spoiled.push(Spoilage { command: self.command, generation, retirement, reason });
     }
 
+    fn enter(&mut self, subtransaction: u32) {
+        let next = Command(self.command.0 + 1);
+        let commands = self.subtransactions.entry(subtransaction).or_insert(next..next);
+        if !commands.contains(&self.command) {
+            self.command = next;
+            commands.end = Command(next.0 + 1);
+        }
+    }
+
     /// Whatever followed a subtransaction's first change was made by it or within it.
     fn roll_back(&mut self, subtransaction: u32) {
-        if let Some(first) = self.first_commands.remove(&subtransaction) {
+        if let Some(Range { start: first, .. }) = self.subtransactions.remove(&subtransaction) {
             self.command.0 += 1;
-            self.transaction.roll_back(first..self.command);
+            self.rolled_back.push(first..self.command);
             self.spoiled.retain(|it| it.command < first);
         }
     }
 
-    fn commit(self, xid: Xid, end: Lsn) -> DecodedCommit {
+    /// The server does not report the rollback of a subtransaction that it spilled to disk and then
+    /// streamed, so it is asked. What such a one spoiled stays spoiled, since later changes were skipped.
+    async fn roll_back_unreported(&mut self, xid: Xid, session: &Session) -> Result<()> {
+        let ids = self.subtransactions.keys().map(|&id| xid.nearest(id));
+        let ids = Vec::from_iter(ids.filter(|&id| id != xid).map(|id| id.0 as i64));
+        if !ids.is_empty() {
+            for row in session.query(ABORTED, &[&ids]).await? {
+                row.try_get::<_, &str>(1).context("the server has forgotten a subtransaction")?;
+                let id = row.get::<_, i64>(0) as u32;
+                self.rolled_back.push(self.subtransactions[&id].clone());
+            }
+        }
+        Ok(())
+    }
+
+    fn commit(mut self, xid: Xid, end: Lsn) -> DecodedCommit {
+        self.rolled_back.sort_unstable_by_key(|commands| commands.end);
+        self.rolled_back.into_iter().for_each(|commands| self.transaction.roll_back(commands));
         self.spoiled.iter().for_each(|it| tracing::warn!("{}", it.reason));
         let spoiled = self.spoiled.iter().map(|it| (it.generation, it.retirement)).collect();
         DecodedCommit { xid, end, writer: self.transaction, record: None, spoiled }
