@@ -126,3 +126,15 @@ fn search(
     }
     panic!("the rounds do not end");
 }
+
+#[test]
+fn another_searchs_messages_cause_no_panic() {
+    let mut refusals = 0;
+    for mut seed in seeds().into_iter().filter(|seed| seed[0] >= ROUND_REQUEST) {
+        for body in 0..BODIES.lines().count() as u8 {
+            seed[1] = body;
+            refusals += usize::from(run(&seed).is_none());
+        }
+    }
+    assert!(refusals > 0);
+}

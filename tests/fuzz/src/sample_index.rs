@@ -87,19 +87,19 @@ pub fn with_cache<T>(work: impl FnOnce(IndexCacheHandle) -> T) -> T {
     )
 }
 
+/// It panics unless the response is JSON.
 pub fn search(body: &Body, views: &[View], now_micros: i64) -> Result<String> {
     let request = Request::parse(body, &MAPPING, now_micros)?;
-    with_cache(|cache| {
+    let json = with_cache(|cache| {
         let views = restrict(&request, &MAPPING, views.into(), cache, deadline())?;
         print(&search_locally(&request, &MAPPING, &views, cache, deadline())?, &request)
-    })
+    })?;
+    assert!(serde_json::from_str::<serde::de::IgnoredAny>(&json).is_ok(), "not JSON: {json}");
+    Ok(json)
 }
 
-/// It panics unless the response is JSON.
 pub fn print(result: &SearchResult, request: &Request) -> Result<String> {
     let metadata =
         ResponseMetadata { index: "shop", shards: 1, took: Duration::ZERO, pit_id: None };
-    let json = result.to_json(request, &MAPPING, &metadata, &|_| Ok(()))?;
-    assert!(serde_json::from_str::<serde::de::IgnoredAny>(&json).is_ok(), "not JSON: {json}");
-    Ok(json)
+    result.to_json(request, &MAPPING, &metadata, &|_| Ok(()))
 }

@@ -19,7 +19,7 @@ use crate::aggregation::{AggregationContext, MatchAggregator};
 use crate::cache::{CachingMatcher, IndexCacheHandle};
 use crate::deadline::{Deadline, ExecutionPhase, YieldCheck};
 use crate::doc_set::DocSet;
-use crate::hits::{LocalScoreCollector, PartMatches, TopHitsCollector, wanted};
+use crate::hits::{LocalScoreCollector, PartMatches, TopHitsCollector, can_score_locally, wanted};
 use crate::lazy_doc_set::{LazyDocSet, LeafDocs};
 use crate::matching::{Filter, LazyMatches, QueryCompiler, TermOrdinals, find_among};
 use crate::messages::{
@@ -162,6 +162,9 @@ impl<'a> LeafSearch<'a> {
             &HitsRequest::Count { provisional_hits } => {
                 response.statistics = self.find(&terms, true)?;
                 if provisional_hits > 0 {
+                    if !can_score_locally(self.request, &terms) {
+                        return Err(malformed());
+                    }
                     let statistics = response.statistics.clone();
                     response.provisional =
                         self.rank_provisionally(provisional_hits, &terms, statistics)?;

@@ -38,7 +38,7 @@ mod top_k;
 use snapdex_query::Request;
 
 pub(crate) use self::collector::{SuspendedHits, TopHitsCollector};
-pub(crate) use self::local_scoring::LocalScoreCollector;
+pub(crate) use self::local_scoring::{LocalScoreCollector, is_possible as can_score_locally};
 pub(crate) use self::pruning::PartMatches;
 pub(crate) use self::reducer::HitReducer;
 
