@@ -32,3 +32,15 @@ Files are polled, because Kubernetes sends no signal. Connections that were made
 
 The lookup used to be inside each attempt's one second, and attempts are 50 ms apart. That one design caused three faults: a slow resolver never finished, a silent first address used up the second, and a missing name was looked up 39 times per second.
 A longer timeout would have delayed noticing a dead peer. So the lookup now outlives the attempt, and its answer is shared.
+
+## What it costs
+
+`bench/run slice --rows 2000000 --hold-seconds 30 --rate 1500 --parts quiet`, without and with `--secure`. The machine's load was about 200, so no peak could be found, and each pair ran side by side to share the noise. The figures are the nodes' milliseconds of CPU per search.
+
+| seed | with writes | without writes | flat out, for 2.5 s | p99 with writes, ms |
+|---|---|---|---|---|
+| 1 | 0.901, 0.917 | 0.614, 0.612 | 0.320, 0.316 | 493, 3,252 |
+| 2 | 1.233, 1.230 | 0.765, 0.776 | 0.176, 0.191 | 115, 107 |
+| 3 | 1.112, 1.108 | 0.661, 0.673 | 0.210, 0.221 | 145, 139 |
+
+So clients' TLS adds up to 16 µs to a search: under 2% at this rate, but up to 9% of the cheapest searches. In the worst p99 the driver itself was 2 s late. Members used TLS in all six runs, and that was not compared with the old cipher.
