@@ -124,7 +124,7 @@ impl<'a> PostingsCursor<'a> {
     /// The docs, if they are many and lie side by side, as in the field that a segment is sorted
     /// by. It must be asked before anything else.
     pub fn as_run(&mut self) -> Option<Range<Doc>> {
-        if self.postings.bitmap().is_some() || !self.postings.may_be_a_run() {
+        if self.postings.bitmap().is_some() {
             return None;
         }
         let end = self.postings.last()?.0.checked_add(1)?;

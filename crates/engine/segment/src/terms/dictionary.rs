@@ -174,7 +174,7 @@ impl<'a> TermDictionary<'a> {
         });
         let guessed: SmallVec<[_; 32]> = guessed.collect();
         let mut blocks = BlockSet::default();
-        for &(texts, lists, at) in &guessed {
+        for &(texts, lists, at) in guessed.iter().filter(|it| it.0.bytes.is_paged()) {
             texts.spans.prefetch(at, &mut blocks);
             lists.lists.spans.prefetch(at, &mut blocks);
         }

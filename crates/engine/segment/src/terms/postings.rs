@@ -303,11 +303,6 @@ impl<'a> Postings<'a> {
         if let PostingsSource::Sealed(list) = &self.source { list.last() } else { None }
     }
 
-    /// False if the docs are few, or are known not to lie side by side. It decodes nothing.
-    pub fn may_be_a_run(&self) -> bool {
-        matches!(&self.source, PostingsSource::Sealed(list) if list.may_be_a_run())
-    }
-
     /// The positions of the term in the docs of the current block.
     #[inline]
     pub fn positions(&mut self) -> Result<Positions<'_>, ReadError> {

@@ -6,14 +6,11 @@ use super::{PADDING_BYTES, PostingsReader, split_flags_and_size, split_varint};
 use crate::block_cache::{BlockSet, Bytes};
 use crate::column::StringArray;
 use crate::error::ReadError;
-use crate::simd::prefetch;
 use crate::terms::doc_gaps::BLOCK_DOCS;
 use crate::terms::postings::PostingsChunk;
 
 /// The number of a list's docs, its flags and its size take at most this much.
 const HEAD_BYTES: usize = 10;
-/// The processor takes about this long to notice that a list is being read.
-const PREFETCHED_BYTES: usize = 768;
 /// A list that is no longer than this is loaded with its positions, which saves a read.
 const SHORT_LIST_BYTES: usize = 4096;
 
@@ -55,14 +52,7 @@ impl<'a> PostingLists<'a> {
     /// Announces that the start of a list will be read.
     #[inline]
     pub fn prefetch(&self, index: usize, blocks: &mut BlockSet<'a>) -> Result<(), ReadError> {
-        if index < self.len as usize {
-            let span = self.lists.spans.get(index)?;
-            let list = self.lists.bytes.skip(span.start);
-            blocks.add(&list, 0..HEAD_BYTES);
-            let lines = list.plain.chunks(64).take(span.len().min(PREFETCHED_BYTES).div_ceil(64));
-            lines.for_each(prefetch::<1>);
-        }
-        Ok(())
+        self.onwards(index).map(|list| blocks.add(&list, 0..HEAD_BYTES))
     }
 
     /// A list and all the bytes after it.

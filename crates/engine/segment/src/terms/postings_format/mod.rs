@@ -46,8 +46,6 @@ const ENTRY_BYTES: usize = (LAST_DOC_BITS + BLOCK_END_BITS) as usize / 8;
 const TEXT_ENTRY_BYTES: usize = ENTRY_BYTES + Impact::BYTES + BLOCK_END_BITS as usize / 8;
 /// The kernels are quickest if they may load this far beyond what they decode.
 const PADDING_BYTES: usize = 64;
-/// How far ahead of the block that is being decoded a list is prefetched.
-const READ_AHEAD_BYTES: usize = 640;
 /// The flags of a list that has a table.
 const HAS_IMPACTS: u8 = 1;
 const HAS_BITMAP: u8 = 2;
@@ -202,12 +200,6 @@ impl<'a> PostingsReader<'a> {
         self.entries().checked_sub(1).map(|block| Doc(self.last_doc(block)))
     }
 
-    /// Whether there is a second block, and its docs lie side by side.
-    pub fn may_be_a_run(&self) -> bool {
-        let docs = BLOCK_DOCS.min((self.len as usize).saturating_sub(BLOCK_DOCS));
-        self.entries() > 1 && self.last_doc(1).wrapping_sub(self.last_doc(0)) as usize == docs
-    }
-
     /// Passes over the blocks that end before `target`.
     #[inline]
     pub fn skip_to(&mut self, target: Doc) {
@@ -249,9 +241,6 @@ impl<'a> PostingsReader<'a> {
         let start = before.map_or(0, |block| self.end(block));
         let (header, bytes) = skip(self.blocks, start).split_first_chunk()?;
         let widths = BlockBitWidths::from_header(u16::from_le_bytes(*header));
-        if before.is_none() && self.entry_bytes > 0 {
-            prefetch::<{ READ_AHEAD_BYTES / 64 }>(bytes);
-        }
         Some((widths, bytes, before.map(|block| self.last_doc(block))))
     }
 
@@ -290,9 +279,6 @@ impl<'a> PostingsReader<'a> {
                 .try_for_each(|(words, first)| each(PostingsChunk::Bits { first, words }));
         }
         while let Some((widths, bytes, after)) = self.next_block() {
-            if self.next + 2 < self.entries() {
-                prefetch::<4>(skip(bytes, READ_AHEAD_BYTES));
-            }
             if let DocGapEncoding::Bitmap = widths.gaps
                 && let Some((first, words, _)) = read_bitmap(bytes, after)
             {
