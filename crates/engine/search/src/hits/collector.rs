@@ -39,8 +39,6 @@ const BY_SCORE: &SortKey =
 /// With fewer matches than this, scoring them all is quicker than splitting them into tiers.
 const MIN_MATCHES_FOR_TIERS: u64 = 1024;
 const MIN_MATCHES_FOR_TOP_TIER: u64 = 64;
-/// Up to this many matches of a part are ranked by score without opening its sort columns.
-const MAX_MATCHES_WITHOUT_TOP_K: u64 = 64;
 /// Matches that have scored terms are collected separately if they are at most one in this many
 /// matches.
 const MIN_MATCHES_PER_MATCH_WITH_TERMS: u64 = 4;
@@ -301,16 +299,6 @@ impl<'a> TopHitsCollector<'a> {
     ) -> Result<()> {
         let PartMatches { view, part, .. } = matches;
         let scores = || LazyScores::new(self.scored, self.weights, part);
-        let is_by_score = constant_score.is_none() && begins_with_best_score(self.sort);
-        if is_by_score
-            && matches.count <= MAX_MATCHES_WITHOUT_TOP_K
-            && self.after.is_none()
-            && self.collapse.is_none()
-            && let DocSet::List { docs, .. } = matches.docs.all()?
-        {
-            let mut scores = scores();
-            return self.collect_few(matches, docs, scores.of(docs)?);
-        }
 
         let values_of = |key: &OrderedKey| Vec::from_iter(key.values().map(SortValue::of_decoded));
         let threshold = self.threshold.as_ref().map(values_of);
@@ -336,6 +324,7 @@ impl<'a> TopHitsCollector<'a> {
         }
         let mut top = TopK::new(self.k, columns, after, threshold);
 
+        let is_by_score = constant_score.is_none() && begins_with_best_score(self.sort);
         if is_by_score {
             offer_by_score(
                 &mut top,
@@ -367,27 +356,6 @@ impl<'a> TopHitsCollector<'a> {
         drop(top);
         self.max_score = self.max_score.into_iter().chain(max_score).reduce(f32::max);
         self.add_candidates(matches, docs, best_scores)
-    }
-
-    /// Takes the hits among a few matches, if the sort begins with the best score. Most small parts
-    /// have none, which their scores alone show.
-    fn collect_few(
-        &mut self,
-        matches: PartMatches<'a, '_>,
-        docs: &[Doc],
-        scores: &[f32],
-    ) -> Result<()> {
-        self.max_score = self.max_score.iter().chain(scores).copied().reduce(f32::max);
-        let mut least =
-            self.threshold.as_ref().and_then(OrderedKey::first_number).map(SortValue::Number);
-        if scores.len() > self.k {
-            let kth = *scores.to_vec().select_nth_unstable_by(self.k - 1, |a, b| b.total_cmp(a)).1;
-            least = least.max(Some(SortValue::of_score(kth)));
-        }
-        let may_be_hit = |&(_, score): &(Doc, f32)| Some(SortValue::of_score(score)) >= least;
-        let (docs, scores) =
-            docs.iter().copied().zip(scores.iter().copied()).filter(may_be_hit).unzip();
-        self.add_candidates(matches, docs, scores)
     }
 
     fn add_candidates(

@@ -307,8 +307,7 @@ pub(super) fn offer_by_score(
         if !competitive.next(threshold, &mut docs, part.deadline)? {
             return Ok(());
         }
-        let exact = competitive.exact_scores(query).map_or_else(|| scores.of(&docs), Ok)?;
-        top.offer_scored(&docs, exact)?;
+        top.offer_scored(&docs, scores.of(&docs)?)?;
     }
 }
 

@@ -86,20 +86,12 @@ struct TermScorer<'a> {
     max_score: f32,
 }
 
-/// Some of one term's postings, with their scores.
+/// A block of one term's postings, with their scores.
 #[derive(Default)]
 struct ScoredPostings {
     docs: Vec<Doc>,
     frequencies: Vec<u32>,
     scores: Vec<f32>,
-}
-
-impl ScoredPostings {
-    fn clear(&mut self) {
-        self.docs.clear();
-        self.frequencies.clear();
-        self.scores.clear();
-    }
 }
 
 impl<'a> BlockMaxScorer<'a> {
@@ -239,14 +231,6 @@ impl<'a> BlockMaxScorer<'a> {
         Ok(!docs.is_empty())
     }
 
-    /// The scores of the docs that [`next`](Self::next) gave, if `query` is one term and they were
-    /// computed. A sum would be rounded in another way than a true score is.
-    pub fn exact_scores(&self, query: &Query) -> Option<&[f32]> {
-        let is_exact =
-            matches!(query, Query::Word { .. }) && self.scores.iter().all(|&it| it > 0.0);
-        is_exact.then_some(&self.scores)
-    }
-
     /// How many of the first terms are to be read, or `None` if the matches are better candidates.
     fn essential_terms(&self, needed: f32) -> Option<usize> {
         if needed.is_nan() || needed <= 0.0 {
@@ -300,17 +284,8 @@ impl<'a> BlockMaxScorer<'a> {
         let Some(first) = starts.min() else { return Ok(None) };
 
         if let [term] = &mut terms[..essential] {
-            // Most blocks leave only a doc or two, whose lengths are read together.
-            let mut next = Some(first);
-            block.clear();
-            while block.docs.len() < MIN_BATCH_DOCS
-                && let Some(from) = next
-            {
-                deadline.spend(Postings::BLOCK_DOCS)?;
-                let after = term.read_block(from..Doc(u32::MAX), by_essential_terms, block);
-                next = term.seek(after, by_term(term));
-            }
-            term.formula.apply(&block.docs, &block.frequencies, &mut block.scores)?;
+            deadline.spend(Postings::BLOCK_DOCS)?;
+            let next = term.score_block(first..Doc(u32::MAX), by_essential_terms, block)?;
             let mut kept = docs.len();
             docs.resize(kept + block.docs.len(), Doc(0));
             scores.resize(docs.len(), 0.0);
@@ -321,7 +296,7 @@ impl<'a> BlockMaxScorer<'a> {
             }
             docs.truncate(kept);
             scores.truncate(kept);
-            return Ok(next);
+            return Ok(Some(next));
         }
 
         let end = Doc(first.0.saturating_add(WINDOW_DOCS as u32));
@@ -330,16 +305,14 @@ impl<'a> BlockMaxScorer<'a> {
         touched.clear();
         for term in &mut terms[..essential] {
             let mut from = first;
-            block.clear();
             while from < end && term.seek(from, by_term(term)).is_some_and(|doc| doc < end) {
                 deadline.spend(Postings::BLOCK_DOCS)?;
-                from = term.read_block(from..end, by_term(term), block);
+                from = term.score_block(from..end, by_term(term), block)?;
+                for (doc, score) in block.docs.iter().zip(&block.scores) {
+                    window[doc.index() % WINDOW_DOCS] += score;
+                }
+                touched.extend_from_slice(&block.docs);
             }
-            term.formula.apply(&block.docs, &block.frequencies, &mut block.scores)?;
-            for (doc, score) in block.docs.iter().zip(&block.scores) {
-                window[doc.index() % WINDOW_DOCS] += score;
-            }
-            touched.extend_from_slice(&block.docs);
         }
         // Few docs score enough, so a branch for each is well predicted. One that was touched twice
         // has a score of 0 the second time, which is never enough.
@@ -471,15 +444,15 @@ impl TermScorer<'_> {
         Some(if docs[0] >= from { docs[0] } else { docs[docs.partition_point(|&doc| doc < from)] })
     }
 
-    /// Appends those docs of the present block that are in `range` and may score what is `needed`,
-    /// with their frequencies. Returns the doc after the last that it has considered.
+    /// Scores those docs of the present block that are in `range` and may score what is `needed`.
+    /// Returns the doc after the last that it has considered.
     #[inline]
-    fn read_block(
+    fn score_block(
         &mut self,
         range: std::ops::Range<Doc>,
         needed: f32,
         block: &mut ScoredPostings,
-    ) -> Doc {
+    ) -> Result<Doc> {
         const MAX_FREQUENCY_TRIED: u32 = 4;
         let bm25 = self.formula.bm25;
         let impact = self.cursor.postings.impact();
@@ -492,12 +465,11 @@ impl TermScorer<'_> {
         let is_too_low =
             |&frequency: &u32| bm25.block_bound_for_frequency(impact, frequency) < needed;
         let too_low = (1..=MAX_FREQUENCY_TRIED).take_while(is_too_low).last().unwrap_or(0);
-        let mut kept = block.docs.len();
-        block.docs.extend_from_slice(&docs[places.clone()]);
-        block.frequencies.extend_from_slice(&frequencies[places]);
+        docs[places.clone()].clone_into(&mut block.docs);
+        frequencies[places].clone_into(&mut block.frequencies);
         if too_low > 0 {
-            let first = kept;
-            for at in first..block.docs.len() {
+            let mut kept = 0;
+            for at in 0..block.docs.len() {
                 block.docs[kept] = block.docs[at];
                 block.frequencies[kept] = block.frequencies[at];
                 kept += usize::from(block.frequencies[kept] > too_low);
@@ -505,6 +477,8 @@ impl TermScorer<'_> {
             block.docs.truncate(kept);
             block.frequencies.truncate(kept);
         }
-        next
+        block.scores.clear();
+        self.formula.apply(&block.docs, &block.frequencies, &mut block.scores)?;
+        Ok(next)
     }
 }
