@@ -71,6 +71,7 @@ in the history, at the commit that its page names. Many things have since been r
 - [Score bounds that rest on an argument](score-bounds.md)
 - [Sharing the cores, and what a search costs outside the engine](serving-a-search.md)
 - [The overheads of a search, and small changes to them](search-overheads.md)
+- [A search is mostly cache misses](cache-misses.md)
 - [Waking fewer threads for a search](fewer-wake-ups.md)
 - [What a search pays for writes, and what a seller waits for](searching-under-writes.md)
 - [A search over many nodes](many-shares.md)
