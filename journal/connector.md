@@ -60,6 +60,7 @@ The replication libraries that we looked at either speak only version 1 of `pgou
 - **The connector kept its epoch when it reconnected**, and so compared the log with an old copy of the map's floor. It could have followed a restored or deposed server.
 - **The trigger's function used the caller's search path.** A cascade runs it as the table's owner, so a temporary type called `text` could run another role's code as that owner.
 - **`synchronous_standby_names = '*'` matches the connector.** Commits would wait for it, and it for its own commits. It refuses such a server.
+- **On PostgreSQL 18, a search in SQL hung for good on a paused connector.** There `dblink` connects asynchronously, and so ignores `connect_timeout`. The successor now cancels such searches.
 - `check-promises` found that a search in SQL failed with 08001, and not 57014, while the connector was down.
 
 ## Figures

@@ -1,6 +1,6 @@
 //! The schema `snapdex`, the connector's lock and its replication slot.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use snapdex_protocol::record::FolderId;
@@ -35,6 +35,9 @@ pub struct Installation {
     pub id: FolderId,
     /// The prefix of the tokens' messages.
     pub secret: String,
+    search_address: Option<String>,
+    /// When searches in SQL were last sent to another connector, if this one has just replaced it.
+    pub taken_over: Option<SystemTime>,
 }
 
 /// The server on which this connector holds the lock. Its address may come to mean another server,
@@ -68,7 +71,7 @@ impl Installation {
         cluster: &str,
         search_address: Option<&str>,
     ) -> Result<Installation> {
-        Installation::read(session, cluster).await?;
+        let before = Installation::read(session, cluster).await?.and_then(|it| it.search_address);
         let version = format!("Snapdex connector {:x}", stable_hash(SCRIPT.as_bytes()));
         let comment = "SELECT obj_description(to_regnamespace('snapdex'), 'pg_namespace')";
         if session.query_one(comment, &[]).await?.get::<_, Option<&str>>(0) != Some(&version) {
@@ -81,7 +84,10 @@ impl Installation {
             ON CONFLICT (cluster) DO UPDATE SET search_address = $2";
         session.execute(update, &[&cluster, &search_address]).await?;
         session.batch_execute("SELECT snapdex.prepare_publication()").await?;
-        Installation::read(session, cluster).await?.context("snapdex.installation is empty")
+        let now = session.query_one("SELECT now()", &[]).await?.get(0);
+        let taken_over = before.filter(|it| Some(it.as_str()) != search_address).and(Some(now));
+        let installation = Installation::read(session, cluster).await?;
+        Ok(Installation { taken_over, ..installation.context("snapdex.installation is empty")? })
     }
 
     /// It fails if the database belongs to another cluster.
@@ -90,7 +96,7 @@ impl Installation {
         if !session.query_one(exists, &[]).await?.get::<_, bool>(0) {
             return Ok(None);
         }
-        let query = "SELECT cluster, id, secret FROM snapdex.installation";
+        let query = "SELECT cluster, id, secret, search_address FROM snapdex.installation";
         let Some(row) = session.query_opt(query, &[]).await? else { return Ok(None) };
         let owner: &str = row.get(0);
         ensure!(
@@ -98,7 +104,12 @@ impl Installation {
             "this database belongs to the cluster {owner}; if it is a copy, give it to {cluster} \
              with TRUNCATE snapdex.installation, snapdex.log"
         );
-        Ok(Some(Installation { id: FolderId(row.get::<_, i64>(1) as u64), secret: row.get(2) }))
+        Ok(Some(Installation {
+            id: FolderId(row.get::<_, i64>(1) as u64),
+            secret: row.get(2),
+            search_address: row.get(3),
+            taken_over: None,
+        }))
     }
 }
 

@@ -47,7 +47,8 @@ pub fn connection_string(address: &str, has_tls: bool) -> Option<String> {
     let host = host.trim_matches(['[', ']']);
     let mode = if has_tls { "require" } else { "disable" };
     Some(format!(
-        "host={host} port={port} user=snapdex connect_timeout=10 gssencmode=disable sslmode={mode}"
+        "host={host} port={port} user=snapdex connect_timeout=10 gssencmode=disable sslmode={mode} \
+         keepalives_idle=2 keepalives_interval=2 tcp_user_timeout=10000"
     ))
 }
 

@@ -240,7 +240,7 @@ impl Supervisor {
         spawn!(|it| upkeep::confirm(&it, sender));
         spawn!(|it| upkeep::sweep_tokens(&it));
         spawn!(|it| upkeep::advance_horizons(&it));
-        spawn!(|it| upkeep::watch_server(&it, &slot_name));
+        spawn!(|it| upkeep::watch_server(&it, &slot_name, installation.taken_over));
         tasks.spawn(prober.run(probe_queue));
         tasks.spawn(probe::run_barriers(barrier_session, barrier_queue));
         {

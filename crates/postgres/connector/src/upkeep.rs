@@ -1,12 +1,13 @@
 //! What a tenure does twice a second: horizons, ended tokens, the log's tail and the slot.
 
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Result;
 use snapdex_mvcc::{Horizon, Position};
 use snapdex_relay::backend::{BackendProcess, BackendTransaction};
 use tokio::time::sleep;
 
+use crate::installation::TOKEN_LOCKS;
 use crate::log;
 use crate::login::Session;
 use crate::replication::{Lsn, Sender};
@@ -27,6 +28,14 @@ const SLOT_LAG: &str = "
     SELECT pg_size_pretty(pg_current_wal_lsn() - restart_lsn), current_setting('max_slot_wal_keep_size')
     FROM pg_replication_slots
     WHERE slot_name::text = $1 AND pg_current_wal_lsn() - restart_lsn > coalesce(safe_wal_size, 1 << 30)";
+
+/// From PostgreSQL 16, `dblink` waits without limit for a connector that hangs. Its successor ends those
+/// searches, as far as its role may. They are in transactions from before the takeover.
+const CANCEL_STRANDED_SEARCHES: &str = "
+    SELECT pg_cancel_backend(pid) FROM pg_stat_activity JOIN pg_roles r ON r.oid = usesysid
+    WHERE wait_event_type = 'Extension' AND xact_start < $1 AND query_start < now() - interval '2s'
+        AND datname = current_database() AND pg_has_role(usesysid, 'USAGE') AND NOT rolsuper
+        AND pid = ANY (ARRAY(SELECT pid FROM pg_locks WHERE locktype = 'advisory' AND classid = $2))";
 
 /// Tells the slot how far the log has got. It also shows the server that the stream is alive.
 pub async fn confirm(tenure: &Tenure, mut sender: Sender) -> Result<()> {
@@ -54,11 +63,20 @@ pub async fn count_standbys(session: &Session) -> Result<()> {
 }
 
 /// Counts the standbys, watches the slot and trims the log.
-pub async fn watch_server(tenure: &Tenure, slot: &str) -> Result<()> {
+pub async fn watch_server(
+    tenure: &Tenure,
+    slot: &str,
+    taken_over: Option<SystemTime>,
+) -> Result<()> {
     let session = tenure.server.connect().await?;
     let mut trimmed = Default::default();
     loop {
         count_standbys(&session).await?;
+        if let Some(time) = taken_over {
+            session
+                .execute(CANCEL_STRANDED_SEARCHES, &[&time, &TOKEN_LOCKS.cast_unsigned()])
+                .await?;
+        }
         let warning = session.query_opt(SLOT_LAG, &[&slot]).await?.map(|row| {
             let [held, limit]: [&str; 2] = [row.get(0), row.get(1)];
             format!(
