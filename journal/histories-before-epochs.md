@@ -39,7 +39,7 @@ A log that is too old to be compared counts as conflicting.
 
 **Who wins.** A member gives way if a majority of the voters conflicts with it and agrees among itself, or if a partner that [holds its promise](../docs/failures.md#one-down-and-another-restarting) conflicts with it.
 While a shard or the map is being moved, the voters are those of the membership that the map knows, and no learner counts. If that membership has only one voter, which may be speaking for an old disk, the target members decide.
-A promise comes with its giver's history, which is compared too, since the partner's own log may end before the fork. A replica or a map voter takes a partner's word only once that partner has [attested](../docs/failures.md#the-database-as-a-witness). Terms and lengths play no part, and stores that know that they have lost commits do not count. A store moves its `log/` and `checkpoint` to `abandoned/N/` and starts again. A replica or a map voter deletes its own. Each then rejoins as an empty member.
+A promise comes with its giver's history, which is compared too, since the partner's own log may end before the fork. A replica or a map voter takes a partner's word only once that partner has [attested](../crates/cluster/README.md#witnesses). Terms and lengths play no part, and stores that know that they have lost commits do not count. A store moves its `log/` and `checkpoint` to `abandoned/N/` and starts again. A replica or a map voter deletes its own. Each then rejoins as an empty member.
 Without such a majority no store gives way, and the status has a problem of the kind `history`. The map and the shards can be recomputed, so they do not wait for an operator. A majority that agrees, and can attest, goes on without the others. Failing that, if all
 the members of such a group are up, as in a group of two, they give way in turn, 5 s apart, until the rest agree. A replica that has failed gives way at once. Those that have just started go next, unless they are replicas that have attested, and a voter of the map lets its turn pass while the stores' map agrees with its own and not with another's. If the wrong history is left, its indexes are
 [rebuilt](../docs/failures.md#a-lost-index).
@@ -50,7 +50,7 @@ decided by the feed, below.
 **A checkpoint that is ahead of its log.** A store's becomes the base of its log, so the store can report it and lead with it. A replica's or a map voter's has no lineage, so
 it is replaced by the leader's before that member takes entries or leads. The same happens if a leader overwrites the checkpoint's last entry.
 
-**A peer's checkpoint.** A shard or the map can [abandon committed entries](../docs/failures.md#the-database-as-a-witness), so every copy comes with its source's history, whether a leader has called for it or a replica repairs itself.
+**A peer's checkpoint.** A shard or the map can [abandon committed entries](../crates/cluster/README.md#witnesses), so every copy comes with its source's history, whether a leader has called for it or a replica repairs itself.
 It is refused if that conflicts with the copier's log. Otherwise nothing is applied to it until that log is committed as far, and it is replaced if a leader or the log lacks its last entry.
 The log saves the copy's index and history before it is installed, so that this holds after a restart too.
 

@@ -66,7 +66,7 @@ of the `load` example, with six groups on one virtual machine of four cores, who
 
 Batches in flight, appends answered early, gathered commits, moves and the handling of disks were all
 new, so it was done afresh. This time the client is kept: it is
-[`check-hosts`](../docs/failures.md#checking-it-on-your-own-machines). Every commit also inserts a row
+[`check-hosts`](../tests/promises/CHECKS.md#on-your-own-machines). Every commit also inserts a row
 that is never changed, so a later commit cannot cover the loss of an earlier one.
 
 Three stores and five nodes each had a virtual machine of two cores, and the client a ninth. At commit
@@ -116,7 +116,7 @@ first run judged few. They now time out after 3 s.
 
 ### That the check can fail
 
-With the [planted bug](../docs/simulation.md#the-planted-bugs) `fsync-skipped`, one cut of every machine was
+With the [planted bug](../simulation/README.md#the-planted-bugs) `fsync-skipped`, one cut of every machine was
 enough, though not as we expected. Each store saw that its log ended before the point that it had noted as
 reached, and waited as `damaged`: the commits were gone, but nothing wrong was served. So we ran it again and
 deleted those notes before the restart. Then all 3,517 acknowledged commits were silently lost, and the check

@@ -28,7 +28,7 @@ Every member ran as its own process. Apart from `check-promises` and the tests o
 Eight faults were planted in the checks themselves, and each was caught. The 25 scripts that were then in `tests/known-issues` all showed their bugs. Variants that have no script were not tried.
 
 The seeds were new, from 660,000, and most runs had 60 s of faults. They ran on an overloaded machine, with their folders in memory, where an fsync takes no time.
-Only [`check-promises`](../docs/promises.md) draws power cuts, failing disks and jumping clocks.
+Only [`check-promises`](../tests/promises/CHECKS.md) draws power cuts, failing disks and jumping clocks.
 
 | check | runs | passed | faults | commits | answers |
 |---|---|---|---|---|---|
@@ -140,7 +140,7 @@ At `aad35721`, 30 new seeds of the faults that had caused them all passed. A fau
 
 ## I. Indexes
 
-- **I1** → **Broken:** known issue 8. On the stand-in, a build [waits](../docs/store.md#indexes) while a writer that the previous build overtook sends its changes again, though not for that transaction to end. That is deliberate, so that builds cannot starve a commit. Beside a commit of 500,000 rows, one rebuild took 1.2 s, where earlier ones took under 0.1 s. Otherwise: histories, in which no build missed a change.
+- **I1** → **Broken:** known issue 8. On the stand-in, a build [waits](../crates/stand-in/README.md#indexes) while a writer that the previous build overtook sends its changes again, though not for that transaction to end. That is deliberate, so that builds cannot starve a commit. Beside a commit of 500,000 rows, one rebuild took 1.2 s, where earlier ones took under 0.1 s. Otherwise: histories, in which no build missed a change.
 - **I2** → **Holds:** histories (a REPEATABLE READ builder is still refused if its older snapshot needs more memory than is free, or has a row that the index cannot hold); its script passes.
 - **I3** → **Holds:** histories.
 - **I4** **(weakens B7: X11)** → **Holds:** histories.

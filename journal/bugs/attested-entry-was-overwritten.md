@@ -10,7 +10,7 @@ Found by: the simulation, with seed 100319 at `69cd1d7d`
 
 1. A leader that is cut off logs a change, and cannot commit it. The database sends the change again to the next leader, which commits it with the third member.
 2. One of those two falls silent. The other comes back with a disk from just after the election, which has the new term and not the change.
-3. The deposed leader [attests](../../docs/failures.md#the-database-as-a-witness) by its own copy of the change. The bound on votes compares only terms and indexes, so the old disk passes it, is elected, and overwrites that copy.
+3. The deposed leader [attests](../../crates/cluster/README.md#witnesses) by its own copy of the change. The bound on votes compares only terms and indexes, so the old disk passes it, is elected, and overwrites that copy.
 
 Seed 200181 at `1b18cd80` also cost a rebuild after one old disk, while a second node was cut off and the third was behind. There the shard lacked changes that the link could not send again.
 It has not been established whether that has the same cause, or whether the database had not yet relied on those changes, for which the documents allow a rebuild.

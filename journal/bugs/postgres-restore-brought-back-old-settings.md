@@ -9,7 +9,7 @@ The nodes' status advised changing `--join`, which was already right.
 
 **Cause.** A base backup has `postgresql.conf` in it, and the procedure did not say so. A server that has none of its earlier nodes' addresses counts as moved, so the live nodes have a later id, and the restored server rightly takes them for another cluster's.
 
-**Fix.** [The procedure](../../docs/failures.md#restoring-postgresql) now brings the settings up to date before the server starts. The product has not changed, and the status still does not name this cause.
+**Fix.** [The procedure](../../docs/backup.md#restoring-postgresql) now brings the settings up to date before the server starts. The product has not changed, and the status still does not name this cause.
 
 **Test.** None in the project. The tester showed that the server gets its nodes once `snapdex.nodes` names them.
 

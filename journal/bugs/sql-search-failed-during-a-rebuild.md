@@ -10,6 +10,6 @@ Found by: the independent reviews of `160fd60`
 
 **Fix.** On both databases the new generation answers such a statement, at the statement's own snapshot, if that is no older than the backfill and the old generation cannot have answered at it. Keeping the old generation instead would let any idle statement hold a whole index's space.
 
-**Test.** The scenario `indexes/a_statement_that_a_new_mapping_overtakes`, and the fault `Remap` of [`check-promises`](../../docs/promises.md).
+**Test.** The scenario `indexes/a_statement_that_a_new_mapping_overtakes`, and the fault `Remap` of [`check-promises`](../../tests/promises/CHECKS.md).
 
 **Cost.** An index's descriptor has a new field, on both databases.

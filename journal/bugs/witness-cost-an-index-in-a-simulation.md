@@ -6,7 +6,7 @@ State: fixed
 **How it showed.** In one simulation of 900, every replica of two shards failed with "writer 4.14 committed, but its changes were lost", and the index was given up. No answer was wrong, and the table lost nothing. The simulation counts any lost index as a failure.
 
 **Cause.** Two replicas acknowledged a transaction's changes while the third was cut off. One of the two then came back with an older disk, the other was cut off, and the shard went on with
-[the database as its witness](../../docs/failures.md#the-database-as-a-witness). An attestation covered only the commits in a fresh snapshot, and this one was still waiting for other shards. The link went on trusting the
+[the database as its witness](../../crates/cluster/README.md#witnesses). An attestation covered only the commits in a fresh snapshot, and this one was still waiting for other shards. The link went on trusting the
 earlier acknowledgement, so the transaction committed, and the leading store stepped down before it had sent the changes again.
 
 **Fix.** Before it attests, a replica has the link void its shard's acknowledgements, including those on their way. Commits then wait until the shard has answered a new batch, and what it lacks is sent again.

@@ -8,7 +8,7 @@
 //! ```
 //!
 //! No part of the product is mocked: `host` replaces the operating system, and the stores and nodes run on
-//! it as they do on Linux. `docs/simulation.md` explains how to use it.
+//! it as they do on Linux. `simulation/README.md` explains how to use it.
 
 #[cfg(has_host)]
 mod clients;

@@ -1,4 +1,4 @@
-//! Follows the procedures for backup and restore in `docs/failures.md`. Their commands are read from
+//! Follows the procedures for backup and restore in `docs/backup.md`. Their commands are read from
 //! that page and run as they stand, and a step that is added, removed or begins with other words fails the test.
 
 use std::collections::VecDeque;
@@ -12,7 +12,7 @@ use crate::command_line::printed;
 use crate::sample_table::{self, expect_prices, reprice};
 use crate::store_histories::expect_reported_loss;
 
-const PAGE: &str = include_str!("../../docs/failures.md");
+const PAGE: &str = include_str!("../../docs/backup.md");
 
 #[test]
 fn the_stand_in_is_backed_up_and_restored_as_documented() -> Result<()> {

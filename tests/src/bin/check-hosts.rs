@@ -1,4 +1,4 @@
-//! Loads and judges a running cluster, while somebody else breaks it. See `docs/failures.md`.
+//! Loads and judges a running cluster, while somebody else breaks it. See `tests/promises/CHECKS.md`.
 
 use std::process::ExitCode;
 use std::thread;

@@ -1,4 +1,4 @@
-//! Checks Snapdex's promises under faults, for one seed or many. See `docs/promises.md`.
+//! Checks Snapdex's promises under faults, for one seed or many. See `tests/promises/CHECKS.md`.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -31,13 +31,13 @@ struct Arguments {
     #[arg(long, value_delimiter = ',')]
     faults: Vec<Fault>,
     /// Inject restores, reloads and folders of other histories instead.
-    // This finds what the other faults cannot: at 160fd60, three seeds of three failed
-    // (docs/promises.md). It is off because it replaces those faults. Turn it on after a change to
+    // This finds what the other faults cannot: at 160fd60, three seeds of three failed.
+    // It is off because it replaces those faults. Turn it on after a change to
     // how members recognise a history. See journal/bugs/log-from-another-history.md.
     #[arg(long, conflicts_with = "faults")]
     histories: bool,
     /// Inject promotions, deposed databases that live on, and copies of the database instead.
-    // This catches a node that skips the confirmation of the epoch (docs/promises.md). It is off
+    // This catches a node that skips the confirmation of the epoch (tests/promises/CHECKS.md). It is off
     // because it replaces most other faults. Turn it on after a change to how epochs are granted or
     // confirmed. See journal/epochs.md.
     #[arg(long, conflicts_with_all = ["faults", "histories"])]

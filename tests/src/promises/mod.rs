@@ -1,4 +1,4 @@
-//! A black-box check of Snapdex's promises, in the style of Jepsen. `docs/promises.md` lists the promises.
+//! A black-box check of Snapdex's promises, in the style of Jepsen. `tests/promises/README.md` lists them.
 //!
 //! It has two halves, which share only the [`RunHistory`]. [`run`] starts a cluster, runs clients against
 //! it, injects faults, and records every request and response. [`checker`] reads that history afterwards,

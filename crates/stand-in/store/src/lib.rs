@@ -9,7 +9,7 @@
 //! ```
 //!
 //! Every store is a replica. The elected store also runs a `Leader`, whose state is not replicated
-//! and ends with its incarnation. `docs/store.md` describes the steps of a commit.
+//! and ends with its incarnation. `crates/stand-in/README.md` describes the steps of a commit.
 
 mod index_descriptor;
 mod leader;

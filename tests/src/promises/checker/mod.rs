@@ -27,7 +27,7 @@ use std::fmt;
 use super::history::{Micros, RecordedRead, RunHistory};
 use super::statistics::RunStatistics;
 
-/// What can be found broken. `docs/promises.md` gives the words behind each.
+/// What can be found broken. `tests/promises/CHECKS.md` gives the words behind each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Promise {
     /// An answer has exactly the rows, counts and scores of its snapshot.

@@ -1,6 +1,6 @@
 //! Faults that take the database back in time, and then bring back folders of the histories that it has left.
 //!
-//! The backups and restores are those of `docs/failures.md`. Nothing else is done to help the cluster.
+//! The backups and restores are those of `docs/backup.md`. Nothing else is done to help the cluster.
 
 use std::collections::BTreeMap;
 use std::fs;
