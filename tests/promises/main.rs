@@ -67,6 +67,11 @@ fn they_hold_when_each_process_is_killed_and_then_all() {
 }
 
 #[test]
+fn they_hold_through_a_rolling_restart() {
+    check(1, &[RollingRestart]);
+}
+
+#[test]
 fn they_hold_when_disks_come_back_empty_or_old() {
     check(
         3,

@@ -19,6 +19,8 @@ const FIRST_REPORT_SEED: u64 = 200_000;
 const FIRST_PIPELINE_SEED: u64 = 300_000;
 /// And those below this, the meaning that they had before a rebuild could change the mapping.
 const FIRST_REMAP_SEED: u64 = 500_000;
+/// And those below this, the meaning that they had before there were rolling restarts.
+const FIRST_ROLLING_SEED: u64 = 1_000_000;
 /// More than 12, above which only some nodes lead shards.
 const MANY_NODES: usize = 14;
 
@@ -151,6 +153,8 @@ pub enum Fault {
     /// A node loses its links with the database, and must answer with snapshots from other nodes.
     /// Then those nodes, or the database's leader, are struck.
     RelayedSnapshots,
+    /// SIGTERM of each node and stand-in store in turn, with a wait for green health between them.
+    RollingRestart,
     /// The database is backed up, and the nodes' folders are copied.
     Backup,
     /// The database is put back to any earlier backup.
@@ -342,6 +346,7 @@ impl RunPlan {
         faults.retain(|fault| self.has_reports() || *fault != Fault::StalePairingPromise);
         faults.retain(|it| self.seed >= FIRST_PIPELINE_SEED || *it != Fault::RelayedSnapshots);
         faults.retain(|fault| self.has_remaps() || *fault != Fault::Remap);
+        faults.retain(|it| self.seed >= FIRST_ROLLING_SEED || *it != Fault::RollingRestart);
         // PostgreSQL's own are in the deck twice, since the others are also run without it.
         let own = Fault::value_variants().iter().filter(|fault| **fault >= Fault::KillBackend);
         faults.extend(own);

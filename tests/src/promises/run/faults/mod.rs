@@ -160,6 +160,7 @@ impl<'a> FaultInjector<'a> {
             Fault::TwoLostDisks => self.lose_two_disks(&all),
             Fault::StalePairingPromise => self.stale_pairing_promise(&all),
             Fault::RelayedSnapshots => self.relayed_snapshots(leader, &nodes, &all),
+            Fault::RollingRestart => self.restart_in_turn(&all),
             Fault::Backup => self.back_up(),
             Fault::Restore => self.restore_database(),
             Fault::Reload => self.reload(),
@@ -234,6 +235,20 @@ impl<'a> FaultInjector<'a> {
             self.idle(1000);
         }
         self.restart(name)
+    }
+
+    fn restart_in_turn(&mut self, all: &[&str]) -> Result<()> {
+        for name in Vec::from_iter(all.iter().filter(|name| !self.is_postgres(name))) {
+            self.shared.wait_for_green()?;
+            self.note(Fault::RollingRestart, &[name]);
+            self.cluster.terminate(name)?;
+            self.mark(name, ProcessFaultState::Down);
+            if self.rng.random() {
+                self.progress(&[name])?;
+            }
+            self.restart(name)?;
+        }
+        Ok(())
     }
 
     fn pause_one(&mut self, fault: Fault, name: &str) -> Result<()> {
