@@ -215,11 +215,18 @@ fn a_key_opens_only_its_indexes_however_they_are_named() -> Result<()> {
         json!({"indexes": ["mine"], "rights": ["admin"]}),
         json!({"indexes": ["mine"], "filter": null}),
         json!({"indexes": ["mine"], "filter": {}}),
+        json!({"indexes": ["mine"], "filter": {"bool": {}}}),
+        json!({"indexes": ["mine"], "filter": {"bool": {"should": []}}}),
+        json!({"indexes": ["mine"], "filter": {"bool": {"filter": null}}}),
+        json!({"indexes": ["later"], "filter": {"bool": {"must": [{"bool": {"filter": []}}]}}}),
+        json!({"indexes": ["mine"], "filter": {"range": {"price": {"lte": null}}}}),
         json!({"indexes": ["mine"], "filters": {"match_none": {}}}),
         json!({"indexes": ["mine"], "filter": {"term": {"tennant": "a"}}}),
     ] {
         assert_eq!(admin.request("PUT", "/_keys/b", &scope.to_string())?.status, 400, "{scope}");
     }
+    let of_all = issue(&admin, "c", json!({"indexes": ["_all"], "filter": {"match_all": {}}}))?;
+    assert_eq!(of_all.search("mine,theirs", "{}")?["hits"]["total"]["value"], 90);
     Ok(())
 }
 

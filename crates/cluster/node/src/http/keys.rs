@@ -89,15 +89,39 @@ impl KeyBody {
         if rights.is_empty() || self.filter.as_ref().is_some_and(Map::is_empty) {
             return Err(invalid("[rights] and [filter] cannot be empty; leave them out instead"));
         }
+        let filter = self.filter.map(Value::from);
+        filter.iter().try_for_each(|filter| expect_no_blanks("filter", filter))?;
+        let as_pattern = |index: String| if index == "_all" { "*".into() } else { index };
         let lifetime = self.expires_in.as_deref().map(parse_duration).transpose()?;
         Ok(ScopedKey {
             name,
-            indexes: self.indexes,
+            indexes: self.indexes.into_iter().map(as_pattern).collect(),
             rights,
-            filter: self.filter.map(|filter| Value::from(filter).to_string()),
+            filter: filter.map(|filter| filter.to_string()),
             expires_at_micros: lifetime.map(|it| now_micros() + it.as_micros() as i64),
             signing_secret: rand::random(),
         })
+    }
+}
+
+/// Refuses what a search takes for no condition at all. In a filter that a program has made, such as
+/// a `should` for each of a user's tenants, that would open every row.
+fn expect_no_blanks(name: &str, value: &Value) -> Result<()> {
+    let is_blank = match value {
+        Value::Array(items) => items.is_empty() && ["must", "filter", "should"].contains(&name),
+        Value::Object(members) => {
+            members.is_empty() && !["match_all", "match_none"].contains(&name)
+        }
+        _ => value.is_null(),
+    };
+    match value {
+        _ if is_blank => Err(invalid(format!(
+            "[{name}] is null or empty in the key's filter, so it would hide no row; give it a value, \
+             or leave it out"
+        ))),
+        Value::Array(items) => items.iter().try_for_each(|item| expect_no_blanks(name, item)),
+        Value::Object(members) => members.iter().try_for_each(|it| expect_no_blanks(it.0, it.1)),
+        _ => Ok(()),
     }
 }
 
