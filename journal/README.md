@@ -111,6 +111,7 @@ in the history, at the commit that its page names. Many things have since been r
 - Every run before `86db9f1a`: [the benchmarks](benchmark-runs.md), and [those on many machines](scaling-runs.md)
 - [Bugs that fault checks found](bugs-found.md)
 - [Long runs of the checks before `86db9f1a`](check-runs.md), and [a verdict on each promise](promise-verdicts.md)
+- [An independent check of keys, restarts and the shorter commit path](check-of-keys-and-restarts.md)
 - [What epochs, the block cache and the new types cost together](cost-of-epochs-and-blocks.md)
 - [Bugs that reviews found, a page for each](bugs/README.md), and [what their fixes cost](cost-of-correctness.md)
 - [Measuring the requests that we did not tune for](varied.md)
