@@ -2,7 +2,7 @@
 //! but `IdleThenCrash`, which is slow. Those with PostgreSQL as the database are in [`postgres`], and
 //! those with restores in [`histories`]. Those that change the mapping are in [`rebuilds`], and
 //! those with promotions and copies in [`failovers`].
-//! `docs/promises.md` says how to run others, and what to do with a failure.
+//! `tests/promises/CHECKS.md` says how to run others, and what to do with a failure.
 
 mod failovers;
 mod falsified_histories;

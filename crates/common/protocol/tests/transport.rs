@@ -140,7 +140,9 @@ async fn strangers_and_garbage_are_turned_away() {
     let mut greeted = Network::connect_at(&cluster, address, None).await.unwrap();
     greeted.write_all(&[0xff; 100]).await.unwrap();
     let _ = greeted.read_to_end(&mut Vec::new()).await;
-    send_last(TcpStream::connect(address).await.unwrap(), &[0xff; 100]).await;
+    let mut stranger = TcpStream::connect(address).await.unwrap();
+    stranger.write_all(&[0xff; 100]).await.unwrap();
+    let _ = stranger.read_to_end(&mut Vec::new()).await;
     assert_eq!(echo(&Network::new(&cluster), "hello").await.unwrap(), "hello");
 }
 
@@ -184,6 +186,16 @@ async fn a_recorded_connection_cannot_be_replayed() {
             async { Network::connect_at(&cluster, &tapped.nodes[0].address, None).await.is_ok() };
         assert!(!tokio::join!(greet, answer).0);
     }
+}
+
+#[tokio::test]
+async fn a_caller_is_not_fooled_by_its_own_words() {
+    let (mirror, cluster) = listen().await;
+    tokio::spawn(async move {
+        let (mut said, mut heard) = mirror.accept().await.unwrap().0.into_split();
+        tokio::io::copy(&mut said, &mut heard).await
+    });
+    assert!(Network::connect_at(&cluster, &cluster.nodes[0].address, None).await.is_err());
 }
 
 #[tokio::test]
