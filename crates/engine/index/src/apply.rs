@@ -232,6 +232,7 @@ impl ReplicaState {
             "the horizon cannot move back over versions that have been released"
         );
         self.all_parts_mut().for_each(|part_state| Arc::make_mut(part_state).trim(&horizon));
+        self.progress.oversized.trim(&horizon);
         self.progress.horizon = horizon;
         self.trim_overlays();
     }

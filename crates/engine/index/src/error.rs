@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use snapdex_mvcc::Position;
 use snapdex_schema::Key;
-use snapdex_schema::joins::AmbiguousJoin;
+use snapdex_schema::joins::{AmbiguousJoin, Joins};
 use snapdex_segment::{ReadError, SegmentError};
 
 /// Why a replica cannot prove that it is caught up with a snapshot.
@@ -38,6 +38,13 @@ pub enum CatchUpError {
     /// In an index of a view, the snapshot sees a document that the index cannot hold.
     #[error("{0}")]
     InvalidDocument(String),
+    /// In an index of a view, the snapshot sees a document that is too large. This is its `_id`.
+    #[error(
+        "the view's document [{0}] has rows of more than {mib} MiB in all, or too many tokens; delete \
+         some of the rows that it gathers, or leave it out of the view, and searches will work again",
+        mib = Joins::MAX_DOCUMENT_BYTES >> 20
+    )]
+    OversizedDocument(String),
     /// The caller has added a row whose key an older row, which it still sees, has too.
     #[error("{0}, one of which has been deleted since this snapshot; try the transaction again")]
     AmbiguousJoin(AmbiguousJoin),

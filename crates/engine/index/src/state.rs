@@ -25,7 +25,7 @@ use snapdex_planted_bugs::Bug;
 use snapdex_runtime::memory::MemoryBudget;
 use snapdex_segment::{Part, Segment, View, are_intact};
 
-use crate::assembly::DocumentOverlays;
+use crate::assembly::{DocumentOverlays, OversizedDocuments};
 use crate::error::CatchUpError;
 use crate::incarnation_chain::IncarnationChain;
 use crate::merge_policy::{ReplicaSizeThresholds, VersionKind};
@@ -67,6 +67,8 @@ pub(crate) struct ReplicaProgress {
     pub horizon: Arc<Horizon>,
     /// The forks to which it has gone back. Its files may still have the commits that they skip.
     pub forks: Arc<[Fork]>,
+    /// In an index of a view, the documents that the parts lack.
+    pub oversized: OversizedDocuments,
 }
 
 impl ReplicaProgress {
@@ -79,6 +81,7 @@ impl ReplicaProgress {
             incarnations: IncarnationChain::starting_with(start.nonce),
             horizon: Arc::default(),
             forks: Arc::default(),
+            oversized: OversizedDocuments::default(),
         }
     }
 

@@ -81,8 +81,9 @@ impl LeafJob {
             Some(context) => (context.request, context.views, Some(context.saved_matches)),
             None => {
                 let bound = source.bind(&shared)?;
-                let views =
-                    bound.restrict(views_at(&states, &request, &shared.memory)?, permit.clone())?;
+                let is_restricted = bound.parsed.restriction.is_some();
+                let views = views_at(&states, &request, is_restricted, &shared.memory)?;
+                let views = bound.restrict(views, permit.clone())?;
                 (bound, views, None)
             }
         };
@@ -126,6 +127,7 @@ impl RequestSource {
 fn views_at(
     states: &[ReplicaState],
     request: &LeafRequest,
+    is_restricted: bool,
     memory: &MemoryBudget,
 ) -> Result<Vec<View>, LeafError> {
     let mut views = Vec::new();
@@ -135,6 +137,11 @@ fn views_at(
         match uncharged(|| state.views_within(&request.snapshot, memory)) {
             Ok(more) => views.extend(more),
             Err(CatchUpError::Behind) => return Err(LeafError::Behind(vec![number])),
+            // The document may be one that the caller is not allowed to see.
+            Err(CatchUpError::OversizedDocument(_)) if is_restricted => {
+                let id = "whose id is in the nodes' logs".into();
+                return Err(proof_error(CatchUpError::OversizedDocument(id)).into());
+            }
             Err(error) => return Err(proof_error(error).into()),
         }
     }
@@ -143,7 +150,9 @@ fn views_at(
 
 pub fn proof_error(error: CatchUpError) -> Error {
     let kind = match error {
-        CatchUpError::RepeatedKey(_) | CatchUpError::InvalidDocument(_) => ErrorKind::Invalid,
+        CatchUpError::RepeatedKey(_)
+        | CatchUpError::InvalidDocument(_)
+        | CatchUpError::OversizedDocument(_) => ErrorKind::Invalid,
         CatchUpError::TooManyDocuments => ErrorKind::Overloaded,
         CatchUpError::Closed => ErrorKind::SnapshotClosed,
         CatchUpError::Behind | CatchUpError::Failed(_) | CatchUpError::AmbiguousJoin(_) => {

@@ -51,6 +51,8 @@ impl Joins {
     pub const JOIN_KEYS_FIELD: FieldId = FieldId(0);
     /// The field whose text [`Joins::decode`] reads.
     pub const ROW_FIELD: FieldId = FieldId(1);
+    /// The most that the stored rows of one document may hold.
+    pub const MAX_DOCUMENT_BYTES: usize = 32 << 20;
 
     /// The mapping of the stored rows, which is the same for every view.
     pub fn stored_mapping() -> &'static Arc<Mapping> {

@@ -37,6 +37,8 @@ pub struct DocumentBatch {
     pub keys: Vec<Key>,
     /// The documents that those keys now have.
     pub documents: Vec<Row>,
+    /// Those of the keys whose documents are too large, and so are not among those.
+    pub oversized: Vec<Key>,
     pub rows_read: usize,
 }
 
@@ -95,7 +97,7 @@ impl AffectedRoots {
                         true => row.clone(),
                         false => Rc::new(rows.read(at, visible)?.1),
                     };
-                    batch.documents.extend(rows.document_of(root)?);
+                    rows.assemble(root, &mut batch)?;
                 }
                 batch.keys.push(row.key.clone());
             }

@@ -16,12 +16,13 @@ use snapdex_schema::Mapping;
 use snapdex_schema::joins::TableId;
 use snapdex_segment::{Doc, ReadError};
 
-use super::affected_roots::AffectedRoots;
+use super::affected_roots::DocumentBatch;
 use super::commit_run::CommitRun;
 use super::stored_rows::StoredRows;
 use super::{AssemblyError, visible_docs};
 use crate::apply::{ApplyError, LongStepRunner};
 use crate::commit_replay::{PREFETCHED_KEYS, PartDeltas};
+use crate::error::CatchUpError;
 use crate::part_state::PartSet;
 use crate::pending_feed_events::PendingFeedEventQueue;
 use crate::state::ReplicaState;
@@ -68,6 +69,7 @@ impl Assembler {
     /// Discards the documents of the commits that are partly assembled.
     pub fn abandon(&mut self, state: &mut ReplicaState) {
         self.unfinished = None;
+        state.progress.oversized.undo_after(state.position);
         for part_state in state.assembled_parts.iter_mut().filter(|it| !it.unresolved.is_empty()) {
             Arc::make_mut(part_state).unresolved = Default::default();
         }
@@ -82,9 +84,13 @@ impl Assembler {
             let (table, row) = rows.read(views.len() - 1, doc).map_err(|it| it.to_string())?;
             if table == TableId::ROOT {
                 self.has_backfilled_roots = true;
-                let document = rows.document_of(Rc::new(row)).map_err(|it| it.to_string())?;
+                let mut batch = DocumentBatch::default();
+                rows.assemble(Rc::new(row), &mut batch).map_err(|it| it.to_string())?;
+                if !batch.oversized.is_empty() {
+                    self.record_sizes(state, &batch, Position(0));
+                }
                 let tail = state.tail_mut(PartSet::Assembled);
-                let docs = tail.append(&document);
+                let docs = tail.append(&batch.documents);
                 tail.newest.set(docs.map(Doc), true);
             } else if self.has_backfilled_roots {
                 return Err("its backfill had rows of another table after those of the root".into());
@@ -119,7 +125,7 @@ impl Assembler {
             unfinished => unfinished,
         };
         let Some(mut run) = run else { return Ok(()) };
-        self.advance(state, run.writer, &mut run.roots).map_err(|error| error.to_string())?;
+        self.advance(state, &mut run).map_err(|error| error.to_string())?;
         match run.roots.is_done() {
             true => self.prepared = run.position,
             false => self.unfinished = Some(run),
@@ -130,14 +136,14 @@ impl Assembler {
     fn advance(
         &mut self,
         state: &mut ReplicaState,
-        writer: Writer,
-        roots: &mut AffectedRoots,
+        &mut CommitRun { position, writer, ref mut roots }: &mut CommitRun,
     ) -> Result<(), AssemblyError> {
         let stamp = Stamp { writer, command: Command(0) };
         while self.slice_rows > 0 && !roots.is_done() {
             let batch = roots.next_batch(&self.mapping, self.slice_rows)?;
             self.slice_rows = self.slice_rows.saturating_sub(batch.rows_read);
             self.assembled_keys += batch.keys.len();
+            self.record_sizes(state, &batch, position);
             let tail = state.tail_mut(PartSet::Assembled);
             // The documents are in the order of the keys.
             let mut kept = batch.documents.chunk_by(|a, b| a.key == b.key).peekable();
@@ -148,6 +154,13 @@ impl Assembler {
             changes.for_each(|change| tail.unresolved.push(stamp, change));
         }
         Ok(())
+    }
+
+    fn record_sizes(&self, state: &mut ReplicaState, batch: &DocumentBatch, position: Position) {
+        for key in state.progress.oversized.record(batch, position) {
+            let error = CatchUpError::OversizedDocument(self.mapping.key.print(key));
+            tracing::warn!("shard {} refuses searches: {error}", state.shard);
+        }
     }
 }
 

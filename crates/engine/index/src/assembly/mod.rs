@@ -17,6 +17,7 @@ mod affected_roots;
 mod assembler;
 mod commit_run;
 mod overlay;
+mod oversized;
 mod stored_rows;
 
 use snapdex_schema::Key;
@@ -25,17 +26,12 @@ use snapdex_segment::{Doc, ReadError, View};
 
 pub use self::assembler::Assembler;
 pub use self::overlay::DocumentOverlays;
+pub use self::oversized::OversizedDocuments;
 use crate::commit_replay::PREFETCHED_KEYS;
 
 /// Why a document could not be assembled.
 #[derive(Debug, thiserror::Error)]
 pub enum AssemblyError {
-    #[error(
-        "the rows that are joined to document {0} have more than {mib} MiB, or too many tokens; \
-         delete some, or leave them out of the view",
-        mib = stored_rows::MAX_DOCUMENT_BYTES >> 20
-    )]
-    TooLarge(String),
     #[error("a row of one of the view's tables does not fit the mapping")]
     Malformed,
     #[error(transparent)]

@@ -14,7 +14,7 @@ use std::sync::{Arc, Mutex};
 
 use snapdex_mvcc::{Position, RunningWriters, Snapshot, Writer};
 use snapdex_runtime::memory::{MemoryBudget, Reservation};
-use snapdex_schema::Mapping;
+use snapdex_schema::{Key, Mapping};
 use snapdex_segment::{Doc, Part, Tail, View};
 
 use super::affected_roots::{AffectedRoots, DocumentBatch};
@@ -54,6 +54,8 @@ struct Overlay {
     stored: Vec<View>,
     /// The others.
     assembled: View,
+    /// The keys of those that are too large, and so are in neither.
+    oversized: Vec<Key>,
     memory: Reservation,
     /// How many more rows may be read to move it to other rows.
     allowance_rows: usize,
@@ -78,7 +80,10 @@ impl DocumentOverlays {
             None if distance > 0 => {
                 OverlayOwner::Readers(snapshot.position, snapshot.running.clone())
             }
-            None => return Ok(state.committed_views(PartSet::Assembled, &nearest)),
+            None => {
+                self.expect_none_oversized(state.progress.oversized.at(nearest.position).next())?;
+                return Ok(state.committed_views(PartSet::Assembled, &nearest));
+            }
         };
         let rows = state.streamed_views(snapshot)?;
         let slot = self.slot(owner);
@@ -91,8 +96,13 @@ impl DocumentOverlays {
         let overlay = moved.map_or_else(|| self.build(state, &nearest, &rows, budget), Ok)?;
         let views = overlay.stored.iter().chain([&overlay.assembled]).cloned().collect();
         self.account(&slot, overlay.size_bytes(), state);
-        *cached = Some(overlay);
+        self.expect_none_oversized(cached.insert(overlay).oversized.first())?;
         Ok(views)
+    }
+
+    fn expect_none_oversized(&self, first: Option<&Key>) -> Result<(), CatchUpError> {
+        first
+            .map_or(Ok(()), |key| Err(CatchUpError::OversizedDocument(self.mapping.key.print(key))))
     }
 
     /// Forgets the overlays that no search of `state`, which is the replica's newest, could use.
@@ -124,6 +134,7 @@ impl DocumentOverlays {
             rows: state.committed_views(PartSet::Streamed, from),
             stored: state.committed_views(PartSet::Assembled, from),
             assembled: View::none(Part::Tail(Arc::new(Tail::new(self.mapping.clone())))),
+            oversized: state.progress.oversized.at(from.position).cloned().collect(),
             memory: budget.empty_reservation(),
             allowance_rows: state.limits.overlay_rows,
         };
@@ -205,6 +216,8 @@ impl Overlay {
         for view in self.stored.iter_mut().chain([&mut self.assembled]) {
             view.set(visible_docs(view, &batch.keys)?, false);
         }
+        self.oversized.retain(|key| !batch.keys.contains(key));
+        self.oversized.extend_from_slice(&batch.oversized);
         let docs = self.assembled.append(&batch.documents);
         self.assembled.set(docs.map(Doc), true);
         Ok(())
@@ -246,9 +259,7 @@ impl From<AssemblyError> for CatchUpError {
         match error {
             AssemblyError::Unreadable(error) => error.into(),
             AssemblyError::Ambiguous(error) => CatchUpError::AmbiguousJoin(error),
-            AssemblyError::TooLarge(_) | AssemblyError::Malformed => {
-                CatchUpError::InvalidDocument(error.to_string())
-            }
+            AssemblyError::Malformed => CatchUpError::InvalidDocument(error.to_string()),
         }
     }
 }

@@ -3,14 +3,11 @@
 use std::rc::Rc;
 
 use snapdex_schema::joins::{Joins, RowAddress, RowFinder, TableId, TableRow};
-use snapdex_schema::{Document, Mapping, Row};
+use snapdex_schema::{Document, Mapping};
 use snapdex_segment::{BorrowedValue, Doc, PartReader, ReadError, View};
 
 use super::AssemblyError;
-
-/// The most that the stored rows of one document may hold. No writer can be refused for passing it,
-/// since none sees the rows that others are adding.
-pub const MAX_DOCUMENT_BYTES: usize = 32 << 20;
+use super::affected_roots::DocumentBatch;
 
 /// The rows that some views show. It pins the blocks that it reads, so it is for a few documents.
 pub struct StoredRows<'a> {
@@ -67,31 +64,38 @@ impl<'a> StoredRows<'a> {
         Ok(found)
     }
 
-    /// The document that one row of the root table makes, if any.
-    pub fn document_of(&mut self, root: Rc<TableRow>) -> Result<Option<Row>, AssemblyError> {
+    /// Adds to `batch` the document that one row of the root table makes, if any.
+    pub fn assemble(
+        &mut self,
+        root: Rc<TableRow>,
+        batch: &mut DocumentBatch,
+    ) -> Result<(), AssemblyError> {
         self.document_bytes = 0;
         let document = self.joins.assemble(root.clone(), self)?;
         let has_too_many_tokens =
             |row| Document::new(self.mapping, row).has_more_tokens_than(Document::MAX_TOKENS);
-        if self.document_bytes > MAX_DOCUMENT_BYTES || document.iter().any(has_too_many_tokens) {
-            Err(AssemblyError::TooLarge(self.mapping.key.print(&root.key)))
+        if self.document_bytes > Joins::MAX_DOCUMENT_BYTES
+            || document.iter().any(has_too_many_tokens)
+        {
+            batch.oversized.push(root.key.clone());
         } else if document.iter().all(|row| self.mapping.fits(row)) {
-            Ok(document)
+            batch.documents.extend(document);
         } else {
-            Err(AssemblyError::Malformed)
+            return Err(AssemblyError::Malformed);
         }
+        Ok(())
     }
 }
 
 impl RowFinder for StoredRows<'_> {
     type Error = AssemblyError;
 
-    /// Stops reading once the document is too large, which `document_of` then reports.
+    /// Stops reading once the document is too large, which `assemble` then reports.
     fn find(&mut self, address: &RowAddress) -> Result<Vec<Rc<TableRow>>, AssemblyError> {
         let mut rows = Vec::new();
         for (place, docs) in self.locate(address)? {
             for doc in docs {
-                if self.document_bytes > MAX_DOCUMENT_BYTES {
+                if self.document_bytes > Joins::MAX_DOCUMENT_BYTES {
                     break;
                 }
                 rows.push(Rc::new(decode(&self.readers[place], doc, &mut self.buffer)?.1));

@@ -20,7 +20,7 @@ const LISTING_COUNT: u64 = 300;
 /// One seller, who has all the listings.
 struct Shop {
     replica: Replica,
-    _dir: TempDir,
+    dir: TempDir,
 }
 
 fn row(table: TableId, id: u64, label: &str) -> Row {
@@ -40,7 +40,7 @@ impl Shop {
 
     fn built_from(rows: impl IntoIterator<Item = Row>) -> Shop {
         let dir = TempDir::new().unwrap();
-        let mut shop = Shop { replica: Relation::View.open(dir.path(), Position(0)), _dir: dir };
+        let mut shop = Shop { replica: Relation::View.open(dir.path(), Position(0)), dir };
         shop.send(rows.into_iter().map(Change::Backfill).collect());
         shop.send(vec![Change::BackfillComplete(Snapshot::at(Position(0)))]);
         shop
@@ -138,18 +138,41 @@ fn a_writers_next_search_assembles_only_what_has_changed() {
     assert_eq!(shop.count(&within(own, 1), "retitled"), Ok(1));
 }
 
+/// Three of these are too much for listing 0.
+fn large_variant(id: u64) -> Row {
+    row(VARIANTS, id, &"1".repeat(12 << 20))
+}
+
 #[test]
-fn a_document_that_is_too_large_is_never_left_out_silently() {
+fn only_the_snapshots_that_see_an_oversized_document_are_refused() {
+    let oversized = Err(CatchUpError::OversizedDocument("0".into()));
     let mut shop = Shop::new();
-    let [first, second, third] =
-        [1, 2, 3].map(|id| shop.write(row(VARIANTS, id, &"1".repeat(12 << 20)), false));
+    let [first, second, third] = [1, 2, 3].map(|id| shop.write(large_variant(id), false));
     shop.feed([first, second].map(FeedEvent::Commit));
     finish_assembly(&mut shop.replica);
-    assert_eq!(shop.replica.state().stats().live_versions, LISTING_COUNT);
-    let error = shop.count(&within(third.clone(), 2), "old").unwrap_err();
-    assert!(matches!(error, CatchUpError::InvalidDocument(_)), "{error}");
+    assert_eq!(shop.count(&within(third.clone(), 2), "old"), oversized);
     shop.feed([FeedEvent::Commit(third)]);
-    assert!(shop.replica.failure().unwrap().contains("joined to document 0 have more than 32 MiB"));
+    let unrelated = shop.write(row(LISTINGS, 5, "retitled"), true);
+    assert_eq!(shop.count(&within(unrelated, 3), "old"), oversized);
+    let remedy = shop.write(row(VARIANTS, 1, "1"), true);
+    assert_eq!(shop.count(&within(remedy.clone(), 3), "old"), Ok(LISTING_COUNT));
+    shop.feed([FeedEvent::Commit(remedy)]);
+
+    let checkpoint = shop.replica.start_checkpoint().unwrap();
+    shop.replica.finish(checkpoint.run()).unwrap();
+    shop.replica = Relation::View.open(shop.dir.path(), Position(0));
+    let counts = [2, 3, 4].map(|at| shop.count(&Snapshot::at(Position(at)), "old"));
+    assert_eq!(counts, [Ok(LISTING_COUNT), oversized, Ok(LISTING_COUNT)]);
+}
+
+#[test]
+fn a_document_that_the_backfill_finds_oversized_appears_once_it_is_smaller() {
+    let rest = [row(SELLERS, 0, "old"), row(LISTINGS, 0, "listing")];
+    let mut shop = Shop::built_from((1..=3).map(large_variant).chain(rest));
+    let remedy = shop.write(row(VARIANTS, 1, "1"), true);
+    shop.feed([FeedEvent::Commit(remedy)]);
+    let counts = [0, 1].map(|at| shop.count(&Snapshot::at(Position(at)), "old"));
+    assert_eq!(counts, [Err(CatchUpError::OversizedDocument("0".into())), Ok(1)]);
 }
 
 #[test]
