@@ -54,6 +54,7 @@ A profile of the renaming is flat: key lookups and the allocator are about 15% e
   After some 570 renamings of the large seller in 10 s, searches failed for 19 s more, where assembling each would have taken over 20 minutes. While such writes go on, fresh searches still time out.
 - A join that found two rows for a unique key first made two documents. The comparison with SQL showed that PostgreSQL returns one or two, depending on its plan, so it is refused.
 - Documents assembled for searches first had a limit in each replica, which did not bound a node. They are now charged to the searches' budget.
+- A document past 32 MiB first failed its replicas, which lost the index and every rebuild without naming it. Each replica now lists such documents with their spans of positions.
 
 ## Not tried
 

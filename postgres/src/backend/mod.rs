@@ -194,6 +194,6 @@ pub fn record_replaced(table: TableId) {
 
 /// Replaces the indexes that read a table which has just been emptied, or copied from an SQL index.
 pub fn replaced(table: TableId) {
-    view_changes::replaced();
+    view_changes::replaced(table);
     indexes::replaced(table);
 }

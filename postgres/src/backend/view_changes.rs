@@ -47,12 +47,26 @@ pub fn altered() {
 
 /// Rebuilds the indexes of the views whose tables the running command has emptied, or copied from an SQL
 /// index.
-pub fn replaced() {
+pub fn replaced(table: TableId) {
+    if pg::command_depth() == 0 {
+        record_replicated_truncation(table);
+    }
     if pg::is_nested_in_alteration() {
         expect_nothing_replaced();
     }
     for view in replaced_views() {
         with_locked(view, |view, entry, _| indexes::renew(view, entry));
+    }
+}
+
+/// A subscription truncates with no command, and no hook says which tables. They are among those that it
+/// has locked against readers.
+fn record_replicated_truncation(table: TableId) {
+    for view in view_tables::views_of(table) {
+        let tables = Table::peek(view, Table::base_tables).into_iter().flatten();
+        for id in tables.filter(|it| it.is_locked(LockMode::Exclusive)) {
+            with_session(|session| session.transaction.index_changes.record_replaced(id, view));
+        }
     }
 }
 

@@ -644,10 +644,27 @@ unsafe extern "C-unwind" fn before_command(command: *mut pg_sys::Node) {
             || (is_a(command, NodeTag::T_CreateFunctionStmt)
                 && (*command.cast::<pg_sys::CreateFunctionStmt>()).replace)
             || is_a(command, NodeTag::T_AlterFunctionStmt)
+            || frees_a_function_name(command)
         {
             (hooks.redefining)();
         }
     }
+}
+
+/// Whether it drops, renames or moves a function, which changes what those that call it by name do.
+unsafe fn frees_a_function_name(command: *mut pg_sys::Node) -> bool {
+    // SAFETY: the node's type is checked before it is used.
+    let object = unsafe {
+        match (*command).type_ {
+            NodeTag::T_DropStmt => (*command.cast::<pg_sys::DropStmt>()).removeType,
+            NodeTag::T_RenameStmt => (*command.cast::<pg_sys::RenameStmt>()).renameType,
+            NodeTag::T_AlterObjectSchemaStmt => {
+                (*command.cast::<pg_sys::AlterObjectSchemaStmt>()).objectType
+            }
+            _ => return false,
+        }
+    };
+    [pg_sys::ObjectType::OBJECT_FUNCTION, pg_sys::ObjectType::OBJECT_ROUTINE].contains(&object)
 }
 
 /// The string that the command has, if it is `SET TRANSACTION SNAPSHOT`.

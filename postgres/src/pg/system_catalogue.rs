@@ -2,7 +2,8 @@
 
 use pgrx::pg_sys::{self, HeapTuple, Oid};
 
-use super::LockMode;
+use super::sql_type::bytes;
+use super::{LockMode, Table, TableId};
 
 const PG_DEPEND: u32 = 2608;
 const PG_DEPEND_DEPENDER_INDEX: u32 = 2673;
@@ -87,4 +88,17 @@ pub(super) fn scan_by<T>(
 pub(super) unsafe fn form<T>(tuple: HeapTuple) -> *const T {
     // SAFETY: the caller guarantees this.
     unsafe { pg_sys::GETSTRUCT(tuple).cast() }
+}
+
+/// # Safety
+/// The caller is scanning `catalogue`, the tuple is one of its rows, and the column has a variable length.
+pub(super) unsafe fn long_value(catalogue: Oid, tuple: HeapTuple, column: u32) -> Option<Vec<u8>> {
+    let catalogue = Table::open(TableId(catalogue.to_u32()), LockMode::Held)?;
+    let mut is_null = false;
+    // SAFETY: the caller guarantees this.
+    unsafe {
+        let value =
+            pg_sys::heap_getattr(tuple, column as _, catalogue.relation().rd_att, &mut is_null);
+        (!is_null).then(|| bytes(value))
+    }
 }

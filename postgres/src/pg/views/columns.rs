@@ -68,7 +68,11 @@ impl ViewReader<'_> {
     ) -> ViewResult<Expression> {
         // SAFETY: it only raises an error.
         unsafe { pg_sys::check_stack_depth() };
-        if !has_subquery(node) && select.places(node).len() <= 1 {
+        // A subquery's row can have more columns than PostgreSQL's function takes.
+        let is_too_wide = node
+            .arguments_of(&BUILD_OBJECT)
+            .is_some_and(|it| it.len() > pg_sys::FUNC_MAX_ARGS as usize);
+        if !has_subquery(node) && select.places(node).len() <= 1 && !is_too_wide {
             return self.value(select, node, form).map(Expression::Value);
         }
         let node = node.without_relabelling();

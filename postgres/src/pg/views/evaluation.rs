@@ -6,9 +6,12 @@
 //! are fixed too.
 
 use std::ffi::c_int;
+use std::panic::AssertUnwindSafe;
 use std::ptr::null_mut;
 
+use pgrx::pg_sys::panic::{CaughtError, ErrorReport};
 use pgrx::pg_sys::{self, Datum, Oid};
+use pgrx::{PgLogLevel, PgTryBuilder};
 use serde::{Deserialize, Serialize};
 use snapdex_schema::{ErrorKind, Result, Value};
 
@@ -177,7 +180,7 @@ impl RowEvaluator {
                 );
                 level
             });
-            let outcome = work();
+            let outcome = with_errors_explained(table, work);
             level.inspect(|&level| pg_sys::AtEOXact_GUC(false, level));
             pg_sys::SetUserIdAndSecContext(role, restrictions);
             outcome
@@ -217,6 +220,26 @@ impl EvaluatedRow<'_> {
             },
         }
     }
+}
+
+/// Tells a writer why an expression that is not in its statement has failed. This cannot be an error's
+/// context, because pgrx drops that.
+fn with_errors_explained<T>(table: &Table, work: impl FnOnce() -> T) -> T {
+    let table = AssertUnwindSafe(table);
+    let explain = move |error| {
+        let CaughtError::PostgresError(cause) = error else { error.rethrow() };
+        let origin = format!(
+            "A view that Snapdex indexes computes this for each row of \"{}\", as that table's owner \
+             and with search_path = pg_catalog, pg_temp.",
+            table.name()
+        );
+        let hint = Vec::from_iter([origin.as_str()].into_iter().chain(cause.hint())).join(" ");
+        let report = ErrorReport::new(cause.sql_error_code(), cause.message().to_owned(), "");
+        let report = cause.detail().into_iter().fold(report, ErrorReport::set_detail);
+        report.set_hint(hint).report(PgLogLevel::ERROR);
+        unreachable!("an error has been raised")
+    };
+    PgTryBuilder::new(AssertUnwindSafe(work)).catch_others(explain).execute()
 }
 
 impl FormerSettings {

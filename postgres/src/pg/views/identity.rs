@@ -5,12 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use pgrx::pg_sys::{self, HeapTuple, Oid};
 
 use super::TableProjection;
-use crate::pg::sql_type::bytes;
-use crate::pg::system_catalogue::{form, scan};
+use super::called_functions::{CalledFunction, with_callees};
+use crate::pg::system_catalogue::{form, long_value, scan};
 use crate::pg::table_identity::{
     self, PG_REWRITE, PG_REWRITE_TABLE_INDEX, ViewIdentity, renamed_labels,
 };
-use crate::pg::{LockMode, Snapshot, Table, TableId, TableIdentity, version};
+use crate::pg::{Snapshot, TableId, TableIdentity, version};
 
 /// The identity of all that a view's rows are made from.
 pub fn view_identity(
@@ -30,7 +30,12 @@ pub fn view_identity(
     };
     let whole = tables.iter().filter(|it| it.reads_whole_row);
     let all_columns = Vec::from_iter(0..pg_sys::MaxHeapAttributeNumber as u16);
-    let functions = tables.iter().flat_map(|it| &it.functions);
+    let functions = tables.iter().flat_map(|it| &it.functions).map(|&it| it.into());
+    let functions = with_callees(functions, snapshot.0);
+    let mut functions = Vec::from_iter(
+        functions.iter().map(|it| (it.id.to_u32(), function_checksum(it, snapshot))),
+    );
+    functions.sort();
     let types = tables.iter().flat_map(|it| &it.types);
     ViewIdentity {
         query: query_version(view, snapshot),
@@ -39,7 +44,7 @@ pub fn view_identity(
             .flat_map(|it| table_identity::columns(it.table, &all_columns, snapshot))
             .collect(),
         has_unique_keys: tables.iter().all(is_unique),
-        functions: functions.map(|&it| function_checksum(it.into(), snapshot)).collect(),
+        functions: functions.into_iter().map(|(_, checksum)| checksum).collect(),
         renamed_labels: types.flat_map(|&it| renamed_labels(it.into(), snapshot)).collect(),
     }
 }
@@ -88,30 +93,18 @@ fn query_version(view: TableId, snapshot: &Snapshot) -> Option<u32> {
 }
 
 /// A checksum of all that decides what a function returns. A `GRANT` would change its `xmin`.
-fn function_checksum(function: Oid, snapshot: &Snapshot) -> Option<u32> {
+fn function_checksum(called: &CalledFunction, snapshot: &Snapshot) -> Option<u32> {
     let catalogue = pg_sys::ProcedureRelationId;
     // SAFETY: the tuple is a row of `pg_proc`, and each of those columns has a variable length.
     let read = |tuple| unsafe {
         let function = form::<pg_sys::FormData_pg_proc>(tuple);
         let mut sum = crc32fast::Hasher::new();
         sum.update(&[(*function).provolatile as u8, (*function).proisstrict.into()]);
+        called.name.iter().flatten().for_each(|name| sum.update(name.as_bytes()));
         for column in pg_sys::Anum_pg_proc_proargdefaults..=pg_sys::Anum_pg_proc_proconfig {
             sum.update(&long_value(catalogue, tuple, column).unwrap_or_default());
         }
         Some(sum.finalize())
     };
-    scan(catalogue, pg_sys::ProcedureOidIndexId, 1, function, snapshot.0, read).pop()
-}
-
-/// # Safety
-/// The caller is scanning `catalogue`, the tuple is one of its rows, and the column has a variable length.
-unsafe fn long_value(catalogue: Oid, tuple: HeapTuple, column: u32) -> Option<Vec<u8>> {
-    let catalogue = Table::open(TableId(catalogue.to_u32()), LockMode::Held)?;
-    let mut is_null = false;
-    // SAFETY: the caller guarantees this.
-    unsafe {
-        let value =
-            pg_sys::heap_getattr(tuple, column as _, catalogue.relation().rd_att, &mut is_null);
-        (!is_null).then(|| bytes(value))
-    }
+    scan(catalogue, pg_sys::ProcedureOidIndexId, 1, called.id, snapshot.0, read).pop()
 }

@@ -5,6 +5,7 @@
 //!                                                     └► a TableProjection for each table
 //! ```
 
+mod called_functions;
 mod clauses;
 mod columns;
 mod evaluation;

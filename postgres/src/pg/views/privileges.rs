@@ -4,6 +4,7 @@ use std::ptr::null_mut;
 
 use pgrx::pg_sys::{self, HeapTuple, Oid};
 
+use super::called_functions::with_callees;
 use super::node::Node;
 use crate::pg::system_catalogue::{dependencies, scan};
 use crate::pg::table_identity::PG_REWRITE;
@@ -71,9 +72,11 @@ impl Table {
             let all = &*self.relation().rd_rules;
             Vec::from_iter((0..all.numLocks as usize).map(|at| (**all.rules.add(at)).ruleId))
         };
-        rules
-            .into_iter()
-            .flat_map(|rule| dependencies(PG_REWRITE.into(), rule, null_mut()))
-            .any(is_own)
+        let used =
+            rules.into_iter().flat_map(|rule| dependencies(PG_REWRITE.into(), rule, null_mut()));
+        let (functions, others): (Vec<_>, _) =
+            used.partition(|it| it.0 == pg_sys::ProcedureRelationId);
+        let functions = with_callees(functions.into_iter().map(|it| it.1), null_mut());
+        functions.iter().map(|it| (pg_sys::ProcedureRelationId, it.id)).chain(others).any(is_own)
     }
 }

@@ -5,7 +5,7 @@ use snapdex_tests::{Sql, wait_for};
 
 use super::{CATALOGUE, SHARDS, create_indexed_view, expect_same_rows, with_shop};
 use crate::postgres::dumps::shell;
-use crate::postgres::{assert_fails, databases, restart_relay};
+use crate::postgres::{assert_fails, databases, restart_relay, restart_with, wait_until};
 
 const EDIT: &str = "UPDATE listings SET price = price + 1; UPDATE variants SET stock = 1 - stock";
 
@@ -94,6 +94,35 @@ fn ddl_is_followed_or_refused() -> Result<()> {
 }
 
 #[test]
+fn functions_that_are_called_through_others_are_followed() -> Result<()> {
+    let (cluster, mut sql) = with_shop()?;
+    let mut reader = cluster.sql()?;
+    let function = |name: &str, rest: &str| {
+        format!("CREATE OR REPLACE FUNCTION {name}(text) RETURNS text IMMUTABLE {rest};")
+    };
+    let third = |body| function(r#"util."Third""#, body);
+    sql.run("CREATE SCHEMA util; CREATE SCHEMA elsewhere")?;
+    sql.run(&function("fourth", "RETURN upper($1)"))?;
+    sql.run(&third("RETURN fourth($1)"))?;
+    sql.run(&function("second", r#"SET search_path = util LANGUAGE sql AS 'SELECT "Third"($1)'"#))?;
+    sql.run(&function("first", "LANGUAGE plpgsql AS 'BEGIN RETURN public.SECOND($1); END'"))?;
+    create_indexed_view(&mut sql, "v", "SELECT id, first(title) FROM listings", SHARDS)?;
+    for (command, is_rebuilt) in [
+        (function("fourth", "RETURN reverse($1)"), true),
+        ("ALTER FUNCTION fourth RENAME TO last".into(), false),
+        (function("elsewhere.second", "RETURN $1"), false),
+        (function("util.spare", "RETURN 'spare'"), false),
+        (third("RETURN initcap($1)"), true),
+        (format!(r#"DROP FUNCTION util."Third"; {}"#, third("RETURN md5($1)")), true),
+    ] {
+        assert_eq!(rebuilds(&mut sql, &mut reader, &command)?, is_rebuilt, "{command}");
+    }
+    sql.run(r#"DROP FUNCTION util."Third"; ALTER FUNCTION util.spare RENAME TO "Third""#)?;
+    assert_fails(sql.search("v", "{}"), "57014", "stale");
+    Ok(())
+}
+
+#[test]
 fn indexes_share_a_tables_triggers_until_the_last_is_dropped() -> Result<()> {
     let (_cluster, mut sql) = with_shop()?;
     sql.run("SELECT snapdex.create_index('listings'), snapdex.create_index('sellers')")?;
@@ -133,6 +162,25 @@ fn a_builder_searches_at_its_older_snapshot() -> Result<()> {
     create_indexed_view(&mut sql, "v", CATALOGUE, SHARDS)?;
     expect_same_rows(&mut sql, "v")?;
     sql.run("COMMIT")?;
+    expect_same_rows(&mut sql, "v")
+}
+
+#[test]
+fn a_subscriber_follows_a_truncation() -> Result<()> {
+    let (source, _) = with_shop()?;
+    restart_with(&source, "wal_level = logical")?;
+    let mut publisher = source.sql()?;
+    publisher.run("CREATE PUBLICATION shop FOR TABLE listings, variants, listing_tags")?;
+    let (_cluster, mut sql) = with_shop()?;
+    create_indexed_view(&mut sql, "v", CATALOGUE, SHARDS)?;
+    sql.run(&format!(
+        "CREATE SUBSCRIPTION shop CONNECTION '{}' PUBLICATION shop WITH (copy_data = false)",
+        source.connection_string()
+    ))?;
+    publisher.run(&format!(
+        "{EDIT}; TRUNCATE listing_tags, variants; INSERT INTO variants VALUES (1, 'red', 'S', 1, 3)"
+    ))?;
+    wait_until(&mut sql, "SELECT count(*) = 1 FROM variants")?;
     expect_same_rows(&mut sql, "v")
 }
 

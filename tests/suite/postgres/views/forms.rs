@@ -100,6 +100,31 @@ fn each_accepted_form_gives_the_rows_of_its_view() -> Result<()> {
 }
 
 #[test]
+fn a_gathered_row_may_have_more_columns_than_a_function_has_arguments() -> Result<()> {
+    let (_cluster, mut sql) = with_shop()?;
+    let columns = Vec::from_iter((0..60).map(|at| format!("stock + {at} AS c{at}"))).join(", ");
+    let rows = format!("SELECT {columns} FROM variants WHERE listing_id = l.id ORDER BY id");
+    let query = format!("SELECT id, (SELECT json_agg(t) FROM ({rows}) t) FROM listings l");
+    create_indexed_view(&mut sql, "v", &query, SHARDS)?;
+    expect_same_rows(&mut sql, "v")
+}
+
+#[test]
+fn a_writer_is_told_that_a_failing_expression_is_the_views() -> Result<()> {
+    let (_cluster, mut sql) = with_shop()?;
+    create_indexed_view(&mut sql, "v", "SELECT id, 100 / id AS ratio FROM listings", SHARDS)?;
+    let raise_hint = "DO $$ DECLARE hint text; BEGIN INSERT INTO listings VALUES (0);
+        EXCEPTION WHEN division_by_zero THEN
+            GET STACKED DIAGNOSTICS hint = PG_EXCEPTION_HINT; RAISE '%', hint; END $$";
+    assert_fails(
+        sql.run(raise_hint),
+        "P0001",
+        r#"indexes computes this for each row of \"listings\""#,
+    );
+    Ok(())
+}
+
+#[test]
 fn a_routed_view_with_unordered_arrays_passes_verify() -> Result<()> {
     let (cluster, mut sql) = with_shop()?;
     let query = "SELECT id, seller_id AS seller, ARRAY(SELECT id FROM variants WHERE listing_id = l.id) AS a,

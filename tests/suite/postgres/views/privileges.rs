@@ -1,7 +1,7 @@
 //! A search of a view is allowed just when a `SELECT` of it is.
 
 use anyhow::Result;
-use snapdex_tests::sqlstate;
+use snapdex_tests::{sqlstate, wait_for};
 
 use super::{CATALOGUE, SHARDS, create_indexed_view, expect_same_rows, with_shop};
 use crate::postgres::assert_fails;
@@ -77,4 +77,29 @@ fn expressions_are_chosen_by_and_run_as_the_tables_owner() -> Result<()> {
     let found = sql.search("v", r#"{"query": {"term": {"id": 9}}}"#)?;
     assert_eq!(found["hits"]["hits"][0]["_source"]["who"], "keeper pg_catalog, pg_temp");
     Ok(())
+}
+
+#[test]
+fn an_oversized_document_is_named_only_to_those_who_may_see_every_row() -> Result<()> {
+    let (cluster, mut sql) = with_shop()?;
+    let query =
+        "SELECT id, (SELECT jsonb_agg(size ORDER BY id) FROM variants WHERE listing_id = l.id)
+        FROM listings l";
+    create_indexed_view(&mut sql, "v", query, SHARDS)?;
+    sql.run(
+        "CREATE ROLE reader IN ROLE pg_read_all_data; ALTER VIEW v SET (security_invoker);
+         ALTER TABLE listings ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON listings USING (id <> 17)",
+    )?;
+    sql.run("INSERT INTO variants SELECT n, '', repeat('x', 1 << 20), 0, 17 FROM generate_series(101, 133) n")?;
+    let mut reader = cluster.sql()?;
+    reader.run("SET ROLE reader")?;
+    for (session, words) in [(&mut sql, "document [17]"), (&mut reader, "document [whose id")] {
+        let outcome = wait_for("the assembly", || match session.search("v", "{}") {
+            Err(error) if sqlstate(&error) == Some("57014") => Err(error),
+            outcome => Ok(outcome),
+        })?;
+        assert_fails(outcome, "22023", words);
+    }
+    sql.run("DELETE FROM variants WHERE id > 100")?;
+    expect_same_rows(&mut sql, "v")
 }
