@@ -132,3 +132,5 @@ in the history, at the commit that its page names. Many things have since been r
 - [Fuzzing](fuzzing.md)
 - [Where the documents of a view are joined](documents-of-views.md)
 - [A connector for servers that cannot load the extension](connector.md)
+- [Children that are numbered apart from rows](nested-documents.md)
+- [Nearest neighbours without a graph](exact-neighbours.md)

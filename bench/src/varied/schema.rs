@@ -317,7 +317,7 @@ impl RandomColumnFactory {
         vec![
             text("title", 3..=9, 20),
             self.keyword("category", 200..=2_000),
-            self.keyword("author", 200..=2_000),
+            self.keyword("author", 200..=2_000).updated(),
             Column::new("embedding", ValueDistribution::Embedding { dimension: 384 }),
         ]
     }
