@@ -53,11 +53,29 @@ impl VectorType {
             && (self.space != VectorSpace::Cosine || vector.iter().any(|&it| it != 0.0))
     }
 
-    /// The vector in a JSON array of numbers, if this type [holds](Self::holds) it.
+    /// The vector in a JSON array of numbers, if this type [holds](Self::holds) it. The array may be
+    /// in a string, which is what `to_jsonb` makes of pgvector's type, and so may each number.
     pub(crate) fn read(self, json: &str) -> Option<Vec<f32>> {
-        let components = json.trim().strip_prefix('[')?.strip_suffix(']')?.split(',');
+        let components =
+            json.trim().trim_matches('"').strip_prefix('[')?.strip_suffix(']')?.split(',');
         let vector: Vec<f32> =
-            components.map(|it| it.trim().parse().ok()).collect::<Option<_>>()?;
+            components.map(|it| it.trim().trim_matches('"').parse().ok()).collect::<Option<_>>()?;
         self.holds(&vector).then_some(vector)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_vector_or_its_numbers_may_be_in_strings() {
+        let kind = VectorType { dimension: 2, space: VectorSpace::L2 };
+        for json in ["[1, 2.5]", r#""[1,2.5]""#, r#"["1", "2.5"]"#] {
+            assert_eq!(kind.read(json), Some(vec![1.0, 2.5]), "{json}");
+        }
+        for json in [r#"["1", "NaN"]"#, r#"["1", "a"]"#, r#""[1]""#, r#""1,2""#] {
+            assert_eq!(kind.read(json), None, "{json}");
+        }
     }
 }
