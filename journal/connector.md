@@ -63,6 +63,17 @@ The replication libraries that we looked at either speak only version 1 of `pgou
 - **On PostgreSQL 18, a search in SQL hung for good on a paused connector.** There `dblink` connects asynchronously, and so ignores `connect_timeout`. The successor now cancels such searches.
 - `check-promises` found that a search in SQL failed with 08001, and not 57014, while the connector was down.
 
+## What an independent test found
+
+- **The rows of a rolled-back savepoint stayed in the index.** We had assumed that PostgreSQL reports the rollback of every subtransaction that it has streamed. It marks one as streamed only if
+  changes are still in memory afterwards, which is not so for one that it read back from disk. It spills within a large TOAST value, and after a reconnection. Both gave wrong answers.
+  Turning streaming off would hold up searches behind large commits, so the decoder asks `pg_xact_status` about a streamed commit's subtransactions.
+- **Three things made the application's writes fail.** A key's domain refused the NULL that the trigger passed. On 18, another publication left out a generated column.
+  And a subscription's worker undoes all settings after each row, so the trigger took a lock for each, until there was no room.
+- **A forged setting went into `dblink`'s connection string**, so a role that could search could have any server called.
+- **Tokens carried every column.** An unmapped one of 16 kB put an edit of 5,000 rows beyond the limit.
+- Before 15.6 and 16.2, an old row has NULL for a column that was added with a default (PostgreSQL's commit 360392fa). Those releases are refused, and were not run.
+
 ## Figures
 
 [The manual](../docs/managed.md#cost) has them.

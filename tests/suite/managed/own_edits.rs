@@ -31,6 +31,13 @@ fn a_transaction_sees_its_own_edits_and_nobody_else_does() -> Result<()> {
     )?;
     assert_eq!(counts, vec![[Some("5999".into())]; 3]);
     compare(&mut sql)?;
+    // The next connector begins after this commit, and so after the token that carried the edits.
+    other.run("DELETE FROM items WHERE id = 5999")?;
+    compare(&mut other)?;
+    cluster.kill(CONNECTOR)?;
+    cluster.restart(CONNECTOR)?;
+    wait_until_exact(&cluster, &mut other)?;
+    compare(&mut sql)?;
     sql.run("COMMIT")?;
     compare(&mut other)?;
     assert_eq!(builds(&cluster)?, 1);
@@ -48,6 +55,57 @@ fn a_repeatable_read_transaction_may_see_a_key_twice() -> Result<()> {
     }
     assert_eq!(sql.value("SELECT count(*) FROM snapdex.hits('items', '{\"size\": 20}')")?, "11");
     Ok(())
+}
+
+#[test]
+fn columns_that_the_index_does_not_read_are_left_out_of_a_token() -> Result<()> {
+    let (_cluster, mut sql) = with_items(5000)?;
+    sql.run("ALTER TABLE items ADD story text; UPDATE items SET story = repeat('x', 16000)")?;
+    sql.run("BEGIN; UPDATE items SET price = 1")?;
+    compare(&mut sql)
+}
+
+#[test]
+fn a_key_may_have_a_domain_that_forbids_null() -> Result<()> {
+    let cluster = Cluster::options().managed().start()?;
+    let mut sql = cluster.sql()?;
+    sql.run("CREATE DOMAIN sku AS bigint NOT NULL")?;
+    sql.run("CREATE TABLE items (id sku PRIMARY KEY, name text, price bigint)")?;
+    sql.run(&insert(1, 5))?;
+    create_index(&mut sql, BODY)?;
+    sql.run(&format!("BEGIN; {}; DELETE FROM items WHERE id = 1", insert(6, 7)))?;
+    compare(&mut sql)
+}
+
+/// From PostgreSQL 16 its worker becomes the table's owner for each row, and then undoes all settings.
+#[test]
+fn a_subscription_does_not_take_a_lock_for_each_row() -> Result<()> {
+    let (cluster, mut sql) = with_items(0)?;
+    let mut administrator = cluster.administrator("store-1")?;
+    administrator.run("CREATE DATABASE source")?;
+    let login = cluster.connection_string() + " user=administrator dbname=source";
+    let mut source = Sql::connect(&login)?;
+    source.run(
+        "CREATE TABLE items (id bigint PRIMARY KEY, name text, price bigint);
+         CREATE TABLE gate (id int); CREATE PUBLICATION whole FOR ALL TABLES",
+    )?;
+    source.run("SELECT pg_create_logical_replication_slot('copy', 'pgoutput')")?;
+    sql.run("CREATE TABLE gate (id int)")?;
+    administrator.run(&format!(
+        "CREATE SUBSCRIPTION copy CONNECTION $${login}$$ PUBLICATION whole
+         WITH (create_slot = false, copy_data = false)"
+    ))?;
+    administrator.run("BEGIN; LOCK gate IN SHARE MODE")?;
+    source.run(&format!("{}; INSERT INTO gate VALUES (1)", insert(1, 1000)))?;
+    wait_until(
+        &mut sql,
+        "SELECT count(*) > 0 FROM pg_locks WHERE relation = 'gate'::regclass AND NOT granted",
+    )?;
+    let marks = sql.value("SELECT count(*) FROM pg_locks WHERE classid = 1936613476")?;
+    assert!(marks.parse::<u32>()? <= 2, "{marks} locks");
+    administrator.run("COMMIT")?;
+    wait_until(&mut sql, "SELECT count(*) = 1000 FROM items")?;
+    compare(&mut sql)
 }
 
 #[test]

@@ -62,6 +62,13 @@ fn what_the_connector_cannot_index_is_refused_by_name() -> Result<()> {
             reason,
         );
     }
+    if snapdex_tests::postgres_version() >= 18 {
+        let outcome = sql.run(&format!(
+            "{table}; ALTER TABLE t ADD b int GENERATED ALWAYS AS (a) STORED;
+             CREATE PUBLICATION other FOR TABLE t; SELECT snapdex.create_index('t')"
+        ));
+        assert_fails(outcome, "0A000", "publish_generated_columns");
+    }
     assert_fails(sql.run("SELECT snapdex.create_index('items')"), "42P07", "already has");
     sql.run("BEGIN ISOLATION LEVEL SERIALIZABLE")?;
     assert_fails(sql.search("items", "{}"), "0A000", "SERIALIZABLE");
@@ -115,6 +122,13 @@ fn other_roles_need_their_own_rights() -> Result<()> {
     clerk.run("DELETE FROM owners WHERE id > 8")?;
 
     sql.run("GRANT SELECT, UPDATE ON items TO clerk")?;
+    // A forged token must not add options to dblink's connection string.
+    clerk.run(
+        r"BEGIN; SELECT set_config('snapdex_edits.token',
+            E'0\tunknown_option= ' || encode(sha256(''), 'hex') || ' 1 f', true)",
+    )?;
+    compare(&mut clerk)?;
+    clerk.run("ROLLBACK")?;
     clerk.run("BEGIN; UPDATE items SET price = 0 WHERE id = 1")?;
     compare(&mut clerk)
 }

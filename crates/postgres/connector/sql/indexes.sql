@@ -40,7 +40,9 @@ DECLARE
 BEGIN
     IF it IS NULL THEN
         EXECUTE format('CREATE PUBLICATION snapdex WITH (%s)', options);
-    ELSIF NOT it @> '{"pubinsert": true, "pubupdate": true, "pubdelete": true, "pubtruncate": true, "pubviaroot": false}' THEN
+    ELSIF NOT it @> '{"pubinsert": true, "pubupdate": true, "pubdelete": true, "pubtruncate": true, "pubviaroot": false}'
+        OR it @> '{"pubgencols": "n"}'
+    THEN
         EXECUTE format('ALTER PUBLICATION snapdex SET (%s)', options);
     END IF;
 END $$;
@@ -93,11 +95,13 @@ BEGIN
     END LOOP;
 
     FOREACH event IN ARRAY '{insert, update, delete}'::text[] LOOP
-        SELECT string_agg(CASE WHEN event = absent THEN 'NULL' ELSE (
+        -- A lone key is given twice, since its domain may forbid NULL.
+        SELECT string_agg((
             SELECT '(' || string_agg(format('%s.%I', version, attname), ', ' ORDER BY place) || ')'
             FROM pg_constraint, unnest(conkey) WITH ORDINALITY k (number, place), pg_attribute
             WHERE conrelid = root AND contype = 'p' AND attrelid = root AND attnum = number
-        ) END, ', ') INTO key FROM (VALUES ('OLD', 'insert'), ('NEW', 'delete')) versions (version, absent);
+        ), ', ') INTO key
+        FROM unnest(CASE event WHEN 'insert' THEN '{NEW, NEW}' WHEN 'update' THEN '{OLD, NEW}' ELSE '{OLD, OLD}' END::text[]) version;
         EXECUTE format(
             'CREATE OR REPLACE TRIGGER snapdex_%1$s AFTER %1$s ON %2$s FOR EACH ROW
                  WHEN (snapdex.note(%2$L::regclass, %3$s)) EXECUTE FUNCTION snapdex.never_called();

@@ -18,6 +18,12 @@ DECLARE
     chunks integer;
 BEGIN
     IF (notes OPERATOR(pg_catalog.<>) '') IS NOT TRUE THEN
+        -- A subscription's worker may lose the setting after each row, and would fill the lock table.
+        -- No worker without a query notes keys, and two marks make any search of its edits fail.
+        IF pg_catalog.current_query() IS NULL THEN
+            PERFORM pg_catalog.pg_advisory_xact_lock_shared(1936613476, 0), pg_catalog.pg_advisory_xact_lock_shared(1936613476, 1);
+            RETURN false;
+        END IF;
         -- The lock's function returns an empty text.
         RETURN pg_catalog.set_config('snapdex_edits.keys', pg_catalog.concat(
             pg_catalog.pg_advisory_xact_lock_shared(1936613476, pg_catalog.date_part('us', pg_catalog.clock_timestamp())::integer),
@@ -47,6 +53,9 @@ LANGUAGE plpgsql STABLE SET DateStyle = ISO SET TimeZone = 'UTC' SET extra_float
 DECLARE
     key record;
     every record;
+    wanted text[] := (
+        SELECT b.columns FROM snapdex.indexes i JOIN snapdex.builds b
+            ON b.relation = i.relation AND b.request = i.request::text WHERE i.relation = root);
     edits json;
 BEGIN
     -- A cast to a domain would run its owner's checks with our rights.
@@ -62,7 +71,8 @@ BEGIN
     WHERE conrelid = root AND contype = 'p' AND attrelid = root AND attnum = number;
     SELECT array_agg(attname ORDER BY attnum) AS names,
         string_agg(format('CASE WHEN num_nulls(t.%1$I) = 0 THEN concat(t.%1$I) COLLATE "C" END', attname), ', ' ORDER BY attnum) AS texts
-    INTO every FROM pg_attribute WHERE attrelid = root AND attnum > 0 AND NOT attisdropped AND atttypid <> 'bytea'::regtype;
+    INTO every FROM pg_attribute WHERE attrelid = root AND attnum > 0 AND NOT attisdropped AND atttypid <> 'bytea'::regtype
+        AND (wanted IS NULL OR attname = ANY (wanted) OR attname = ANY (key.names));
     -- A plain join would stop at a key's first row, but a REPEATABLE READ snapshot can see two.
     EXECUTE format(
         'WITH keys AS (SELECT %s FROM unnest($1) k)
@@ -155,8 +165,11 @@ BEGIN
     IF own IS NOT NULL THEN
         edits := snapdex.own_edits();
     END IF;
-    digest := encode(sha256(convert_to(coalesce(own || edits::text, ''), 'UTF8')), 'hex');
-    IF digest = last[2] THEN
+    -- A connector that has reconnected has written that row again, and needs the edits again.
+    digest := encode(sha256(convert_to(
+        coalesce(own || edits::text || (SELECT xmin::text FROM snapdex.installation), ''), 'UTF8')), 'hex');
+    -- Any role can change the setting, and the token goes into a connection string.
+    IF digest = last[2] AND lock ~ '^[0-9a-f]{8}$' THEN
         edits := NULL;
     ELSIF locks >= 1000 THEN
         RAISE insufficient_resources USING MESSAGE =

@@ -82,12 +82,15 @@ pub async fn build(tenure: &Arc<Tenure>, mut row: CatalogueRow) -> Result<()> {
         let outcome = attempt(tenure, &session, &mut row).await;
         if !matches!(outcome, Ok(false)) {
             let error = outcome.as_ref().err().map(|error| format!("{error:#}"));
-            let record = "INSERT INTO snapdex.builds VALUES ($1, $2, $3)
-                ON CONFLICT (relation) DO UPDATE SET request = $2, error = $3";
+            let columns = tenure.state.lock().generations.serving.get(&table).map(|it| {
+                Vec::from_iter(it.capture.layout.columns.iter().map(|it| it.name.clone()))
+            });
+            let record = "INSERT INTO snapdex.builds VALUES ($1, $2, $3, $4)
+                ON CONFLICT (relation) DO UPDATE SET request = $2, error = $3, columns = $4";
             if error.is_some() {
                 session.batch_execute("ROLLBACK").await?;
             }
-            session.execute(record, &[&table, &row.request, &error]).await?;
+            session.execute(record, &[&table, &row.request, &error, &columns]).await?;
         }
         outcome
     }

@@ -21,9 +21,10 @@ type Check = (&'static str, &'static str, &'static str);
 
 const ESSENTIAL: [Check; 9] = [
     (
-        "PostgreSQL 15 or later",
-        "current_setting('server_version_num')::integer >= 150000",
-        "upgrade the server",
+        "PostgreSQL 15.6, 16.2 or later",
+        "current_setting('server_version_num')::integer >= 150006
+            AND current_setting('server_version_num')::integer NOT IN (160000, 160001)",
+        "upgrade the server. Earlier releases decode NULL for a column that was added with a default",
     ),
     (
         "the database is in UTF-8",
