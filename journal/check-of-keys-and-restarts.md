@@ -19,3 +19,15 @@ The secret was replaced under 663 commits and 436 searches with PostgreSQL, and 
 | A key for `_all` opened no index, so its searches found nothing. | It means `*`. |
 | After `dev`'s secret is replaced, commands with `--dir` send the old keys until `dev` restarts. A revoked key's pins stay. | The manual says so. |
 | The 403 for another's pin names that pin's index. | Nothing: `/metrics` shows the names to anybody. |
+
+## Faults
+
+Reading found no wrong answer and no lost commit. The runs were of commits from `441d8f44` to `9ee4e715`, on one machine with a load average of 100 to 230.
+
+| check | seeds | outcome |
+|---|---|---|
+| `check-promises`: 18 runs with the stand-in, 17 with the extension and 2 with a connector | from 910,000 and 1,000,000 | 1,048 faults, 60,369 acknowledged commits and 434,986 answers, with no violation |
+| `simulate` | 910000..910400 | all passed, with 16,324 faults |
+| the six consensus simulations of two and three members | 910000..913000 | [one stall](bugs/stalls-seen-once-in-simulations.md) in 18,000 |
+
+Six of the checker's runs had two or three rolling restarts each. Five were of `9ee4e715`. The extension was always an earlier build than the nodes, and paced bulk work in 7 of its 17 runs.
