@@ -15,7 +15,7 @@ These are single runs of [`bench/run full`](../bench/README.md#full-size) on one
 The machines were virtual. Their speeds differed by a factor of two or more, their hosts took up to three of their cores at times, and their network goes through
 tunnels that use those cores. **The stores' unchanged rows were computed, not stored**; writes went through their real SQL, log and link, and the index was really built.
 Sellers were at work and the finance report was pinned throughout. The processes were restarted with three builds in turn: A is `c8e4299` with nicer search threads,
-B is `7c82147` with that and the fix in `793c369`, and C is B with nodes that have the fixes up to `4376045`. The figures are in the last line of [`bench/results/full.jsonl`](../bench/results/full.jsonl).
+B is `7c82147` with that and the fix in `793c369`, and C is B with nodes that have the fixes up to `4376045`. The figures are in the fourth line of [`bench/results/full.jsonl`](../bench/results/full.jsonl).
 
 | build | searches; transactions offered per second | for | searches served | refused | search p50; p99, ms | commit p50; p99, ms | all nodes' CPU per search, ms |
 |---|---|---|---|---|---|---|---|

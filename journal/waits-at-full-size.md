@@ -66,8 +66,11 @@ Scaling the limits by cost would have let one report lengthen everybody's queue.
 
 **A queue that no node reported.** The small cluster served 9,400 searches per second flat out. Offered 24,000, it answered after 10 s at the median. The slow log had 1.5 s in transit and 0.09 in the queue:
 on five neighbours the one thread for sockets was saturated, and requests waited in the kernel. Admission now counts time in transit too.
+On other machines, which served 6,500 flat out, 19,000 then gave 7,700 answers per second after 0.6 s at the median, but p99 was still 6 s. [At full size](full-size-with-defaults.md#overload-and-faults) it was no better.
 
-## Not built
+## A starved leader
 
-**Moving shards' leaders off a starved node.** One such node took 19 ms to replicate, with a p99 of 74, where the others took 3 to 10. It set the p99 of all commits.
-[Fitness to lead](fitness-to-lead.md) goes by the lower quartile and a margin of 20 ms, so it does not notice. A shard's transfer is cheap, and could go by the mean.
+One starved node took 19 ms to replicate, with a p99 of 74, where the others took 3 to 10. It set the p99 of all commits.
+[Fitness to lead](fitness-to-lead.md) goes by the lower quartile and a margin of 20 ms, so it did not notice. A smaller margin would move leaders on any busy machine.
+So nodes now read their stolen time from the kernel, and one that loses far more than a follower hands its shards over. In 80 s on another small cluster there were 41 transfers, the four most starved nodes led nothing,
+and the p99 of `shards` was 30 to 44 ms. We have no run on the same machines without it.
