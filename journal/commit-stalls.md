@@ -49,7 +49,7 @@ and commits fell to 20,800 per second. We have not mended that. Making search th
 | **Nodes pause for 3 ms after a large batch of the feed.** A fresh snapshot's position is read before the confirmation, which hides part of that. | 23,035 became 23,394 with a pause of 5 ms, which is within the noise |
 | **Sessions leave some cores free** (c0685fb). | With 4 threads and not 8, they took 2.4 cores and not 2.9, and applying an entry took 1.7 ms and not 3.8. We use 5. |
 | **An entry's commits share one hold of the table's lock** (dedecc9). There was one hold for each row, and each put the readers to sleep. | Together with 8 entries in flight and not 4, the wait for the log fell from 18 ms to 11, and a statement's wait for a thread from 5 ms to 2. The rate went from 18,000 to 25,000, but on another store, with less stolen. |
-| **A large commit [takes a later position](../docs/visibility.md#a-large-commit-takes-a-later-position)** (c854176), and small ones go ahead of it. | At 12,000 per second, p99 of the wait for the log fell from 26.5 ms to 10.2, and the worst second from 2.8 times the median second to 1.1. A commit of 5,000 rows itself takes 60 to 90 ms under load. |
+| **A large commit [takes a later position](../crates/stand-in/README.md#a-large-commit-takes-a-later-position)** (c854176), and small ones go ahead of it. | At 12,000 per second, p99 of the wait for the log fell from 26.5 ms to 10.2, and the worst second from 2.8 times the median second to 1.1. A commit of 5,000 rows itself takes 60 to 90 ms under load. |
 | **The link's thread queues a commit for the log** (975e31b), and waiters are woken only for their own changes (d4ed6eb). | None that stood out from the noise. It saves a session at least one wake-up for each commit. |
 | **The feed is kept in chunks** (bed9a58). A checkpoint used to touch every record on the thread that applies commits. | Found by reading. Waits of 100 ms remain, so it was not their only cause. |
 

@@ -76,4 +76,4 @@ The replication libraries that we looked at either speak only version 1 of `pgou
 
 ## Figures
 
-[The manual](../docs/managed.md#cost) has them.
+[The manual](../docs/performance.md#the-connector) has them.

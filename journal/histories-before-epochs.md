@@ -66,7 +66,7 @@ start a store knows whether it is whole, empty or a copy, and it stays so until 
 |---|---|
 | every majority has a whole store, or none has any entry | go on |
 | every folder is a copy | take that for a restore, log a warning, and go on from the most advanced log |
-| otherwise | refuse sessions, say why, and wait for [`snapdex accept-loss`](../docs/operations.md#when-most-stores-have-lost-their-folders) |
+| otherwise | refuse sessions, say why, and wait for [`snapdex accept-loss`](../crates/stand-in/MANUAL.md#when-most-stores-have-lost-their-folders) |
 
 A snapshot of a file system keeps birth times, so stores that are rolled back in place look whole. The nodes are the witnesses then. Each keeps a *bookmark* in `feed-cursor`: the end of the feed,
 the cluster's id, and a nonce for each restore and each `snapdex accept-loss` so far, which the stores record in their log. It shows the bookmark to the leader and saves a later one, at most every 0.5 s. On SIGTERM it saves how far it has read.
@@ -100,7 +100,7 @@ incarnations with one number are ordered by their nonces. That order means nothi
 
 **A place in the feed is a position and the nonce that is in force there**, which is called a *cursor*. A nonce is in force from the first
 position that its incarnation assigns. Only one process ever assigns positions under it, so a cursor identifies the whole feed up to that position.
-On the stand-in, that first position comes before any [reserved commits](../docs/visibility.md#a-large-commit-takes-a-later-position) that the incarnation
+On the stand-in, that first position comes before any [reserved commits](../crates/stand-in/README.md#a-large-commit-takes-a-later-position) that the incarnation
 inherits, because another history may have put other commits in the gap.
 
 | who | checks | otherwise |
@@ -175,7 +175,7 @@ The last row needs each side to be configured with the other's address, so one r
 
 **The nodes never follow a database to addresses that they were not given.** A folder that has moved may be stale: while a node was down, the store may have gone on in a copy of it.
 That leaves no trace in the folder or on the node, so [no rule can tell](bugs/stale-folder-took-a-moved-stores-nodes.md). The moved store, the nodes and `snapdex status` all say what they see, and an operator
-[gives the nodes the addresses](../docs/operations.md#moving-the-database).
+[gives the nodes the addresses](../docs/epochs.md#moving-the-database).
 
 An emptied store cannot know that it has moved. So each member keeps in `store-addresses` what each store first announced, and tries any other address that it announces later.
 The exception is an address from before the member was given another for that store, where a backup may have been started.
@@ -188,7 +188,7 @@ A store that starts in an empty folder, or in one that was last used elsewhere, 
 - It has caught up itself, or it returns with its folder to an address that it had left. An empty store returns to one only when an operator allows it.
 
 Members merge their records in announcements, and before a new connection to or from a store is used. A node first asks the other nodes, for up to 1 s (`protocol/transport/move_check.rs`).
-No connection is used while either end is at an address that it has left. A store that finds itself there ends, and [refuses to start](../docs/operations.md#moving-the-database) until an operator allows it (`store/superseded.rs`). Nor does a store take a new id at an address that it knows it has left.
+No connection is used while either end is at an address that it has left. A store that finds itself there ends, and [refuses to start](../docs/epochs.md#moving-the-database) until an operator allows it (`store/superseded.rs`). Nor does a store take a new id at an address that it knows it has left.
 It also refuses to start if the nodes say that its name has last announced another address, and a store with its name and its id answers there.
 
 If the moves were not recorded, there may be two databases with one id. Each needs a majority of the stores, so some store then runs twice. A node saves the addresses that stores have moved to, and asks at each of them and at the configured one who is there,

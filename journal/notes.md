@@ -69,4 +69,4 @@ After 70,000 searches the notes took 356 MB. So the fixed 256 MiB became `--cach
 
 Seventeen mistakes were planted by hand, in the notes, the ceilings, the phrases and the ties. Fourteen were caught at once.
 Two got tests that now catch them: champions hidden behind their own kind, and a keyword's first eight bytes taken for all of
-it. The last changed no answer. [The paths and their tests](../docs/search.md#fast-paths-and-caches) are listed.
+it. The last changed no answer. [The paths and their tests](../crates/engine/README.md#fast-paths-and-caches) are listed.

@@ -68,7 +68,7 @@ Only [`check-promises`](../tests/promises/CHECKS.md) draws power cuts, failing d
 | the report of 20 minutes | `83680a9c` | The pin matched SQL for 20 minutes, and no check that is made during the run failed. The run was then killed at its time limit, probably while it judged its long record. So it has no figures, and was not checked for lost commits or stale answers. | none known |
 | a direct check, which is not in the table | `83680a9c` | Every store had moved, one at a time. A node then came back empty, with the old addresses, and did not rejoin. The others served. | F15, D2, O3 |
 | 2 restores | `aad35721`, `d98525c7` | The same, with an empty folder and with an older one. | F15, D2, O3 |
-| 1 restore | `cb00b9cf` | All three stores moved at once, and the nodes were not told, so commits stopped. Later runs tell them, as [operations.md](../docs/operations.md#moving-the-database) says. | F15, O3 |
+| 1 restore | `cb00b9cf` | All three stores moved at once, and the nodes were not told, so commits stopped. Later runs tell them, as [epochs.md](../docs/epochs.md#moving-the-database) says. | F15, O3 |
 
 Two stalls that earlier checks had found did not come back: [a map without a leader](bugs/maps-of-several-histories-never-agreed.md), and [a shard that was neither repaired nor given up](bugs/stuck-replica-seemed-sound.md).
 At `aad35721`, 30 new seeds of the faults that had caused them all passed. A fault that aims at the second stalled `78446d66` in one of 9 tries, and `aad35721` in none of 50. Both depend on timing, so that is no proof.

@@ -20,7 +20,7 @@ Nor does it tell a starting store where its name runs, so a live store that rest
 
 That left a node which could not reach the live stores, or had not heard of the moves, answering from the backups. To such a node they looked like a restore.
 
-**Second fix.** A restore at addresses that the stores have left now [waits for an operator](../../docs/operations.md#moving-the-database). A store that moves records which addresses it has left, and
+**Second fix.** A restore at addresses that the stores have left now [waits for an operator](../../docs/epochs.md#moving-the-database). A store that moves records which addresses it has left, and
 [every member saves that record](../histories-before-epochs.md#the-clusters-id). The two ends of a new connection merge their records before it is used, if either is a store, and a node first asks the other nodes.
 So a node that knows of the moves, or reaches one that does, takes no snapshot from the backups. They cannot commit through it or change its map either, so the index and the live stores' commits are untouched. They end, and write `superseded`.
 

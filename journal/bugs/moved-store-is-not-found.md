@@ -16,7 +16,7 @@ For the only store, or all of them at once, no safe fix exists. A clone that sta
 If the nodes followed it, they would answer without the original's later commits. We tried following only a store that holds the lock on the very folder that it last ran in, which no clone does. That
 [gave a wrong answer](stale-folder-took-a-moved-stores-nodes.md) too, and was undone.
 
-So the operator says which it is, by [giving the nodes the address](../../docs/operations.md#moving-the-database). The store's log has the flag to give them. A node that misses its stores while another database calls it says so
+So the operator says which it is, by [giving the nodes the address](../../docs/epochs.md#moving-the-database). The store's log has the flag to give them. A node that misses its stores while another database calls it says so
 in its log and in the status. A host name that follows the store avoids the question.
 
 **Test.** In `tests/suite/addresses.rs`: `an_emptied_store_at_a_new_address_rejoins`, `the_nodes_follow_the_only_store_when_they_are_given_its_new_address`,

@@ -20,4 +20,4 @@ No hook runs when `VACUUM` is about to shorten a table. So a `VACUUM` that inclu
 **Cost.** `LOCK TABLE snapdex.indexes` no longer keeps Snapdex from reading it. Commands that change an index still wait for the holder.
 A `VACUUM (TRUNCATE)` of the whole database no longer shortens other tables that have `vacuum_truncate = off`, unless it names them without `snapdex.indexes`.
 The race remains if a superuser changes the table's option, or with a release of PostgreSQL from before mid-2025, where one table's setting could leak to the next in the same `VACUUM`.
-An extension that an earlier release created lacks the option, so there a plain `VACUUM` causes the race too, until the operator has [set it](../../docs/postgres.md#upgrading).
+An extension that an earlier release created lacks the option, so there a plain `VACUUM` causes the race too, until the operator has [set it](../../docs/upgrade.md#upgrading).

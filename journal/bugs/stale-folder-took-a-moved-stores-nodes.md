@@ -11,7 +11,7 @@ State: fixed
 **Cause.** To end [a stall](moved-store-is-not-found.md), nodes followed a store to a new address if it held the lock on the folder that it had last run in. That shows that the folder's last run has ended,
 but not that it was the store's last run. And a node that had followed was still configured with the old address.
 
-**Fix.** Nodes no longer follow a database to addresses that they were not given, and the code for it is gone. The store, the nodes and the status [say what to do](../../docs/operations.md#moving-the-database) instead.
+**Fix.** Nodes no longer follow a database to addresses that they were not given, and the code for it is gone. The store, the nodes and the status [say what to do](../../docs/epochs.md#moving-the-database) instead.
 
 A node that had joined through other nodes could meet the second way too. It learnt the new address from its seeds, but kept trying the old one, and passed it on while the store was down. It now forgets that address.
 

@@ -11,7 +11,7 @@
 //! records in the WAL how far they reach. The relay makes the feed from the Snapdex records whose
 //! transactions then commit, and turns PostgreSQL's snapshots into snapshots of that feed.
 //!
-//! All `unsafe` code is in [`pg`]. `docs/postgres.md` argues that the promises hold.
+//! All `unsafe` code is in [`pg`]. `postgres/README.md` argues that the promises hold.
 
 #![deny(unsafe_code)]
 

@@ -1,4 +1,4 @@
-//! A planned switchover to a standby at another address, by the steps in `docs/postgres.md`, while
+//! A planned switchover to a standby at another address, by the steps in `docs/failover.md`, while
 //! clients write and search.
 
 use std::fs;

@@ -2,7 +2,7 @@
 //!
 //! The index and the oracle must give the same answer without sharing any counting code. So all
 //! interpretation of a request happens here, once: names become ids, text is analysed, bounds take
-//! their field's type, and equivalent forms become one. `docs/search.md` says what a [`Request`]
+//! their field's type, and equivalent forms become one. `query/README.md` says what a [`Request`]
 //! means, down to the order of the float operations.
 //!
 //! Text is first parsed into a [`Body`], which is enough to find the snapshot. The snapshot decides

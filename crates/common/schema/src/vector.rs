@@ -11,7 +11,7 @@ pub struct VectorType {
     pub space: VectorSpace,
 }
 
-/// A distance between vectors. `docs/vectors.md` fixes the order of its operations.
+/// A distance between vectors. `query/README.md` fixes the order of its operations.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum VectorSpace {
     /// The sum of the squared differences.

@@ -1,7 +1,7 @@
 //! Finds the step (the bucket interval) of a histogram that a value falls in.
 //!
 //! A step is identified by a number. For dates it is the start of the step. Otherwise it is the
-//! `n` of `docs/search.md`, from which both the bucket's key and the next step follow: an integer
+//! `n` of `query/README.md`, from which both the bucket's key and the next step follow: an integer
 //! for integers and decimals, and a double for doubles.
 
 use std::ops::Range;

@@ -1,4 +1,4 @@
-//! Runs a search request over views, and returns the one answer that `docs/search.md` specifies.
+//! Runs a search request over views, and returns the one answer that `query/README.md` specifies.
 //!
 //! This crate knows nothing of snapshots. A view says which docs of a part (a segment or the tail)
 //! are visible, and no other doc is scored or counted. The views of an index are spread over

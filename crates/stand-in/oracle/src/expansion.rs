@@ -1,4 +1,4 @@
-//! Rewrites the queries that depend on which terms the rows have, as `docs/text-queries.md` says.
+//! Rewrites the queries that depend on which terms the rows have, as `query/README.md` says.
 
 use std::collections::BTreeSet;
 

@@ -2,7 +2,7 @@
 //!
 //! The index is tested against this crate, so the two have only the request parser and the
 //! tokenizer in common. Here each row is tested against the query in turn and counted in ordinary
-//! maps, and sums are big integers. The code follows `docs/search.md` line by line, and has no
+//! maps, and sums are big integers. The code follows `query/README.md` line by line, and has no
 //! optimisations.
 //!
 //! The rows are usually read twice. The first pass finds what depends on the whole table: the BM25

@@ -1,4 +1,4 @@
-//! How often a row has a phrase with `slop`, as `docs/text-queries.md` says.
+//! How often a row has a phrase with `slop`, as `query/README.md` says.
 
 use std::collections::{BTreeSet, VecDeque};
 

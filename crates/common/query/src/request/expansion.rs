@@ -1,7 +1,7 @@
 //! Queries that depend on which terms or vectors the visible rows have.
 //!
 //! Like Lucene's `MultiTermQuery`, each is rewritten to plain queries before any row is matched.
-//! `docs/text-queries.md` specifies the rewriting.
+//! `query/README.md` specifies the rewriting.
 
 use std::hash::{Hash, Hasher};
 

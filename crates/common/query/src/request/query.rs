@@ -189,7 +189,7 @@ pub struct Spans {
     /// The alternatives at each step. There is at least one of each.
     pub steps: Vec<Vec<SpanPath>>,
     /// How many moves out of place a phrase's words may be. If it is not 0, each path is one term,
-    /// and the frequency is the sloppy one of `docs/text-queries.md`.
+    /// and the frequency is the sloppy one of `query/README.md`.
     pub slop: u32,
     /// All the terms of the paths, each as often as its idf counts.
     pub scored: Vec<String>,
