@@ -16,11 +16,11 @@ impl Random {
         }
     }
 
-    /// A value of the column, which now and then is no vector that the field can hold.
+    /// A value of the column, which now and then is no vector.
     pub(super) fn embedding(&mut self, kind: VectorType) -> Value {
         match self.below(40) {
-            0 => json!(vec![0.0; kind.dimension.into()]),
-            1 => self.pick(&[json!([]), json!([1, 2]), json!([null]), json!("1"), json!([1e60])]),
+            0 if kind.space != VectorSpace::Cosine => json!(vec![0.0; kind.dimension.into()]),
+            1 => self.pick(&[json!([]), json!(null)]),
             _ => json!(self.vector(kind)),
         }
     }

@@ -5,6 +5,7 @@ use std::cell::OnceCell;
 
 use crate::json::{self, Members};
 use crate::scalar_text::{print_decimal, read_number};
+use crate::vector::VectorError;
 use crate::{
     ColumnType, ErrorKind, Field, FieldId, FieldType, GeoPoint, Mapping, NestedId, Origin, Result,
     Row, Scope, Value,
@@ -118,9 +119,16 @@ impl<'a> Document<'a> {
         })
     }
 
-    /// Fails if a `scaled_float` would have to round one of the row's numbers.
+    /// Fails if a `scaled_float` would have to round one of the row's numbers, or a `knn_vector`
+    /// would have to leave out its value.
     pub fn expect_exact(&self) -> Result<()> {
         for field in self.mapping.inexact_fields() {
+            if let FieldType::Vector(_) = field.kind {
+                self.read_vector(field).map_err(|error| {
+                    ErrorKind::Invalid.because(format!("the knn_vector [{}] {error}", field.name))
+                })?;
+                continue;
+            }
             let mut texts = Vec::new();
             field.origins.iter().for_each(|origin| self.add_texts(origin, &mut texts));
             let is_lost = |text: &&Cow<str>| {
@@ -171,17 +179,24 @@ impl<'a> Document<'a> {
 
     /// The value of a `knn_vector`, which has no other [values](Self::values).
     pub fn vector(&self, id: FieldId) -> Option<Vec<f32>> {
-        let Field { kind: FieldType::Vector(kind), origins, .. } = self.mapping.field(id) else {
-            return None;
+        self.read_vector(self.mapping.field(id)).ok().flatten()
+    }
+
+    fn read_vector(&self, field: &Field) -> Result<Option<Vec<f32>>, VectorError> {
+        let (FieldType::Vector(kind), [origin]) = (field.kind, &field.origins[..]) else {
+            return Ok(None);
         };
-        let origin = origins.first()?;
-        let Value::Json(json) = self.value(origin) else { return None };
+        let Value::Json(json) = self.value(origin) else { return Ok(None) };
         if origin.path.is_empty() {
             return kind.read(json);
         }
-        let mut first = None;
-        self.visit(origin, json, &mut |value| _ = first.get_or_insert(value));
-        kind.read(first?)
+        let mut found = Ok(None);
+        self.visit(origin, json, &mut |value| match (&found, kind.read(value)) {
+            (Err(_), _) | (_, Ok(None)) => {}
+            (Ok(Some(_)), _) => found = Err(VectorError::Several),
+            (Ok(None), read) => found = read,
+        });
+        found
     }
 
     /// The values of a `geo_point`, before they are rounded to be stored.

@@ -150,14 +150,16 @@ impl Mapping {
         Some(self.column(id)).filter(|column| holds_unchanged(field, id, column))
     }
 
-    /// The `scaled_float`s whose columns do not limit their digits, so that they may refuse a row.
+    /// The fields that may refuse a row: vectors, and `scaled_float`s whose columns do not limit
+    /// their digits.
     pub fn inexact_fields(&self) -> impl Iterator<Item = &Field> {
         let is_unlimited = |origin: &Origin| {
             !matches!(self.column(origin.column).kind, ColumnType::Numeric { .. })
         };
-        let scaled =
-            self.fields.iter().filter(|it| matches!(it.kind, FieldType::ScaledFloat { .. }));
-        scaled.filter(move |field| field.origins.iter().any(is_unlimited))
+        self.fields.iter().filter(move |field| match field.kind {
+            FieldType::ScaledFloat { .. } => field.origins.iter().any(is_unlimited),
+            kind => matches!(kind, FieldType::Vector(_)),
+        })
     }
 
     /// Whether `row` has this mapping's type of key and a value of the right type for each column.

@@ -48,20 +48,46 @@ impl VectorType {
 
     /// Whether a vector has a distance from those of this type.
     pub fn holds(self, vector: &[f32]) -> bool {
-        vector.len() == usize::from(self.dimension)
-            && vector.iter().all(|it| it.is_finite())
-            && (self.space != VectorSpace::Cosine || vector.iter().any(|&it| it != 0.0))
+        self.check(vector).is_ok()
     }
 
-    /// The vector in a JSON array of numbers, if this type [holds](Self::holds) it. The array may be
-    /// in a string, which is what `to_jsonb` makes of pgvector's type, and so may each number.
-    pub(crate) fn read(self, json: &str) -> Option<Vec<f32>> {
-        let components =
-            json.trim().trim_matches('"').strip_prefix('[')?.strip_suffix(']')?.split(',');
-        let vector: Vec<f32> =
-            components.map(|it| it.trim().trim_matches('"').parse().ok()).collect::<Option<_>>()?;
-        self.holds(&vector).then_some(vector)
+    fn check(self, vector: &[f32]) -> Result<(), VectorError> {
+        if !vector.iter().all(|it| it.is_finite()) {
+            Err(VectorError::NotNumbers)
+        } else if vector.len() != usize::from(self.dimension) {
+            Err(VectorError::Dimension { wanted: self.dimension, given: vector.len() })
+        } else if self.space == VectorSpace::Cosine && vector.iter().all(|&it| it == 0.0) {
+            Err(VectorError::Zero)
+        } else {
+            Ok(())
+        }
     }
+
+    /// The vector in a JSON array of numbers. `null` and an empty array are no value. The array may
+    /// be in a string, which is what `to_jsonb` makes of pgvector's type, and so may each number.
+    pub(crate) fn read(self, json: &str) -> Result<Option<Vec<f32>>, VectorError> {
+        let json = json.trim();
+        let array = json.trim_matches('"').strip_prefix('[').and_then(|it| it.strip_suffix(']'));
+        if json == "null" || array.is_some_and(|it| it.trim().is_empty()) {
+            return Ok(None);
+        }
+        let number = |text: &str| text.trim().trim_matches('"').parse().unwrap_or(f32::NAN);
+        let vector = Vec::from_iter(array.ok_or(VectorError::NotNumbers)?.split(',').map(number));
+        self.check(&vector).map(|()| Some(vector))
+    }
+}
+
+/// Why a `knn_vector` cannot hold a row's value. Each message follows the field's name.
+#[derive(Debug, PartialEq, thiserror::Error)]
+pub(crate) enum VectorError {
+    #[error("has {wanted} dimensions, and cannot hold a vector of {given}")]
+    Dimension { wanted: u16, given: usize },
+    #[error("holds only a flat array of finite numbers that fit a 32-bit float")]
+    NotNumbers,
+    #[error("cannot hold a vector of zeros, which has no angle for [cosinesimil]")]
+    Zero,
+    #[error("holds one vector for each row, and not several below an array of objects")]
+    Several,
 }
 
 #[cfg(test)]
@@ -72,10 +98,12 @@ mod tests {
     fn a_vector_or_its_numbers_may_be_in_strings() {
         let kind = VectorType { dimension: 2, space: VectorSpace::L2 };
         for json in ["[1, 2.5]", r#""[1,2.5]""#, r#"["1", "2.5"]"#] {
-            assert_eq!(kind.read(json), Some(vec![1.0, 2.5]), "{json}");
+            assert_eq!(kind.read(json), Ok(Some(vec![1.0, 2.5])), "{json}");
         }
-        for json in [r#"["1", "NaN"]"#, r#"["1", "a"]"#, r#""[1]""#, r#""1,2""#] {
-            assert_eq!(kind.read(json), None, "{json}");
+        for json in [r#"["1", "NaN"]"#, r#"["1", "a"]"#, "[[1, 2]]", r#""1,2""#] {
+            assert_eq!(kind.read(json), Err(VectorError::NotNumbers), "{json}");
         }
+        assert_eq!(kind.read(r#""[1]""#), Err(VectorError::Dimension { wanted: 2, given: 1 }));
+        assert_eq!(["null", "[ ]"].map(|json| kind.read(json)), [Ok(None), Ok(None)]);
     }
 }

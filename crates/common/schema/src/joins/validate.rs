@@ -1,7 +1,7 @@
 //! Checks that joins form a tree, and that expressions read only the tables in their scope.
 
 use super::{Expression, JoinKind, Joins, TableId, TableRow};
-use crate::{ErrorKind, Mapping, Result, Value};
+use crate::{ErrorKind, FieldType, Mapping, Result, Value};
 
 impl Joins {
     /// Fails unless these joins can make the documents of `mapping`.
@@ -12,6 +12,19 @@ impl Joins {
         });
         if self.tables.is_empty() || !is_tree || self.columns.len() != mapping.columns.len() {
             return Err(ErrorKind::Invalid.because("the view's tables are not joined to one root"));
+        }
+        // A write is checked by its own row, which does not show what the others add to an array.
+        for field in mapping.fields.iter().filter(|it| matches!(it.kind, FieldType::Vector(_))) {
+            if field
+                .origins
+                .iter()
+                .any(|it| is_gathered(&self.columns[it.column.index()], &it.path))
+            {
+                return Err(ErrorKind::Invalid.because(format!(
+                    "the [knn_vector] [{}] cannot be gathered from the rows of a subquery",
+                    field.name
+                )));
+            }
         }
         let mut columns = mapping.columns.iter().zip(&self.columns);
         match columns.find(|(_, it)| !self.is_valid(it, &[TableId::ROOT])) {
@@ -68,5 +81,19 @@ impl Joins {
             Some(lookup) => self.is_within(lookup.parent, scopes),
             None => scopes.contains(&table),
         }
+    }
+}
+
+/// Whether a path leads to an array of a subquery's rows, or through one.
+fn is_gathered(expression: &Expression, path: &str) -> bool {
+    match expression {
+        Expression::Value(_) => false,
+        Expression::Array(_) => true,
+        Expression::Object(members) => members.iter().any(|(name, member)| {
+            let rest = path.strip_prefix(name.as_str());
+            let rest =
+                rest.and_then(|it| if it.is_empty() { Some(it) } else { it.strip_prefix('.') });
+            rest.is_some_and(|rest| is_gathered(member, rest))
+        }),
     }
 }
