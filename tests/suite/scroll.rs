@@ -32,6 +32,11 @@ fn a_scroll_outlives_writes_and_the_node_that_began_it() -> Result<()> {
                 cluster.http(node).post("/_search/scroll", &next_page(&page))?.ok()
             })
         };
+        if seen.len() == 9 {
+            // The first id fetches a new page each time.
+            page = ask(1)?;
+            continue;
+        }
         // A client whose response was lost asks again, perhaps on another node.
         let (lost, again) = (ask(1)?, ask(2)?);
         assert_eq!(lost["hits"], again["hits"]);
@@ -40,6 +45,26 @@ fn a_scroll_outlives_writes_and_the_node_that_began_it() -> Result<()> {
     assert_eq!(seen[0]["sort"], json!(["1"]));
     assert_prices(&json!({"hits": {"hits": seen}}), 0);
     Ok(())
+}
+
+#[test]
+fn the_first_id_fetches_every_page_from_any_node() -> Result<()> {
+    let cluster = Cluster::options().postgres().start()?;
+    sample_table::create(&cluster, 2)?;
+    cluster.wait_for_green()?;
+    let first = cluster.http(0).get("/shop/_search?scroll=1h&size=9")?.ok()?;
+    cluster.kill("node-1")?;
+    let mut pages = vec![first.clone()];
+    while !hits(&pages[pages.len() - 1]).is_empty() {
+        ensure!(pages.len() < 100, "the scroll does not end");
+        sample_table::reprice(&cluster, pages.len() as u64)?;
+        let http = cluster.http(1 + pages.len() % 2);
+        pages.push(wait_for("a page", || http.post("/_search/scroll", &next_page(&first))?.ok())?);
+    }
+    assert_prices(&json!({"hits": {"hits": Vec::from_iter(pages.iter().flat_map(hits))}}), 0);
+
+    // A client that lost the second page, and asked again, got the third. It must not carry on.
+    expect_error(cluster.http(1).post("/_search/scroll", &next_page(&pages[2]))?, 404, "lost")
 }
 
 #[test]

@@ -9,7 +9,8 @@ use snapdex_mvcc::{Generation, Position};
 use snapdex_protocol::maintenance::CleanupProgress;
 use snapdex_protocol::status::{PinStatus, StoreReport};
 use snapdex_protocol::to_database::{
-    DatabaseError, HorizonLease, LeaseReply, PinSnapshot, SearchSnapshot,
+    AdvanceScroll, DatabaseError, HorizonLease, LeaseReply, PinSnapshot, ScrollCursor,
+    SearchSnapshot,
 };
 use snapdex_relay::report::{lone_store_report, oldest_snapshots};
 
@@ -80,6 +81,14 @@ impl Database for Relay {
         self.ask(move |main_thread| main_thread.holds.unpin(|token, _| tokens.contains(&token)))
             .await;
         Ok(())
+    }
+
+    async fn advance_scroll(
+        &self,
+        request: AdvanceScroll,
+    ) -> Result<Option<ScrollCursor>, DatabaseError> {
+        self.confirm_leadership().await?;
+        Ok(self.ask(move |main_thread| main_thread.holds.advance_scroll(request)).await?)
     }
 
     async fn list_pins(&self) -> Result<Vec<PinStatus>, DatabaseError> {

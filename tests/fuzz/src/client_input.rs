@@ -51,6 +51,7 @@ pub const TOKEN: Target = Target {
             has_own_sort: true,
             now_micros: 1 << 40,
             places: vec![("shop".into(), Some(r#"[1.99, "1"]"#.into()))],
+            kind: snapdex_query::ScrollIdKind::Later,
             signature: None,
         };
         let encoded = postcard::to_stdvec(&scroll).expect("plain data always encodes");

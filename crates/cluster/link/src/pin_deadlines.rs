@@ -1,4 +1,4 @@
-//! Expiry of pinned snapshots.
+//! Expiry of pinned snapshots, and the cursors of their scrolls.
 //!
 //! Each incarnation tracks expiry by itself, on its monotonic clock. A pin may last longer than was
 //! asked, but never shorter.
@@ -8,7 +8,7 @@ use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use snapdex_protocol::to_database::MAX_PINS;
+use snapdex_protocol::to_database::{AdvanceScroll, MAX_PINS, ScrollCursor};
 use snapdex_schema::{ErrorKind, Result};
 
 use crate::Token;
@@ -27,12 +27,14 @@ struct OpenPin {
     idle_since: Instant,
     /// It is not known for a pin of an earlier incarnation.
     client: Option<IpAddr>,
+    /// Nor is this.
+    cursor: Option<ScrollCursor>,
 }
 
 impl OpenPin {
-    fn new(client: Option<IpAddr>) -> OpenPin {
+    fn new(client: Option<IpAddr>, cursor: Option<ScrollCursor>) -> OpenPin {
         let now = Instant::now();
-        OpenPin { deadline: now + MAX_KEEP_ALIVE, idle_since: now, client }
+        OpenPin { deadline: now + MAX_KEEP_ALIVE, idle_since: now, client, cursor }
     }
 }
 
@@ -52,14 +54,14 @@ impl PinDeadlines {
             );
             return Err(ErrorKind::Overloaded.because(reason));
         }
-        deadlines.insert(token, OpenPin::new(client));
+        deadlines.insert(token, OpenPin::new(client, Some(ScrollCursor::default())));
         Ok(token)
     }
 
     /// Starts a pin's clock.
     pub fn start(&self, token: Token, keep_alive: Duration) {
         let deadline = Instant::now() + keep_alive;
-        self.0.lock().entry(token).or_insert(OpenPin::new(None)).deadline = deadline;
+        self.0.lock().entry(token).or_insert(OpenPin::new(None, None)).deadline = deadline;
     }
 
     /// Says whether the pin is open and, if so, keeps it for at least `keep_alive` longer.
@@ -73,6 +75,19 @@ impl PinDeadlines {
         pin.deadline = pin.deadline.max(now + keep_alive);
         pin.idle_since = now;
         Ok(true)
+    }
+
+    /// Answers an [`AdvanceScroll`].
+    pub fn advance_scroll(&self, request: AdvanceScroll) -> Result<Option<ScrollCursor>> {
+        let mut pins = self.0.lock();
+        let pin = Token::parse(&request.token).and_then(|token| pins.get_mut(&token));
+        let cursor = &mut pin.ok_or_else(Token::not_open_error)?.cursor;
+        if let (Some(from), Some(to)) = (&cursor, request.to)
+            && to.pages == from.pages + 1
+        {
+            *cursor = (to.place.len() <= ScrollCursor::MAX_PLACE_BYTES).then_some(to);
+        }
+        Ok(cursor.clone())
     }
 
     /// The pins that nobody has used for `period`. Each is returned once in every such period.
@@ -114,6 +129,23 @@ fn check(keep_alive: Duration) -> Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_cursor_moves_one_page_at_a_time_and_is_never_guessed() {
+        let deadlines = PinDeadlines::default();
+        let advance = |token: Token, pages, bytes| {
+            let to = Some(ScrollCursor { pages, place: vec![0; bytes] });
+            let cursor = deadlines.advance_scroll(AdvanceScroll { token: token.to_string(), to });
+            cursor.unwrap().map(|it| it.pages)
+        };
+        let own = deadlines.reserve(None, MAX_KEEP_ALIVE).unwrap();
+        assert_eq!([1, 1, 3, 2, 1].map(|pages| advance(own, pages, 1)), [1, 1, 1, 2, 2].map(Some));
+        assert_eq!(advance(own, 3, ScrollCursor::MAX_PLACE_BYTES + 1), None);
+
+        let inherited = Token::random().unwrap();
+        deadlines.start(inherited, MAX_KEEP_ALIVE);
+        assert_eq!(advance(inherited, 1, 1), None);
+    }
 
     #[test]
     fn one_client_cannot_use_up_anothers_pins_and_all_share_one_limit() {

@@ -20,10 +20,10 @@ use snapdex_mvcc::{FeedCursor, Position, ShardId};
 use snapdex_protocol::record::Epoch;
 use snapdex_protocol::status::PinStatus;
 use snapdex_protocol::to_database::{
-    AdvanceHorizon, DatabaseError, ExchangeBookmark, FeedBookmark, FeedReply, GetFreshSnapshot,
-    GetLoggedSnapshot, HorizonLease, LEASE, LeaseReply, ListPins, PinSnapshot, ReadFeed,
-    ReleasePin, ReliedOn, ResolveToken, SearchSnapshot, SetCleanup, TOKEN_BYTES, UnpinSnapshots,
-    VoidAcknowledgements, token_is_not_open,
+    AdvanceHorizon, AdvanceScroll, DatabaseError, ExchangeBookmark, FeedBookmark, FeedReply,
+    GetFreshSnapshot, GetLoggedSnapshot, HorizonLease, LEASE, LeaseReply, ListPins, PinSnapshot,
+    ReadFeed, ReleasePin, ReliedOn, ResolveToken, ScrollCursor, SearchSnapshot, SetCleanup,
+    TOKEN_BYTES, UnpinSnapshots, VoidAcknowledgements, token_is_not_open,
 };
 use snapdex_protocol::to_node::{LONG_POLL, NotLeader};
 use snapdex_protocol::{
@@ -112,6 +112,7 @@ impl DatabaseClient {
         let router = self.relay::<HorizonLease, _>(router, Channel::Control, RELAY_INTERVAL);
         let router = self.relay::<PinSnapshot, _>(router, Channel::Search, RELAY_TIMEOUT);
         let router = self.relay::<UnpinSnapshots, _>(router, Channel::Search, RELAY_TIMEOUT);
+        let router = self.relay::<AdvanceScroll, _>(router, Channel::Search, RELAY_TIMEOUT);
         let router = self.relay::<ListPins, _>(router, Channel::Search, RELAY_TIMEOUT);
         let router = self.relay::<ReleasePin, _>(router, Channel::Search, RELAY_TIMEOUT);
         let router = self.relay::<AdvanceHorizon, _>(router, Channel::Control, RELAY_TIMEOUT);
@@ -210,6 +211,18 @@ impl DatabaseClient {
         tokens.retain(|token| token.len() == TOKEN_BYTES);
         self.stores.call_for_client(&UnpinSnapshots { tokens }).await?;
         Ok(were_open)
+    }
+
+    /// Moves a scroll's cursor, if `to` is given, and returns it if the database has kept it.
+    pub async fn advance_scroll(
+        &self,
+        token: &str,
+        to: Option<ScrollCursor>,
+    ) -> Result<Option<ScrollCursor>> {
+        if token.len() != TOKEN_BYTES {
+            return Err(token_is_not_open());
+        }
+        self.stores.call_for_client(&AdvanceScroll { token: token.into(), to }).await
     }
 
     /// The open pins.

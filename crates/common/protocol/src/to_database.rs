@@ -35,6 +35,7 @@ requests! {
     SetCleanup = 12 => Result<(), DatabaseError>;
     ListPins = 13 => Result<Vec<PinStatus>, DatabaseError>;
     ReleasePin = 14 => Result<(), DatabaseError>;
+    AdvanceScroll = 19 => Result<Option<ScrollCursor>, DatabaseError>;
 }
 
 /// Asks for a snapshot that includes every commit that any client could have seen before now. The
@@ -78,6 +79,30 @@ pub struct PinSnapshot {
     pub client: Option<IpAddr>,
     /// How long the pin lasts, unless it is extended or released.
     pub keep_alive: Duration,
+}
+
+/// Moves the cursor that is kept beside a scroll's pin. The reply is where it then is, unless the
+/// database has not kept it.
+#[derive(Serialize, Deserialize)]
+pub struct AdvanceScroll {
+    /// The pin's token.
+    pub token: String,
+    /// It is ignored unless it is one page on, so the request can be sent twice.
+    pub to: Option<ScrollCursor>,
+}
+
+/// How far a scroll has been read by sending its first id.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ScrollCursor {
+    /// How many pages that id has fetched.
+    pub pages: u64,
+    /// The place after the last of them, as the nodes encode it.
+    pub place: Vec<u8>,
+}
+
+impl ScrollCursor {
+    /// The database does not keep a cursor whose place is longer.
+    pub const MAX_PLACE_BYTES: usize = 4096;
 }
 
 /// Releases pins. Those that are not open are ignored.

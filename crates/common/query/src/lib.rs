@@ -52,6 +52,6 @@ pub use parse_cache::AggregationParseCache;
 pub use pattern::{PatternState, TermPattern};
 pub use request::*;
 pub use row_condition::{ColumnTest, RowCondition};
-pub use scroll_id::ScrollId;
+pub use scroll_id::{ScrollId, ScrollIdKind};
 pub use source::{SourceColumn, array_value, real_json};
 pub use suggest::{CountAnswer, CountQuestion, Suggest, SuggestProgress, TermCounts};

@@ -1,4 +1,4 @@
-//! The id of a scroll. It holds all that the next page depends on.
+//! The id of a scroll. Each but the first holds all that the next page depends on.
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use serde::{Deserialize, Serialize};
@@ -17,8 +17,22 @@ pub struct ScrollId {
     pub now_micros: i64,
     /// Each index, in order, with the sort values of the last hit that came from it.
     pub places: Vec<(String, Option<String>)>,
+    /// Which page it asks for.
+    pub kind: ScrollIdKind,
     /// If a scoped key began it, that key's signature of [`ScrollId::origin`].
     pub signature: Option<[u8; 32]>,
+}
+
+/// What sending a [`ScrollId`] means.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum ScrollIdKind {
+    /// It came with the first page, and fetches one more each time that it is sent.
+    First,
+    /// It always fetches the page after its `places`.
+    Later,
+    /// It came with a page that the first id fetched when that was sent again. A client that uses it
+    /// takes each id from the latest response, so it sent the first again for want of a response.
+    AfterRepeat,
 }
 
 impl ScrollId {

@@ -13,7 +13,8 @@ use snapdex_protocol::maintenance::CleanupProgress;
 use snapdex_protocol::record::{Floor, FolderId};
 use snapdex_protocol::status::{IndexedTable, PinStatus, StoreReport};
 use snapdex_protocol::to_database::{
-    DatabaseError, HorizonLease, LeaseReply, NO_GENERATION, PinSnapshot, SearchSnapshot,
+    AdvanceScroll, DatabaseError, HorizonLease, LeaseReply, NO_GENERATION, PinSnapshot,
+    ScrollCursor, SearchSnapshot,
 };
 use snapdex_relay::report::{lone_store_report, oldest_snapshots};
 
@@ -113,6 +114,13 @@ impl Database for Connector {
         let tokens: HashSet<_> = tokens.iter().filter_map(|text| Token::parse(text)).collect();
         self.tenure()?.state.lock().tokens.holds.unpin(|token, _| tokens.contains(&token));
         Ok(())
+    }
+
+    async fn advance_scroll(
+        &self,
+        request: AdvanceScroll,
+    ) -> Result<Option<ScrollCursor>, DatabaseError> {
+        Ok(self.tenure()?.state.lock().tokens.holds.advance_scroll(request)?)
     }
 
     async fn list_pins(&self) -> Result<Vec<PinStatus>, DatabaseError> {

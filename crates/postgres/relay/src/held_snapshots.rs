@@ -12,7 +12,9 @@ use std::time::{Duration, Instant};
 use snapdex_link::{PinDeadlines, Token};
 use snapdex_mvcc::{Generation, Snapshot};
 use snapdex_protocol::status::{OpenSnapshot, PinStatus};
-use snapdex_protocol::to_database::{IndexCatalogueEntry, PinSnapshot, SearchSnapshot};
+use snapdex_protocol::to_database::{
+    AdvanceScroll, IndexCatalogueEntry, PinSnapshot, ScrollCursor, SearchSnapshot,
+};
 use snapdex_schema::{ErrorKind, Result};
 
 use crate::backend::{BackendTransaction, RoleId};
@@ -158,6 +160,11 @@ impl HeldSnapshots {
             SnapshotOwner::Transaction { backend, .. } => (self.is_running)(backend),
         };
         if is_open { Ok(hold) } else { Err(Token::not_open_error()) }
+    }
+
+    /// Answers an [`AdvanceScroll`].
+    pub fn advance_scroll(&self, request: AdvanceScroll) -> Result<Option<ScrollCursor>> {
+        self.deadlines.advance_scroll(request)
     }
 
     /// Whether it has not been released.

@@ -15,7 +15,8 @@ use snapdex_protocol::map::{ClusterMap, IndexRouting};
 use snapdex_protocol::record::{DatabaseRecord, EnrolledServer, Epoch, Floor, FolderId, Seat};
 use snapdex_protocol::status::{PinStatus, StoreReport};
 use snapdex_protocol::to_database::{
-    DatabaseError, HorizonLease, LeaseReply, PinSnapshot, SearchSnapshot,
+    AdvanceScroll, DatabaseError, HorizonLease, LeaseReply, PinSnapshot, ScrollCursor,
+    SearchSnapshot,
 };
 use snapdex_protocol::to_node::{
     AppendBatch, AppendReply, AppliedSerial, CommitNotice, LogEntryId, MapAuthority, MapOffer,
@@ -217,6 +218,13 @@ impl Database for IdleDatabase {
     }
 
     async fn unpin(&self, _: &[String]) -> Result<(), DatabaseError> {
+        Err(DatabaseError::NotLeading)
+    }
+
+    async fn advance_scroll(
+        &self,
+        _: AdvanceScroll,
+    ) -> Result<Option<ScrollCursor>, DatabaseError> {
         Err(DatabaseError::NotLeading)
     }
 

@@ -4,6 +4,9 @@
 //! page, and a request that is sent again gets the same page. A client that makes up an id can only
 //! ask what it could have asked with the token, at a time of its choosing. A scoped key's filter may
 //! depend on the time, so such a key's ids are signed.
+//!
+//! OpenSearch's ids do not change, so some clients only ever send the first. That one id therefore
+//! stands for a cursor, which the database keeps in memory beside the pin.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,9 +17,9 @@ use serde::Deserialize;
 use serde_json::json;
 use serde_json::value::RawValue;
 use snapdex_protocol::map::{KeyRight, ScopedKey};
-use snapdex_protocol::to_database::MAX_PINS;
+use snapdex_protocol::to_database::{MAX_PINS, ScrollCursor};
 use snapdex_query::limits::MAX_BODY_BYTES;
-use snapdex_query::{Body, PointInTime, ScrollId, parse_duration};
+use snapdex_query::{Body, PointInTime, ScrollId, ScrollIdKind, parse_duration};
 use snapdex_schema::{ErrorKind, Result};
 
 use super::pins::{OneOrMany, open_pin};
@@ -58,10 +61,11 @@ pub async fn begin(
         has_own_sort,
         now_micros: now_micros(),
         places: routings.into_iter().map(|(name, _)| (name, None)).collect(),
+        kind: ScrollIdKind::First,
         signature: None,
     };
     scroll.signature = call.key().map(|key| key.sign(&scroll.origin()));
-    let first = page(scroll, node, indexes, &body, None, deadline).await;
+    let first = page(&mut scroll, node, indexes, &body, None, deadline).await;
     if first.is_err() {
         // If this fails too, the pin expires.
         let _ = Deadline::after(None).database(node.coordinator.database.unpin(vec![token])).await;
@@ -73,7 +77,7 @@ pub async fn next_page(State(node): State<Arc<Node>>, mut call: HttpRequest) -> 
     let timeout = call.take_duration("timeout")?;
     let (ids, keep_alive) = take_ids(&mut call)?;
     let [id] = &ids[..] else { Err(invalid("give one [scroll_id]"))? };
-    let scroll = ScrollId::decode(id)?;
+    let mut scroll = ScrollId::decode(id)?;
     let is_own =
         |key: &ScopedKey| scroll.signature.is_some_and(|it| key.has_signed(&scroll.origin(), &it));
     if !call.key().is_none_or(is_own) {
@@ -84,7 +88,59 @@ pub async fn next_page(State(node): State<Arc<Node>>, mut call: HttpRequest) -> 
     body.set_parameters(&[(totals.into(), call.take_flag(totals)?.unwrap_or(false).to_string())])?;
     call.expect_no_more()?;
     let deadline = Deadline::after(timeout.or(body.timeout()?));
-    call.reply(page(scroll, &node, call.selector(), &body, keep_alive, deadline).await?)
+    let indexes = call.selector();
+    let json = match scroll.kind {
+        ScrollIdKind::First => {
+            page_at_cursor(&mut scroll, &node, indexes, &body, keep_alive, deadline).await?
+        }
+        ScrollIdKind::Later => {
+            page(&mut scroll, &node, indexes, &body, keep_alive, deadline).await?
+        }
+        ScrollIdKind::AfterRepeat => Err(ErrorKind::SnapshotClosed.because(
+            "this scroll's first id was sent more than once and then another, so a page may have \
+             been lost on its way; begin the scroll again",
+        ))?,
+    };
+    call.reply(json)
+}
+
+/// The page after the cursor, which moves only once that page is ready to be sent.
+async fn page_at_cursor(
+    scroll: &mut ScrollId,
+    node: &Node,
+    indexes: IndexSelector<'_>,
+    body: &Body,
+    keep_alive: Option<Duration>,
+    deadline: Deadline,
+) -> Result<String> {
+    let database = &node.coordinator.database;
+    let cursor = deadline.database(database.advance_scroll(&scroll.token, None)).await?;
+    let is_lost = || {
+        ErrorKind::SnapshotClosed.because(format!(
+            "this scroll's place was not kept, since the database changed its leader or the sort \
+             values have over {} bytes; begin it again, and send each page's own [_scroll_id]",
+            ScrollCursor::MAX_PLACE_BYTES
+        ))
+    };
+    let ScrollCursor { pages, place } = cursor.ok_or_else(is_lost)?;
+    scroll.kind = ScrollIdKind::Later;
+    if pages > 0 {
+        scroll.kind = ScrollIdKind::AfterRepeat;
+        scroll.places = postcard::from_bytes(&place).map_err(|_| is_lost())?;
+    }
+    let before = scroll.places.clone();
+    let json = page(scroll, node, indexes, body, keep_alive, deadline).await?;
+    if scroll.places != before {
+        let place = postcard::to_stdvec(&scroll.places).expect("plain data always encodes");
+        let to = Some(ScrollCursor { pages: pages + 1, place });
+        // The cursor may have moved although this failed, so the client must not simply ask again.
+        deadline.database(database.advance_scroll(&scroll.token, to)).await.map_err(|error| {
+            ErrorKind::SnapshotClosed.because(format!(
+                "this scroll's place could not be saved; begin the scroll again: {error}"
+            ))
+        })?;
+    }
+    Ok(json)
 }
 
 pub async fn clear(State(node): State<Arc<Node>>, mut call: HttpRequest) -> HandlerResult {
@@ -115,7 +171,7 @@ fn take_ids(call: &mut HttpRequest) -> Result<(Vec<String>, Option<Duration>)> {
 
 /// The response with the hits that follow the place reached, and with the id of the next page.
 async fn page(
-    mut scroll: ScrollId,
+    scroll: &mut ScrollId,
     node: &Node,
     indexes: IndexSelector<'_>,
     body: &Body,
@@ -123,7 +179,7 @@ async fn page(
     deadline: Deadline,
 ) -> Result<String> {
     let pit = PointInTime { id: scroll.token.clone(), keep_alive };
-    let ScrollId { places, now_micros, .. } = &scroll;
+    let ScrollId { places, now_micros, .. } = &*scroll;
     let search = |at| async move {
         let mut searches = Vec::new();
         for (index, after) in places {
@@ -136,7 +192,7 @@ async fn page(
     };
     let searching = || node.coordinator.at_snapshot(Some(&pit), deadline, search);
     let response = node.searches.run_search(SearchOrigin::Http, body, searching).await?;
-    let pieces = advance(&mut scroll, &response.json)?;
+    let pieces = advance(scroll, &response.json)?;
     let id = scroll.encode();
     if id.len() > MAX_ID_BYTES {
         return Err(invalid(format!(

@@ -18,8 +18,8 @@ use snapdex_protocol::status::{
     GroupReport, OpenSnapshot, PinStatus, RejoinObstacle, StoreReport, TableVersionCounts,
 };
 use snapdex_protocol::to_database::{
-    DatabaseError, ExchangeBookmark, FeedBookmark, HorizonLease, LeaseReply, PinSnapshot,
-    SearchSnapshot,
+    AdvanceScroll, DatabaseError, ExchangeBookmark, FeedBookmark, HorizonLease, LeaseReply,
+    PinSnapshot, ScrollCursor, SearchSnapshot,
 };
 use snapdex_protocol::{MemberId, Network};
 use snapdex_rows::{self as rows, SqlState, VersionCounts};
@@ -192,6 +192,15 @@ impl snapdex_link::Database for Store {
 
     async fn unpin(&self, tokens: &[String]) -> Result<(), DatabaseError> {
         self.leader()?.pins().unpin(tokens).await
+    }
+
+    async fn advance_scroll(
+        &self,
+        request: AdvanceScroll,
+    ) -> Result<Option<ScrollCursor>, DatabaseError> {
+        let leader = self.leader()?;
+        leader.confirm().await?;
+        Ok(leader.pins().deadlines.advance_scroll(request)?)
     }
 
     async fn list_pins(&self) -> Result<Vec<PinStatus>, DatabaseError> {
