@@ -13,7 +13,11 @@ The alternatives below were argued and not built, so they have no figures.
 | beside the pin, in the database | any node can serve it | every page is a write there, and a lost page is still skipped |
 | **in the id** | any node can serve it, and a retry gets the same page | the id is as long as the search, and a client must send the latest |
 
-opensearch-py, the JavaScript helper and Wagtail all send the latest id. A loop that keeps sending the first would get the second page for ever.
+opensearch-py, the JavaScript helper and Wagtail all send the latest id, so we first guessed that this would do. But OpenSearch's ids never change, and a hand-written loop that kept the first got the second page for ever.
+So the first id alone now stands for a cursor in the database's memory, beside the pin, at two more round trips for each page that it fetches. Refusing an id after a few repeats would have kept such loops broken, and a cursor for every id would have made every retry skip a page.
+
+A retry with the first id looks just like such a loop. The id that it gets is therefore marked, and is refused if it is ever sent, since only a client that retried would send it.
+One gap remains, as it does in OpenSearch: if the lost second page was also the last, the retry gets an empty page and the client stops. A new leader of the stand-in has no cursor, and refuses the first id.
 The id also holds `now`, since a decay would otherwise move rows between pages, and the names of the indexes, since a pattern would otherwise lose a dropped one without a word.
 
 ## Several indexes
