@@ -1,7 +1,6 @@
 //! The hooks through which PostgreSQL calls us: at the end of transactions, around commands, and
 //! from triggers.
 
-use std::cell::RefCell;
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::ptr::null_mut;
 use std::sync::OnceLock;
@@ -9,6 +8,9 @@ use std::sync::OnceLock;
 use pgrx::pg_sys::{self, NodeTag, Oid};
 use pgrx::{is_a, pg_guard};
 
+use super::running_commands::{
+    self, RunningUtilityCommand, command_depth, forget_commands, is_reindexing, with_innermost,
+};
 use super::table_identity::PG_INHERITS;
 use super::transaction::{self, Subtransaction};
 use super::triggers::{self, TriggerState};
@@ -16,7 +18,6 @@ use super::{
     ChangedRowCounts, LockMode, Table, TableId, TableStorage, all_triggers, elements,
     indexes_table, planner, snapshot, string, toast_index, version,
 };
-use crate::error::refuse;
 
 /// The backend's callbacks.
 pub struct Hooks {
@@ -61,9 +62,6 @@ pub enum TransactionEvent {
     Ended,
 }
 
-/// A call of one of our SQL functions.
-pub struct FunctionCall(pg_sys::FunctionCallInfo);
-
 struct InstalledHooks {
     hooks: Hooks,
     next_utility: pg_sys::ProcessUtility_hook_type,
@@ -73,36 +71,7 @@ struct InstalledHooks {
     next_permissions: pg_sys::ExecutorCheckPerms_hook_type,
 }
 
-/// A utility command that is running.
-struct RunningUtilityCommand {
-    subtransaction: Subtransaction,
-    /// Whether it is known to keep every row as it is, if it gives a table new storage.
-    only_moves_rows: bool,
-    kind: NodeTag,
-    /// For `CLUSTER`, the table that it has just copied by scanning an SQL index.
-    copied_by_index: Option<TableId>,
-    /// For `REINDEX CONCURRENTLY`, the SQL indexes that it has made and has yet to swap in.
-    new_indexes: Vec<TableId>,
-    /// Whether it bypassed our hook, so that we will not hear of its end.
-    is_unannounced: bool,
-    /// For `DROP TABLE`, its list of names, until it begins to delete.
-    dropped_names: Option<*mut pg_sys::List>,
-    /// The tables that it has detached from their parents, or attached.
-    reparented: Vec<TableId>,
-    /// For `CREATE TABLE` or `CREATE VIEW`, the first relation that it has made itself.
-    created_table: Option<TableId>,
-    /// For `RENAME COLUMN`, the former and the new name.
-    column_names: Option<(String, String)>,
-    /// The tables in which it has altered a column.
-    altered_tables: Vec<TableId>,
-}
-
 static INSTALLED: OnceLock<InstalledHooks> = OnceLock::new();
-
-thread_local! {
-    /// The outermost is first. One that fails stays here until its (sub)transaction aborts.
-    static COMMANDS: RefCell<Vec<RunningUtilityCommand>> = const { RefCell::new(Vec::new()) };
-}
 
 pub fn is_preloading() -> bool {
     // SAFETY: it is this process's own variable.
@@ -143,131 +112,6 @@ pub fn install_hooks(hooks: Hooks) {
     }
 }
 
-/// Whether a command such as `CLUSTER` is running, which may be copying a table to new storage.
-pub fn is_moving_rows() -> bool {
-    COMMANDS.with_borrow(|all| all.iter().any(|it| it.only_moves_rows))
-}
-
-/// Whether an `ALTER TABLE` or a `TRUNCATE` is running. Each can call functions before it replaces
-/// the rows.
-pub fn is_altering_or_truncating() -> bool {
-    let kinds = [NodeTag::T_AlterTableStmt, NodeTag::T_TruncateStmt];
-    COMMANDS.with_borrow(|all| all.iter().any(|it| kinds.contains(&it.kind)))
-}
-
-/// Whether the innermost command adds or renames a label of an enum.
-pub fn is_altering_an_enum() -> bool {
-    with_innermost(|it| it.kind == NodeTag::T_AlterEnumStmt) == Some(true)
-}
-
-/// Whether the innermost command creates, replaces or alters a function.
-pub fn is_altering_a_function() -> bool {
-    let kinds = [NodeTag::T_CreateFunctionStmt, NodeTag::T_AlterFunctionStmt];
-    with_innermost(|it| kinds.contains(&it.kind)) == Some(true)
-}
-
-/// Whether the innermost command is a `REINDEX`.
-pub fn is_reindexing() -> bool {
-    with_innermost(|it| it.kind == NodeTag::T_ReindexStmt) == Some(true)
-}
-
-/// Whether the innermost command was run by an `ALTER TABLE` that has yet to finish.
-pub fn is_nested_in_alteration() -> bool {
-    COMMANDS
-        .with_borrow(|all| all.iter().rev().skip(1).any(|it| it.kind == NodeTag::T_AlterTableStmt))
-}
-
-/// The tables that the innermost command has detached from their parents.
-pub fn detached_tables() -> Vec<TableId> {
-    let tables = with_innermost(|it| it.reparented.clone()).unwrap_or_default();
-    tables.into_iter().filter(|&table| table.root() == table).collect()
-}
-
-/// Whether a command that has yet to finish has detached the table from its parent.
-pub fn is_detaching(table: TableId) -> bool {
-    COMMANDS.with_borrow(|all| all.iter().any(|it| it.reparented.contains(&table)))
-        && table.root() == table
-}
-
-/// The table that the innermost command has made, if that is a `CREATE TABLE` or `CREATE VIEW`.
-pub fn created_table() -> Option<TableId> {
-    with_innermost(|it| it.created_table).flatten()
-}
-
-/// The former and the new name of the table's column that the innermost command has renamed.
-pub fn renamed_column(table: TableId) -> Option<(String, String)> {
-    with_innermost(|it| it.column_names.clone().filter(|_| it.altered_tables.contains(&table)))?
-}
-
-/// How many utility commands are running, one within another.
-pub fn command_depth() -> usize {
-    COMMANDS.with_borrow(Vec::len)
-}
-
-/// The table that the running `table_rewrite` event is for.
-pub fn rewritten_table() -> TableId {
-    // SAFETY: it takes no arguments, returns an OID, and raises an error outside such an event.
-    let oid = unsafe {
-        pgrx::direct_function_call::<Oid>(pg_sys::pg_event_trigger_table_rewrite_oid, &[])
-    };
-    TableId(oid.unwrap_or_default().to_u32())
-}
-
-impl FunctionCall {
-    /// # Safety
-    /// `call` is that of the function that is running.
-    pub unsafe fn new(call: pg_sys::FunctionCallInfo) -> FunctionCall {
-        FunctionCall(call)
-    }
-
-    /// Fails unless the call is the condition of one of the triggers that we add. Every writer
-    /// needs the right to call the function, and must not be able to make changes up with it.
-    pub fn expect_trigger_condition(&self) {
-        // SAFETY: the node's type is checked before it is used.
-        let is_condition = unsafe {
-            let call = (*self.0).flinfo.as_ref().map_or(null_mut(), |function| function.fn_expr);
-            is_a(call, NodeTag::T_FuncExpr)
-                && (*call.cast::<pg_sys::FuncExpr>()).funcformat == triggers::CALL_FORMAT
-        };
-        if !is_condition {
-            refuse!(NO_PRIVILEGE, "snapdex.capture is only for the triggers of an indexed table");
-        }
-    }
-
-    /// Fails unless the caller is an event trigger, which only a superuser can create.
-    pub fn expect_event_trigger(&self) {
-        // SAFETY: the context is null or a node.
-        if !unsafe { is_a((*self.0).context, NodeTag::T_EventTriggerData) } {
-            refuse!(NO_PRIVILEGE, "this function is only for the extension's event triggers");
-        }
-    }
-
-    /// The table whose `TRUNCATE` fired this trigger, and whether that has yet to empty it.
-    pub fn truncated_table(&self) -> (TableId, bool) {
-        // SAFETY: the context's type is checked before it is used.
-        unsafe {
-            let context = (*self.0).context;
-            let trigger = is_a(context, NodeTag::T_TriggerData)
-                .then(|| &*context.cast::<pg_sys::TriggerData>());
-            match trigger.filter(|it| {
-                it.tg_event & pg_sys::TRIGGER_EVENT_OPMASK == pg_sys::TRIGGER_EVENT_TRUNCATE
-                    && triggers::is_ours(&*it.tg_trigger)
-            }) {
-                Some(trigger) => (
-                    TableId((*trigger.tg_relation).rd_id.to_u32()),
-                    trigger.tg_event & pg_sys::TRIGGER_EVENT_BEFORE != 0,
-                ),
-                None => {
-                    refuse!(
-                        NO_PRIVILEGE,
-                        "snapdex.truncated is only for the triggers of an indexed table"
-                    );
-                }
-            }
-        }
-    }
-}
-
 fn installed() -> &'static InstalledHooks {
     INSTALLED.get().expect("it is set before any hook")
 }
@@ -279,7 +123,7 @@ unsafe extern "C-unwind" fn on_transaction(event: pg_sys::XactEvent::Type, _argu
         forget_commands(Subtransaction(0));
     }
     if event == XACT_EVENT_COMMIT {
-        let _ = COMMANDS.try_with(|all| all.borrow_mut().retain(|it| !it.is_unannounced));
+        running_commands::forget_unannounced();
     }
     // No hook precedes the rows that logical replication applies, but each of its workers commits a
     // transaction while it starts.
@@ -323,12 +167,6 @@ unsafe extern "C-unwind" fn on_subtransaction(
         forget_commands(Subtransaction(subtransaction));
         (installed().hooks.rolled_back)(Subtransaction(subtransaction));
     }
-}
-
-/// Forgets the commands that began in an aborted subtransaction, or in any within it.
-fn forget_commands(aborted: Subtransaction) {
-    // The variable is gone only while the process exits.
-    let _ = COMMANDS.try_with(|all| all.borrow_mut().retain(|it| it.subtransaction < aborted));
 }
 
 #[pg_guard]
@@ -456,11 +294,6 @@ fn report_move(id: TableId) {
     }
 }
 
-fn with_innermost<T>(work: impl FnOnce(&mut RunningUtilityCommand) -> T) -> Option<T> {
-    // The variable is gone only while the process exits.
-    COMMANDS.try_with(|all| all.borrow_mut().last_mut().map(work)).ok().flatten()
-}
-
 /// Records that a command begins, and returns how many were running before.
 #[pg_guard]
 unsafe extern "C-unwind" fn begin_command(command: *mut pg_sys::Node) -> usize {
@@ -506,16 +339,13 @@ unsafe extern "C-unwind" fn begin_command(command: *mut pg_sys::Node) -> usize {
         column_names,
         altered_tables: Vec::new(),
     };
-    COMMANDS.with_borrow_mut(|all| {
-        all.push(command);
-        all.len() - 1
-    })
+    running_commands::push(command)
 }
 
 /// Records that a command has succeeded. `depth` is what [`begin_command`] returned for it.
 #[pg_guard]
 unsafe extern "C-unwind" fn end_command(depth: usize) {
-    COMMANDS.with_borrow_mut(|all| all.truncate(depth));
+    running_commands::truncate(depth);
     (installed().hooks.between_commands)();
     // SAFETY: it takes null.
     unsafe { end_statement(null_mut()) };
@@ -536,7 +366,7 @@ unsafe extern "C-unwind" fn report_new_database(command: *mut pg_sys::Node) {
 /// A utility command has no registered snapshot, so the statements within one do not count.
 #[pg_guard]
 unsafe extern "C-unwind" fn end_statement(own: pg_sys::Snapshot) {
-    if COMMANDS.try_with(|all| all.borrow().is_empty()) == Ok(true) {
+    if running_commands::is_empty() {
         // SAFETY: our callers pass null, or the snapshot of a query that is about to be freed.
         unsafe { snapshot::statement_ends(own) };
     }

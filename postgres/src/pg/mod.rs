@@ -14,8 +14,10 @@
 mod all_triggers;
 mod client_output;
 mod collation;
+mod control_file;
 mod database;
 pub mod database_worker;
+mod function_call;
 mod future_changes;
 pub mod heap_page;
 mod hooks;
@@ -34,6 +36,7 @@ mod progress;
 pub mod replication;
 mod replication_slot;
 mod row_counts;
+mod running_commands;
 pub mod shared_memory;
 mod snapshot;
 mod sql_type;
@@ -60,13 +63,9 @@ pub use snapdex_relay::table::{Attribute, MappedColumn};
 
 pub use self::client_output::NonBlockingOutput;
 pub use self::database::{Database, DatabaseId, ServerTable};
+pub use self::function_call::{FunctionCall, rewritten_table};
 pub use self::future_changes::{RunningTransactions, updaters};
-pub use self::hooks::{
-    FunctionCall, Hooks, TransactionEvent, command_depth, created_table, detached_tables,
-    install_hooks, is_altering_a_function, is_altering_an_enum, is_altering_or_truncating,
-    is_detaching, is_moving_rows, is_nested_in_alteration, is_preloading, is_reindexing,
-    renamed_column, reserve_settings, rewritten_table,
-};
+pub use self::hooks::{Hooks, TransactionEvent, install_hooks, is_preloading, reserve_settings};
 pub use self::indexes_table::{IndexesTable, StoredDescriptor, relation_named};
 pub use self::invalidation::{
     InvalidatedTables, has_altered_a_table, have_databases_changed, listen_for_invalidations,
@@ -81,6 +80,11 @@ pub use self::primary_key_check::{PrimaryKeyCheck, is_only_row_with_key};
 pub use self::progress::BuildProgress;
 pub use self::replication_slot::ReplicationSlot;
 pub use self::row_counts::ChangedRowCounts;
+pub use self::running_commands::{
+    command_depth, created_table, detached_tables, is_altering_a_function, is_altering_an_enum,
+    is_altering_or_truncating, is_detaching, is_moving_rows, is_nested_in_alteration,
+    is_reindexing, renamed_column,
+};
 pub use self::snapshot::{
     CommandId, ImportError, Snapshot, SnapshotGuard, current_backend, import_snapshot, is_running,
     processes,

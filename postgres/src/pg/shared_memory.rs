@@ -267,7 +267,7 @@ unsafe extern "C-unwind" fn start() {
         SHARED.store(shared.cast(), Release);
     }
     // This is also the one hook that runs before the recovery from a backend's crash.
-    if super::worker::is_shut_down() {
+    if super::control_file::is_shut_down() {
         // It recovers all the same if it is started as a standby.
         get().inspect(|shared| shared.has_noted_recovery.store(true, SeqCst));
     } else {

@@ -15,11 +15,13 @@ use serde::{Deserialize, Serialize};
 use super::managed_tables::is_managed_by_extension;
 use super::sql_type::bytes;
 use super::system_catalogue::{form, scan};
-use super::triggers::ARGUMENT;
 use super::version::{self, CONRELID_COLUMN};
 use super::{DatabaseId, LockMode, Snapshot, TableId, string};
 
 // PostgreSQL has fixed these OIDs, but pgrx has no names for them.
+/// Our triggers' only argument. Unlike a trigger's name, a table's owner cannot change it.
+pub(super) const TRIGGER_ARGUMENT: &str = "snapdex";
+
 pub(super) const PG_INHERITS: u32 = 2611;
 pub(super) const PG_INHERITS_CHILD_INDEX: u32 = 2680;
 pub(super) const PG_INHERITS_PARENT_INDEX: u32 = 2187;
@@ -406,6 +408,6 @@ unsafe fn is_capturing(tuple: HeapTuple) -> bool {
         let column = pg_sys::Anum_pg_trigger_tgargs as _;
         let arguments = bytes(pg_sys::heap_getattr(tuple, column, (*catalogue).rd_att, &mut false));
         pg_sys::table_close(catalogue, LockMode::Held as _);
-        arguments.strip_suffix(b"\0") == Some(ARGUMENT.as_bytes())
+        arguments.strip_suffix(b"\0") == Some(TRIGGER_ARGUMENT.as_bytes())
     }
 }

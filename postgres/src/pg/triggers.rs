@@ -18,6 +18,7 @@ use std::ptr::null_mut;
 
 use pgrx::pg_sys::{self, Oid};
 
+use super::table_identity::TRIGGER_ARGUMENT;
 use super::{
     LockMode, Table, TableId, c_string, elements, is_in_extension, table_identity, transaction,
     version,
@@ -26,8 +27,6 @@ use crate::error::refuse;
 
 /// The prefix of each trigger's name.
 const PREFIX: &str = "!snapdex_";
-/// Each trigger's only argument. Unlike the trigger's name, a table's owner cannot change it.
-pub(super) const ARGUMENT: &str = "snapdex";
 /// No SQL text gives a call of one of our functions this format, which only affects display.
 pub(super) const CALL_FORMAT: pg_sys::CoercionForm::Type = pg_sys::CoercionForm::COERCE_SQL_SYNTAX;
 /// Each argument has exactly the function's type, so no overload can be chosen instead.
@@ -123,7 +122,7 @@ fn replace(table: &Table) {
     for (name, event, each) in needed(table) {
         let text = c_string(&format!(
             "CREATE TRIGGER \"{PREFIX}{name}\" {event} ON t FOR EACH {each} \
-             EXECUTE FUNCTION snapdex.truncated('{ARGUMENT}')"
+             EXECUTE FUNCTION snapdex.truncated('{TRIGGER_ARGUMENT}')"
         ));
         // SAFETY: that is one CREATE TRIGGER, whose condition is missing or is a call. Its
         // table is ignored in favour of the one passed.
@@ -227,7 +226,9 @@ pub(super) fn other_internal_names(table: &Table) -> Vec<CString> {
 pub(super) fn is_ours(trigger: &pg_sys::Trigger) -> bool {
     // SAFETY: it is read only if the trigger has an argument.
     let argument = || unsafe { CStr::from_ptr(*trigger.tgargs) };
-    trigger.tgisinternal && trigger.tgnargs == 1 && argument().to_bytes() == ARGUMENT.as_bytes()
+    trigger.tgisinternal
+        && trigger.tgnargs == 1
+        && argument().to_bytes() == TRIGGER_ARGUMENT.as_bytes()
 }
 
 /// Fails unless this name and these argument types mean a function of the extension.

@@ -2,7 +2,6 @@
 
 use std::cell::Cell;
 use std::ffi::{CStr, c_int};
-use std::mem::offset_of;
 use std::panic::AssertUnwindSafe;
 use std::path::Path;
 use std::ptr::null;
@@ -12,6 +11,7 @@ use std::time::Duration;
 use pgrx::bgworkers::{BackgroundWorker, BackgroundWorkerBuilder, BgWorkerStartTime};
 use pgrx::pg_sys;
 
+use super::control_file::is_shut_down;
 use super::{c_string, shared_memory, snapshot, version};
 use crate::run_marker;
 
@@ -58,14 +58,6 @@ pub fn track_shutdowns() {
     run_marker::check_shutdown(is_shut_down());
     // SAFETY: it only records the callback, which does not call PostgreSQL.
     unsafe { pg_sys::on_proc_exit(Some(on_exit), pg_sys::Datum::null()) }
-}
-
-/// Whether the control file says that the server was shut down cleanly, and needs no recovery.
-pub(super) fn is_shut_down() -> bool {
-    let state = offset_of!(pg_sys::ControlFileData, state);
-    let shut_down = pg_sys::DBState::DB_SHUTDOWNED.to_ne_bytes();
-    let control = std::fs::read("global/pg_control").unwrap_or_default();
-    control.get(state..).is_some_and(|rest| rest.starts_with(&shut_down))
 }
 
 /// Registers the standby's worker, if this server starts as a standby. It needs no database, so it

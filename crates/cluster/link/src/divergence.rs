@@ -14,7 +14,7 @@ use snapdex_protocol::status::{NodeReport, ReplicaReport};
 use snapdex_protocol::to_node::{GetNodeReport, LONG_POLL};
 use tokio::time::timeout;
 
-use crate::link::incarnation_of;
+use crate::generation_number::incarnation_of;
 use crate::node_client::NodeClient;
 use crate::{CommitFeed, Database};
 

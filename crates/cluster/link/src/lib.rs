@@ -39,6 +39,7 @@ mod feed;
 mod feed_history;
 #[cfg(test)]
 mod fixtures;
+mod generation_number;
 mod group_commit;
 mod index;
 mod latch;

@@ -20,6 +20,7 @@ use tokio_util::sync::CancellationToken;
 use crate::change_budget::{ChangeBudget, RewindAllowance};
 use crate::divergence::DivergenceDetector;
 use crate::epoch_confirmation::EpochConfirmation;
+use crate::generation_number::{incarnation_of, number_before_first};
 use crate::group_commit::GroupCommit;
 use crate::loss_detection::{LossDetector, NodePoll};
 use crate::node_client::{NodeClient, PROGRESS_TIMEOUT};
@@ -32,8 +33,6 @@ use crate::{Claimant, Database, Divergence, FeedTrim, Index, LostCommitCounter, 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
 const REBUILD_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const HISTORY_CHECK_INTERVAL: Duration = Duration::from_millis(200);
-/// A generation's number is its incarnation's followed by this many bits of counter.
-const GENERATION_BITS: u32 = 20;
 
 /// The database's end of the cluster, for one incarnation. It runs until [`Link::stop`].
 #[derive(Clone)]
@@ -93,7 +92,7 @@ impl Link {
             dropped_one: Notify::new(),
             rebuilds: Mutex::default(),
             divergence: DivergenceDetector::default(),
-            last_generation: (incarnation.number() << GENERATION_BITS).into(),
+            last_generation: number_before_first(incarnation).into(),
         }));
         for (generation, definition) in indexes {
             link.open(generation, definition).inherit_backfill();
@@ -536,11 +535,6 @@ fn random_nonce() -> Result<u64> {
     getrandom::u64().map_err(|error| {
         ErrorKind::Unavailable.because(format!("the system has no random numbers: {error}"))
     })
-}
-
-/// The number of the incarnation that created `generation`, without a nonce.
-pub(crate) fn incarnation_of(generation: Generation) -> Incarnation {
-    Incarnation::new(generation.number() >> GENERATION_BITS, 0)
 }
 
 /// The error for a transaction whose build of `index` has ended in [`Database::fail_build`].

@@ -21,7 +21,6 @@ mod options;
 mod pattern;
 mod settings;
 mod standard;
-mod stemmer;
 mod stop_words;
 mod token;
 mod tokenizer;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use snapdex_mvcc::{Incarnation, LostCommits, ShardId};
 
-use crate::record::Epoch;
+use crate::map::record::Epoch;
 use crate::requests;
 
 requests! {

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use snapdex_mvcc::{FeedCursor, Generation, ShardId, Snapshot};
 use snapdex_schema::{IndexDefinition, Result};
 
+use crate::map::record::Epoch;
 use crate::map::{ClusterMap, MapId};
-use crate::record::Epoch;
 pub use crate::status::AppliedSerial;
 use crate::status::NodeReport;
 use crate::{MAX_SEARCH_SCALAR_BYTES, MemberId, Message, requests};

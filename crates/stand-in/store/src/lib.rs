@@ -14,6 +14,7 @@
 mod index_descriptor;
 mod leader;
 mod low_disk;
+mod memory_budgets;
 mod replica;
 mod roll_call;
 mod server;
@@ -39,10 +40,11 @@ use snapdex_protocol::{
 };
 use tokio::net::TcpListener;
 
+use crate::memory_budgets::MemoryBudgets;
 use crate::replica::{StoreReplica, abandoned};
 use crate::session_threads::SqlListener;
 pub use crate::session_threads::workers;
-use crate::store::{MemoryBudgets, Store};
+use crate::store::Store;
 use crate::table_budget::TableMemoryBudget;
 use crate::write_budget::WriteMemoryBudget;
 

@@ -28,7 +28,7 @@ use nix::libc::EIO;
 use parking_lot::Mutex;
 use raft_engine::env::{DefaultFileSystem, FileSystem, Handle, Permission, WriteExt};
 
-use super::reach::RewriteReach;
+use super::rewrite_reach::RewriteReach;
 use super::zero_fill::ZeroFillWriter;
 
 /// The extension of the files to which batches are appended.

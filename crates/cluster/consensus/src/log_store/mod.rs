@@ -17,6 +17,8 @@ mod failure;
 mod open;
 mod purge;
 mod reach;
+mod record_file;
+mod rewrite_reach;
 mod zero_fill;
 
 use std::sync::Arc;

@@ -28,7 +28,8 @@ use snapdex_protocol::is_damage;
 use super::engine::{
     APPEND_EXTENSION, Engine, ErrorTrackingFileSystem, FileError, REWRITE_EXTENSION, is_of_kind,
 };
-use super::reach::{self, Reach, RewriteReach};
+use super::reach::{self, Reach};
+use super::rewrite_reach::RewriteReach;
 use super::{BATCH_BYTES, EntryIndexAccessor, LogStore};
 use crate::types::{Error, GroupId};
 

@@ -11,25 +11,20 @@
 //!
 //! Each `reach` is a new file, and holds its own birth time. So one that was put back from a backup
 //! can be told from the original, even if it was written over the file that was there.
-//!
-//! Old entries that the engine moves to other files get no numbers, and their first copies are
-//! deleted. So how far they reach is recorded apart, in bytes: see [`RewriteReach`].
 
-use std::ffi::{OsStr, OsString};
 use std::fs::Metadata;
 use std::io;
-use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::time::UNIX_EPOCH;
 
 use memchr::memmem;
 use raft_engine::LogBatch;
-use snapdex_protocol::{is_damage, read_checksummed, write_checksummed, write_checksummed_with};
+use snapdex_protocol::write_checksummed_with;
 
 use super::engine::Engine;
+use super::record_file::read_record;
 
 const FILE: &str = "reach";
-const REWRITE_FILE: &str = "rewrite-reach";
 /// The numbers and the seals are stored under an id that no group has.
 const NUMBERING: u64 = u64::MAX;
 pub(super) const NUMBER_KEY: &[u8] = b"batch";
@@ -74,28 +69,6 @@ impl Reach {
     }
 }
 
-/// How much of the newest file of moved entries has been synced.
-#[derive(Clone)]
-pub struct RewriteReach {
-    pub file_name: OsString,
-    pub synced_bytes: u64,
-}
-
-impl RewriteReach {
-    pub fn read(dir: &Path) -> io::Result<Option<RewriteReach>> {
-        let saved = read_record(&dir.join(REWRITE_FILE))?;
-        Ok(saved.split_first_chunk().map(|(synced_bytes, name)| RewriteReach {
-            file_name: OsStr::from_bytes(name).into(),
-            synced_bytes: u64::from_le_bytes(*synced_bytes),
-        }))
-    }
-
-    pub fn save(&self, dir: &Path) -> io::Result<()> {
-        let record = [&self.synced_bytes.to_le_bytes(), self.file_name.as_bytes()].concat();
-        write_checksummed(&dir.join(REWRITE_FILE), &record)
-    }
-}
-
 /// Whether the file `reach` in `dir` is a copy. Opening the log replaces that file.
 pub fn is_copied(dir: &Path) -> io::Result<bool> {
     let path = dir.join(FILE);
@@ -110,14 +83,6 @@ pub fn is_copied(dir: &Path) -> io::Result<bool> {
 pub fn birth_time(about: &Metadata) -> Option<u64> {
     let since = about.created().ok()?.duration_since(UNIX_EPOCH).ok()?;
     Some(since.as_nanos() as u64).filter(|&nanos| nanos != 0)
-}
-
-/// A record that is missing or damaged shows nothing, so it reads as empty.
-fn read_record(path: &Path) -> io::Result<Vec<u8>> {
-    match read_checksummed(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound || is_damage(&error) => Ok(vec![]),
-        saved => saved,
-    }
 }
 
 pub fn number_batch(batch: &mut LogBatch, number: u64) -> raft_engine::Result<()> {

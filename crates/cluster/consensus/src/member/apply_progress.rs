@@ -26,14 +26,14 @@
 //! the same index has its origin saved too, and a member that finds both trusts neither.
 
 use rand::seq::IndexedRandom;
-use serde::{Deserialize, Serialize};
 use snapdex_planted_bugs::Bug;
 use snapdex_protocol::{MemberId, Membership};
 use tokio::sync::oneshot;
 
-use super::history::{History, Lineage};
+use super::history::{CheckpointOrigin, History, Lineage};
 use super::log::GroupLog;
-use super::wire::{LogId, RaftMessage};
+use super::log_id::LogId;
+use super::wire::RaftMessage;
 use super::{BATCH_BYTES, Member};
 use crate::types::Entry;
 
@@ -54,22 +54,6 @@ pub struct CheckpointRequest {
     pub at_least: u64,
     /// Whether it must replace the caller's state even if that is at a later index.
     pub replaces: bool,
-}
-
-/// What identifies the entries in a peer's checkpoint.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct CheckpointOrigin {
-    /// The last entry that it includes.
-    pub index: u64,
-    /// The history of a log that has that entry.
-    pub history: History,
-}
-
-impl CheckpointOrigin {
-    /// Whether a log with this lineage has the checkpoint's last entry, if it reaches that far.
-    fn is_in(&self, lineage: &Lineage) -> bool {
-        lineage.continues(&self.history.lineage, self.index)
-    }
 }
 
 /// Is told when the caller may install a peer's checkpoint. It is dropped if the caller may not.

@@ -23,7 +23,7 @@ use super::Member;
 use super::history::{self, History, Lineage, TermStart};
 use super::peer_session::PeerSession;
 use super::rejoin::SILENCE_TICKS;
-use super::wire::{Greeting, HistoryStanding, MessageBody, RaftMessage};
+use super::wire::{Greeting, HistoryStanding, MessageBody, RaftMessage, SentTerms};
 
 /// What a comparison depends on, of a member's own log. Entries that only lengthen a term whose
 /// first entry is known to be committed change nothing.
@@ -32,14 +32,6 @@ pub struct ComparedLog {
     last_start: Option<TermStart>,
     has_second_entry: bool,
     committed_terms: usize,
-}
-
-/// The terms that travel with a leader's message.
-pub enum SentTerms {
-    /// Those that begin among an append's entries.
-    Starts(Vec<TermStart>),
-    /// All those of a snapshot.
-    Lineage(Lineage),
 }
 
 impl Member {

@@ -29,7 +29,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::wire::{LogId, MAX_NUMBER};
+use super::log_id::{LogId, MAX_NUMBER};
 use crate::types::Entry;
 
 /// A lineage keeps this many terms, and any earlier ones that still have entries in the log.
@@ -227,6 +227,22 @@ pub(super) fn is_agreeing_majority(rivals: &[&History], voters: usize) -> bool {
         let follows = |rival: &&&History| rival.last <= lead.last && !rival.conflicts_with(lead);
         2 * rivals.iter().filter(follows).count() > voters
     })
+}
+
+/// What identifies the entries in a peer's checkpoint.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckpointOrigin {
+    /// The last entry that it includes.
+    pub index: u64,
+    /// The history of a log that has that entry.
+    pub history: History,
+}
+
+impl CheckpointOrigin {
+    /// Whether a log with this lineage has the checkpoint's last entry, if it reaches that far.
+    pub(super) fn is_in(&self, lineage: &Lineage) -> bool {
+        lineage.continues(&self.history.lineage, self.index)
+    }
 }
 
 #[cfg(test)]

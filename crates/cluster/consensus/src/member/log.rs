@@ -18,9 +18,9 @@ use raft::{GetEntriesContext, RaftState, StorageError};
 use serde::{Deserialize, Serialize};
 use snapdex_protocol::{MemberId, Membership};
 
-use super::apply_progress::CheckpointOrigin;
-use super::history::Lineage;
-use super::wire::{self, LogId};
+use super::history::{CheckpointOrigin, Lineage};
+use super::log_id::LogId;
+use super::wire;
 
 const RUN_BYTES: u64 = 1 << 20;
 /// Entries that are still wanted stay in the cache up to this size, if the process has room.

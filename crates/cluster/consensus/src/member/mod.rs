@@ -20,6 +20,7 @@ mod history;
 mod leader;
 mod leader_transfer;
 mod log;
+mod log_id;
 mod membership;
 mod missing_commits;
 mod partner_promises;
@@ -44,23 +45,24 @@ use snapdex_protocol::fitness::{LeaderFitness, UnfitReason};
 use snapdex_protocol::{MemberId, Membership};
 
 use self::apply_progress::ApplyProgress;
-pub use self::apply_progress::{CheckpointOrigin, CheckpointRequest, InstallWaiter};
+pub use self::apply_progress::{CheckpointRequest, InstallWaiter};
 use self::conf_change::DesiredMembership;
 use self::election::ElectionTimer;
 use self::foreign_logs::ComparedLog;
-pub use self::history::{History, Lineage, TermStart, is_outvoted};
+pub use self::history::{CheckpointOrigin, History, Lineage, TermStart, is_outvoted};
 use self::leader::{LeaderState, PendingRejections};
 pub use self::leader::{Proposal, ReadIndexWaiter};
 use self::leader_transfer::LeadershipBackoff;
 use self::log::LogProvenance;
 pub use self::log::{GroupLog, LogReader, LogWrite, RaftLogMetadata, StoredHardState, StoredLog};
+pub use self::log_id::LogId;
 pub use self::membership::known_membership;
 use self::partner_promises::PartnerPromises;
 use self::peer_session::{PeerSession, PeerSessions};
 use self::provenance::OwnProvenance;
 pub use self::rejoin::{GuardedLog, RejoinState, SILENCE_TICKS};
 pub use self::wire::{
-    Attestation, ExclusivePartnerPromise, KnownMembership, LogCondition, LogId, MessageEnvelope,
+    Attestation, ExclusivePartnerPromise, KnownMembership, LogCondition, MessageEnvelope,
     RejoinReport, RejoinRole,
 };
 use self::wire::{MessageBody, RaftMessage};

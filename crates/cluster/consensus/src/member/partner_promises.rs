@@ -47,9 +47,10 @@ use rand::RngExt;
 use snapdex_protocol::MemberId;
 
 use super::history::History;
+use super::log_id::LogId;
 use super::peer_session::PeerSession;
 use super::rejoin::SILENCE_TICKS;
-use super::wire::{ExclusivePartnerPromise, LogId, MessageBody, PartnerPromiseMessage};
+use super::wire::{ExclusivePartnerPromise, MessageBody, PartnerPromiseMessage};
 use super::{HEARTBEAT_TICKS, Member};
 
 /// A member that has been heard within this time is not down, whatever the failure detector last

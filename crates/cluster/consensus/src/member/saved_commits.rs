@@ -35,7 +35,8 @@
 use snapdex_protocol::MemberId;
 
 use super::Member;
-use super::wire::{LogId, MessageBody};
+use super::log_id::LogId;
+use super::wire::MessageBody;
 
 impl Member {
     /// Whether the rule holds in this group. An only member has nobody to contradict.

@@ -13,22 +13,8 @@ use serde::{Deserialize, Serialize};
 use snapdex_protocol::fitness::{LeaderFitness, UnfitReason};
 use snapdex_protocol::{MemberId, Membership};
 
-use super::foreign_logs::SentTerms;
 use super::history::{History, Lineage, TermStart};
-
-/// No honest term or index comes near this, and sums of smaller ones cannot overflow.
-pub const MAX_NUMBER: u64 = 1 << 62;
-
-/// An entry's term and index. Ids are ordered as Raft orders logs by their last entries.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
-pub struct LogId {
-    /// The term of the leader that logged it.
-    pub term: u64,
-    /// Its place in the log.
-    pub index: u64,
-}
+use super::log_id::{LogId, MAX_NUMBER};
 
 /// A value that a peer must quote, to prove that its message is not from an earlier boot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -274,12 +260,12 @@ pub enum RaftMessage {
     TimeoutNow,
 }
 
-impl LogId {
-    /// Whether this can be the last entry of a log in `term`. Only the empty log ends at term or
-    /// index 0.
-    pub fn fits(self, term: u64) -> bool {
-        self.term <= term && self.index < MAX_NUMBER && (self.term == 0) == (self.index == 0)
-    }
+/// The terms that travel with a leader's message.
+pub enum SentTerms {
+    /// Those that begin among an append's entries.
+    Starts(Vec<TermStart>),
+    /// All those of a snapshot.
+    Lineage(Lineage),
 }
 
 impl ExclusivePartnerPromise {

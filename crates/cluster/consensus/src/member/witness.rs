@@ -11,7 +11,8 @@
 use raft::Storage;
 use snapdex_protocol::MemberId;
 
-use super::wire::{Attestation, LogId};
+use super::log_id::LogId;
+use super::wire::Attestation;
 use super::{BATCH_BYTES, Member};
 use crate::types::{Challenge, Entry};
 

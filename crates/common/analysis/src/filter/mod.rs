@@ -9,14 +9,15 @@ mod pattern_capture;
 mod removal;
 mod rewriting;
 mod shingle;
+mod stemmer;
 pub mod synonym;
 mod word_delimiter;
 
 use std::sync::Arc;
 
+use crate::Result;
 use crate::options::Options;
 use crate::token::{StreamEnd, Token, Tokens};
-use crate::{Result, stemmer};
 
 pub trait TokenFilter: Send + Sync {
     fn apply<'a>(&'a self, input: Tokens<'a>, end: &'a StreamEnd) -> Tokens<'a>;

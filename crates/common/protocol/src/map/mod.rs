@@ -22,8 +22,8 @@ use snapdex_schema::IndexDefinition;
 pub use self::history::{MapId, MapTerm};
 pub use self::keys::{KeyHash, KeyRight, ScopedKey, ScopedKeys};
 pub use self::moves::{MoveStage, ReplicaGroup, ReplicaMove};
+use self::record::DatabaseRecord;
 pub use self::roster::{DesiredNodeState, NodeInfo, PlacementSettings, RosterEntry};
-use crate::record::DatabaseRecord;
 use crate::{Member, MemberId, Membership, PROTOCOL_VERSIONS};
 
 /// One version of the map.

@@ -9,11 +9,12 @@ use std::rc::Rc;
 
 use foldhash::HashSet;
 use roaring::RoaringBitmap;
+use snapdex_schema::Mapping;
 use snapdex_schema::joins::{RowAddress, TableId};
-use snapdex_schema::{Key, Mapping, Row};
 use snapdex_segment::{Doc, View};
 
 use super::AssemblyError;
+use super::document_batch::DocumentBatch;
 use super::stored_rows::StoredRows;
 
 const BATCH_ROWS: usize = 128;
@@ -28,18 +29,6 @@ pub struct AffectedRoots {
     visited: Vec<RoaringBitmap>,
     /// The terms that have been looked up, since each may have very many rows.
     followed: HashSet<String>,
-}
-
-/// Some of the affected documents. No key that has a document is in two batches.
-#[derive(Default)]
-pub struct DocumentBatch {
-    /// The keys whose earlier documents, if they had any, are out of date.
-    pub keys: Vec<Key>,
-    /// The documents that those keys now have.
-    pub documents: Vec<Row>,
-    /// Those of the keys whose documents are too large, and so are not among those.
-    pub oversized: Vec<Key>,
-    pub rows_read: usize,
 }
 
 impl AffectedRoots {

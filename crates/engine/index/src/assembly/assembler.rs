@@ -16,8 +16,8 @@ use snapdex_schema::Mapping;
 use snapdex_schema::joins::TableId;
 use snapdex_segment::{Doc, ReadError};
 
-use super::affected_roots::DocumentBatch;
 use super::commit_run::CommitRun;
+use super::document_batch::DocumentBatch;
 use super::stored_rows::StoredRows;
 use super::{AssemblyError, visible_docs};
 use crate::apply::{ApplyError, LongStepRunner};

@@ -16,6 +16,7 @@
 mod affected_roots;
 mod assembler;
 mod commit_run;
+mod document_batch;
 mod overlay;
 mod oversized;
 mod stored_rows;

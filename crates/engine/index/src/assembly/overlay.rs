@@ -17,7 +17,8 @@ use snapdex_runtime::memory::{MemoryBudget, Reservation};
 use snapdex_schema::{Key, Mapping};
 use snapdex_segment::{Doc, Part, Tail, View};
 
-use super::affected_roots::{AffectedRoots, DocumentBatch};
+use super::affected_roots::AffectedRoots;
+use super::document_batch::DocumentBatch;
 use super::{AssemblyError, visible_docs};
 use crate::error::CatchUpError;
 use crate::own_changes::lock;

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use snapdex_mvcc::{Horizon, Position};
 use snapdex_schema::Key;
 
-use super::affected_roots::DocumentBatch;
+use super::document_batch::DocumentBatch;
 
 /// Those that some kept position has. A clone costs a reference count.
 #[derive(Clone, Default, Serialize, Deserialize)]

@@ -7,7 +7,7 @@ use snapdex_schema::{Document, Mapping};
 use snapdex_segment::{BorrowedValue, Doc, PartReader, ReadError, View};
 
 use super::AssemblyError;
-use super::affected_roots::DocumentBatch;
+use super::document_batch::DocumentBatch;
 
 /// The rows that some views show. It pins the blocks that it reads, so it is for a few documents.
 pub struct StoredRows<'a> {

@@ -13,7 +13,8 @@ use smallvec::{SmallVec, smallvec};
 use snapdex_schema::Result;
 use snapdex_segment::Doc;
 
-use super::sort_column::{SortColumn, SortValue};
+use super::sort_column::SortColumn;
+use super::sort_value::SortValue;
 use super::top_k::SortBoundary;
 
 /// A doc's key in a column, and its value if that key stands for several.

@@ -30,8 +30,8 @@ use snapdex_query::{Query, Request, SortBy, SortKey};
 use snapdex_schema::{Mapping, Result};
 use snapdex_segment::{Doc, View};
 
+use super::ordered_keys::ordered_keys;
 use super::pruning::{PartMatches, offer_by_score};
-use super::sort_column::ordered_keys;
 use super::source_json::write_sources;
 use super::top_k::ScoreCollector;
 use crate::cache::IndexCacheHandle;

@@ -4,7 +4,7 @@ use snapdex_query::{NestedHits, Query, SortBy};
 use snapdex_schema::{Result, Value};
 use snapdex_segment::Doc;
 
-use super::sort_column::{BY_PRIMARY_KEY, ordered_keys_by};
+use super::ordered_keys::{BY_PRIMARY_KEY, ordered_keys_by};
 use crate::matching::QueryCompiler;
 use crate::messages::{ChildHits, ChildOffset, Hit, TopHits};
 use crate::ordered_key::OrderedKey;

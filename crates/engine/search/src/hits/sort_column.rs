@@ -13,11 +13,10 @@
 //! A few keys stand for several values: those of long texts, and of numbers at or beyond the ends
 //! of `i64`. Docs that tie on such an [inexact](SortColumn::is_exact) key are compared by value.
 
-use std::borrow::Cow;
 use std::cmp::Ordering;
 use std::ops::RangeInclusive;
 
-use snapdex_query::{Nulls, Query, Scalar, SortBy, SortKey, SortMode};
+use snapdex_query::{Nulls, Query, SortBy, SortKey, SortMode};
 use snapdex_schema::{FieldId, FieldType, Result};
 use snapdex_segment::{
     Doc, KeyColumn, KeyRef, KeywordColumn, NumericColumn, Ordinal, TermDictionary, ZoneMap,
@@ -31,16 +30,12 @@ use super::sort_key_encoding::{
     GREATEST_VALUE_KEY, LEAST_VALUE_KEY, NEGATIVE_ZERO, SortKeyEncoding, saturate,
 };
 use super::sort_mode::ReducedNumbers;
+use super::sort_value::SortValue;
 use super::sorted_postings::{PostingLists, SortedPostingLists};
 use crate::column_encoding::numbers_in;
 use crate::deadline::Deadline;
 use crate::doc_numbers::DocNumbers;
 use crate::matching::{Filter, QueryCompiler};
-use crate::ordered_key::{DecodedValue, OrderedKey, number_of, number_of_double};
-
-/// The primary key breaks every tie.
-pub(super) const BY_PRIMARY_KEY: &SortKey =
-    &SortKey { by: SortBy::Id, descending: false, nulls: Nulls::Last, format: None };
 
 /// The arrays of a block of docs are copied out together only if they have at most this many
 /// elements.
@@ -52,15 +47,6 @@ pub(super) enum TopKGranularity {
     Docs,
     Zones,
     CoarseZones,
-}
-
-/// The value that a doc is sorted by. A number is what a column holds, so it may stand for a
-/// double.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
-pub(super) enum SortValue<'a> {
-    Null,
-    Number(i128),
-    Text(Cow<'a, [u8]>),
 }
 
 pub(super) struct SortColumn<'a> {
@@ -536,52 +522,6 @@ fn each_required_range(query: &Query, of: FieldId, each: &mut impl FnMut(&snapde
     }
 }
 
-/// The ordered keys of some docs of one part: their values for `sort`, and then their primary keys.
-pub(super) fn ordered_keys(
-    sort: &[SortKey],
-    part: QueryCompiler,
-    docs: &[Doc],
-    scores: &[f32],
-) -> Result<Vec<OrderedKey>> {
-    ordered_keys_by(sort.iter().chain([BY_PRIMARY_KEY]), part, docs, scores)
-}
-
-/// The same, of just these sort keys.
-pub(super) fn ordered_keys_by<'k>(
-    sort_keys: impl IntoIterator<Item = &'k SortKey>,
-    part: QueryCompiler,
-    docs: &[Doc],
-    scores: &[f32],
-) -> Result<Vec<OrderedKey>> {
-    let mut ordered_keys = vec![OrderedKey::default(); docs.len()];
-    // Reading a column at a time lets the cache misses of different docs overlap.
-    let mut values = Vec::with_capacity(docs.len());
-    for sort_key in sort_keys {
-        match SortColumn::open(sort_key, part)? {
-            Some(column) => {
-                if column.is_primary_key() {
-                    part.reader.prefetch_keys_of(docs.iter().copied())?;
-                }
-                for &doc in docs {
-                    values.push(column.value(doc)?);
-                }
-            }
-            None => values.extend(scores.iter().map(|&score| SortValue::of_score(score))),
-        }
-        for (ordered_key, value) in ordered_keys.iter_mut().zip(values.drain(..)) {
-            match value {
-                SortValue::Null => ordered_key.push_null(sort_key.nulls),
-                SortValue::Number(number) => ordered_key.push_number(number, sort_key.descending),
-                SortValue::Text(text) => {
-                    part.deadline.spend_bytes(text.len())?;
-                    ordered_key.push_text(&text, sort_key.descending);
-                }
-            }
-        }
-    }
-    Ok(ordered_keys)
-}
-
 /// The keyword that a doc is sorted by, or [`Ordinal::NULL`] if it has none.
 #[inline]
 fn choose(
@@ -602,34 +542,4 @@ fn choose(
         Ok(())
     })?;
     Ok(chosen)
-}
-
-impl<'a> SortValue<'a> {
-    /// A value of a request, where `None` is NULL.
-    pub fn of_scalar(scalar: Option<&'a Scalar>) -> Self {
-        match scalar {
-            None => SortValue::Null,
-            Some(Scalar::Text(text)) => SortValue::Text(text.as_bytes().into()),
-            Some(number) => SortValue::Number(number_of(number)),
-        }
-    }
-
-    pub fn of_score(score: f32) -> Self {
-        SortValue::Number(number_of_double(score.into()))
-    }
-
-    pub fn of_decoded(value: DecodedValue) -> Self {
-        match value {
-            DecodedValue::Null => SortValue::Null,
-            DecodedValue::Number(number) => SortValue::Number(number),
-            DecodedValue::Text(text) => SortValue::Text(text.into_bytes().into()),
-        }
-    }
-
-    pub fn borrowed(&self) -> SortValue<'_> {
-        match self {
-            SortValue::Text(text) => SortValue::Text(Cow::Borrowed(text)),
-            SortValue::Null | SortValue::Number(_) => self.clone(),
-        }
-    }
 }

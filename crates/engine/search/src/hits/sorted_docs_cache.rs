@@ -14,8 +14,9 @@ use snapdex_query::Request;
 use snapdex_schema::Result;
 use snapdex_segment::{Doc, View};
 
+use super::ordered_keys::{BY_PRIMARY_KEY, ordered_keys};
 use super::pruning::{PartMatches, offer_by_field};
-use super::sort_column::{BY_PRIMARY_KEY, SortColumn, ordered_keys};
+use super::sort_column::SortColumn;
 use super::top_k::TopK;
 use crate::cache::{IndexCacheHandle, PerSegmentCache, SegmentResult};
 use crate::lazy_doc_set::LazyDocSet;

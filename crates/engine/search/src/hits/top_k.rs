@@ -17,7 +17,8 @@ use smallvec::SmallVec;
 use snapdex_schema::Result;
 use snapdex_segment::{Doc, vectorised};
 
-use super::sort_column::{SortColumn, SortValue, TopKGranularity};
+use super::sort_column::{SortColumn, TopKGranularity};
+use super::sort_value::SortValue;
 use crate::matching::{Filter, QueryCompiler};
 
 /// This many docs may tie with the threshold before the next column is read to tell them apart.

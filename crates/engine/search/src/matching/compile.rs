@@ -6,13 +6,12 @@
 use std::borrow::Cow;
 use std::ops::{Bound, RangeInclusive};
 
-use snapdex_query::{Bool, GeoArea, Query, Range, Scalar};
+use snapdex_query::{Bool, GeoArea, Query, Range, Scalar, Spans};
 use snapdex_schema::{FieldId, FieldStorage, FieldType, Key, Mapping, NestedId, Result};
 use snapdex_segment::{NumberLists, Ordinal, PartReader, Postings, RangeFilter};
 
-use super::filter::Filter;
+use super::filter::{Filter, NestedFilter};
 use super::geo::GeoFilter;
-use super::nested::NestedFilter;
 use super::pattern::fitting_terms;
 use super::phrase::PhraseMatcher;
 use super::postings_cursor::PostingsCursor;
@@ -80,9 +79,7 @@ impl<'a> QueryCompiler<'a> {
                 clauses.push(Filter::Phrase(phrase));
                 Filter::and(clauses)
             }
-            Query::Spans { field, spans, .. } => {
-                SpanMatcher::new(self, *field, spans)?.into_filter()
-            }
+            Query::Spans { field, spans, .. } => Filter::of_spans(self.spans(*field, spans)?),
             Query::Constant { filter, .. } => self.filter(filter)?,
             Query::Bool(bool) => self.bool(bool)?,
             Query::FunctionScore(it) => self.filter(&it.query)?,
@@ -98,6 +95,10 @@ impl<'a> QueryCompiler<'a> {
             Query::Geo { field, area } => self.geo(*field, *area)?,
             Query::DisMax { queries, .. } => Filter::at_least(1, self.filters(queries)?),
         })
+    }
+
+    pub fn spans(self, field: FieldId, spans: &Spans) -> Result<SpanMatcher<'a>> {
+        SpanMatcher::new(spans, self.deadline, |term| self.term_cursor(field, term))
     }
 
     /// The compiler for the part's children at a path.

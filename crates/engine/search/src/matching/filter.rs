@@ -12,17 +12,16 @@
 use std::borrow::Cow;
 
 use snapdex_schema::Result;
-use snapdex_segment::{Doc, LengthColumn, and_not, count_bits, push_bits, set_bits};
+use snapdex_segment::{BlockJoin, Doc, LengthColumn, and_not, count_bits, push_bits, set_bits};
 
 use super::geo::GeoFilter;
-use super::nested::NestedFilter;
 use super::phrase::PhraseMatcher;
 use super::postings_cursor::PostingsCursor;
 use super::spans::SpanMatcher;
 use super::value_filters::{KeywordSetFilter, NumberRangeFilter, NumberSetFilter};
 use super::vector::VectorMatcher;
 use crate::deadline::Deadline;
-use crate::doc_set::DocSet;
+use crate::doc_set::{BLOCK_DOCS, DocSet};
 
 /// With fewer docs than one in this many, reading their numbers beats reading those of all.
 const MAX_SPARSENESS_TO_MASK: u64 = 16;
@@ -86,6 +85,20 @@ impl<'a> Filter<'a> {
         }
         clauses.sort_by_key(|clause| (clause.cost(), clause.effort()));
         if clauses.len() > 1 { Filter::And(clauses) } else { clauses.pop().unwrap_or(Filter::All) }
+    }
+
+    /// The docs that have the spans. Positions are read only in those that have enough terms.
+    pub fn of_spans(spans: SpanMatcher<'a>) -> Self {
+        let mut clauses = Vec::new();
+        for step in spans.step_cursors() {
+            let paths =
+                step.map(|path| Filter::and(path.map(Box::new).map(Filter::Term).collect()));
+            clauses.push(Filter::at_least(1, paths.collect()));
+        }
+        if spans.is_phrase() {
+            clauses.push(Filter::Spans(Box::new(spans)));
+        }
+        Filter::and(clauses)
     }
 
     pub fn at_least(least: usize, mut clauses: Vec<Filter<'a>>) -> Self {
@@ -336,4 +349,49 @@ fn mask_at_least(
     }
     words.copy_from_slice(if counts_matches { &levels[last_level..] } else { &undecided });
     Ok(())
+}
+
+/// A filter on the children at one path of one part. The rows must ascend from call to call.
+pub(crate) struct NestedFilter<'a> {
+    pub(super) join: BlockJoin<'a>,
+    pub(super) of_children: Filter<'a>,
+    pub(super) part_children: u32,
+}
+
+impl NestedFilter<'_> {
+    /// Visits the matching children of some rows in blocks, each with the place of its row in `rows`.
+    pub fn each_match(
+        &mut self,
+        rows: &[Doc],
+        deadline: &Deadline,
+        mut each: impl FnMut(&[Doc], &[u32]) -> Result<()>,
+    ) -> Result<()> {
+        let mut kept = Vec::new();
+        self.join.each_block(rows, |children, places| {
+            for (children, places) in children.chunks(BLOCK_DOCS).zip(places.chunks(BLOCK_DOCS)) {
+                if let Filter::All = self.of_children {
+                    deadline.spend(children.len())?;
+                    each(children, places)?;
+                    continue;
+                }
+                kept.clear();
+                let matches =
+                    self.of_children.each_place(children, |at| kept.push(places[at]), deadline)?;
+                each(&matches, &kept)?;
+            }
+            Ok(())
+        })
+    }
+
+    /// Keeps the rows that have a matching child.
+    pub(super) fn retain(&mut self, rows: &mut Vec<Doc>, deadline: &Deadline) -> Result<()> {
+        let mut has_match = vec![false; rows.len()];
+        self.each_match(rows, deadline, |_, places| {
+            places.iter().for_each(|&place| has_match[place as usize] = true);
+            Ok(())
+        })?;
+        let mut has_match = has_match.into_iter();
+        Doc::retain(rows, |_| has_match.next() == Some(true));
+        Ok(())
+    }
 }

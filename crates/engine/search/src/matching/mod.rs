@@ -17,7 +17,6 @@ mod count;
 mod filter;
 mod geo;
 mod lazy_matches;
-mod nested;
 mod numeric_range;
 mod pattern;
 mod phrase;
@@ -31,9 +30,8 @@ mod vector;
 
 pub(crate) use compile::QueryCompiler;
 pub(crate) use count::{count, is_worth_counting};
-pub(crate) use filter::Filter;
+pub(crate) use filter::{Filter, NestedFilter};
 pub(crate) use lazy_matches::LazyMatches;
-pub(crate) use nested::NestedFilter;
 pub(crate) use phrase::PhraseMatcher;
 pub(crate) use planner::{find, find_all, find_among};
 pub(crate) use postings_cursor::PostingsCursor;

@@ -18,8 +18,7 @@ use std::ops::Range;
 use snapdex_schema::Result;
 use snapdex_segment::{Doc, DocBitmap, Postings, View};
 
-use super::filter::Filter;
-use super::nested::NestedFilter;
+use super::filter::{Filter, NestedFilter};
 use super::numeric_range::{COST_TO_READ_VALUE, RangePostingsLookup, SKETCH_DOCS_PER_COST};
 use crate::block_join::parents_of;
 use crate::deadline::Deadline;

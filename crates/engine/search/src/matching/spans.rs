@@ -4,11 +4,9 @@
 //! few docs at a time, and follows each start through the steps.
 
 use snapdex_query::{SpanPath, Spans, SpansKind};
-use snapdex_schema::{FieldId, Result};
+use snapdex_schema::Result;
 use snapdex_segment::Doc;
 
-use super::compile::QueryCompiler;
-use super::filter::Filter;
 use super::postings_cursor::{PostingsCursor, TermOccurrences};
 use super::sloppy::SloppyPhrase;
 use crate::deadline::Deadline;
@@ -29,15 +27,20 @@ pub(crate) struct SpanMatcher<'a> {
 }
 
 impl<'a> SpanMatcher<'a> {
-    pub fn new(part: QueryCompiler<'a>, field: FieldId, spans: &Spans) -> Result<Self> {
+    /// `term_cursor` opens the postings of a term, if the part has it.
+    pub fn new(
+        spans: &Spans,
+        deadline: &Deadline,
+        term_cursor: impl Fn(&str) -> Result<Option<Box<PostingsCursor<'a>>>>,
+    ) -> Result<Self> {
         let mut names: Vec<&str> = spans.scored.iter().map(String::as_str).collect();
         names.sort_unstable();
         names.dedup();
         let mut present = Vec::new();
         let mut terms = Vec::new();
         for name in names {
-            part.deadline.spend(64)?;
-            if let Some(cursor) = part.term_cursor(field, name)? {
+            deadline.spend(64)?;
+            if let Some(cursor) = term_cursor(name)? {
                 present.push(name);
                 terms.push((cursor, TermOccurrences::default()));
             }
@@ -52,18 +55,16 @@ impl<'a> SpanMatcher<'a> {
         Ok(SpanMatcher { kind: spans.kind, terms, steps, sloppy })
     }
 
-    /// The docs that have the spans. Positions are read only in those that have enough terms.
-    pub fn into_filter(self) -> Filter<'a> {
-        let term = |&(_, term): &(u32, usize)| {
-            Filter::Term(Box::new(PostingsCursor::new(self.terms[term].0.restart())))
-        };
-        let path = |path: &Path| Filter::and(path.iter().map(term).collect());
-        let step = |step: &Vec<Path>| Filter::at_least(1, step.iter().map(path).collect());
-        let mut clauses: Vec<_> = self.steps.iter().map(step).collect();
-        if self.kind == SpansKind::Phrase {
-            clauses.push(Filter::Spans(Box::new(self)));
-        }
-        Filter::and(clauses)
+    pub fn is_phrase(&self) -> bool {
+        self.kind == SpansKind::Phrase
+    }
+
+    /// For each step, for each of its paths, a new cursor on each of that path's terms.
+    pub fn step_cursors(
+        &self,
+    ) -> impl Iterator<Item = impl Iterator<Item = impl Iterator<Item = PostingsCursor<'a>>>> {
+        let cursor = |&(_, term): &(u32, usize)| PostingsCursor::new(self.terms[term].0.restart());
+        self.steps.iter().map(move |step| step.iter().map(move |path| path.iter().map(cursor)))
     }
 
     /// Keeps the docs that have the spans.

@@ -17,7 +17,7 @@ use super::bm25::{Bm25, SCORE_ROUNDINGS, UNIT_ROUNDOFF};
 use super::score_kind::ScoreKind;
 use super::statistics::QueryWeights;
 use crate::doc_set::BLOCK_DOCS;
-use crate::matching::{QueryCompiler, SpanMatcher};
+use crate::matching::QueryCompiler;
 use crate::messages::{DocScoreInputs, TermStatistics};
 
 /// The most that rounding moves a score, as a fraction of the query's [`top_score`]. The terms'
@@ -74,8 +74,7 @@ fn read_clause(
             push_frequencies(part, field, docs, &frequencies, inputs)?;
         }
         ScoreKind::Spans { field, spans, .. } => {
-            let frequencies =
-                SpanMatcher::new(part, field, spans)?.frequencies(docs, part.deadline)?;
+            let frequencies = part.spans(field, spans)?.frequencies(docs, part.deadline)?;
             let frequencies = Vec::from_iter(frequencies.into_iter().map(f32::to_bits));
             push_frequencies(part, field, docs, &frequencies, inputs)?;
         }

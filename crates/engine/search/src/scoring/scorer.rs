@@ -56,7 +56,7 @@ impl<'a> Scorer<'a> {
                 None => Scorer::Constant(0.0),
             },
             ScoreKind::Spans { field, spans, boost } => Scorer::Spans(
-                SpanMatcher::new(part, field, spans)?,
+                part.spans(field, spans)?,
                 Bm25Scorer::new(
                     weights.spans_bm25(field, spans, boost),
                     part.reader.lengths(field),

@@ -152,6 +152,15 @@ impl<'a> PagedBytes<'a> {
 }
 
 impl<'a> Bytes<'a> {
+    /// A file's bytes from `start` on.
+    #[inline]
+    pub fn of_file(reader: &'a FileReader<'_>, start: usize, priority: Priority) -> Self {
+        match reader.whole {
+            Some(whole) => whole.get(start..).unwrap_or_default().into(),
+            None => Bytes::paged(reader, start, priority.min(reader.max_priority)),
+        }
+    }
+
     #[inline]
     pub(super) fn paged(reader: &'a FileReader<'a>, start: usize, priority: Priority) -> Self {
         Bytes { plain: &[], paged: Some(PagedBytes::new(reader, start, priority)) }

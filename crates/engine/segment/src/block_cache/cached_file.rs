@@ -133,9 +133,32 @@ impl CachedFile {
                 .is_ok_and(|raises| raises.is_multiple_of(RAISES_PER_LOOK))
             && self.is_worth_completing(block / CHUNK_BLOCKS)
         {
-            preloader::request_chunk(self, block / CHUNK_BLOCKS);
+            self.request_chunk(block / CHUNK_BLOCKS);
         }
         true
+    }
+
+    /// Has the file preloaded soon, unless that has been asked for already or memory is short.
+    #[inline]
+    pub(super) fn request_preload(self: &Arc<Self>) {
+        if !self.is_queued.load(Relaxed)
+            && self.cache.fits_everything()
+            && !self.is_queued.swap(true, Relaxed)
+        {
+            // A file that fails has been marked, and is not asked for again.
+            self.on_preloader(|file| file.is_queued.store(file.preload().is_err(), Relaxed));
+        }
+    }
+
+    /// Has the rest of a chunk loaded soon.
+    fn request_chunk(self: &Arc<Self>, chunk: usize) {
+        self.on_preloader(move |file| _ = file.complete_hot_chunk(chunk));
+    }
+
+    /// The queue does not keep the file open.
+    fn on_preloader(self: &Arc<Self>, load: impl FnOnce(Arc<Self>) + Send + 'static) {
+        let file = Arc::downgrade(self);
+        preloader::enqueue(move || file.upgrade().map_or((), load));
     }
 
     /// Loads those of some ascending blocks that are absent, with the lowest priority. Unless they

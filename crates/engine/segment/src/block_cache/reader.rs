@@ -8,11 +8,8 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use smallvec::SmallVec;
 
-use super::bytes::Bytes;
-
 use super::cached_file::{CachedFile, MAX_READ_BLOCKS};
 use super::pins::Pins;
-use super::preloader;
 use super::state::Priority;
 use crate::error::ReadError;
 
@@ -30,9 +27,9 @@ pub(crate) struct FileReader<'a> {
     pub(super) file: &'a Arc<CachedFile>,
     pub(super) pins: Pins,
     /// All the bytes, if the file is whole.
-    whole: Option<&'a [u8]>,
+    pub(super) whole: Option<&'a [u8]>,
     /// No read gets a higher priority than this.
-    max_priority: Priority,
+    pub(super) max_priority: Priority,
     /// How many slices are lent out. Pins can be released only while there are none.
     pub(super) loans: Cell<u32>,
     /// How often it has pinned stripes.
@@ -63,21 +60,12 @@ impl<'a> FileReader<'a> {
         } else {
             pins.give_up_whole();
             if max_priority > Priority::Once {
-                preloader::request_file(file);
+                file.request_preload();
             }
             None
         };
         let (loans, new_pins, misses) = Default::default();
         FileReader { file, pins, whole, max_priority, loans, new_pins, misses }
-    }
-
-    /// The file's bytes from `start` on.
-    #[inline]
-    pub fn bytes_from(&self, start: usize, priority: Priority) -> Bytes<'_> {
-        match self.whole {
-            Some(whole) => whole.get(start..).unwrap_or_default().into(),
-            None => Bytes::paged(self, start, priority.min(self.max_priority)),
-        }
     }
 
     /// Pins a run of blocks that is not empty, and loads those that are absent.

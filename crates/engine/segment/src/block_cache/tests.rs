@@ -39,7 +39,7 @@ fn read(file: &Arc<CachedFile>, blocks: impl Iterator<Item = usize>, priority: P
     let before = file.cache.stats().misses;
     let reader = FileReader::new(file, priority);
     for at in blocks.map(|block| block * BLOCK_BYTES) {
-        assert_eq!(reader.bytes_from(0, priority).word(at), Ok(word_at(at)));
+        assert_eq!(Bytes::of_file(&reader, 0, priority).word(at), Ok(word_at(at)));
     }
     file.cache.stats().misses - before
 }
@@ -50,7 +50,7 @@ fn one_reader_goes_through_more_than_the_cache_holds() {
     let (file, _) = file_in(cache, BLOCKS);
     assert_eq!(cache.stats().read_bytes, 0, "opening reads nothing");
     let reader = FileReader::new(&file, Priority::Index);
-    let bytes = reader.bytes_from(0, Priority::Index);
+    let bytes = Bytes::of_file(&reader, 0, Priority::Index);
     for start in (0..(BLOCKS - 3) * BLOCK_BYTES).step_by(BLOCK_BYTES + 8) {
         assert_eq!(bytes.with(start..start + 2 * BLOCK_BYTES, |it| is_right(it, start)), Ok(true));
         assert!(cache.used_bytes() <= cache.stats().capacity_bytes);
@@ -65,7 +65,7 @@ fn a_slice_outlasts_any_eviction_and_is_freed_with_its_reader() {
         cache.set_capacity(BLOCKS * BLOCK_BYTES - usize::from(!is_whole));
         file.preload().unwrap();
         let reader = FileReader::new(&file, Priority::Index);
-        let bytes = reader.bytes_from(0, Priority::Index);
+        let bytes = Bytes::of_file(&reader, 0, Priority::Index);
         assert_eq!(bytes.is_paged(), !is_whole);
         let slice = bytes.get(8..3 * BLOCK_BYTES).unwrap();
         cache.set_capacity(0);
@@ -126,7 +126,7 @@ fn a_scan_is_read_ahead_and_scattered_blocks_are_read_together() {
     let reader = FileReader::new(&files[1], Priority::Index);
     let offsets = (0..100).map(|at| at * 9 * BLOCK_BYTES);
     let mut words = Vec::from_iter(offsets.clone().map(|at| at as u64));
-    let bytes = reader.bytes_from(0, Priority::Index);
+    let bytes = Bytes::of_file(&reader, 0, Priority::Index);
     bytes.replace_with_words(&mut words).unwrap();
     assert_eq!(words, Vec::from_iter(offsets.map(word_at)));
     assert_eq!(cache.stats().misses - before.misses, 1);
@@ -141,11 +141,13 @@ fn the_blocks_of_several_files_are_loaded_with_one_miss_for_each() {
     let offsets = (0..20).map(|at| at * 9 * BLOCK_BYTES);
     let mut blocks = BlockSet::default();
     for at in offsets.clone() {
-        readers.iter().for_each(|it| blocks.add(&it.bytes_from(0, Priority::Index), at..at + 8));
+        readers
+            .iter()
+            .for_each(|it| blocks.add(&Bytes::of_file(it, 0, Priority::Index), at..at + 8));
     }
     blocks.load().unwrap();
     for reader in &readers {
-        let bytes = reader.bytes_from(0, Priority::Index);
+        let bytes = Bytes::of_file(reader, 0, Priority::Index);
         offsets.clone().for_each(|at| assert_eq!(bytes.word(at), Ok(word_at(at))));
     }
     assert_eq!(cache.stats().misses, 2);
@@ -166,14 +168,15 @@ fn text_that_is_not_kept_is_verified_too() {
     cache.set_capacity(0);
     cache.disk_bound_misses.store(0, Relaxed);
     let reader = FileReader::new(&file, Priority::Text);
-    assert_eq!(reader.bytes_from(0, Priority::Text).word(2 * BLOCK_BYTES), Err(ReadError));
+    assert_eq!(Bytes::of_file(&reader, 0, Priority::Text).word(2 * BLOCK_BYTES), Err(ReadError));
 }
 
 #[test]
 fn a_block_is_verified_each_time_that_it_is_read_again() {
     let cache = cache_of(16);
     let (file, disk) = file_in(cache, 64);
-    let word = || FileReader::new(&file, Priority::Index).bytes_from(0, Priority::Index).word(8);
+    let word =
+        || Bytes::of_file(&FileReader::new(&file, Priority::Index), 0, Priority::Index).word(8);
     assert_eq!(word(), Ok(word_at(8)));
     disk.write_all_at(b"!", 100).unwrap();
     assert_eq!((word(), file.has_failed()), (Ok(word_at(8)), false));
@@ -198,7 +201,7 @@ fn readers_see_the_right_bytes_while_the_capacity_swings() {
                     let start = |salt| random(salt) % (file.disk.len() - 8) / 8 * 8;
                     let priority = [Priority::Once, Priority::Text, Priority::Index][round % 3];
                     let reader = FileReader::new(file, priority);
-                    let bytes = reader.bytes_from(0, priority);
+                    let bytes = Bytes::of_file(&reader, 0, priority);
                     let held = bytes.get(start(1)..start(1) + 9000).unwrap();
                     let lent = |outer: &[u8]| {
                         let inner =
@@ -235,7 +238,7 @@ fn a_file_that_is_searched_becomes_whole_once_there_is_room() {
     let cache = cache_of(BLOCKS / 2);
     let (file, _) = file_in(cache, BLOCKS);
     let is_paged =
-        || FileReader::new(&file, Priority::Index).bytes_from(0, Priority::Index).is_paged();
+        || Bytes::of_file(&FileReader::new(&file, Priority::Index), 0, Priority::Index).is_paged();
     assert!(is_paged());
     cache.set_capacity(BLOCKS * BLOCK_BYTES);
     while is_paged() {

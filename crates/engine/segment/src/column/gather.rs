@@ -10,31 +10,11 @@
 //! Both need all the loads to be inside the array's bytes, which is checked once for the batch. A
 //! batch that fails the check is read with scalar code.
 
-use bytemuck::Pod;
-
+use super::gather_output::GatherOutput;
 use super::packed_slice::PackedSlice;
 
 /// What two registers hold.
 pub(super) const WINDOW_BYTES: usize = 128;
-
-/// What a value is read as: all of it, or its lowest 32 bits.
-pub(crate) trait GatherOutput: Pod {
-    fn from_value(value: i64) -> Self;
-}
-
-impl GatherOutput for i64 {
-    #[inline]
-    fn from_value(value: i64) -> i64 {
-        value
-    }
-}
-
-impl GatherOutput for u32 {
-    #[inline]
-    fn from_value(value: i64) -> u32 {
-        value as u32
-    }
-}
 
 impl PackedSlice<'_> {
     /// Fills `values` with those at `places`, of which there are as many. The slice begins with the

@@ -4,7 +4,7 @@ use std::arch::x86_64::*;
 
 use bytemuck::{cast, cast_slice};
 
-use super::gather::GatherOutput;
+use super::gather_output::GatherOutput;
 use super::packed_slice::PackedSlice;
 use crate::simd_kernels::bounds_of;
 

@@ -16,6 +16,7 @@ use std::ops::RangeInclusive;
 use bytemuck::cast_slice;
 use snapdex_schema::{FieldType, Number, Value};
 
+use super::min_max::{MinMax, clamp};
 use super::packed_ints::PackedInts;
 use super::record_cache::RecordCache;
 use super::zone_map::ZoneMap;
@@ -159,28 +160,6 @@ impl<'a> NumericColumn<'a> {
     }
 }
 
-/// The least and the greatest of some numbers, clamped to 64 bits.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct MinMax {
-    pub least: i64,
-    pub most: i64,
-}
-
-impl Default for MinMax {
-    /// The bounds of no numbers.
-    fn default() -> Self {
-        MinMax { least: i64::MAX, most: i64::MIN }
-    }
-}
-
-impl MinMax {
-    /// The bounds after one more number.
-    #[inline]
-    pub fn with(self, number: i128) -> Self {
-        MinMax { least: self.least.min(clamp(number)), most: self.most.max(clamp(number)) }
-    }
-}
-
 /// Collects the bounds of a column's zones while the column is written.
 pub(crate) struct ZoneMapBuilder {
     /// Each zone's least and greatest number in turn.
@@ -207,10 +186,6 @@ impl ZoneMapBuilder {
             self.blocks.extend([least, most]);
         }
     }
-}
-
-pub(super) fn clamp(number: i128) -> i64 {
-    number.clamp(i64::MIN.into(), i64::MAX.into()) as i64
 }
 
 /// Splits a number into its low and high 64 bits. The high part is 0 for any number that fits 64

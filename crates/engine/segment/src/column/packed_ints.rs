@@ -22,7 +22,8 @@ use std::ops::{Range, RangeInclusive};
 use bytemuck::cast_slice;
 
 use super::bit_packing::IntEncoding;
-use super::gather::{GatherOutput, WINDOW_BYTES};
+use super::gather::WINDOW_BYTES;
+use super::gather_output::GatherOutput;
 use super::packed_slice::PackedSlice;
 use super::record_cache::RecordCache;
 use crate::block_cache::{BlockSet, Bytes};

@@ -6,7 +6,8 @@
 
 use std::ops::{Range, RangeInclusive};
 
-use super::numbers::{NumericColumn, clamp};
+use super::min_max::clamp;
+use super::numbers::NumericColumn;
 use super::zone_map::ZoneMap;
 use crate::bitmap::{push_bits, set_bits};
 use crate::error::ReadError;

@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use super::gather::GatherOutput;
+use super::gather_output::GatherOutput;
 use super::packed_slice::PackedSlice;
 use crate::ids::Doc;
 use crate::simd::{prefetch_address, vectorised};

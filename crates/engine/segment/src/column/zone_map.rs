@@ -6,7 +6,7 @@
 //! The bounds are integers for every kind of column. Numbers stand for themselves, keywords are
 //! their ordinals, and a text primary key is [abbreviated](abbreviate).
 
-use super::numbers::MinMax;
+use super::min_max::MinMax;
 use super::packed_ints::PackedInts;
 use crate::error::ReadError;
 

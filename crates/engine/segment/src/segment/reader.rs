@@ -201,6 +201,6 @@ impl<'a> SegmentReader<'a> {
     /// The bytes run to the end of the file, so that packed integers can always load a whole word.
     #[inline]
     fn bytes_from(&self, start: usize) -> Bytes<'_> {
-        self.file.bytes_from(start, Priority::Index)
+        Bytes::of_file(&self.file, start, Priority::Index)
     }
 }

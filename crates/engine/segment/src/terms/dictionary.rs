@@ -14,7 +14,8 @@ use std::ops::{Bound, Range, RangeBounds};
 use smallvec::SmallVec;
 
 use super::hash_table::TermHashTable;
-use super::postings::{Postings, PostingsChunk};
+use super::postings::Postings;
+use super::postings_chunk::PostingsChunk;
 use super::postings_format::{PostingLists, PostingSource};
 use super::trie::{LazyTermTrie, TermTrie};
 use crate::block_cache::BlockSet;

@@ -8,6 +8,7 @@ mod impact;
 mod intersection;
 mod positions;
 mod postings;
+mod postings_chunk;
 mod postings_format;
 mod range_postings;
 mod trie;
@@ -20,7 +21,8 @@ pub(crate) use impact::Norms;
 pub use impact::{BlockMax, Impact};
 pub use intersection::TermAutomaton;
 pub use positions::Positions;
-pub use postings::{Postings, PostingsChunk, count_through};
+pub use postings::{Postings, count_through};
+pub use postings_chunk::PostingsChunk;
 pub(crate) use postings_format::{
     DecodeBuffers, PositionRuns, Posting, PostingLists, PostingSource, PostingsWriter,
 };

@@ -10,7 +10,8 @@
 use std::ops::{Range, RangeInclusive};
 
 use super::column_sketch::ColumnSketch;
-use super::postings::{Postings, PostingsChunk};
+use super::postings::Postings;
+use super::postings_chunk::PostingsChunk;
 use super::postings_format::PostingLists;
 use crate::column::{PackedInts, partition_point};
 use crate::error::ReadError;

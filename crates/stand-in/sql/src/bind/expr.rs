@@ -7,7 +7,7 @@ use sqlparser::ast::{
 use super::Binder;
 use super::coerce::named_type;
 use super::scope::Scope;
-use super::select::without_signs;
+use super::unwrap::without_signs;
 use crate::error::{self, Result, SqlState};
 use crate::expr::{ComparisonOperator, Expr, ExprKind};
 use crate::plan::{InitPlan, SubqueryKind};

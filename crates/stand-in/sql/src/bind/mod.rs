@@ -16,6 +16,7 @@ mod operator;
 mod scope;
 mod select;
 mod source;
+mod unwrap;
 mod write;
 
 use std::collections::HashMap;

@@ -10,6 +10,7 @@ use super::expr::{trim_function, without_aggregate};
 use super::group::group;
 use super::operator::unordered;
 use super::scope::Scope;
+use super::unwrap::{without_brackets, without_signs};
 use crate::error::{self, Result, SqlState};
 use crate::expr::{Expr, ExprKind};
 use crate::plan::{Field, LockWaitPolicy, Query, QuerySource, SortKey};
@@ -258,25 +259,6 @@ fn is_limited(query: &ast::Query) -> bool {
         _ => None,
     });
     levels.any(|query| query.limit_clause.is_some() || query.fetch.is_some())
-}
-
-fn without_brackets(mut expr: &ast::Expr) -> &ast::Expr {
-    while let ast::Expr::Nested(inner) = expr {
-        expr = inner;
-    }
-    expr
-}
-
-/// What follows an expression's minus signs and brackets, and how many signs there are. PostgreSQL
-/// takes them for a part of a number.
-pub(super) fn without_signs(expr: &ast::Expr) -> (&ast::Expr, usize) {
-    let mut expr = without_brackets(expr);
-    let mut signs = 0;
-    while let ast::Expr::UnaryOp { op: ast::UnaryOperator::Minus, expr: operand } = expr {
-        expr = without_brackets(operand);
-        signs += 1;
-    }
-    (expr, signs)
 }
 
 fn wait_policy(lock: &ast::LockClause, scope: &Scope) -> Result<LockWaitPolicy> {

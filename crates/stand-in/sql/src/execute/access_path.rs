@@ -8,7 +8,7 @@ use std::ops::Bound;
 
 use snapdex_rows::{Key, RowSelection, Table};
 
-use super::scan::ColumnSet;
+use super::column_set::ColumnSet;
 use crate::error::Result;
 use crate::expr::{ComparisonOperator, EvalContext, Expr, ExprKind};
 use crate::scheduling::{LIST_ITEM_BYTES, count_work};

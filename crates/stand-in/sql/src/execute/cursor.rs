@@ -20,7 +20,8 @@ use snapdex_rows::{Table, Transaction};
 
 use super::access_path::{AccessPath, KeyOrder};
 use super::aggregate::{FinishedGroups, HashAggregator};
-use super::scan::{ColumnSet, TableScan};
+use super::column_set::ColumnSet;
+use super::scan::TableScan;
 use super::sort::{SortedRows, Sorter};
 use super::yield_check::YieldCheck;
 use crate::error::{Result, SqlState};

@@ -6,6 +6,7 @@
 
 mod access_path;
 mod aggregate;
+mod column_set;
 mod copy;
 mod copy_lines;
 mod cursor;

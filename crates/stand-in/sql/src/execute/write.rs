@@ -4,9 +4,10 @@
 use snapdex_rows::{InsertOutcome, OnConflict, Row, Table};
 
 use super::access_path::AccessPath;
+use super::column_set::ColumnSet;
 use super::cursor::Cursor;
 use super::lock::FilteredScan;
-use super::scan::{ColumnSet, TableScan, unpack_all};
+use super::scan::{TableScan, unpack_all};
 use super::yield_check::YieldCheck;
 use super::{ResultRows, StatementExecutor, StatementOutcome};
 use crate::error::Result;

@@ -12,8 +12,8 @@ use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::{Token, TokenWithSpan};
 
 use super::token_cursor::unexpected;
-use super::work_limit::LimitedDialect;
-use crate::error::{self, Error, Result};
+use super::work_limit::{LimitedDialect, malformed};
+use crate::error::{self, Result};
 
 const MAX_DEPTH: usize = 50_000;
 const MAX_NESTING: usize = 200;
@@ -62,15 +62,6 @@ impl<T> Deref for SyntaxTree<T> {
 impl<T> Drop for SyntaxTree<T> {
     fn drop(&mut self) {
         with_stack_for(self.depth, || self.root = None);
-    }
-}
-
-pub(super) fn malformed(error: ParserError) -> Error {
-    match error {
-        ParserError::RecursionLimitExceeded => error::too_complex(),
-        ParserError::TokenizerError(message) | ParserError::ParserError(message) => {
-            error::syntax(format!("syntax error: {message}"))
-        }
     }
 }
 

@@ -15,7 +15,6 @@ use sqlparser::keywords::Keyword;
 use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::{TokenWithSpan, Tokenizer};
 
-use super::depth_limit::malformed;
 use crate::error::{self, Error, Result};
 use crate::memory_accounting::MemoryCharge;
 
@@ -165,5 +164,14 @@ impl Dialect for LimitedDialect {
         supports_detach_partition_of() -> bool;
         supports_table_inheritance_markers() -> bool;
         supports_column_generic_options() -> bool;
+    }
+}
+
+pub(super) fn malformed(error: ParserError) -> Error {
+    match error {
+        ParserError::RecursionLimitExceeded => error::too_complex(),
+        ParserError::TokenizerError(message) | ParserError::ParserError(message) => {
+            error::syntax(format!("syntax error: {message}"))
+        }
     }
 }

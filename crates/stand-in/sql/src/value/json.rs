@@ -6,7 +6,7 @@ use std::collections::HashMap;
 use serde_json::Value as Json;
 use serde_json::value::RawValue;
 
-use super::text::is_space;
+use super::white_space::is_space;
 use super::{Value, numeric};
 use crate::error::{self, Error, Result, SqlState};
 use crate::scheduling::count_work;

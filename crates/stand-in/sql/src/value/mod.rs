@@ -8,12 +8,14 @@
 mod binary;
 mod cast;
 mod datum_conversion;
+mod float;
 mod interval;
 pub(crate) mod json;
 pub(crate) mod numeric;
 mod text;
 pub(crate) mod time;
 mod types;
+mod white_space;
 
 use std::cmp::Ordering;
 use std::hash::{Hash, Hasher};

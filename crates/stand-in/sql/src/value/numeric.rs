@@ -10,7 +10,7 @@ use bytes::{BufMut, BytesMut};
 use snapdex_rows::bigdecimal::num_bigint::{BigInt, Sign};
 use snapdex_rows::bigdecimal::{BigDecimal, RoundingMode, Signed, ToPrimitive, Zero};
 
-use super::text::parse_float;
+use super::float::parse_float;
 use super::{Type, take};
 use crate::error::{self, Error, Result, SqlState};
 

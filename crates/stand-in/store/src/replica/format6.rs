@@ -7,7 +7,8 @@ use anyhow::{Result, ensure};
 use snapdex_consensus::LogWithoutNonces;
 
 use super::checkpoints::{CheckpointManager, CheckpointOutcome};
-use super::state::{LogOperation, ReplicatedState};
+use super::log_operation::LogOperation;
+use super::state::ReplicatedState;
 
 /// Gives `log` a nonce, and `state`, which has been read from the checkpoint, the same one.
 pub fn migrate(

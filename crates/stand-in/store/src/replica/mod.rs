@@ -10,6 +10,7 @@ mod checkpoints;
 mod cleaner;
 mod format6;
 mod large_commits;
+mod log_operation;
 mod state;
 mod throttled_file;
 
@@ -33,7 +34,8 @@ use tokio::time::sleep;
 use self::checkpoints::{CheckpointManager, CheckpointOutcome, UninstalledCheckpointFile};
 pub use self::cleaner::RowVersionCleaner;
 pub use self::large_commits::Spacing;
-pub use self::state::{CleanupState, LogOperation, PinnedSnapshot, ReplicatedState};
+pub use self::log_operation::LogOperation;
+pub use self::state::{CleanupState, PinnedSnapshot, ReplicatedState};
 
 const GROUP: GroupId = GroupId(0);
 

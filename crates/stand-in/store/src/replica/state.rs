@@ -1,116 +1,34 @@
-//! The replicated state machine: the operations in the log, and the state that every store builds
-//! from them.
+//! The replicated state machine: the state that every store builds from the log.
 //!
 //! An entry of the log is a list of [`LogOperation`]s. Each commit, incarnation and horizon takes the
 //! next position, which is the same number in the tables and in the feed. A large commit takes a
 //! [later one](super::large_commits).
 
+mod background_writes;
+mod image;
+
 use std::collections::BTreeMap;
-use std::io::{self, Read, Write};
-use std::ops::RangeBounds;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use snapdex_consensus::{Completeness, Entry, Lineage};
-use snapdex_link::{CommitFeed, CommitFeedImage, FeedTrim, Token};
+use snapdex_link::{CommitFeed, Token};
 use snapdex_mvcc::{
-    Commit, FeedEvent, FeedRecord, Generation, Horizon, Incarnation, IncarnationNonce,
-    IncarnationStart, Position,
+    FeedEvent, FeedRecord, Horizon, Incarnation, IncarnationNonce, IncarnationStart, Position,
 };
 use snapdex_protocol::record::{Floor, FolderId};
-use snapdex_rows::{
-    self as rows, Checkpoint, CommitRecord, Database, PendingCommit, Snapshot, VersionCounts,
-};
+use snapdex_rows::{self as rows, CommitRecord, Database, PendingCommit, Snapshot, VersionCounts};
 use tokio::sync::watch;
 
+pub use self::image::{CheckpointInput, LoadedCheckpoint};
 use super::ancestry::Ancestry;
-use super::large_commits::{ReservedPosition, ReservedPositions, Spacing};
+use super::large_commits::ReservedPositions;
+use super::log_operation::LogOperation;
 use crate::index_descriptor::stale_marking;
-
-/// One change to the replicated state. A writer's id is unique within its incarnation.
-#[derive(Serialize, Deserialize)]
-pub enum LogOperation {
-    /// What earlier releases logged in place of `IncarnationAbove`.
-    Incarnation {
-        random: u64,
-    },
-    /// A piece of a large commit. It does nothing until the rest has come.
-    Stage {
-        writer: u64,
-        piece: Bytes,
-    },
-    /// The writer aborted after staging some pieces.
-    Discard {
-        writer: u64,
-    },
-    /// The commit point.
-    Commit {
-        writer: u64,
-        last_piece: Bytes,
-        for_feed: Option<Commit>,
-    },
-    /// What earlier releases logged in place of `CommitLarge`. It goes ahead of no other.
-    CommitLater {
-        writer: u64,
-        last_piece: Bytes,
-        for_feed: Option<Commit>,
-        gap: u32,
-    },
-    /// Makes visible all large commits that reserved this position or an earlier one.
-    Publish(Position),
-    /// Pins the position at which it is applied.
-    Pin {
-        token: Token,
-        index: String,
-        keep_alive: Duration,
-        created: SystemTime,
-    },
-    /// Raises a pin's `keep_alive`.
-    ExtendPin {
-        token: Token,
-        keep_alive: Duration,
-    },
-    Unpin(Vec<Token>),
-    TrimFeed(FeedTrim),
-    /// A new horizon, which the feed carries to the shards.
-    Horizon(Arc<Horizon>),
-    SetCleanup {
-        automatic: bool,
-    },
-    /// A new leader takes over. This aborts every writer that has not committed. The incarnation's
-    /// number is higher than the last one's, and than that of `above`.
-    IncarnationAbove {
-        random: u64,
-        above: Incarnation,
-    },
-    /// Makes the index stale that this generation serves, if any. No snapshot from this position on
-    /// is searched in the generation, so later commits need not reach it.
-    MarkStale(Generation),
-    /// The nodes have seen commits that this log lacks, from the incarnation with this number or a
-    /// later one.
-    NoteLoss {
-        since: u64,
-    },
-    /// An operator has restored the database, or has accepted a loss. The leader of `term` logs it.
-    AcceptLoss {
-        term: u64,
-    },
-    /// The commit point of a large commit, which takes effect at a position that it reserves.
-    CommitLarge {
-        writer: u64,
-        last_piece: Bytes,
-        for_feed: Option<Commit>,
-        spacing: Spacing,
-    },
-    /// No more large commits may go ahead of those that reserved this position or an earlier one.
-    WithdrawSpare(Position),
-    /// The first operation of a new database, with a random number that tells it from any other.
-    Found(FolderId),
-}
 
 /// The work on the tables that remains for an operation after it has been added to the feed.
 enum TableApplyAction {
@@ -194,81 +112,6 @@ pub struct ReplicatedState {
     /// The last entry with a commit or with the acceptance of a loss.
     last_irreplaceable_entry: Mutex<u64>,
     birth: Mutex<FolderId>,
-}
-
-/// The state after one log entry. It can be written to a file while later entries are applied.
-pub struct CheckpointInput {
-    tables: Checkpoint,
-    /// Keeps the pins' snapshots open. A pin that is released during the write is still in this
-    /// checkpoint, so its versions must be too.
-    _pinned: Vec<Snapshot>,
-    metadata: CheckpointMetadata,
-    pieces: Vec<Bytes>,
-    applied: watch::Receiver<u64>,
-}
-
-/// The state that was read from a checkpoint.
-pub struct LoadedCheckpoint {
-    database: Database,
-    metadata: CheckpointMetadata,
-    pieces: Vec<Bytes>,
-}
-
-/// The first blob of a checkpoint. Each staged piece follows as a blob of its own.
-#[derive(Serialize, Deserialize)]
-struct CheckpointMetadata {
-    log_index: u64,
-    incarnation_start: IncarnationStart,
-    feed: CommitFeedImage,
-    pins: Vec<(Token, rows::Position, PinDetails)>,
-    last_pin: u64,
-    cleanup: CleanupState,
-    writers_of_pieces: Vec<u64>,
-    reservations: ReservedPositions,
-    lineage: Lineage,
-    loss: LossState,
-    ancestry: Ancestry,
-    spare_ends: Vec<Option<Position>>,
-    /// An earlier release did not record it.
-    last_irreplaceable_entry: Option<u64>,
-    birth: FolderId,
-}
-
-impl LogOperation {
-    pub fn encode(operations: &[LogOperation]) -> Bytes {
-        postcard::to_stdvec(operations).expect("plain data always encodes").into()
-    }
-
-    /// The operations in an entry of the log. Raft's own entries are empty.
-    pub fn decode(entry: &[u8]) -> Result<Vec<LogOperation>> {
-        match entry {
-            [] => Ok(Vec::new()),
-            _ => postcard::from_bytes(entry).context("it is not a list of operations"),
-        }
-    }
-
-    /// Whether a log that has it must not be given up for one that lacks it.
-    fn is_irreplaceable(&self) -> bool {
-        use LogOperation::{AcceptLoss, Commit, CommitLarge, CommitLater};
-        match self {
-            // A build's barrier is an empty commit, and a rollback sets off an automatic rebuild.
-            Commit { last_piece, for_feed, .. } => !last_piece.is_empty() || for_feed.is_some(),
-            _ => matches!(self, CommitLater { .. } | CommitLarge { .. } | AcceptLoss { .. }),
-        }
-    }
-
-    /// Its approximate size in a log entry.
-    pub fn size_bytes(&self) -> usize {
-        64 + match self {
-            LogOperation::Stage { piece, .. } => piece.len(),
-            LogOperation::Commit { last_piece, .. }
-            | LogOperation::CommitLater { last_piece, .. }
-            | LogOperation::CommitLarge { last_piece, .. } => last_piece.len(),
-            LogOperation::Unpin(tokens) => size_of_val(&tokens[..]),
-            LogOperation::Horizon(horizon) => size_of_val(horizon.open()),
-            _ => 0,
-        }
-    }
 }
 
 impl ReplicatedState {
@@ -412,99 +255,6 @@ impl ReplicatedState {
         assert_eq!(database.position().0, self.feed.head().0, "the tables and the feed disagree");
         self.applied.send_replace(log_index);
         Ok(())
-    }
-
-    /// Whether some large commit or new secondary index has rows left to write.
-    pub fn has_rows_to_write(&self) -> bool {
-        self.pending.lock().iter().any(|commit| !commit.is_written())
-            || self.database.read().has_index_to_fill()
-    }
-
-    /// Writes up to `limit` rows of each. Only the thread that applies entries may call it.
-    pub fn write_rows(&self, limit: usize) -> Result<()> {
-        // A commit waits for the older ones that precede it. One that went ahead is written side by
-        // side with those that it passed, so that neither starves the other.
-        let mut earliest = rows::Position(u64::MAX);
-        for commit in self.pending.lock().iter_mut().filter(|commit| !commit.is_written()) {
-            if commit.position() < earliest {
-                earliest = commit.position();
-                commit.write(limit)?;
-                if commit.is_written() {
-                    self.rows_written.send_replace(());
-                }
-            }
-        }
-        if self.database.read().fill_index(limit as u32) {
-            self.rows_written.send_replace(());
-        }
-        Ok(())
-    }
-
-    /// Waits until this store has filled the secondary indexes of the table with this name.
-    pub async fn has_filled_indexes(&self, table: &str) {
-        let mut changes = self.rows_written.subscribe();
-        while self.database().table(table).is_some_and(|table| table.has_unfilled_index()) {
-            let _ = changes.changed().await;
-        }
-    }
-
-    /// Makes the large commit of `writer` take effect, whose entry has been applied. It waits until
-    /// its rows have been written, and those of the commits before it, because an earlier `Publish`
-    /// would stop all other commits until then. `log` logs an operation, and waits until that has
-    /// been applied.
-    pub async fn publish<E, F: Future<Output = Result<(), E>>>(
-        &self,
-        writer: u64,
-        log: impl Fn(LogOperation) -> F,
-    ) -> Result<(), E> {
-        let position = self.has_written(writer).await;
-        // Otherwise another commit could go ahead just before the `Publish`, with no row written.
-        if self.reservations.lock().has_spare_through(position) {
-            log(LogOperation::WithdrawSpare(position)).await?;
-        }
-        self.has_written_within(..=position).await;
-        // Even if it was published meanwhile, this waits until that has been applied.
-        log(LogOperation::Publish(position)).await
-    }
-
-    /// Like [`publish`](Self::publish), for all large commits that have been queued for the log.
-    pub async fn publish_queued<E, F: Future<Output = Result<(), E>>>(
-        &self,
-        log: impl Fn(LogOperation) -> F,
-    ) -> Result<(), E> {
-        // This publishes nothing. Once it is applied, each of those commits has its reservation.
-        log(LogOperation::Publish(Position(0))).await?;
-        match self.last_large_commit() {
-            Some(writer) => self.publish(writer, log).await,
-            None => Ok(()),
-        }
-    }
-
-    /// The writer with the highest reserved position. Publishing its commit publishes all the others.
-    fn last_large_commit(&self) -> Option<u64> {
-        self.reservations.lock().iter().last().map(|reserved| reserved.writer)
-    }
-
-    /// Waits until this store has written the rows of `writer`'s large commit, whose entry it has
-    /// applied, and returns the position to publish.
-    async fn has_written(&self, writer: u64) -> Position {
-        let reserved = self.reservations.lock().iter().find(|it| it.writer == writer).cloned();
-        // If the reservation is gone, an entry that publishes the commit is being applied or has
-        // been.
-        let position = reserved.map_or(Position(0), |reserved| reserved.position);
-        self.has_written_within(position..=position).await;
-        position
-    }
-
-    /// Waits until this store has written the rows of the large commits that reserved `positions`.
-    async fn has_written_within(&self, positions: impl RangeBounds<Position>) {
-        let mut changes = self.rows_written.subscribe();
-        let is_unwritten = |commit: &PendingCommit| {
-            positions.contains(&Position(commit.position().0)) && !commit.is_written()
-        };
-        while self.pending.lock().iter().any(is_unwritten) {
-            let _ = changes.changed().await;
-        }
     }
 
     /// Assigns positions to an entry's operations, and adds their records to the feed.
@@ -658,83 +408,6 @@ impl ReplicatedState {
         }
         Ok(())
     }
-
-    /// Captures the current state for a checkpoint. Only the thread that applies entries may call
-    /// it.
-    pub fn checkpoint_input(&self) -> CheckpointInput {
-        let staged = self.staged.lock();
-        let pins = self.pins.lock();
-        let pieces =
-            staged.iter().flat_map(|(writer, all)| all.iter().map(|p| (*writer, p.clone())));
-        let (writers_of_pieces, pieces) = pieces.unzip();
-        let save = |(token, pin): (&Token, &PinnedSnapshot)| {
-            (*token, pin.snapshot.position(), pin.details.clone())
-        };
-        let reservations = self.reservations.lock().clone();
-        let spare_ends = reservations.spare_ends();
-        let metadata = CheckpointMetadata {
-            log_index: self.log_index(),
-            incarnation_start: self.incarnation_start(),
-            feed: self.feed.image(),
-            pins: pins.iter().map(save).collect(),
-            last_pin: *self.last_pin.lock(),
-            cleanup: self.cleanup(),
-            writers_of_pieces,
-            reservations,
-            lineage: self.lineage(),
-            loss: self.loss(),
-            ancestry: self.ancestry.lock().clone(),
-            spare_ends,
-            last_irreplaceable_entry: Some(*self.last_irreplaceable_entry.lock()),
-            birth: self.birth(),
-        };
-        let database = self.database();
-        let owner = Arc::<str>::from("checkpoint");
-        let hold =
-            |pin: &PinnedSnapshot| database.snapshot_at(pin.snapshot.position(), owner.clone());
-        let _pinned = pins.values().map(hold).collect();
-        let applied = self.applied.subscribe();
-        CheckpointInput { tables: Checkpoint::begin(&database), _pinned, metadata, pieces, applied }
-    }
-
-    /// Replaces everything with a checkpoint's contents.
-    pub fn restore(&self, LoadedCheckpoint { database, metadata, pieces }: LoadedCheckpoint) {
-        let mut staged = BTreeMap::<_, Vec<_>>::new();
-        for (writer, piece) in metadata.writers_of_pieces.into_iter().zip(pieces) {
-            staged.entry(writer).or_default().push(piece);
-        }
-        let pins = metadata.pins.into_iter().map(|(token, position, details)| {
-            (token, PinnedSnapshot::new(&database, position, details))
-        });
-        *self.pins.lock() = pins.collect();
-        // A checkpoint has no versions from after its position, so unpublished large commits are
-        // written again from the start.
-        let begin = |reserved: &ReservedPosition| {
-            let pieces = staged.get(&reserved.writer).cloned().unwrap_or_default();
-            PendingCommit::begin(
-                &database,
-                CommitRecord { pieces },
-                rows::Position(reserved.position.0),
-            )
-        };
-        *self.pending.lock() = metadata.reservations.iter().map(begin).collect();
-        *self.reservations.lock() = metadata.reservations.with_spare_ends(metadata.spare_ends);
-        self.rows_written.send_replace(());
-        *self.last_pin.lock() = metadata.last_pin;
-        *self.cleanup.lock() = metadata.cleanup;
-        *self.staged.lock() = staged;
-        *self.lineage.lock() = metadata.lineage;
-        *self.loss.lock() = metadata.loss;
-        *self.ancestry.lock() = metadata.ancestry;
-        *self.last_irreplaceable_entry.lock() =
-            metadata.last_irreplaceable_entry.unwrap_or(metadata.log_index);
-        *self.birth.lock() = metadata.birth;
-        *self.incarnation_start.lock() = metadata.incarnation_start;
-        self.feed.restore(metadata.feed, metadata.incarnation_start.nonce);
-        let replaced = std::mem::replace(&mut *self.database.write(), database);
-        self.applied.send_replace(metadata.log_index);
-        drop(replaced);
-    }
 }
 
 impl PinnedSnapshot {
@@ -749,41 +422,6 @@ impl PinnedSnapshot {
 impl PinDetails {
     pub fn age(&self) -> Duration {
         self.created.elapsed().unwrap_or_default()
-    }
-}
-
-impl CheckpointInput {
-    pub fn log_index(&self) -> u64 {
-        self.metadata.log_index
-    }
-
-    /// Watches the index of the last applied entry, which advances while the checkpoint is written.
-    pub fn applied(&self) -> watch::Receiver<u64> {
-        self.applied.clone()
-    }
-
-    pub fn write(mut self, out: &mut impl Write) -> io::Result<()> {
-        let metadata = postcard::to_stdvec(&self.metadata).map_err(io::Error::other)?;
-        self.pieces.insert(0, metadata.into());
-        self.tables.write(&self.pieces, out)
-    }
-}
-
-impl LoadedCheckpoint {
-    pub fn log_index(&self) -> u64 {
-        self.metadata.log_index
-    }
-
-    pub fn read(input: &mut impl Read) -> Result<LoadedCheckpoint> {
-        let (database, blobs) = Checkpoint::read(input)?;
-        let (metadata, pieces) = blobs.split_first().context("the checkpoint has no metadata")?;
-        // Older metadata ends as early as before the lineage, and zeros give the default values.
-        let metadata = [metadata, &[0; 10][..]].concat();
-        Ok(LoadedCheckpoint {
-            database,
-            metadata: postcard::from_bytes(&metadata)?,
-            pieces: pieces.to_vec(),
-        })
     }
 }
 

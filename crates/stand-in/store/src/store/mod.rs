@@ -23,15 +23,13 @@ use snapdex_protocol::to_database::{
 };
 use snapdex_protocol::{MemberId, Network};
 use snapdex_rows::{self as rows, SqlState, VersionCounts};
-use snapdex_runtime::memory::MemoryBudget;
 
 use self::leadership::Leadership;
 use crate::leader::{Leader, LeadershipLost, describe};
+use crate::memory_budgets::MemoryBudgets;
 use crate::replica::{LogOperation, RowVersionCleaner, StoreReplica};
 use crate::roll_call::RollCall;
-use crate::table_budget::TableMemoryBudget;
 use crate::transaction::StoreTransaction;
-use crate::write_budget::WriteMemoryBudget;
 
 /// A report lists no more snapshots than this, oldest first.
 const MAX_REPORTED_SNAPSHOTS: usize = 1000;
@@ -43,13 +41,6 @@ pub struct Store {
     network: Network,
     budgets: Arc<MemoryBudgets>,
     leadership: Leadership,
-}
-
-/// How a store's memory is divided.
-pub struct MemoryBudgets {
-    pub tables: TableMemoryBudget,
-    pub changes: Arc<WriteMemoryBudget>,
-    pub sessions: MemoryBudget,
 }
 
 /// What SQL sessions use while this store leads.

@@ -23,7 +23,7 @@ use self::change_forwarder::ChangeForwarder;
 use self::index_build::IndexBuild;
 use self::tokens::TransactionTokens;
 use crate::leader::{Leader, LeadershipLost};
-use crate::store::MemoryBudgets;
+use crate::memory_budgets::MemoryBudgets;
 use crate::write_budget::WriteMemoryReservation;
 
 /// The store's hooks for one transaction. An abort drops the fields in order. Tokens must be closed

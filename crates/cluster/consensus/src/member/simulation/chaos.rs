@@ -14,9 +14,10 @@ use snapdex_protocol::Membership;
 
 use super::machine::Disk;
 use super::simulated_group::{GroupBackup, PacketFate, STEPS_PER_SECOND, SimulatedGroup, id};
+use crate::member::log_id::LogId;
 use crate::member::wire::{
-    Attestation, ExclusivePartnerPromise, KnownMembership, LogCondition, LogId, MessageBody,
-    RaftMessage, RejoinReport, RejoinRole,
+    Attestation, ExclusivePartnerPromise, KnownMembership, LogCondition, MessageBody, RaftMessage,
+    RejoinReport, RejoinRole,
 };
 use crate::member::{Lineage, TermStart};
 use crate::types::{Options, StartMode};

@@ -7,7 +7,8 @@ use super::machine::Disk;
 use super::scenarios::{A, B, C, nobody_leads, raft_message, restart, settled, split};
 use super::simulated_group::{GroupBackup, PacketFate, SimulatedGroup, id};
 use crate::member::CheckpointOrigin;
-use crate::member::wire::{HistoryStanding, LogId, MessageBody, RaftMessage};
+use crate::member::log_id::LogId;
+use crate::member::wire::{HistoryStanding, MessageBody, RaftMessage};
 use crate::types::Completeness;
 
 /// A quiet group of three that joins as the stores do.

@@ -7,7 +7,7 @@ use crate::block_cache::{BlockSet, Bytes};
 use crate::column::StringArray;
 use crate::error::ReadError;
 use crate::terms::doc_gaps::BLOCK_DOCS;
-use crate::terms::postings::PostingsChunk;
+use crate::terms::postings_chunk::PostingsChunk;
 
 /// The number of a list's docs, its flags and its size take at most this much.
 const HEAD_BYTES: usize = 10;

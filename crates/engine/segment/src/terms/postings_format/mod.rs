@@ -30,7 +30,7 @@ pub(crate) use self::posting_source::{DecodeBuffers, PositionRuns, Posting, Post
 pub(crate) use self::writer::PostingsWriter;
 use super::doc_gaps::{BLOCK_DOCS, DocGapEncoding, read_bitmap, read_block, run_bytes};
 use super::impact::{BlockMax, Impact};
-use super::postings::PostingsChunk;
+use super::postings_chunk::PostingsChunk;
 use crate::bitmap::decode_bitmap_range;
 use crate::block_cache::{Bytes, Priority};
 use crate::column::{PackedSlice, partition_point};

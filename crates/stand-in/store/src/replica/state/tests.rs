@@ -4,11 +4,13 @@ use futures::FutureExt;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
+use snapdex_mvcc::Commit;
 use snapdex_rows::{
     Column, ColumnType, Datum, OnConflict, RowSelection, Schema, TableView, Transaction,
 };
 
 use super::*;
+use crate::replica::large_commits::Spacing;
 
 const ROWS: usize = 2000;
 

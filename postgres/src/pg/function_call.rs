@@ -1,0 +1,76 @@
+//! How one of our SQL functions was called: as a trigger, an event trigger or a trigger's condition.
+
+use std::ptr::null_mut;
+
+use pgrx::is_a;
+use pgrx::pg_sys::{self, NodeTag, Oid};
+
+use super::{TableId, triggers};
+use crate::error::refuse;
+
+/// A call of one of our SQL functions.
+pub struct FunctionCall(pg_sys::FunctionCallInfo);
+
+impl FunctionCall {
+    /// # Safety
+    /// `call` is that of the function that is running.
+    pub unsafe fn new(call: pg_sys::FunctionCallInfo) -> FunctionCall {
+        FunctionCall(call)
+    }
+
+    /// Fails unless the call is the condition of one of the triggers that we add. Every writer
+    /// needs the right to call the function, and must not be able to make changes up with it.
+    pub fn expect_trigger_condition(&self) {
+        // SAFETY: the node's type is checked before it is used.
+        let is_condition = unsafe {
+            let call = (*self.0).flinfo.as_ref().map_or(null_mut(), |function| function.fn_expr);
+            is_a(call, NodeTag::T_FuncExpr)
+                && (*call.cast::<pg_sys::FuncExpr>()).funcformat == triggers::CALL_FORMAT
+        };
+        if !is_condition {
+            refuse!(NO_PRIVILEGE, "snapdex.capture is only for the triggers of an indexed table");
+        }
+    }
+
+    /// Fails unless the caller is an event trigger, which only a superuser can create.
+    pub fn expect_event_trigger(&self) {
+        // SAFETY: the context is null or a node.
+        if !unsafe { is_a((*self.0).context, NodeTag::T_EventTriggerData) } {
+            refuse!(NO_PRIVILEGE, "this function is only for the extension's event triggers");
+        }
+    }
+
+    /// The table whose `TRUNCATE` fired this trigger, and whether that has yet to empty it.
+    pub fn truncated_table(&self) -> (TableId, bool) {
+        // SAFETY: the context's type is checked before it is used.
+        unsafe {
+            let context = (*self.0).context;
+            let trigger = is_a(context, NodeTag::T_TriggerData)
+                .then(|| &*context.cast::<pg_sys::TriggerData>());
+            match trigger.filter(|it| {
+                it.tg_event & pg_sys::TRIGGER_EVENT_OPMASK == pg_sys::TRIGGER_EVENT_TRUNCATE
+                    && triggers::is_ours(&*it.tg_trigger)
+            }) {
+                Some(trigger) => (
+                    TableId((*trigger.tg_relation).rd_id.to_u32()),
+                    trigger.tg_event & pg_sys::TRIGGER_EVENT_BEFORE != 0,
+                ),
+                None => {
+                    refuse!(
+                        NO_PRIVILEGE,
+                        "snapdex.truncated is only for the triggers of an indexed table"
+                    );
+                }
+            }
+        }
+    }
+}
+
+/// The table that the running `table_rewrite` event is for.
+pub fn rewritten_table() -> TableId {
+    // SAFETY: it takes no arguments, returns an OID, and raises an error outside such an event.
+    let oid = unsafe {
+        pgrx::direct_function_call::<Oid>(pg_sys::pg_event_trigger_table_rewrite_oid, &[])
+    };
+    TableId(oid.unwrap_or_default().to_u32())
+}

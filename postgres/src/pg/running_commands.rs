@@ -1,0 +1,131 @@
+//! The utility commands that are running, one within another, and what the hooks have seen each do.
+
+use std::cell::RefCell;
+
+use pgrx::pg_sys::{self, NodeTag};
+
+use super::TableId;
+use super::transaction::Subtransaction;
+
+/// A utility command that is running.
+pub(super) struct RunningUtilityCommand {
+    pub subtransaction: Subtransaction,
+    /// Whether it is known to keep every row as it is, if it gives a table new storage.
+    pub only_moves_rows: bool,
+    pub kind: NodeTag,
+    /// For `CLUSTER`, the table that it has just copied by scanning an SQL index.
+    pub copied_by_index: Option<TableId>,
+    /// For `REINDEX CONCURRENTLY`, the SQL indexes that it has made and has yet to swap in.
+    pub new_indexes: Vec<TableId>,
+    /// Whether it bypassed our hook, so that we will not hear of its end.
+    pub is_unannounced: bool,
+    /// For `DROP TABLE`, its list of names, until it begins to delete.
+    pub dropped_names: Option<*mut pg_sys::List>,
+    /// The tables that it has detached from their parents, or attached.
+    pub reparented: Vec<TableId>,
+    /// For `CREATE TABLE` or `CREATE VIEW`, the first relation that it has made itself.
+    pub created_table: Option<TableId>,
+    /// For `RENAME COLUMN`, the former and the new name.
+    pub column_names: Option<(String, String)>,
+    /// The tables in which it has altered a column.
+    pub altered_tables: Vec<TableId>,
+}
+
+thread_local! {
+    /// The outermost is first. One that fails stays here until its (sub)transaction aborts.
+    static COMMANDS: RefCell<Vec<RunningUtilityCommand>> = const { RefCell::new(Vec::new()) };
+}
+
+/// Whether a command such as `CLUSTER` is running, which may be copying a table to new storage.
+pub fn is_moving_rows() -> bool {
+    COMMANDS.with_borrow(|all| all.iter().any(|it| it.only_moves_rows))
+}
+
+/// Whether an `ALTER TABLE` or a `TRUNCATE` is running. Each can call functions before it replaces
+/// the rows.
+pub fn is_altering_or_truncating() -> bool {
+    let kinds = [NodeTag::T_AlterTableStmt, NodeTag::T_TruncateStmt];
+    COMMANDS.with_borrow(|all| all.iter().any(|it| kinds.contains(&it.kind)))
+}
+
+/// Whether the innermost command adds or renames a label of an enum.
+pub fn is_altering_an_enum() -> bool {
+    with_innermost(|it| it.kind == NodeTag::T_AlterEnumStmt) == Some(true)
+}
+
+/// Whether the innermost command creates, replaces or alters a function.
+pub fn is_altering_a_function() -> bool {
+    let kinds = [NodeTag::T_CreateFunctionStmt, NodeTag::T_AlterFunctionStmt];
+    with_innermost(|it| kinds.contains(&it.kind)) == Some(true)
+}
+
+/// Whether the innermost command is a `REINDEX`.
+pub fn is_reindexing() -> bool {
+    with_innermost(|it| it.kind == NodeTag::T_ReindexStmt) == Some(true)
+}
+
+/// Whether the innermost command was run by an `ALTER TABLE` that has yet to finish.
+pub fn is_nested_in_alteration() -> bool {
+    COMMANDS
+        .with_borrow(|all| all.iter().rev().skip(1).any(|it| it.kind == NodeTag::T_AlterTableStmt))
+}
+
+/// The tables that the innermost command has detached from their parents.
+pub fn detached_tables() -> Vec<TableId> {
+    let tables = with_innermost(|it| it.reparented.clone()).unwrap_or_default();
+    tables.into_iter().filter(|&table| table.root() == table).collect()
+}
+
+/// Whether a command that has yet to finish has detached the table from its parent.
+pub fn is_detaching(table: TableId) -> bool {
+    COMMANDS.with_borrow(|all| all.iter().any(|it| it.reparented.contains(&table)))
+        && table.root() == table
+}
+
+/// The table that the innermost command has made, if that is a `CREATE TABLE` or `CREATE VIEW`.
+pub fn created_table() -> Option<TableId> {
+    with_innermost(|it| it.created_table).flatten()
+}
+
+/// The former and the new name of the table's column that the innermost command has renamed.
+pub fn renamed_column(table: TableId) -> Option<(String, String)> {
+    with_innermost(|it| it.column_names.clone().filter(|_| it.altered_tables.contains(&table)))?
+}
+
+/// How many utility commands are running, one within another.
+pub fn command_depth() -> usize {
+    COMMANDS.with_borrow(Vec::len)
+}
+
+pub(super) fn with_innermost<T>(work: impl FnOnce(&mut RunningUtilityCommand) -> T) -> Option<T> {
+    // The variable is gone only while the process exits.
+    COMMANDS.try_with(|all| all.borrow_mut().last_mut().map(work)).ok().flatten()
+}
+
+/// Forgets the commands that began in an aborted subtransaction, or in any within it.
+pub(super) fn forget_commands(aborted: Subtransaction) {
+    // The variable is gone only while the process exits.
+    let _ = COMMANDS.try_with(|all| all.borrow_mut().retain(|it| it.subtransaction < aborted));
+}
+
+/// Forgets the commands that bypassed our hook.
+pub(super) fn forget_unannounced() {
+    let _ = COMMANDS.try_with(|all| all.borrow_mut().retain(|it| !it.is_unannounced));
+}
+
+/// Returns how many commands were running before.
+pub(super) fn push(command: RunningUtilityCommand) -> usize {
+    COMMANDS.with_borrow_mut(|all| {
+        all.push(command);
+        all.len() - 1
+    })
+}
+
+pub(super) fn truncate(depth: usize) {
+    COMMANDS.with_borrow_mut(|all| all.truncate(depth));
+}
+
+/// It is false while the process exits.
+pub(super) fn is_empty() -> bool {
+    COMMANDS.try_with(|all| all.borrow().is_empty()) == Ok(true)
+}
