@@ -138,6 +138,7 @@ impl Server {
                     dir,
                     http,
                     cors_origins: Vec::new(),
+                    demo_seller: None,
                     certificate: None,
                     is_open_on_loopback: false,
                     listen,

@@ -113,8 +113,13 @@ impl Options {
         Options { is_secure: true, ..self.flag("--secure") }
     }
 
-    /// With a Larkspur catalogue of this many rows, indexed.
+    /// With this many of the benchmark's listings, indexed.
     pub fn demo(self, rows: u64) -> Self {
+        self.shop_demo(rows).flag("--benchmark-data")
+    }
+
+    /// With the demo that a newcomer gets, of this many listings.
+    pub fn shop_demo(self, rows: u64) -> Self {
         Options { demo_rows: Some(rows), ..self }
     }
 

@@ -48,12 +48,26 @@ pub fn try_everything(cluster: &Cluster) -> Result<Vec<String>> {
 
 #[test]
 fn what_the_demo_suggests_works() -> Result<()> {
-    let cluster = Cluster::options().demo(12_345).start()?;
-    let [search, edit, status, verify] = &try_everything(&cluster)?[..] else { panic!() };
-    assert!(search.contains("boots") && search.contains("doc_count"), "{search}");
-    assert!(edit.contains("hand-knitted unicorn") && edit.contains(r#""count":0"#), "{edit}");
+    let cluster = Cluster::options().shop_demo(12_345).start()?;
+    try_the_demo(&cluster)
+}
+
+/// Runs the welcome's commands and the README's example, on a demo of 12,345 listings.
+pub fn try_the_demo(cluster: &Cluster) -> Result<()> {
+    let [search, _psql, status, verify] = &try_everything(cluster)?[..] else { panic!() };
+    let search: serde_json::Value = serde_json::from_str(search)?;
+    let best = search["hits"]["hits"][0]["_source"]["title"].as_str().context("no hit")?;
+    assert!(best.starts_with("Vintage") && best.contains("boots"), "{best}");
     assert!(status.contains("6 shards, 12,345 live versions"), "{status}");
     assert!(verify.contains("equal: 12,345 rows"), "{verify}");
+    let admin_key = snapdex_tests::secret().derive(snapdex_protocol::Credential::AdminKey);
+    assert!(!cluster.log("dev")?.contains(&admin_key));
+
+    let unicorn = r#"{"query": {"match": {"title": "unicorn"}}}"#;
+    let mut seller = cluster.sql()?;
+    seller.run("BEGIN; UPDATE listings SET title = 'hand-knitted unicorn' WHERE id = 1")?;
+    assert_eq!(seller.search("listings", unicorn)?["hits"]["total"]["value"], 1);
+    assert_eq!(cluster.http(0).search("listings", unicorn)?["hits"]["total"]["value"], 0);
     Ok(())
 }
 
@@ -68,7 +82,7 @@ fn what_an_empty_cluster_suggests_works() -> Result<()> {
 
 #[test]
 fn dev_stops_every_process_and_resumes_with_its_data() -> Result<()> {
-    let cluster = Cluster::options().demo(100).start()?;
+    let cluster = Cluster::options().shop_demo(100).start()?;
     cluster.sql()?.run("DELETE FROM listings WHERE id <= 10")?;
     cluster.kill("node-1")?;
     cluster.wipe("node-1")?;

@@ -46,7 +46,7 @@ fn shop(options: Options) -> Result<Cluster> {
     Ok(cluster)
 }
 
-fn javascript(program: &str, shop: &Cluster) -> Result<std::process::Command> {
+pub fn javascript(program: &str, shop: &Cluster) -> Result<std::process::Command> {
     let mut node = client("node", shop)?;
     node.current_dir(programs().join("javascript")).arg(program);
     Ok(node)

@@ -11,6 +11,7 @@ mod clock_jumps;
 mod cluster_identity;
 mod command_line;
 mod commit_quorums;
+mod console;
 mod damage;
 mod diagnosis;
 mod differential;

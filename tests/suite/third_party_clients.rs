@@ -89,9 +89,11 @@ pub fn installed(name: &str) -> Result<PathBuf> {
 
 /// A command that is told where the cluster is.
 pub fn client(program: impl AsRef<Path>, cluster: &Cluster) -> Result<Command> {
-    let leader = cluster.store_leader()?;
     let mut stores = cluster.stores();
-    stores.sort_by_key(|store| store.name == leader);
+    if stores.len() > 1 {
+        let leader = cluster.store_leader()?;
+        stores.sort_by_key(|store| store.name == leader);
+    }
     let stores: Vec<_> = stores.iter().map(|store| store.address.as_str()).collect();
     let nodes: Vec<_> = cluster.nodes().iter().map(|node| node.address.as_str()).collect();
     let mut command = Command::new(program.as_ref());

@@ -10,6 +10,7 @@ mod config;
 mod connector;
 mod credentials;
 mod database_commands;
+mod demo_seller;
 mod dev;
 mod indexed_table;
 mod keys;

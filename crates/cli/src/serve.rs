@@ -12,6 +12,7 @@ use snapdex_protocol::{Cluster, Member, ServerCertificate, Shutdown};
 
 use crate::config::{Config, MemberConfigEntry};
 use crate::credentials::SecretFileArgument;
+use crate::demo_seller::DemoSellerArguments;
 use crate::node_memory::MemoryArguments;
 use crate::postgres;
 use crate::tls::CertificateArguments;
@@ -67,6 +68,8 @@ pub struct NodeArguments {
     member: MemberArguments,
     #[command(flatten)]
     memory: MemoryArguments,
+    #[command(flatten)]
+    demo_seller: DemoSellerArguments,
 }
 
 /// Run one replica of the stand-in database
@@ -224,6 +227,7 @@ pub async fn node(
         certificate,
         is_open_on_loopback,
         cors_origins: cors_origin,
+        demo_seller: arguments.demo_seller.handlers().map(Box::new),
         listen,
         cores,
         memory,

@@ -1,15 +1,10 @@
 // Searchkit with InstantSearch, in Chromium. The page is on another origin than the nodes.
-import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
 import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import { createServer } from "node:http";
-import { setTimeout } from "node:timers/promises";
-import { isDeepStrictEqual } from "node:util";
-import { chromium } from "playwright-core";
+import { openBrowser } from "./browser.js";
 import { key, nodes, sql } from "./cluster.js";
 
-const TIMEOUT_MS = 120_000;
 const FILES = {
   "/": "shop_page.html",
   "/shop_page.js": "shop_page.js",
@@ -21,24 +16,9 @@ const FILES = {
 const site = new URL(process.env.PAGE_ORIGIN);
 const server = createServer(({ url }, response) => response.end(FILES[url] && readFileSync(FILES[url])));
 await once(server.listen(site.port, site.hostname), "listening");
-const browser = await chromium.launch({
-  executablePath: execFileSync("which", ["chromium"], { encoding: "utf8" }).trim(),
-  args: [`--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE ${site.hostname}`],
-});
-const page = await browser.newPage();
-
-/** Waits until the elements that `selector` finds have these texts. */
-async function expectTexts(selector, expected) {
-  const texts = () => page.locator(selector).allTextContents();
-  const deadline = Date.now() + TIMEOUT_MS;
-  while (!isDeepStrictEqual(await texts(), expected)) {
-    assert(Date.now() < deadline, `${selector} has [${await texts()}], and not [${expected}]`);
-    await setTimeout(20);
-  }
-}
+const { browser, page, expectTexts } = await openBrowser();
 
 try {
-  page.setDefaultTimeout(TIMEOUT_MS);
   page.on("console", (message) => console.log(message.text()));
   await page.addInitScript((it) => (globalThis.connection = it), { host: nodes[0], apiKey: key });
   await page.goto(site.href);

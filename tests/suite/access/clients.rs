@@ -11,8 +11,8 @@ use snapdex_tests::{Cluster, Sql, TIMEOUT, secret, sql_password, sqlstate};
 use super::closed_cluster;
 use crate::command_line::{assert_refused, printed, snapdex};
 
-pub const PUBLIC: [&str; 5] =
-    ["/", "/_cluster/health", "/metrics", "/metrics/cluster", "/_console"];
+pub const PUBLIC: [&str; 6] =
+    ["/", "/_cluster/health", "/metrics", "/metrics/cluster", "/_console", "/_console/{name}"];
 const FOR_SEARCHERS: [&str; 31] = [
     "/_search",
     "/_msearch",
@@ -139,6 +139,7 @@ fn a_get_changes_no_settings() -> Result<()> {
 fn no_body_is_read_without_a_key() -> Result<()> {
     let cluster = closed_cluster()?;
     for (path, status) in PUBLIC.map(|path| (path, 200)).into_iter().chain([("/_search", 401)]) {
+        let path = path.replace("{name}", "main.js");
         let mut stream = TcpStream::connect(&cluster.nodes()[0].address)?;
         stream.set_read_timeout(Some(TIMEOUT))?;
         let headers = "Host: localhost\r\nExpect: 100-continue\r\nContent-Length: 1000";

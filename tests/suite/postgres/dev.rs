@@ -11,18 +11,14 @@ use nix::unistd::Pid;
 use snapdex_tests::{Cluster, Signal, binary, wait_for};
 
 use super::{create_index, wait_until, with_items};
-use crate::command_line::{assert_refused, printed, try_everything};
+use crate::command_line::{assert_refused, printed, try_the_demo};
 
 #[test]
 fn what_the_demo_suggests_works_in_a_private_folder() -> Result<()> {
     let parent = tempfile::tempdir()?;
     fs::set_permissions(&parent, fs::Permissions::from_mode(0o700))?;
-    let cluster = Cluster::options().postgres().under(parent.path()).demo(12_345).start()?;
-    let [search, edit, status, verify] = &try_everything(&cluster)?[..] else { panic!() };
-    assert!(search.contains("boots") && search.contains("doc_count"), "{search}");
-    assert!(edit.contains("hand-knitted unicorn") && edit.contains(r#""count":0"#), "{edit}");
-    assert!(status.contains("6 shards, 12,345 live versions"), "{status}");
-    assert!(verify.contains("equal: 12,345 rows"), "{verify}");
+    let cluster = Cluster::options().postgres().under(parent.path()).shop_demo(12_345).start()?;
+    try_the_demo(&cluster)?;
 
     let [store] = cluster.stores()[..] else { panic!("there should be one store") };
     assert!(store.children()?.contains(&cluster.relay_pid()?));

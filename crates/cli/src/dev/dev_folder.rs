@@ -62,14 +62,22 @@ pub enum DatabaseKind {
     Managed,
 }
 
-/// How far the demo has got.
+/// How far the demo has got. Its rows are the shop's, or else the benchmark's.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum DemoLoadProgress {
     /// The load has begun, and the table may be incomplete.
-    Loading { rows: u64 },
+    Loading {
+        rows: u64,
+        #[serde(default)]
+        is_shop: bool,
+    },
     /// The load has ended. The user may have changed the table since.
-    Loaded { rows: u64 },
+    Loaded {
+        rows: u64,
+        #[serde(default)]
+        is_shop: bool,
+    },
 }
 
 impl DevFolder {

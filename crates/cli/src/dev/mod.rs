@@ -30,7 +30,7 @@ use clap::{Args, value_parser};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{Instant, sleep};
 
-use self::dev_folder::{DatabaseKind, DemoLoadProgress, DevFolder};
+use self::dev_folder::{DatabaseKind, DevFolder};
 use self::processes::ChildProcesses;
 use crate::cluster_http_client::ClusterHttpClient;
 use crate::cluster_manifest::{DEFAULT_DIR, Manifest};
@@ -66,9 +66,8 @@ pub struct Arguments {
     /// Use loopback ports from P to P+499 [default: 9200, or as before]
     #[arg(long, value_name = "P", value_parser = value_parser!(u16).range(process_plan::FIRST_PORTS))]
     port: Option<u16>,
-    /// Load and index a catalogue of this many listings, unless one was loaded before
-    #[arg(long, value_name = "ROWS", value_parser = value_parser!(u64).range(..=1 << 40))]
-    demo: Option<u64>,
+    #[command(flatten)]
+    demo: demo::DemoArguments,
     /// Let the pages of these sites search from a browser, as in http://localhost:3000
     // Off by default. The comment on `NodeArguments::cors_origin` has the reasons.
     #[arg(long, value_name = "ORIGIN,…", value_delimiter = ',')]
@@ -140,7 +139,8 @@ async fn serve(
     children: &mut ChildProcesses,
     arguments: &Arguments,
 ) -> Result<()> {
-    let mut manifest = process_plan::plan(home, &arguments.cors_origin)?;
+    let mut manifest =
+        process_plan::plan(home, &arguments.cors_origin, arguments.demo.gives_shop(home))?;
     if home.topology().database != DatabaseKind::StandIn {
         Installation::find(home.topology().database == DatabaseKind::Postgres)?;
     }
@@ -163,7 +163,7 @@ async fn serve(
         if arguments.no_cleanup {
             set_cleanup(&client, false).await?;
         }
-        if demo::load(home, &client, arguments.demo).await? {
+        if demo::load(home, &client, &arguments.demo).await? {
             wait_until_ready(&client, standbys).await;
         }
         anyhow::Ok(())
@@ -175,11 +175,7 @@ async fn serve(
     }
 
     manifest.write(home.path())?;
-    say(welcome::text(
-        home,
-        &client,
-        matches!(home.topology().demo, Some(DemoLoadProgress::Loaded { .. })),
-    ));
+    say(welcome::text(home, &client, &manifest.credentials.keys.admin));
     loop {
         let exit = children.next_exit().await;
         warn(format_args!("{exit}. Its command in cluster.json starts it again."));

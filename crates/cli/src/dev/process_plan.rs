@@ -33,7 +33,11 @@ struct MemberAddresses {
 }
 
 /// The processes to start, with no pids yet.
-pub fn plan(home: &DevFolder, cors_origins: &[snapdex_node::WebOrigin]) -> Result<Manifest> {
+pub fn plan(
+    home: &DevFolder,
+    cors_origins: &[snapdex_node::WebOrigin],
+    has_shop: bool,
+) -> Result<Manifest> {
     let topology = home.topology();
     ensure!(
         NODES.contains(&topology.nodes.into())
@@ -89,6 +93,9 @@ pub fn plan(home: &DevFolder, cors_origins: &[snapdex_node::WebOrigin]) -> Resul
         }
         if verb == "node" {
             command.extend(cors_origins.iter().map(|origin| format!("--cors-origin={origin}")));
+            if has_shop {
+                command.extend(["--demo-of".into(), text(home.path())?]);
+            }
         }
         if standbys.iter().any(|standby| standby.name == place.name) {
             // The first server comes last, because it still calls itself a primary after a failover.

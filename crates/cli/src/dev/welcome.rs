@@ -1,23 +1,22 @@
 //! What `dev` prints once the cluster is ready. A test runs every line that begins with `$`.
 
+use std::io::IsTerminal;
 use std::path::Path;
 
 use super::certificates::AUTHORITY_FILE;
-use super::dev_folder::{DatabaseKind, DevFolder, PGPASS_FILE, SEARCH_HEADER_FILE};
+use super::dev_folder::{
+    DatabaseKind, DemoLoadProgress, DevFolder, PGPASS_FILE, SEARCH_HEADER_FILE,
+};
 use crate::cluster_http_client::{ClusterHttpClient, split_address};
 use crate::terminal::count;
 
-const FACETED_SEARCH: &str = r#"{"size": 2,
-      "query": {"match": {"title": "vintage boots"}},
-      "aggs": {"brands": {"terms": {"field": "brand", "size": 3}}}}"#;
-
 const FIND_UNICORN: &str = r#"{"query": {"match": {"title": "unicorn"}}}"#;
 
-pub fn text(home: &DevFolder, client: &ClusterHttpClient, has_demo: bool) -> String {
+pub fn text(home: &DevFolder, client: &ClusterHttpClient, admin_key: &str) -> String {
     let topology = home.topology();
     let dir = home.path().display();
-    let urls = Vec::from_iter(client.nodes.iter().map(|it| format!("{}://{it}", client.scheme)));
-    let node = if topology.secure { &urls[0] } else { &client.nodes[0] };
+    let url = format!("{}://{}", client.scheme, client.nodes[0]);
+    let node = if topology.secure { &url } else { &client.nodes[0] };
     let nodes = count(topology.nodes, "search node");
     let psql = psql(&client.stores);
     let file = |name| quote(&home.path().join(name));
@@ -37,49 +36,52 @@ pub fn text(home: &DevFolder, client: &ClusterHttpClient, has_demo: bool) -> Str
         psql = format!("PGSSLMODE=verify-full PGSSLROOTCERT={} {psql}", file(AUTHORITY_FILE));
         curl = format!("{curl} --cacert {}", file(AUTHORITY_FILE));
     }
-    let (first_steps, verify) = match has_demo {
-        true => (with_demo(&psql, &curl, node), "listings"),
-        false => (without_demo(&psql, &curl, node), "notes"),
-    };
     let program = std::env::args_os().next().unwrap_or_else(|| "snapdex".into());
     let program = quote(Path::new(&program));
     let quoted_dir = quote(home.path());
+    let mut console = format!("{url}/_console");
+    if !topology.is_open() {
+        // A browser does not send a link's fragment. But a log may be read by others, so it gets no key.
+        console += &match std::io::stdout().is_terminal() {
+            true => format!("#key={admin_key}"),
+            false => format!(
+                "\n  It asks for the key that this prints: {program} keys admin --dir {quoted_dir}"
+            ),
+        };
+    }
+    let (invitation, first_steps, table) = match topology.demo {
+        Some(DemoLoadProgress::Loaded { is_shop: true, .. }) => (
+            "Open the console, and edit the shop as a seller while a shopper searches it",
+            with_demo(&psql, &curl, node),
+            "listings",
+        ),
+        Some(_) => ("Open the console", with_demo(&psql, &curl, node), "listings"),
+        None => ("Open the console", without_demo(&psql, &curl, node), "notes"),
+    };
     format!(
         "Snapdex is ready, with {nodes} and {stores} in {dir}
 
-  SQL      {psql}
-  Search   {all_nodes}
-  Console  {first_node}/_console
-  Keys     {program} keys --dir {quoted_dir}
+{invitation}:
+
+  {console}
 
 {first_steps}
 
 Look inside, and check the index against the table:
 
   $ {program} status --dir {quoted_dir}
-  $ {program} verify {verify} --dir {quoted_dir}
+  $ {program} verify {table} --dir {quoted_dir}
 
-Ctrl-C stops the cluster.",
-        all_nodes = urls.join("  "),
-        first_node = urls[0],
+cluster.json in that folder has every address and key. Ctrl-C stops the cluster."
     )
 }
 
 fn with_demo(psql: &str, curl: &str, node: &str) -> String {
     format!(
-        "Search the catalogue, with facets:
+        "Or search over HTTP, and connect with SQL:
 
-  $ {curl} '{node}/listings/_search?pretty' -H 'content-type: application/json' -d '{FACETED_SEARCH}'
-
-Edit a listing in a transaction. Your own search finds it at once, and nobody else's does:
-
-  $ {psql} -At <<'SQL'
-BEGIN;
-UPDATE listings SET title = 'hand-knitted unicorn' WHERE id = 1;
-SELECT snapdex.search('listings', '{FIND_UNICORN}');
-\\! {curl} {node}/listings/_count -H 'content-type: application/json' -d '{FIND_UNICORN}'; echo
-ROLLBACK;
-SQL"
+  $ {curl} '{node}/listings/_search?q=vintage+boots&size=2&pretty'
+  $ {psql}"
     )
 }
 

@@ -89,6 +89,8 @@ pub struct Config {
     pub is_open_on_loopback: bool,
     /// The other sites whose pages may search from a browser.
     pub cors_origins: Vec<WebOrigin>,
+    /// The handlers with which the console edits the demo. Only `snapdex dev` gives any.
+    pub demo_seller: Option<Box<axum::routing::MethodRouter>>,
     /// The address to serve peers on, if not the one at which they reach it.
     pub listen: Option<String>,
     /// The number of cores to use.
@@ -110,6 +112,7 @@ struct HttpListener {
     socket: std::net::TcpListener,
     access: AccessControl,
     max_connections: usize,
+    demo_seller: Option<Box<axum::routing::MethodRouter>>,
 }
 
 /// Runs a node, on a multi-threaded runtime, until something fails that it cannot work around. It
@@ -125,6 +128,7 @@ pub async fn run(config: Config) -> Result<()> {
         certificate,
         is_open_on_loopback,
         cors_origins,
+        demo_seller,
         listen,
         cores,
         memory,
@@ -158,7 +162,7 @@ pub async fn run(config: Config) -> Result<()> {
     let disk = DiskMonitor::new(&folder, &cluster, info.member.id(), &peer_listener)?;
     let resources = NodeResources { cores, memory, slow_search, shutdown, bookmark };
     let max_connections = max_connections.min(memory.max_connections());
-    let http = HttpListener { socket: http_listener, access, max_connections };
+    let http = HttpListener { socket: http_listener, access, max_connections, demo_seller };
     disk.supervise(serve(cluster, info, resources, &folder, &disk, peer_listener, http)).await
 }
 
@@ -266,8 +270,14 @@ async fn serve(
     parts.spawn(bookmark.keep(bookmark_path, database.clone(), shards.feed.cursor()).map(Ok));
     parts.spawn(router.serve(peer_listener, &cluster).map(Ok));
     let serving_http = async move {
-        http::serve(node, TcpListener::from_std(http.socket)?, http.access, http.max_connections)
-            .await;
+        http::serve(
+            node,
+            TcpListener::from_std(http.socket)?,
+            http.access,
+            http.max_connections,
+            http.demo_seller,
+        )
+        .await;
         Ok(())
     };
     parts.spawn(executor.spawn(serving_http));

@@ -128,6 +128,7 @@ impl AccessControl {
             | (Caller::Searcher, Right::Scoped(_) | Right::Search) => {}
             (Caller::Scoped(key), Right::Scoped(right)) if key.rights.contains(&right) => {}
             (Caller::Stranger, Right::Scoped(_) | Right::Search) if self.is_open => {}
+            (_, Right::EditDemo) if self.is_open => {}
             (Caller::Stranger, _) if key.is_some() => return Err(Refusal::WrongKey),
             (Caller::Stranger, _) => return Err(Refusal::NoKey(needed)),
             _ => return Err(Refusal::MissingRight(needed)),
@@ -148,7 +149,7 @@ impl AccessControl {
     fn check_source(&self, headers: &HeaderMap, needed: Right) -> Result<(), Refusal> {
         self.check_host(headers)?;
         let is_from = |site: &WebOrigin| headers.get(header::ORIGIN) == Some(&site.0);
-        if needed == Right::Admin || !self.origins.iter().any(is_from) {
+        if matches!(needed, Right::Admin | Right::EditDemo) || !self.origins.iter().any(is_from) {
             check_site(headers, needed)?;
         }
         Ok(())

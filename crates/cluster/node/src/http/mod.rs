@@ -5,6 +5,7 @@ mod analyze;
 mod cat;
 mod cluster;
 mod connections;
+mod console;
 mod cors;
 mod database;
 mod documents;
@@ -30,8 +31,8 @@ use axum::Router;
 use axum::extract::Request;
 use axum::http::StatusCode;
 use axum::middleware::from_fn_with_state;
-use axum::response::{Html, Response};
-use axum::routing::{delete, get, post, put};
+use axum::response::Response;
+use axum::routing::{MethodRouter, delete, get, post, put};
 use snapdex_protocol::essential;
 use tokio::net::TcpListener;
 use tokio_util::task::AbortOnDropHandle;
@@ -53,13 +54,16 @@ pub async fn serve(
     listener: TcpListener,
     access: AccessControl,
     max_connections: usize,
+    demo_seller: Option<Box<MethodRouter>>,
 ) {
     let access = Arc::new(access);
     let operation = |handlers| rate_limited(OPERATIONS_PER_SECOND, handlers);
     let scrolling = || get(scroll::next_page).post(scroll::next_page).delete(scroll::clear);
     let field_capabilities = || get(indexes::field_capabilities).post(indexes::field_capabilities);
     let refuse = async |request| no_handler(StatusCode::BAD_REQUEST, request);
-    let mut router = Router::new()
+    let demo = demo_seller.map(|it| Router::new().route_service(rights::DEMO_SELLER_ROUTE, *it));
+    let mut router = demo
+        .unwrap_or_default()
         .route("/_search", get(search::search).post(search::search))
         .route("/{index}/_search", get(search::search).post(search::search))
         .route("/{index}/_count", get(search::count).post(search::count))
@@ -111,7 +115,8 @@ pub async fn serve(
         .route("/metrics", rate_limited(SCRAPES_PER_SECOND, get(cluster::metrics)))
         .route("/metrics/cluster", get(cluster::cluster_metrics))
         .route("/metrics/stores", get(cluster::store_metrics))
-        .route("/_console", get(Html(include_str!("console.html"))))
+        .route("/_console", get(console::page))
+        .route("/_console/{name}", get(console::file))
         .fallback(refuse)
         .method_not_allowed_fallback(async |request| {
             no_handler(StatusCode::METHOD_NOT_ALLOWED, request)

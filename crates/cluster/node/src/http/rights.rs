@@ -3,6 +3,9 @@
 
 use snapdex_protocol::map::KeyRight;
 
+/// Only the nodes of `snapdex dev --demo` have this route.
+pub const DEMO_SELLER_ROUTE: &str = "/_demo/seller";
+
 /// Who may use a route.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Right {
@@ -12,13 +15,16 @@ pub enum Right {
     Scoped(KeyRight),
     /// The search key, since it shows something of every index.
     Search,
+    /// The admin key, unless the port is open, as the database's then is too.
+    EditDemo,
     Admin,
 }
 
 /// The right that a route needs, given its pattern in the router.
 pub fn right_for(route: &str) -> Right {
     match route {
-        "/" | "/_cluster/health" | "/metrics" | "/metrics/cluster" | "/_console" => Right::Public,
+        "/" | "/_cluster/health" | "/metrics" | "/metrics/cluster" | "/_console"
+        | "/_console/{name}" => Right::Public,
         "/_search"
         | "/{index}/_search"
         | "/_msearch"
@@ -49,6 +55,7 @@ pub fn right_for(route: &str) -> Right {
         | "/_cat/indices"
         | "/_cat/indices/{index}" => Right::Scoped(KeyRight::Describe),
         "/_status" | "/metrics/stores" => Right::Search,
+        DEMO_SELLER_ROUTE => Right::EditDemo,
         _ => Right::Admin,
     }
 }

@@ -134,6 +134,7 @@ impl TestCluster {
                 dir: dir.path().join("node"),
                 http: address(),
                 cors_origins: Vec::new(),
+                demo_seller: None,
                 certificate: None,
                 is_open_on_loopback: true,
                 listen: None,

@@ -1,0 +1,88 @@
+// Requests to the node that served the page, with the key that this tab remembers.
+
+const KEY_ITEM = "snapdex-key";
+const TIMEOUT_MS = 30_000;
+
+export class HttpError extends Error {
+  /**
+   * @param {number} status
+   * @param {string} reason
+   */
+  constructor(status, reason) {
+    super(reason);
+    this.status = status;
+  }
+}
+
+/** @param {unknown} error */
+export function needsAnotherKey(error) {
+  return error instanceof HttpError && (error.status === 401 || error.status === 403);
+}
+
+/** @param {string} key */
+export function rememberKey(key) {
+  sessionStorage.setItem(KEY_ITEM, encodeURI(key.trim()));
+}
+
+export function hasKey() {
+  return Boolean(sessionStorage.getItem(KEY_ITEM));
+}
+
+/**
+ * @param {string} method
+ * @param {string} path Relative, so that a proxy may serve the node under a prefix.
+ * @param {string} [body]
+ */
+export function send(method, path, body) {
+  const key = sessionStorage.getItem(KEY_ITEM);
+  return fetch(path, {
+    method,
+    body,
+    headers: { "content-type": "application/json", ...(key && { authorization: `Bearer ${key}` }) },
+    // Otherwise the browser would answer a 401 with a dialogue of its own.
+    credentials: "omit",
+    // A pin is released as its page closes.
+    keepalive: method === "DELETE",
+    signal: AbortSignal.timeout(TIMEOUT_MS),
+  });
+}
+
+/**
+ * Returns the reply's JSON, or throws its reason.
+ * @param {string} method
+ * @param {string} path
+ * @param {unknown} [body]
+ */
+export async function request(method, path, body) {
+  const response = await send(method, path, JSON.stringify(body));
+  const reply = await response.json();
+  if (!response.ok) throw new HttpError(response.status, reply.error?.reason ?? response.statusText);
+  return reply;
+}
+
+/**
+ * Wraps a request that may be made again before its reply comes. Only the newest reply is handed on.
+ * @template Reply
+ * @param {() => Promise<Reply>} ask
+ * @param {(reply: Reply) => void} onReply
+ */
+export function newestOnly(ask, onReply) {
+  let asked = 0;
+  return async () => {
+    const turn = ++asked;
+    const reply = await ask();
+    if (turn === asked) onReply(reply);
+  };
+}
+
+/**
+ * Runs a task for ever, with a pause after each run. It rests while the tab is hidden.
+ * @param {() => Promise<void>} task
+ */
+export async function poll(task) {
+  try {
+    if (!document.hidden) await task();
+  } finally {
+    setTimeout(() => poll(task), 2000);
+  }
+}

@@ -1,0 +1,179 @@
+// The demo: one search at three snapshots. The seller's is that of an open transaction, which the
+// node holds. The shopper's is fresh each time, and the report's is pinned.
+
+/** @import { Hit, SearchResponse } from "./types.js" */
+import { newestOnly, poll, request } from "./api.js";
+import { renderActions, renderListing } from "./demo_listing.js";
+import { byId, element, show } from "./dom.js";
+import { Facet, rangesAround } from "./facets.js";
+import { count, dollars, duration, reason } from "./format.js";
+import { search, searchBody } from "./search.js";
+
+/**
+ * @typedef {object} Seller
+ * @property {{token: string, statements: {sql: string, rows: number}[]} | null} transaction
+ * @property {number} idle_seconds
+ *
+ * @typedef {SearchResponse & {differences: Map<string, "changed" | "gone">}} PaneResult
+ */
+
+export const SELLER_PATH = "_demo/seller";
+const HITS = 4;
+const MAX_HALVED = 10_000;
+/** What each pane calls a hit that is changed, or gone, at a fresh snapshot. */
+const DIFFERENCE_LABELS = {
+  seller: { changed: "uncommitted", gone: "since removed" },
+  shopper: undefined,
+  report: { changed: "since changed", gone: "since removed" },
+};
+
+const words = byId("demo-words", HTMLInputElement);
+const form = {
+  index: "",
+  fields: ["title^3", "description", "brand.text", "category.text", "seller.text", "colours.text"],
+  facets: [
+    new Facet("Price", "price", rangesAround([5000, 10_000, 20_000], dollars)),
+    new Facet("Brand", "brand", 4),
+    new Facet("Colour", "colours", 4),
+  ],
+};
+/** @type {Promise<string> | undefined} The token of the report's snapshot. */
+let pin;
+let hasTransaction = false;
+
+const refresh = newestOnly(
+  async () => {
+    /** @type {Promise<Seller>} */
+    const seller = request("GET", SELLER_PATH);
+    pin ??= pinPresent();
+    return Promise.allSettled([seller, seller.then((it) => searchAt(it.transaction?.token)), searchAt(), pin.then(searchAt)]);
+  },
+  ([state, seller, shopper, report]) => {
+    if (state.status === "fulfilled") showTransaction(state.value);
+    const baseline = shopper.status === "fulfilled" ? shopper.value : undefined;
+    showPane("seller", seller, baseline);
+    showPane("shopper", shopper, baseline);
+    showPane("report", report, baseline);
+  },
+);
+
+/** @param {string} index The view's if there is one, or else the table's. */
+export function openDemoPage(index) {
+  if (form.index) return;
+  form.index = index;
+  show(byId("shopper-request"), element("code", "", `POST /${index}/_search`));
+  show(byId("report-request"), element("code", "", `POST /${index}/_search {"pit": {"id": …}}`));
+  words.oninput = refresh;
+  byId("halve").onclick = () => act(halvePrices);
+  byId("commit").onclick = () => act(() => command("commit"));
+  byId("rollback").onclick = () => act(() => command("rollback"));
+  byId("pin").onclick = () => act(async () => unpin());
+  addEventListener("pagehide", unpin);
+  // Commits from elsewhere, such as psql, show up too.
+  poll(async () => (byId("demo-page").hidden ? undefined : refresh()));
+}
+
+/**
+ * Runs what a button does, and shows the outcome.
+ * @param {() => Promise<void>} action
+ */
+async function act(action) {
+  show(byId("demo-error"));
+  await action().catch((error) => show(byId("demo-error"), reason(error)));
+  await refresh();
+}
+
+/** @param {string | object} body */
+async function command(body) {
+  await request("POST", SELLER_PATH, body).finally(() => (hasTransaction = false));
+  show(byId("demo-error"));
+}
+
+/** @param {object} statement */
+function write(statement) {
+  act(() => command({ write: statement }));
+}
+
+async function halvePrices() {
+  /** @type {Seller} */
+  const { transaction } = await request("GET", SELLER_PATH);
+  const { pit, query, post_filter } = await searchBody(form, words.value, transaction?.token);
+  const { hits } = await search(form.index, { pit, query, post_filter, size: MAX_HALVED, _source: false });
+  const ids = hits.hits.map((hit) => Number(hit._id)).filter(Number.isSafeInteger);
+  await command({ write: { halve_prices: { ids } } });
+}
+
+/** @returns {Promise<string>} */
+async function pinPresent() {
+  const { pit_id } = await request("POST", `${form.index}/_search/point_in_time?keep_alive=30m`);
+  show(byId("report-state"), `pinned at ${new Date().toLocaleTimeString("en-GB")}`);
+  return pit_id;
+}
+
+function unpin() {
+  // If this fails, the pin has expired or soon will.
+  pin?.then((pit_id) => request("DELETE", "_search/point_in_time", { pit_id })).catch(() => {});
+  pin = undefined;
+}
+
+/**
+ * @param {string} [token]
+ * @returns {Promise<PaneResult>}
+ */
+async function searchAt(token) {
+  const body = await searchBody(form, words.value, token);
+  const aggs = { ...body.aggs, results: { filter: body.post_filter, aggs: { mean: { avg: { field: "price" } } } } };
+  const response = await search(form.index, { ...body, aggs, size: HITS });
+  return { ...response, differences: token ? await compareWithPresent(response.hits.hits) : new Map() };
+}
+
+/** @param {Hit[]} hits */
+async function compareWithPresent(hits) {
+  const present = await search(form.index, { query: { ids: { values: hits.map((hit) => hit._id) } } });
+  /** @type {PaneResult["differences"]} */
+  const differences = new Map();
+  for (const { _id, _source } of hits) {
+    const now = present.hits.hits.find((hit) => hit._id === _id);
+    if (JSON.stringify(now?._source) !== JSON.stringify(_source)) differences.set(_id, now ? "changed" : "gone");
+  }
+  return differences;
+}
+
+/** @param {Seller} seller */
+function showTransaction({ transaction, idle_seconds }) {
+  if (hasTransaction && !transaction) {
+    show(byId("demo-error"), `The seller's transaction has ended. It is rolled back after ${duration(idle_seconds)} without an edit.`);
+  }
+  hasTransaction = transaction !== null;
+  for (const id of ["commit", "rollback"]) byId(id, HTMLButtonElement).disabled = !transaction;
+  show(byId("seller-state"), transaction ? "open transaction" : "nothing uncommitted");
+  const statements = transaction?.statements.map(({ sql, rows }) => `${sql}; -- ${count(rows, "row")}`);
+  show(byId("statements"), element("code", "", statements ? ["BEGIN;", ...statements].join("\n") : "-- The first edit begins a transaction."));
+}
+
+/**
+ * @param {keyof typeof DIFFERENCE_LABELS} pane
+ * @param {PromiseSettledResult<PaneResult>} outcome
+ * @param {SearchResponse} [baseline] The shopper's response. Figures that differ from it are marked.
+ */
+function showPane(pane, outcome, baseline) {
+  const results = byId(`${pane}-results`);
+  if (outcome.status === "rejected") return show(results, element("p", "error", reason(outcome.reason)));
+  const response = outcome.value;
+  /** @type {(className: string, text: (of: SearchResponse) => string) => HTMLElement} */
+  const figure = (className, text) =>
+    element("strong", text(response) === text(baseline ?? response) ? className : `${className} differs`, text(response));
+  const total = figure("total", (of) => count(of.hits.total.value, "result"));
+  const mean = figure("mean", (of) => dollars(of.aggregations.results.mean.value));
+  const listings = response.hits.hits.map((hit) => {
+    const difference = response.differences.get(hit._id);
+    const actions = pane === "seller" && renderActions(hit, form.index === "catalogue", write);
+    return renderListing(hit, difference && DIFFERENCE_LABELS[pane]?.[difference], actions);
+  });
+  show(
+    results,
+    element("p", "summary", total, listings.length > 0 && element("span", "", "average price ", mean)),
+    element("div", "facets", ...form.facets.map((facet) => facet.render(response, refresh, baseline))),
+    listings.length ? element("ol", "hits", ...listings) : element("p", "empty", "Nothing matches at this snapshot."),
+  );
+}

@@ -1,0 +1,90 @@
+// Turns what somebody has typed and ticked into a search, and a hit's highlights into elements.
+
+/** @import { Hit, SearchResponse } from "./types.js" */
+/** @import { Facet } from "./facets.js" */
+import { request } from "./api.js";
+import { element } from "./dom.js";
+
+const MAX_WORDS = 12;
+// These private-use characters surround each match, in place of HTML's tags.
+const MARK_START = "\uE000";
+const MARK_END = "\uE001";
+
+/**
+ * @typedef {object} SearchForm
+ * @property {string} index
+ * @property {string[]} fields Those in which to look for words, each with any boost.
+ * @property {Facet[]} facets
+ */
+
+/**
+ * @param {string} index
+ * @param {object} body
+ * @returns {Promise<SearchResponse>}
+ */
+export function search(index, body) {
+  return request("POST", `${encodeURIComponent(index)}/_search`, body);
+}
+
+/**
+ * @param {SearchForm} form
+ * @param {string} text
+ * @param {string} [token] The snapshot to search at, if not a fresh one.
+ */
+export async function searchBody(form, text, token) {
+  const pit = token ? { id: token } : undefined;
+  /** @param {Facet} [ignored] */
+  const ticked = (ignored) => ({ bool: { filter: form.facets.flatMap((facet) => (facet === ignored ? [] : facet.filters())) } });
+  // A facet ignores its own ticks, so that its other values can still be added.
+  const aggs = form.facets.map((facet) => [facet.name, { filter: ticked(facet), aggs: { values: facet.aggregation() } }]);
+  return {
+    pit,
+    query: await wordsQuery(form, text, pit),
+    post_filter: ticked(),
+    aggs: Object.fromEntries(aggs),
+    highlight: { pre_tags: [MARK_START], post_tags: [MARK_END], number_of_fragments: 1, fragment_size: 300, fields: { "*": {} } },
+  };
+}
+
+/**
+ * Requires every word. Each is taken as typed if some row has it, or else as the start of a word, or
+ * else as a typo. So "boot" does not also find books and boats.
+ * @param {SearchForm} form
+ * @param {string} text
+ * @param {object} [pit]
+ */
+async function wordsQuery({ index, fields }, text, pit) {
+  const words = text.split(/\s+/).filter(Boolean);
+  if (words.length === 0) return { match_all: {} };
+  if (words.length > MAX_WORDS) throw new Error(`Search for at most ${MAX_WORDS} words.`);
+  const readings = words.map((query) => {
+    const exact = { query, fields, operator: "and", zero_terms_query: "all", lenient: true };
+    return [exact, { ...exact, type: "bool_prefix" }, { ...exact, fuzziness: "AUTO" }].map((multi_match) => ({ multi_match }));
+  });
+  const counts = readings.flatMap(([exact, prefix], word) => [
+    [`exact-${word}`, { filter: exact }],
+    [`prefix-${word}`, { filter: prefix }],
+  ]);
+  const { aggregations } = await search(index, { pit, size: 0, aggs: Object.fromEntries(counts) });
+  const must = readings.map(([exact, prefix, fuzzy], word) => {
+    if (aggregations[`exact-${word}`].doc_count > 0) return exact;
+    return aggregations[`prefix-${word}`].doc_count > 0 ? prefix : fuzzy;
+  });
+  return { bool: { must } };
+}
+
+/**
+ * A field of a hit, with its matches marked.
+ * @param {Hit} hit
+ * @param {string} field
+ */
+export function highlighted(hit, field) {
+  const value = hit._source?.[field] ?? "";
+  if (typeof value === "object") {
+    return [[value].flat().map((item) => (typeof item === "object" ? JSON.stringify(item) : item)).join(", ")];
+  }
+  const fragments = Object.entries(hit.highlight ?? {}).find(([name]) => name === field || name.startsWith(`${field}.`));
+  if (!fragments) return [String(value)];
+  const parts = fragments[1][0].split(new RegExp(`${MARK_START}(.*?)${MARK_END}`, "s"));
+  return parts.map((part, at) => (at % 2 ? element("mark", "", part) : part));
+}

@@ -1,0 +1,76 @@
+// The console of a cluster with TLS, keys and no demo, in Chromium.
+import assert from "node:assert/strict";
+import { openBrowser } from "./browser.js";
+import { key, nodes, sql } from "./cluster.js";
+
+// The test's authority is not in Chromium's store.
+const { browser, page, expectTexts } = await openBrowser({ ignoreHTTPSErrors: true, viewport: { width: 400, height: 800 } });
+const errors = [];
+page.on("pageerror", (error) => errors.push(error));
+
+async function logIn(text) {
+  await page.fill("#key", text);
+  await page.keyboard.press("Enter");
+}
+
+async function expectToFitTheWindow() {
+  assert.equal(await page.evaluate("document.documentElement.scrollWidth"), 400);
+}
+
+try {
+  await page.goto(`${nodes[0].replace("http", "https")}/_console#search`);
+  await logIn("wrong");
+  await page.getByText("neither the search key nor the admin key").waitFor();
+  await logIn(key);
+  await page.waitForSelector("#no-index");
+  await expectTexts("nav a:visible", ["Search", "Cluster"]);
+
+  sql(`CREATE TABLE books (id bigint PRIMARY KEY, title text, author text, pages integer, in_print boolean);
+    INSERT INTO books VALUES (1, 'The <i>Whale</i>', '<u>Melville</u>', 600, true),
+      (2, 'The Sea-Wolf', 'London', 350, true), (3, 'White Fang', 'London', 250, false)`);
+  sql(`SELECT snapdex.create_index('books', '{"settings": {"number_of_shards": 2}, "mappings": {"properties": {
+    "title": {"type": "text"}, "author": {"type": "keyword"}, "pages": {"type": "integer"}, "in_print": {"type": "boolean"}}}}')`);
+  await expectTexts("#results legend", ["author", "pages", "in_print"]);
+  await page.click("#results [title=London]");
+  await expectTexts("#results h3", ["The Sea-Wolf", "White Fang"]);
+  await page.click("#results [title=false]");
+  await expectTexts("#results h3", ["White Fang"]);
+
+  await page.reload();
+  await page.fill("#words", "whlae");
+  await expectTexts("#results h3, #results dd", ["The <i>Whale</i>", "<u>Melville</u>", "600", "true"]);
+  await expectTexts("#results :is(mark, i, u)", ["Whale"]);
+  await expectToFitTheWindow();
+
+  await page.click("#json summary");
+  await page.fill("#json-body", '{"query": {"term": {"publisher": "x"}}}');
+  await page.getByRole("button", { name: "Send" }).click();
+  await page.locator("#json-response", { hasText: /"reason".*publisher/ }).waitFor();
+
+  await page.click("#cluster-link");
+  await expectTexts("#health", ["green"]);
+  await expectTexts("#shards .leader", ["leader", "leader"]);
+  await page.request.post(new URL("/books/_search/point_in_time?keep_alive=30m", page.url()).href, {
+    headers: { authorization: `Bearer ${key}` },
+  });
+  sql("UPDATE books SET title = title || '!'");
+  await expectTexts("#snapshots .note", ["Snapshots keep 3 old row versions in books."]);
+  await page.locator("#snapshots td", { hasText: /pin.*books/ }).waitFor();
+
+  const writer = setInterval(() => sql("UPDATE books SET pages = pages + 1; SELECT snapdex.search('books', '{}')"), 500);
+  try {
+    await page.locator(".plot", { hasText: /Their latency[\d.,]+ ms p50/ }).waitFor();
+    await page.locator(".plot", { hasText: /Their wait for the shards[\d.,]+ ms p50/ }).waitFor();
+  } finally {
+    clearInterval(writer);
+  }
+
+  process.kill(Number(process.env.NODE_3_PID), "SIGKILL");
+  await expectTexts("#health", ["yellow"]);
+  await page.locator(".problem", { hasText: "node-3" }).first().waitFor();
+  await expectTexts("#shards .red", ["away", "away"]);
+  await expectToFitTheWindow();
+  assert.deepEqual(errors, []);
+} finally {
+  await browser.close();
+}

@@ -1,0 +1,102 @@
+// The console's demo in Chromium. What each pane should show is worked out from the table, with SQL.
+import assert from "node:assert/strict";
+import { openBrowser } from "./browser.js";
+import { nodes, sql } from "./cluster.js";
+
+const MARKUP = `<img src=x onerror="alert(1)"> <b>unicorn</b> &amp; '); DELETE FROM listings; --`;
+const DOLLARS = new Intl.NumberFormat("en", { style: "currency", currency: "USD" });
+const { browser, page, expectTexts } = await openBrowser();
+const errors = [];
+page.on("pageerror", (error) => errors.push(error));
+
+/** The committed listings of vintage boots. */
+function vintageBoots() {
+  const lines = sql("SELECT id, price, seller_id, brand, title FROM listings WHERE category = 'Boots'").trim().split("\n");
+  const rows = lines.map((line) => line.split("|")).filter((row) => row[4].startsWith("Vintage"));
+  return rows.map(([id, price, seller, brand]) => ({ id, price: Number(price), seller, brand }));
+}
+
+async function expectPanes(rowsByPane) {
+  const edges = [0, 5000, 10_000, 20_000, Infinity];
+  for (const [pane, rows] of Object.entries(rowsByPane)) {
+    const bands = edges.slice(1).map((to, at) => rows.filter(({ price }) => price >= edges[at] && price < to).length);
+    await expectTexts(`#${pane} .total`, [`${rows.length} result${rows.length === 1 ? "" : "s"}`]);
+    await expectTexts(`#${pane} .facet:first-child .count`, bands.map(String));
+    const mean = rows.reduce((sum, { price }) => sum + price, 0) / rows.length / 100;
+    await expectTexts(`#${pane} .mean`, rows.length ? [DOLLARS.format(mean).replace(".00", "")] : []);
+  }
+}
+
+/** Presses a button of the seller's first hit, and returns that hit's id. */
+async function pressOnFirstHit(name) {
+  const id = await page.locator("#seller .hit").first().getAttribute("data-id");
+  await page.locator(`#seller [data-id="${id}"]`).getByRole("button", { name }).press("Enter");
+  return id;
+}
+
+async function endWith(button) {
+  await page.click(button);
+  await expectTexts("#seller-state", ["nothing uncommitted"]);
+}
+
+try {
+  const adminKey = process.env.SNAPDEX_ADMIN_KEY;
+  await page.goto(`${nodes[0]}/_console${adminKey ? `#key=${adminKey}` : ""}`);
+
+  // The page opens on a search with a typo.
+  const original = vintageBoots();
+  assert(original.length > 20);
+  await expectPanes({ seller: original, shopper: original, report: original });
+  await expectTexts("#shopper .hit:first-child mark", ["Vintage", "boots"]);
+  assert.equal(page.url(), `${nodes[0]}/_console`);
+
+  const fellwick = original.filter(({ brand }) => brand === "Fellwick");
+  await page.locator("#report .facet [title=Fellwick]").press("Space");
+  await expectPanes({ seller: fellwick, shopper: fellwick, report: fellwick });
+  // The button has been drawn again, and has kept the focus.
+  await page.keyboard.press("Space");
+
+  const halved = original.map((row) => ({ ...row, price: row.price / 2 }));
+  await page.click("#halve");
+  await expectPanes({ seller: halved, shopper: original, report: original });
+  await expectTexts(".hit .badge", Array(4).fill("uncommitted"));
+  await endWith("#rollback");
+  await expectPanes({ seller: original, shopper: original, report: original });
+
+  await page.click("#halve");
+  await expectPanes({ seller: halved });
+  const deleted = await pressOnFirstHit("Delete");
+  const rest = halved.filter(({ id }) => id !== deleted);
+  await expectPanes({ seller: rest, shopper: original, report: original });
+  await endWith("#commit");
+  await expectPanes({ seller: rest, shopper: vintageBoots(), report: original });
+  await expectTexts(`#report [data-id="${deleted}"] .badge`, ["since removed"]);
+  await page.click("#pin");
+  await expectPanes({ seller: rest, shopper: rest, report: rest });
+
+  if (process.env.HAS_VIEW) {
+    const first = await pressOnFirstHit("Close shop");
+    const closed = rest.find(({ id }) => id === first).seller;
+    await expectPanes({ seller: rest.filter(({ seller }) => seller !== closed), shopper: rest, report: rest });
+    await endWith("#rollback");
+  }
+
+  const edited = await pressOnFirstHit("Edit");
+  await page.fill("#editor-title", MARKUP);
+  await page.fill("#editor-price", "19.99");
+  await page.keyboard.press("Enter");
+  await page.fill("#demo-words", "unicron");
+  const unicorn = [{ price: 1999 }];
+  await expectPanes({ seller: unicorn, shopper: [], report: [] });
+  await endWith("#commit");
+  await expectPanes({ seller: unicorn, shopper: unicorn, report: [] });
+  await expectTexts("#shopper h3, #shopper .price", [MARKUP, "$19.99"]);
+  await expectTexts("#shopper h3 *", ["unicorn"]);
+  assert.equal(sql(`SELECT title FROM listings WHERE id = ${edited}`).trim(), MARKUP);
+
+  sql(`DELETE FROM listings WHERE id = ${edited}`);
+  await expectPanes({ seller: [], shopper: [], report: [] });
+  assert.deepEqual(errors, []);
+} finally {
+  await browser.close();
+}
