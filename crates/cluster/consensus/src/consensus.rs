@@ -93,7 +93,7 @@ impl Consensus {
         .map_err(failed)?;
         fetcher.throttle.set(options.copy_bytes_per_second);
         exporter.throttle.set(options.copy_bytes_per_second);
-        let (inbox, inputs) = DriverInbox::new(options.memory_bytes);
+        let inbox = DriverInbox::new(options.memory_bytes);
         let (writer, changes) = mpsc::channel();
         let (writing, writer_ended) = mpsc::channel::<()>();
         let context = RaftDriverResources {
@@ -102,7 +102,7 @@ impl Consensus {
             runtime,
             fetcher: fetcher.clone(),
             inbox: inbox.clone(),
-            failure: disk.failure(),
+            disk: disk.clone(),
             cache_bytes: options.memory_bytes,
             writer,
         };
@@ -113,11 +113,12 @@ impl Consensus {
         let marked = birthmark.clone();
         // The threads end in order: the driver, then the writer, then the purger.
         let threads = [
-            spawn("raft", &disk, move || driver::run(&context, &inputs)),
+            spawn("raft", &disk, move || driver::run(context)),
             spawn("raft-writer", &disk, move || {
                 written.keep_writing(&changes, |join_ids| {
                     marked.get().inspect(|birthmark| birthmark.note_write());
-                    synced.send(DriverInput::Synced(join_ids));
+                    synced.queue(DriverInput::Synced(join_ids), 0);
+                    synced.run_turn();
                 });
                 drop(writing);
             }),

@@ -15,7 +15,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed, Ordering::SeqCst};
-use std::sync::mpsc::{Receiver, Sender};
+use std::sync::mpsc::Sender;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
@@ -29,15 +29,20 @@ use tokio::task::AbortHandle;
 
 use crate::checkpoint_transfer::{CheckpointExportRequest, CheckpointFetcher, FetchedCheckpoint};
 use crate::events::{CheckpointImport, Event, EventSender};
-use crate::log_store::{LogChange, LogFailure};
+use crate::lending_queue::{Idle, LendingQueue};
+use crate::log_store::{LogChange, LogStore};
 use crate::member::{
     Attestation, CheckpointOrigin, CheckpointRequest, InstallWaiter, LogId, Member,
     MessageEnvelope, Proposal, ReadIndexWaiter, TICK_MS,
 };
 use crate::types::{Challenge, Completeness, Entry, GroupId, Progress, Status};
+use snapdex_protocol::knob;
 
 const TICK: Duration = Duration::from_millis(TICK_MS);
-const MAX_INPUTS_PER_TURN: usize = 4096;
+/// Larger input is left to the driver's own thread.
+const MAX_BORROWED_BYTES: usize = 64 << 10;
+/// So is all input for this many ticks after a turn has read the disk.
+const TICKS_AFTER_READ: u64 = 4;
 /// A turn is busy if it has this many calls and messages.
 const BUSY_TURN_INPUTS: usize = 4;
 const PAUSE: Duration = Duration::from_micros(250);
@@ -105,7 +110,7 @@ pub enum RaftGroupCommand {
 /// caller gets an error.
 #[derive(Clone)]
 pub struct DriverInbox {
-    inputs: Sender<DriverInput>,
+    inputs: Arc<LendingQueue<DriverInput, Box<TurnState>>>,
     queued_bytes: Arc<AtomicUsize>,
     /// Peers' messages are dropped while this many bytes of them are queued. Callers limit their
     /// own requests.
@@ -113,13 +118,35 @@ pub struct DriverInbox {
 }
 
 impl DriverInbox {
-    pub fn new(max_bytes: usize) -> (DriverInbox, Receiver<DriverInput>) {
-        let (inputs, receiver) = std::sync::mpsc::channel();
-        (DriverInbox { inputs, queued_bytes: Arc::default(), max_bytes }, receiver)
+    pub fn new(max_bytes: usize) -> DriverInbox {
+        DriverInbox {
+            inputs: Arc::new(LendingQueue::new()),
+            queued_bytes: Arc::default(),
+            max_bytes,
+        }
     }
 
     pub fn send(&self, input: DriverInput) {
-        let _ = self.inputs.send(input);
+        self.inputs.push(input);
+    }
+
+    /// Queues input of this size, for which the caller will call [`DriverInbox::run_turn`].
+    pub fn queue(&self, input: DriverInput, bytes: usize) {
+        if bytes <= MAX_BORROWED_BYTES {
+            self.inputs.push_quietly(input);
+        } else {
+            self.inputs.push(input);
+        }
+    }
+
+    /// Runs a turn on this thread if the driver is idle, and otherwise leaves it to the driver's.
+    pub fn run_turn(&self) {
+        self.inputs.borrow(|mut state, inputs| {
+            let TurnState { driver, context } = &mut *state;
+            inputs.into_iter().for_each(|input| driver.take(input, context));
+            driver.flush(context);
+            state.into_idle()
+        });
     }
 
     pub fn call(&self, join_id: GroupJoinId, call: RaftGroupCommand) {
@@ -137,7 +164,8 @@ impl DriverInbox {
         if self.queued_bytes.load(Relaxed) < self.max_bytes {
             let bytes = batch.envelopes.iter().map(|(_, envelope)| envelope.size_bytes()).sum();
             self.queued_bytes.fetch_add(bytes, Relaxed);
-            self.send(DriverInput::Messages(batch, bytes));
+            self.queue(DriverInput::Messages(batch, bytes), bytes);
+            self.run_turn();
         }
     }
 }
@@ -273,7 +301,7 @@ pub struct RaftDriverResources {
     pub runtime: Handle,
     pub fetcher: Arc<CheckpointFetcher>,
     pub inbox: DriverInbox,
-    pub failure: LogFailure,
+    pub disk: LogStore,
     /// The groups that have entries in memory share this equally.
     pub cache_bytes: usize,
     pub writer: Sender<Vec<(GroupId, LogChange, Option<GroupJoinId>)>>,
@@ -293,6 +321,8 @@ struct RaftDriver {
     outgoing: HashMap<MemberId, PeerSendQueue>,
     /// When the messages that are held in `outgoing` must be sent.
     held_until: Option<Instant>,
+    /// There is none before the first turn.
+    next_tick: Option<Instant>,
     proposals_this_tick: usize,
     are_proposals_frequent: bool,
     vouched: bool,
@@ -300,41 +330,66 @@ struct RaftDriver {
     handover_waiter: Option<oneshot::Sender<()>>,
     fitness: LeaderFitness,
     ticks: u64,
+    /// The tick from which other threads may run turns.
+    lends_from: u64,
+}
+
+/// All that a thread needs to run a turn.
+struct TurnState {
+    driver: RaftDriver,
+    context: RaftDriverResources,
+}
+
+impl TurnState {
+    fn into_idle(self: Box<Self>) -> Idle<Box<Self>> {
+        let RaftDriver { held_until, next_tick, ticks, lends_from, .. } = self.driver;
+        let timer = held_until.into_iter().chain(next_tick).min();
+        let until = timer.filter(|_| self.driver.touched.is_empty()).unwrap_or_else(Instant::now);
+        Idle { state: self, until, may_lend: ticks >= lends_from && knob(0) == 1 }
+    }
+}
+
+impl Drop for TurnState {
+    fn drop(&mut self) {
+        self.context.inbox.inputs.close();
+    }
 }
 
 /// Runs turns until told to stop.
-pub fn run(context: &RaftDriverResources, inputs: &Receiver<DriverInput>) {
-    let mut driver = RaftDriver::default();
-    let mut next_tick = Instant::now() + TICK;
+pub fn run(context: RaftDriverResources) {
+    let queue = context.inbox.inputs.clone();
+    let mut state = Box::new(TurnState { driver: RaftDriver::default(), context });
     loop {
-        let idle = driver.touched.is_empty();
-        let until = driver.held_until.map_or(next_tick, |held| held.min(next_tick));
-        let wait =
-            if idle { until.saturating_duration_since(Instant::now()) } else { Duration::ZERO };
-        let first = inputs.recv_timeout(wait).ok();
-        let mut crowd = 0;
-        for input in first.into_iter().chain(inputs.try_iter().take(MAX_INPUTS_PER_TURN)) {
-            if let DriverInput::Stop = input {
-                return driver.write(context);
-            }
-            crowd += match &input {
-                DriverInput::Messages(batch, _) => batch.envelopes.len(),
-                _ => 1,
-            };
-            driver.take(input, context);
+        let inputs;
+        (state, inputs) = queue.next(state.into_idle());
+        let TurnState { driver, context } = &mut *state;
+        let stops = inputs.iter().any(|input| matches!(input, DriverInput::Stop));
+        let weight = |input: &DriverInput| match input {
+            DriverInput::Messages(batch, _) => batch.envelopes.len(),
+            _ => 1,
+        };
+        let is_busy = inputs.iter().map(weight).sum::<usize>() >= BUSY_TURN_INPUTS.max(knob(1));
+        inputs.into_iter().for_each(|input| driver.take(input, context));
+        if stops {
+            return driver.write(context);
         }
-        if Instant::now() >= next_tick {
-            driver.tick(context);
-            next_tick = Instant::now() + TICK;
-        }
+        driver.tick_if_due(context);
         driver.flush(context);
-        if crowd >= BUSY_TURN_INPUTS && driver.touched.is_empty() {
+        if is_busy && driver.touched.is_empty() {
             std::thread::sleep(PAUSE);
         }
     }
 }
 
 impl RaftDriver {
+    fn tick_if_due(&mut self, context: &RaftDriverResources) {
+        let now = Instant::now();
+        if now >= *self.next_tick.get_or_insert(now + TICK) {
+            self.tick(context);
+            self.next_tick = Some(Instant::now() + TICK);
+        }
+    }
+
     fn take(&mut self, input: DriverInput, context: &RaftDriverResources) {
         match input {
             DriverInput::Join(mut running) => {
@@ -422,7 +477,7 @@ impl RaftDriver {
         for group in self.groups.keys().copied().collect::<Vec<_>>() {
             if let Some(running) = self.touch(group) {
                 running.member.limit_cache(cache_bytes);
-                if context.failure.is_set() {
+                if context.disk.failure().is_set() {
                     running.member.abstain(true);
                 }
                 running.member.tick();
@@ -432,8 +487,8 @@ impl RaftDriver {
         if let Some(waiter) = self.handover_waiter.take_if(is_done) {
             let _ = waiter.send(());
         }
-        self.are_proposals_frequent =
-            std::mem::take(&mut self.proposals_this_tick) >= FREQUENT_PROPOSALS_PER_TICK;
+        self.are_proposals_frequent = std::mem::take(&mut self.proposals_this_tick)
+            >= FREQUENT_PROPOSALS_PER_TICK.min(knob(3));
         self.ticks += 1;
         if self.ticks.is_multiple_of(CACHE_FLUSH_TICKS) {
             snapdex_runtime::memory::flush_thread_cache();
@@ -493,6 +548,9 @@ impl RaftDriver {
             if self.groups.get_mut(&group).is_some_and(|running| running.deliver()) {
                 self.touch(group);
             }
+        }
+        if context.disk.take_has_read() {
+            self.lends_from = self.ticks + TICKS_AFTER_READ;
         }
     }
 

@@ -9,7 +9,7 @@ use snapdex_protocol::{MemberId, Membership};
 use tokio::sync::{oneshot, watch};
 
 use crate::checkpoint_transfer::{CheckpointFetcher, FetchedCheckpoint};
-use crate::driver::{DriverInbox, GroupJoinId, RaftGroupCommand};
+use crate::driver::{DriverInbox, DriverInput, GroupJoinId, RaftGroupCommand};
 use crate::events::{Event, EventReceiver};
 use crate::member::{Attestation, CheckpointOrigin, LogId, Proposal};
 use crate::types::{
@@ -54,6 +54,24 @@ impl Group {
         let (reply, outcome) = oneshot::channel();
         self.inbox.call(self.join_id, RaftGroupCommand::Propose(Proposal { data, in_term, reply }));
         async { outcome.await.unwrap_or(Err(ProposeError::Unknown)) }
+    }
+
+    /// Like [`Group::propose`], but the work begins only when the future is polled, and may be done
+    /// on that thread. So proposals that are made together share their messages and their fsync.
+    pub fn propose_when_polled(
+        &self,
+        data: Bytes,
+        in_term: Option<u64>,
+    ) -> impl Future<Output = Result<u64, ProposeError>> + Send + 'static + use<> {
+        let (reply, outcome) = oneshot::channel();
+        let bytes = data.len();
+        let call = RaftGroupCommand::Propose(Proposal { data, in_term, reply });
+        self.inbox.queue(DriverInput::Call(self.join_id, call), bytes);
+        let inbox = self.inbox.clone();
+        async move {
+            inbox.run_turn();
+            outcome.await.unwrap_or(Err(ProposeError::Unknown))
+        }
     }
 
     /// Raft's ReadIndex: asks a majority whether this member still leads. A read that waits until

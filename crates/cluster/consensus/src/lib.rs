@@ -27,6 +27,7 @@ mod events;
 mod folder_id;
 mod format6;
 mod group;
+mod lending_queue;
 mod log_store;
 mod member;
 mod types;

@@ -37,12 +37,15 @@ pub struct Batcher<T> {
     stage: CommitStage,
     waiting: Mutex<BatcherState<T>>,
     wakeup: Arc<Notify>,
+    /// Each caller that waits for an outcome has a clone.
+    callers: Arc<()>,
 }
 
 /// Delays the next batch while it exists. Keep it until the item's outcome is known.
 #[must_use]
 pub struct BatchInFlightGuard {
     _batch: Arc<WakeConsumerOnDrop>,
+    _caller: Arc<()>,
 }
 
 /// Wakes the consumer when it is dropped, which is when all of a batch's callers have their
@@ -61,6 +64,7 @@ struct BatcherState<T> {
     oldest: Instant,
     /// How many items the last batch had.
     last_count: usize,
+    has_few_callers: bool,
     is_closed: bool,
 }
 
@@ -76,15 +80,19 @@ impl<T> Batcher<T> {
             earliest: Instant::now(),
             oldest: Instant::now(),
             last_count: 0,
+            has_few_callers: false,
             is_closed: false,
         };
-        Batcher { max_wait, stage, waiting: Mutex::new(waiting), wakeup }
+        Batcher { max_wait, stage, waiting: Mutex::new(waiting), wakeup, callers: Arc::default() }
     }
 
     /// Queues `item`, or drops it if the queue is closed.
     pub fn push(&self, item: T) -> BatchInFlightGuard {
         let mut waiting = self.waiting.lock();
-        let guard = BatchInFlightGuard { _batch: waiting.next.clone() };
+        waiting.has_few_callers = Arc::strong_count(&self.callers) <= snapdex_protocol::knob(2)
+            && waiting.last_count <= snapdex_protocol::knob(2) / 2;
+        let guard =
+            BatchInFlightGuard { _batch: waiting.next.clone(), _caller: self.callers.clone() };
         let is_first = waiting.items.is_empty();
         if !waiting.is_closed {
             waiting.items.push_back(item);
@@ -92,7 +100,7 @@ impl<T> Batcher<T> {
         if is_first {
             waiting.oldest = Instant::now();
         }
-        let ends_spacing = waiting.items.len() == waiting.last_count;
+        let ends_spacing = waiting.items.len() == waiting.last_count || waiting.has_few_callers;
         drop(waiting);
         if is_first || ends_spacing {
             self.wakeup.notify_one();
@@ -150,9 +158,11 @@ impl<T> Batcher<T> {
 impl<T> BatcherState<T> {
     /// When the waiting items are due, if there are any.
     fn due(&self) -> Option<Instant> {
-        let due = if self.ahead.strong_count() > 0 {
+        let due = if self.has_few_callers {
+            self.oldest
+        } else if self.ahead.strong_count() > 0 {
             self.latest
-        } else if self.items.len() < self.last_count {
+        } else if self.items.len() < self.last_count && snapdex_protocol::knob(4) == 1 {
             self.earliest
         } else {
             self.oldest

@@ -35,7 +35,7 @@ pub fn propose(
     entry: Bytes,
 ) -> impl Future<Output = Result<LogEntryId, NotLeader>> + use<> {
     let term = group.status().borrow().term;
-    let proposed = group.propose(entry, Some(term));
+    let proposed = group.propose_when_polled(entry, Some(term));
     let group = group.clone();
     async move { proposed.await.map(|index| LogEntryId { index, term }).map_err(|_| not_leader(&group)) }
 }

@@ -22,7 +22,7 @@ mod rewrite_reach;
 mod zero_fill;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
@@ -59,6 +59,7 @@ pub struct LogStore {
     reach: Reach,
     failure: Arc<watch::Sender<Option<String>>>,
     timing: Arc<Mutex<WriteTiming>>,
+    has_read: Arc<AtomicBool>,
 }
 
 #[derive(Default)]
@@ -107,6 +108,11 @@ impl LogStore {
 
     pub fn log_reader(&self, group: GroupId) -> Box<dyn LogReader> {
         Box::new((self.clone(), group))
+    }
+
+    /// Whether any entry has been read since the last call.
+    pub fn take_has_read(&self) -> bool {
+        self.has_read.swap(false, SeqCst)
     }
 
     /// How long the latest batch took, if there has been one since the last call. A batch that is
@@ -212,6 +218,7 @@ impl LogReader for (LogStore, GroupId) {
     fn read(&self, low: u64, high: u64, max_bytes: u64) -> Vec<Entry> {
         let (disk, GroupId(id)) = self;
         let max_bytes = usize::try_from(max_bytes).ok();
+        disk.has_read.store(true, SeqCst);
         let mut problem = String::new();
         // A purge can move an entry after the engine has looked it up and before it reads it.
         for _ in 0..READ_ATTEMPTS {

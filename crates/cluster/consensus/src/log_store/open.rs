@@ -106,7 +106,16 @@ impl LogStore {
         let engine = Arc::new(engine);
         let batches = Arc::new(batches.into());
         let (writes, purging, failure, timing) = Default::default();
-        let disk = LogStore { engine, writes, purging, batches, reach, failure, timing };
+        let disk = LogStore {
+            engine,
+            writes,
+            purging,
+            batches,
+            reach,
+            failure,
+            timing,
+            has_read: Arc::default(),
+        };
         disk.groups()
             .try_for_each(|group| disk.load(group).map(drop))
             .map_err(EngineError::Corruption)?;
