@@ -1,4 +1,4 @@
-//! The single thread that runs this process's member of every group.
+//! The driver, which runs this process's member of every group.
 //!
 //! In each *turn* (a Ready cycle, in etcd's terms) it takes all queued input and flushes the
 //! members that the input touched. It then sends one message batch to each peer and one list of
@@ -6,7 +6,10 @@
 //! made up, so a process that was starved of CPU reads its peers' heartbeats before its election
 //! timer can fire.
 //!
-//! After a busy turn it pauses briefly, because more input is likely to follow. Input that arrives
+//! The driver has a thread of its own. But while that is idle, a thread that brings a small message,
+//! a proposal or the news of an fsync runs the turn itself: see [`crate::lending_queue`].
+//!
+//! After a busy turn its thread pauses briefly, as more input is likely to follow. Input that arrives
 //! during the pause costs no wake-up, and shares its message batches and its fsync. A single caller
 //! never makes a turn busy.
 //!
@@ -36,7 +39,6 @@ use crate::member::{
     MessageEnvelope, Proposal, ReadIndexWaiter, TICK_MS,
 };
 use crate::types::{Challenge, Completeness, Entry, GroupId, Progress, Status};
-use snapdex_protocol::knob;
 
 const TICK: Duration = Duration::from_millis(TICK_MS);
 /// Larger input is left to the driver's own thread.
@@ -44,7 +46,7 @@ const MAX_BORROWED_BYTES: usize = 64 << 10;
 /// So is all input for this many ticks after a turn has read the disk.
 const TICKS_AFTER_READ: u64 = 4;
 /// A turn is busy if it has this many calls and messages.
-const BUSY_TURN_INPUTS: usize = 4;
+const BUSY_TURN_INPUTS: usize = 16;
 const PAUSE: Duration = Duration::from_micros(250);
 /// At this rate of proposals, another batch is likely to be sent within `MAX_HOLD`.
 const FREQUENT_PROPOSALS_PER_TICK: usize = 25;
@@ -345,7 +347,7 @@ impl TurnState {
         let RaftDriver { held_until, next_tick, ticks, lends_from, .. } = self.driver;
         let timer = held_until.into_iter().chain(next_tick).min();
         let until = timer.filter(|_| self.driver.touched.is_empty()).unwrap_or_else(Instant::now);
-        Idle { state: self, until, may_lend: ticks >= lends_from && knob(0) == 1 }
+        Idle { state: self, until, may_lend: ticks >= lends_from }
     }
 }
 
@@ -368,7 +370,7 @@ pub fn run(context: RaftDriverResources) {
             DriverInput::Messages(batch, _) => batch.envelopes.len(),
             _ => 1,
         };
-        let is_busy = inputs.iter().map(weight).sum::<usize>() >= BUSY_TURN_INPUTS.max(knob(1));
+        let is_busy = inputs.iter().map(weight).sum::<usize>() >= BUSY_TURN_INPUTS;
         inputs.into_iter().for_each(|input| driver.take(input, context));
         if stops {
             return driver.write(context);
@@ -487,8 +489,8 @@ impl RaftDriver {
         if let Some(waiter) = self.handover_waiter.take_if(is_done) {
             let _ = waiter.send(());
         }
-        self.are_proposals_frequent = std::mem::take(&mut self.proposals_this_tick)
-            >= FREQUENT_PROPOSALS_PER_TICK.min(knob(3));
+        self.are_proposals_frequent =
+            std::mem::take(&mut self.proposals_this_tick) >= FREQUENT_PROPOSALS_PER_TICK;
         self.ticks += 1;
         if self.ticks.is_multiple_of(CACHE_FLUSH_TICKS) {
             snapdex_runtime::memory::flush_thread_cache();

@@ -15,6 +15,10 @@
 //!   back never wait for a timer, which could not bring any more of them.
 //! - The busier the cluster, the longer a round takes, and the more items the next batch carries.
 //! - The wait for a slow or stuck batch is limited.
+//!
+//! With few callers there is little to share, and waiting for the last batch would add half a round
+//! to each. So an [overlapping](Batcher::overlapping) queue releases their items at once. The number of
+//! callers is their rate times the length of a round, so batching begins again when either grows.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
@@ -29,6 +33,10 @@ use tokio::time::{Instant, timeout_at};
 const SPACING_PER_ITEM: Duration = Duration::from_micros(500);
 const MAX_SPACING: Duration = Duration::from_millis(2);
 
+/// Batches may overlap while there are at most this many callers, and the last batch had at most half
+/// as many. The second limit keeps a high rate in batches just after one has completed.
+const FEW_CALLERS: usize = 32;
+
 /// Collects items from many callers for one consumer. The queue is bounded because each caller
 /// waits for the outcome of its item.
 pub struct Batcher<T> {
@@ -39,6 +47,7 @@ pub struct Batcher<T> {
     wakeup: Arc<Notify>,
     /// Each caller that waits for an outcome has a clone.
     callers: Arc<()>,
+    overlaps: bool,
 }
 
 /// Delays the next batch while it exists. Keep it until the item's outcome is known.
@@ -64,7 +73,8 @@ struct BatcherState<T> {
     oldest: Instant,
     /// How many items the last batch had.
     last_count: usize,
-    has_few_callers: bool,
+    /// Whether `items` are due even while `ahead` is in flight.
+    is_urgent: bool,
     is_closed: bool,
 }
 
@@ -80,17 +90,31 @@ impl<T> Batcher<T> {
             earliest: Instant::now(),
             oldest: Instant::now(),
             last_count: 0,
-            has_few_callers: false,
+            is_urgent: false,
             is_closed: false,
         };
-        Batcher { max_wait, stage, waiting: Mutex::new(waiting), wakeup, callers: Arc::default() }
+        Batcher {
+            max_wait,
+            stage,
+            waiting: Mutex::new(waiting),
+            wakeup,
+            callers: Arc::default(),
+            overlaps: false,
+        }
+    }
+
+    /// The same queue with no spacing, whose batches do not wait for one another while it has few
+    /// callers.
+    pub fn overlapping(self) -> Self {
+        Batcher { overlaps: true, ..self }
     }
 
     /// Queues `item`, or drops it if the queue is closed.
     pub fn push(&self, item: T) -> BatchInFlightGuard {
         let mut waiting = self.waiting.lock();
-        waiting.has_few_callers = Arc::strong_count(&self.callers) <= snapdex_protocol::knob(2)
-            && waiting.last_count <= snapdex_protocol::knob(2) / 2;
+        waiting.is_urgent = self.overlaps
+            && Arc::strong_count(&self.callers) <= FEW_CALLERS
+            && waiting.last_count <= FEW_CALLERS / 2;
         let guard =
             BatchInFlightGuard { _batch: waiting.next.clone(), _caller: self.callers.clone() };
         let is_first = waiting.items.is_empty();
@@ -100,9 +124,9 @@ impl<T> Batcher<T> {
         if is_first {
             waiting.oldest = Instant::now();
         }
-        let ends_spacing = waiting.items.len() == waiting.last_count || waiting.has_few_callers;
+        let is_due_sooner = waiting.is_urgent || waiting.items.len() == waiting.last_count;
         drop(waiting);
-        if is_first || ends_spacing {
+        if is_first || is_due_sooner {
             self.wakeup.notify_one();
         }
         guard
@@ -149,7 +173,8 @@ impl<T> Batcher<T> {
             ));
             *last_count = count;
             let spacing = SPACING_PER_ITEM.saturating_mul(count as u32 - 1).min(MAX_SPACING);
-            (*earliest, *latest) = (now + spacing.min(self.max_wait), now + self.max_wait);
+            *earliest = if self.overlaps { now } else { now + spacing.min(self.max_wait) };
+            *latest = now + self.max_wait;
         }
         items.drain(..count).collect()
     }
@@ -158,11 +183,11 @@ impl<T> Batcher<T> {
 impl<T> BatcherState<T> {
     /// When the waiting items are due, if there are any.
     fn due(&self) -> Option<Instant> {
-        let due = if self.has_few_callers {
+        let due = if self.is_urgent {
             self.oldest
         } else if self.ahead.strong_count() > 0 {
             self.latest
-        } else if self.items.len() < self.last_count && snapdex_protocol::knob(4) == 1 {
+        } else if self.items.len() < self.last_count {
             self.earliest
         } else {
             self.oldest
@@ -245,6 +270,27 @@ mod tests {
         drop(guard);
         let _guard = batcher.push(8);
         assert_eq!(at_once(&batcher), Some(vec![8]));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn batches_overlap_only_while_callers_are_few() {
+        let batcher = Batcher::new(MAX_WAIT, CommitStage::ShardsQueue).overlapping();
+        let overtake = |item| {
+            let guard = batcher.push(item);
+            assert_eq!(at_once(&batcher), Some(vec![item]));
+            guard
+        };
+        let few: Vec<_> = (0..FEW_CALLERS).map(overtake).collect();
+        let crowd: Vec<_> = (0..FEW_CALLERS - 2).map(|item| batcher.push(item)).collect();
+        assert_eq!(at_once(&batcher), None);
+        drop(few);
+        assert_eq!(at_once(&batcher).map(|batch| batch.len()), Some(crowd.len()));
+
+        let _behind_a_large_batch = batcher.push(7);
+        assert_eq!(at_once(&batcher), None);
+        drop(crowd);
+        assert_eq!(at_once(&batcher), Some(vec![7]));
+        drop(overtake(8));
     }
 
     #[tokio::test(start_paused = true)]

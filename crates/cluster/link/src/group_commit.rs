@@ -22,7 +22,7 @@ pub struct GroupCommit(Batcher<Vec<(Arc<ChangeStream>, Serial)>>);
 
 impl GroupCommit {
     pub fn new() -> GroupCommit {
-        GroupCommit(Batcher::new(MAX_WAIT, CommitStage::ShardsQueue))
+        GroupCommit(Batcher::new(MAX_WAIT, CommitStage::ShardsQueue).overlapping())
     }
 
     /// Adds a commit to the next group, which flushes each stream up to the given serial.

@@ -52,23 +52,3 @@ pub use transport::{
     BindError, CallError, Channel, MAX_SEARCH_SCALAR_BYTES, Message, Network, PROTOCOL_VERSIONS,
     Peer, PeerStream, RECEIVED, ReceivedFrameTotals, Request, Router, bind,
 };
-
-/// A trial setting, which is read again and again from the file that `SNAPDEX_KNOBS` names.
-pub fn knob(number: usize) -> usize {
-    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-    static KNOBS: [AtomicUsize; 8] = [const { AtomicUsize::new(0) }; 8];
-    static STARTED: std::sync::Once = std::sync::Once::new();
-    STARTED.call_once(|| {
-        let Ok(file) = std::env::var("SNAPDEX_KNOBS") else { return };
-        std::thread::spawn(move || {
-            loop {
-                let text = std::fs::read_to_string(&file).unwrap_or_default();
-                for (knob, word) in KNOBS.iter().zip(text.split_whitespace()) {
-                    knob.store(word.parse().unwrap_or(0), Relaxed);
-                }
-                std::thread::sleep(std::time::Duration::from_millis(50));
-            }
-        });
-    });
-    KNOBS[number].load(Relaxed)
-}
