@@ -10,13 +10,19 @@
 //! refusing together. A long queue is useful only to absorb a burst. So a node that has begun to refuse
 //! goes by the shorter [`OVERLOAD_DELAYS`], as CoDel does, until it has stopped again.
 //!
+//! Those reports come back through the very queues that they describe. A node that has refused
+//! everything hears nothing, forgets the queues, and would then admit a flood until the first reply.
+//! So in an overload it also keeps to a *window*, like TCP's: only so many searches run at once.
+//! Each that ends widens the window a little if the queues are short, and narrows it if they are long.
+//!
 //! A long queue does not always mean overload. While the database elects a leader no search can
 //! finish, and afterwards they all arrive at once. Those must be served. So twice the time for which
 //! searches were in progress and none finished is added to both limits. This *stall allowance* then
 //! runs out slowly, so that a cluster with a tenth of its capacity to spare has time to catch up.
 //!
-//! A node that is refusing searches earns no allowance. Its own refusals leave gaps in which nothing
-//! finishes, and to count those as stalls would let the queue grow, and cause more gaps.
+//! A node that is refusing searches, or is sending them into queues, earns no allowance. Refusals and
+//! growing queues both leave gaps in which nothing finishes, and to count those as stalls would let
+//! the queues grow, and cause more gaps.
 //!
 //! Heavy searches are refused before cheap ones. A search is *spared* while most of the work that
 //! this node has in progress is for far heavier searches, since refusing it would not shorten the
@@ -25,7 +31,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use snapdex_schema::{ErrorKind, Result};
 use tokio::time::Instant;
 
@@ -37,15 +43,21 @@ const OVERLOAD_DELAYS: Range<Duration> = Duration::from_millis(50)..Duration::fr
 /// An overload is over when no search has been refused for this long.
 const OVERLOAD_MEMORY: Duration = Duration::from_millis(500);
 
-/// This many searches are always admitted, because a few heavy ones cause a long delay without any
-/// overload.
+/// The window narrows while the delay is longer than this, and widens while it is shorter.
+const TARGET_DELAY: Duration = Duration::from_millis(100);
+/// What each search that ends takes from the window, or adds to it.
+const WINDOW_STEP: f32 = 0.125;
+const MIN_WINDOW: f32 = 8.0;
+
+/// No overload begins with this many searches or fewer, because a few heavy ones cause a long delay
+/// by themselves.
 const MIN_CONCURRENCY: usize = 32;
 const MIN_CONCURRENCY_PER_CORE: usize = 4;
 /// With this many in progress, the queue is in this node's own threads, which no load report shows.
 const MAX_CONCURRENCY_PER_CORE: usize = 512;
 
-/// A shorter time between two finished searches is not a stall.
-const MIN_STALL: Duration = Duration::from_millis(100);
+/// A shorter time between two finished searches is not a stall. Its backlog passes as a burst.
+const MIN_STALL: Duration = BURST_DELAYS.start;
 /// Nor is a time with fewer searches in progress. One of them may simply be slow.
 const MIN_STALLED_SEARCHES: usize = 4;
 /// The backlog falls unevenly, so the slowest nodes get a longer queue than the stall itself.
@@ -79,6 +91,12 @@ struct AdmissionState {
     /// The stall allowance as of `last_progress`.
     allowance: Duration,
     last_refusal: Option<Instant>,
+    /// How many searches may be admitted at once, while an overload lasts.
+    window: f32,
+    /// The admitted searches that count against the window, which spared ones do not.
+    in_window: usize,
+    /// Whether the latest search found a delay above [`TARGET_DELAY`].
+    has_long_queue: bool,
 }
 
 /// Counts a search as in progress until it is dropped.
@@ -89,6 +107,7 @@ pub struct AdmittedSearch<'a> {
     control: &'a AdmissionControl,
     search: SearchFingerprint,
     class: usize,
+    is_spared: bool,
 }
 
 impl AdmissionControl {
@@ -99,6 +118,9 @@ impl AdmissionControl {
             last_progress: Instant::now(),
             allowance: Duration::ZERO,
             last_refusal: None,
+            window: MIN_WINDOW,
+            in_window: 0,
+            has_long_queue: false,
         };
         AdmissionControl { cores, costs: CostEstimates::new(), state: Mutex::new(state) }
     }
@@ -119,36 +141,49 @@ impl AdmissionControl {
         // A search of which none has finished yet may be one that never does.
         let cost = self.costs.get(search).unwrap_or(LONG).clamp(FIRST_CLASS_COST, LONG);
         let class = (cost.as_nanos() / FIRST_CLASS_COST.as_nanos()).ilog2() as usize;
-        self.expect_room(class, delay)?;
-        self.state.lock().admitted[class] += 1;
-        Ok(AdmittedSearch { control: self, search, class })
+        let is_spared = self.expect_room(class, delay)?;
+        let mut state = self.state.lock();
+        state.admitted[class] += 1;
+        state.in_window += usize::from(!is_spared);
+        Ok(AdmittedSearch { control: self, search, class, is_spared })
     }
 
-    fn expect_room(&self, class: usize, delay: impl FnOnce() -> Duration) -> Result<()> {
-        let state = self.state.lock();
-        let in_progress = state.in_progress;
-        if in_progress <= MIN_CONCURRENCY.max(MIN_CONCURRENCY_PER_CORE * self.cores) {
-            return Ok(());
-        }
+    /// Returns whether the search is let in only because it is spared.
+    fn expect_room(&self, class: usize, delay: impl FnOnce() -> Duration) -> Result<bool> {
         let now = Instant::now();
+        let mut state = self.state.lock();
+        let is_overloaded = state.has_refused_within(OVERLOAD_MEMORY, now);
+        let is_busy =
+            state.in_progress > MIN_CONCURRENCY.max(MIN_CONCURRENCY_PER_CORE * self.cores);
+        if !is_overloaded && !is_busy {
+            return Ok(false);
+        }
+        let delay = MutexGuard::unlocked(&mut state, delay);
+        if delay >= OVERLOAD_DELAYS.start {
+            // This search has its snapshot, and a queue explains why others have not finished.
+            state.record_progress(now);
+        }
         let allowance = state.allowance_at(now);
-        let delays = match state.has_refused_within(OVERLOAD_MEMORY, now) {
-            true => OVERLOAD_DELAYS,
-            false => BURST_DELAYS,
-        };
-        let is_spared = state.spares(class);
-        drop(state);
+        let delay = delay.saturating_sub(allowance);
+        let running = state.in_window as f32;
+        state.has_long_queue = delay > TARGET_DELAY;
+        if !is_overloaded {
+            state.window = running.max(MIN_WINDOW);
+        }
 
-        let excess = delay().saturating_sub(delays.start + allowance);
-        let refusal_chance = excess.div_duration_f32(delays.end - delays.start);
+        let delays = if is_overloaded { OVERLOAD_DELAYS } else { BURST_DELAYS };
+        let refusal_chance =
+            delay.saturating_sub(delays.start).div_duration_f32(delays.end - delays.start);
+        let is_excess = is_overloaded && running >= state.window
+            || is_busy && rand::random::<f32>() < refusal_chance;
         let has_too_many =
-            allowance.is_zero() && in_progress > MAX_CONCURRENCY_PER_CORE * self.cores;
-        if has_too_many || !is_spared && rand::random::<f32>() < refusal_chance {
-            self.state.lock().last_refusal = Some(Instant::now());
+            allowance.is_zero() && state.in_progress > MAX_CONCURRENCY_PER_CORE * self.cores;
+        if has_too_many || is_excess && !state.spares(class) {
+            state.last_refusal = Some(now);
             return Err(ErrorKind::Overloaded
                 .because("the cluster has more searches than it can serve; try again shortly"));
         }
-        Ok(())
+        Ok(is_excess)
     }
 }
 
@@ -161,7 +196,19 @@ impl AdmittedSearch<'_> {
 
 impl Drop for AdmittedSearch<'_> {
     fn drop(&mut self) {
-        self.control.state.lock().admitted[self.class] -= 1;
+        let mut state = self.control.state.lock();
+        state.admitted[self.class] -= 1;
+        if self.is_spared {
+            return;
+        }
+        // A window that is far from full has not been shown to be safe.
+        let widest = 2.0 * state.in_window as f32;
+        if state.has_long_queue {
+            state.window = (state.window - WINDOW_STEP).min(widest).max(MIN_WINDOW);
+        } else if state.window < widest {
+            state.window += WINDOW_STEP;
+        }
+        state.in_window -= 1;
     }
 }
 
@@ -303,6 +350,31 @@ mod tests {
         tokio::time::advance(Duration::from_secs(2)).await;
         let _flood: Vec<_> = (0..100).map(|_| SearchInProgressGuard::begin(&control)).collect();
         assert!(control.admit(ANY, || BURST_DELAYS.end).is_err());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_gap_that_a_growing_queue_leaves_is_not_a_stall() {
+        let control = AdmissionControl::new(1);
+        let _waiting: Vec<_> = (0..100).map(|_| SearchInProgressGuard::begin(&control)).collect();
+        for _ in 0..20 {
+            tokio::time::advance(MIN_STALL / 4).await;
+            assert!(control.admit(ANY, || BURST_DELAYS.start).is_ok());
+        }
+        assert!(control.admit(ANY, || BURST_DELAYS.end).is_err());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn in_an_overload_no_flood_is_admitted_before_the_first_reply() {
+        let control = AdmissionControl::new(1);
+        let _flood: Vec<_> = (0..100).map(|_| SearchInProgressGuard::begin(&control)).collect();
+        assert!(control.admit(ANY, || BURST_DELAYS.end).is_err());
+        let admitted_at_once = || {
+            let admit = |_| control.admit(ANY, || Duration::ZERO).ok();
+            let admitted: Vec<_> = (0..100).filter_map(admit).collect();
+            admitted.len()
+        };
+        let windows = [(); 50].map(|()| admitted_at_once());
+        assert_eq!([windows[0], windows[1], windows[49]], [8, 9, 100]);
     }
 
     #[tokio::test(start_paused = true)]

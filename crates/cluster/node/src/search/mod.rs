@@ -26,6 +26,8 @@ mod leaf_client;
 mod leaf_job;
 mod leaf_messages;
 mod node_loads;
+#[cfg(test)]
+mod overload_model;
 mod plan;
 mod replica_costs;
 mod replica_selection;

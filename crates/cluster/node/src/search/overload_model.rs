@@ -1,0 +1,106 @@
+//! Tests admission control on a model of many roots that share one queue, which stands for the
+//! slowest replicas of a large cluster. Each root learns of the queue only from its own replies.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use snapdex_protocol::MemberId;
+use snapdex_schema::Result;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::admission::AdmissionControl;
+use super::cost_estimates::SearchFingerprint;
+use super::node_loads::{LoadReport, NodeLoads};
+
+const ROOTS: usize = 40;
+const PEAK_PER_SECOND: u32 = 2000;
+const SECONDS: u32 = 10;
+const SNAPSHOT_WAIT: Duration = Duration::from_millis(25);
+const TRANSIT: Duration = Duration::from_millis(20);
+const LEAF: MemberId = MemberId(1);
+
+struct ClusterModel {
+    roots: Vec<(AdmissionControl, NodeLoads)>,
+    busy_until: Mutex<Instant>,
+    /// When the database gives no snapshots.
+    stall: Range<Instant>,
+}
+
+impl ClusterModel {
+    async fn search(&self, number: usize) -> Result<()> {
+        let (control, loads) = &self.roots[number % ROOTS];
+        let search = async {
+            if self.stall.contains(&Instant::now()) {
+                sleep_until(self.stall.end).await;
+            }
+            sleep(SNAPSHOT_WAIT).await;
+            let delay = || loads.statuses().get(&LEAF).copied().unwrap_or_default().report.wait;
+            let _admitted = control.admit(SearchFingerprint { shape: 0, query: 0 }, delay)?;
+            let end = Instant::now().max(*self.busy_until.lock())
+                + Duration::from_secs(1) / PEAK_PER_SECOND;
+            *self.busy_until.lock() = end;
+            sleep_until(end).await;
+            let wait = self.busy_until.lock().saturating_duration_since(end);
+            sleep(TRANSIT).await;
+            loads.record(LEAF, LoadReport { wait, load: 1.0 });
+            Ok(())
+        };
+        control.track(search).await
+    }
+}
+
+/// Offers `percent_of_peak(second)`. Returns, for each second, the latencies of the searches served.
+async fn offer(
+    percent_of_peak: impl Fn(u32) -> u32,
+    stall_seconds: Range<u64>,
+) -> Vec<Vec<Duration>> {
+    let start = Instant::now();
+    let at = |seconds| start + Duration::from_secs(seconds);
+    let model = Arc::new(ClusterModel {
+        roots: (0..ROOTS).map(|_| (AdmissionControl::new(8), NodeLoads::default())).collect(),
+        busy_until: Mutex::new(start),
+        stall: at(stall_seconds.start)..at(stall_seconds.end),
+    });
+    let mut searches = Vec::new();
+    for second in 0..SECONDS {
+        let rate = PEAK_PER_SECOND * percent_of_peak(second) / 100;
+        for number in 0..rate {
+            let due = at(second.into()) + Duration::from_secs(1) * number / rate;
+            sleep_until(due).await;
+            let model = model.clone();
+            searches.push(tokio::spawn(async move {
+                model.search(number as usize).await.ok().map(|()| (second, due.elapsed()))
+            }));
+        }
+    }
+    let mut served = vec![Vec::new(); SECONDS as usize];
+    for (second, latency) in try_join_all(searches).await.unwrap().into_iter().flatten() {
+        served[second as usize].push(latency);
+    }
+    served
+}
+
+#[tokio::test(start_paused = true)]
+async fn many_roots_keep_a_shared_queue_short_and_busy() {
+    for percent in [200, 800] {
+        let served = offer(|_| percent, 0..0).await;
+        let settled = served[4..].concat();
+        assert!(settled.len() as u32 >= PEAK_PER_SECOND * (SECONDS - 4) * 9 / 10, "{percent}");
+        assert!(settled.iter().all(|latency| latency.as_millis() <= 300), "{percent}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn refusals_end_with_the_overload() {
+    let served = offer(|second| if second < 4 { 300 } else { 80 }, 0..0).await;
+    assert!(served[7..].iter().all(|second| second.len() as u32 == PEAK_PER_SECOND * 8 / 10));
+}
+
+#[tokio::test(start_paused = true)]
+async fn many_roots_serve_the_backlog_of_a_stall_in_full() {
+    let served = offer(|_| 80, 1..3).await;
+    assert!(served.iter().all(|second| second.len() as u32 == PEAK_PER_SECOND * 8 / 10));
+}
