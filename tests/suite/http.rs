@@ -271,6 +271,10 @@ fn status_and_health_follow_the_cluster() -> Result<()> {
         assert_eq!(http.get("/_cluster/health?wait_for_status=green&timeout=100ms")?.status, 408);
         let health = http.get("/_cluster/health?wait_for_status=yellow&timeout=2m")?.ok()?;
         assert_eq!(health["status"], "yellow");
+        assert!(
+            health["reasons"].to_string().contains(&format!("{name} did not report")),
+            "{health}"
+        );
         cluster.restart(name)?;
         cluster.wait_for_green()?;
     }

@@ -200,10 +200,11 @@ impl LoadDriver {
         let health = || async {
             let asked = now();
             let health = timeout(HEALTH_TIMEOUT, self.hosts.health()).await;
-            let health = health.ok().and_then(Result::ok).unwrap_or("unknown".into());
+            let (health, reasons) =
+                health.ok().and_then(Result::ok).unwrap_or(("unknown".into(), Value::Null));
             let changes = &mut audit.lock().health;
             if changes.last().is_none_or(|(_, last)| *last != health) {
-                println!("health is {health} at {asked:.0}");
+                println!("health is {health} at {asked:.0}: {reasons}");
                 changes.push((asked, health));
             }
         };

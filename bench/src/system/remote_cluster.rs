@@ -43,11 +43,12 @@ impl RemoteCluster {
         with_retries(|| wait_for_green(&self.http)).await
     }
 
-    /// Green, yellow or red.
-    pub async fn health(&self) -> Result<String> {
+    /// Green, yellow or red, and the reasons for it.
+    pub async fn health(&self) -> Result<(String, Value)> {
         let health = self.balancer.send(Method::GET, "/_cluster/health", String::new()).await?;
         let health: Value = serde_json::from_slice(&health)?;
-        Ok(health["status"].as_str().context("health has no status")?.into())
+        let status = health["status"].as_str().context("health has no status")?;
+        Ok((status.into(), health["reasons"].clone()))
     }
 
     /// As [`SystemUnderTest::counters`], which needs every node to be up.

@@ -12,6 +12,7 @@ use snapdex_protocol::to_node::GetNodeReport;
 use snapdex_schema::ErrorKind;
 use tokio::time::sleep;
 
+use super::health_reasons;
 use super::indexes::METADATA_PARAMETERS;
 use super::request::{HandlerResult, HttpRequest};
 use crate::metrics::{encode, render_cluster};
@@ -106,6 +107,7 @@ fn health_json(status: &ClusterStatus, timed_out: bool) -> Value {
         "active_shards_percent_as_number": active_percent,
         "disk_problems": disk_problems,
         "problems": status.problems,
+        "reasons": health_reasons::list(status),
     })
 }
 

@@ -10,6 +10,7 @@ mod cors;
 mod database;
 mod documents;
 mod filter_path;
+mod health_reasons;
 mod indexes;
 mod keys;
 mod maintenance;
