@@ -152,6 +152,10 @@ impl AdmissionControl {
     fn expect_room(&self, class: usize, delay: impl FnOnce() -> Duration) -> Result<bool> {
         let now = Instant::now();
         let mut state = self.state.lock();
+        if state.is_stalled(now) {
+            // The stall is ending. Its allowance is fixed now, before the backlog is admitted.
+            state.record_progress(now);
+        }
         let is_overloaded = state.has_refused_within(OVERLOAD_MEMORY, now);
         let is_busy =
             state.in_progress > MIN_CONCURRENCY.max(MIN_CONCURRENCY_PER_CORE * self.cores);
@@ -222,10 +226,17 @@ impl AdmissionState {
         self.last_refusal.is_some_and(|at| now < at + time)
     }
 
+    /// Whether no search has finished lately, though most are not waiting for their leaves.
+    fn is_stalled(&self, now: Instant) -> bool {
+        now >= self.last_progress + MIN_STALL
+            && self.in_progress >= MIN_STALLED_SEARCHES
+            && self.in_progress as u64 > 2 * self.admitted.iter().sum::<u64>()
+            && !self.has_refused_within(REFUSAL_MEMORY, now)
+    }
+
     fn allowance_at(&self, now: Instant) -> Duration {
         let elapsed = now.saturating_duration_since(self.last_progress);
-        let is_refusing = self.has_refused_within(REFUSAL_MEMORY, now);
-        if self.in_progress >= MIN_STALLED_SEARCHES && elapsed >= MIN_STALL && !is_refusing {
+        if self.is_stalled(now) {
             (self.allowance + elapsed * ALLOWANCE_PER_STALL).min(MAX_STALL_ALLOWANCE)
         } else {
             self.allowance.saturating_sub(elapsed / STALL_RECOVERY_FACTOR)
@@ -375,6 +386,15 @@ mod tests {
         };
         let windows = [(); 50].map(|()| admitted_at_once());
         assert_eq!([windows[0], windows[1], windows[49]], [8, 9, 100]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn searches_that_wait_for_their_leaves_are_not_stalled() {
+        let control = AdmissionControl::new(1);
+        let _flood: Vec<_> = (0..100).map(|_| SearchInProgressGuard::begin(&control)).collect();
+        let _sent = [(); 60].map(|()| control.admit(ANY, || Duration::ZERO).unwrap());
+        tokio::time::advance(Duration::from_secs(2)).await;
+        assert!(control.admit(ANY, || BURST_DELAYS.end).is_err());
     }
 
     #[tokio::test(start_paused = true)]

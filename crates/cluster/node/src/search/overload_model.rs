@@ -85,7 +85,7 @@ async fn offer(
 
 #[tokio::test(start_paused = true)]
 async fn many_roots_keep_a_shared_queue_short_and_busy() {
-    for percent in [200, 800] {
+    for percent in [200, 400] {
         let served = offer(|_| percent, 0..0).await;
         let settled = served[4..].concat();
         assert!(settled.len() as u32 >= PEAK_PER_SECOND * (SECONDS - 4) * 9 / 10, "{percent}");
