@@ -129,6 +129,7 @@ in the history, at the commit that its page names. Many things have since been r
 - [Row-level security](row-security.md)
 - [Exact percentiles, hits by group, and functions of scores](ranking-and-grouping.md)
 - [Scrolls, several indexes and other people's front ends](front-ends.md)
+- [The demo and the console](console.md)
 - [TLS from one secret](tls.md)
 - [Keys with a scope](scoped-keys.md)
 - [Fuzzing](fuzzing.md)

@@ -4,6 +4,7 @@
 //! that `dev`'s `cluster.json`. A request chooses one of a few fixed statements and gives its
 //! parameters. The reply has a token, with which the console searches as the transaction would.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -68,6 +69,8 @@ struct Transaction {
     token: Option<String>,
     /// The text of each statement, and how many rows it changed.
     statements: Vec<Value>,
+    /// The listings that it has updated, which the console marks as uncommitted.
+    updated_ids: BTreeSet<i64>,
 }
 
 impl DemoSellerArguments {
@@ -85,8 +88,9 @@ impl DemoSellerArguments {
 async fn describe(State(seller): State<Arc<Seller>>) -> Response {
     let mut transaction = seller.transaction.lock().await;
     transaction.take_if(|it| it.session.is_closed());
-    let open =
-        transaction.as_ref().map(|it| json!({"token": it.token, "statements": it.statements}));
+    let open = transaction.as_ref().map(
+        |it| json!({"token": it.token, "statements": it.statements, "updated_ids": it.updated_ids}),
+    );
     Json(json!({"transaction": open, "idle_seconds": seller.idle_seconds})).into_response()
 }
 
@@ -138,7 +142,12 @@ impl Seller {
         // The database keeps the time, so its locks are freed even if this process is paused.
         let idle = format!("SET idle_in_transaction_session_timeout = '{}s'", self.idle_seconds);
         session.batch_execute(&format!("{idle}; SET lock_timeout = '3s'; BEGIN")).await?;
-        Ok(Transaction { session, token: None, statements: Vec::new() })
+        Ok(Transaction {
+            session,
+            token: None,
+            statements: Vec::new(),
+            updated_ids: BTreeSet::new(),
+        })
     }
 }
 
@@ -147,10 +156,12 @@ impl Transaction {
         ensure!(self.statements.len() < MAX_STATEMENTS, "it may have {MAX_STATEMENTS} statements");
         let (sql, parameters): (_, &[&(dyn ToSql + Sync)]) = match write {
             Write::Edit { id, title, price } => {
+                self.updated_ids.insert(*id);
                 ("UPDATE listings SET title = $1, price = $2 WHERE id = $3", &[title, price, id])
             }
             Write::Delete { id } => ("DELETE FROM listings WHERE id = $1", &[id]),
             Write::HalvePrices { ids } => {
+                self.updated_ids.extend(ids);
                 ("UPDATE listings SET price = price / 2 WHERE id = ANY($1)", &[ids])
             }
             Write::CloseShop { seller_id } => {

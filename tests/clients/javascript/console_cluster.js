@@ -25,11 +25,12 @@ try {
   await page.waitForSelector("#no-index");
   await expectTexts("nav a:visible", ["Search", "Cluster"]);
 
-  sql(`CREATE TABLE books (id bigint PRIMARY KEY, title text, author text, pages integer, in_print boolean);
-    INSERT INTO books VALUES (1, 'The <i>Whale</i>', '<u>Melville</u>', 600, true),
-      (2, 'The Sea-Wolf', 'London', 350, true), (3, 'White Fang', 'London', 250, false)`);
+  sql(`CREATE TABLE books (id bigint PRIMARY KEY, title text, author text, pages integer, in_print boolean, work_id bigint);
+    INSERT INTO books VALUES (1, 'The <i>Whale</i>', '<u>Melville</u>', 600, true, 9007199254740993),
+      (2, 'The Sea-Wolf', 'London', 350, true, NULL), (3, 'White Fang', 'London', 250, false, NULL)`);
   sql(`SELECT snapdex.create_index('books', '{"settings": {"number_of_shards": 2}, "mappings": {"properties": {
-    "title": {"type": "text"}, "author": {"type": "keyword"}, "pages": {"type": "integer"}, "in_print": {"type": "boolean"}}}}')`);
+    "title": {"type": "text"}, "author": {"type": "keyword"}, "pages": {"type": "integer"},
+    "in_print": {"type": "boolean"}, "work_id": {"type": "long"}}}}')`);
   await expectTexts("#results legend", ["author", "pages", "in_print"]);
   await page.click("#results [title=London]");
   await expectTexts("#results h3", ["The Sea-Wolf", "White Fang"]);
@@ -38,7 +39,7 @@ try {
 
   await page.reload();
   await page.fill("#words", "whlae");
-  await expectTexts("#results h3, #results dd", ["The <i>Whale</i>", "<u>Melville</u>", "600", "true"]);
+  await expectTexts("#results h3, #results dd", ["The <i>Whale</i>", "<u>Melville</u>", "600", "true", "9007199254740993"]);
   await expectTexts("#results :is(mark, i, u)", ["Whale"]);
   await expectToFitTheWindow();
 

@@ -96,6 +96,8 @@ try {
 
   sql(`DELETE FROM listings WHERE id = ${edited}`);
   await expectPanes({ seller: [], shopper: [], report: [] });
+  await page.fill("#demo-words", "leather hikin");
+  await expectTexts("#shopper .hit:first-child mark", ["leather", "hiking"]);
   assert.deepEqual(errors, []);
 } finally {
   await browser.close();

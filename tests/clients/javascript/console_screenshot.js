@@ -2,6 +2,7 @@
 //
 //   snapdex dev --postgres --demo 100000 --dir DIR &
 //   node tests/clients/javascript/console_screenshot.js DIR docs/console.png
+//   pngquant --nofs --force --ext .png docs/console.png
 import { readFileSync } from "node:fs";
 import { openBrowser } from "./browser.js";
 

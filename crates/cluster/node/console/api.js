@@ -55,9 +55,20 @@ export function send(method, path, body) {
  */
 export async function request(method, path, body) {
   const response = await send(method, path, JSON.stringify(body));
-  const reply = await response.json();
+  const reply = JSON.parse(await response.text(), keepLongIntegers);
   if (!response.ok) throw new HttpError(response.status, reply.error?.reason ?? response.statusText);
   return reply;
+}
+
+/**
+ * Keeps the digits of a `bigint` that a JavaScript number would round, as a string.
+ * @param {string} _key
+ * @param {unknown} value
+ * @param {{source?: string}} [context]
+ */
+function keepLongIntegers(_key, value, context) {
+  const source = context?.source ?? "";
+  return /^-?\d+$/.test(source) && !Number.isSafeInteger(value) ? source : value;
 }
 
 /**

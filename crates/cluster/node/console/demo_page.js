@@ -11,26 +11,20 @@ import { search, searchBody } from "./search.js";
 
 /**
  * @typedef {object} Seller
- * @property {{token: string, statements: {sql: string, rows: number}[]} | null} transaction
+ * @property {{token: string, statements: {sql: string, rows: number}[], updated_ids: number[]} | null} transaction
  * @property {number} idle_seconds
  *
- * @typedef {SearchResponse & {differences: Map<string, "changed" | "gone">}} PaneResult
+ * @typedef {SearchResponse & {differences: Map<string, string>}} PaneResult
  */
 
 export const SELLER_PATH = "_demo/seller";
 const HITS = 4;
 const MAX_HALVED = 10_000;
-/** What each pane calls a hit that is changed, or gone, at a fresh snapshot. */
-const DIFFERENCE_LABELS = {
-  seller: { changed: "uncommitted", gone: "since removed" },
-  shopper: undefined,
-  report: { changed: "since changed", gone: "since removed" },
-};
 
 const words = byId("demo-words", HTMLInputElement);
 const form = {
   index: "",
-  fields: ["title^3", "description", "brand.text", "category.text", "seller.text", "colours.text"],
+  fields: ["title^3", "title.unstemmed^2", "description", "brand.text", "category.text", "seller.text", "colours.text"],
   facets: [
     new Facet("Price", "price", rangesAround([5000, 10_000, 20_000], dollars)),
     new Facet("Brand", "brand", 4),
@@ -40,13 +34,14 @@ const form = {
 /** @type {Promise<string> | undefined} The token of the report's snapshot. */
 let pin;
 let hasTransaction = false;
+let lastAction = Promise.resolve();
 
 const refresh = newestOnly(
   async () => {
     /** @type {Promise<Seller>} */
     const seller = request("GET", SELLER_PATH);
     pin ??= pinPresent();
-    return Promise.allSettled([seller, seller.then((it) => searchAt(it.transaction?.token)), searchAt(), pin.then(searchAt)]);
+    return Promise.allSettled([seller, seller.then((it) => searchAt(it.transaction?.token, it.transaction?.updated_ids)), searchAt(), pin.then(searchAt)]);
   },
   ([state, seller, shopper, report]) => {
     if (state.status === "fulfilled") showTransaction(state.value);
@@ -74,17 +69,19 @@ export function openDemoPage(index) {
 }
 
 /**
- * Runs what a button does, and shows the outcome.
+ * Runs what a button does, and shows the outcome. Actions take turns, so that a commit follows its edits.
  * @param {() => Promise<void>} action
  */
 async function act(action) {
   show(byId("demo-error"));
-  await action().catch((error) => show(byId("demo-error"), reason(error)));
+  lastAction = lastAction.then(action).catch((error) => show(byId("demo-error"), reason(error)));
+  await lastAction;
   await refresh();
 }
 
 /** @param {string | object} body */
 async function command(body) {
+  // If this ends the transaction, no notice should say that it was left idle.
   await request("POST", SELLER_PATH, body).finally(() => (hasTransaction = false));
   show(byId("demo-error"));
 }
@@ -118,23 +115,30 @@ function unpin() {
 
 /**
  * @param {string} [token]
+ * @param {number[]} [ownIds] The rows that the token's transaction has updated.
  * @returns {Promise<PaneResult>}
  */
-async function searchAt(token) {
+async function searchAt(token, ownIds = []) {
   const body = await searchBody(form, words.value, token);
   const aggs = { ...body.aggs, results: { filter: body.post_filter, aggs: { mean: { avg: { field: "price" } } } } };
   const response = await search(form.index, { ...body, aggs, size: HITS });
-  return { ...response, differences: token ? await compareWithPresent(response.hits.hits) : new Map() };
+  return { ...response, differences: token ? await compareWithPresent(response.hits.hits, ownIds) : new Map() };
 }
 
-/** @param {Hit[]} hits */
-async function compareWithPresent(hits) {
+/**
+ * Labels each hit that differs from its row at a fresh snapshot.
+ * @param {Hit[]} hits
+ * @param {number[]} ownIds
+ */
+async function compareWithPresent(hits, ownIds) {
   const present = await search(form.index, { query: { ids: { values: hits.map((hit) => hit._id) } } });
   /** @type {PaneResult["differences"]} */
   const differences = new Map();
   for (const { _id, _source } of hits) {
     const now = present.hits.hits.find((hit) => hit._id === _id);
-    if (JSON.stringify(now?._source) !== JSON.stringify(_source)) differences.set(_id, now ? "changed" : "gone");
+    if (ownIds.includes(Number(_id))) differences.set(_id, "uncommitted");
+    else if (!now) differences.set(_id, "since removed");
+    else if (JSON.stringify(now._source) !== JSON.stringify(_source)) differences.set(_id, "since changed");
   }
   return differences;
 }
@@ -152,7 +156,7 @@ function showTransaction({ transaction, idle_seconds }) {
 }
 
 /**
- * @param {keyof typeof DIFFERENCE_LABELS} pane
+ * @param {"seller" | "shopper" | "report"} pane
  * @param {PromiseSettledResult<PaneResult>} outcome
  * @param {SearchResponse} [baseline] The shopper's response. Figures that differ from it are marked.
  */
@@ -166,9 +170,8 @@ function showPane(pane, outcome, baseline) {
   const total = figure("total", (of) => count(of.hits.total.value, "result"));
   const mean = figure("mean", (of) => dollars(of.aggregations.results.mean.value));
   const listings = response.hits.hits.map((hit) => {
-    const difference = response.differences.get(hit._id);
     const actions = pane === "seller" && renderActions(hit, form.index === "catalogue", write);
-    return renderListing(hit, difference && DIFFERENCE_LABELS[pane]?.[difference], actions);
+    return renderListing(hit, response.differences.get(hit._id), actions);
   });
   show(
     results,

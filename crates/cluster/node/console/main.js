@@ -51,8 +51,9 @@ async function findDemo() {
     await request("GET", SELLER_PATH);
     return "open";
   } catch (error) {
-    if (!(error instanceof HttpError)) throw error;
-    return needsAnotherKey(error) ? "locked" : "absent";
+    if (needsAnotherKey(error)) return "locked";
+    if (error instanceof HttpError && error.status === 400) return "absent";
+    throw error;
   }
 }
 

@@ -6,6 +6,7 @@ import { request } from "./api.js";
 import { element } from "./dom.js";
 
 const MAX_WORDS = 12;
+const MAX_SHOWN_LENGTH = 300;
 // These private-use characters surround each match, in place of HTML's tags.
 const MARK_START = "\uE000";
 const MARK_END = "\uE001";
@@ -42,7 +43,7 @@ export async function searchBody(form, text, token) {
     query: await wordsQuery(form, text, pit),
     post_filter: ticked(),
     aggs: Object.fromEntries(aggs),
-    highlight: { pre_tags: [MARK_START], post_tags: [MARK_END], number_of_fragments: 1, fragment_size: 300, fields: { "*": {} } },
+    highlight: { pre_tags: [MARK_START], post_tags: [MARK_END], number_of_fragments: 1, fields: { "*": {} } },
   };
 }
 
@@ -83,8 +84,19 @@ export function highlighted(hit, field) {
   if (typeof value === "object") {
     return [[value].flat().map((item) => (typeof item === "object" ? JSON.stringify(item) : item)).join(", ")];
   }
-  const fragments = Object.entries(hit.highlight ?? {}).find(([name]) => name === field || name.startsWith(`${field}.`));
-  if (!fragments) return [String(value)];
-  const parts = fragments[1][0].split(new RegExp(`${MARK_START}(.*?)${MARK_END}`, "s"));
+  const highlights = Object.entries(hit.highlight ?? {}).filter(([name]) => name === field || name.startsWith(`${field}.`));
+  // Of a field and its subfields, the one with the most marks has the longest fragment.
+  const [fragment = ""] = highlights.flatMap(([, fragments]) => fragments).sort((a, b) => b.length - a.length);
+  const parts = withFragment(String(value), fragment).split(new RegExp(`${MARK_START}(.*?)${MARK_END}`, "s"));
   return parts.map((part, at) => (at % 2 ? element("mark", "", part) : part));
+}
+
+/**
+ * A short text with its marked fragment put in place, or an excerpt of a long one.
+ * @param {string} text
+ * @param {string} fragment
+ */
+function withFragment(text, fragment) {
+  if (text.length > MAX_SHOWN_LENGTH) return fragment ? `… ${fragment} …` : `${text.slice(0, MAX_SHOWN_LENGTH)}…`;
+  return text.replace(fragment.replaceAll(MARK_START, "").replaceAll(MARK_END, ""), () => fragment);
 }

@@ -1,4 +1,4 @@
-//! Larkspur, an imaginary marketplace: the data and traffic of the demo and the benchmark.
+//! Larkspur, an imaginary marketplace: the data and traffic of the benchmark.
 //!
 //! Nothing is stored. A listing is a pure function of the seed, the size of the catalogue and its
 //! id, so any number of threads can load a table, and a search can borrow its words from a listing

@@ -27,7 +27,7 @@ pub struct DemoArguments {
     /// Fill that catalogue with the benchmark's listings, whose words are made up
     // A million different words load an index as real text does, which the shop's few hundred do
     // not. It is off because nobody can read them. Turn it on to measure. See journal/console.md.
-    #[arg(long, requires = "demo")]
+    #[arg(long, requires = "demo", env = "SNAPDEX_BENCHMARK_DATA")]
     benchmark_data: bool,
 }
 

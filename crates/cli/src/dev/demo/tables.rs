@@ -109,7 +109,8 @@ pub fn shop_with_view(shop: ShopCatalogue) -> LoadPlan {
 
 fn listing_fields() -> Value {
     json!({
-        "title": {"type": "text", "analyzer": "english"},
+        // "hikin" is the start of "hiking", but not of its stem.
+        "title": {"type": "text", "analyzer": "english", "fields": {"unstemmed": {"type": "text"}}},
         "description": {"type": "text", "analyzer": "english"},
         "category": searchable_keyword(),
         "brand": searchable_keyword(),
