@@ -90,6 +90,26 @@ pub extern "C-unwind" fn snapdex_standby(_argument: pg_sys::Datum) {
     standby::run();
 }
 
+#[pg_guard]
+#[unsafe(no_mangle)]
+pub unsafe extern "C-unwind" fn snapdex_writer_scan(
+    segment: *mut pg_sys::dsm_segment,
+    contents: *mut pg_sys::shm_toc,
+) {
+    // SAFETY: this is that task's entry point.
+    unsafe { pg::parallel::serve::<backend::earlier_writers::WriterScan>(segment, contents) }
+}
+
+#[pg_guard]
+#[unsafe(no_mangle)]
+pub unsafe extern "C-unwind" fn snapdex_backfill_scan(
+    segment: *mut pg_sys::dsm_segment,
+    contents: *mut pg_sys::shm_toc,
+) {
+    // SAFETY: this is that task's entry point.
+    unsafe { pg::parallel::serve::<backend::backfill::BackfillScan>(segment, contents) }
+}
+
 #[pg_extern]
 fn create_index(table: &[u8], body: &[u8]) {
     indexes::create(text(table), text(body));

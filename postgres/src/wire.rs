@@ -5,8 +5,9 @@
 //! later request cancels a pending call, and a late reply is recognised by its number.
 
 use serde::{Deserialize, Serialize};
-use snapdex_link::Token;
+use snapdex_link::{BackfillChunk, Token};
 use snapdex_mvcc::{Command, Generation, Incarnation, RolledBackCommands, Snapshot};
+use snapdex_protocol::status::BackfillProgress;
 use snapdex_protocol::to_database::IndexCatalogueEntry;
 use snapdex_schema::{IndexDefinition, Key, Row, Value};
 
@@ -31,10 +32,10 @@ pub enum Request {
     /// The changes that follow are this writer's.
     Begin(Xid),
     Change(Generation, Command, Change),
-    /// A row of the build that the last [`Call::Create`] began, and its routing value.
-    BackfillRow(Value, Row),
-    /// The rows so far must be in the shards before any that follow.
-    BackfillBarrier,
+    /// Rows of the build that the last [`Call::Create`] began.
+    Backfill(BackfillChunk),
+    /// How far that build has got.
+    BackfillProgress(BackfillProgress),
     /// A checked row of the catalogue, for [`Call::CompleteCatalogue`].
     CatalogueRow(Box<CatalogueRow>),
     /// The commands from this one on are undone, with any build that was under way.

@@ -165,7 +165,17 @@ fn index(index: &IndexStatus) -> String {
         "shard,health,node,part,lag,live,pinned,removable,unresolved,side records,segments,disk";
     let name = &index.name;
     let generation = index.generation;
-    format!("Index {name} (generation {generation}): {shards}, {rows}\n{}", table(header, replicas))
+    let build = index.build.map_or(String::new(), |it| {
+        format!(
+            ", being built: {:.0}% read, {}",
+            (it.scanned * 100.0).floor(),
+            count(it.rows, "row")
+        )
+    });
+    format!(
+        "Index {name} (generation {generation}): {shards}, {rows}{build}\n{}",
+        table(header, replicas)
+    )
 }
 
 fn replica_row(shard: &ShardStatus, replica: &ReplicaStatus) -> Vec<String> {

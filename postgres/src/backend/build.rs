@@ -9,32 +9,28 @@
 //! builder's own earlier changes go in the backfill, since they cannot be undone without undoing
 //! the build.
 //!
-//! A partitioned table's partitions, or a view's tables, are all scanned at B, one after the other.
+//! A partitioned table's partitions, or a view's tables, are all scanned at B.
 //!
 //! A REPEATABLE READ builder goes on reading at a snapshot from before B. It *rewinds* the backfill:
 //! it sends, as changes of its own that are never committed, whatever turns B's rows into those of
 //! its snapshot. It then searches at B.
 
 use std::cmp::Ordering;
-use std::time::{Duration, Instant};
 
 use snapdex_link::RewindAllowance;
 use snapdex_mvcc::{self as mvcc, Generation};
-use snapdex_schema::{IndexDefinition, Mapping, Result};
+use snapdex_schema::{IndexDefinition, Result};
 
-use super::announcements;
-use super::connection::Connection;
 use super::heap::{Heap, versions};
 use super::index_changes::{BuiltGeneration, Rewind};
 use super::session::BackendSession;
+use super::{announcements, backfill, earlier_writers};
 use crate::catalogue::{self, FeedId, IndexDescriptor};
 use crate::index_name::{IndexName, qualify};
 use crate::index_projection::IndexProjection;
 use crate::pg::transaction::{self, Isolation};
 use crate::pg::{BuildProgress, PartitionIdentity, Snapshot, Table, Tid};
-use crate::wire::{Call, Change, Request};
-
-const NOTICE_INTERVAL: Duration = Duration::from_secs(1);
+use crate::wire::{Call, Change};
 
 /// The inputs of a build. The caller's lock keeps other builds and every `ALTER` off the table
 /// and its partitions.
@@ -77,12 +73,12 @@ impl IndexBuild<'_> {
         session.transaction.index_changes.record_begun(generation);
         let progress = BuildProgress::start(table.id());
         let heaps = Heap::all(table, &projection);
-        heaps.iter().for_each(Heap::wait_for_writers);
+        earlier_writers::wait(&heaps);
         transaction::next_command();
 
         let snapshot = Snapshot::latest();
         let connection = session.connection()?;
-        send_backfill(connection, &heaps, &snapshot, &definition.mapping, &progress)?;
+        backfill::send(connection, &heaps, &snapshot, &definition, &progress)?;
         let scanned = snapshot.to_pg_snapshot();
         let (backfill, allowance) = connection.call(Call::CompleteBackfill(scanned.clone()))?;
         let rebuilt_at = predecessor.map(|_| scanned.clone());
@@ -123,39 +119,6 @@ impl IndexBuild<'_> {
         announcements::write_row(table.id(), Some((body, &descriptor)));
         Ok(())
     }
-}
-
-fn send_backfill(
-    connection: &mut Connection,
-    heaps: &[Heap],
-    snapshot: &Snapshot,
-    mapping: &Mapping,
-    progress: &BuildProgress,
-) -> Result<()> {
-    let pages: u64 = heaps.iter().map(|heap| u64::from(heap.table.pages())).sum();
-    let mut earlier_pages = 0;
-    let mut rows = 0;
-    let mut next_notice = Instant::now() + NOTICE_INTERVAL;
-    for (number, heap) in (1..).zip(heaps) {
-        if mapping.joins.is_some() && number == heaps.len() {
-            connection.queue(&Request::BackfillBarrier);
-        }
-        heap.read_rows(snapshot, |page, routing, row| {
-            connection.queue(&Request::BackfillRow(routing, row));
-            rows += 1;
-            if rows % 256 == 0 {
-                let expected = rows * pages / (earlier_pages + u64::from(page) + 1);
-                progress.scanned(rows, expected);
-                if Instant::now() >= next_notice {
-                    progress.notify(rows, expected);
-                    next_notice = Instant::now() + NOTICE_INTERVAL;
-                }
-            }
-            connection.flush_if_full()
-        })?;
-        earlier_pages += u64::from(heap.table.pages());
-    }
-    Ok(())
 }
 
 /// The versions in which a transaction's only snapshot differs from a later one that was scanned.

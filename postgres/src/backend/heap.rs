@@ -1,12 +1,17 @@
 //! Reading all the rows of a table that has no partitions, or of one partition, for an index.
 
+use std::ops::Range;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
 use snapdex_schema::{Key, Result, Row, Value, joins};
 
 use super::view_rows::ViewRows;
 use crate::error::refuse;
-use crate::index_projection::IndexProjection;
+use crate::index_projection::{IndexProjection, ViewProjection};
 use crate::pg::{
-    LockMode, PrimaryKeyCheck, RunningTransactions, Snapshot, Table, TableId, Tid, Tuple,
+    HeapScan, KeyCollector, KeyHasher, LockMode, PrimaryKeyCheck, ScannedKeys, Snapshot, Table,
+    TableId, Tid, Tuple,
 };
 use crate::projection::{HeapProjection, Projection};
 
@@ -16,6 +21,13 @@ pub struct Heap {
     /// Where the index's values are in those rows. For a view's table, it has only the key.
     pub projection: Projection,
     view_rows: Option<ViewRows>,
+}
+
+/// What another process needs to read a [`Heap`] in the same way.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct HeapLayout {
+    projection: Projection,
+    in_view: Option<(Arc<ViewProjection>, joins::TableId)>,
 }
 
 impl Heap {
@@ -51,6 +63,21 @@ impl Heap {
         Heap { table, projection, view_rows: None }
     }
 
+    pub fn with_layout(table: Table, HeapLayout { projection, in_view }: HeapLayout) -> Heap {
+        let view_rows = in_view.map(|(view, id)| ViewRows::new(&table, &view, id));
+        Heap { table, projection, view_rows }
+    }
+
+    pub fn layout(&self) -> HeapLayout {
+        let in_view = self.view_rows.as_ref().map(ViewRows::source);
+        HeapLayout { projection: self.projection.clone(), in_view }
+    }
+
+    /// Whether a parallel worker may read its rows.
+    pub fn is_parallel_safe(&self) -> bool {
+        self.view_rows.as_ref().is_none_or(ViewRows::is_parallel_safe)
+    }
+
     /// The routing value and the contents of one of its rows, unless the index leaves that out.
     pub fn version(&self, tuple: &Tuple) -> Result<Option<(Value, Row)>> {
         match &self.view_rows {
@@ -67,40 +94,44 @@ impl Heap {
         }
     }
 
-    /// Waits for the other transactions that have written it so far. They are found by their locks,
-    /// and by their ids in its pages, because a cursor that fails releases its locks. That pass also
-    /// checks for changes that this server has not made: see [`RunningTransactions`].
-    pub fn wait_for_writers(&self) {
-        let running = RunningTransactions::find(&self.table).unwrap_or_else(|change| {
-            refuse!(
-                DATA_CORRUPTED,
-                "cannot index \"{}\", because its {change}; the table is newer than the WAL, as \
-                 it can be in a plain copy of a running server, so restore a proper backup, or \
-                 check its rows and copy them into a new table",
-                self.table.name()
-            );
-        });
-        self.table.id().wait_for_writers();
-        running.wait();
-    }
-
-    /// Calls `visit` with the page, the routing value and the contents of each row that `snapshot`
-    /// sees. It then fails if the primary key has not kept them unique.
+    /// Calls `visit` with the routing value and the contents of each row that `snapshot` sees. It
+    /// then fails if the primary key has not kept them unique.
     pub fn read_rows(
         &self,
         snapshot: &Snapshot,
-        mut visit: impl FnMut(u32, Value, Row) -> Result<()>,
+        visit: impl FnMut(Value, Row) -> Result<()>,
     ) -> Result<()> {
-        let Heap { table, projection, .. } = self;
-        let mut scan = table.scan(snapshot);
-        let mut keys = PrimaryKeyCheck::new(table, projection.key_columns());
+        let hasher = KeyHasher::random();
+        let pages = 0..self.table.pages();
+        let keys = self.read_pages(&mut self.table.scan(snapshot), pages, hasher, visit)?;
+        self.expect_unique_keys(hasher, vec![keys]);
+        Ok(())
+    }
+
+    /// The same for some pages only. It returns their keys for [`Heap::expect_unique_keys`].
+    pub fn read_pages(
+        &self,
+        scan: &mut HeapScan,
+        pages: Range<u32>,
+        hasher: KeyHasher,
+        mut visit: impl FnMut(Value, Row) -> Result<()>,
+    ) -> Result<ScannedKeys> {
+        scan.restart_at(pages.clone());
+        let mut keys = KeyCollector::new(&self.table, pages, hasher);
         while let Some(tuple) = scan.next() {
-            keys.add(&tuple, &projection.key(&tuple)?);
+            keys.add(&tuple, &self.projection.key(&tuple)?);
             if let Some((routing, row)) = self.version(&tuple)? {
-                visit(tuple.tuple_id().0, routing, row)?;
+                visit(routing, row)?;
             }
         }
-        if let Some(damage) = keys.find_damage() {
+        Ok(keys.finish())
+    }
+
+    /// Fails unless the primary key has each of the keys once. They are those of all the pages.
+    pub fn expect_unique_keys(&self, hasher: KeyHasher, keys: Vec<ScannedKeys>) {
+        let Heap { table, projection, .. } = self;
+        let check = PrimaryKeyCheck::new(table, projection.key_columns(), hasher, keys);
+        if let Some(damage) = check.find_damage() {
             refuse!(
                 INDEX_CORRUPTED,
                 "cannot index \"{}\", because its primary key {damage}; the table or one of its SQL \
@@ -108,7 +139,6 @@ impl Heap {
                 table.name()
             );
         }
-        Ok(())
     }
 }
 

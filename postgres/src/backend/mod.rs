@@ -10,16 +10,19 @@
 //! can be cancelled. A backend that touches no indexed table never waits for Snapdex.
 
 pub mod announcements;
+pub mod backfill;
 mod build;
 pub mod capture;
 pub mod catalogue_reader;
 mod command_numbering;
 mod concurrent_overwrites;
 mod connection;
+pub mod earlier_writers;
 mod heap;
 mod index_changes;
 pub mod indexes;
 mod naming;
+mod page_ranges;
 mod partition_changes;
 pub mod partitions;
 pub mod rebuilder;

@@ -26,7 +26,7 @@ use super::heap::{self, Heap};
 use super::index_changes::IndexChanges;
 use super::partition_changes::{PartitionChange, PartitionScan};
 use super::session::BackendSession;
-use super::{refuse_change, with_session};
+use super::{earlier_writers, refuse_change, with_session};
 use crate::catalogue::{self, IndexDescriptor};
 use crate::error::OrRaise;
 use crate::pg::transaction::{self, Isolation};
@@ -234,7 +234,7 @@ fn send_rows(index: &IndexDescriptor, partition: Table, direction: Direction) ->
     if heap.table.pages() == 0 {
         return Followed::Yes;
     }
-    heap.wait_for_writers();
+    earlier_writers::wait(std::slice::from_ref(&heap));
     let cid = transaction::use_command();
     let snapshot = Snapshot::latest();
     let send = |session: &mut BackendSession| {
@@ -243,7 +243,7 @@ fn send_rows(index: &IndexDescriptor, partition: Table, direction: Direction) ->
         }
         let mut send = |change| session.send(index.generation, cid, change);
         if direction == Direction::Adding {
-            heap.read_rows(&snapshot, |_, routing, row| send(Change::Version(routing, row)))?;
+            heap.read_rows(&snapshot, |routing, row| send(Change::Version(routing, row)))?;
         } else {
             let Heap { table, projection, .. } = &heap;
             let mut scan = table.scan(&snapshot);

@@ -27,6 +27,15 @@ impl ViewRows {
         ViewRows { view: view.clone(), id, reader }
     }
 
+    /// The view, and the table's place in it.
+    pub fn source(&self) -> (Arc<ViewProjection>, joins::TableId) {
+        (self.view.clone(), self.id)
+    }
+
+    pub fn is_parallel_safe(&self) -> bool {
+        self.view.tables[self.id.index()].rest.is_parallel_safe()
+    }
+
     /// What the cluster holds of a row. It holds nothing of one that can be in no document.
     pub fn version(&self, table: &Table, tuple: &Tuple) -> Result<Option<(Value, Row)>> {
         self.read(table, tuple)?.map_or(Ok(None), |row| self.encode(table, row))

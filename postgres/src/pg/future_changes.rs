@@ -19,27 +19,39 @@ use std::collections::BTreeSet;
 use std::ptr::null_mut;
 
 use pgrx::pg_sys;
+use serde::{Deserialize, Serialize};
 
 use super::heap_page::PageChanges;
 use super::{ChangedRowCounts, Snapshot, Table, transaction, wal};
 use crate::xid::Xid;
 
 /// The other transactions that a table's rows name, and that had not ended when it was read.
+#[derive(Default, Serialize, Deserialize)]
 pub struct RunningTransactions(BTreeSet<Xid>);
 
+impl Table {
+    /// Whether this transaction's id in a row can be real. A parallel worker cannot tell.
+    pub fn may_have_own_changes(&self) -> bool {
+        self.id().is_locked_for_writing()
+            || ChangedRowCounts::has_any(self.id())
+            || self.has_new_storage()
+    }
+}
+
 impl RunningTransactions {
-    /// Reads the whole table, which the caller's lock keeps `VACUUM` from shortening. An error says
-    /// what it has that this server cannot have written.
-    pub fn find(table: &Table) -> Result<RunningTransactions, String> {
-        let snapshot = Snapshot::latest();
-        let may_have_written = table.id().is_locked_for_writing()
-            || ChangedRowCounts::has_any(table.id())
-            || table.has_new_storage();
+    /// Finds those that `snapshot` takes to be running, in some pages of a table that the builder's
+    /// lock keeps `VACUUM` from shortening. An error says what this server cannot have written.
+    pub fn find(
+        table: &Table,
+        pages: impl Iterator<Item = u32>,
+        snapshot: &Snapshot,
+        may_have_written: bool,
+    ) -> Result<RunningTransactions, String> {
         // SAFETY: it only allocates, in the current memory context.
         let strategy =
             unsafe { pg_sys::GetAccessStrategy(pg_sys::BufferAccessStrategyType::BAS_BULKREAD) };
         let mut running = BTreeSet::new();
-        for page in 0..table.pages() {
+        for page in pages {
             pgrx::check_for_interrupts!();
             // Each counter is read after the page, so it is beyond whatever a real writer put there.
             let PageChanges { lsn, mut xids, multixacts, .. } = read_page(table, page, strategy);
@@ -74,6 +86,10 @@ impl RunningTransactions {
         // SAFETY: we allocated it, and no buffer is pinned through it.
         unsafe { pg_sys::FreeAccessStrategy(strategy) };
         Ok(RunningTransactions(running))
+    }
+
+    pub fn extend(&mut self, more: RunningTransactions) {
+        self.0.extend(more.0);
     }
 
     /// Waits until they have all ended.

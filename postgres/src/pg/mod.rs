@@ -27,6 +27,7 @@ mod joint_locks;
 mod lock_reserve;
 mod logged_changes;
 mod managed_tables;
+pub mod parallel;
 mod partitions;
 mod planner;
 mod planner_support;
@@ -76,7 +77,9 @@ pub use self::logged_changes::LoggedChange;
 pub use self::partitions::{PartitionIdentity, Partitions};
 pub use self::planner::install_planner_hook;
 pub use self::planner_support::planned_first_argument;
-pub use self::primary_key_check::{PrimaryKeyCheck, is_only_row_with_key};
+pub use self::primary_key_check::{
+    KeyCollector, KeyHasher, PrimaryKeyCheck, ScannedKeys, is_only_row_with_key,
+};
 pub use self::progress::BuildProgress;
 pub use self::replication_slot::ReplicationSlot;
 pub use self::row_counts::ChangedRowCounts;
@@ -90,7 +93,7 @@ pub use self::snapshot::{
     processes,
 };
 use self::sql_type::{SqlType, StoredType};
-pub use self::table::{LockMode, Table, TableId};
+pub use self::table::{HeapScan, LockMode, Table, TableId};
 pub use self::table_file::TableFile;
 pub use self::table_identity::{
     TableIdentity, TableStorage, has_own_catalogue_rows, is_source_of_identity, lock_definitions,

@@ -11,10 +11,12 @@
 //! From then on, each write looks its own new row up in the B-tree: see [`is_only_row_with_key`].
 
 use std::cmp::Ordering;
-use std::hash::{BuildHasher, RandomState};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, RandomState};
+use std::ops::Range;
 
 use pgrx::itemptr::item_pointer_get_both;
 use pgrx::pg_sys;
+use serde::{Deserialize, Serialize};
 use snapdex_schema::{Key, PrimaryKey, Result};
 
 use super::sql_type::StoredType;
@@ -33,10 +35,31 @@ const MAX_ROWS_PER_PAGE: usize = pg_sys::BLCKSZ as usize / size_of::<pg_sys::Hea
 pub struct PrimaryKeyCheck<'a> {
     table: &'a Table,
     columns: &'a [MappedColumn],
-    /// It has a random seed, so nobody can choose keys that cancel out.
-    hasher: RandomState,
+    hasher: KeyHasher,
+    /// In the order of their pages. All but the last are equally long.
+    ranges: Vec<ScannedKeys>,
+}
+
+/// It has a random seed, so nobody can choose keys that cancel out.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct KeyHasher {
+    seed: u64,
+}
+
+/// The rows that a scan has found in a range of pages.
+#[derive(Serialize, Deserialize)]
+pub struct ScannedKeys {
+    pages: Range<u32>,
     sum: u64,
+    /// Its pages are counted from the first of the range.
     tuple_ids: TupleIdBitmap,
+}
+
+/// Makes [`ScannedKeys`].
+pub struct KeyCollector<'a> {
+    table: &'a Table,
+    hasher: KeyHasher,
+    keys: ScannedKeys,
     /// The last page that had a heap-only tuple, and the root of each HOT chain in that page.
     roots: Option<(u32, [u16; MAX_ROWS_PER_PAGE])>,
 }
@@ -50,57 +73,50 @@ struct IndexEntry<'a> {
 }
 
 /// A bitmap of TIDs, which are added in the order of their pages.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 struct TupleIdBitmap {
     /// Where each page's words begin.
     starts: Vec<usize>,
     words: Vec<u64>,
 }
 
-impl<'a> PrimaryKeyCheck<'a> {
-    /// `columns` are those of the table's key.
-    pub fn new(table: &'a Table, columns: &'a [MappedColumn]) -> PrimaryKeyCheck<'a> {
-        let hasher = RandomState::new();
-        PrimaryKeyCheck {
-            table,
-            columns,
-            hasher,
-            sum: 0,
-            tuple_ids: TupleIdBitmap::default(),
-            roots: None,
-        }
+impl KeyHasher {
+    pub fn random() -> KeyHasher {
+        KeyHasher { seed: RandomState::new().hash_one(()) }
     }
 
-    /// Adds the next row of a scan of the table.
+    fn hash(self, key: &Key, tuple_id: TupleId) -> u64 {
+        BuildHasherDefault::<DefaultHasher>::new().hash_one((self.seed, key, tuple_id))
+    }
+}
+
+impl ScannedKeys {
+    pub fn pages(&self) -> u32 {
+        self.pages.end - self.pages.start
+    }
+
+    pub fn rows(&self) -> u64 {
+        self.tuple_ids.words.iter().map(|word| u64::from(word.count_ones())).sum()
+    }
+}
+
+impl<'a> KeyCollector<'a> {
+    pub fn new(table: &'a Table, pages: Range<u32>, hasher: KeyHasher) -> KeyCollector<'a> {
+        let keys = ScannedKeys { pages, sum: 0, tuple_ids: TupleIdBitmap::default() };
+        KeyCollector { table, hasher, keys, roots: None }
+    }
+
+    /// Adds the next row of a scan of the pages.
     pub fn add(&mut self, tuple: &Tuple, key: &Key) {
-        let tuple_id = self.indexed_tuple_id(tuple);
-        self.tuple_ids.add(tuple_id);
-        self.sum = self.sum.wrapping_add(self.hasher.hash_one((key, tuple_id)));
+        let (page, offset) = self.indexed_tuple_id(tuple);
+        let ScannedKeys { pages, sum, tuple_ids } = &mut self.keys;
+        assert!(pages.contains(&page), "another process would send this row too");
+        tuple_ids.add((page - pages.start, offset));
+        *sum = sum.wrapping_add(self.hasher.hash(key, (page, offset)));
     }
 
-    /// What is wrong with the primary key, if anything is.
-    pub fn find_damage(self) -> Option<String> {
-        let unnamed = |it: &MappedColumn| Some((String::new(), it.kind.element.key_type()?));
-        let primary = PrimaryKey { columns: self.columns.iter().filter_map(unnamed).collect() };
-        // SAFETY: the table is open.
-        let id = unsafe { version::primary_key_index(self.table.0) };
-        let index = Table::open(TableId(id.to_u32()), LockMode::Read).expect("the table has a key");
-        let mut sum = 0_u64;
-        let mut previous: Option<IndexEntry> = None;
-        let mut damage = None;
-        self.for_each_marked_entry(&index, |entry, tuple_id| {
-            sum = sum.wrapping_add(self.hasher.hash_one((&entry.key, tuple_id)));
-            let problem = match previous.as_ref().map(|previous| previous.compare(&entry)) {
-                Some(Ordering::Equal) => Some("has several rows for"),
-                Some(Ordering::Greater) => Some("is out of order at"),
-                Some(Ordering::Less) | None => None,
-            };
-            if let (Some(problem), None) = (problem, &damage) {
-                damage = Some(format!("{problem} the key {}", primary.print(&entry.key)));
-            }
-            previous = Some(entry);
-        });
-        damage.or_else(|| (sum != self.sum).then(|| "does not match the rows".into()))
+    pub fn finish(self) -> ScannedKeys {
+        self.keys
     }
 
     /// Where SQL indexes point for this row. After a HOT update, that is the root of its chain.
@@ -123,6 +139,52 @@ impl<'a> PrimaryKeyCheck<'a> {
         });
         (page, roots[usize::from(offset) - 1])
     }
+}
+
+impl<'a> PrimaryKeyCheck<'a> {
+    /// `columns` are those of the table's key, and `ranges` cover all its pages.
+    pub fn new(
+        table: &'a Table,
+        columns: &'a [MappedColumn],
+        hasher: KeyHasher,
+        mut ranges: Vec<ScannedKeys>,
+    ) -> PrimaryKeyCheck<'a> {
+        ranges.sort_unstable_by_key(|range| range.pages.start);
+        let mut starts = (0..).map(|at| at * ranges[0].pages());
+        assert!(ranges.iter().all(|range| Some(range.pages.start) == starts.next()));
+        PrimaryKeyCheck { table, columns, hasher, ranges }
+    }
+
+    /// What is wrong with the primary key, if anything is.
+    pub fn find_damage(self) -> Option<String> {
+        let unnamed = |it: &MappedColumn| Some((String::new(), it.kind.element.key_type()?));
+        let primary = PrimaryKey { columns: self.columns.iter().filter_map(unnamed).collect() };
+        // SAFETY: the table is open.
+        let id = unsafe { version::primary_key_index(self.table.0) };
+        let index = Table::open(TableId(id.to_u32()), LockMode::Read).expect("the table has a key");
+        let mut sum = 0_u64;
+        let mut previous: Option<IndexEntry> = None;
+        let mut damage = None;
+        self.for_each_marked_entry(&index, |entry, tuple_id| {
+            sum = sum.wrapping_add(self.hasher.hash(&entry.key, tuple_id));
+            let problem = match previous.as_ref().map(|previous| previous.compare(&entry)) {
+                Some(Ordering::Equal) => Some("has several rows for"),
+                Some(Ordering::Greater) => Some("is out of order at"),
+                Some(Ordering::Less) | None => None,
+            };
+            if let (Some(problem), None) = (problem, &damage) {
+                damage = Some(format!("{problem} the key {}", primary.print(&entry.key)));
+            }
+            previous = Some(entry);
+        });
+        let scanned = self.ranges.iter().map(|range| range.sum).fold(0, u64::wrapping_add);
+        damage.or_else(|| (sum != scanned).then(|| "does not match the rows".into()))
+    }
+
+    fn is_marked(&self, (page, offset): TupleId) -> bool {
+        let range = self.ranges.get((page / self.ranges[0].pages()) as usize);
+        range.is_some_and(|range| range.tuple_ids.contains((page - range.pages.start, offset)))
+    }
 
     fn for_each_marked_entry<'i>(
         &self,
@@ -140,7 +202,7 @@ impl<'a> PrimaryKeyCheck<'a> {
             while let Some(tid) = pg_sys::index_getnext_tid(scan, forward).as_ref() {
                 pgrx::check_for_interrupts!();
                 let tuple_id = item_pointer_get_both(*tid);
-                if !self.tuple_ids.contains(tuple_id) {
+                if !self.is_marked(tuple_id) {
                     continue;
                 }
                 // An entry that cannot be read is left out of the sum, and so shows as damage.

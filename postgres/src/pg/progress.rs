@@ -27,6 +27,11 @@ impl BuildProgress {
         set(pg_sys::PROGRESS_CREATEIDX_TUPLES_TOTAL, expected_rows);
     }
 
+    pub fn scanned_pages(&self, pages: u64, all_pages: u64) {
+        set(pg_sys::PROGRESS_SCAN_BLOCKS_TOTAL, all_pages);
+        set(pg_sys::PROGRESS_SCAN_BLOCKS_DONE, pages);
+    }
+
     /// Tells the client too.
     pub fn notify(&self, rows: u64, expected_rows: u64) {
         let notice = || pgrx::notice!("indexed {rows} of about {expected_rows} rows");

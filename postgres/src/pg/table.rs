@@ -1,6 +1,7 @@
 //! Tables: finding, locking, describing and reading them.
 
 use std::ffi::{CStr, c_char};
+use std::ops::Range;
 use std::ptr::null_mut;
 
 use pgrx::pg_sys::{self, Oid};
@@ -484,6 +485,18 @@ impl Drop for Table {
 }
 
 impl HeapScan<'_> {
+    /// Begins again, and reads only these pages. It keeps its ring of buffers, so it does not fill
+    /// the cache as many short scans would.
+    pub fn restart_at(&mut self, pages: Range<u32>) {
+        // SAFETY: it is a heap's scan, and is not synchronised with others.
+        unsafe {
+            pg_sys::heap_rescan(self.scan, null_mut(), false, false, false, false);
+            let all = (*self.scan.cast::<pg_sys::HeapScanDescData>()).rs_nblocks;
+            assert!(!pages.is_empty() && pages.end <= all, "the scan would wrap around");
+            pg_sys::heap_setscanlimits(self.scan, pages.start, pages.end - pages.start);
+        }
+    }
+
     pub fn next(&mut self) -> Option<Tuple<'_>> {
         pgrx::check_for_interrupts!();
         // SAFETY: the scan keeps the tuple's page pinned until it is next used.

@@ -198,6 +198,7 @@ impl Database for Relay {
                 present: main_thread.fresh().ok(),
                 snapshots: oldest_snapshots(main_thread.open_snapshots()),
                 cleanup: Some(main_thread.cleanup_status()),
+                builds: main_thread.relay.link.get().map(Link::builds).unwrap_or_default(),
                 rebuilds: main_thread.relay.link.get().map_or(Vec::new(), |link| link.rebuilds()),
                 lock_waits: processes.iter().filter(|it| it.waits_for_lock).count() as u64,
                 awaits_catalogue,

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::Serialize;
-use snapdex_link::{BackfillSender, Database, Index, Link, RewindAllowance, Token};
+use snapdex_link::{Database, Index, Link, RewindAllowance, Token};
 use snapdex_mvcc::{Command, Commit, Generation, RolledBackCommands, Snapshot};
 use snapdex_relay::held_snapshots::{HeldSnapshot, SnapshotOwner};
 use snapdex_schema::{Error, ErrorKind, IndexDefinition, Result};
@@ -52,7 +52,7 @@ struct RelaySession {
     /// Its writer, once that has changed something; or why a change could not be passed on.
     writer: Result<Option<Writer>>,
     /// The build whose backfill it is sending, or why that failed.
-    backfill: Result<Option<(Index, BackfillSender)>>,
+    backfill: Result<Option<Index>>,
 }
 
 pub async fn serve(relay: Arc<Relay>, socket: UnixStream) {
@@ -118,22 +118,15 @@ impl RelaySession {
                     self.writer = Err(error);
                 }
             }
-            Request::BackfillRow(routing, row) => {
-                if let Ok(Some((_, backfill))) = &mut self.backfill
-                    && let Err(error) = backfill.send(&routing, row).await
+            Request::Backfill(chunk) => {
+                if let Ok(Some(index)) = &self.backfill
+                    && let Err(error) = chunk.send(index).await
                 {
                     self.backfill = Err(error);
                 }
             }
-            Request::BackfillBarrier => {
-                if let Ok(Some((index, backfill))) = &mut self.backfill
-                    && let Err(error) =
-                        std::mem::replace(backfill, BackfillSender::new(index.clone()))
-                            .finish()
-                            .await
-                {
-                    self.backfill = Err(error);
-                }
+            Request::BackfillProgress(progress) => {
+                self.backfill.iter().flatten().for_each(|index| index.record_progress(progress));
             }
             Request::CatalogueRow(row) => _ = self.catalogue.insert(row.table, *row),
             Request::RolledBack(from) => {
@@ -385,7 +378,7 @@ impl RelaySession {
 
     /// Abandons the build that is under way, whose generation the backend may not have learnt.
     fn abandon_backfill(&mut self) {
-        if let Ok(Some((index, _))) = std::mem::replace(&mut self.backfill, Ok(None)) {
+        if let Ok(Some(index)) = std::mem::replace(&mut self.backfill, Ok(None)) {
             drop(close(&self.relay, Vec::new(), vec![index.generation()]));
         }
     }
@@ -411,7 +404,7 @@ impl RelaySession {
         let (link, owned) = relay.ask(look).await;
         let index = link?.create_generation(definition, (!is_superuser).then_some(&owned)).await?;
         let generation = index.generation();
-        self.backfill = Ok(Some((index.clone(), BackfillSender::new(index.clone()))));
+        self.backfill = Ok(Some(index.clone()));
         let builder = *self.builder.insert(self.xid);
         let definition = index.definition().clone();
         let begin = move |main_thread: &mut MainThread| {
@@ -434,10 +427,9 @@ impl RelaySession {
         &mut self,
         scanned: PgSnapshot,
     ) -> Result<(Snapshot, RewindAllowance)> {
-        let Some((index, backfill)) = std::mem::replace(&mut self.backfill, Ok(None))? else {
+        let Some(index) = std::mem::replace(&mut self.backfill, Ok(None))? else {
             return Err(ErrorKind::Invalid.because("no build has begun"));
         };
-        backfill.finish().await?;
         let generation = index.generation();
         let map_snapshot = move |main_thread: &mut MainThread| {
             let feed_snapshot =

@@ -2,8 +2,10 @@
 
 use std::sync::{Arc, OnceLock};
 
+use parking_lot::Mutex;
 use snapdex_mvcc::{Change, Generation, Serial, ShardId, Snapshot};
 use snapdex_protocol::shard_of;
+use snapdex_protocol::status::BackfillProgress;
 use snapdex_schema::{Document, ErrorKind, IndexDefinition, Key, Result, Row, Value};
 
 use crate::stream::ChangeStream;
@@ -23,6 +25,7 @@ pub struct Index {
     streams: Arc<[Arc<ChangeStream>]>,
     /// For each shard, the serial that its backfill does not go beyond, once that is durable.
     backfill_ends: Arc<OnceLock<Vec<Serial>>>,
+    progress: Arc<Mutex<BackfillProgress>>,
 }
 
 impl Index {
@@ -37,7 +40,13 @@ impl Index {
             ))
         };
         let streams = (0..definition.shards).map(stream).collect();
-        Index { generation, streams, definition, backfill_ends: Arc::default() }
+        Index {
+            generation,
+            streams,
+            definition,
+            backfill_ends: Arc::default(),
+            progress: Arc::default(),
+        }
     }
 
     /// Records that an earlier incarnation sent the backfill.
@@ -58,6 +67,16 @@ impl Index {
     /// What it indexes.
     pub fn definition(&self) -> &Arc<IndexDefinition> {
         &self.definition
+    }
+
+    /// Records how far the backfill has got, for the cluster's status.
+    pub fn record_progress(&self, progress: BackfillProgress) {
+        *self.progress.lock() = progress;
+    }
+
+    /// How far the backfill has got, unless it is complete.
+    pub(crate) fn progress(&self) -> Option<BackfillProgress> {
+        self.backfill_ends().is_none().then(|| *self.progress.lock())
     }
 
     /// Declares that the backfill contained every row that `snapshot` sees, and waits until that is

@@ -56,7 +56,7 @@ mod stream;
 mod token;
 mod transaction;
 
-pub use backfill::BackfillSender;
+pub use backfill::{BackfillChunk, BackfillEncoder, BackfillSender};
 pub use batcher::{BatchInFlightGuard, Batcher};
 pub use change_budget::RewindAllowance;
 pub use claimant::{Claimant, Role, Server};

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use snapdex_mvcc::{Generation, Incarnation, Serial, ShardId, Snapshot, Writer};
 use snapdex_protocol::map::{ClusterMap, ReplicaGroup};
 use snapdex_protocol::record::Epoch;
-use snapdex_protocol::status::{NodeReport, RebuildStatus, ReplicaReport};
+use snapdex_protocol::status::{BackfillProgress, NodeReport, RebuildStatus, ReplicaReport};
 use snapdex_protocol::to_node::{ChangeMap, GenerationChange, GetNodeReport, SearchAtSnapshot};
 use snapdex_protocol::{MemberId, essential};
 use snapdex_schema::{Error, ErrorKind, IndexDefinition, Result};
@@ -281,6 +281,12 @@ impl Link {
             .nodes
             .search(&SearchAtSnapshot { index, generation, body: body.into(), snapshot })
             .await
+    }
+
+    /// How far each backfill that is not complete has got.
+    pub fn builds(&self) -> BTreeMap<Generation, BackfillProgress> {
+        let indexes = self.0.indexes.lock();
+        indexes.iter().filter_map(|(&generation, it)| Some((generation, it.progress()?))).collect()
     }
 
     /// The automatic rebuilds that are running or waiting.

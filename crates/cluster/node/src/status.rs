@@ -69,7 +69,7 @@ async fn gather_groups(discovery: &NodeDiscovery, me: MemberId) -> ClusterStatus
 
     let builder = StatusBuilder { network, map: &map, nodes: &nodes, position };
     let indexes: Vec<_> =
-        map.routings.values().map(|routing| builder.index(routing, present)).collect();
+        map.routings.values().map(|routing| builder.index(routing, leader)).collect();
     let store_groups =
         cluster.stores.iter().map(|store| Some(stores.get(&store.id())?.group.clone()));
     let map_groups =
@@ -262,12 +262,14 @@ impl StatusBuilder<'_> {
         if is_placed { Health::Green } else { Health::Yellow }
     }
 
-    fn index(&self, routing: &IndexRouting, present: Option<&SearchSnapshot>) -> IndexStatus {
+    fn index(&self, routing: &IndexRouting, leader: Option<&StoreReport>) -> IndexStatus {
+        let present = leader.and_then(|leader| leader.present.as_ref());
         let name = present.and_then(|present| present.name_of(routing.generation));
         IndexStatus {
             name: name.unwrap_or(&routing.definition.name).into(),
             generation: routing.generation,
             shards: routing.iter().map(|(shard, _)| self.shard(shard)).collect(),
+            build: leader.and_then(|leader| leader.builds.get(&routing.generation).copied()),
         }
     }
 

@@ -1,5 +1,7 @@
 //! The cluster's status: each process's report about itself, and the summary made from them all.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use snapdex_mvcc::{FeedCursor, Generation, Incarnation, Position, Serial, ShardId};
 
@@ -216,6 +218,17 @@ pub struct IndexStatus {
     pub generation: Generation,
     /// Its shards, in order.
     pub shards: Vec<ShardStatus>,
+    /// How far its build has got, until the shards have all the rows.
+    pub build: Option<BackfillProgress>,
+}
+
+/// How much of its table a build has read.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct BackfillProgress {
+    /// The rows so far.
+    pub rows: u64,
+    /// The share of the table, from 0 to 1. In PostgreSQL it is a share of the pages.
+    pub scanned: f64,
 }
 
 /// One shard.
@@ -293,6 +306,8 @@ pub struct StoreReport {
     pub cleanup: Option<CleanupStatus>,
     /// The stale indexes that it rebuilds by itself, if it leads.
     pub rebuilds: Vec<RebuildStatus>,
+    /// The builds that are under way, if it leads.
+    pub builds: BTreeMap<Generation, BackfillProgress>,
     /// What its tables hold.
     pub versions: TableVersionCounts,
     /// How many transactions are waiting for a lock, if it leads.

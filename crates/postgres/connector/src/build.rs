@@ -13,6 +13,7 @@ use futures::TryStreamExt;
 use postgres_protocol::escape::escape_identifier;
 use snapdex_link::{BackfillSender, Index};
 use snapdex_mvcc::Snapshot;
+use snapdex_protocol::status::BackfillProgress;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 use tokio_postgres::SimpleQueryMessage;
@@ -224,6 +225,7 @@ async fn fill(
         ),
         queries,
         next_query: AtomicU64::new(0),
+        progress: Default::default(),
         capture: capture.clone(),
         index: index.clone(),
     });
@@ -265,6 +267,7 @@ struct Scan {
     begin: String,
     queries: Vec<String>,
     next_query: AtomicU64,
+    progress: parking_lot::Mutex<BackfillProgress>,
     capture: Arc<Capture>,
     index: Index,
 }
@@ -278,16 +281,22 @@ impl Scan {
         let mut sender = BackfillSender::new(self.index.clone());
         while let Some(query) = self.queries.get(self.next_query.fetch_add(1, SeqCst) as usize) {
             let mut messages = std::pin::pin!(session.simple_query_raw(query).await?);
+            let mut rows = 0;
             while let Some(message) = messages.try_next().await? {
                 let SimpleQueryMessage::Row(row) = message else { continue };
                 let texts = Vec::from_iter((0..row.len()).map(|column| row.get(column)));
                 let row = &TextRow(&texts);
                 sender.add(&projection.routing(row)?, projection.row(row)?)?;
+                rows += 1;
                 if sender.is_full() {
                     sender.flush().await?;
                     tokio::task::yield_now().await;
                 }
             }
+            let mut progress = self.progress.lock();
+            progress.rows += rows;
+            progress.scanned = (progress.scanned + 1.0 / self.queries.len() as f64).min(1.0);
+            self.index.record_progress(*progress);
         }
         session.batch_execute("COMMIT").await?;
         Ok(sender.finish().await?)

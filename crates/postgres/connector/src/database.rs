@@ -218,6 +218,7 @@ impl Database for Connector {
             present,
             snapshots: oldest_snapshots(state.open_snapshots()),
             cleanup: Some(state.cleanup_status(&self.feed)),
+            builds: tenure.link.builds(),
             rebuilds: generations
                 .first_attempts(&latest.catalogue)
                 .chain(tenure.link.rebuilds())

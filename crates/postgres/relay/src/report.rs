@@ -26,6 +26,7 @@ pub fn lone_store_report(me: MemberId, incarnation: Option<Incarnation>) -> Stor
         present: None,
         snapshots: Vec::new(),
         cleanup: None,
+        builds: Default::default(),
         rebuilds: Vec::new(),
         versions: TableVersionCounts { live: 0, pinned: 0, removable: 0 },
         lock_waits: 0,

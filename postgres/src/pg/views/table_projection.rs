@@ -62,6 +62,18 @@ pub struct TableRowReader {
 type RowParts = (Vec<Option<Key>>, Vec<Value>);
 
 impl TableProjection {
+    /// Whether a parallel worker may compute it. Any added type but an enum may hide a domain, whose
+    /// constraints can call any function.
+    pub fn is_parallel_safe(&self) -> bool {
+        // SAFETY: these only read the catalogues.
+        unsafe {
+            let is_safe =
+                |&it: &u32| pg_sys::func_parallel(it.into()) as u8 == pg_sys::PROPARALLEL_SAFE;
+            self.functions.iter().all(is_safe)
+                && self.types.iter().all(|&it| pg_sys::type_is_enum(it.into()))
+        }
+    }
+
     pub(super) fn new(table: &Table, on: &[Node], filters: &[Node]) -> ViewResult<TableProjection> {
         let key =
             table.key_column_indexes().into_iter().map(|it| stored_column(table, it as i16 + 1));

@@ -26,6 +26,15 @@ impl EncodedChanges {
         EncodedChanges { encoded: Vec::with_capacity(bytes), changes: 0 }
     }
 
+    /// This many changes, whose bytes [`into_bytes`](Self::into_bytes) has given.
+    pub(crate) fn from_bytes(encoded: Vec<u8>, changes: u64) -> EncodedChanges {
+        EncodedChanges { encoded, changes }
+    }
+
+    pub(crate) fn into_bytes(self) -> Vec<u8> {
+        self.encoded
+    }
+
     /// Adds a change at the end.
     pub fn push(&mut self, change: &Change) {
         self.encoded.reserve(USUAL_CHANGE_BYTES);

@@ -286,6 +286,7 @@ impl snapdex_link::Database for Store {
             present: self.leader().ok().map(|leader| leader.present()),
             snapshots: self.open_snapshots(),
             cleanup: self.leader().ok().map(|leader| leader.horizons().status()),
+            builds: self.leader().map(|leader| leader.link.builds()).unwrap_or_default(),
             rebuilds: self.leader().map_or(Vec::new(), |leader| leader.link.rebuilds()),
             versions: TableVersionCounts { live, pinned, removable },
             lock_waits: self.leader().map_or(0, |leader| leader.database.lock_waits() as u64),

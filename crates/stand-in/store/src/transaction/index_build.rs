@@ -23,6 +23,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use snapdex_link::{BackfillSender, admit, failed_build_error};
 use snapdex_mvcc::Generation;
+use snapdex_protocol::status::BackfillProgress;
 use snapdex_rows::{
     CommandId, Isolation, Position, Result, RowChangeKind, RowIterator, Snapshot, SqlState, Table,
     TableView, Transaction, Version,
@@ -209,6 +210,9 @@ impl GenerationKeepAliveGuard {
                 let mut sender = BackfillSender::new(capture.index.clone());
                 while let Some(piece) = next_piece() {
                     sender = send_piece(sender, &capture, piece, &sent).await?;
+                    let sent = sent.load(Ordering::Relaxed) as u64;
+                    let scanned = sent as f64 / rows.max(sent).max(1) as f64;
+                    capture.index.record_progress(BackfillProgress { rows: sent, scanned });
                 }
                 Ok(sender.finish().await?)
             });
