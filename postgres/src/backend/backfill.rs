@@ -23,7 +23,7 @@ use super::heap::{Heap, HeapLayout};
 use super::page_ranges::PageRanges;
 use crate::pg::parallel::{self, ParallelTask};
 use crate::pg::{BuildProgress, KeyHasher, ScannedKeys, Snapshot};
-use crate::wire::Request;
+use crate::wire::{Call, Request};
 
 const NOTICE_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -99,7 +99,7 @@ impl BackfillScan {
             match output {
                 ScanOutput::Rows(chunk) => _ = connection.queue(&Request::Backfill(chunk)),
                 ScanOutput::Range(heap, keys) => {
-                    connection.queue(&Request::BackfillProgress(progress.add(&keys)));
+                    progress.add(&keys, connection)?;
                     let (pages, ranges) = unchecked.entry(heap).or_default();
                     *pages += keys.pages();
                     ranges.push(keys);
@@ -142,17 +142,20 @@ impl ParallelTask for BackfillScan {
 }
 
 impl ProgressReporter<'_> {
-    fn add(&mut self, range: &ScannedKeys) -> BackfillProgress {
+    fn add(&mut self, range: &ScannedKeys, connection: &mut Connection) -> Result<()> {
         self.pages += u64::from(range.pages());
         self.rows += range.rows();
         let scanned = self.pages as f64 / self.all_pages as f64;
         let expected_rows = (self.rows as f64 / scanned) as u64;
         self.view.scanned(self.rows, expected_rows);
         self.view.scanned_pages(self.pages, self.all_pages);
+        connection.queue(&Request::BackfillProgress(BackfillProgress { rows: self.rows, scanned }));
         if Instant::now() >= self.next_notice {
             self.view.notify(self.rows, expected_rows);
             self.next_notice = Instant::now() + NOTICE_INTERVAL;
+            // A view that leaves out most rows would seldom fill the connection's buffer.
+            connection.call::<()>(Call::Check)?;
         }
-        BackfillProgress { rows: self.rows, scanned }
+        Ok(())
     }
 }

@@ -9,8 +9,8 @@ use snapdex_tests::{Cluster, wait_for};
 
 use super::{create_index, with_items};
 
-const ROWS: u64 = 300_000;
-const WRITERS: u64 = 4;
+pub const ROWS: u64 = 300_000;
+pub const WRITERS: u64 = 4;
 
 #[test]
 fn a_build_under_writes_shows_its_progress_and_misses_nothing() -> Result<()> {
@@ -48,7 +48,12 @@ fn a_build_under_writes_shows_its_progress_and_misses_nothing() -> Result<()> {
 }
 
 /// Each writer has its own keys, which lie all over the table.
-fn write(cluster: &Cluster, number: u64, commits: &AtomicU64, is_built: &AtomicBool) -> Result<()> {
+pub fn write(
+    cluster: &Cluster,
+    number: u64,
+    commits: &AtomicU64,
+    is_built: &AtomicBool,
+) -> Result<()> {
     let mut sql = cluster.sql()?;
     let mut random = rand::rng();
     while !is_built.load(SeqCst) {

@@ -13,6 +13,7 @@ mod health;
 mod hot_standby;
 mod newer_tables;
 mod other_extensions;
+mod parallel_build;
 mod partitions;
 mod relay_limits;
 mod relay_start;
