@@ -68,7 +68,7 @@ try {
 
   process.kill(Number(process.env.NODE_3_PID), "SIGKILL");
   await expectTexts("#health", ["yellow"]);
-  await page.locator(".problem", { hasText: "node-3" }).first().waitFor();
+  await page.locator(".problem.yellow", { hasText: "node-3" }).first().waitFor();
   await expectTexts("#shards .red", ["away", "away"]);
   await expectToFitTheWindow();
   assert.deepEqual(errors, []);

@@ -17,7 +17,7 @@ export function showCluster(status) {
     byId("problems"),
     element("h1", `state ${status.health}`, `Cluster ${status.cluster} is ${status.health}`),
     element("p", "muted", MEANINGS[status.health]),
-    ...status.problems.map(({ health, message }) => element("p", `problem ${health}`, ...withCode(message))),
+    ...status.problems.map(({ health, message }) => element("p", health === "red" ? "problem red" : "problem yellow", ...withCode(message))),
   );
   show(
     byId("shards"),
