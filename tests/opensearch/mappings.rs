@@ -8,9 +8,13 @@ use crate::both::{BothSystems, expect_all};
 #[test]
 fn templates_and_date_formats_give_the_fields_that_opensearch_has() -> Result<()> {
     let both = BothSystems::start()?;
-    let body = json!({"mappings": {
+    let mut body = json!({"mappings": {
         "dynamic_templates": [
             {"prose": {"match": "*_en", "mapping": {"analyzer": "english"}}},
+            {"counts": {"match_pattern": "regex", "match": r"sales_\d+", "mapping": {"type": "double"}}},
+            {"prices": {"path_match": "attrs.price.*.*", "unmatch": "unit", "mapping": {"type": "double"}}},
+            {"meta": {"path_match": "meta.*", "mapping": {"type": "object", "properties": {
+                "value": {"type": "text"}, "time": {"type": "date", "format": "HH:mm:ss"}}}}},
             {"numbers": {"match_mapping_type": "long", "mapping": {"type": "{dynamic_type}"}}},
             {"size": {"path_match": "attrs.size", "mapping": {"type": "integer"}}},
             {"strings": {"match_mapping_type": "string", "unmatch": "n*",
@@ -20,12 +24,28 @@ fn templates_and_date_formats_give_the_fields_that_opensearch_has() -> Result<()
             "attrs": {"properties": {"seen": {"type": "date", "format": "yyyy-MM-dd HH:mm:ss"}}}}}});
     let rows = json!([
         {"key": 1, "title_en": "Running boots", "brand": "Big Foot", "note": "As new", "stock": 3,
-            "sold": "2027-03-04", "attrs": {"size": "42", "seen": "2027-01-02 03:04:05"}},
+            "sold": "2027-03-04", "sales_2027": 9_007_199_254_740_993_i64,
+            "meta": {"opens": [{"value": "Early on", "time": "06:30:00"}]},
+            "attrs": {"size": "42", "price": {"eur": {"net": 2.5}}, "seen": "2027-01-02 03:04:05"}},
         {"key": 2, "title_en": "A boot", "brand": "Foot", "note": "Worn", "stock": 5,
-            "sold": "2027-04-03", "attrs": {"size": 9, "seen": "2027-02-01 00:00:00"}}]);
-    let columns = "title_en text, brand text, note text, stock bigint, sold date, attrs jsonb";
-    both.create("t", columns, &body, &rows)?;
+            "sold": "2027-04-03", "sales_2027": 2, "meta": {"opens": [{"value": "Late", "time": "11:00:00"}]},
+            "attrs": {"size": 9, "price": {"eur": {"net": 12}}, "seen": "2027-02-01 00:00:00"}}]);
+    let columns = "title_en text, brand text, note text, stock bigint, sold date, attrs jsonb,
+        meta jsonb, sales_2027 bigint";
+    both.create_in_opensearch("t", &body, &rows)?;
+    // OpenSearch learns these names from the rows.
+    for member in ["meta.opens", "attrs.price.eur.net"] {
+        body["mappings"]["properties"][member] = json!({});
+    }
+    both.create_in_snapdex("t", columns, &body, &rows)?;
+    both.cluster.verify("t")?;
+    both.compare("GET /t/_search?_source=sales_2027&sort=sales_2027")?;
     let searches = [
+        json!({"query": {"range": {"sales_2027": {"lt": 2.5}}}, "docvalue_fields": ["sales_2027"]}),
+        json!({"query": {"term": {"sales_2027": 9_007_199_254_740_992_i64}}}),
+        json!({"query": {"range": {"attrs.price.eur.net": {"lt": 3}}}}),
+        json!({"query": {"match": {"meta.opens.value": "early"}}}),
+        json!({"query": {"range": {"meta.opens.time": {"lt": "09:00:00"}}}, "sort": "meta.opens.time"}),
         json!({"query": {"match": {"title_en": "runs"}}}),
         json!({"query": {"match": {"brand.brand_words": "big"}}}),
         json!({"query": {"term": {"brand": "Foot"}}}),

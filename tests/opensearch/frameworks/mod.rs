@@ -1,6 +1,5 @@
 //! Frameworks that would normally write to the index themselves. Each file here has a table, and the
-//! kinds of mapping and of request that one framework sends by default, with the changes that
-//! `docs/clients.md` asks for.
+//! kinds of mapping and of request that one framework sends by default.
 
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;

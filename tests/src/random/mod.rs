@@ -40,6 +40,8 @@ pub struct Random {
     extreme_share: f64,
     /// Whether values are only those that OpenSearch can hold.
     is_within_opensearch: bool,
+    /// Whether the `bigint` called `views` is mapped as a `double`.
+    rounds_views: bool,
     /// Whether the table also has the columns that only PostgreSQL can hold.
     has_children: bool,
     vectors: Option<VectorType>,
@@ -57,6 +59,7 @@ impl Random {
             null_share: 0.0,
             extreme_share: 0.0,
             is_within_opensearch: false,
+            rounds_views: seed % 8 == 5,
             has_children: false,
             vectors: None,
             path: None,

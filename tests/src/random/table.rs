@@ -72,14 +72,17 @@ impl Random {
         let members =
             serde_json::Value::from_iter(COLUMNS.map(|(name, _, kind)| (name, plain(kind))));
         let nested = json!({"type": "nested", "properties": members});
-        let property = |kind| {
-            match kind {
-            "nested" => nested.clone(), "knn_vector" => self.vectors.map(|it| json!({"type": kind, "dimension": it.dimension, "space_type": it.space.name()})).into(),
+        let vector = self.vectors.map(|it| {
+            json!({"type": "knn_vector", "dimension": it.dimension, "space_type": it.space.name()})
+        });
+        let property = |name, kind| match kind {
+            "nested" => nested.clone(),
+            "knn_vector" => vector.clone().into(),
             "object" => json!({"properties": {"offers": nested}}),
+            _ if name == "views" && self.rounds_views => plain("double"),
             kind => plain(kind),
-        }
         };
-        self.columns().map(|(name, _, kind)| (name, property(kind))).collect()
+        self.columns().map(|(name, _, kind)| (name, property(name, kind))).collect()
     }
 
     /// The mapping of such a body, for tests without a database.

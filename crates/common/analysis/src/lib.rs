@@ -27,6 +27,7 @@ mod tokenizer;
 mod unicode;
 
 pub use analyzer::{Analyzer, TokenCounts};
+pub use pattern::AnchoredPattern;
 pub use settings::Analysis;
 pub use standard::words;
 pub use token::Token;

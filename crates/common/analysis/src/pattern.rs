@@ -67,12 +67,17 @@ impl Pattern {
                 _ => refuse!("[{}] does not support the flag [{flag}]", options.name),
             }
         }
+        Self::compile(source, [&letters, ""], is_unicode)
+    }
+
+    /// `around` goes before and after the translated `source`.
+    fn compile(source: &str, around: [&str; 2], is_unicode: bool) -> Result<Pattern> {
         let Some(translated) = translate(source.trim_start_matches("(?U)"), is_unicode) else {
             refuse!(
                 "the pattern [{source}] has a possessive repeat or [(?U)], which is not supported"
             )
         };
-        let mut builder = RegexBuilder::new(&format!("{letters}{translated}"));
+        let mut builder = RegexBuilder::new(&around.join(&translated));
         match builder.size_limit(MAX_COMPILED_BYTES).crlf(true).build() {
             Ok(regex) => {
                 let end_group = regex.capture_names().position(|name| name == Some(END_GROUP));
@@ -105,6 +110,24 @@ impl Pattern {
             };
             Some(Found { bytes: start..end, groups })
         })
+    }
+}
+
+/// A regular expression in Java's syntax that a whole text must match.
+pub struct AnchoredPattern(Pattern);
+
+impl AnchoredPattern {
+    /// Compiles `source`.
+    pub fn new(source: &str) -> Result<Self> {
+        if Pattern::compile(source, ["", ""], false)?.end_group.is_some() {
+            refuse!("the pattern [{source}] looks ahead, which is not supported here");
+        }
+        Pattern::compile(source, [r"\A(?:", r")\z"], source.starts_with("(?U)")).map(Self)
+    }
+
+    /// Whether it matches all of `text`.
+    pub fn matches(&self, text: &str) -> bool {
+        self.0.regex.is_match(text)
     }
 }
 

@@ -141,6 +141,7 @@ impl Column {
             ColumnType::Numeric { scale } => {
                 matches!(field, FieldType::ScaledFloat { scale: same, .. } if same == scale)
             }
+            ColumnType::BigInt | ColumnType::Integer | ColumnType::SmallInt => field.is_integer(),
             _ => true,
         }
     }
@@ -203,7 +204,7 @@ impl ColumnType {
     /// is the mapping's, if it gives one.
     ///
     /// An index that rounded could not give the database's answer, so these lose nothing, except
-    /// where a decimal becomes a `double`.
+    /// where a decimal or a `bigint` becomes a `double`.
     pub fn field_types(self, scaling_factor: Option<f64>) -> Vec<FieldType> {
         use FieldType::*;
         let scaled = |scale: u8| ScaledFloat {
@@ -214,9 +215,9 @@ impl ColumnType {
         match self {
             // A vector needs a space, which only a mapping can give.
             ColumnType::Unsupported | ColumnType::Vector { .. } => Vec::new(),
-            ColumnType::BigInt => vec![Long],
-            ColumnType::Integer => vec![Integer, Long],
-            ColumnType::SmallInt => vec![Short, Integer, Long],
+            ColumnType::BigInt => vec![Long, Double],
+            ColumnType::Integer => vec![Integer, Long, Double],
+            ColumnType::SmallInt => vec![Short, Integer, Long, Double],
             ColumnType::Double => vec![Double],
             ColumnType::Real => vec![Float, Double],
             ColumnType::Numeric { scale } => vec![scaled(scale), Double],

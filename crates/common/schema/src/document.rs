@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::cell::OnceCell;
 
 use crate::json::{self, Members};
-use crate::scalar_text::{print_decimal, read_number};
+use crate::scalar_text::{TIME_OF_DAY, print_decimal, read_number};
 use crate::vector::VectorError;
 use crate::{
     ColumnType, ErrorKind, Field, FieldId, FieldType, GeoPoint, Mapping, NestedId, Origin, Result,
@@ -165,7 +165,11 @@ impl<'a> Document<'a> {
         }
         let mut texts = Vec::new();
         field.origins.iter().for_each(|origin| self.add_texts(origin, &mut texts));
-        let mut numbers = texts.iter().filter_map(|text| read_number(text, field.kind));
+        let is_time = field.options.format.as_deref() == Some(TIME_OF_DAY);
+        let mut numbers = texts.iter().filter_map(|text| match read_number(text, field.kind) {
+            None if is_time => read_number(&format!("1970-01-01T{text}"), field.kind),
+            number => number,
+        });
         match (field.kind.is_string(), field.is_multi_valued) {
             _ if texts.is_empty() => FieldValues::None,
             (true, true) => {
@@ -267,8 +271,9 @@ impl<'a> Document<'a> {
             Value::Texts(texts) => serde_json::json!(texts).to_string().into(),
             Value::Decimal(Value::DECIMAL_NAN) => r#""NaN""#.into(),
             Value::Decimal(units) => self.decimal(origin, *units).into(),
+            Value::Int(number) => number.to_string().into(),
             // Any field of such a column holds it unchanged.
-            Value::Bool(_) | Value::Int(_) | Value::Double(_) | Value::Date(_) => return None,
+            Value::Bool(_) | Value::Double(_) | Value::Date(_) => return None,
         })
     }
 

@@ -44,7 +44,7 @@ pub use nested::{Nested, NestedId, Scope};
 pub use printed_row::PrintedRow;
 pub use row::{Row, Value};
 pub use scalar_text::{
-    MAX_DATE_MICROS, decimal_units, print_decimal, print_infinite_date, read_date,
+    MAX_DATE_MICROS, TIME_OF_DAY, decimal_units, print_decimal, print_infinite_date, read_date,
     read_infinite_date,
 };
 pub use snapdex_analysis as analysis;

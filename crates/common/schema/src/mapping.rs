@@ -22,6 +22,9 @@ pub struct Mapping {
     pub fields: Vec<Field>,
     /// The places whose objects are children.
     pub nested: Vec<Nested>,
+    /// The names of the objects in which OpenSearch would map members as it met them. A search for one
+    /// that is not listed is refused, and never taken to find nothing.
+    pub dynamic_objects: Vec<String>,
     /// Whether hits can carry `_source`.
     pub source: bool,
     /// The columns that `_source` never shows.
@@ -76,6 +79,7 @@ impl Mapping {
             fields,
             source,
             nested: Vec::new(),
+            dynamic_objects: Vec::new(),
             hidden_columns: Vec::new(),
             sort: Vec::new(),
             analysis: Analysis::default(),

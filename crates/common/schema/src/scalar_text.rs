@@ -11,6 +11,8 @@ use crate::{FieldType, Number, Value};
 
 /// How far from 1970 a finite date may be: about 126,000 years, which leaves room to add to it.
 pub const MAX_DATE_MICROS: i64 = 4_000_000_000_000_000_000;
+/// In a `date` field with this `format`, a time without a day is on the first day of 1970.
+pub const TIME_OF_DAY: &str = "HH:mm:ss";
 /// 400 years.
 const CYCLE_MICROS: i128 = 146_097 * 86_400_000_000;
 const EPOCH: civil::DateTime = civil::datetime(1970, 1, 1, 0, 0, 0, 0);

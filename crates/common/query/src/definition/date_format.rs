@@ -1,7 +1,7 @@
 //! The `format` of a `date` field, which requests use unless they give their own.
 
 use jiff::tz::TimeZone;
-use snapdex_schema::{Column, FieldType, Result, read_date};
+use snapdex_schema::{Column, FieldType, Result, TIME_OF_DAY, read_date};
 
 use crate::format::DateFormat;
 use crate::options::{JsonOptions, text};
@@ -20,7 +20,7 @@ pub fn read(
         refuse!("[format] of [{name}] is only for a date field");
     }
     DateFormat::new(Some(format), TimeZone::UTC)?;
-    for layout in format.split("||").filter(|_| column.kind.is_json()) {
+    for layout in format.split("||").filter(|_| column.kind.is_json() && format != TIME_OF_DAY) {
         let printed =
             DateFormat::new(Some(layout), TimeZone::UTC)?.print(SAMPLE_SECONDS * 1_000_000);
         let rounded =

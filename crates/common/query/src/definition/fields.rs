@@ -26,6 +26,7 @@ struct MappingReader<'a> {
     columns: Vec<Column>,
     fields: Vec<Field>,
     nested: Vec<Nested>,
+    dynamic_objects: Vec<String>,
 }
 
 pub fn mapping(key: PrimaryKey, table: &[Column], mappings: &Value) -> Result<Mapping> {
@@ -39,8 +40,13 @@ pub fn mapping(key: PrimaryKey, table: &[Column], mappings: &Value) -> Result<Ma
     let of_source = options
         .read("_source", |_, it| JsonOptions::new("_source", it, "enabled includes excludes"))?;
     let source = of_source.map(|it| it.read("enabled", flag)).transpose()?.flatten();
-    let mut reader =
-        MappingReader { table, columns: Vec::new(), fields: Vec::new(), nested: Vec::new() };
+    let mut reader = MappingReader {
+        table,
+        columns: Vec::new(),
+        fields: Vec::new(),
+        nested: Vec::new(),
+        dynamic_objects: Vec::new(),
+    };
     for (name, property) in options.read("properties", object)?.into_iter().flatten() {
         reader.property(name, property)?;
     }
@@ -63,6 +69,7 @@ pub fn mapping(key: PrimaryKey, table: &[Column], mappings: &Value) -> Result<Ma
         is_bytewise: is_bytewise(options)?,
         hidden_columns,
         nested: reader.nested,
+        dynamic_objects: reader.dynamic_objects,
         ..mapping
     };
     check_nested(&mapping).map(|()| mapping)
@@ -179,7 +186,13 @@ impl MappingReader<'_> {
         options.only("include_in_parent", "false")?;
         options.only("include_in_root", "false")?;
         // Members that are not mapped are only in `_source`. To refuse them would fail the INSERT.
-        options.only("dynamic", "false")?;
+        let choices = [("true", true), ("false", false)];
+        if options.read("dynamic", |name, it| choice(name, it, &choices))? == Some(true) {
+            if self.dynamic_objects.len() == MAX_FIELDS {
+                refuse!("the mapping has too many dynamic objects: the limit is {MAX_FIELDS}");
+            }
+            self.dynamic_objects.push(name.to_owned());
+        }
         let members = options.read("properties", object)?.into_iter().flatten();
         let is_enabled = options.read("enabled", flag)?.unwrap_or(true);
         for (member, property) in members.filter(|_| is_enabled) {

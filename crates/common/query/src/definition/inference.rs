@@ -44,9 +44,9 @@ pub fn infer_mapping(columns: &[Column], body: &str) -> Result<InferredBody> {
     let mut properties = given.cloned().unwrap_or_default();
     for column in columns.iter().filter(|_| is_dynamic) {
         let name = &column.name;
-        for (path, property) in templates.of_members(column)? {
+        for path in templates.named_members(column).filter(|_| column.kind.is_json()) {
             if !is_mapped(&properties, path) {
-                properties.insert(path.into(), property);
+                properties.insert(path.into(), json!({}));
             }
         }
         if properties.keys().any(|it| it == name || column.kind.is_json() && leads_into(it, name)) {
@@ -69,8 +69,59 @@ pub fn infer_mapping(columns: &[Column], body: &str) -> Result<InferredBody> {
         }
         properties.insert(name.clone(), property);
     }
+    for column in columns.iter().filter(|it| it.kind.is_json()) {
+        map_members(column, &mut properties, &templates, is_dynamic, &mut notices);
+    }
     mappings.insert("properties".into(), properties.into());
     Ok(InferredBody { body: Value::from(members).to_string(), notices })
+}
+
+/// Applies the templates to the listed members of a JSON column, and marks it if they fit others too.
+fn map_members(
+    column: &Column,
+    properties: &mut Map<String, Value>,
+    templates: &Templates,
+    is_dynamic: bool,
+    notices: &mut Vec<String>,
+) {
+    let name = &column.name;
+    for (path, property) in properties.iter_mut() {
+        if path == name {
+            fill_members(path, property, templates);
+        } else if leads_into(path, name) {
+            fill(path, property, templates);
+        }
+    }
+    if is_dynamic && templates.reach_into(column) {
+        let own = properties.entry(name).or_insert(json!({})).as_object_mut();
+        let is_object = |it: &&mut Map<_, _>| {
+            member(it, "type").is_none_or(|kind| kind == "object" || kind == "nested")
+        };
+        if let Some(own) = own.filter(is_object) {
+            own.entry("dynamic").or_insert(true.into());
+        }
+    }
+    if properties.get(name).and_then(Value::as_object).is_some_and(says_dynamic) {
+        notices.push(format!(
+            "only the listed members of column [{name}] can be searched; one that is listed as \
+             \"{name}.MEMBER\": {{}} takes its type from the templates"
+        ));
+    }
+}
+
+fn fill(path: &str, property: &mut Value, templates: &Templates) {
+    if !property.as_object().is_some_and(Map::is_empty) {
+        fill_members(path, property, templates);
+    } else if let Some(filled) = templates.of_member(path) {
+        *property = filled;
+    }
+}
+
+fn fill_members(path: &str, property: &mut Value, templates: &Templates) {
+    let members = property.get_mut("properties").and_then(Value::as_object_mut);
+    for (name, member) in members.into_iter().flatten() {
+        fill(&format!("{path}.{name}"), member, templates);
+    }
 }
 
 fn says_dynamic(mappings: &Map<String, Value>) -> bool {

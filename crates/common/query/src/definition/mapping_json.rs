@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 use snapdex_schema::joins::Expression;
-use snapdex_schema::{Field, FieldType, IndexDefinition, Mapping, Nested, Origin};
+use snapdex_schema::{ColumnId, Field, FieldType, IndexDefinition, Mapping, Nested, Origin};
 
 use crate::source::leads_into;
 
@@ -45,6 +45,14 @@ pub fn mapping_json(definition: &IndexDefinition) -> Value {
             place["max_shingle_size"] = (1 + mapping.shingle_fields(id).count()).into();
         }
     }
+    for name in &mapping.dynamic_objects {
+        let column = mapping
+            .columns
+            .iter()
+            .position(|it| it.kind.is_json() && (it.name == *name || leads_into(name, &it.name)));
+        let origin = column.map(|place| Origin::of(ColumnId(place as u16)));
+        place_of(&mut json, mapping, name, origin.as_ref())["dynamic"] = "true".into();
+    }
     json
 }
 
@@ -62,7 +70,7 @@ fn place_of<'a>(
     let mut place = &mut json["properties"][first];
     for part in name[first.len()..].split('.').skip(1) {
         if place.get("type").is_some_and(|it| it == "object") {
-            *place = json!({});
+            place.as_object_mut().map(|members| members.shift_remove("type"));
         }
         // A multi-field comes after its parent, which therefore has its type by now.
         let members = if place.get("type").is_some_and(|it| it != "nested") {

@@ -111,7 +111,7 @@ pub fn range(field: &ResolvedField, bounds: RangeBounds, boost: f32) -> Result<Q
 
 /// The rows with a value in a field, in any that fits a pattern, or in any of an object's.
 pub fn exists(context: &ParseContext, name: &str) -> Result<Query> {
-    let fields = match context.members(name) {
+    let fields = match context.members(name)? {
         _ if name == "_id" => return Ok(Query::All),
         members if members.is_empty() => context.fitting(name)?,
         members => members,

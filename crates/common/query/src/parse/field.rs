@@ -181,17 +181,47 @@ impl<'a> ParseContext<'a> {
             return Ok(vec![self.field_of_any_scope(pattern)?.id]);
         }
         check_pattern(pattern)?;
+        self.expect_not_dynamic(pattern)?;
         let fitting = self.mapping.searchable().filter(|(_, field)| fits(pattern, &field.name));
         Ok(fitting.map(|(id, _)| id).collect())
     }
 
     /// The fields inside the JSON object with this name, unless that is a field itself.
-    pub fn members(&self, name: &str) -> Vec<FieldId> {
+    pub fn members(&self, name: &str) -> Result<Vec<FieldId>> {
+        if self.mapping.find(name).is_some() {
+            return Ok(Vec::new());
+        }
+        let mut dynamic = self.mapping.dynamic_objects.iter();
+        if dynamic.any(|it| it == name || leads_into(it, name) || leads_into(name, it)) {
+            refuse!(
+                "[{name}] is no field, and may have dynamic members that the mapping does not list"
+            );
+        }
         let inside = self
             .mapping
             .searchable()
             .filter(|(_, field)| field.scope == self.scope.get() && leads_into(&field.name, name));
-        if self.mapping.find(name).is_some() { Vec::new() } else { inside.map(|it| it.0).collect() }
+        Ok(inside.map(|it| it.0).collect())
+    }
+
+    /// Whether a request that allows it may treat this as a field in which no row has a value.
+    pub fn is_unmapped(&self, name: &str) -> Result<bool> {
+        if self.mapping.find(name).is_some() {
+            return Ok(false);
+        }
+        self.expect_not_dynamic(name).map(|()| true)
+    }
+
+    /// Refuses an unmapped name, or a pattern, that lies in a dynamic object.
+    pub fn expect_not_dynamic(&self, name: &str) -> Result<()> {
+        match self.mapping.dynamic_objects.iter().find(|object| leads_into(name, object)) {
+            None => Ok(()),
+            Some(object) => refuse!(
+                "[{name}] is not mapped, since only the listed members of the dynamic object \
+                 [{object}] are indexed; list each in [properties], with a type or as {{}} to apply \
+                 a template, call snapdex.rebuild_index, and name each in full"
+            ),
+        }
     }
 
     fn find(&self, name: &str, format: Option<&str>, zone: TimeZone) -> Result<ResolvedField<'a>> {
@@ -201,6 +231,7 @@ impl<'a> ParseContext<'a> {
                     "[{name}] is a nested path; name its fields inside a [nested] query, aggregation or sort"
                 );
             }
+            self.expect_not_dynamic(name)?;
             refuse!(
                 "the field [{name}] is not mapped; GET /{{index}}/_mapping lists those that are"
             );

@@ -45,7 +45,7 @@ fn split(
     // The plane is OpenSearch's cheaper estimate of the arc.
     checked.read("distance_type", |name, it| choice(name, it, &[("arc", ()), ("plane", ())]))?;
     checked.read("validation_method", |name, it| choice(name, it, &[("strict", ())]))?;
-    if checked.flag("ignore_unmapped")? && context.mapping.find(&name).is_none() {
+    if checked.flag("ignore_unmapped")? && context.is_unmapped(&name)? {
         return Ok(FieldAndOptions { field: None, value, options });
     }
     let field = context.field(&name)?;

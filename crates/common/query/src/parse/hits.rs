@@ -71,7 +71,7 @@ fn sort_key<'a>(
         Some(missing) if missing == "_last" => (Nulls::Last, None),
         missing => (Nulls::Last, missing),
     };
-    if options.read("unmapped_type", text)?.is_some() && context.mapping.find(name).is_none() {
+    if options.read("unmapped_type", text)?.is_some() && context.is_unmapped(name)? {
         if missing.is_some() {
             refuse!("[missing] must be [_first] or [_last], since [{name}] is not mapped");
         }

@@ -21,7 +21,7 @@ pub fn parse(
 ) -> Result<Query> {
     let (name, body) = single("knn", body)?;
     let options = JsonOptions::new("knn", body, OPTIONS)?;
-    if options.flag("ignore_unmapped")? && context.mapping.find(name).is_none() {
+    if options.flag("ignore_unmapped")? && context.is_unmapped(name)? {
         return Ok(Query::None);
     }
     let field = context.field(name)?;

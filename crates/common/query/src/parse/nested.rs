@@ -24,7 +24,7 @@ pub fn query(
     let of_children = options.require("query")?;
     let name = text("path", options.require("path")?)?;
     if options.flag("ignore_unmapped")? && context.mapping.find_path(name).is_none() {
-        return Ok(Query::None);
+        return context.expect_not_dynamic(name).map(|()| Query::None);
     }
     let path = path(context, options)?;
     let query = context.within(Some(path), || parse(context, of_children, boost))?;

@@ -51,7 +51,7 @@ fn members_of_json_may_be_nested_or_dotted() {
     for (properties, named) in [
         (json!({"attrs.a": size, "attrs.a.b": size}), "both a field and an object"),
         (json!({"attrs.a": {"type": "scaled_float"}}), "[scaling_factor]"),
-        (json!({"attrs": {"dynamic": true}}), "[dynamic]"),
+        (json!({"attrs": {"dynamic": "strict"}}), "[dynamic]"),
         (json!({"attrs..a": size}), "needs a name"),
         (json!({"title.a": size}), "[title.a]"),
     ] {

@@ -1,5 +1,5 @@
 use serde_json::{Value, json};
-use snapdex_query::mapping_json;
+use snapdex_query::{Body, Request, mapping_json};
 use snapdex_schema::Result;
 
 use crate::{assert_refused, define};
@@ -21,9 +21,52 @@ fn templates_map_the_other_columns_unless_the_mapping_is_closed() {
 }
 
 #[test]
-fn what_would_need_the_rows_is_refused() {
-    let members = json!({"members": {"path_match": "attrs.*", "mapping": {"type": "keyword"}}});
-    assert_refused(properties(json!({"dynamic_templates": [members]})), "[attrs.*]");
+fn a_regular_expression_must_match_a_whole_name() {
+    let with = |regex: &str| {
+        let template =
+            json!({"match_pattern": "regex", "match": regex, "mapping": {"type": "double"}});
+        properties(json!({"dynamic_templates": [{"t": template}]}))
+    };
+    let mapped = with(r"i|sto|st\w+").unwrap();
+    assert_eq!([&mapped["id"]["type"], &mapped["stock"]["type"]], ["long", "double"]);
+    assert_refused(with("a)(b"), "a)(b");
+}
+
+#[test]
+fn a_dynamic_member_that_is_not_listed_is_never_taken_to_be_empty() {
+    let template = json!({"members": {"path_match": "attrs.*", "mapping": {"type": "long"}}});
+    for mappings in [
+        json!({"dynamic_templates": [template], "properties": {"attrs.a": {}}}),
+        json!({"properties": {"attrs": {"dynamic": true, "properties": {"a": {"type": "long"}}}}}),
+    ] {
+        let definition = define(&json!({"mappings": mappings}).to_string()).unwrap();
+        assert_eq!(
+            mapping_json(&definition)["properties"]["attrs"],
+            json!({"dynamic": "true", "properties": {"a": {"type": "long"}}})
+        );
+        for body in [
+            r#"{"query": {"term": {"NAME": 1}}}"#,
+            r#"{"query": {"exists": {"field": "NAME"}}}"#,
+            r#"{"query": {"multi_match": {"query": "1", "fields": ["NAME"]}}}"#,
+            r#"{"query": {"query_string": {"query": "NAME:1", "lenient": true}}}"#,
+            r#"{"sort": {"NAME": {"unmapped_type": "long"}}}"#,
+        ] {
+            let parse = |name| {
+                Request::parse(&Body::parse(&body.replace("NAME", name))?, &definition.mapping, 0)
+            };
+            parse("attrs.a").unwrap();
+            assert_refused(parse("attrs.b"), "dynamic");
+            if body.contains("exists") {
+                assert_refused(parse("attrs"), "dynamic");
+            } else if body.contains("multi_match") {
+                assert_refused(parse("attrs.*"), "dynamic");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_format_that_would_misread_json_is_refused() {
     for format in ["dd/MM/yyyy", "yyyy-dd-MM", "epoch_second", "yyyyMMdd"] {
         let date = json!({"type": "date", "format": format});
         assert_eq!(properties(json!({"properties": {"listed": date}})).unwrap()["listed"], date);

@@ -142,7 +142,7 @@ impl<'a> Parser<'a> {
         self.rest = rest;
         let name = unescape(name);
         let context = self.leaves.context;
-        let is_unknown = !name.contains('*') && context.mapping.find(&name).is_none();
+        let is_unknown = !name.contains('*') && context.is_unmapped(&name)?;
         let is_special =
             matches!(&*name, "_id" | "_exists_") || rest.first() == Some(&Token::Wildcard("*"));
         let fields = &match is_special || (is_unknown && self.leaves.lenient) {
