@@ -43,4 +43,17 @@ A page needs the search key, which opens every index that has no row-level secur
 
 ## Not done
 
-Shopware's searches need `nested`, and two of its character filters need look-behind, which the `regex` crate does not have. Search UI's suggested queries need the `completion` suggester.
+Two of Shopware's character filters need look-behind, which the `regex` crate does not have. Search UI's suggested queries need the `completion` suggester.
+
+## Templates that reach into JSON
+
+ElasticPress has `path_match: "meta.*"`, and Shopware `price.*.*` and `"dynamic": true`. Refusing those refused the whole index, though their usual searches name few such members. These options were argued, and only the last was built.
+
+| where the members' names come from | against |
+|---|---|
+| rows as they are written, as in OpenSearch | a mapping is fixed within a generation, and a row that rolls back would add a field |
+| the rows at the build | a name that comes later is still missing, and the same body gives different mappings |
+| nowhere: one hidden field holds each path with its value | it serves filters, but sorts, aggregations and BM25's statistics all need a field for each path |
+| **the user lists them, and the template gives their types** | a new member needs a rebuild |
+
+Accepting such a template is not enough. `unmapped_type`, `ignore_unmapped`, `lenient`, `exists` and patterns would then take a member that OpenSearch indexes to be empty. So the mapping keeps the names of its dynamic objects, and each of those is refused below one.
