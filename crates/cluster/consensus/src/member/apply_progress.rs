@@ -187,7 +187,7 @@ impl Member {
         let low = self.applied.delivered + 1;
         let high = self.deliverable() + 1;
         let entries = self.raft.store().read(low, high, BATCH_BYTES);
-        debug_assert!(
+        assert!(
             entries.iter().zip(low..).all(|(entry, index)| entry.index == index && index < high),
             "only committed and synced entries are delivered, in order and without gaps"
         );

@@ -17,6 +17,7 @@ mod conf_change;
 mod election;
 mod foreign_logs;
 mod history;
+mod invariants;
 mod leader;
 mod leader_transfer;
 mod log;
@@ -378,6 +379,7 @@ impl Member {
 
     /// Turns what Raft has changed since the last turn into a write.
     fn flush_log(&mut self) {
+        self.assert_may_save();
         self.known_commit = (self.raft.raft_log.committed, self.commit_term());
         let hard = StoredHardState {
             term: self.raft.term,

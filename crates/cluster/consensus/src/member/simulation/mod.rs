@@ -8,6 +8,8 @@ mod conf_change;
 mod invariants;
 mod leader_transfer;
 mod machine;
+mod nonsense;
+mod random_faults;
 mod restarts_with_one_member_down;
 mod restores;
 mod scenarios;

@@ -465,10 +465,15 @@ impl SimulatedGroup {
         let history = self.member(from).filter(|it| it.may_export())?.checkpoint_history();
         let Disk { checkpoint, lineage, .. } = self.disk(from);
         let origin = CheckpointOrigin { index: checkpoint.len() as u64, history };
+        if origin.index < at_least {
+            // As a real caller does, the peer makes a checkpoint that will do for the next request.
+            if self.machines[from].process.as_ref()?.state.len() as u64 >= at_least {
+                self.machines[from].checkpoint();
+            }
+            return None;
+        }
         let (waiter, mut answer) = oneshot::channel();
-        self.member(at)
-            .filter(|_| origin.index >= at_least)?
-            .prepare_install(origin.clone(), waiter);
+        self.member(at)?.prepare_install(origin.clone(), waiter);
         loop {
             match answer.try_recv() {
                 Ok(()) => return Some((origin, checkpoint, lineage)),
