@@ -73,7 +73,7 @@ Only [`check-promises`](../tests/promises/CHECKS.md) draws power cuts, failing d
 Two stalls that earlier checks had found did not come back: [a map without a leader](bugs/maps-of-several-histories-never-agreed.md), and [a shard that was neither repaired nor given up](bugs/stuck-replica-seemed-sound.md).
 At `aad35721`, 30 new seeds of the faults that had caused them all passed. A fault that aims at the second stalled `78446d66` in one of 9 tries, and `aad35721` in none of 50. Both depend on timing, so that is no proof.
 
-## B. The brief
+## B. Exactness and durability
 
 - **B1** **(weakened: X1, X2, X3, X4, X5, X6)** → **Broken:** known issues 2 and 3. Otherwise: histories with both databases; its 16 scripts pass.
 - **B2** → **Holds:** histories with both databases; its 3 scripts pass.
