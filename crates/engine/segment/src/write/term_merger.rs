@@ -4,6 +4,8 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::collections::binary_heap::PeekMut;
 
+use smallvec::SmallVec;
+
 use crate::error::ReadError;
 use crate::ids::Ordinal;
 use crate::terms::TermDictionary;
@@ -22,37 +24,9 @@ impl InputTerm {
     }
 }
 
-/// A term, in a form that sorts as its bytes do. Text has millions of rare terms, so a key is
-/// overwritten where it is, and most are compared as one number.
-#[derive(Default, PartialEq, Eq, PartialOrd, Ord)]
-struct TermSortKey {
-    /// The first [`PREFIX_BYTES`] padded with zeros, and then how many of those the term has.
-    prefix: u128,
-    /// The other bytes. Comparing two empty lists would still cost a call.
-    rest: Option<Vec<u8>>,
-}
-
-const PREFIX_BYTES: usize = 15;
-
-impl TermSortKey {
-    #[inline]
-    fn set(&mut self, term: &[u8]) {
-        let (first, rest) = term.split_at(term.len().min(PREFIX_BYTES));
-        // Overlapping loads cover every byte, and avoid a copy of variable length.
-        let padding_bits = 8 * (PREFIX_BYTES - first.len());
-        let bytes = if let Some((&head, &end)) = first.first_chunk().zip(first.last_chunk()) {
-            let [head, end] = [head, end].map(|it| u128::from(u64::from_be_bytes(it)));
-            head << (8 * (PREFIX_BYTES - 8)) | end << padding_bits
-        } else {
-            u128::from(first.iter().fold(0, |all, &it| all << 8 | u64::from(it))) << padding_bits
-        };
-        self.prefix = bytes << 8 | first.len() as u128;
-        match rest {
-            [] => self.rest = None,
-            _ => rest.clone_into(self.rest.get_or_insert_default()),
-        }
-    }
-}
+/// A term's first eight bytes, how many of those it has, and its other bytes, which seldom need
+/// comparing.
+type TermSortKey = (i64, u8, Option<SmallVec<[u8; 32]>>);
 
 /// An input's next term.
 type TermHeapEntry = Reverse<(TermSortKey, InputTerm)>;
@@ -62,7 +36,6 @@ pub(super) struct TermMerger<'a> {
     /// For each input, the ordinals yet to come.
     queues: Vec<Box<dyn Iterator<Item = Ordinal> + 'a>>,
     heads: BinaryHeap<TermHeapEntry>,
-    current: TermSortKey,
 }
 
 impl<'a> TermMerger<'a> {
@@ -74,27 +47,24 @@ impl<'a> TermMerger<'a> {
             .filter_map(|(queue, input)| Some(InputTerm { input, ordinal: queue.next()? }));
         let heads =
             firsts.map(|input_term| head_of(&terms, input_term)).collect::<Result<_, _>>()?;
-        Ok(TermMerger { terms, queues, heads, current: TermSortKey::default() })
+        Ok(TermMerger { terms, queues, heads })
     }
 
     /// Replaces `input_terms` with the inputs that have the next term, in order. False at the end.
     pub fn next(&mut self, input_terms: &mut Vec<InputTerm>) -> Result<bool, ReadError> {
+        let Some(Reverse((term, _))) = self.heads.peek().cloned() else { return Ok(false) };
         input_terms.clear();
         while let Some(mut head) = self.heads.peek_mut()
-            && (input_terms.is_empty() || head.0.0 == self.current)
+            && (input_terms.is_empty() || head.0.0 == term)
         {
-            let Reverse((key, input_term)) = &mut *head;
-            input_terms.push(*input_term);
-            std::mem::swap(key, &mut self.current);
+            let input_term = head.0.1;
+            input_terms.push(input_term);
             match self.queues[input_term.input()].next() {
-                Some(ordinal) => {
-                    input_term.ordinal = ordinal;
-                    self.terms[input_term.input()].with_bytes(ordinal, |term| key.set(term))?;
-                }
+                Some(ordinal) => *head = head_of(&self.terms, InputTerm { ordinal, ..input_term })?,
                 None => drop(PeekMut::pop(head)),
             }
         }
-        Ok(!input_terms.is_empty())
+        Ok(true)
     }
 
     /// For each input, where each of its ordinals comes in the union.
@@ -114,8 +84,8 @@ impl<'a> TermMerger<'a> {
 
 fn head_of(terms: &[TermDictionary], input_term: InputTerm) -> Result<TermHeapEntry, ReadError> {
     terms[input_term.input()].with_bytes(input_term.ordinal, |term| {
-        let mut key = TermSortKey::default();
-        key.set(term);
+        let rest = term.get(8..).filter(|rest| !rest.is_empty()).map(SmallVec::from_slice);
+        let key = (TermDictionary::sparse_index_entry(term), term.len().min(8) as u8, rest);
         Reverse((key, input_term))
     })
 }
@@ -142,25 +112,4 @@ fn in_byte_order<'a>(
         }
         sorted[at]
     })))
-}
-
-#[cfg(test)]
-mod tests {
-    use itertools::iproduct;
-
-    use super::*;
-
-    #[test]
-    fn keys_sort_as_their_terms_do() {
-        let term = |(len, filler, at, odd)| -> Vec<u8> {
-            (0..len).map(|place| if place == at { odd } else { filler }).collect()
-        };
-        let terms: Vec<_> = iproduct!(0..19, [0, 255], 0..19, [0, 1]).map(term).collect();
-        let mut keys = <[TermSortKey; 2]>::default();
-        for (first, second) in iproduct!(&terms, &terms) {
-            keys[0].set(first);
-            keys[1].set(second);
-            assert_eq!(keys[0].cmp(&keys[1]), first.cmp(second), "{first:?} and {second:?}");
-        }
-    }
 }
