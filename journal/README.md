@@ -89,6 +89,7 @@ in the history, at the commit that its page names. Many things have since been r
 - [Small transactions on a logical subscriber](subscriber-commits.md)
 - [Writes while a shard is down](failing-fast.md)
 - [Commits with 1 and 16 clients, and designs for faster writes](commits-of-few-clients.md)
+- [Fewer wake-ups for a commit, groups that overlap, and unchanged text](borrowed-turns.md)
 - [Short commits beside bulk work](short-commits-first.md)
 - [PostgreSQL and the map's epoch](postgres-epochs.md)
 - [A failover without a rebuild](failover.md)
