@@ -3,7 +3,7 @@
 A commit took about three times its floor, with 1 client and with 16. The floor is a plain table's transaction, plus two bare round trips and a bare fsync.
 
 **Decision:** a thread that brings small input runs an idle Raft driver's turn itself. Groups for the shards overlap while at most 32 commits wait, and have no spacing. Raft pauses after 16 inputs, not 4.
-**Sixteen clients gain about two thirds and one client little. The goal of 1.3 floors is missed, and between about 4,000 and 10,000 commits a second the nodes pay for the gain.**
+**Sixteen clients gain about two thirds and one client little. The goal of 1.3 floors is missed, and at several thousand commits a second the nodes pay for the gain.**
 
 ## Where the time goes
 
