@@ -91,6 +91,7 @@ in the history, at the commit that its page names. Many things have since been r
 - [Commits with 1 and 16 clients, and designs for faster writes](commits-of-few-clients.md)
 - [Fewer wake-ups for a commit, groups that overlap, and unchanged text](borrowed-turns.md)
 - [Short commits beside bulk work](short-commits-first.md)
+- [Parallel builds, and capture in bulk](parallel-builds.md)
 - [PostgreSQL and the map's epoch](postgres-epochs.md)
 - [A failover without a rebuild](failover.md)
 - [What an index costs a PostgreSQL commit](postgres-commit-cost.md)
