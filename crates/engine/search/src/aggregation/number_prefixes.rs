@@ -41,6 +41,8 @@ pub(super) struct PrefixCollector<'a> {
     starts: Vec<usize>,
     /// The least and the greatest number that each table counts.
     bounds: Vec<(i128, i128)>,
+    /// The same, for the numbers that fit 64 bits.
+    narrow_bounds: Vec<(i64, i64)>,
     tables: Vec<PrefixTable>,
     /// How many numbers are waiting.
     waiting: usize,
@@ -126,6 +128,12 @@ fn usual_range(numbers: &[i64]) -> Option<(i64, i64)> {
     are_varied.then_some((sample[OUTLIERS], sample[SAMPLED_NUMBERS - 1 - OUTLIERS]))
 }
 
+/// The bounds of the 64-bit numbers within some bounds. If there are none, the least is the greater.
+fn narrowed(&(least, greatest): &(i128, i128)) -> (i64, i64) {
+    let least = i64::try_from(least.max(i64::MIN.into())).ok();
+    least.zip(i64::try_from(greatest.min(i64::MAX.into())).ok()).unwrap_or((1, 0))
+}
+
 impl<'a> PrefixCollector<'a> {
     pub fn new(values: &'a ValuesSource, group_limit: usize) -> Self {
         PrefixCollector {
@@ -133,6 +141,7 @@ impl<'a> PrefixCollector<'a> {
             max_prefixes: group_limit.clamp(MIN_PREFIXES, MAX_PREFIXES),
             starts: vec![0],
             bounds: Vec::new(),
+            narrow_bounds: Vec::new(),
             tables: Vec::new(),
             waiting: 0,
             numbers: NumberColumnReader::default(),
@@ -143,7 +152,8 @@ impl<'a> PrefixCollector<'a> {
     fn count(&mut self, block: RowBlock, scan: &PartScanInfo) -> Result<()> {
         let missing = self.values.missing.as_ref().map(number_of);
         let (block, numbers) = self.numbers.read(self.values.field, missing, block, scan)?;
-        let PrefixCollector { starts, bounds, tables, waiting, selection, .. } = self;
+        let PrefixCollector { starts, bounds, narrow_bounds, tables, waiting, selection, .. } =
+            self;
         let table_of = |row: usize, number: i128| {
             let parent = block.bucket(row) as usize;
             let own = &bounds[starts[parent]..starts[parent + 1]];
@@ -158,17 +168,27 @@ impl<'a> PrefixCollector<'a> {
                 }
             }
         } else if block.buckets.is_none() && tables.len() <= MAX_TABLES_FOR_PASSES {
-            for (table, &(least, greatest)) in tables.iter_mut().zip(&*bounds) {
-                let least = i64::try_from(least.max(i64::MIN.into()));
-                let greatest = i64::try_from(greatest.min(i64::MAX.into()));
-                let (Ok(least), Ok(greatest)) = (least, greatest) else { continue };
+            for (table, &(least, greatest)) in tables.iter_mut().zip(&*narrow_bounds) {
                 *waiting +=
                     selection.select(&numbers.narrow, move |it| (least <= it) & (it <= greatest));
                 selection.for_each(|row| table.waiting.push(numbers.narrow[row]));
             }
         } else {
             for (row, &number) in numbers.narrow.iter().enumerate() {
-                if let Some(table) = table_of(row, number.into()) {
+                let parent = block.bucket(row) as usize;
+                let first = starts[parent];
+                let own = &narrow_bounds[first..starts[parent + 1]];
+                // In the first round every number is in a table, and later hardly any. So a test
+                // of each table is well predicted, unlike a search.
+                let has_it = |&(least, greatest): &(i64, i64)| {
+                    number.wrapping_sub(least) as u64 <= greatest.abs_diff(least)
+                        && least <= greatest
+                };
+                let table = match own.len() <= MAX_TABLES_FOR_PASSES {
+                    true => own.iter().position(has_it).map(|place| first + place),
+                    false => table_of(row, number.into()),
+                };
+                if let Some(table) = table {
                     tables[table].waiting.push(number);
                     *waiting += 1;
                 }
@@ -199,6 +219,7 @@ impl<'a> AggregationCollector<'a> for PrefixCollector<'a> {
         self.bounds.extend(prefixes.iter().map(|prefix| prefix.bounds()));
         self.bounds.extend(prefixes.is_empty().then_some((i128::MIN, i128::MAX)));
         self.starts.push(self.bounds.len());
+        self.narrow_bounds.extend(self.bounds[self.narrow_bounds.len()..].iter().map(narrowed));
         let table = || PrefixTable {
             slot: planner.next_reply(),
             shift: 0,
