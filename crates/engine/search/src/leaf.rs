@@ -21,7 +21,7 @@ use crate::deadline::{Deadline, ExecutionPhase, YieldCheck};
 use crate::doc_set::DocSet;
 use crate::hits::{LocalScoreCollector, PartMatches, TopHitsCollector, can_score_locally, wanted};
 use crate::lazy_doc_set::{LazyDocSet, LeafDocs};
-use crate::matching::{Filter, LazyMatches, QueryCompiler, TermOrdinals, find_among};
+use crate::matching::{Filter, LazyMatches, PartLookups, QueryCompiler, find_among};
 use crate::messages::{
     AggregationReply, AggregationRequests, HitsRequest, LocallyScoredHits, RoundRequest,
     RoundResponse, StatisticsSource, TermFindings, TermStatistics, TermsRequest, TopHits,
@@ -47,7 +47,7 @@ pub struct LeafSearch<'a> {
 
 /// The matches of one part that can be hits.
 struct HitCandidates {
-    ordinals: TermOrdinals,
+    lookups: PartLookups,
     /// The matches that pass `post_filter`, unless all of them do.
     narrowed: Option<LazyDocSet>,
     count: u64,
@@ -65,7 +65,9 @@ impl MatchesBetweenRounds {
     pub fn size_bytes(&self) -> usize {
         let narrowed = self.candidates.iter().flat_map(|part| &part.narrowed);
         let sets = self.matches.iter().map(|(_, docs)| docs).chain(narrowed);
-        size_of_val(&self.candidates[..]) + sets.map(LazyDocSet::held_bytes).sum::<usize>()
+        let lookups = self.candidates.iter().map(|part| part.lookups.held_bytes());
+        size_of_val(&self.candidates[..])
+            + sets.map(LazyDocSet::held_bytes).chain(lookups).sum::<usize>()
     }
 }
 
@@ -253,7 +255,7 @@ impl<'a> LeafSearch<'a> {
             if count > 0 {
                 let narrowed = self.narrow(part, &matches)?.map(LazyDocSet::from);
                 let count = narrowed.as_ref().map_or(count, LazyDocSet::len);
-                candidates.push(HitCandidates { ordinals: term_states.ordinals, narrowed, count });
+                candidates.push(HitCandidates { lookups: term_states.lookups, narrowed, count });
                 rows.add(view, matches);
             }
         }
@@ -293,11 +295,11 @@ impl<'a> LeafSearch<'a> {
         let mut collector = LocalScoreCollector::new(self.request, hits);
         self.each_part(terms, |matches| collector.collect(matches, &weights, self.cache))?;
         let Some(mut candidates) = collector.finish(self.total()) else { return Ok(None) };
-        for ((view, _), HitCandidates { ordinals, .. }) in self.parts_with_candidates() {
+        for ((view, _), HitCandidates { lookups, .. }) in self.parts_with_candidates() {
             if candidates.has_any_in(view) {
                 let reader = view.part().reader();
                 candidates.read(
-                    self.compiler(&reader).with_term_states(&terms.term_states(ordinals)),
+                    self.compiler(&reader).with_term_states(&terms.term_states(lookups)),
                     view,
                 )?;
             }
@@ -327,9 +329,9 @@ impl<'a> LeafSearch<'a> {
         // The largest part tightens the threshold most for the others.
         let mut largest_first: Vec<_> = self.parts_with_candidates().collect();
         largest_first.sort_by_key(|(_, part)| Reverse(part.count));
-        for ((view, matches), HitCandidates { ordinals, narrowed, count }) in largest_first {
+        for ((view, matches), HitCandidates { lookups, narrowed, count }) in largest_first {
             let reader = view.part().reader();
-            let term_states = terms.term_states(ordinals);
+            let term_states = terms.term_states(lookups);
             let part = self.compiler(&reader).with_term_states(&term_states);
             let docs = narrowed.as_ref().unwrap_or(matches);
             let docs = &LazyMatches::new(part, view, docs, &self.request.query);

@@ -109,6 +109,12 @@ impl Fuzzy {
         if word.chars().count().abs_diff(term.chars().count()) > self.max_edits.into() {
             return None;
         }
+        // Each character that the word lacks takes an edit, which rules most terms out cheaply.
+        let bit = |letter: char| 1u64 << (u32::from(letter) % 64);
+        let letters = word.chars().fold(0, |letters, letter| letters | bit(letter));
+        if term.chars().filter(|&it| letters & bit(it) == 0).count() > self.max_edits.into() {
+            return None;
+        }
         let distance = if self.transpositions { strsim::osa_distance } else { strsim::levenshtein };
         u8::try_from(distance(word, term)).ok().filter(|&edits| edits <= self.max_edits)
     }

@@ -175,6 +175,7 @@ impl RandomScore {
     }
 
     /// Its value for any other key, as that is stored.
+    #[inline]
     pub fn of_text(self, key: &[u8]) -> f64 {
         self.of_integer(hash_text(key).into())
     }

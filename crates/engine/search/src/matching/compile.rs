@@ -117,12 +117,15 @@ impl<'a> QueryCompiler<'a> {
 
     /// A term's postings, if the part has any.
     pub fn postings(self, field: FieldId, term: &str) -> Result<Option<Postings<'a>>> {
-        let none = TermStates::default();
-        let Some(ordinal) = self.term_states.unwrap_or(&none).find(self.reader, field, term)?
-        else {
-            return Ok(None);
-        };
+        let Some(ordinal) = self.ordinal(field, term)? else { return Ok(None) };
         Ok(Some(self.reader.terms(field).postings(ordinal)?))
+    }
+
+    fn ordinal(self, field: FieldId, term: &str) -> Result<Option<Ordinal>> {
+        match self.term_states {
+            Some(states) => states.find(self.reader, field, term),
+            None => Ok(self.reader.terms(field).find(term)?),
+        }
     }
 
     pub fn term_cursor(
@@ -130,7 +133,9 @@ impl<'a> QueryCompiler<'a> {
         field: FieldId,
         term: &str,
     ) -> Result<Option<Box<PostingsCursor<'a>>>> {
-        Ok(self.postings(field, term)?.map(|postings| Box::new(PostingsCursor::new(postings))))
+        // Postings take a kilobyte, which would be copied even for a term that the part lacks.
+        let Some(ordinal) = self.ordinal(field, term)? else { return Ok(None) };
+        Ok(Some(Box::new(PostingsCursor::new(self.reader.terms(field).postings(ordinal)?))))
     }
 
     /// `None` if the part lacks one of the terms.
@@ -184,6 +189,14 @@ impl<'a> QueryCompiler<'a> {
             found.extend_from_slice(ordinals);
             self.deadline.spend(read)
         })?;
+        if let Some(states) = self.term_states
+            && found.len() > 1
+            && self.mapping.field(field).kind == FieldType::Text
+        {
+            return states
+                .docs_in_range(field, range, || self.union(field, found))
+                .map(Filter::set);
+        }
         self.ordinals(field, found)
     }
 
@@ -242,9 +255,7 @@ impl<'a> QueryCompiler<'a> {
             [only] => Filter::Term(Box::new(PostingsCursor::new(terms.postings(only)?))),
             // Text has no column to check a doc on.
             _ if self.mapping.field(field).kind == FieldType::Text => {
-                let docs = ordinals.len() as u64;
-                let chosen = (&terms, ordinals.into_iter());
-                Filter::set(DocSet::of_terms(self.reader.len(), docs, chosen, self.deadline)?)
+                Filter::set(self.union(field, ordinals)?)
             }
             _ => {
                 ordinals.sort_unstable();
@@ -258,6 +269,13 @@ impl<'a> QueryCompiler<'a> {
                 }))
             }
         })
+    }
+
+    /// The docs that have any of some terms.
+    fn union(self, field: FieldId, ordinals: Vec<Ordinal>) -> Result<DocSet> {
+        let docs = ordinals.len() as u64;
+        let chosen = (&self.reader.terms(field), ordinals.into_iter());
+        DocSet::of_terms(self.reader.len(), docs, chosen, self.deadline)
     }
 
     /// The sum of some terms' doc counts.

@@ -36,5 +36,5 @@ pub(crate) use phrase::PhraseMatcher;
 pub(crate) use planner::{find, find_all, find_among};
 pub(crate) use postings_cursor::PostingsCursor;
 pub(crate) use spans::SpanMatcher;
-pub(crate) use term_states::{TermOrdinals, TermStates};
+pub(crate) use term_states::{PartLookups, TermPlaces, TermStates};
 pub(crate) use vector::VectorMatcher;

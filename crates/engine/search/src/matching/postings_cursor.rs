@@ -198,6 +198,10 @@ impl<'a> PostingsCursor<'a> {
         } else if docs.first().is_some_and(|&doc| self.postings.reach(doc)) {
             let block = self.postings.docs();
             let within = &docs[..count_through(docs, block[block.len() - 1])];
+            if within.len() >= MIN_LOOKUPS_FOR_TABLE && locate_few(block, within, &mut self.places)
+            {
+                return true;
+            }
             let locator = PostingsBlockDocLocator::new(block, within.len(), &mut self.table);
             self.places.extend(within.iter().map(|&doc| {
                 let (place, is_there) = locator.find(doc);
@@ -315,6 +319,27 @@ impl<'a> PostingsCursor<'a> {
     }
 }
 
+/// If a block has far fewer postings among some docs than there are docs, this fills the empty
+/// `places` by searching the docs for each posting. Returns whether it did. A doc may be repeated.
+#[inline]
+fn locate_few(block: &[Doc], docs: &[Doc], places: &mut Vec<u8>) -> bool {
+    const MIN_DOCS_PER_POSTING: usize = 4;
+    let first = block.partition_point(|&doc| doc < docs[0]);
+    let last_doc = docs[docs.len() - 1];
+    if block.get(first + docs.len() / MIN_DOCS_PER_POSTING).is_some_and(|&doc| doc <= last_doc) {
+        return false;
+    }
+    places.resize(docs.len(), Postings::ABSENT);
+    for (place, &own) in block.iter().enumerate().skip(first).take_while(|it| *it.1 <= last_doc) {
+        let mut at = docs.partition_point(|&doc| doc < own);
+        while docs.get(at) == Some(&own) {
+            places[at] = place as u8;
+            at += 1;
+        }
+    }
+    true
+}
+
 /// Finds the places of docs in a block of postings.
 struct PostingsBlockDocLocator<'b> {
     block: &'b [Doc],
@@ -358,6 +383,16 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+
+    #[test]
+    fn a_few_postings_are_located_among_repeated_docs() {
+        let docs = [3, 4, 4, 5, 6, 7, 8, 8, 10, 11, 12, 12].map(Doc);
+        let mut places = Vec::new();
+        assert!(!locate_few(&[3, 4, 5, 6].map(Doc), &docs, &mut places));
+        assert!(locate_few(&[1, 4, 9, 12, 20].map(Doc), &docs, &mut places));
+        let no = Postings::ABSENT;
+        assert_eq!(places, [no, 1, 1, no, no, no, no, no, no, no, 3, 3]);
+    }
 
     proptest! {
         /// The docs are multiples of 64, so that those of a long block collide in the table.

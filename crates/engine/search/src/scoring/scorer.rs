@@ -75,7 +75,10 @@ impl<'a> Scorer<'a> {
             ScoreKind::Sum { must: [only], should: [] } => Scorer::new(only, weights, part)?,
             ScoreKind::Sum { must, should } => {
                 let must = must.iter().map(|query| Scorer::new(query, weights, part));
-                Scorer::Sum(must.chain(should.iter().map(optional)).collect::<Result<_>>()?)
+                let clauses = must.chain(should.iter().map(optional));
+                // A small part lacks most of the terms that a word with typos stands for.
+                let scoring = clauses.filter(|it| !matches!(it, Ok(Scorer::Constant(0.0))));
+                Scorer::Sum(scoring.collect::<Result<_>>()?)
             }
             ScoreKind::DisMax { queries, tie_breaker } => {
                 Scorer::DisMax(queries.iter().map(optional).collect::<Result<_>>()?, tie_breaker)

@@ -13,13 +13,14 @@ use super::bm25::Bm25;
 use super::champion_list::SingleTermWeight;
 use super::score_kind::ScoreKind;
 use crate::cache::{CachingMatcher, IndexCacheHandle, visible_docs};
-use crate::matching::{QueryCompiler, TermOrdinals, TermStates};
+use crate::matching::{PartLookups, QueryCompiler, TermPlaces, TermStates};
 use crate::messages::{TermStatistics, malformed};
 
 /// The terms whose statistics a request needs, in an order that every node agrees on.
 pub(crate) struct ScoredTerms<'a> {
     request: &'a Request,
     words: Vec<(FieldId, &'a str)>,
+    places: Option<TermPlaces<'a>>,
     /// Their statistics follow those of the words.
     booleans: Vec<(FieldId, bool)>,
 }
@@ -32,7 +33,8 @@ pub(crate) struct QueryWeights<'a> {
 
 impl<'a> ScoredTerms<'a> {
     pub fn of(request: &'a Request) -> Self {
-        let mut terms = ScoredTerms { request, words: Vec::new(), booleans: Vec::new() };
+        let mut terms =
+            ScoredTerms { request, words: Vec::new(), places: None, booleans: Vec::new() };
         if request.needs_scores()
             || request.needs_scores_in_buckets()
             || request.min_score.is_some()
@@ -43,6 +45,7 @@ impl<'a> ScoredTerms<'a> {
         of_children.filter(|it| it.needs_scores()).for_each(|it| terms.collect(&it.query));
         terms.words.sort_unstable();
         terms.words.dedup();
+        terms.places = TermPlaces::of(&terms.words);
         terms.booleans.sort_unstable();
         terms.booleans.dedup();
         terms
@@ -88,12 +91,12 @@ impl<'a> ScoredTerms<'a> {
         &self,
         views: impl Iterator<Item = &'v View>,
     ) -> Result<Vec<TermStates<'_>>> {
-        TermStates::of_each(&self.words, views.map(View::part))
+        TermStates::of_each(&self.words, self.places.as_ref(), views.map(View::part))
     }
 
-    /// Rebuilds one part's term states from its saved ordinals.
-    pub fn term_states(&self, ordinals: &TermOrdinals) -> TermStates<'_> {
-        TermStates::from_ordinals(&self.words, ordinals)
+    /// Rebuilds one part's term states from its saved lookups.
+    pub fn term_states(&self, lookups: &PartLookups) -> TermStates<'_> {
+        TermStates::from_lookups(&self.words, self.places.as_ref(), lookups)
     }
 
     /// Statistics of no docs.
