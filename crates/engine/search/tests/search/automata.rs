@@ -68,3 +68,33 @@ fn the_terms_that_automata_find_are_the_oracles() {
     }
     assert!(with_hits > 120, "only {with_hits} searches found anything");
 }
+
+#[test]
+fn each_of_many_prefixes_is_scored_by_its_own_docs() {
+    let text = |name| Column::new(name, ColumnType::Text);
+    let columns = [Column::new("id", ColumnType::BigInt), text("one"), text("two")];
+    let body =
+        r#"{"mappings": {"properties": {"one": {"type": "text"}, "two": {"type": "text"}}}}"#;
+    let mapping = Arc::new(parse_definition("things", &["id"], &columns, body).unwrap().mapping);
+    let random = &mut Random::new(0);
+    let row = |id| {
+        let values = [(); 2].map(|()| Value::Text(format!("w{}", random.below(1000))));
+        Row { key: Key::Int(id), values: values.into() }
+    };
+    let mut rows = Vec::from_iter((0..6000).map(row));
+    let hidden = rows.split_off(4000);
+    let index = TestIndex::random(&mapping, &rows, &hidden, random);
+    let visible = OracleRows(rows);
+    for clauses in 1..12 {
+        let should = Vec::from_iter((1..=clauses).map(|boost| {
+            let value = format!("w{}", random.within(1..=4));
+            json!({"prefix": {pick(random, &["one", "two"]).to_string(): {"value": value, "boost": boost}}})
+        }));
+        let body = json!({"query": {"bool": {"should": should}}, "size": 200});
+        let request = index.request(&body.to_string()).unwrap();
+        let expected = snapdex_oracle::scan(&request, &mapping, "things", &visible).unwrap();
+        assert!(expected.contains("\"_id\""));
+        assert_eq!(index.answer(&request).unwrap(), expected, "{body}");
+        assert_eq!(index.search_in_rounds(&request).unwrap().json, expected, "{body}");
+    }
+}
