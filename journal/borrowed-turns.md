@@ -3,7 +3,7 @@
 A commit took about three times its floor, with 1 client and with 16. The floor is a plain table's transaction, plus two bare round trips and a bare fsync.
 
 **Decision:** a thread that brings small input runs an idle Raft driver's turn itself. Groups for the shards overlap while at most 32 commits wait, and have no spacing. Raft pauses after 16 inputs, not 4.
-**Sixteen clients gain about two thirds and one client little. The goal of 1.3 floors is missed, and at several thousand commits a second the nodes pay for the gain.**
+**Sixteen clients gain up to two thirds, and one client nothing that we could measure. The goal of 1.3 floors is missed, and at several thousand commits a second the nodes pay for the gain.**
 
 ## Where the time goes
 
@@ -46,6 +46,14 @@ So at 6,000 a second it takes 0.6 of their 12 cores more. The link cannot tell t
 The stand-in's log keeps its spacing, and does not overlap.
 
 A borrowed turn may read the log for a follower that has fallen behind, on a thread of the network. The driver then stops lending for four ticks, so a catch-up runs on its own thread.
+
+**The two builds in turn,** in `bench/pgbench` with 100,000 rows and runs of 2 s, at a load of 250 to 650. Every index equalled its table.
+
+| | 1 client, floors | 16 clients, per second | 16 clients, floors | a hot row, per second |
+|---|---|---|---|---|
+| before | 3.4; 3.7; 3.3 | 2,991; 2,688; 2,874 | 3.0; 3.5; 4.4 | 325; 384; 334 |
+| after | 3.2; 3.2; 3.7 | 4,326; 3,938; 3,288 | 2.6; 2.5; 3.2 | 416; 342; 341 |
+| after, with 1 ms more for each fsync (40,000 rows) | 1.7 | 2,111 | 1.5 | |
 
 ## With many clients
 
