@@ -1,7 +1,7 @@
 //! The `knn` query.
 
 use serde_json::Value;
-use snapdex_schema::{FieldType, Result};
+use snapdex_schema::{FieldType, Result, VectorSpace};
 
 use super::clauses::boosted;
 use super::field::{ParseContext, QueryParser};
@@ -51,12 +51,16 @@ pub fn parse(
     if ["k", "max_distance", "min_score"].iter().filter_map(|name| options.get(name)).count() != 1 {
         refuse!("[knn] needs exactly one of [k], [max_distance] and [min_score]");
     }
+    // OpenSearch takes it for the least product, and not for the negated product that is the distance.
+    let sign = if kind.space == VectorSpace::InnerProduct { -1.0 } else { 1.0 };
     let query = VectorQuery {
         field: field.id,
         space: kind.space,
         vector: vector.into(),
         filter: filter.unwrap_or_default(),
-        max_distance: options.read("max_distance", finite)?.unwrap_or(f64::INFINITY),
+        max_distance: options
+            .read("max_distance", finite)?
+            .map_or(f64::INFINITY, |it| sign * it + 0.0),
         min_score: options.read("min_score", finite)?.unwrap_or(0.0) as f32,
         boost: boosted(options, boost)?,
     };
