@@ -62,11 +62,6 @@ function total(index, figure) {
   return ofShards.reduce((sum, value) => sum + value, 0);
 }
 
-/** @param {Index} index */
-function isBuilding(index) {
-  return index.shards.some(({ replicas }) => replicas.some(({ report }) => report) && !replicas.some(({ report }) => report?.ready));
-}
-
 /**
  * @param {Index} index
  * @param {Status} status
@@ -81,22 +76,16 @@ function renderIndex(index, status) {
   return element(
     "div",
     "index scrolls",
-    element("h3", "", index.name, " ", isBuilding(index) ? renderBuild(index, status) : element("span", "muted", facts)),
+    element("h3", "", index.name, " ", renderBuild(index) ?? element("span", "muted", facts)),
     table(["Node", ...index.shards.map((shard) => `Shard ${shard.number}`)], placements.filter((row) => row.slice(1).some(Boolean))),
   );
 }
 
-/**
- * Nodes do not know a table's size, so only a rebuild has a goal: the rows of the index that it replaces.
- * @param {Index} index
- * @param {Status} status
- */
-function renderBuild(index, status) {
-  const copied = total(index, (it) => it.live_versions + it.unresolved_versions);
-  const replaced = status.indexes.find((other) => other.name === index.name && !isBuilding(other));
-  const bar = Object.assign(element("progress", ""), { ariaLabel: `Building ${index.name}` });
-  if (replaced) bar.value = copied / Math.max(1, total(replaced, (it) => it.live_versions));
-  return element("span", "muted", bar, ` building, ${count(copied, "row")} so far`);
+/** @param {Index} index */
+function renderBuild({ name, build }) {
+  if (!build) return undefined;
+  const bar = Object.assign(element("progress", ""), { ariaLabel: `Building ${name}`, value: build.scanned });
+  return element("span", "muted", bar, ` building: ${Math.floor(100 * build.scanned)}% read, ${count(build.rows, "row")}`);
 }
 
 /** @param {Replica | undefined} replica */

@@ -31,6 +31,7 @@ export interface Member {
 
 export interface Index {
   name: string;
+  build: { rows: number; scanned: number } | null;
   shards: { number: number; health: Health; replicas: Replica[] }[];
 }
 
