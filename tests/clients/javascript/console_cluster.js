@@ -25,13 +25,14 @@ try {
   await page.waitForSelector("#no-index");
   await expectTexts("nav a:visible", ["Search", "Cluster"]);
 
-  sql(`CREATE TABLE books (id bigint PRIMARY KEY, title text, author text, pages integer, in_print boolean, work_id bigint);
-    INSERT INTO books VALUES (1, 'The <i>Whale</i>', '<u>Melville</u>', 600, true, 9007199254740993),
-      (2, 'The Sea-Wolf', 'London', 350, true, NULL), (3, 'White Fang', 'London', 250, false, NULL)`);
+  sql(`CREATE TABLE books (id bigint PRIMARY KEY, title text, author text, pages integer, in_print boolean, work_id bigint, kilos real);
+    INSERT INTO books VALUES (1, 'The <i>Whale</i>', '<u>Melville</u>', 600, true, 9007199254740993, NULL),
+      (2, 'The Sea-Wolf', 'London', 350, true, NULL, 'NaN'), (3, 'White Fang', 'London', 250, false, NULL, 0.4)`);
   sql(`SELECT snapdex.create_index('books', '{"settings": {"number_of_shards": 2}, "mappings": {"properties": {
     "title": {"type": "text"}, "author": {"type": "keyword"}, "pages": {"type": "integer"},
-    "in_print": {"type": "boolean"}, "work_id": {"type": "long"}}}}')`);
-  await expectTexts("#results legend", ["author", "pages", "in_print"]);
+    "in_print": {"type": "boolean"}, "work_id": {"type": "long"}, "kilos": {"type": "float"}}}}')`);
+  await expectTexts("#results legend", ["author", "pages", "in_print", "kilos"]);
+  await expectTexts("#results .facet:last-child .value", ["Under 0.2", "0.2 to 0.4", "0.4 to 0.8", "0.8 and up"]);
   await page.click("#results [title=London]");
   await expectTexts("#results h3", ["The Sea-Wolf", "White Fang"]);
   await page.click("#results [title=false]");

@@ -54,16 +54,24 @@ async function facetsOf(index, fields) {
     .slice(0, MAX_CANDIDATES);
   const probes = candidates.map((field) =>
     isQuantity(field)
-      ? { avg: { field: field.name } }
+      ? { filter: finiteValues(field), aggs: { mean: { avg: { field: field.name } } } }
       : { filter: { match_all: {} }, aggs: { values: { terms: { field: field.name, size: 1 } } } },
   );
   const { aggregations, hits } = await search(index, { size: 0, aggs: { ...probes } });
   return candidates.flatMap((field, at) => {
-    const { value: mean, values } = aggregations[at];
-    if (isQuantity(field)) return mean ? [new Facet(field.name, field.name, rangesNear(mean))] : [];
+    const { mean, values } = aggregations[at];
+    if (isQuantity(field)) return Number(mean.value) ? [new Facet(field.name, field.name, rangesNear(Number(mean.value)))] : [];
     const isUnique = values.buckets[0]?.doc_count === 1 && hits.total.value > VALUES_PER_FACET;
     return isUnique ? [] : [new Facet(field.name, field.name, VALUES_PER_FACET)];
   });
+}
+
+/**
+ * One NaN or infinity would leave a field without a mean.
+ * @param {Field} field
+ */
+function finiteValues({ name, type }) {
+  return type === "double" || type === "float" ? { range: { [name]: { gte: -1e38, lte: 1e38 } } } : { match_all: {} };
 }
 
 /** @param {number} mean */
