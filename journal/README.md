@@ -127,6 +127,7 @@ in the history, at the commit that its page names. Many things have since been r
 - [Analysers that give OpenSearch's terms](analysis.md)
 - [Highlighting](highlighting.md)
 - [Typos that no invisible row can steer](typos.md)
+- [The cost of the many terms of prefixes and typos](many-terms.md)
 - [PostgreSQL 15 to 18, and other extensions' hooks](postgres-versions.md)
 - [Row-level security](row-security.md)
 - [Exact percentiles, hits by group, and functions of scores](ranking-and-grouping.md)
