@@ -466,7 +466,7 @@ impl SimulatedGroup {
         let Disk { checkpoint, lineage, .. } = self.disk(from);
         let origin = CheckpointOrigin { index: checkpoint.len() as u64, history };
         if origin.index < at_least {
-            // As a real caller does, the peer makes a checkpoint that will do for the next request.
+            // As a store does, the peer makes a checkpoint that will do for the next request.
             if self.machines[from].process.as_ref()?.state.len() as u64 >= at_least {
                 self.machines[from].checkpoint();
             }
