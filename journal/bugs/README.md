@@ -123,6 +123,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 
 ## Hangs
 
+- [A promoted standby that cannot reach the map's leader never gets the epoch](promoted-standby-cannot-reach-the-maps-leader.md) **(open)**
 - [A member that is out of date does not find stores that have moved](members-do-not-pass-on-the-stores-addresses.md)
 - [A node that has joined does not follow a move while half of its seeds are dead](joined-node-waits-for-dead-seeds.md)
 - [A node that had joined forgot the primary of a failover that was undone](joined-node-forgets-an-undone-failover.md)
@@ -284,6 +285,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 
 ## Faults of tests
 
+- [The checker notes Patroni's promotion late, and calls a right answer stale](test-checker-notes-a-promotion-late.md) **(open)**
 - [The promise checker blamed a relay that took a higher incarnation late](test-checker-blamed-a-late-incarnation.md)
 - [The promise checker expected the database's leader to last through two lost disks](test-checker-expected-the-leader-to-last.md) **(partly fixed)**
 - [A test hung up, and still expected its statements to be answered](test-hung-up-before-its-reply.md)

@@ -19,9 +19,8 @@ A third stall, with seed 1731 of `members_with_a_witness_survive_moves`, was [th
 A fourth, with seed 3835 of `three_members_with_a_witness_survive`, was the test's. The leader's checkpoint had been replaced by one from before its log began, and an empty follower needed a later one.
 Replicas make a checkpoint every 10 s, but the simulated ones did so only once the group had all its voters back. They now do so while it waits for that too.
 
-A fifth, with seed 911102 of `three_members_survive_moves`, is open. A voter's log began after entry 135, and no member had a checkpoint past 130. The group went on committing.
-Without a witness, simulated members make no checkpoint once the faults end, whereas a store makes one on request. When they were made to, the seed passed, so this seems to be the test's fault too.
-The test is unchanged, since regular checkpoints could hide other stalls. It should make one only on request.
+A fifth, with seed 911102 of `three_members_survive_moves`, was the test's too. A voter's log began after entry 135, and no member had a checkpoint past 130. The group went on committing.
+Without a witness, simulated members made no checkpoint once the faults ended, whereas a store makes one on request. They now do so too, and the seed passes. Regular checkpoints could have hidden other stalls.
 
 **Test.** `SNAPDEX_SEEDS=1166..1167` showed the second, and seeds up to 4,000 now pass. There is none for the first. `simulate --faults drop-index` makes drops frequent.
 
