@@ -101,7 +101,9 @@ fn other_roles_need_their_own_rights() -> Result<()> {
         "SELECT snapdex.search('items', '{}')",
         "SELECT snapdex.drop_index('items')",
         "SELECT snapdex.rebuild_index('items')",
-        "SELECT snapdex.issue_token('items'::regclass)",
+        "SELECT snapdex.issue_token('items'::regclass, NULL)",
+        "SELECT snapdex.token_for_http(json_build_object('items'::regclass::oid, 'reset'))",
+        "SELECT snapdex.rows_with_keys('items', '{1}')",
         "TABLE snapdex.installation",
     ] {
         assert_fails(clerk.run(statement), "42501", "");
@@ -131,6 +133,56 @@ fn other_roles_need_their_own_rights() -> Result<()> {
     clerk.run("ROLLBACK")?;
     clerk.run("BEGIN; UPDATE items SET price = 0 WHERE id = 1")?;
     compare(&mut clerk)
+}
+
+#[test]
+fn an_owners_functions_never_run_as_the_connector() -> Result<()> {
+    let cluster = Cluster::options().nodes(1).managed().start()?;
+    cluster.administrator("store-1")?.run(
+        "CREATE ROLE tenant LOGIN PASSWORD 'tenant'; GRANT tenant TO postgres;
+         GRANT CREATE ON SCHEMA public TO tenant",
+    )?;
+    let mut sql = Sql::connect(&(cluster.connection_string() + " user=tenant password=tenant"))?;
+    sql.run(
+        "CREATE FUNCTION is_tenant() RETURNS boolean IMMUTABLE LANGUAGE plpgsql
+             AS $$ BEGIN ASSERT current_user = 'tenant', 'run as ' || current_user; RETURN true; END $$;
+         CREATE TYPE letter AS ENUM ('a', 'b', 'c');
+         CREATE FUNCTION to_letter(text) RETURNS letter
+             RETURN (SELECT it FROM unnest(enum_range(NULL::letter)) it WHERE concat(it) = $1 AND is_tenant());
+         CREATE CAST (text AS letter) WITH FUNCTION to_letter;
+         CREATE DOMAIN label AS text CHECK (is_tenant());
+         CREATE TABLE items (id letter PRIMARY KEY, name label, price bigint CHECK (is_tenant()))
+             PARTITION BY LIST (id);
+         CREATE TABLE rest PARTITION OF items DEFAULT;
+         CREATE INDEX ON items (price) WHERE is_tenant();
+         CREATE INDEX ON items ((price + is_tenant()::integer));
+         CREATE STATISTICS shifted ON (price + is_tenant()::integer) FROM rest;
+         ALTER TABLE rest ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON rest USING (is_tenant());
+         INSERT INTO items VALUES ('a', 'lamp', 1), ('b', 'desk', 2)",
+    )?;
+    create_index(&mut sql, BODY)?;
+    sql.run("BEGIN; UPDATE items SET id = 'c', price = 7 WHERE id = 'b'")?;
+    compare(&mut sql)?;
+    let token = sql.value("SELECT snapdex.snapshot()")?;
+    assert_eq!(over_http(&cluster, Some(&token))?, in_sql(&mut sql)?);
+    sql.run("COMMIT; REVOKE SELECT ON items FROM tenant")?;
+
+    sql.run("BEGIN; INSERT INTO items VALUES ('b', 'sofa', 3)")?;
+    let token = sql.value("SELECT snapdex.snapshot()")?;
+    assert_refused(over_http(&cluster, Some(&token)), 400, "lacks SELECT");
+    Ok(())
+}
+
+#[test]
+fn a_build_reads_every_character() -> Result<()> {
+    let (_cluster, mut sql) = with_items(0)?;
+    sql.run(
+        r"INSERT INTO items SELECT n, chr(n) || '\' || chr(n), n FROM generate_series(1, 300) n;
+          INSERT INTO items VALUES (301, '\N', 1), (302, NULL, 2), (303, '\.', 3)",
+    )?;
+    sql.run("SELECT snapdex.rebuild_index('items')")?;
+    sql.run("SELECT snapdex.wait_for_index('items')")?;
+    compare(&mut sql)
 }
 
 #[test]

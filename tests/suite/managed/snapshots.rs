@@ -2,6 +2,9 @@
 
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+
 use super::*;
 
 #[test]
@@ -164,4 +167,49 @@ fn transaction_ids_wrap_around() -> Result<()> {
     early.run("COMMIT")?;
     compare(&mut sql)?;
     compare(&mut early)
+}
+
+#[test]
+fn a_scroll_of_a_pattern_has_the_indexes_of_a_fresh_snapshot() -> Result<()> {
+    let (cluster, mut sql) = with_items(10)?;
+    sql.run("CREATE TABLE other (id bigint PRIMARY KEY); INSERT INTO other VALUES (1)")?;
+    let sender = sql.value("SELECT active_pid FROM pg_replication_slots")?;
+    let sender = Pid::from_raw(sender.parse()?);
+    kill(sender, Signal::SIGSTOP)?;
+    sql.run("SELECT snapdex.create_index('other')")?;
+    // The list that the connector has logged has no such index, and would give a scroll of no rows.
+    let scroll = |timeout| {
+        cluster.http(0).post(&format!("/oth*/_search?scroll=1m&timeout={timeout}"), "{}")?.ok()
+    };
+    let while_behind = scroll("1s");
+    kill(sender, Signal::SIGCONT)?;
+    assert_refused(while_behind, 503, "");
+    sql.run("SELECT snapdex.wait_for_index('other')")?;
+    assert_eq!(scroll("50s")?["hits"]["total"]["value"], 1);
+    Ok(())
+}
+
+#[test]
+fn a_token_from_before_a_backfill_has_no_index_but_is_not_closed() -> Result<()> {
+    let (cluster, mut sql) = with_items(10)?;
+    let mut reader = cluster.sql()?;
+    let mut locker = cluster.sql()?;
+    for id in 11..14 {
+        cluster.pause(CONNECTOR)?;
+        sql.run("ALTER TABLE items ALTER name SET STATISTICS 10")?;
+        reader.run("BEGIN ISOLATION LEVEL REPEATABLE READ")?;
+        let token = reader.value("SELECT snapdex.snapshot()")?;
+        sql.run(&insert(id, id))?;
+        // The build gets its generation, and then waits for this lock before it takes its snapshot.
+        locker.run("BEGIN; LOCK items")?;
+        cluster.resume(CONNECTOR)?;
+        let refusal = std::thread::scope(|scope| {
+            scope.spawn(|| locker.run("SELECT pg_sleep(0.3); COMMIT"));
+            format!("{:#}", over_http(&cluster, Some(&token)).expect_err("it is too old"))
+        });
+        assert!(refusal.contains("index_not_found") || refusal.contains("HTTP 503"), "{refusal}");
+        reader.run("COMMIT")?;
+        wait_until_exact(&cluster, &mut sql)?;
+    }
+    Ok(())
 }

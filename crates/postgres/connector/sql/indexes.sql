@@ -30,6 +30,15 @@ BEGIN
     END IF;
 END $$;
 
+CREATE OR REPLACE FUNCTION snapdex.expect_indexable(root regclass) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    obstacle text := snapdex.obstacle(root);
+BEGIN
+    IF obstacle IS NOT NULL THEN
+        RAISE feature_not_supported USING MESSAGE = format('cannot index %s, because %s', root, obstacle);
+    END IF;
+END $$;
+
 CREATE OR REPLACE FUNCTION snapdex.prepare_publication() RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     it jsonb := (SELECT to_jsonb(p) FROM pg_publication p WHERE pubname = 'snapdex');
@@ -65,18 +74,23 @@ END $$;
 -- from before that, which it would commit afterwards.
 CREATE OR REPLACE FUNCTION snapdex.prepare(root regclass) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
-    obstacle text := snapdex.obstacle(root);
     leaf record;
     key text;
     event text;
 BEGIN
-    IF obstacle IS NOT NULL THEN
-        RAISE feature_not_supported USING MESSAGE = format('cannot index %s, because %s', root, obstacle);
-    END IF;
+    PERFORM snapdex.expect_indexable(root);
     EXECUTE format('LOCK TABLE %s IN %s MODE', root, CASE
         WHEN EXISTS (SELECT FROM snapdex.members(root) WHERE class_kind = 'r' AND replica_identity <> 'f')
         THEN 'ACCESS EXCLUSIVE' ELSE 'SHARE ROW EXCLUSIVE' END);
-    PERFORM snapdex.prepare_publication();
+    -- The table may have changed, or lost its name, while we waited. Adding a trigger evaluates the
+    -- expressions of partition keys, which only a table without a primary key can have.
+    IF NOT EXISTS (
+        SELECT FROM pg_locks WHERE pid = pg_backend_pid() AND relation = root
+            AND mode IN ('ShareRowExclusiveLock', 'AccessExclusiveLock')
+    ) THEN
+        RAISE object_in_use USING MESSAGE = format('%s has just been renamed or dropped; try again', root);
+    END IF;
+    PERFORM snapdex.expect_indexable(root), snapdex.prepare_publication();
     FOR leaf IN
         SELECT member::regclass, replica_identity, r.oid IS NULL AS is_missing, num_nonnulls(r.prqual, r.prattrs) > 0 AS is_partial
         FROM snapdex.members(root) LEFT JOIN pg_publication_rel r

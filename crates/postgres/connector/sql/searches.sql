@@ -47,6 +47,12 @@ BEGIN
     RETURN NULL;
 END $$;
 
+CREATE OR REPLACE FUNCTION snapdex.may_read(reader name, root regclass) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN (has_table_privilege(reader, root, 'SELECT')
+        AND has_schema_privilege(reader, (SELECT relnamespace FROM pg_class WHERE oid = root), 'USAGE') IS NOT FALSE) IS TRUE;
+END $$;
+
 -- These keys, and the rows that the caller's snapshot sees under them, as texts.
 CREATE OR REPLACE FUNCTION snapdex.rows_with_keys(root regclass, keys jsonb[]) RETURNS json
 LANGUAGE plpgsql STABLE SET DateStyle = ISO SET TimeZone = 'UTC' SET extra_float_digits = 3 AS $$
@@ -58,7 +64,7 @@ DECLARE
             ON b.relation = i.relation AND b.request = i.request::text WHERE i.relation = root);
     edits json;
 BEGIN
-    -- A cast to a domain would run its owner's checks with our rights.
+    -- A key that has been deleted need not pass its domain's checks, so it is cast to the base type.
     SELECT array_agg(attname ORDER BY place) AS names,
         string_agg(format('t.%I::%s OPERATOR(%s.=) keys.k%s', attname, format_type(b.id, -1),
             CASE typtype WHEN 'b' THEN typnamespace::regnamespace ELSE 'pg_catalog' END, place), ' AND ') AS equality,
@@ -96,11 +102,18 @@ CREATE OR REPLACE FUNCTION snapdex.has_committed(id xid) RETURNS boolean LANGUAG
 $$;
 
 -- For each indexed table that the transaction has changed, its edits or why they are not known.
-CREATE OR REPLACE FUNCTION snapdex.own_edits() RETURNS json LANGUAGE plpgsql STABLE SET jit = off AS $$
+--
+-- It has the writer's own rights. Planning a query runs functions that the table's owner has chosen,
+-- as writing to the table does, so no function that has the connector's rights may call this one.
+CREATE OR REPLACE FUNCTION snapdex.own_edits() RETURNS json LANGUAGE plpgsql STABLE
+SET search_path = pg_catalog, pg_temp SET jit = off SET plan_cache_mode = force_generic_plan SET row_security = off AS $$
 DECLARE
     notes text := nullif(current_setting('snapdex_edits.keys', true), '');
     locks record;
 BEGIN
+    IF pg_current_xact_id_if_assigned() IS NULL THEN
+        RETURN NULL;
+    END IF;
     SELECT count(*) FILTER (WHERE locktype = 'advisory' AND classid = 1936613476 AND objsubid = 2) AS marks,
         array_agg(relation) FILTER (WHERE mode = 'RowExclusiveLock') AS written,
         array_agg(relation) FILTER (WHERE mode IN ('ShareRowExclusiveLock', 'AccessExclusiveLock')) AS altered
@@ -123,13 +136,14 @@ BEGIN
                 WHEN m.is_changed THEN '"altered"'
                 WHEN locks.marks <> num_nonnulls(notes) THEN '"reset"'
                 WHEN notes = 'full' OR cardinality(keys) > 20000 THEN '"too_large"'
-                WHEN keys IS NOT NULL THEN snapdex.rows_with_keys(i.relation, keys)
+                WHEN keys IS NULL THEN NULL
+                WHEN NOT snapdex.may_read(current_user, i.relation) THEN '"unreadable"'
+                ELSE snapdex.rows_with_keys(i.relation, keys)
             END AS edits
             FROM snapdex.indexes i LEFT JOIN noted ON root = i.relation, LATERAL (
                 SELECT bool_or(member = ANY (locks.altered)) AS is_altered,
                     bool_or(member = ANY (locks.written)) AS is_written,
                     bool_or(row_security AND member = i.relation)
-                        OR NOT has_table_privilege(i.relation, 'SELECT')
                         OR md5(string_agg(membership, ',' ORDER BY member)) <> i.prepared AS is_changed,
                     bool_or((
                         SELECT count(*) < 3 FROM pg_trigger
@@ -143,15 +157,24 @@ BEGIN
     );
 END $$;
 
+-- Whether the transaction has locked each table that these edits name, or a partition, as a writer.
+CREATE OR REPLACE FUNCTION snapdex.has_written(edits json) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    locked oid[] := ARRAY(SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND mode LIKE '%Exclusive%');
+BEGIN
+    RETURN NOT EXISTS (
+        SELECT FROM json_object_keys(edits) root WHERE NOT ARRAY(SELECT member FROM snapdex.members(root::oid)) && locked);
+END $$;
+
 -- Tells the connector, through the WAL, what a new token stands for. It is STABLE so that it has the
 -- calling statement's snapshot. `searched` is the table that the token may search through dblink.
+-- A writer can make `edits` up, which changes only what its own token sees.
 --
 -- The token begins with the key of a lock, which is released when the transaction ends or rolls back
 -- past this call. Tokens share a lock while the edits are the same, and only the first carries them.
-CREATE OR REPLACE FUNCTION snapdex.issue_token(searched oid) RETURNS text LANGUAGE plpgsql STABLE AS $$
+CREATE OR REPLACE FUNCTION snapdex.issue_token(searched oid, edits json) RETURNS text LANGUAGE plpgsql STABLE AS $$
 DECLARE
     own xid8 := pg_current_xact_id_if_assigned();
-    edits json;
     digest text;
     last text[] := string_to_array(current_setting('snapdex_edits.token', true), ' ');
     lock text := last[1];
@@ -162,9 +185,6 @@ BEGIN
     IF pg_is_in_recovery() THEN
         RAISE feature_not_supported USING MESSAGE = 'without the extension, only the primary can give a snapshot to search at';
     END IF;
-    IF own IS NOT NULL THEN
-        edits := snapdex.own_edits();
-    END IF;
     -- A connector that has reconnected has written that row again, and needs the edits again.
     digest := encode(sha256(convert_to(
         coalesce(own || edits::text || (SELECT xmin::text FROM snapdex.installation), ''), 'UTF8')), 'hex');
@@ -174,6 +194,8 @@ BEGIN
     ELSIF locks >= 1000 THEN
         RAISE insufficient_resources USING MESSAGE =
             'a transaction can search after at most 1000 separate edits; split it into several';
+    ELSIF edits IS NOT NULL AND NOT snapdex.has_written(edits) THEN
+        RAISE insufficient_privilege USING MESSAGE = 'these are not the edits of this transaction';
     ELSE
         lock := left(gen_random_uuid()::text, 8);
         PERFORM pg_advisory_xact_lock_shared(1936613477, ('x' || lock)::bit(32)::integer),
@@ -200,16 +222,19 @@ BEGIN
     RETURN token;
 END $$;
 
-CREATE OR REPLACE FUNCTION snapdex.snapshot() RETURNS text
+CREATE OR REPLACE FUNCTION snapdex.token_for_http(edits json) RETURNS text
 LANGUAGE plpgsql STABLE SECURITY DEFINER
 SET search_path = pg_catalog, pg_temp SET jit = off SET plan_cache_mode = force_generic_plan AS $$
 BEGIN
-    RETURN snapdex.issue_token(NULL);
+    RETURN snapdex.issue_token(NULL, edits);
 END $$;
 
+CREATE OR REPLACE FUNCTION snapdex.snapshot() RETURNS text
+LANGUAGE sql STABLE AS $$ SELECT snapdex.token_for_http(snapdex.own_edits()) $$;
+
 -- The token is the password, so the connector searches only what the caller may read.
-CREATE OR REPLACE FUNCTION snapdex.search_table(root regclass, body text) RETURNS json
-LANGUAGE plpgsql STABLE STRICT SECURITY DEFINER
+CREATE OR REPLACE FUNCTION snapdex.search_table(root regclass, body text, edits json) RETURNS json
+LANGUAGE plpgsql STABLE SECURITY DEFINER
 SET search_path = pg_catalog, pg_temp SET jit = off SET plan_cache_mode = force_generic_plan AS $$
 DECLARE
     dblink regnamespace := (SELECT extnamespace FROM pg_extension WHERE extname = 'dblink');
@@ -217,9 +242,7 @@ DECLARE
     response json;
     cause text;
 BEGIN
-    IF has_table_privilege(snapdex.caller(), root, 'SELECT') IS NOT TRUE
-        OR NOT has_schema_privilege(snapdex.caller(), (SELECT relnamespace FROM pg_class WHERE oid = root), 'USAGE')
-    THEN
+    IF NOT snapdex.may_read(snapdex.caller(), root) THEN
         RAISE insufficient_privilege USING MESSAGE = format('permission denied for table %s', root);
     END IF;
     PERFORM snapdex.expect_index(root);
@@ -235,7 +258,7 @@ BEGIN
             MESSAGE = 'a search in SQL needs CREATE EXTENSION dblink, and a connector that was started with --dblink',
             HINT = 'Or search over HTTP, with a token from snapdex.snapshot().';
     END IF;
-    address := address || ' password=' || snapdex.issue_token(root);
+    address := address || ' password=' || snapdex.issue_token(root, edits);
     BEGIN
         EXECUTE format('SELECT response FROM %s.dblink($1, $2) AS reply (response json)', dblink)
         INTO response USING address, body;
@@ -248,7 +271,7 @@ BEGIN
 END $$;
 
 CREATE OR REPLACE FUNCTION snapdex.search("table" text, body text) RETURNS json
-LANGUAGE sql STABLE STRICT AS $$ SELECT snapdex.search_table(snapdex.find("table"), body) $$;
+LANGUAGE sql STABLE STRICT AS $$ SELECT snapdex.search_table(snapdex.find("table"), body, snapdex.own_edits()) $$;
 
 CREATE OR REPLACE FUNCTION snapdex.hits("table" text, body text) RETURNS TABLE (key text, score double precision)
 LANGUAGE plpgsql STABLE STRICT ROWS 10 AS $$
@@ -270,5 +293,6 @@ GRANT USAGE ON SCHEMA snapdex TO PUBLIC;
 GRANT EXECUTE ON FUNCTION
     snapdex.create_index, snapdex.rebuild_index, snapdex.drop_index, snapdex.wait_for_index, snapdex.snapshot,
     snapdex.search, snapdex.hits, snapdex.find, snapdex.request_build, snapdex.request_drop, snapdex.await_build,
-    snapdex.search_table, snapdex.note, snapdex.never_called
+    snapdex.search_table, snapdex.token_for_http, snapdex.note, snapdex.never_called, snapdex.own_edits,
+    snapdex.rows_with_keys, snapdex.may_read, snapdex.has_committed, snapdex.members, snapdex.base_type
 TO PUBLIC;

@@ -34,6 +34,7 @@ GRANT SELECT ON snapdex.indexes TO PUBLIC;
 
 -- How each table's last build ended, and the columns that its index has read since.
 CREATE TABLE IF NOT EXISTS snapdex.builds (relation oid PRIMARY KEY, request text NOT NULL, error text, columns text[]);
+GRANT SELECT (relation, request, columns) ON snapdex.builds TO PUBLIC;
 
 -- A table and its partitions. `membership` differs after any change that could have kept some of
 -- a member's rows out of the publication, even if that change has been undone.

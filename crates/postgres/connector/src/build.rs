@@ -5,30 +5,23 @@
 //! backfill's snapshot, so each commit is either in the backfill or has been sent whole.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use futures::TryStreamExt;
-use postgres_protocol::escape::escape_identifier;
-use snapdex_link::{BackfillSender, Index};
+use snapdex_link::Index;
 use snapdex_mvcc::Snapshot;
-use snapdex_protocol::status::BackfillProgress;
-use tokio::task::JoinSet;
 use tokio::time::sleep;
-use tokio_postgres::SimpleQueryMessage;
 
+use crate::backfill;
 use crate::catalogue::{Catalogue, CatalogueRow, TableId};
 use crate::generations::{Build, BuiltGeneration, Capture};
 use crate::layout::Layout;
 use crate::login::Session;
 use crate::tenure::{Retirement, State, Step, Tenure};
-use crate::text_row::TextRow;
 
-/// How many tables are built at once, and with how many sessions each at most.
+/// How many tables are built at once.
 pub const MAX_BUILDS: usize = 2;
-const MAX_READERS: usize = 4;
-const PAGES_PER_QUERY: u64 = 2048;
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The application's statements queue behind a lock that we wait for.
@@ -75,7 +68,9 @@ pub async fn build(tenure: &Arc<Tenure>, mut row: CatalogueRow) -> Result<()> {
         if generations.builds.contains_key(&table) || !generations.needs_build(&row) {
             return Ok(());
         }
-        generations.builds.insert(table, Build { began: Instant::now(), capture: None });
+        generations
+            .builds
+            .insert(table, Build { began: Instant::now(), capture: None, backfill: None });
     }
     let outcome = async {
         let session = tenure.server.connect().await?;
@@ -162,7 +157,7 @@ async fn attempt(tenure: &Arc<Tenure>, session: &Session, row: &mut CatalogueRow
         }
     };
     let backfill = tokio::select! {
-        backfill = fill(tenure, session, table, &capture, &index) => backfill?,
+        backfill = fill(tenure, table, &capture, &index) => backfill?,
         () = overtaken => None,
     };
     let Some(backfill) = backfill else { return Ok(false) };
@@ -173,21 +168,22 @@ async fn attempt(tenure: &Arc<Tenure>, session: &Session, row: &mut CatalogueRow
 /// Sends the backfill and returns its snapshot, unless the table has changed.
 async fn fill(
     tenure: &Arc<Tenure>,
-    session: &Session,
     table: TableId,
     capture: &Arc<Capture>,
     index: &Index,
 ) -> Result<Option<Snapshot>> {
-    let Layout { leaves, fingerprint, columns, .. } = &capture.layout;
+    let Layout { leaves, fingerprint, .. } = &capture.layout;
     await_missed_writers(tenure, leaves).await?;
     let _turn = tenure.backfills.acquire().await?;
+    // Closing the session is what ends a `COPY` that is no longer wanted.
+    let session = &tenure.server.connect().await?;
+    session.batch_execute(LOCK_TIMEOUT).await?;
 
     // The lock comes before the snapshot, because a rewrite hides rows from earlier snapshots.
     let name = session.query_one("SELECT $1::oid::regclass::text", &[&table]).await?;
     let lock = format!("{BEGIN}; LOCK TABLE {} IN ACCESS SHARE MODE", name.get::<_, &str>(0));
     session.batch_execute(&lock).await?;
-    let snapshot = "SELECT pg_current_snapshot()::text, pg_export_snapshot()";
-    let snapshot = session.query_one(snapshot, &[]).await?;
+    let snapshot = session.query_one("SELECT pg_current_snapshot()::text", &[]).await?;
     let pg_snapshot = crate::probe::read_snapshot(snapshot.get(0), None);
     let pg_snapshot = pg_snapshot.context("cannot read a snapshot")?;
     tenure.catch_up(Vec::new()).await?;
@@ -195,47 +191,31 @@ async fn fill(
         return Ok(None);
     }
     let backfill = {
-        let state = tenure.state.lock();
-        state.order.backfill_snapshot(&pg_snapshot, &state.latest.snapshot)?
+        let State { order, latest, generations, .. } = &mut *tenure.state.lock();
+        let backfill = order.backfill_snapshot(&pg_snapshot, &latest.snapshot)?;
+        let build = generations.builds.get_mut(&table).expect("only its own task ends a build");
+        build.backfill.insert(backfill).clone()
     };
 
-    // A name may have come to mean another table just before it was locked.
-    let sizes = "SELECT leaf::regclass::text, pg_relation_size(leaf) / current_setting('block_size')::bigint
-        FROM unnest($1::oid[]) leaf WHERE leaf IN (SELECT relation FROM pg_locks WHERE pid = pg_backend_pid())";
-    let sizes = session.query(sizes, &[leaves]).await?;
-    if sizes.len() != leaves.len() {
+    // A name may come to mean another table just before it is used.
+    if !has_locked_only(session, leaves).await? {
         return Ok(None);
     }
-    let list = Vec::from_iter(columns.iter().map(|it| escape_identifier(&it.name))).join(", ");
-    let mut queries = Vec::new();
-    for leaf in sizes {
-        let name: &str = leaf.get(0);
-        for first in (0..leaf.get::<_, i64>(1) as u64).step_by(PAGES_PER_QUERY as usize) {
-            let end = (first + PAGES_PER_QUERY).min(u32::MAX.into());
-            queries.push(format!(
-                "SELECT {list} FROM ONLY {name} WHERE ctid >= '({first},0)' AND ctid < '({end},0)'"
-            ));
-        }
-    }
-    let readers = queries.len().min(MAX_READERS);
-    let scan = Arc::new(Scan {
-        begin: format!(
-            "{LOCK_TIMEOUT}; {BEGIN}; SET TRANSACTION SNAPSHOT '{}'",
-            snapshot.get::<_, &str>(1)
-        ),
-        queries,
-        next_query: AtomicU64::new(0),
-        progress: Default::default(),
-        capture: capture.clone(),
-        index: index.clone(),
-    });
-    let mut readers = JoinSet::from_iter((0..readers).map(|_| scan.clone().read(tenure.clone())));
-    while let Some(outcome) = readers.join_next().await {
-        outcome??;
+    backfill::send(session, capture, index).await?;
+    if !has_locked_only(session, leaves).await? {
+        return Ok(None);
     }
     session.batch_execute("COMMIT").await?;
     index.complete_backfill(&backfill).await?;
     Ok(Some(backfill))
+}
+
+/// Whether these are the tables that the session has locked, apart from our own and PostgreSQL's.
+async fn has_locked_only(session: &Session, leaves: &[u32]) -> Result<bool> {
+    let query = "SELECT locked @> $1 AND locked <@ $1 FROM (SELECT ARRAY(
+        SELECT relation FROM pg_locks JOIN pg_class ON oid = relation WHERE pid = pg_backend_pid()
+            AND relkind = 'r' AND oid >= 16384 AND relnamespace <> 'snapdex'::regnamespace)) it (locked)";
+    Ok(session.query_one(query, &[&leaves]).await?.get(0))
 }
 
 /// Waits until every later snapshot includes the transactions of which some changes to these tables
@@ -260,45 +240,4 @@ async fn await_missed_writers(tenure: &Tenure, tables: &[u32]) -> Result<()> {
 async fn read_row(session: &Session, table: TableId) -> Result<Option<CatalogueRow>> {
     let text = session.query_one("SELECT snapdex.catalogue()::text", &[]).await?;
     Ok(serde_json::from_str::<Catalogue>(text.get(0))?.get(table).cloned())
-}
-
-/// A table's ranges of pages, which several sessions read at one snapshot.
-struct Scan {
-    begin: String,
-    queries: Vec<String>,
-    next_query: AtomicU64,
-    progress: parking_lot::Mutex<BackfillProgress>,
-    capture: Arc<Capture>,
-    index: Index,
-}
-
-impl Scan {
-    async fn read(self: Arc<Self>, tenure: Arc<Tenure>) -> Result<()> {
-        let session = tenure.server.connect().await?;
-        session.batch_execute("SET enable_seqscan = off; SET enable_indexonlyscan = off").await?;
-        session.batch_execute(&self.begin).await?;
-        let projection = &self.capture.layout.projection;
-        let mut sender = BackfillSender::new(self.index.clone());
-        while let Some(query) = self.queries.get(self.next_query.fetch_add(1, SeqCst) as usize) {
-            let mut messages = std::pin::pin!(session.simple_query_raw(query).await?);
-            let mut rows = 0;
-            while let Some(message) = messages.try_next().await? {
-                let SimpleQueryMessage::Row(row) = message else { continue };
-                let texts = Vec::from_iter((0..row.len()).map(|column| row.get(column)));
-                let row = &TextRow(&texts);
-                sender.add(&projection.routing(row)?, projection.row(row)?)?;
-                rows += 1;
-                if sender.is_full() {
-                    sender.flush().await?;
-                    tokio::task::yield_now().await;
-                }
-            }
-            let mut progress = self.progress.lock();
-            progress.rows += rows;
-            progress.scanned = (progress.scanned + 1.0 / self.queries.len() as f64).min(1.0);
-            self.index.record_progress(*progress);
-        }
-        session.batch_execute("COMMIT").await?;
-        Ok(sender.finish().await?)
-    }
 }

@@ -47,6 +47,8 @@ pub struct Build {
     pub began: Instant,
     /// There is one once the cluster has placed it, and until it is given up.
     pub capture: Option<Arc<Capture>>,
+    /// The backfill's snapshot, once that has been taken.
+    pub backfill: Option<Snapshot>,
 }
 
 impl Generations {
@@ -71,8 +73,8 @@ impl Generations {
             && self.failures.get(&row.table) != Some(row)
     }
 
-    /// The generation for a snapshot that sees the table as `seen`, and its backfill if that is
-    /// complete. Until it is, the replicas wait for it, and compare the snapshot with it themselves.
+    /// The generation for a snapshot that sees the table as `seen`, and its backfill's snapshot if
+    /// that has been taken. The replicas make a search wait until the backfill is complete.
     pub fn answering(
         &self,
         seen: &CatalogueRow,
@@ -81,17 +83,19 @@ impl Generations {
         // SQL reads a table by the latest catalogues, whatever its snapshot.
         let rows = [seen, latest.get(seen.table)?];
         let built = self.serving.get(&seen.table).map(|it| (&it.capture, Some(&it.backfill)));
-        let building = self.awaited_build(seen.table).and_then(|it| it.capture.as_ref());
-        let mut candidates = built.into_iter().chain(building.map(|capture| (capture, None)));
+        let building = self.awaited_build(seen.table);
+        let building = building.and_then(|it| Some((it.capture.as_ref()?, it.backfill.as_ref())));
+        let mut candidates = built.into_iter().chain(building);
         candidates.find(|(it, _)| rows.iter().all(|row| row.matches(&it.layout.fingerprint)))
     }
 
-    /// Whether the table has no generation, but should have one in a moment.
+    /// Whether the table has no generation with a backfill's snapshot, but should have one in a moment.
     pub fn is_imminent(&self, table: TableId, latest: &Catalogue, patience: Duration) -> bool {
         latest.get(table).is_some_and(|row| {
             let is_young =
                 self.awaited_build(table).is_some_and(|it| it.began.elapsed() < patience);
-            self.answering(row, latest).is_none() && (is_young || self.is_due(row))
+            self.answering(row, latest).and_then(|it| it.1).is_none()
+                && (is_young || self.is_due(row))
         })
     }
 

@@ -14,6 +14,7 @@
 //!
 //! In the database it installs only the SQL in `sql/`. `docs/managed.md` says which promises hold.
 
+mod backfill;
 mod build;
 mod catalogue;
 mod check;

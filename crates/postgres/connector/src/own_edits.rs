@@ -25,6 +25,7 @@ pub enum TableEdits {
     Rows { keys: TextTable, rows: TextTable },
     Altered,
     Untracked,
+    Unreadable,
     Reset,
     TooLarge,
 }
@@ -127,6 +128,9 @@ impl TableEdits {
                 "has written to a table whose Snapdex triggers are not ENABLE ALWAYS, which \
                  snapdex.rebuild_index restores",
             ),
+            TableEdits::Unreadable => {
+                (ErrorKind::Invalid, "has written to a table on which its role lacks SELECT")
+            }
             TableEdits::Reset => (ErrorKind::Invalid, "has run RESET ALL after its edits"),
             TableEdits::TooLarge => (
                 ErrorKind::Overloaded,

@@ -57,6 +57,14 @@ impl Tenure {
             if let SnapshotOwner::Pin { index, .. } = &held.holder {
                 grant.snapshot.pinned_index = Some(index.clone());
             }
+            // A fresh search starts again if the backfill turns out to be later, but this one cannot.
+            for row in &catalogue.0 {
+                if let Some((_, None)) = state.generations.answering(row, &state.latest.catalogue) {
+                    let reason =
+                        format!("index [{}] is stale, and being built; try again", row.name);
+                    grant.refuse(row.table, ErrorKind::Unavailable.because(reason));
+                }
+            }
             let captures = catalogue.0.iter().filter(|_| edits.is_some()).filter_map(|row| {
                 let (capture, _) = state.generations.answering(row, &state.latest.catalogue)?;
                 Some((row.table, capture.clone()))

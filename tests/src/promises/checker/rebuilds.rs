@@ -39,9 +39,7 @@ pub fn excuses(record: &RunHistory, read: &RecordedRead, refusal: &RequestError)
     if !refusal.is_no_index() {
         let is_closed = refusal.is_not_found() && !is_fresh_by_http(read);
         let is_deposed = record.deposed.contains_key(&read.snapshot.number);
-        // A connector lets searches wait for a build, whose replicas then refuse the older snapshots.
-        let meets_a_build = record.has_connector() && record.rebuilds.iter().any(meets);
-        return is_closed && (is_deposed || meets_a_build || record.recoveries.iter().any(meets));
+        return is_closed && (is_deposed || record.recoveries.iter().any(meets));
     }
     let leaves_it_behind = |takeover: &Takeover| {
         let is_older = taken < takeover.built;

@@ -42,7 +42,7 @@ pub async fn pin(State(node): State<Arc<Node>>, mut call: HttpRequest) -> Handle
     call.expect_no_more()?;
 
     let indexes = call.selector().of(call.index.as_deref().unwrap_or_default());
-    let routings = node.coordinator.present_routings(indexes, deadline).await?;
+    let routings = node.coordinator.fresh_routings(indexes, deadline).await?;
     let token = open_pin(&node, &call, &routings, keep_alive, deadline).await?;
     let shards = shards_of(&routings);
     let now_ms = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |now| now.as_millis() as u64);

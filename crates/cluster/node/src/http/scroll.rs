@@ -50,7 +50,7 @@ pub async fn begin(
     call.expect_right(KeyRight::Pin)?;
     let indexes = call.selector();
     let has_own_sort = body.prepare_to_scroll()?;
-    let routings = node.coordinator.present_routings(indexes, deadline).await?;
+    let routings = node.coordinator.fresh_routings(indexes, deadline).await?;
     if routings.is_empty() {
         return Ok(Response::merge(&body, &[], deadline)?.json);
     }

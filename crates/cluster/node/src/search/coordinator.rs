@@ -293,13 +293,33 @@ impl Coordinator {
                 Ok((_, at)) if indexes.names.is_some_and(|name| at.generation(name).is_ok()) => at,
                 _ => deadline.database(self.database.logged()).await?,
             };
-            let mut routings = Vec::new();
-            for (name, generation) in indexes.generations(&at)? {
-                routings.push((name.to_owned(), self.routing(generation, deadline).await?));
-            }
-            Ok(routings)
+            self.routings_at(indexes, at, deadline).await
         };
         retry_across_rebuilds(attempt).await
+    }
+
+    /// The same at a fresh snapshot, for a caller that will show their rows. Which indexes an alias or a
+    /// pattern stands for is then a part of the answer.
+    pub async fn fresh_routings(
+        &self,
+        indexes: IndexSelector<'_>,
+        deadline: Deadline,
+    ) -> Result<Vec<NamedRouting>> {
+        let select = |at| self.routings_at(indexes, at, deadline);
+        retry_across_rebuilds(|| self.search_fresh(deadline, select)).await
+    }
+
+    async fn routings_at(
+        &self,
+        indexes: IndexSelector<'_>,
+        at: SearchSnapshot,
+        deadline: Deadline,
+    ) -> Result<Vec<NamedRouting>> {
+        let mut routings = Vec::new();
+        for (name, generation) in indexes.generations(&at)? {
+            routings.push((name.to_owned(), self.routing(generation, deadline).await?));
+        }
+        Ok(routings)
     }
 
     /// A generation's routing table. It waits if this node's copy of the map does not have it yet.
