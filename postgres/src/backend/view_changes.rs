@@ -29,8 +29,7 @@ pub fn altered() {
         let Some(old) = entry.descriptor.as_ref().filter(|it| it.projection.is_view()) else {
             continue;
         };
-        let may_differ =
-            old.is_locked() || pg::is_altering_an_enum() || pg::is_altering_a_function();
+        let may_differ = old.is_locked() || pg::is_altering_an_enum() || pg::is_defining_code();
         if old.table.name().is_none() {
             if old.table.is_locked(LockMode::Exclusive) {
                 indexes::forget(&entry);
@@ -138,7 +137,7 @@ fn review(view: &Table, entry: &CatalogueRow, old: &IndexDescriptor) {
         }
         _ => {
             // Until the commit, other writers would compute the former values.
-            if pg::is_altering_an_enum() || pg::is_altering_a_function() {
+            if pg::is_altering_an_enum() || pg::is_defining_code() {
                 pg::lock_together(&tables, LockMode::ShareRowExclusive);
             }
             indexes::renew(view, entry);

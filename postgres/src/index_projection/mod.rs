@@ -11,7 +11,7 @@ use snapdex_schema::joins::{self, Expression, Joins};
 use snapdex_schema::{Error, IndexDefinition, Mapping};
 
 use crate::collation;
-use crate::pg::views::{TableProjection, ViewReader, view_identity};
+use crate::pg::views::{TableProjection, ViewReader, expect_followable, view_identity};
 use crate::pg::{LockMode, Snapshot, Table, TableId, TableIdentity};
 use crate::projection::Projection;
 
@@ -139,6 +139,7 @@ impl ViewProjection {
         let mut routing = routing.transpose().map_err(Unindexable::Relation)?;
         let mapping = &mut definition.mapping;
         let (joins, tables) = reader.finish(&mapping.columns).map_err(Unindexable::Relation)?;
+        expect_followable(&tables).map_err(Unindexable::Relation)?;
         joins.validate(mapping)?;
         mapping.joins = Some(joins.into());
 

@@ -8,6 +8,7 @@ use std::sync::OnceLock;
 use pgrx::pg_sys::{self, NodeTag, Oid};
 use pgrx::{is_a, pg_guard};
 
+use super::running_commands::defines_code;
 use super::running_commands::{
     self, RunningUtilityCommand, command_depth, forget_commands, is_reindexing, with_innermost,
 };
@@ -471,18 +472,16 @@ unsafe extern "C-unwind" fn before_command(command: *mut pg_sys::Node) {
             record_write();
         } else if (is_a(command, NodeTag::T_AlterEnumStmt)
             && !(*command.cast::<pg_sys::AlterEnumStmt>()).oldVal.is_null())
-            || (is_a(command, NodeTag::T_CreateFunctionStmt)
-                && (*command.cast::<pg_sys::CreateFunctionStmt>()).replace)
-            || is_a(command, NodeTag::T_AlterFunctionStmt)
-            || frees_a_function_name(command)
+            || defines_code((*command).type_)
+            || removes_code(command)
         {
             (hooks.redefining)();
         }
     }
 }
 
-/// Whether it drops, renames or moves a function, which changes what those that call it by name do.
-unsafe fn frees_a_function_name(command: *mut pg_sys::Node) -> bool {
+/// Whether it drops, renames or moves something that a function's body may use without a dependency.
+unsafe fn removes_code(command: *mut pg_sys::Node) -> bool {
     // SAFETY: the node's type is checked before it is used.
     let object = unsafe {
         match (*command).type_ {
@@ -494,7 +493,22 @@ unsafe fn frees_a_function_name(command: *mut pg_sys::Node) -> bool {
             _ => return false,
         }
     };
-    [pg_sys::ObjectType::OBJECT_FUNCTION, pg_sys::ObjectType::OBJECT_ROUTINE].contains(&object)
+    use pg_sys::ObjectType::*;
+    matches!(
+        object,
+        OBJECT_FUNCTION
+            | OBJECT_ROUTINE
+            | OBJECT_PROCEDURE
+            | OBJECT_AGGREGATE
+            | OBJECT_OPERATOR
+            | OBJECT_CAST
+            | OBJECT_OPCLASS
+            | OBJECT_OPFAMILY
+            | OBJECT_TYPE
+            | OBJECT_DOMAIN
+            | OBJECT_SCHEMA
+            | OBJECT_EXTENSION
+    )
 }
 
 /// The string that the command has, if it is `SET TRANSACTION SNAPSHOT`.

@@ -84,9 +84,9 @@ pub use self::progress::BuildProgress;
 pub use self::replication_slot::ReplicationSlot;
 pub use self::row_counts::ChangedRowCounts;
 pub use self::running_commands::{
-    command_depth, created_table, detached_tables, is_altering_a_function, is_altering_an_enum,
-    is_altering_or_truncating, is_detaching, is_moving_rows, is_nested_in_alteration,
-    is_reindexing, renamed_column,
+    command_depth, created_table, detached_tables, is_altering_an_enum, is_altering_or_truncating,
+    is_defining_code, is_detaching, is_moving_rows, is_nested_in_alteration, is_reindexing,
+    renamed_column,
 };
 pub use self::snapshot::{
     CommandId, ImportError, Snapshot, SnapshotGuard, current_backend, import_snapshot, is_running,

@@ -53,10 +53,25 @@ pub fn is_altering_an_enum() -> bool {
     with_innermost(|it| it.kind == NodeTag::T_AlterEnumStmt) == Some(true)
 }
 
-/// Whether the innermost command creates, replaces or alters a function.
-pub fn is_altering_a_function() -> bool {
-    let kinds = [NodeTag::T_CreateFunctionStmt, NodeTag::T_AlterFunctionStmt];
-    with_innermost(|it| kinds.contains(&it.kind)) == Some(true)
+/// Whether the innermost command [defines code](defines_code).
+pub fn is_defining_code() -> bool {
+    with_innermost(|it| defines_code(it.kind)) == Some(true)
+}
+
+/// Whether such a command creates or alters a function, or something that calls one implicitly.
+pub(super) fn defines_code(command: NodeTag) -> bool {
+    use NodeTag::*;
+    matches!(
+        command,
+        T_CreateFunctionStmt
+            | T_AlterFunctionStmt
+            | T_DefineStmt
+            | T_CreateCastStmt
+            | T_CreateDomainStmt
+            | T_AlterDomainStmt
+            | T_CreateOpClassStmt
+            | T_AlterOpFamilyStmt
+    )
 }
 
 /// Whether the innermost command is a `REINDEX`.

@@ -27,15 +27,17 @@ pub(super) const PG_INHERITS_CHILD_INDEX: u32 = 2680;
 pub(super) const PG_INHERITS_PARENT_INDEX: u32 = 2187;
 pub(super) const PG_REWRITE: u32 = 2618;
 pub(super) const PG_REWRITE_TABLE_INDEX: u32 = 2693;
-const PG_CONSTRAINT: u32 = 2606;
+pub(super) const PG_CAST: u32 = 2605;
+pub(super) const PG_CONSTRAINT: u32 = 2606;
+pub(super) const PG_CONSTRAINT_TYPE_INDEX: u32 = 2666;
 const PG_CONSTRAINT_TABLE_INDEX: u32 = 2665;
 
 /// The system catalogues and indexes that a catalogue reader reads, directly or to refill a cache.
-const CATALOGUES: [&[u32]; 16] = [
+const CATALOGUES: [&[u32]; 18] = [
     &[1259, 2662, 2663], // pg_class
     &[1249, 2659],       // pg_attribute
     &[2610, 2678, 2679], // pg_index
-    &[PG_CONSTRAINT, PG_CONSTRAINT_TABLE_INDEX],
+    &[PG_CONSTRAINT, PG_CONSTRAINT_TABLE_INDEX, PG_CONSTRAINT_TYPE_INDEX],
     &[2620, 2701], // pg_trigger
     &[PG_INHERITS, PG_INHERITS_CHILD_INDEX, PG_INHERITS_PARENT_INDEX],
     &[2615, 2684], // pg_namespace
@@ -48,6 +50,8 @@ const CATALOGUES: [&[u32]; 16] = [
     &[3501, 3503], // pg_enum
     &[PG_REWRITE, PG_REWRITE_TABLE_INDEX],
     &[1255, 2690], // pg_proc
+    &[2617],       // pg_operator
+    &[PG_CAST],
 ];
 
 /// Everything about a table that must stay the same for its index to stay exact.
@@ -93,8 +97,8 @@ pub struct ViewIdentity {
     pub(super) whole_rows: Vec<ColumnIdentity>,
     /// Whether each join that is to find one row still has its unique key.
     pub(super) has_unique_keys: bool,
-    /// A checksum of each function that it calls, apart from PostgreSQL's own.
-    pub(super) functions: Vec<Option<u32>>,
+    /// A checksum of each function that it can reach, and the OID of each operator, cast or constraint.
+    pub(super) definitions: Vec<Option<u32>>,
     /// As for a table, of the enums in its expressions.
     pub(super) renamed_labels: Vec<(u32, u32)>,
 }
@@ -111,7 +115,7 @@ pub struct ColumnIdentity {
     number: i16,
     name: String,
     /// It is 0 once the column has been dropped.
-    type_oid: u32,
+    pub(super) type_oid: u32,
     type_modifier: i32,
     collation: u32,
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use pgrx::pg_sys::{self, HeapTuple, Oid};
 
 use super::TableProjection;
-use super::called_functions::{CalledFunction, with_callees};
+use super::reachable::Reachable;
 use crate::pg::system_catalogue::{form, long_value, scan};
 use crate::pg::table_identity::{
     self, PG_REWRITE, PG_REWRITE_TABLE_INDEX, ViewIdentity, renamed_labels,
@@ -30,13 +30,11 @@ pub fn view_identity(
     };
     let whole = tables.iter().filter(|it| it.reads_whole_row);
     let all_columns = Vec::from_iter(0..pg_sys::MaxHeapAttributeNumber as u16);
-    let functions = tables.iter().flat_map(|it| &it.functions).map(|&it| it.into());
-    let functions = with_callees(functions, snapshot.0);
-    let mut functions = Vec::from_iter(
-        functions.iter().map(|it| (it.id.to_u32(), function_checksum(it, snapshot))),
-    );
-    functions.sort();
-    let types = tables.iter().flat_map(|it| &it.types);
+    let Reachable { mut functions, mut types, others, .. } = Reachable::of(tables, snapshot);
+    functions.sort_by_key(|(id, _)| id.to_u32());
+    let functions = functions.iter().map(|(id, name)| function_checksum(*id, name, snapshot));
+    types.extend(tables.iter().flat_map(|it| &it.types));
+    let labels = types.into_iter().flat_map(|it| renamed_labels(it.into(), snapshot));
     ViewIdentity {
         query: query_version(view, snapshot),
         tables: columns.into_iter().filter_map(identity).collect(),
@@ -44,8 +42,8 @@ pub fn view_identity(
             .flat_map(|it| table_identity::columns(it.table, &all_columns, snapshot))
             .collect(),
         has_unique_keys: tables.iter().all(is_unique),
-        functions: functions.into_iter().map(|(_, checksum)| checksum).collect(),
-        renamed_labels: types.flat_map(|&it| renamed_labels(it.into(), snapshot)).collect(),
+        definitions: functions.chain(others.into_iter().map(Some)).collect(),
+        renamed_labels: Vec::from_iter(BTreeSet::from_iter(labels)),
     }
 }
 
@@ -93,18 +91,18 @@ fn query_version(view: TableId, snapshot: &Snapshot) -> Option<u32> {
 }
 
 /// A checksum of all that decides what a function returns. A `GRANT` would change its `xmin`.
-fn function_checksum(called: &CalledFunction, snapshot: &Snapshot) -> Option<u32> {
+fn function_checksum(id: Oid, name: &Option<[String; 2]>, snapshot: &Snapshot) -> Option<u32> {
     let catalogue = pg_sys::ProcedureRelationId;
     // SAFETY: the tuple is a row of `pg_proc`, and each of those columns has a variable length.
     let read = |tuple| unsafe {
         let function = form::<pg_sys::FormData_pg_proc>(tuple);
         let mut sum = crc32fast::Hasher::new();
         sum.update(&[(*function).provolatile as u8, (*function).proisstrict.into()]);
-        called.name.iter().flatten().for_each(|name| sum.update(name.as_bytes()));
+        name.iter().flatten().for_each(|name| sum.update(name.as_bytes()));
         for column in pg_sys::Anum_pg_proc_proargdefaults..=pg_sys::Anum_pg_proc_proconfig {
             sum.update(&long_value(catalogue, tuple, column).unwrap_or_default());
         }
         Some(sum.finalize())
     };
-    scan(catalogue, pg_sys::ProcedureOidIndexId, 1, called.id, snapshot.0, read).pop()
+    scan(catalogue, pg_sys::ProcedureOidIndexId, 1, id, snapshot.0, read).pop()
 }

@@ -5,15 +5,16 @@
 //!                                                     └► a TableProjection for each table
 //! ```
 
-mod called_functions;
 mod clauses;
 mod columns;
+mod definitions;
 mod evaluation;
 mod identity;
 mod immutability;
 mod join_order;
 mod node;
 mod privileges;
+mod reachable;
 mod reader;
 mod table_projection;
 
@@ -23,6 +24,7 @@ use pgrx::pg_sys;
 
 pub use self::identity::view_identity;
 use self::node::Node;
+pub use self::reachable::expect_followable;
 pub use self::reader::ViewReader;
 pub use self::table_projection::{TableProjection, TableRowReader};
 use super::{Table, TableId};

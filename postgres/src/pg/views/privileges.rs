@@ -4,8 +4,8 @@ use std::ptr::null_mut;
 
 use pgrx::pg_sys::{self, HeapTuple, Oid};
 
-use super::called_functions::with_callees;
 use super::node::Node;
+use super::reachable::Reachable;
 use crate::pg::system_catalogue::{dependencies, scan};
 use crate::pg::table_identity::PG_REWRITE;
 use crate::pg::{LockMode, Table, TableId, version};
@@ -76,7 +76,8 @@ impl Table {
             rules.into_iter().flat_map(|rule| dependencies(PG_REWRITE.into(), rule, null_mut()));
         let (functions, others): (Vec<_>, _) =
             used.partition(|it| it.0 == pg_sys::ProcedureRelationId);
-        let functions = with_callees(functions.into_iter().map(|it| it.1), null_mut());
-        functions.iter().map(|it| (pg_sys::ProcedureRelationId, it.id)).chain(others).any(is_own)
+        let Reachable { functions, .. } =
+            Reachable::from(functions.into_iter().map(|it| it.1), [], null_mut());
+        functions.iter().map(|it| (pg_sys::ProcedureRelationId, it.0)).chain(others).any(is_own)
     }
 }
