@@ -31,6 +31,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 
 ## Wrong answers
 
+- [A view's index missed a function that was called without its name](view-missed-an-unnamed-function.md)
 - [An old voter forgets a move of the map](old-voter-forgets-a-move-of-the-map.md)
 - [Cloned nodes that name the original database run a second map](cloned-nodes-run-a-second-map.md) **(partly fixed)**
 - [A table that Citus distributes was counted wrongly](postgres-rows-kept-by-another-extension.md)
@@ -80,6 +81,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 
 - [The HTTP port and the stand-in's SQL port served anybody](clients-needed-no-credentials.md)
 - [Any local user could read the rows in a member's folder](data-folders-were-readable-by-all.md)
+- [A table's owner had its functions run as the connector's role](owners-code-ran-as-the-connector.md) (a race is open)
 - [`dev --postgres` let any local user run commands as the developer](dev-postgres-was-open-to-local-users.md)
 - [A stranger could pass a member's handshake on, and read the connection or take it over](handshake-was-passed-on.md)
 - [Anybody who could connect to a peer port had full control of the cluster](peer-ports-trusted-anybody.md)

@@ -66,6 +66,14 @@ pub fn record_shutdown() {
     }
 }
 
+/// Has the next relay take the folder for a copy.
+pub fn distrust() -> io::Result<()> {
+    match Path::new(FOLDER).exists() {
+        true => write_checksummed(Path::new(FILE), COPIED),
+        false => Ok(()),
+    }
+}
+
 /// Compares a recorded shutdown with what the control file says. Call it before the server changes
 /// that file, or a crash would make them disagree too.
 pub fn check_shutdown(is_shut_down: bool) {

@@ -27,9 +27,11 @@ pub struct LoggedChange<'a> {
     pub pages: &'a [(TableFile, u32)],
     /// How many versions it makes or ends on each of those.
     pub versions: u32,
-    /// Those of them that had an LSN beyond the `start` of the reading already. The first change to
-    /// any other page after a checkpoint logs its image, unless `full_page_writes` is off.
-    pub changed_before: &'a [(TableFile, u32)],
+    /// Those of them that it changes without logging their images.
+    pub without_image: &'a [(TableFile, u32)],
+    /// If so, a page's first change since `start` lacks an image only if its LSN was beyond `start`
+    /// already. That is not so after a promotion, or if `full_page_writes` is off.
+    pub logs_images: bool,
 }
 
 impl LoggedChange<'_> {
@@ -37,7 +39,7 @@ impl LoggedChange<'_> {
     pub fn read_all(start: Lsn, mut take: impl FnMut(LoggedChange)) -> Result<(), String> {
         let near = next_xid();
         let mut pages = Vec::new();
-        let mut changed_before = Vec::new();
+        let mut without_image = Vec::new();
         let mut logs_images = false;
         WalReader::new(start).read_raw(|record| {
             // SAFETY: a decoded record has that many blocks.
@@ -51,13 +53,13 @@ impl LoggedChange<'_> {
             // Marking a page as all visible may leave its LSN as it was.
             let is_change = kind != (RmgrIds::RM_HEAP2_ID, XLOG_HEAP2_VISIBLE);
             pages.clear();
-            changed_before.clear();
+            without_image.clear();
             for block in blocks.iter().filter(is_main) {
                 let page = (TableFile::at(block), block.blkno);
                 let is_new = u32::from(block.flags) & pg_sys::BKPBLOCK_WILL_INIT != 0;
                 pages.push(page);
-                if logs_images && is_change && !block.has_image && !is_new {
-                    changed_before.push(page);
+                if is_change && !block.has_image && !is_new {
+                    without_image.push(page);
                 }
             }
             let versions = match kind {
@@ -79,7 +81,8 @@ impl LoggedChange<'_> {
                 xid,
                 pages: &pages,
                 versions,
-                changed_before: &changed_before,
+                without_image: &without_image,
+                logs_images,
             });
             Ok(())
         })

@@ -56,6 +56,15 @@ pub fn track_shutdowns() {
         }
     }
     run_marker::check_shutdown(is_shut_down());
+    // SAFETY: it is set before any library is loaded.
+    let is_single_user = !unsafe { pg_sys::IsPostmasterEnvironment };
+    // No relay will check the tables after this recovery, and the next will not know of it.
+    if is_single_user
+        && !is_shut_down()
+        && let Err(error) = run_marker::distrust()
+    {
+        pgrx::warning!("rebuild every Snapdex index, since this recovery cannot be noted: {error}");
+    }
     // SAFETY: it only records the callback, which does not call PostgreSQL.
     unsafe { pg_sys::on_proc_exit(Some(on_exit), pg_sys::Datum::null()) }
 }

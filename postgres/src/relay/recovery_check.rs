@@ -11,7 +11,8 @@
 //! has its index rebuilt, and the build refuses it for as long as its rows could still change.
 //!
 //! Two traces remain where no LSN is late. A page whose LSN a new write has replaced has no image in
-//! that write's record. And a transaction that the crash ended may be called committed, by `pg_xact` or
+//! that write's record. Where a sound page may lack one too, both fail.
+//! And a transaction that the crash ended may be called committed, by `pg_xact` or
 //! by a hint bit.
 //!
 //! The check reads files and not shared buffers, so it takes no lock and evicts nothing. It skips
@@ -206,12 +207,16 @@ impl RecoveryCheck {
 
 impl CheckedTable {
     fn credit(&mut self, change: &LoggedChange) {
-        let mut changed_before =
-            change.changed_before.iter().filter(|(file, _)| *file == self.file);
-        if let Some((_, number)) = changed_before.find(|(_, it)| !self.changed.contains(it)) {
-            self.findings = Err(format!("page {number} had a change that the WAL lacks"));
-        }
         let Ok(Findings { late_pages, .. }) = &mut self.findings else { return };
+        let unlogged = change.without_image.iter().filter(|(file, _)| *file == self.file);
+        for (_, number) in unlogged.filter(|(_, it)| !self.changed.contains(it)) {
+            // If the file had the page's former LSN when we read it, that has been checked.
+            if change.logs_images || late_pages.contains_key(number) {
+                let had = if change.logs_images { "had" } else { "may have had" };
+                self.findings = Err(format!("page {number} {had} a change that the WAL lacks"));
+                return;
+            }
+        }
         for (_, number) in change.pages.iter().filter(|(file, _)| *file == self.file) {
             self.changed.insert(*number);
             let Some(page) = late_pages.get_mut(number) else { continue };

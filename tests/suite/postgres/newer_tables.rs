@@ -3,6 +3,7 @@
 
 use std::fs;
 use std::os::unix::fs::MetadataExt;
+use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
 use std::thread;
@@ -132,21 +133,57 @@ fn a_write_after_the_recovery_does_not_hide_what_a_copy_has_on_the_same_page() -
 /// The rows were deleted and vacuumed away, so the page names no later transaction.
 #[test]
 fn a_page_whose_only_trace_was_its_lsn_is_found_out_although_it_is_written_again() -> Result<()> {
+    expect_replaced_lsn_found("on", "page 0 had a change that the WAL lacks")
+}
+
+#[test]
+fn such_a_page_is_distrusted_without_full_page_writes() -> Result<()> {
+    expect_replaced_lsn_found("off", "page 0 may have had a change that the WAL lacks")
+}
+
+#[test]
+fn a_copy_that_is_recovered_in_single_user_mode_loses_its_index() -> Result<()> {
     let (cluster, mut sql) = with_quiet_items()?;
+    create_index(&mut sql)?;
+    let programs = sql.value("SELECT setting FROM pg_config WHERE name = 'BINDIR'")?;
+    cluster.nodes().iter().try_for_each(|node| cluster.kill(&node.name))?;
+    start_copy_with(&cluster, vacuum_rows_away, |cluster, copy, data| {
+        restore_keeping_marker(cluster, copy, data)?;
+        let library = data.with_file_name("single-user.so");
+        fs::copy(Path::new(snapdex_tests::extension()).join("snapdex.so"), &library)?;
+        let preload = format!("shared_preload_libraries={}", library.display());
+        let owner = fs::metadata(data)?;
+        let mut single = Command::new(Path::new(&programs).join("postgres"));
+        single.args(["--single", "-D", ".", "-c", &preload, "postgres"]);
+        printed(single.current_dir(data).uid(owner.uid()).gid(owner.gid()).output()?).map(drop)
+    })?;
+    cluster.nodes().iter().try_for_each(|node| cluster.restart(&node.name))?;
+    let mut sql = cluster.sql()?;
+    sql.run(WAL_GAP)?;
+    expect_equal_counts(&cluster, &mut sql)
+}
+
+fn vacuum_rows_away(sql: &mut Sql) -> Result<()> {
+    sql.run("SELECT snapdex.drop_index('items')")?;
+    sql.run("DELETE FROM items WHERE id <= 3")?;
+    sql.run("CREATE EXTENSION pageinspect")?;
+    wait_for("the rows to go", || {
+        sql.run("VACUUM items")?;
+        let versions = "SELECT count(t_xmin) FROM heap_page_items(get_raw_page('items', 0))";
+        ensure!(sql.value(versions)? == "7");
+        Ok(())
+    })
+}
+
+fn expect_replaced_lsn_found(full_page_writes: &str, warning: &str) -> Result<()> {
+    let (cluster, mut sql) = with_quiet_items()?;
+    sql.run(&format!("ALTER SYSTEM SET full_page_writes = {full_page_writes}"))?;
     create_index(&mut sql)?;
     sql.run(HOLD_CHECK_BACK)?;
     cluster.nodes().iter().try_for_each(|node| cluster.kill(&node.name))?;
     let change = |sql: &mut Sql| {
         sql.run("ROLLBACK PREPARED 'check'")?;
-        sql.run("SELECT snapdex.drop_index('items')")?;
-        sql.run("DELETE FROM items WHERE id <= 3")?;
-        sql.run("CREATE EXTENSION pageinspect")?;
-        wait_for("the rows to go", || {
-            sql.run("VACUUM items")?;
-            let versions = "SELECT count(t_xmin) FROM heap_page_items(get_raw_page('items', 0))";
-            ensure!(sql.value(versions)? == "7");
-            Ok(())
-        })
+        vacuum_rows_away(sql)
     };
     start_copy_with(&cluster, change, restore_keeping_marker)?;
     cluster.nodes().iter().try_for_each(|node| cluster.restart(&node.name))?;
@@ -159,7 +196,7 @@ fn a_page_whose_only_trace_was_its_lsn_is_found_out_although_it_is_written_again
     }
     sql.run("ROLLBACK PREPARED 'check'")?;
     expect_equal_counts(&cluster, &mut sql)?;
-    assert!(cluster.log("store-1")?.contains("page 0 had a change that the WAL lacks"));
+    assert!(cluster.log("store-1")?.contains(warning));
     Ok(())
 }
 

@@ -219,3 +219,21 @@ fn every_other_form_is_refused_by_name() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn collapse_shows_any_kind_of_field_without_the_source() -> Result<()> {
+    let (_cluster, mut sql) = with_shop()?;
+    let view = "SELECT id, upper(title) AS title, ARRAY[seller_id] AS numbers,
+        jsonb_build_object('title', title) AS attrs FROM listings WHERE id = 1";
+    let body = r#"{"mappings": {"properties": {"title": {"type": "keyword", "normalizer": "lowercase"},
+        "numbers": {"type": "long"}, "attrs.title": {"type": "keyword"}}}}"#;
+    create_indexed_view(&mut sql, "v", view, body)?;
+    for (field, value) in
+        [("title", r#"["red lamp"]"#), ("numbers", "[1]"), ("attrs.title", r#"["red lamp"]"#)]
+    {
+        let search = format!(r#"{{"_source": false, "collapse": {{"field": "{field}"}}}}"#);
+        let shown = sql.search("v", &search)?["hits"]["hits"][0]["fields"][field].to_string();
+        assert_eq!(shown, value, "{field}");
+    }
+    Ok(())
+}

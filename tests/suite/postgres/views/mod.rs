@@ -2,6 +2,7 @@
 
 mod changes;
 mod concurrent;
+mod failover;
 mod forms;
 mod privileges;
 
