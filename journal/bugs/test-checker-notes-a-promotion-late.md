@@ -7,6 +7,7 @@ State: open
 
 **Cause.** The harness records a failover when its polling finds the new primary. On an overloaded machine that was 0.3 s after the map had granted it the epoch.
 A search in between rightly lacked commits that the failover had lost, but was judged by the old primary's history. With the time of the grant in place of the harness's, the record has no violation.
+By the run's clock, the standbys were cut off at about 55.9 s, and the missing commit was made at 57.0 s. The promotion came at 60.3 s, the grant at 61.02 s, the search from 61.21 to 61.29 s, and the harness's note at 61.32 s.
 
-**Fix.** None yet. An answer should be allowed to be the successor's from the last poll that found it in recovery, as long as no later answer is the old primary's.
+**Fix.** None yet. Moving `Restore::at` back would be wrong, since it also says which database a transaction ran on. `homes_of_answers` needs a second moment, for answers over HTTP only. An answer should be allowed to be the successor's from the last poll that found it in recovery, as long as no later answer is the old primary's.
 `they_hold_under_patroni` can fail in the same way.
