@@ -41,5 +41,6 @@ The backend was busy throughout, so sending already overlaps the statement. Half
 | Visit the heap for no version that is in hand, and read texts and their arrays in place | 22% | 51% |
 | The same for texts, but confirm the key from the last row's leaf, with no scan | 13% | 44% |
 
+**Neither option was adopted:** the gain is small, and the second needs unsafe B-tree code. Their commits are `7ccf108b` and `0e827f8d`.
 With either, both statements still took about twice a plain table's time on the busy machine. The rest is spread out: 9% to read the values, 9% to encode and send them, and 5% to fetch the row again.
 The nodes spend 30 to 50 µs on each row as well, so with few cores they would be the next limit.
