@@ -36,7 +36,7 @@ impl HeapProjection for Projection {
         if new.is_heap_only() && old.is_some_and(has_same_key) {
             return Ok(true);
         }
-        pg::is_only_row_with_key(table, new, self.key_columns())
+        pg::is_only_row_with_key(table, new, old, self.key_columns())
     }
 
     fn is_unchanged(&self, old: &Tuple, new: &Tuple) -> bool {

@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use snapdex_schema::{Key, PrimaryKey, Result};
 
 use super::sql_type::StoredType;
-use super::{LockMode, MappedColumn, Table, TableId, Tuple, version};
+use super::{LockMode, MappedColumn, Table, TableId, Tid, Tuple, version};
 
 /// A page, and a line pointer in it.
 type TupleId = (u32, u16);
@@ -217,7 +217,13 @@ impl<'a> PrimaryKeyCheck<'a> {
 
 /// Whether the primary key's B-tree leads from a new version's key to that version, and to no other
 /// live one. Since the build has checked the earlier rows, this keeps every key unique.
-pub fn is_only_row_with_key(table: &Table, row: &Tuple, key: &[MappedColumn]) -> Result<bool> {
+/// `ended` is the version that the same update has ended.
+pub fn is_only_row_with_key(
+    table: &Table,
+    row: &Tuple,
+    ended: Option<&Tuple>,
+    key: &[MappedColumn],
+) -> Result<bool> {
     if !key.iter().map(|column| column.column_index).eq(table.key_column_indexes()) {
         return Ok(false);
     }
@@ -241,15 +247,40 @@ pub fn is_only_row_with_key(table: &Table, row: &Tuple, key: &[MappedColumn]) ->
         let count = key.len() as _;
         let scan = version::begin_index_scan(table.0, index.0, live, count);
         pg_sys::index_rescan(scan, conditions.as_mut_ptr(), count, std::ptr::null_mut(), 0);
-        let slot = pg_sys::table_slot_create(table.0, std::ptr::null_mut());
         let forward = pg_sys::ScanDirection::ForwardScanDirection;
-        let is_only = pg_sys::index_getnext_slot(scan, forward, slot)
-            && item_pointer_get_both((*slot).tts_tid) == row.tuple_id()
-            && !pg_sys::index_getnext_slot(scan, forward, slot);
-        pg_sys::ExecDropSingleTupleTableSlot(slot);
+        let entries =
+            std::iter::from_fn(|| pg_sys::index_getnext_tid(scan, forward).as_ref().copied());
+        // Most entries are those of the two versions that we have in hand, and need no visit to the heap.
+        let is_at = |tuple: &Tuple, entry| {
+            !row.is_heap_only() && tuple.tuple_id() == item_pointer_get_both(entry)
+        };
+        let mut versions = entries.filter_map(|entry| match ended {
+            _ if is_at(row, entry) => Some(row.tuple_id()),
+            Some(ended) if is_at(ended, entry) => None,
+            _ => live_version(table, entry, &mut (*scan).kill_prior_tuple),
+        });
+        let is_only = versions.next() == Some(row.tuple_id()) && versions.next().is_none();
         pg_sys::index_endscan(scan);
         Ok(is_only)
     }
+}
+
+/// The live version in the HOT chain to which an entry of an SQL index points. If no snapshot can see
+/// any of them, it sets `is_dead`, by which the B-tree learns to skip the entry.
+fn live_version(table: &Table, mut entry: Tid, is_dead: &mut bool) -> Option<TupleId> {
+    let live = &raw mut pg_sys::SnapshotSelfData;
+    let mut tuple = pg_sys::HeapTupleData::default();
+    // SAFETY: the page is locked while it is read, and the search checks the entry's offset.
+    let is_found = unsafe {
+        let buffer = pg_sys::ReadBuffer(table.0, item_pointer_get_both(entry).0);
+        pg_sys::LockBuffer(buffer, pg_sys::BUFFER_LOCK_SHARE as _);
+        let is_found = pg_sys::heap_hot_search_buffer(
+            &mut entry, table.0, buffer, live, &mut tuple, is_dead, true,
+        );
+        pg_sys::UnlockReleaseBuffer(buffer);
+        is_found
+    };
+    is_found.then(|| item_pointer_get_both(entry))
 }
 
 impl<'a> IndexEntry<'a> {

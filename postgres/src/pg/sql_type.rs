@@ -59,6 +59,7 @@ impl StoredType for SqlType {
         // SAFETY: the caller guarantees this.
         unsafe {
             match self.is_array {
+                true if self.element == ColumnType::Text => with_bytes(datum, read_texts),
                 true => Ok(snapdex_query::array_value(self.element, self.read_each(datum)?)),
                 false => read(self.element, datum),
             }
@@ -207,15 +208,72 @@ unsafe fn read_array(kind: ColumnType, datum: Datum) -> ReadResult<Vec<Value>> {
 /// # Safety
 /// The datum is a `text`, a `bytea`, or is stored like them.
 pub(super) unsafe fn bytes(datum: Datum) -> Vec<u8> {
+    // SAFETY: the caller guarantees this.
+    unsafe { with_bytes(datum, <[u8]>::to_vec) }
+}
+
+/// Calls `read` with the bytes that follow a value's length.
+///
+/// # Safety
+/// The datum's type has a variable length.
+unsafe fn with_bytes<T>(datum: Datum, read: impl FnOnce(&[u8]) -> T) -> T {
+    let stored = datum.cast_mut_ptr();
     // SAFETY: the caller guarantees this. What is not the datum itself is a copy made for us.
     unsafe {
-        let whole = pg_sys::pg_detoast_datum_packed(datum.cast_mut_ptr());
-        let bytes = pgrx::varlena_to_byte_slice(whole).to_vec();
-        if whole != datum.cast_mut_ptr() {
+        // Most values are in the row as they are, and a call into PostgreSQL costs more than they do.
+        let is_plain = pgrx::varatt_is_4b_u(stored)
+            || (pgrx::varatt_is_1b(stored) && !pgrx::varatt_is_1b_e(stored));
+        let whole = if is_plain { stored } else { pg_sys::pg_detoast_datum_packed(stored) };
+        let value = read(pgrx::varlena_to_byte_slice(whole));
+        if whole != stored {
             pg_sys::pfree(whole.cast());
         }
-        bytes
+        value
     }
+}
+
+/// Reads a stored array of texts, which is the usual kind, without taking it apart in PostgreSQL's
+/// memory. PostgreSQL's `array.h` describes the layout.
+fn read_texts(array: &[u8]) -> ReadResult {
+    const WORD_BYTES: usize = size_of::<u32>();
+    const DAMAGED: &str = "an array that is damaged";
+    let word = |offset: usize| {
+        let bytes = array.get(offset..).and_then(<[u8]>::first_chunk).ok_or(DAMAGED);
+        bytes.map(|&bytes| u32::from_ne_bytes(bytes) as usize)
+    };
+    // The header has the number of dimensions, an offset and the type, then lengths and lower bounds.
+    let dimensions = word(0)?;
+    let mut count = dimensions.min(1);
+    for dimension in 0..dimensions {
+        count = count.saturating_mul(word((3 + dimension) * WORD_BYTES)?);
+    }
+    let header_end = (3 + 2 * dimensions) * WORD_BYTES;
+    // Only an array with a bitmap of NULLs has an offset, which counts the length that we were not given.
+    let (bitmap, mut offset) = match word(WORD_BYTES)?.checked_sub(WORD_BYTES) {
+        None => (&[][..], header_end),
+        Some(start) => (array.get(header_end..start).ok_or(DAMAGED)?, start),
+    };
+    let mut texts = Vec::with_capacity(count.min(array.len()));
+    for at in 0..count {
+        if bitmap.get(at / 8).is_some_and(|bits| bits & (1 << (at % 8)) == 0) {
+            texts.push(None);
+            continue;
+        }
+        // Each element is padded to whole words, and begins with its length in a word or a byte.
+        let header = word(offset)? as u32;
+        let header = (&raw const header).cast();
+        // SAFETY: these read no more than that word.
+        let (header_bytes, length) = unsafe {
+            match pgrx::varatt_is_1b(header) {
+                true => (1, pgrx::varsize_1b(header)),
+                false => (WORD_BYTES, pgrx::varsize_4b(header)),
+            }
+        };
+        let text = array.get(offset + header_bytes..offset + length).ok_or(DAMAGED)?;
+        texts.push(Some(utf8(text.to_vec())?));
+        offset += length.next_multiple_of(WORD_BYTES);
+    }
+    Ok(Value::Texts(texts))
 }
 
 /// # Safety
