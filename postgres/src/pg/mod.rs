@@ -33,6 +33,7 @@ mod planner;
 mod planner_support;
 mod policies;
 mod primary_key_check;
+mod primary_key_leaf;
 mod progress;
 pub mod replication;
 mod replication_slot;

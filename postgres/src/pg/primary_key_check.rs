@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use snapdex_schema::{Key, PrimaryKey, Result};
 
 use super::sql_type::StoredType;
-use super::{LockMode, MappedColumn, Table, TableId, Tid, Tuple, version};
+use super::{LockMode, MappedColumn, Table, TableId, Tuple, primary_key_leaf, version};
 
 /// A page, and a line pointer in it.
 type TupleId = (u32, u16);
@@ -232,9 +232,13 @@ pub fn is_only_row_with_key(
     unsafe {
         let id = TableId(version::primary_key_index(table.0).to_u32());
         let index = Table::open(id, LockMode::Read).expect("the table has this key");
+        let values: Result<Option<Vec<_>>> = key.iter().map(|&column| row.datum(column)).collect();
+        let Some(values) = values? else { return Ok(false) };
+        if primary_key_leaf::confirms(&index, &values, row.tuple_id(), ended.map(Tuple::tuple_id)) {
+            return Ok(true);
+        }
         let mut conditions = vec![pg_sys::ScanKeyData::default(); key.len()];
-        for (at, (condition, &column)) in conditions.iter_mut().zip(key).enumerate() {
-            let Some(value) = row.datum(column)? else { return Ok(false) };
+        for (at, (condition, value)) in conditions.iter_mut().zip(values).enumerate() {
             let strategy = pg_sys::BTEqualStrategyNumber as _;
             let family = *index.relation().rd_opfamily.add(at);
             let kind = *index.relation().rd_opcintype.add(at);
@@ -247,40 +251,15 @@ pub fn is_only_row_with_key(
         let count = key.len() as _;
         let scan = version::begin_index_scan(table.0, index.0, live, count);
         pg_sys::index_rescan(scan, conditions.as_mut_ptr(), count, std::ptr::null_mut(), 0);
+        let slot = pg_sys::table_slot_create(table.0, std::ptr::null_mut());
         let forward = pg_sys::ScanDirection::ForwardScanDirection;
-        let entries =
-            std::iter::from_fn(|| pg_sys::index_getnext_tid(scan, forward).as_ref().copied());
-        // Most entries are those of the two versions that we have in hand, and need no visit to the heap.
-        let is_at = |tuple: &Tuple, entry| {
-            !row.is_heap_only() && tuple.tuple_id() == item_pointer_get_both(entry)
-        };
-        let mut versions = entries.filter_map(|entry| match ended {
-            _ if is_at(row, entry) => Some(row.tuple_id()),
-            Some(ended) if is_at(ended, entry) => None,
-            _ => live_version(table, entry, &mut (*scan).kill_prior_tuple),
-        });
-        let is_only = versions.next() == Some(row.tuple_id()) && versions.next().is_none();
+        let is_only = pg_sys::index_getnext_slot(scan, forward, slot)
+            && item_pointer_get_both((*slot).tts_tid) == row.tuple_id()
+            && !pg_sys::index_getnext_slot(scan, forward, slot);
+        pg_sys::ExecDropSingleTupleTableSlot(slot);
         pg_sys::index_endscan(scan);
         Ok(is_only)
     }
-}
-
-/// The live version in the HOT chain to which an entry of an SQL index points. If no snapshot can see
-/// any of them, it sets `is_dead`, by which the B-tree learns to skip the entry.
-fn live_version(table: &Table, mut entry: Tid, is_dead: &mut bool) -> Option<TupleId> {
-    let live = &raw mut pg_sys::SnapshotSelfData;
-    let mut tuple = pg_sys::HeapTupleData::default();
-    // SAFETY: the page is locked while it is read, and the search checks the entry's offset.
-    let is_found = unsafe {
-        let buffer = pg_sys::ReadBuffer(table.0, item_pointer_get_both(entry).0);
-        pg_sys::LockBuffer(buffer, pg_sys::BUFFER_LOCK_SHARE as _);
-        let is_found = pg_sys::heap_hot_search_buffer(
-            &mut entry, table.0, buffer, live, &mut tuple, is_dead, true,
-        );
-        pg_sys::UnlockReleaseBuffer(buffer);
-        is_found
-    };
-    is_found.then(|| item_pointer_get_both(entry))
 }
 
 impl<'a> IndexEntry<'a> {

@@ -4,7 +4,7 @@
 //! of signature fails to compile, but a change of meaning does not: `journal/postgres-versions.md`
 //! lists what to read again for each new version.
 
-use std::ffi::{CStr, c_char, c_int};
+use std::ffi::{CStr, c_char, c_int, c_void};
 use std::ptr::null_mut;
 
 use pgrx::pg_sys::{self, Oid, PGPROC};
@@ -310,6 +310,37 @@ pub unsafe fn begin_index_scan(
             }
             _ => pg_sys::index_beginscan(table, index, snapshot, conditions, 0),
         }
+    }
+}
+
+/// `_bt_search` for reading, which returns its stack. The caller must guard against errors.
+pub unsafe fn search_btree(
+    index: pg_sys::Relation,
+    key: *mut c_void,
+    leaf: *mut pg_sys::Buffer,
+) -> *mut c_void {
+    unsafe extern "C-unwind" {
+        fn _bt_search(
+            index: pg_sys::Relation,
+            #[cfg(not(feature = "pg15"))] table: pg_sys::Relation,
+            key: *mut c_void,
+            leaf: *mut pg_sys::Buffer,
+            lock: c_int,
+            #[cfg(any(feature = "pg15", feature = "pg16"))] snapshot: pg_sys::Snapshot,
+        ) -> *mut c_void;
+    }
+    // SAFETY: the caller gives a B-tree and a key for it. A reader needs no table and no snapshot.
+    unsafe {
+        _bt_search(
+            index,
+            #[cfg(not(feature = "pg15"))]
+            null_mut(),
+            key,
+            leaf,
+            pg_sys::BUFFER_LOCK_SHARE as _,
+            #[cfg(any(feature = "pg15", feature = "pg16"))]
+            null_mut(),
+        )
     }
 }
 
