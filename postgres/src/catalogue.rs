@@ -119,6 +119,11 @@ impl CatalogueChange {
 }
 
 impl IndexDescriptor {
+    /// The names of the mapped columns.
+    pub fn columns(&self) -> Vec<String> {
+        self.definition.mapping.columns.iter().map(|it| it.name.clone()).collect()
+    }
+
     /// The identity that its table has at `snapshot`, unless the table is gone.
     pub fn identity_at(&self, snapshot: &Snapshot) -> Option<TableIdentity> {
         self.projection.identity(self.table, snapshot)

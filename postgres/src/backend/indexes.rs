@@ -349,7 +349,7 @@ fn review(table: &Table, entry: &CatalogueRow) {
     let mut body = catalogue::body(entry.table);
     let renamed = old.identity.renamed_columns(&found);
     for (from, to) in &renamed {
-        body = rename_column(&body, &old.definition.mapping, from, to).or_raise();
+        body = rename_column(&body, &old.columns(), from, to).or_raise();
     }
     let problem = match (table.unsupported_reason(), Projection::parse(table, &body)) {
         (Some(unsupported_reason), _) => format!("the table then {unsupported_reason}"),

@@ -69,7 +69,7 @@ pub fn follow_renamed_column(table: TableId) {
     if let Some((from, to)) = pg::renamed_column(table)
         && let Some(dumped) = catalogue::dumped_descriptor(table)
     {
-        let body = rename_column(&catalogue::body(table), &dumped.definition.mapping, &from, &to);
+        let body = rename_column(&catalogue::body(table), &dumped.columns(), &from, &to);
         announcements::write_unbuilt_row(table, &body.or_raise(), &dumped);
     }
 }

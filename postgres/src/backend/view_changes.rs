@@ -104,7 +104,7 @@ fn review(view: &Table, entry: &CatalogueRow, old: &IndexDescriptor) {
     let mut body = catalogue::body(old.table);
     let renamed = old.identity.renamed_columns(&found);
     for (from, to) in &renamed {
-        body = rename_column(&body, &old.definition.mapping, from, to).or_raise();
+        body = rename_column(&body, &old.columns(), from, to).or_raise();
     }
     let is_same = || IndexProjection::parse(view, &body).is_ok_and(|it| it.1 == old.projection);
     if !replaced_views().contains(&old.table)

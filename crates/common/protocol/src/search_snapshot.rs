@@ -36,16 +36,32 @@ pub struct IndexCatalogueEntry {
     /// snapshot.
     pub instead: Option<Box<Snapshot>>,
     /// What a snapshot before `since` is told, if the transaction built the index and could not
-    /// rewind it to that snapshot.
+    /// rewind it to that snapshot, or if the index has been [dropped](Self::dropped).
     pub rewind_refusal: Option<Box<Error>>,
     /// Whether its table has row-level security, which only a search in SQL can obey.
     pub has_row_security: bool,
 }
 
 impl IndexCatalogueEntry {
+    /// An index that a snapshot has, and that has been dropped since. It stays in that snapshot's list,
+    /// so that a search of an alias or a pattern is refused, and does not pass over it.
+    pub fn dropped(name: String, aliases: Vec<String>) -> IndexCatalogueEntry {
+        let reason =
+            format!("no such index [{name}]: it was dropped after this snapshot was taken");
+        IndexCatalogueEntry {
+            name,
+            aliases,
+            generation: NO_GENERATION,
+            since: Position(u64::MAX),
+            instead: None,
+            rewind_refusal: Some(Box::new(ErrorKind::NoIndex.because(reason))),
+            has_row_security: false,
+        }
+    }
+
     /// Whether nothing serves it until it has been rebuilt.
     pub fn is_stale(&self) -> bool {
-        self.generation == NO_GENERATION
+        self.generation == NO_GENERATION && self.rewind_refusal.is_none()
     }
 
     /// The error for a search of it, if it is stale.

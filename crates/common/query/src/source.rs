@@ -101,6 +101,11 @@ impl SourceFilter {
         Some(SourceColumn { id, filter: is_filtered.then(|| self.clone()) })
     }
 
+    /// Whether the value at `path` is included, and not excluded.
+    pub fn shows(&self, path: &str) -> bool {
+        self.includes(path) && !self.excludes(path)
+    }
+
     fn includes(&self, path: &str) -> bool {
         self.includes.is_empty() || self.includes.iter().any(|pattern| fits(pattern, path))
     }

@@ -121,7 +121,8 @@ impl Table {
         for (at, name) in Vec::from_iter(spare.chain(present)) {
             let (definition, _) = Projection::parse(&then, &body)?;
             let old = std::mem::replace(&mut then.columns[at].attribute.column.name, name.clone());
-            body = snapdex_query::rename_column(&body, &definition.mapping, &old, &name)
+            let columns = Vec::from_iter(definition.mapping.columns.into_iter().map(|it| it.name));
+            body = snapdex_query::rename_column(&body, &columns, &old, &name)
                 .context("cannot follow the renaming of a column")?;
         }
         Ok(body)

@@ -10,6 +10,7 @@ pub mod backend;
 pub mod backend_snapshots;
 pub mod collation;
 pub mod commit_order;
+pub mod definition;
 pub mod held_snapshots;
 pub mod membership;
 pub mod projection;

@@ -17,6 +17,7 @@ pub const RESERVED_NAMES: [&str; 3] = ["_id", "_score", "_doc"];
 /// As OpenSearch's `index.mapping.depth.limit`.
 const MAX_OBJECT_DEPTH: usize = 20;
 pub const AS_YOU_TYPE: &str = "search_as_you_type";
+pub const SOURCE_OPTIONS: &str = "enabled includes excludes";
 const FIELD_OPTIONS: &str = "type fields scaling_factor doc_values store eager_global_ordinals max_shingle_size collation \
     ignore_malformed";
 
@@ -37,8 +38,8 @@ pub fn mapping(key: PrimaryKey, table: &[Column], mappings: &Value) -> Result<Ma
     )?;
     options.read("_routing", |_, value| JsonOptions::new("_routing", value, "required"))?;
     options.read("dynamic", |name, value| choice(name, value, &[("strict", ()), ("false", ())]))?;
-    let of_source = options
-        .read("_source", |_, it| JsonOptions::new("_source", it, "enabled includes excludes"))?;
+    let of_source =
+        options.read("_source", |_, it| JsonOptions::new("_source", it, SOURCE_OPTIONS))?;
     let source = of_source.map(|it| it.read("enabled", flag)).transpose()?.flatten();
     let mut reader = MappingReader {
         table,
@@ -108,10 +109,15 @@ pub fn check_nested(mapping: &Mapping) -> Result<()> {
     Ok(())
 }
 
+/// The mapping's `includes` and `excludes`.
+pub fn source_filter(source: JsonOptions) -> Result<SourceFilter> {
+    let patterns = |name| source_patterns(source.list(name));
+    Ok(SourceFilter::new(&patterns("includes")?, &patterns("excludes")?))
+}
+
 /// The columns that the mapping's `includes` and `excludes` keep out of `_source`.
 fn hidden_columns(source: JsonOptions, columns: &[Column]) -> Result<Vec<ColumnId>> {
-    let patterns = |name| source_patterns(source.list(name));
-    let filter = Arc::new(SourceFilter::new(&patterns("includes")?, &patterns("excludes")?));
+    let filter = Arc::new(source_filter(source)?);
     let mut hidden = Vec::new();
     for (id, column) in (0..).map(ColumnId).zip(columns) {
         match filter.choose(id, column) {

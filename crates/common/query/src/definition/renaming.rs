@@ -1,18 +1,20 @@
 //! Rewrites the body of `create_index` for a table in which a column has been renamed.
 
 use serde_json::{Map, Value};
-use snapdex_schema::{Mapping, Result};
+use snapdex_schema::Result;
 
+use super::fields::{SOURCE_OPTIONS, source_filter};
 use crate::json::read_object;
+use crate::options::JsonOptions;
 use crate::source::leads_into;
 
-/// The body in which the fields of the column `old` are called after `new`. `mapping` is what the
-/// body meant until now.
-pub fn rename_column(body: &str, mapping: &Mapping, old: &str, new: &str) -> Result<String> {
+/// The body in which the column `old` and its fields are called after `new`. `columns` are the names
+/// of those that the index has read until now.
+pub fn rename_column(body: &str, columns: &[String], old: &str, new: &str) -> Result<String> {
     // Another column's own name may begin with this one's and a dot.
     let is_of_longer_column = |name: &str| {
-        let mut longer = mapping.columns.iter().filter(|it| it.name.len() > old.len());
-        longer.any(|it| name == it.name || leads_into(name, &it.name))
+        let mut longer = columns.iter().filter(|it| it.len() > old.len());
+        longer.any(|it| name == it || leads_into(name, it))
     };
     let rename_field = |name: &mut String| {
         if (name == old || leads_into(name, old)) && !is_of_longer_column(name) {
@@ -21,6 +23,9 @@ pub fn rename_column(body: &str, mapping: &Mapping, old: &str, new: &str) -> Res
     };
     let mut body = Value::from(read_object(body)?);
     if let Some(Value::Object(properties)) = body.pointer_mut("/mappings/properties") {
+        if properties.contains_key(new) {
+            refuse!("the mapping has a field [{new}] already");
+        }
         for (mut name, property) in std::mem::take(properties) {
             rename_field(&mut name);
             if properties.insert(name.clone(), property).is_some() {
@@ -40,7 +45,42 @@ pub fn rename_column(body: &str, mapping: &Mapping, old: &str, new: &str) -> Res
             _ => {}
         });
     }
+    if let Some(Value::Object(source)) = body.pointer_mut("/mappings/_source") {
+        rename_in_source(source, columns, old, new)?;
+    }
     Ok(body.to_string())
+}
+
+/// Makes the mapping's `_source` show the very columns that it did.
+fn rename_in_source(
+    source: &mut Map<String, Value>,
+    columns: &[String],
+    old: &str,
+    new: &str,
+) -> Result<()> {
+    let former = Vec::from_iter(columns.iter().map(String::as_str));
+    let present = Vec::from_iter(former.iter().map(|&it| if it == old { new } else { it }));
+    let hidden = hidden_places(source, &former)?;
+    visit_strings("", source, &mut |path, name| {
+        if path != ".enabled" && name == old {
+            *name = new.into();
+        }
+    });
+    // A pattern may fit only one of the two names. The hidden columns are then listed instead.
+    if hidden_places(source, &present)? != hidden {
+        source.shift_remove("includes");
+        source.insert("excludes".into(), hidden.iter().map(|&place| present[place]).collect());
+    }
+    if hidden_places(source, &present)? != hidden {
+        refuse!("the mapping's [_source] would take a column's name for a pattern");
+    }
+    Ok(())
+}
+
+/// The places in `columns` of those that the mapping's `_source` leaves out.
+fn hidden_places(source: &Map<String, Value>, columns: &[&str]) -> Result<Vec<usize>> {
+    let filter = source_filter(JsonOptions::of("_source", source, SOURCE_OPTIONS)?)?;
+    Ok((0..columns.len()).filter(|&place| !filter.shows(columns[place])).collect())
 }
 
 /// Calls `visit` with each string that is a member or in a member's list, and that member's path.
