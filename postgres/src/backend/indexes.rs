@@ -13,12 +13,14 @@ use snapdex_query::{InferredBody, rename_column};
 use snapdex_schema::IndexDefinition;
 
 use super::build::IndexBuild;
+use super::build_locks::{lock_for_build, lock_inputs, prepare_partitions};
 use super::connection;
 use super::index_changes::IndexChanges;
 use super::partitions::{self, Followed};
+use super::redefinitions::follow_enums;
 use super::{
     announcements, expect_named, naming, record_catalogue_change, record_replaced, record_write,
-    refuse_change, restores, trigger_installer, view_tables, with_session,
+    refuse_change, restores, view_tables, with_session,
 };
 use crate::catalogue::{self, CatalogueRow, IndexDescriptor};
 use crate::collation;
@@ -27,8 +29,7 @@ use crate::index_name::IndexName;
 use crate::index_projection::{IndexProjection, Unindexable};
 use crate::pg::triggers::{self, TriggerState};
 use crate::pg::{
-    self, ChangedRowCounts, LockMode, PartitionIdentity, Snapshot, Table, TableId, TableIdentity,
-    transaction, wal,
+    self, ChangedRowCounts, LockMode, Snapshot, Table, TableId, TableIdentity, transaction, wal,
 };
 use crate::projection::{Projection, infer_mapping};
 use crate::wal_record::WalRecord;
@@ -130,7 +131,7 @@ fn drop_of_view(id: TableId, name: &str) {
 }
 
 /// The table with its partitions, or the view with its tables.
-fn with_parts(id: TableId) -> Vec<TableId> {
+pub(super) fn with_parts(id: TableId) -> Vec<TableId> {
     let tables = id.is_view().then(|| Table::peek(id, Table::base_tables)).flatten();
     id.with_partitions().into_iter().chain(tables.into_iter().flatten()).collect()
 }
@@ -239,26 +240,6 @@ pub fn altered() {
     pg::detached_tables().into_iter().for_each(partitions::after_detach);
 }
 
-/// Rebuilds an index if a label of an enum in it has been renamed. That changes the text of values
-/// without a write, and takes no lock on the table.
-fn follow_enums(entry: &CatalogueRow) {
-    let is_outdated = |entry: &CatalogueRow| entry.has_other_labels(&Snapshot::latest());
-    if is_outdated(entry)
-        && live_generation(entry).is_some()
-        && let Some(table) = Table::open(entry.table, LockMode::Exclusive)
-        && let Some(entry) = catalogue::find(entry.table).filter(is_outdated)
-    {
-        if table.is_in_use() {
-            refuse!(
-                NOT_SUPPORTED,
-                "cannot alter the enum while \"{}\", whose index holds it, is in use",
-                table.name()
-            );
-        }
-        renew(&table, &entry);
-    }
-}
-
 /// Writes the committing transaction's moves and changes of partitions to the catalogue.
 pub fn before_commit() {
     // Only `DETACH CONCURRENTLY` commits within such a command.
@@ -291,21 +272,6 @@ pub fn before_commit() {
             }
         });
     }
-}
-
-/// The generations whose tables this transaction has altered in a way that they did not follow. The
-/// relay cannot see such a change until it commits.
-pub fn outdated(index_changes: &IndexChanges) -> Vec<IndexDescriptor> {
-    let snapshot = Snapshot::latest();
-    let descriptors = catalogue::read(&snapshot).into_iter().filter_map(|entry| entry.descriptor);
-    descriptors
-        .filter(|it| it.is_locked() || partitions::are_locked(it, index_changes))
-        .filter(|it| {
-            it.identity_at(&snapshot) != Some(index_changes.expected_identity(it))
-                || PartitionIdentity::read_all(it.table, &snapshot)
-                    != index_changes.expected_partitions(it)
-        })
-        .collect()
 }
 
 pub(super) fn update_row(old: &IndexDescriptor, identity: TableIdentity, name: IndexName) {
@@ -410,7 +376,7 @@ pub(super) fn follow_renamed_columns(
     settle(table.id());
 }
 
-fn is_replaced(table: TableId) -> bool {
+pub(super) fn is_replaced(table: TableId) -> bool {
     with_session(|session| session.transaction.index_changes.is_replaced(table))
 }
 
@@ -439,10 +405,7 @@ fn build(
     retired: Option<Generation>,
     predecessor: Option<&IndexDefinition>,
 ) {
-    // A view says which tables to lock, and is then read again.
-    if table.is_view() {
-        view_tables::prepare(table, &describe(table, body).1.base_tables());
-    }
+    lock_inputs(table, || describe(table, body).1);
     let (mut definition, projection) = describe(table, body);
     let index_name = naming::choose(table, body);
     definition.name = index_name.in_database(&transaction::database_name());
@@ -482,73 +445,6 @@ pub(super) fn live_generation(entry: &CatalogueRow) -> Option<Generation> {
     let generation = entry.descriptor.as_ref()?.generation;
     let captures = with_session(|session| session.captures(entry.table)).or_raise();
     captures.iter().any(|capture| capture.generation == generation).then_some(generation)
-}
-
-/// Locks the table for a build, with its triggers in place. It must pass `check` before anything is
-/// done to it, and again once it is locked.
-fn lock_for_build(id: TableId, name: &str, check: impl Fn(&Table) -> IndexProjection) -> Table {
-    let projection = Table::peek(id, |table| {
-        let projection = check(table);
-        for partition in id.with_partitions().into_iter().skip(1) {
-            Table::peek(partition, |partition| expect_supported_partition(table, partition));
-        }
-        projection
-    });
-    with_session(|session| session.connection().map(|_| ())).or_raise();
-    match projection.filter(IndexProjection::is_view) {
-        Some(view) => view_tables::install_triggers(&view.base_tables()),
-        None => trigger_installer::install_triggers(id),
-    }
-    let table = Table::open(id, LockMode::ShareUpdateExclusive).unwrap_or_else(|| {
-        refuse!(UNDEFINED_TABLE, "the table has just been dropped");
-    });
-    expect_named(id, name);
-    expect_owned(id, name);
-    let is_exclusive = || with_parts(id).iter().any(|it| it.is_locked(LockMode::Exclusive));
-    if is_replaced(id) || (pg::is_altering_or_truncating() && is_exclusive()) {
-        // Its rows may still be the old ones, even if its columns already have their new types.
-        refuse!(
-            NOT_SUPPORTED,
-            "cannot build an index while a command alters or truncates its table"
-        );
-    }
-    if table.is_view() {
-        check(&table);
-        return table;
-    }
-    // A row that is yet to be captured would be in the backfill, and then be sent again.
-    with_session(|session| session.transaction.captured_counts.expect_all_before_build(&table));
-    check(&table);
-    triggers::install(&table);
-    prepare_partitions(&table);
-    table
-}
-
-/// Locks the table's partitions for a build, with their triggers in place.
-fn prepare_partitions(table: &Table) {
-    if table.id().is_partitioned() {
-        for partition in table.heaps(LockMode::ShareUpdateExclusive) {
-            expect_supported_partition(table, &partition);
-            // The counts of a partition that has just been emptied are reset by the build.
-            if partition.is_in_use() && !is_replaced(table.id()) && partition.pages() > 0 {
-                with_session(|it| {
-                    it.transaction.captured_counts.expect_all_before_build(&partition)
-                });
-            }
-            triggers::install(&partition);
-        }
-    }
-}
-
-fn expect_supported_partition(table: &Table, partition: &Table) {
-    if let Some(reason) = partition.unsupported_storage_reason() {
-        refuse!(
-            NOT_SUPPORTED,
-            "cannot index \"{}\", because its partition \"{}\" {reason}",
-            table.name(),
-            partition.name()
-        );
-    }
 }
 
 fn expect_no_index(table: &Table) {
@@ -592,7 +488,7 @@ fn find_own(name: &str, function: &str) -> TableId {
 }
 
 /// Check again once the table is locked, since it can change hands during the wait.
-fn expect_owned(id: TableId, name: &str) {
+pub(super) fn expect_owned(id: TableId, name: &str) {
     if !id.is_owned() {
         refuse!(NO_PRIVILEGE, "must be owner of table {name}");
     }

@@ -12,6 +12,7 @@
 pub mod announcements;
 pub mod backfill;
 mod build;
+mod build_locks;
 pub mod capture;
 pub mod catalogue_reader;
 mod command_numbering;
@@ -26,6 +27,7 @@ mod page_ranges;
 mod partition_changes;
 pub mod partitions;
 pub mod rebuilder;
+mod redefinitions;
 mod restores;
 mod row_security;
 pub mod searches;

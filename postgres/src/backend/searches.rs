@@ -11,7 +11,7 @@ use snapdex_schema::{ErrorKind, Result};
 
 use super::connection::{has_relay, shared, short_timeout};
 use super::session::{BackendSession, TransactionState};
-use super::{expect_named, indexes, row_security, standby_searches, with_session};
+use super::{expect_named, redefinitions, row_security, standby_searches, with_session};
 use crate::error::{OrRaise, no_index, raise, refuse, stale, too_early};
 use crate::pg::transaction::{self, Isolation};
 use crate::pg::{self, ImportError, LockMode, Snapshot, Table, TableId};
@@ -87,7 +87,7 @@ pub fn export() -> String {
         let index_changes = &session.transaction.index_changes;
         let mut own_drops: Vec<_> = index_changes.retired().collect();
         if pg::has_altered_a_table() {
-            own_drops.extend(indexes::outdated(index_changes).iter().map(|it| it.generation));
+            own_drops.extend(redefinitions::outdated(index_changes).iter().map(|it| it.generation));
         }
         let partitions = &index_changes.partitions;
         let is_too_early = |&it: &_| !partitions.answers(it, &view.pg_snapshot, snapshot.cid());
@@ -176,7 +176,7 @@ fn ask(session: &mut BackendSession, table: &Table, body: &str) -> Result<(Gener
     // Without a strong lock, this transaction cannot have changed the table's definition.
     if (table.id().is_locked(LockMode::ShareUpdateExclusive)
         || (pg::has_altered_a_table() && (table.id().is_partitioned() || table.is_view())))
-        && indexes::outdated(&session.transaction.index_changes)
+        && redefinitions::outdated(&session.transaction.index_changes)
             .iter()
             .any(|it| it.table == table.id())
     {
