@@ -56,6 +56,7 @@ pub use opensearch::{OpenSearch, server_user};
 pub use oracle::{finish_scan, scan_rows};
 pub use ports::Ports;
 pub use process_group::ProcessGroup;
+pub use released::Release;
 pub use seeds::seeds;
 pub use sql::{Rows, Sql, expect_same_answer, sqlstate};
 pub use wait::{TIMEOUT, wait_for};

@@ -1,8 +1,8 @@
-//! Whole clusters that the last release wrote. Its indexes are rebuilt with no operator.
+//! Whole clusters that the release 86db9f1a wrote. Its indexes are rebuilt with no operator.
 
 use anyhow::{Result, ensure};
 use serde_json::{Value, json};
-use snapdex_tests::{Cluster, Signal, Sql, wait_for};
+use snapdex_tests::{Cluster, Release, Signal, Sql, wait_for};
 
 const BODY: &str = r#"{"settings": {"number_of_shards": 2, "routing_column": "shelf", "sort.field": "price"},
     "mappings": {"properties": {"title": {"type": "text"}, "tags": {"type": "keyword"},
@@ -24,7 +24,7 @@ fn fill(cluster: &Cluster) -> Result<Sql> {
 }
 
 /// The first answer after the upgrade. A search may be refused until the rebuild has ended.
-fn first_answer(cluster: &Cluster, index: &str, query: Value) -> Result<Value> {
+pub(super) fn first_answer(cluster: &Cluster, index: &str, query: Value) -> Result<Value> {
     let body = json!({"query": query}).to_string();
     let response = wait_for("the index to be rebuilt", || {
         let response = cluster.http(0).post(&format!("/{index}/_count"), &body)?;
@@ -35,7 +35,7 @@ fn first_answer(cluster: &Cluster, index: &str, query: Value) -> Result<Value> {
 }
 
 fn expect_whole(cluster: &Cluster) -> Result<()> {
-    // The last release indexed Thai letter by letter, so its terms would find either none or both.
+    // That release indexed Thai letter by letter, so its terms would find either none or both.
     assert_eq!(first_answer(cluster, "shop", json!({"match": {"title": "แมว"}}))?, 90);
     cluster.sql()?.run("UPDATE shop SET title = 'แมว' WHERE id = 1")?;
     cluster.wait_for_green()?;
@@ -52,7 +52,7 @@ fn expect_whole(cluster: &Cluster) -> Result<()> {
 
 #[test]
 fn the_stand_in_and_its_nodes_are_upgraded_after_a_crash() -> Result<()> {
-    let mut cluster = Cluster::options().released().start()?;
+    let mut cluster = Cluster::options().released(Release::Format7)?.start()?;
     fill(&cluster)?;
     cluster.kill_all()?;
     cluster.upgrade()?;
@@ -61,7 +61,7 @@ fn the_stand_in_and_its_nodes_are_upgraded_after_a_crash() -> Result<()> {
 
 #[test]
 fn postgres_and_its_nodes_are_upgraded_after_a_crash() -> Result<()> {
-    let Some(mut cluster) = Cluster::released_on_postgres()? else { return Ok(()) };
+    let Some(mut cluster) = Cluster::released_on_postgres(Release::Format7)? else { return Ok(()) };
     fill(&cluster)?;
     cluster.kill_all()?;
     cluster.upgrade()?;
@@ -70,7 +70,7 @@ fn postgres_and_its_nodes_are_upgraded_after_a_crash() -> Result<()> {
 
 #[test]
 fn postgres_keeps_a_prepared_transaction_and_an_index_that_ignores_a_collation() -> Result<()> {
-    let Some(mut cluster) = Cluster::released_on_postgres()? else { return Ok(()) };
+    let Some(mut cluster) = Cluster::released_on_postgres(Release::Format7)? else { return Ok(()) };
     let mut sql = fill(&cluster)?;
     sql.run("CREATE TABLE towns (id bigint PRIMARY KEY, name text COLLATE \"sv-x-icu\")")?;
     sql.run(r#"SELECT snapdex.create_index('towns', '{"mappings": {"properties": {"name": {"type": "keyword"}}}}')"#)?;

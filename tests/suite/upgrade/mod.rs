@@ -1,6 +1,7 @@
 //! Folders that earlier releases wrote.
 
 mod from_format_7;
+mod from_format_8;
 mod stores_of_format_6;
 
 use std::fs;
