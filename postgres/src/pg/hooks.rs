@@ -324,6 +324,10 @@ unsafe extern "C-unwind" fn begin_command(command: *mut pg_sys::Node) -> usize {
         .then(|| unsafe { &*command.cast::<pg_sys::RenameStmt>() })
         .filter(|it| it.renameType == pg_sys::ObjectType::OBJECT_COLUMN)
         .and_then(|it| unsafe { string(it.subname).zip(string(it.newname)) });
+    // SAFETY: its type is checked first, and its name is a string.
+    let new_database = (kind == NodeTag::T_CreatedbStmt)
+        .then(|| unsafe { string((*command.cast::<pg_sys::CreatedbStmt>()).dbname) })
+        .flatten();
     (installed().hooks.between_commands)();
     snapshot::statement_begins();
     let subtransaction = transaction::subtransaction();
@@ -337,6 +341,7 @@ unsafe extern "C-unwind" fn begin_command(command: *mut pg_sys::Node) -> usize {
         dropped_names: drop.map(|it| it.objects),
         reparented: Vec::new(),
         created_table: None,
+        new_database,
         column_names,
         altered_tables: Vec::new(),
     };
@@ -346,22 +351,12 @@ unsafe extern "C-unwind" fn begin_command(command: *mut pg_sys::Node) -> usize {
 /// Records that a command has succeeded. `depth` is what [`begin_command`] returned for it.
 #[pg_guard]
 unsafe extern "C-unwind" fn end_command(depth: usize) {
+    let new_database = with_innermost(|it| it.new_database.take()).flatten();
     running_commands::truncate(depth);
     (installed().hooks.between_commands)();
     // SAFETY: it takes null.
     unsafe { end_statement(null_mut()) };
-}
-
-#[pg_guard]
-unsafe extern "C-unwind" fn report_new_database(command: *mut pg_sys::Node) {
-    // SAFETY: the node's type is checked before it is used.
-    unsafe {
-        if is_a(command, NodeTag::T_CreatedbStmt)
-            && let Some(name) = string((*command.cast::<pg_sys::CreatedbStmt>()).dbname)
-        {
-            (installed().hooks.created_database)(&name);
-        }
-    }
+    new_database.inspect(|name| (installed().hooks.created_database)(name));
 }
 
 /// A utility command has no registered snapshot, so the statements within one do not count.
@@ -404,11 +399,11 @@ unsafe extern "C-unwind" fn on_utility(
             destination,
             completion,
         );
+        // `planned` may have been freed by now, as it is when a procedure rolls back.
         if imports {
             report_import();
         }
         end_command(depth);
-        report_new_database((*planned).utilityStmt);
     }
 }
 

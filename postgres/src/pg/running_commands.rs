@@ -25,6 +25,8 @@ pub(super) struct RunningUtilityCommand {
     pub reparented: Vec<TableId>,
     /// For `CREATE TABLE` or `CREATE VIEW`, the first relation that it has made itself.
     pub created_table: Option<TableId>,
+    /// For `CREATE DATABASE`, the name.
+    pub new_database: Option<String>,
     /// For `RENAME COLUMN`, the former and the new name.
     pub column_names: Option<(String, String)>,
     /// The tables in which it has altered a column.

@@ -17,6 +17,9 @@ pub trait StoredType {
 
     fn of_type(id: Oid, modifier: i32) -> Self;
 
+    /// Whether a datum of this type can be read as one of the other.
+    fn is_stored_like(&self, other: Self) -> bool;
+
     /// Reads a value, and leaves nothing allocated in PostgreSQL's memory.
     ///
     /// # Safety
@@ -53,6 +56,18 @@ impl StoredType for SqlType {
             element: built_in(id.to_u32(), modifier).unwrap_or_else(|| user_defined(id, modifier)),
             is_array,
         }
+    }
+
+    fn is_stored_like(&self, other: SqlType) -> bool {
+        use ColumnType::*;
+        let storage = |kind| match kind {
+            Char | Citext => Text,
+            Cidr => Inet,
+            Numeric { .. } => WideNumeric,
+            Vector { .. } => Vector { dimension: 0 },
+            other => other,
+        };
+        self.is_array == other.is_array && storage(self.element) == storage(other.element)
     }
 
     unsafe fn read(self, datum: Datum) -> ReadResult {

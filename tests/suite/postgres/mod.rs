@@ -15,6 +15,7 @@ mod newer_tables;
 mod other_extensions;
 mod parallel_build;
 mod partitions;
+mod procedures;
 mod relay_limits;
 mod relay_start;
 mod renames;

@@ -57,9 +57,9 @@ impl Select {
     pub fn read(node: Node, depth: u32) -> ViewResult<Select> {
         let query = node.cast::<pg_sys::Query>().expect("it is a query");
         expect_plain(query, depth)?;
-        if let Some((inner, names)) = aggregated_subquery(node).filter(|_| depth > 0) {
+        if let Some((inner, names, is_binary)) = aggregated_subquery(node).filter(|_| depth > 0) {
             let mut it = Select::read(inner, depth + 1)?;
-            it.outputs = vec![Node::object(names.into_iter().zip(it.outputs))];
+            it.outputs = vec![Node::object(names.into_iter().zip(it.outputs)).to_json(is_binary)];
             return Ok(it);
         }
         let mut it = Select {
@@ -217,8 +217,9 @@ fn entry_of<'a>(query: Node, number: i32) -> &'a pg_sys::RangeTblEntry {
     entries[number as usize - 1].cast().expect("it is in a range table")
 }
 
-/// The inner query of `SELECT json_agg(t) FROM (SELECT ...) t`, and the names of its columns.
-fn aggregated_subquery(node: Node) -> Option<(Node, Vec<String>)> {
+/// The inner query of `SELECT json_agg(t) FROM (SELECT ...) t`, the names of its columns, and whether
+/// each row is aggregated as a `jsonb`.
+fn aggregated_subquery(node: Node) -> Option<(Node, Vec<String>, bool)> {
     let (query, aggregate) = (node.cast::<pg_sys::Query>()?, only_aggregate(node)?);
     // SAFETY: each of these members is null, a node, or a list of the kind that is used.
     unsafe {
@@ -232,8 +233,9 @@ fn aggregated_subquery(node: Node) -> Option<(Node, Vec<String>)> {
             && aggregate.aggdistinct.is_null()
             && aggregate.aggfilter.is_null();
         let names = elements::<pg_sys::String>((*entry.eref).colnames).into_iter();
+        let names = names.filter_map(|it| string((*it).sval));
         (is_plain && row.varattno == 0 && !(*entry.subquery).hasAggs)
-            .then(|| (inner, names.filter_map(|it| string((*it).sval)).collect()))
+            .then(|| (inner, names.collect(), element.type_id() == pg_sys::JSONBOID))
     }
 }
 

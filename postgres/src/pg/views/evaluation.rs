@@ -15,6 +15,7 @@ use pgrx::{PgLogLevel, PgTryBuilder};
 use serde::{Deserialize, Serialize};
 use snapdex_schema::{ErrorKind, Result, Value};
 
+use super::ViewResult;
 use super::node::Node;
 use crate::pg::{MappedColumn, SqlType, StoredType, Table, Tuple, c_string, string};
 
@@ -58,17 +59,19 @@ pub struct EvaluatedRow<'a> {
 struct FormerSettings(*mut pg_sys::pg_tz, c_int, c_int, pg_sys::MemoryContext);
 
 impl RowExpression {
-    /// `node` is immutable, names only the ordinary columns of one table, and can be read as `kind`.
-    pub(super) fn of(node: Node, kind: SqlType) -> RowExpression {
-        if let Some(column) = node.column().filter(|_| node.kind() == kind) {
-            return RowExpression::Column(MappedColumn {
-                column_index: column.varattno as u16 - 1,
-                kind,
-            });
+    /// `node` is immutable, and names only the ordinary columns of one table. It fails unless the node's
+    /// datums can be read as `kind`.
+    pub(super) fn of(node: Node, kind: SqlType) -> ViewResult<RowExpression> {
+        if !node.kind().is_stored_like(kind) {
+            return Err("casts the result of a subquery; cast within the subquery instead".into());
+        }
+        if let Some(column) = node.column().filter(|it| it.varattno > 0 && node.kind() == kind) {
+            let column_index = column.varattno as u16 - 1;
+            return Ok(RowExpression::Column(MappedColumn { column_index, kind }));
         }
         // SAFETY: it prints any node. The executor takes the columns of any table from its scan slot.
         let tree = unsafe { string(pg_sys::nodeToString(node.pointer())) };
-        RowExpression::Computed(tree.expect("a node has a text"), kind)
+        Ok(RowExpression::Computed(tree.expect("a node has a text"), kind))
     }
 
     pub fn kind(&self) -> SqlType {

@@ -50,11 +50,13 @@ impl Table {
         nodes.into_iter().filter_map(Node::cast).flat_map(relations_of).collect()
     }
 
-    /// Its query, which the relation cache keeps for as long as the view is open and unaltered.
+    /// A copy of its query. The relation cache frees the original whenever the view's rules change.
     fn view_query(&self) -> Option<Node> {
         let has_query = self.is_view() && !self.relation().rd_rules.is_null();
         // SAFETY: it is an open view.
-        has_query.then(|| unsafe { Node::new(pg_sys::get_view_query(self.0)) })?
+        has_query.then(|| unsafe {
+            Node::new(pg_sys::copyObjectImpl(pg_sys::get_view_query(self.0).cast()))
+        })?
     }
 }
 

@@ -211,7 +211,7 @@ impl TableProjection {
             }
         }
         expect_immutable(expression)?;
-        Ok(RowExpression::of(expression, kind))
+        RowExpression::of(expression, kind)
     }
 }
 

@@ -110,6 +110,19 @@ fn a_gathered_row_may_have_more_columns_than_a_function_has_arguments() -> Resul
 }
 
 #[test]
+fn rows_of_a_subquery_may_be_gathered_in_an_array_of_json() -> Result<()> {
+    let (_cluster, mut sql) = with_shop()?;
+    let rows = "SELECT stock AS x, size AS y FROM variants WHERE listing_id = l.id ORDER BY id";
+    let query = format!(
+        "SELECT id, (SELECT array_agg(to_jsonb(t)) FROM ({rows}) t) AS a,
+            (SELECT array_agg(to_json(t)) FROM ({rows}) t) AS b FROM listings l"
+    );
+    create_indexed_view(&mut sql, "v", &query, SHARDS)?;
+    sql.run("INSERT INTO variants VALUES (100, 'red', 'L', 3, 1)")?;
+    expect_same_rows(&mut sql, "v")
+}
+
+#[test]
 fn a_writer_is_told_that_a_failing_expression_is_the_views() -> Result<()> {
     let (_cluster, mut sql) = with_shop()?;
     create_indexed_view(&mut sql, "v", "SELECT id, 100 / id AS ratio FROM listings", SHARDS)?;

@@ -1,0 +1,17 @@
+# A procedure that rolled back crashed PostgreSQL
+
+Harm: crash
+State: fixed
+Found by: an independent tester who followed the others' leads (a model)
+
+**How it showed.** `CALL p($1)` with a bound parameter ended every session with SIGSEGV, if `p` ran `ROLLBACK` and then another statement. Any role could do it, with no index.
+
+**Cause.** After a utility command had run, the hook looked at its statement again, to see whether it was a `CREATE DATABASE`. The rollback had freed that statement with its plan.
+
+**Fix.** The hook copies all that it needs before the command runs.
+
+The hooks and the code that reads catalogues, rows and expression trees were then read for the same mistake. One more place had it, though no crash was shown: a view's query was read in the relation cache while its constants were evaluated, and a function that added a rule to the view would have freed it. The query is now copied.
+
+**Test.** `a_procedure_with_a_bound_parameter_may_roll_back`.
+
+**Cost.** Each search of a view copies the view's query a few times. That was not measured.
