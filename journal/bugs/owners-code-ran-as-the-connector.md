@@ -1,7 +1,7 @@
 # A table's owner had its functions run as the connector's role
 
 Harm: leak
-State: fixed, apart from a race that was found by reading
+State: fixed
 Found by: an independent tester of the connector
 
 The planner folds the constant parts of SQL indexes, statistics and constraints, so planning any query on a table runs its owner's functions. The connector planned two: a build's, and the one for a transaction's own edits.
@@ -17,4 +17,4 @@ A build now reads with `COPY` of each leaf, which has no plan. That is one sessi
 Own edits are read with the writer's rights, and passed to the function that issues the token. A writer can forge them, for tables that it may write and for its own token only. One without `SELECT` can no longer search its edits.
 
 What remains is DDL. `CREATE TRIGGER` on a partitioned table evaluates its key's expressions. A table with a primary key can have none, and that is now checked again under the lock.
-But no lock keeps a schema from being renamed, so the name could come to mean another table between two statements. We found no way to prevent that in SQL.
+But no lock keeps a schema from being renamed, so the name could come to mean another table between two statements. That was [closed later](connector-ran-ddl-on-a-swapped-name.md).

@@ -1,6 +1,7 @@
 //! A stock PostgreSQL with a connector. The role `postgres` is no superuser there.
 
 mod own_edits;
+mod privileges;
 mod restarts;
 mod setup;
 mod snapshots;
@@ -98,4 +99,24 @@ fn wait_until_exact(cluster: &Cluster, sql: &mut Sql) -> Result<()> {
 fn assert_refused(outcome: Result<Value>, status: u16, advice: &str) {
     let said = format!("{:#}", outcome.expect_err("it should have been refused"));
     assert!(said.contains(&format!("HTTP {status}")) && said.contains(advice), "{said}");
+}
+
+/// Creates a role that has no rights, and logs in as that.
+fn new_role(cluster: &Cluster, name: &str) -> Result<Sql> {
+    cluster
+        .administrator("store-1")?
+        .run(&format!("CREATE ROLE {name} LOGIN PASSWORD '{name}'"))?;
+    log_in(cluster, name)
+}
+
+fn log_in(cluster: &Cluster, name: &str) -> Result<Sql> {
+    Sql::connect(&format!("{} user={name} password={name}", cluster.connection_string()))
+}
+
+fn wait_for_status(cluster: &Cluster, words: &str) -> Result<()> {
+    wait_for(&format!("the status to say {words:?}"), || {
+        let problems = cluster.status()?["problems"].to_string();
+        ensure!(problems.contains(words), "{problems}");
+        Ok(())
+    })
 }

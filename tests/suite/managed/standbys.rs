@@ -85,3 +85,64 @@ fn a_promotion_keeps_the_index_if_the_slot_fails_over_and_rebuilds_it_otherwise(
     assert_eq!(cluster.log(CONNECTOR)?.contains("stale"), !keeps_slot);
     cluster.verify("items")
 }
+
+#[test]
+fn a_commit_whose_wait_is_cancelled_does_not_prove_that_no_standby_was_promoted() -> Result<()> {
+    let (cluster, mut sql) = with_standby()?;
+    cluster.configure("store-1", "synchronous_standby_names", "walreceiver")?;
+    wait_until_exact(&cluster, &mut sql)?;
+    cluster.administrator("store-2")?.run("SELECT pg_promote()")?;
+    let mut administrator = cluster.administrator("store-1")?;
+    let cancel = "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
+    std::thread::scope(|scope| {
+        let search = scope.spawn(|| over_http(&cluster, None));
+        wait_for("the search to end", || {
+            administrator.run(cancel)?;
+            ensure!(search.is_finished());
+            Ok(())
+        })?;
+        assert_refused(search.join().unwrap(), 503, "");
+        Ok(())
+    })
+}
+
+/// A cluster that has seen two standbys, of which `store-3` no longer follows the primary.
+fn with_a_detached_standby() -> Result<(Cluster, Sql)> {
+    let cluster = Cluster::options().managed().standbys(2).start()?;
+    let mut sql = add_items(&cluster, 10)?;
+    wait_until(&mut sql, "SELECT standbys = 2 FROM snapdex.installation")?;
+    cluster.configure("store-3", "primary_conninfo", "")?;
+    let one = "SELECT count(*) = 1 FROM pg_stat_replication WHERE application_name = 'walreceiver'";
+    wait_until(&mut sql, one)?;
+    Ok((cluster, sql))
+}
+
+#[test]
+fn a_failover_forgets_only_the_standby_that_was_promoted() -> Result<()> {
+    let (cluster, mut sql) = with_a_detached_standby()?;
+    cluster.configure("store-1", "synchronous_standby_names", "walreceiver")?;
+    sql.run("DELETE FROM items WHERE id = 1")?;
+    wait_until(&mut cluster.sql_on("store-2")?, "SELECT count(*) = 9 FROM items")?;
+    cluster.kill("store-1")?;
+    cluster.administrator("store-2")?.run("SELECT pg_promote()")?;
+    let mut sql = cluster.sql_on("store-2")?;
+    wait_for("the connector to follow", || compare(&mut sql))?;
+    assert_refused(over_http(&cluster, None), 503, "forget_standbys");
+    assert_eq!(sql.value("SELECT standbys FROM snapdex.installation")?, "1");
+    sql.run("SELECT snapdex.forget_standbys()")?;
+    wait_until_exact(&cluster, &mut sql)
+}
+
+#[test]
+fn a_new_standby_does_not_stand_for_one_that_has_gone() -> Result<()> {
+    let (cluster, mut sql) = with_a_detached_standby()?;
+    sql.run("SELECT snapdex.forget_standbys()")?;
+    let mut promoted = cluster.administrator("store-2")?;
+    let connection = promoted.value("SHOW primary_conninfo")? + " application_name=newcomer";
+    promoted.run("SELECT pg_promote()")?;
+    cluster.configure("store-3", "primary_conninfo", &connection)?;
+    cluster.configure("store-1", "synchronous_standby_names", "newcomer")?;
+    sql.run("DELETE FROM items WHERE id = 1")?;
+    assert_refused(over_http(&cluster, None), 503, "forget_standbys");
+    Ok(())
+}

@@ -149,3 +149,67 @@ fn a_row_that_the_index_cannot_hold_makes_it_stale_until_the_row_is_mended() -> 
     sql.run("DELETE FROM items WHERE id = 1")?;
     wait_until_exact(&cluster, &mut sql)
 }
+
+#[test]
+fn a_rebuild_waits_for_the_writers_of_a_renamed_label_and_for_no_others() -> Result<()> {
+    let cluster = Cluster::options().managed().start()?;
+    let mut sql = cluster.sql()?;
+    let mut writer = cluster.sql()?;
+    sql.run(
+        "CREATE TYPE label AS ENUM ('old');
+         CREATE TABLE items (id bigint PRIMARY KEY, name label, price bigint)",
+    )?;
+    create_index(&mut sql, BODY)?;
+    writer.run("BEGIN; INSERT INTO items VALUES (1, 'old', 1); PREPARE TRANSACTION 'first'")?;
+    writer.run("BEGIN; SAVEPOINT s; INSERT INTO items VALUES (2, 'old', 2)")?;
+    let second = writer.value("SELECT pg_current_xact_id()::xid")?;
+    sql.run("ALTER TYPE label RENAME VALUE 'old' TO 'new'")?;
+    let first = sql.value("SELECT transaction FROM pg_prepared_xacts")?;
+    wait_for_status(&cluster, &format!("waits for transaction {first} "))?;
+    sql.run("COMMIT PREPARED 'first'")?;
+    wait_for_status(&cluster, &format!("waits for transaction {second} "))?;
+    writer.run("COMMIT")?;
+    wait_until_exact(&cluster, &mut sql)?;
+    sql.run("INSERT INTO items VALUES (3, 'new', 3)")?;
+    compare(&mut sql)?;
+
+    cluster.pause(CONNECTOR)?;
+    sql.run("TRUNCATE items")?;
+    writer.run("BEGIN; INSERT INTO items VALUES (1, 'new', 1)")?;
+    cluster.resume(CONNECTOR)?;
+    wait_for("a writer to search its edits", || compare(&mut writer))
+}
+
+#[test]
+fn a_slot_is_given_up_if_it_cannot_be_decoded_but_not_for_lost_connections() -> Result<()> {
+    let (cluster, mut sql) = with_items(20)?;
+    for _ in 0..4 {
+        sql.run("SELECT pg_terminate_backend(active_pid, 60000) FROM pg_replication_slots")?;
+        wait_until(&mut sql, "SELECT active FROM pg_replication_slots")?;
+    }
+    wait_until_exact(&cluster, &mut sql)?;
+    assert_eq!(builds(&cluster)?, 1);
+
+    cluster.administrator("store-1")?.run(
+        "CREATE TYPE sealed;
+         CREATE FUNCTION sealed_in(cstring) RETURNS sealed STRICT LANGUAGE internal AS 'int4in';
+         CREATE FUNCTION sealed_out(sealed) RETURNS cstring STRICT LANGUAGE internal AS 'shell_out';
+         CREATE TYPE sealed (input = sealed_in, output = sealed_out, like = integer)",
+    )?;
+    sql.run("ALTER TABLE items ADD unprintable sealed")?;
+    sql.run("UPDATE items SET unprintable = '1', price = 0 WHERE id = 1")?;
+    wait_until_exact(&cluster, &mut sql)
+}
+
+#[test]
+fn the_status_says_what_a_new_slot_waits_for() -> Result<()> {
+    let (cluster, mut sql) = with_items(20)?;
+    sql.run("BEGIN; CREATE TABLE other (); PREPARE TRANSACTION 'forgotten'")?;
+    cluster.kill(CONNECTOR)?;
+    wait_until(&mut sql, "SELECT NOT active FROM pg_replication_slots")?;
+    sql.run("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots")?;
+    cluster.restart(CONNECTOR)?;
+    wait_for_status(&cluster, "pg_prepared_xacts")?;
+    sql.run("COMMIT PREPARED 'forgotten'")?;
+    wait_until_exact(&cluster, &mut sql)
+}

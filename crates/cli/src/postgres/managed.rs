@@ -13,7 +13,7 @@ pub const SETTINGS: [(&str, &str); 2] =
 impl PostgresServer {
     pub(super) fn hand_over_to_customer(&self, data: &str) -> Result<()> {
         let statements = "CREATE ROLE postgres LOGIN REPLICATION CREATEDB CREATEROLE; \
-            ALTER DATABASE postgres OWNER TO postgres; CREATE EXTENSION dblink";
+            GRANT pg_monitor TO postgres; ALTER DATABASE postgres OWNER TO postgres; CREATE EXTENSION dblink";
         self.run_alone(data, &["-F", "postgres"], statements)
     }
 }

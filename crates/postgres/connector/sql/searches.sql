@@ -94,13 +94,6 @@ BEGIN
     RETURN CASE WHEN octet_length(edits::text) > 64 << 20 THEN '"too_large"' ELSE json_build_object('rows', edits) END;
 END $$;
 
--- Given the `xmax` of a row that the snapshot sees, whether another transaction has replaced it since.
-CREATE OR REPLACE FUNCTION snapdex.has_committed(id xid) RETURNS boolean LANGUAGE sql AS $$
-    SELECT CASE WHEN id = 0 THEN false ELSE
-        pg_xact_status((recent + (id::text::bigint - recent)::bit(32)::integer)::text::xid8) IS NOT DISTINCT FROM 'committed'
-    END FROM CAST(pg_snapshot_xmax(pg_current_snapshot())::text AS bigint) recent
-$$;
-
 -- For each indexed table that the transaction has changed, its edits or why they are not known.
 --
 -- It has the writer's own rights. Planning a query runs functions that the table's owner has chosen,
@@ -286,13 +279,3 @@ BEGIN
         RETURN NEXT;
     END LOOP;
 END $$;
-
--- Those that run with the connector's rights check the caller's.
-REVOKE ALL ON ALL FUNCTIONS IN SCHEMA snapdex FROM PUBLIC;
-GRANT USAGE ON SCHEMA snapdex TO PUBLIC;
-GRANT EXECUTE ON FUNCTION
-    snapdex.create_index, snapdex.rebuild_index, snapdex.drop_index, snapdex.wait_for_index, snapdex.snapshot,
-    snapdex.search, snapdex.hits, snapdex.find, snapdex.request_build, snapdex.request_drop, snapdex.await_build,
-    snapdex.search_table, snapdex.token_for_http, snapdex.note, snapdex.never_called, snapdex.own_edits,
-    snapdex.rows_with_keys, snapdex.may_read, snapdex.has_committed, snapdex.members, snapdex.base_type
-TO PUBLIC;

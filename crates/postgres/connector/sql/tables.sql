@@ -1,7 +1,8 @@
--- The connector's tables, and what it reads from PostgreSQL's catalogues.
+-- The connector's tables. A column that some released schema lacks is added by ALTER TABLE.
 
 -- One row. `secret` marks the messages that only the connector's own functions can have written.
--- `standbys` is the most that the server has been seen to have.
+-- `standbys` counts those that could be promoted, and `standby_names` says which they are.
+-- The last two columns tell the primary that they follow from a successor.
 CREATE TABLE IF NOT EXISTS snapdex.installation (
     cluster text PRIMARY KEY,
     id bigint NOT NULL DEFAULT hashtextextended(gen_random_uuid()::text, 0),
@@ -9,6 +10,10 @@ CREATE TABLE IF NOT EXISTS snapdex.installation (
     search_address text,
     standbys integer NOT NULL DEFAULT 0
 );
+ALTER TABLE snapdex.installation
+    ADD IF NOT EXISTS standby_names text[] NOT NULL DEFAULT '{}',
+    ADD IF NOT EXISTS primary_address text,
+    ADD IF NOT EXISTS primary_timeline bigint;
 
 -- The feed and the connector's state. `head` is the feed's position after the entry.
 CREATE TABLE IF NOT EXISTS snapdex.log (
@@ -30,136 +35,8 @@ CREATE TABLE IF NOT EXISTS snapdex.indexes (
     request uuid NOT NULL DEFAULT gen_random_uuid(),
     prepared text
 );
-GRANT SELECT ON snapdex.indexes TO PUBLIC;
+-- No open transaction has written to the table with other labels in its enums than these.
+ALTER TABLE snapdex.indexes ADD IF NOT EXISTS labels text;
 
 -- How each table's last build ended, and the columns that its index has read since.
 CREATE TABLE IF NOT EXISTS snapdex.builds (relation oid PRIMARY KEY, request text NOT NULL, error text, columns text[]);
-GRANT SELECT (relation, request, columns) ON snapdex.builds TO PUBLIC;
-
--- A table and its partitions. `membership` differs after any change that could have kept some of
--- a member's rows out of the publication, even if that change has been undone.
-CREATE OR REPLACE FUNCTION snapdex.members(root oid)
-RETURNS TABLE (member oid, class_kind "char", replica_identity "char", row_security boolean, file oid, membership text)
-LANGUAGE sql STABLE AS $$
-    WITH RECURSIVE tree (member, link) AS (
-        SELECT root, NULL::text
-        UNION ALL
-        SELECT i.inhrelid, i.xmin::text FROM tree JOIN pg_catalog.pg_inherits i ON i.inhparent = member
-    )
-    SELECT member, c.relkind, c.relreplident, c.relrowsecurity, c.relfilenode, concat_ws(' ', member, link,
-        (SELECT r.oid || ' ' || p.xmin::text
-         FROM pg_catalog.pg_publication_rel r JOIN pg_catalog.pg_publication p ON p.oid = r.prpubid
-         WHERE r.prrelid = member AND p.pubname = 'snapdex'),
-        (SELECT k.oid FROM pg_catalog.pg_constraint k WHERE k.conrelid = member AND k.contype = 'p'))
-    FROM tree, LATERAL (SELECT * FROM pg_catalog.pg_class WHERE oid = member OFFSET 0) c
-$$;
-
--- The type under all domains and at most one array.
-CREATE OR REPLACE FUNCTION snapdex.base_type(INOUT id oid, INOUT modifier integer, OUT is_array boolean)
-LANGUAGE plpgsql STABLE AS $$
-DECLARE
-    it pg_catalog.pg_type;
-BEGIN
-    is_array := false;
-    LOOP
-        SELECT * INTO it FROM pg_catalog.pg_type WHERE oid = id;
-        IF it.typtype = 'd' THEN
-            id := it.typbasetype;
-            modifier := it.typtypmod;
-        ELSIF it.typelem <> 0 AND it.typlen = -1 AND it.typstorage <> 'p' AND NOT is_array THEN
-            id := it.typelem;
-            is_array := true;
-        ELSE
-            RETURN;
-        END IF;
-    END LOOP;
-END $$;
-
--- Each indexed table as the caller's snapshot sees it, with a fingerprint of all that can change its
--- rows without a word from logical decoding. The connector compares only the columns that it maps.
-CREATE OR REPLACE FUNCTION snapdex.catalogue() RETURNS json
-LANGUAGE plpgsql STABLE SET jit = off SET enable_hashjoin = off SET enable_mergejoin = off AS $$
-BEGIN
-    RETURN (
-        SELECT coalesce(json_agg(json_build_object(
-            'table', c.oid::bigint,
-            'name', coalesce(i.name, c.relname::text),
-            'aliases', i.aliases,
-            'request', i.request,
-            'is_prepared', coalesce(m.membership = i.prepared AND m.has_old_rows, false),
-            'structure', md5(concat_ws(' ', m.membership, i.prepared, m.has_old_rows, c.relrowsecurity)),
-            'columns', (
-                SELECT json_agg(a.xmin::text || CASE WHEN a.atttypid < 16384 THEN '' ELSE (
-                    SELECT coalesce(md5(string_agg(e.oid || ' ' || e.xmin::text, ' ' ORDER BY e.oid)), '')
-                    FROM snapdex.base_type(a.atttypid, -1) b JOIN pg_enum e ON e.enumtypid = b.id
-                ) END ORDER BY a.attnum)
-                FROM pg_attribute a WHERE a.attrelid = c.oid AND a.attnum > 0
-            )
-        ) ORDER BY c.oid), '[]')
-        FROM snapdex.indexes i,
-            LATERAL (SELECT * FROM pg_class WHERE oid = i.relation OFFSET 0) c,
-            LATERAL (
-                SELECT md5(string_agg(membership, ',' ORDER BY member)) AS membership,
-                    bool_and(class_kind = 'p' OR replica_identity = 'f') AS has_old_rows
-                FROM snapdex.members(c.oid)
-            ) m
-    );
-END $$;
-
--- Why the connector cannot index a table, if so.
-CREATE OR REPLACE FUNCTION snapdex.obstacle(root oid) RETURNS text LANGUAGE sql STABLE AS $$
-    SELECT format('%s %s', member::regclass, reason)
-    FROM snapdex.members(root) JOIN pg_class c ON c.oid = member, LATERAL (SELECT CASE
-        WHEN c.relkind IN ('v', 'm') THEN 'is a view, which only the extension can index'
-        WHEN c.relkind NOT IN ('r', 'p') OR c.oid < 16384 OR c.relnamespace = 'snapdex'::regnamespace
-            THEN 'is not an ordinary table'
-        WHEN c.relpersistence <> 'p' THEN 'is unlogged or temporary'
-        WHEN c.relkind = 'r' AND c.relam <> (SELECT oid FROM pg_am WHERE amname = 'heap')
-            THEN 'has another access method than heap'
-        WHEN member = root AND c.relrowsecurity THEN 'has row-level security, which only the extension obeys'
-        WHEN member = root AND c.relispartition
-            THEN 'is a partition, and only the whole partitioned table can have an index'
-        WHEN NOT c.relispartition AND EXISTS (SELECT FROM pg_inherits WHERE inhrelid = member)
-            THEN 'inherits from another table'
-        WHEN EXISTS (SELECT FROM pg_inherits WHERE inhrelid = member AND inhdetachpending)
-            THEN 'is being detached'
-        WHEN NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = member AND contype = 'p' AND NOT condeferrable)
-            THEN 'has no primary key that is not DEFERRABLE'
-        -- With REPLICA IDENTITY FULL, any of these would make the application's own updates fail.
-        WHEN EXISTS (SELECT FROM pg_attribute WHERE attrelid = member AND attgenerated = 'v' AND NOT attisdropped)
-            THEN 'has a virtual generated column, which rules out REPLICA IDENTITY FULL'
-        WHEN EXISTS (
-            SELECT FROM pg_publication_rel r JOIN pg_publication p ON p.oid = r.prpubid
-            WHERE r.prrelid = member AND r.prattrs IS NOT NULL AND p.pubname <> 'snapdex'
-        ) THEN 'is published with a column list, which rules out REPLICA IDENTITY FULL'
-        WHEN EXISTS (SELECT FROM pg_attribute WHERE attrelid = member AND attgenerated = 's' AND NOT attisdropped) AND EXISTS (
-            SELECT FROM pg_publication p JOIN pg_publication_tables USING (pubname)
-                JOIN pg_namespace n ON nspname = schemaname JOIN pg_class t ON t.relnamespace = n.oid AND t.relname = tablename
-            WHERE t.oid = member AND (pubupdate OR pubdelete) AND to_jsonb(p) ->> 'pubgencols' = 'n' AND pubname <> 'snapdex'
-        ) THEN 'is published without its generated columns, which rules out REPLICA IDENTITY FULL; see publish_generated_columns'
-        WHEN NOT pg_has_role(c.relowner, 'USAGE')
-            THEN format('does not belong to the connector''s role; run GRANT %s TO %I', c.relowner::regrole, current_user)
-    END) found (reason)
-    WHERE reason IS NOT NULL LIMIT 1
-$$;
-
--- A dump that is restored gives a table another origin, and may renumber its columns.
-CREATE OR REPLACE FUNCTION snapdex.origin(root oid) RETURNS text LANGUAGE sql AS $$
-    SELECT system_identifier || ' ' || root FROM pg_control_system()
-$$;
-
--- How many physical standbys the server has now, connected or not.
-CREATE OR REPLACE FUNCTION snapdex.standbys() RETURNS integer LANGUAGE sql AS $$
-    SELECT count(*) FROM (
-        SELECT coalesce(active_pid::text, 'slot ' || slot_name) FROM pg_replication_slots
-        WHERE slot_type = 'physical' AND NOT temporary
-        UNION
-        SELECT pid::text FROM pg_stat_replication r JOIN pg_stat_activity a USING (pid)
-        WHERE a.datid IS NULL AND r.application_name NOT IN ('pg_basebackup', 'pg_receivewal')
-    ) standbys
-$$;
-
-CREATE OR REPLACE FUNCTION snapdex.forget_standbys() RETURNS void
-LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
-    UPDATE snapdex.installation SET standbys = snapdex.standbys()
-$$;

@@ -8,12 +8,13 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use bytes::Bytes;
 use futures::TryStreamExt;
 use postgres_protocol::escape::escape_identifier;
 use snapdex_link::{BackfillSender, Index};
 use snapdex_protocol::status::BackfillProgress;
+use snapdex_relay::table::TableRow;
 use tokio::sync::{Mutex, mpsc};
 use tokio::task::JoinSet;
 
@@ -28,6 +29,25 @@ const BATCH_BYTES: usize = 256 << 10;
 
 /// Rows in `COPY`'s text format. The server sends each in a message of its own.
 type Batch = Vec<Bytes>;
+
+/// The context of an error that may quote a row.
+#[derive(Debug, thiserror::Error)]
+#[error("cannot index the table's rows")]
+pub struct RowsError;
+
+/// Names the kind of a value that no index can hold, and never the value.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+struct UnreadableValue(String);
+
+/// A build's error, for health and the status, whose readers may have no right to the table.
+pub fn without_rows(error: &anyhow::Error) -> String {
+    if error.is::<RowsError>() && !error.is::<UnreadableValue>() {
+        format!("{RowsError}; snapdex.wait_for_index and the connector's log say why")
+    } else {
+        format!("{error:#}")
+    }
+}
 
 /// Sends the rows that the session's snapshot sees.
 pub async fn send(session: &Session, capture: &Arc<Capture>, index: &Index) -> Result<()> {
@@ -90,7 +110,13 @@ async fn send_batches(
             let fields = str::from_utf8(&line)?.trim_end_matches('\n').split('\t');
             let texts = Vec::from_iter(fields.map(unescape));
             let row = &TextRow(&texts);
-            sender.add(&projection.routing(row)?, projection.row(row)?)?;
+            let explain = |error| match projection.all_columns().find_map(|it| row.value(*it).err())
+            {
+                Some(unreadable) => anyhow!(UnreadableValue(unreadable.reason)),
+                None => anyhow::Error::new(error),
+            };
+            let routing = projection.routing(row).map_err(explain)?;
+            sender.add(&routing, projection.row(row).map_err(explain)?)?;
             if sender.is_full() {
                 sender.flush().await?;
             }

@@ -13,8 +13,9 @@ use snapdex_link::Index;
 use snapdex_mvcc::Snapshot;
 use tokio::time::sleep;
 
-use crate::backfill;
+use crate::backfill::{self, RowsError};
 use crate::catalogue::{Catalogue, CatalogueRow, TableId};
+use crate::earlier_writers::await_writers;
 use crate::generations::{Build, BuiltGeneration, Capture};
 use crate::layout::Layout;
 use crate::login::Session;
@@ -68,9 +69,10 @@ pub async fn build(tenure: &Arc<Tenure>, mut row: CatalogueRow) -> Result<()> {
         if generations.builds.contains_key(&table) || !generations.needs_build(&row) {
             return Ok(());
         }
-        generations
-            .builds
-            .insert(table, Build { began: Instant::now(), capture: None, backfill: None });
+        generations.builds.insert(
+            table,
+            Build { began: Instant::now(), capture: None, backfill: None, awaited_writer: None },
+        );
     }
     let outcome = async {
         let session = tenure.server.connect().await?;
@@ -136,11 +138,7 @@ async fn attempt(tenure: &Arc<Tenure>, session: &Session, row: &mut CatalogueRow
     let definition = index.definition().clone();
     let capture =
         Arc::new(Capture { generation, definition, layout, request: row.request.clone() });
-    {
-        let builds = &mut tenure.state.lock().generations.builds;
-        builds.get_mut(&table).expect("only its own task ends a build").capture =
-            Some(capture.clone());
-    }
+    tenure.state.lock().generations.build_mut(table).capture = Some(capture.clone());
     tenure.captures_version.fetch_add(1, SeqCst);
 
     let is_wanted = || {
@@ -173,7 +171,7 @@ async fn fill(
     index: &Index,
 ) -> Result<Option<Snapshot>> {
     let Layout { leaves, fingerprint, .. } = &capture.layout;
-    await_missed_writers(tenure, leaves).await?;
+    await_writers(tenure, table, &capture.layout).await?;
     let _turn = tenure.backfills.acquire().await?;
     // Closing the session is what ends a `COPY` that is no longer wanted.
     let session = &tenure.server.connect().await?;
@@ -193,20 +191,19 @@ async fn fill(
     let backfill = {
         let State { order, latest, generations, .. } = &mut *tenure.state.lock();
         let backfill = order.backfill_snapshot(&pg_snapshot, &latest.snapshot)?;
-        let build = generations.builds.get_mut(&table).expect("only its own task ends a build");
-        build.backfill.insert(backfill).clone()
+        generations.build_mut(table).backfill.insert(backfill).clone()
     };
 
     // A name may come to mean another table just before it is used.
     if !has_locked_only(session, leaves).await? {
         return Ok(None);
     }
-    backfill::send(session, capture, index).await?;
+    backfill::send(session, capture, index).await.context(RowsError)?;
     if !has_locked_only(session, leaves).await? {
         return Ok(None);
     }
     session.batch_execute("COMMIT").await?;
-    index.complete_backfill(&backfill).await?;
+    index.complete_backfill(&backfill).await.context(RowsError)?;
     Ok(Some(backfill))
 }
 
@@ -216,25 +213,6 @@ async fn has_locked_only(session: &Session, leaves: &[u32]) -> Result<bool> {
         SELECT relation FROM pg_locks JOIN pg_class ON oid = relation WHERE pid = pg_backend_pid()
             AND relkind = 'r' AND oid >= 16384 AND relnamespace <> 'snapdex'::regnamespace)) it (locked)";
     Ok(session.query_one(query, &[&leaves]).await?.get(0))
-}
-
-/// Waits until every later snapshot includes the transactions of which some changes to these tables
-/// have been decoded already. Those have committed, or are large ones that are being streamed.
-async fn await_missed_writers(tenure: &Tenure, tables: &[u32]) -> Result<()> {
-    let mut streamed = tenure.state.lock().streamed.clone();
-    streamed.retain(|(_, table)| tables.contains(table));
-    let mut last_decoded = None;
-    loop {
-        let latest = tenure.catch_up(Vec::new()).await?;
-        let is_settled = {
-            let state = tenure.state.lock();
-            state.settled() >= *last_decoded.get_or_insert(state.last_change)
-        };
-        if is_settled && streamed.iter().all(|&(xid, _)| latest.snapshot.includes(xid)) {
-            return Ok(());
-        }
-        sleep(POLL_INTERVAL).await;
-    }
 }
 
 async fn read_row(session: &Session, table: TableId) -> Result<Option<CatalogueRow>> {

@@ -19,7 +19,7 @@ pub struct Finding {
 /// A requirement, its SQL condition, and the remedy.
 type Check = (&'static str, &'static str, &'static str);
 
-const ESSENTIAL: [Check; 9] = [
+const ESSENTIAL: [Check; 10] = [
     (
         "PostgreSQL 15.6, 16.2 or later",
         "current_setting('server_version_num')::integer >= 150006
@@ -74,9 +74,21 @@ const ESSENTIAL: [Check; 9] = [
                 WHERE pubname = 'snapdex' AND (puballtables OR pg_get_userbyid(pubowner) <> current_user))",
         "log in as their owner, or drop them. A database with the extension needs no connector",
     ),
+    (
+        "no other role has put anything in the schema snapdex",
+        "NOT EXISTS (SELECT FROM (
+            SELECT pronamespace, proowner FROM pg_proc
+            UNION ALL SELECT relnamespace, relowner FROM pg_class
+            UNION ALL SELECT relnamespace, proowner
+                FROM pg_trigger JOIN pg_class c ON c.oid = tgrelid JOIN pg_proc p ON p.oid = tgfoid
+        ) objects (schema, owner)
+        WHERE schema = to_regnamespace('snapdex') AND NOT pg_has_role(owner, current_user, 'MEMBER'))",
+        "drop other roles' functions and tables from it, and their triggers from its tables, since \
+         those could run with the rights of $role",
+    ),
 ];
 
-const OPTIONAL: [Check; 3] = [
+const OPTIONAL: [Check; 4] = [
     (
         "dblink is installed",
         "EXISTS (SELECT FROM pg_extension WHERE extname = 'dblink')",
@@ -89,6 +101,14 @@ const OPTIONAL: [Check; 3] = [
                 current_setting('synchronized_standby_slots', true)) <> ''",
         "searches will need a token, unless the server waits for every standby, in \
          synchronized_standby_slots or synchronous_standby_names, or you give --old-primary-is-fenced",
+    ),
+    (
+        "the role can see how far the standbys have got",
+        "pg_has_role('pg_monitor', 'USAGE') OR NOT EXISTS (
+            SELECT FROM pg_stat_replication JOIN pg_stat_activity USING (pid) WHERE datid IS NULL
+                AND NOT EXISTS (SELECT FROM pg_replication_slots WHERE active_pid = pid AND NOT temporary))",
+        "searches will need a token, unless you run GRANT pg_monitor TO $role, give every standby a \
+         slot, or give --old-primary-is-fenced",
     ),
     (
         "the slot survives a failover",

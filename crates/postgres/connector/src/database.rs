@@ -18,9 +18,9 @@ use snapdex_protocol::to_database::{
 };
 use snapdex_relay::report::{lone_store_report, oldest_snapshots};
 
-use crate::build;
 use crate::log::Log;
 use crate::tenure::{Ended, Retirement, State, Step, Tenure};
+use crate::{backfill, build};
 
 /// How long a caller that only wants to know the indexes waits for the latest ones.
 const CATALOGUE_PATIENCE: Duration = Duration::from_millis(50);
@@ -188,7 +188,7 @@ impl Database for Connector {
         let tenure = self.tenure().map_err(|ended| ended.to_string())?;
         let failures = tenure.state.lock().generations.failures.clone();
         for row in failures.into_values().filter(|row| row.name == index) {
-            build::build(&tenure, row).await.map_err(|error| format!("{error:#}"))?;
+            build::build(&tenure, row).await.map_err(|error| backfill::without_rows(&error))?;
         }
         Ok(())
     }
@@ -223,7 +223,7 @@ impl Database for Connector {
                 .first_attempts(&latest.catalogue)
                 .chain(tenure.link.rebuilds())
                 .collect(),
-            warnings: Vec::from_iter(state.warning.clone()),
+            warnings: generations.waits(&latest.catalogue).chain(state.warning.clone()).collect(),
             ..lone_store_report(self.me, Some(standing.last_incarnation))
         }
     }

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use snapdex_mvcc::{Generation, Position, Snapshot};
 use snapdex_protocol::status::RebuildStatus;
 use snapdex_protocol::to_database::{IndexCatalogueEntry, NO_GENERATION};
+use snapdex_relay::xid::Xid;
 use snapdex_schema::IndexDefinition;
 
 use crate::catalogue::{Catalogue, CatalogueRow, TableId};
@@ -49,9 +50,29 @@ pub struct Build {
     pub capture: Option<Arc<Capture>>,
     /// The backfill's snapshot, once that has been taken.
     pub backfill: Option<Snapshot>,
+    /// The oldest open transaction that it is waiting for.
+    pub awaited_writer: Option<Xid>,
 }
 
 impl Generations {
+    /// A build, for the task that runs it.
+    pub fn build_mut(&mut self, table: TableId) -> &mut Build {
+        self.builds.get_mut(&table).expect("only its own task ends a build")
+    }
+
+    /// Tells an operator which transactions have been holding builds up.
+    pub fn waits(&self, latest: &Catalogue) -> impl Iterator<Item = String> {
+        let slow = self.builds.iter().filter(|(_, it)| it.began.elapsed() >= AWAITED_BUILD_AGE);
+        slow.filter_map(|(&table, build)| {
+            Some(format!(
+                "the build of index [{}] waits for transaction {} to end; see backend_xid in \
+                 pg_stat_activity, and pg_prepared_xacts",
+                latest.get(table)?.name,
+                build.awaited_writer?.0 as u32
+            ))
+        })
+    }
+
     pub fn captures(&self) -> impl Iterator<Item = (TableId, &Arc<Capture>)> {
         let built = self.serving.iter().map(|(&table, it)| (table, &it.capture));
         built.chain(

@@ -13,13 +13,18 @@ use crate::replication::{self, Lsn};
 
 const SCRIPT: &str = concat!(
     include_str!("../sql/tables.sql"),
+    include_str!("../sql/catalogue.sql"),
+    include_str!("../sql/standbys.sql"),
+    include_str!("../sql/publishing.sql"),
     include_str!("../sql/indexes.sql"),
     include_str!("../sql/searches.sql"),
+    include_str!("../sql/privileges.sql"),
 );
 
 /// Classes of advisory locks. `searches.sql` has the first too.
 pub const TOKEN_LOCKS: i32 = 1_936_613_477;
-const CONNECTOR_LOCK: i32 = TOKEN_LOCKS + 1;
+/// A connector of the first release goes by this alone, and must not write the log beside us.
+const FIXED_LOCK: i32 = TOKEN_LOCKS + 1;
 const SERVER_MARKS: i32 = TOKEN_LOCKS + 2;
 
 /// A connector that is silent for this long loses the lock, so that another can take over.
@@ -83,7 +88,9 @@ impl Installation {
         let update = "INSERT INTO snapdex.installation (cluster, search_address) VALUES ($1, $2)
             ON CONFLICT (cluster) DO UPDATE SET search_address = $2";
         session.execute(update, &[&cluster, &search_address]).await?;
-        session.batch_execute("SELECT snapdex.prepare_publication()").await?;
+        session
+            .batch_execute("SELECT snapdex.revoke_excess(), snapdex.prepare_publication()")
+            .await?;
         let now = session.query_one("SELECT now()", &[]).await?.get(0);
         let taken_over = before.filter(|it| Some(it.as_str()) != search_address).and(Some(now));
         let installation = Installation::read(session, cluster).await?;
@@ -115,16 +122,27 @@ impl Installation {
 
 impl LockedServer {
     /// Takes the lock for as long as `session` lasts, unless another connector has it.
+    ///
+    /// Any role can hold any advisory lock, so no fixed key decides. Each connector takes a mark with a
+    /// random key, and then gives way if another session with its role's rights has one. Of two that
+    /// try at once, at least one sees the other's.
     pub async fn try_lock(server: &Server, session: &Session) -> Result<Option<LockedServer>> {
-        let lock = format!("SELECT pg_try_advisory_lock({CONNECTOR_LOCK}, 0)");
-        if !session.query_one(&lock, &[]).await?.get::<_, bool>(0) {
+        let mark = rand::random_range(0..i32::MAX);
+        let announce = format!(
+            "SET idle_session_timeout = '{LOCK_TIMEOUT}';
+             SELECT pg_advisory_lock({SERVER_MARKS}, {mark}), pg_try_advisory_lock({FIXED_LOCK}, 0)"
+        );
+        session.batch_execute(&announce).await?;
+        let rivals = format!(
+            "SELECT FROM pg_locks JOIN pg_stat_activity USING (pid)
+             WHERE locktype = 'advisory' AND classid IN ({SERVER_MARKS}, {FIXED_LOCK}) AND objsubid = 2
+                AND datname = current_database() AND pid <> pg_backend_pid()
+                AND pg_has_role(usesysid, current_user, 'MEMBER')"
+        );
+        if session.execute(&rivals, &[]).await? > 0 {
+            session.batch_execute("SELECT pg_advisory_unlock_all()").await?;
             return Ok(None);
         }
-        let mark = rand::random_range(0..i32::MAX);
-        let hold = format!(
-            "SET idle_session_timeout = '{LOCK_TIMEOUT}'; SELECT pg_advisory_lock({SERVER_MARKS}, {mark})"
-        );
-        session.batch_execute(&hold).await?;
         Ok(Some(LockedServer { server: server.clone(), mark }))
     }
 
@@ -181,7 +199,7 @@ impl Slot {
         Ok(())
     }
 
-    pub async fn discard(&self, session: &Session) -> Result<()> {
+    async fn discard(&self, session: &Session) -> Result<()> {
         self.free(session).await?;
         let drop = "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots
             WHERE slot_name::text = $1";

@@ -34,6 +34,8 @@ pub struct Probe {
     pub inserted: Lsn,
     pub flushed: Lsn,
     pub standbys: Standbys,
+    /// How far every standby that could be promoted is known to have the WAL.
+    pub flushed_by_standbys: Lsn,
     /// Those of the tokens' locks that were asked about and are held.
     pub held_locks: Vec<i32>,
 }
@@ -56,7 +58,9 @@ impl Prober {
         let query = format!(
             "SELECT pg_current_snapshot()::text, pg_current_wal_insert_lsn(), snapdex.catalogue()::text,
                 pg_current_wal_flush_lsn(), ARRAY(SELECT key FROM unnest($1::integer[]) key WHERE {}),
-                standbys, {} FROM snapdex.installation",
+                standbys, {}, CASE WHEN standbys BETWEEN 1 AND cardinality(standby_names)
+                    THEN snapdex.flushed_by(standby_names) ELSE '0/0' END
+             FROM snapdex.installation",
             is_locked(TOKEN_LOCKS, "key"),
             Standbys::SETTINGS,
         );
@@ -82,6 +86,7 @@ impl Prober {
             flushed: Lsn::of(&row, 3)?,
             held_locks: row.get(4),
             standbys: Standbys::new(row.get(5), row.get(6), row.get(7)),
+            flushed_by_standbys: Lsn::of(&row, 8)?,
         }))
     }
 

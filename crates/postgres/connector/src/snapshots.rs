@@ -11,7 +11,6 @@ use snapdex_schema::{Error, ErrorKind};
 use tokio::time::{Instant, sleep};
 
 use crate::catalogue::{Catalogue, TableId};
-use crate::standbys::Standbys;
 use crate::tenure::{State, Tenure};
 use crate::tokens::{Sight, lock_of};
 
@@ -33,12 +32,7 @@ impl Tenure {
     /// Waits until the latest snapshot has every commit that was acknowledged before this call.
     pub async fn refresh(&self) -> Result<(), DatabaseError> {
         let standbys = self.catch_up(Vec::new()).await?.standbys;
-        match standbys {
-            _ if self.is_old_primary_fenced => {}
-            Standbys::None => {}
-            Standbys::AllAwaited => self.wait_until_applied(self.barrier().await?).await?,
-            Standbys::SomeNotAwaited => return Err(Standbys::refusal().into()),
-        }
+        self.confirm_primary(standbys).await?;
         self.await_placement(None).await;
         Ok(())
     }

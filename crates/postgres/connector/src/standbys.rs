@@ -3,13 +3,25 @@
 //! Epochs fence only connectors. A standby can be promoted while its old primary lives on, and a
 //! connector beside the old one would then miss the new one's commits. A token proves which server its
 //! client uses. Without one, the proof is a commit that every standby has received since the search
-//! began, because a promoted standby receives no more.
+//! began, because a promoted standby receives no more. The standbys' own positions must show that. The
+//! server also ends a commit's wait when it is cancelled, when the settings change, or when another
+//! receiver has the awaited name.
 
+use std::time::Duration;
+
+use snapdex_protocol::to_database::DatabaseError;
 use snapdex_schema::{Error, ErrorKind};
+use tokio::time::{Instant, sleep};
+
+use crate::tenure::Tenure;
+
+/// A slot's position is updated just after the commits that waited for its standby are released.
+const PROOF_PATIENCE: Duration = Duration::from_secs(1);
+const POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Standbys {
-    /// The server has had none since it became the primary.
+    /// The server has none that the connector knows of.
     None,
     /// A barrier is committed and decoded only once all of them have it.
     AllAwaited,
@@ -22,7 +34,7 @@ impl Standbys {
     pub const SETTINGS: &str = "current_setting('synchronous_standby_names'),
         coalesce(current_setting('synchronized_standby_slots', true), '')";
 
-    /// `known` is the most standbys that the server has had at once.
+    /// `known` is how many standbys could be promoted.
     pub fn new(known: i32, synchronous_names: &str, synchronized_slots: &str) -> Standbys {
         let slots = synchronized_slots.split(',').map(str::trim).filter(|slot| !slot.is_empty());
         let by_decoding = std::collections::BTreeSet::from_iter(slots).len() as i32;
@@ -39,7 +51,7 @@ impl Standbys {
         }
     }
 
-    pub fn refusal() -> Error {
+    fn refusal() -> Error {
         ErrorKind::Unavailable.because(
             "this search needs a token from snapdex.snapshot(), because the database has a standby \
              that could have been promoted unnoticed. To search without one, have the database wait \
@@ -47,6 +59,31 @@ impl Standbys {
              the connector with --old-primary-is-fenced. After removing a standby, call \
              snapdex.forget_standbys()",
         )
+    }
+}
+
+impl Tenure {
+    /// Fails unless no standby had been promoted before this call.
+    pub async fn confirm_primary(&self, standbys: Standbys) -> Result<(), DatabaseError> {
+        let barrier = match standbys {
+            _ if self.is_old_primary_fenced => return Ok(()),
+            Standbys::None => return Ok(()),
+            Standbys::AllAwaited => self.barrier().await?,
+            Standbys::SomeNotAwaited => return Err(Standbys::refusal().into()),
+        };
+        self.wait_until_applied(barrier).await?;
+        let deadline = Instant::now() + PROOF_PATIENCE;
+        while self.probe(Vec::new()).await?.flushed_by_standbys < barrier {
+            if Instant::now() >= deadline {
+                let reason = "this search needs a token from snapdex.snapshot(), because a standby \
+                    in snapdex.installation has not been seen to receive the latest commit, and could \
+                    have been promoted. To see one that has no slot, the connector's role needs \
+                    pg_monitor. After removing or renaming a standby, call snapdex.forget_standbys()";
+                return Err(ErrorKind::Unavailable.because(reason).into());
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+        Ok(())
     }
 }
 

@@ -25,7 +25,8 @@ use crate::log::{self, Log};
 use crate::login::{Login, Server, Session};
 use crate::probe::{self, MAX_WAITING, Probe, Prober};
 use crate::replication::ServerError;
-use crate::tenure::{State, Tenure};
+use crate::stuck_slot::DecodingFailures;
+use crate::tenure::{Ended, State, Tenure};
 use crate::tokens::Tokens;
 use crate::{build, check, upkeep};
 
@@ -33,7 +34,6 @@ const RETRY_PAUSE: Duration = Duration::from_millis(500);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// A connector that is not enrolled keeps the lock for this long, and then lets another try.
 const ENROLMENT_TIMEOUT: Duration = Duration::from_secs(5);
-const UNDEFINED_OBJECT: &str = "42704";
 
 pub struct Supervisor {
     pub connector: Arc<Connector>,
@@ -47,16 +47,25 @@ pub struct Supervisor {
 impl Supervisor {
     /// It never returns.
     pub async fn run(mut self) {
+        let mut failures = DecodingFailures::default();
         loop {
-            let Err(error) = self.follow_primary().await;
+            let Err(error) = self.follow_primary(&mut failures).await;
             self.claimant.resign();
             *self.connector.claiming.lock().await = None;
-            let problem = format!("{error:#}");
+            let text = format!("{error:#}");
+            // Health shows this to anybody, and an error in decoding may quote a row.
+            let problem = match error.downcast_ref() {
+                Some(ServerError { sqlstate, .. }) => format!(
+                    "the server has ended the replication with the error {sqlstate}; see the \
+                     connector's log"
+                ),
+                None => text.clone(),
+            };
             {
                 let mut standing = self.connector.standing.lock();
                 standing.folder = None;
-                if standing.problem.replace(problem.clone()) != Some(problem.clone()) {
-                    tracing::error!("{problem}");
+                if standing.problem.replace(problem.clone()) != Some(problem) {
+                    tracing::error!("{text}");
                 }
             }
             self.login.rotate();
@@ -64,7 +73,10 @@ impl Supervisor {
         }
     }
 
-    async fn follow_primary(&self) -> Result<std::convert::Infallible> {
+    async fn follow_primary(
+        &self,
+        failures: &mut DecodingFailures,
+    ) -> Result<std::convert::Infallible> {
         let (server, session) = self.login.find_primary().await?;
         for finding in check::findings(&server, &session).await? {
             if let Some(remedy) = finding.remedy.filter(|_| finding.is_essential) {
@@ -86,8 +98,10 @@ impl Supervisor {
             standing.standby_floor = None;
         }
         let (mut log, epoch) = self.claim(log).await?;
-        let slot = self.begin_incarnation(&mut log, epoch).await?;
-        self.serve(server, log, slot, installation, epoch).await
+        let slot = self.begin_incarnation(&mut log, epoch, failures).await?;
+        let from = log.state.decoded;
+        let outcome = self.serve(server, log, slot, installation, epoch).await;
+        outcome.inspect_err(|error| failures.record(from, error))
     }
 
     /// Stands by while another connector has the lock.
@@ -137,23 +151,29 @@ impl Supervisor {
 
     /// Logs the incarnation. Unless the slot still has all that follows the log, every index is first
     /// given up, and the slot is then made anew.
-    async fn begin_incarnation(&self, log: &mut Log, epoch: Epoch) -> Result<Slot> {
+    async fn begin_incarnation(
+        &self,
+        log: &mut Log,
+        epoch: Epoch,
+        failures: &DecodingFailures,
+    ) -> Result<Slot> {
         let feed = &self.connector.feed;
         Slot::read(&log.session).await?.free(&log.session).await?;
         let slot = Slot::read(&log.session).await?;
-        let is_intact = slot.continues(log.state.server.0, log.state.decoded);
+        let is_intact = slot.continues(log.state.server.0, log.state.decoded)
+            && !failures.is_stuck_at(log.state.decoded);
         let has_moved = std::mem::replace(&mut log.state.server, slot.server) != slot.server;
         if !is_intact {
             if log.state.decoded.take().is_some() {
-                tracing::error!("the replication slot was lost or moved, so every index is stale");
+                tracing::error!(
+                    "the replication slot was lost, moved or unreadable, so every index is stale"
+                );
             }
             log.state.serving.clear();
         }
         log.state.serving.retain(|_, it| it.capture.definition.mapping.is_current());
-        if has_moved {
-            log.session.batch_execute("SELECT snapdex.forget_standbys()").await?;
-        }
-        upkeep::count_standbys(&log.session).await?;
+        let timeline = i64::from(slot.server.1);
+        log.session.execute("SELECT snapdex.record_primary($1)", &[&timeline]).await?;
 
         let incarnation = {
             let last = &mut self.connector.standing.lock().last_incarnation;
@@ -163,10 +183,13 @@ impl Supervisor {
         log.push_incarnation(incarnation, has_moved && is_intact);
         log.write(feed, None).await?;
         if !is_intact {
-            tracing::info!(
-                "creating the slot {}, once the open transactions have ended",
+            let wait = format!(
+                "the connector is creating its slot {}, which waits for every transaction that has \
+                 written to any of the server's databases; see pg_stat_activity and pg_prepared_xacts",
                 slot.name
             );
+            tracing::info!("{wait}");
+            self.connector.standing.lock().problem = Some(wait);
             let (start, highest) = slot.create(&log.session).await?;
             log.state.decoded = Some(start);
             log.state.highest_visible = highest;
@@ -253,24 +276,26 @@ impl Supervisor {
         let mut standings = self.claimant.subscribe();
         let deposed = async { standings.wait_for(|it| it.epoch() != Some(epoch)).await.is_ok() };
         let error = tokio::select! {
-            Some(ended) = tasks.join_next() => {
-                ended.expect("a task has panicked").expect_err("a task ends only by failing")
-            }
+            error = first_failure(&mut tasks) => error,
             _ = deposed => anyhow!("the connector has lost the cluster's epoch"),
         };
         self.connector.standing.lock().tenure = None;
         tenure.ended.cancel();
         tenure.link.stop();
         tasks.shutdown().await;
-        // Decoding can never get past WAL that was written while there was no publication.
-        if error.downcast_ref().is_some_and(|it: &ServerError| it.sqlstate == UNDEFINED_OBJECT) {
-            let (server, session) = self.login.find_primary().await?;
-            if LockedServer::try_lock(&server, &session).await?.is_some() {
-                slot.discard(&session).await?;
-            }
-        }
         Err(error)
     }
+}
+
+/// Why the tenure is over. A task that fails closes its channels, so its peers may end before it does.
+async fn first_failure(tasks: &mut JoinSet<Result<()>>) -> anyhow::Error {
+    while let Some(ended) = tasks.join_next().await {
+        match ended.expect("a task has panicked") {
+            Err(error) if !error.is::<Ended>() => return error,
+            _ => {}
+        }
+    }
+    Ended.into()
 }
 
 fn first_state(log: &mut Log, latest: Arc<Probe>) -> State {
@@ -298,5 +323,23 @@ fn first_state(log: &mut Log, latest: Arc<Probe>) -> State {
         last_checkpoint: log.last_checkpoint,
         trimmed: Default::default(),
         warning: None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_failure_is_reported_even_if_its_peers_end_first() {
+        let mut tasks = JoinSet::new();
+        let peers = [tasks.spawn(async { Ok(()) }), tasks.spawn(async { Err(Ended.into()) })];
+        tasks.spawn(async move {
+            while !peers.iter().all(|peer| peer.is_finished()) {
+                tokio::task::yield_now().await;
+            }
+            bail!("the connection was lost")
+        });
+        assert_eq!(first_failure(&mut tasks).await.to_string(), "the connection was lost");
     }
 }

@@ -9,7 +9,6 @@ use tokio::time::sleep;
 
 use crate::installation::TOKEN_LOCKS;
 use crate::log;
-use crate::login::Session;
 use crate::replication::{Lsn, Sender};
 use crate::tenure::{Step, Tenure};
 
@@ -20,8 +19,6 @@ const BACKENDS: &str = "
     SELECT pid, backend_xmin::text::bigint FROM pg_stat_activity
     WHERE datname = current_database() AND backend_xmin IS NOT NULL AND usesysid IS NOT NULL
         AND pid <> pg_backend_pid()";
-
-const STANDBYS: &str = "UPDATE snapdex.installation SET standbys = now FROM snapdex.standbys() now WHERE standbys < now";
 
 /// There is a row once the slot holds half of the WAL that it may.
 const SLOT_LAG: &str = "
@@ -58,11 +55,7 @@ pub async fn sweep_tokens(tenure: &Tenure) -> Result<()> {
     }
 }
 
-pub async fn count_standbys(session: &Session) -> Result<()> {
-    Ok(session.batch_execute(STANDBYS).await?)
-}
-
-/// Counts the standbys, watches the slot and trims the log.
+/// Records the standbys, watches the slot and trims the log.
 pub async fn watch_server(
     tenure: &Tenure,
     slot: &str,
@@ -71,7 +64,7 @@ pub async fn watch_server(
     let session = tenure.server.connect().await?;
     let mut trimmed = Default::default();
     loop {
-        count_standbys(&session).await?;
+        session.batch_execute("SELECT snapdex.record_standbys()").await?;
         if let Some(time) = taken_over {
             session
                 .execute(CANCEL_STRANDED_SEARCHES, &[&time, &TOKEN_LOCKS.cast_unsigned()])
