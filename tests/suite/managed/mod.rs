@@ -1,5 +1,6 @@
 //! A stock PostgreSQL with a connector. The role `postgres` is no superuser there.
 
+pub(crate) mod definitions;
 mod own_edits;
 mod privileges;
 mod restarts;

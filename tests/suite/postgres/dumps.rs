@@ -9,7 +9,7 @@ use super::{create_index, with_items};
 use crate::command_line::printed;
 
 /// Runs commands in a new folder. `$DB` is the connection string of the database `postgres`.
-pub(super) fn shell(cluster: &Cluster, commands: &str) -> Result<()> {
+pub(crate) fn shell(cluster: &Cluster, commands: &str) -> Result<()> {
     let folder = tempfile::tempdir()?;
     let mut shell = postgres_command("bash");
     shell.current_dir(&folder).env("DB", cluster.connection_string());

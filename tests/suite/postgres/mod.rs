@@ -7,7 +7,7 @@ mod concurrent_index_build;
 mod concurrent_reindex;
 mod databases;
 mod dev;
-mod dumps;
+pub(crate) mod dumps;
 mod failover;
 mod health;
 mod hot_standby;

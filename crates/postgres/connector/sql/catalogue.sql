@@ -68,6 +68,8 @@ BEGIN
             'name', coalesce(i.name, c.relname::text),
             'aliases', i.aliases,
             'request', i.request,
+            'accepted_request', i.accepted_request,
+            'accepted_mapping', i.accepted_mapping,
             'is_prepared', coalesce(m.membership = i.prepared AND m.has_old_rows, false),
             'structure', md5(concat_ws(' ', m.membership, i.prepared, m.has_old_rows, c.relrowsecurity)),
             'columns', (
@@ -78,7 +80,7 @@ BEGIN
                 FROM pg_attribute a WHERE a.attrelid = c.oid AND a.attnum > 0
             )
         ) ORDER BY c.oid), '[]')
-        FROM snapdex.indexes i,
+        FROM snapdex.current_indexes() i,
             LATERAL (SELECT * FROM pg_class WHERE oid = i.relation OFFSET 0) c,
             LATERAL (
                 SELECT md5(string_agg(membership, ',' ORDER BY member)) AS membership,
@@ -126,6 +128,6 @@ CREATE OR REPLACE FUNCTION snapdex.obstacle(root oid) RETURNS text LANGUAGE sql 
 $$;
 
 -- A dump that is restored gives a table another origin, and may renumber its columns.
-CREATE OR REPLACE FUNCTION snapdex.origin(root oid) RETURNS text LANGUAGE sql AS $$
+CREATE OR REPLACE FUNCTION snapdex.origin(root oid) RETURNS text LANGUAGE sql STABLE AS $$
     SELECT system_identifier || ' ' || root FROM pg_control_system()
 $$;

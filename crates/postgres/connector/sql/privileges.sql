@@ -19,8 +19,8 @@ BEGIN
         WITH objects (object, columns, acl, allowed) AS (
             SELECT 'SCHEMA snapdex', '', nspacl, 'USAGE' FROM pg_namespace WHERE nspname = 'snapdex'
             UNION ALL
-            SELECT 'TABLE ' || oid::regclass, columns, acl, CASE WHEN relname = 'indexes' OR relname = 'builds'
-                AND columns IN ('(relation)', '(request)', '(columns)') THEN 'SELECT' END
+            SELECT 'TABLE ' || oid::regclass, columns, acl, CASE WHEN relname = 'indexes' OR relname = 'definitions'
+                AND columns IN ('(id)', '(origin)', '(columns)') THEN 'SELECT' END
             FROM pg_class c, LATERAL (
                 SELECT '', relacl UNION ALL
                 SELECT format('(%I)', attname), attacl FROM pg_attribute WHERE attrelid = c.oid AND NOT attisdropped
@@ -49,7 +49,7 @@ END $$;
 SELECT snapdex.revoke_excess();
 GRANT USAGE ON SCHEMA snapdex TO PUBLIC;
 GRANT SELECT ON snapdex.indexes TO PUBLIC;
-GRANT SELECT (relation, request, columns) ON snapdex.builds TO PUBLIC;
+GRANT SELECT (id, origin, columns) ON snapdex.definitions TO PUBLIC;
 DO $$ BEGIN
     EXECUTE format('GRANT EXECUTE ON FUNCTION %s TO PUBLIC', array_to_string(snapdex.public_functions(), ', '));
 END $$;

@@ -76,12 +76,11 @@ BEGIN
     END IF;
 END $$;
 
--- Forgets the tables that have been dropped, and stops publishing those that no index has.
+-- Stops publishing the tables that no index has.
 CREATE OR REPLACE FUNCTION snapdex.tidy() RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     unwanted regclass;
 BEGIN
-    DELETE FROM snapdex.indexes WHERE NOT EXISTS (SELECT FROM pg_class WHERE oid = relation);
     FOR unwanted IN
         SELECT prrelid FROM pg_publication_rel r JOIN pg_publication p ON p.oid = r.prpubid WHERE p.pubname = 'snapdex'
         EXCEPT SELECT member FROM snapdex.indexes, snapdex.members(relation)

@@ -60,8 +60,8 @@ DECLARE
     key record;
     every record;
     wanted text[] := (
-        SELECT b.columns FROM snapdex.indexes i JOIN snapdex.builds b
-            ON b.relation = i.relation AND b.request = i.request::text WHERE i.relation = root);
+        SELECT d.columns FROM snapdex.indexes i JOIN snapdex.definitions d USING (id)
+        WHERE i.relation = root AND split_part(d.origin, ' ', 2) = root::oid::text);
     edits json;
 BEGIN
     -- A key that has been deleted need not pass its domain's checks, so it is cast to the base type.
@@ -78,7 +78,7 @@ BEGIN
     SELECT array_agg(attname ORDER BY attnum) AS names,
         string_agg(format('CASE WHEN num_nulls(t.%1$I) = 0 THEN concat(t.%1$I) COLLATE "C" END', attname), ', ' ORDER BY attnum) AS texts
     INTO every FROM pg_attribute WHERE attrelid = root AND attnum > 0 AND NOT attisdropped AND atttypid <> 'bytea'::regtype
-        AND (wanted IS NULL OR attname = ANY (wanted) OR attname = ANY (key.names));
+        AND (wanted IS NULL OR wanted[attnum] IS NOT NULL OR attname = ANY (key.names));
     -- A plain join would stop at a key's first row, but a REPEATABLE READ snapshot can see two.
     EXECUTE format(
         'WITH keys AS (SELECT %s FROM unnest($1) k)
@@ -173,6 +173,9 @@ DECLARE
     lock text := last[1];
     locks integer := coalesce(last[3]::integer, 0);
     token text;
+    -- No other search has used this snapshot, and no other will use this token.
+    is_single_use boolean := searched IS NOT NULL AND lock IS NULL AND edits IS NULL
+        AND current_setting('transaction_isolation') = 'read committed';
 BEGIN
     -- There the snapshot lists no running transactions.
     IF pg_is_in_recovery() THEN
@@ -203,6 +206,7 @@ BEGIN
         'snapshot', pg_current_snapshot(),
         'own', own::text::bigint,
         'searched', searched::bigint,
+        'is_single_use', is_single_use,
         'catalogue', snapdex.catalogue(),
         -- A rewrite can make a table look empty to an earlier snapshot.
         'rewritten', CASE WHEN current_setting('transaction_isolation') = 'read committed' THEN '{}' ELSE ARRAY(

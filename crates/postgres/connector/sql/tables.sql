@@ -35,8 +35,38 @@ CREATE TABLE IF NOT EXISTS snapdex.indexes (
     request uuid NOT NULL DEFAULT gen_random_uuid(),
     prepared text
 );
--- No open transaction has written to the table with other labels in its enums than these.
-ALTER TABLE snapdex.indexes ADD IF NOT EXISTS labels text;
+-- `id` lasts from create_index to drop_index.
+-- `has_new_body` is false if the request is for the definition that has been accepted.
+-- Until the request's build succeeds, the index keeps the former name and aliases, unless those aliases are NULL.
+-- No open transaction has written to the table with other labels in its enums than `labels`.
+ALTER TABLE snapdex.indexes
+    ADD IF NOT EXISTS id uuid NOT NULL DEFAULT gen_random_uuid(),
+    ADD IF NOT EXISTS has_new_body boolean NOT NULL DEFAULT true,
+    ADD IF NOT EXISTS former_name text,
+    ADD IF NOT EXISTS former_aliases text[],
+    ADD IF NOT EXISTS labels text;
 
--- How each table's last build ended, and the columns that its index has read since.
-CREATE TABLE IF NOT EXISTS snapdex.builds (relation oid PRIMARY KEY, request text NOT NULL, error text, columns text[]);
+-- What each index was last built from. It is written with the log, which must never wait for the
+-- application, so only the connector's own sessions may write it.
+--
+-- Both arrays go by the columns' numbers at `origin`. `columns` has the names that the body uses, and NULL
+-- for those that the index does not read. `present_columns` follows the table, for the sake of dumps.
+-- `mapping` is a digest of the mapping. `refused` is a later request that failed, and `refusal` says why.
+-- `dropped` is the row of snapdex.indexes once the table has been dropped, since a restore may bring that back.
+CREATE TABLE IF NOT EXISTS snapdex.definitions (
+    id uuid PRIMARY KEY,
+    request uuid NOT NULL,
+    body text NOT NULL,
+    origin text NOT NULL,
+    columns text[] NOT NULL,
+    present_columns text[] NOT NULL,
+    schema_and_table name[],
+    mapping bigint NOT NULL,
+    refused uuid,
+    refusal text,
+    dropped jsonb
+);
+
+-- How each table's last build ended.
+CREATE TABLE IF NOT EXISTS snapdex.builds (relation oid PRIMARY KEY, request text NOT NULL, error text);
+ALTER TABLE snapdex.builds DROP IF EXISTS columns;

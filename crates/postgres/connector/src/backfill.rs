@@ -38,7 +38,7 @@ pub struct RowsError;
 /// Names the kind of a value that no index can hold, and never the value.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
-struct UnreadableValue(String);
+pub struct UnreadableValue(String);
 
 /// A build's error, for health and the status, whose readers may have no right to the table.
 pub fn without_rows(error: &anyhow::Error) -> String {

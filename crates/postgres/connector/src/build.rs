@@ -14,7 +14,8 @@ use snapdex_mvcc::Snapshot;
 use tokio::time::sleep;
 
 use crate::backfill::{self, RowsError};
-use crate::catalogue::{Catalogue, CatalogueRow, TableId};
+use crate::catalogue::{CatalogueRow, TableId};
+use crate::definition::record_failure;
 use crate::earlier_writers::await_writers;
 use crate::generations::{Build, BuiltGeneration, Capture};
 use crate::layout::Layout;
@@ -74,25 +75,13 @@ pub async fn build(tenure: &Arc<Tenure>, mut row: CatalogueRow) -> Result<()> {
             Build { began: Instant::now(), capture: None, backfill: None, awaited_writer: None },
         );
     }
-    let outcome = async {
-        let session = tenure.server.connect().await?;
-        // A build that is overtaken by a change to its table is followed by another at once.
-        let outcome = attempt(tenure, &session, &mut row).await;
-        if !matches!(outcome, Ok(false)) {
-            let error = outcome.as_ref().err().map(|error| format!("{error:#}"));
-            let columns = tenure.state.lock().generations.serving.get(&table).map(|it| {
-                Vec::from_iter(it.capture.layout.columns.iter().map(|it| it.name.clone()))
-            });
-            let record = "INSERT INTO snapdex.builds VALUES ($1, $2, $3, $4)
-                ON CONFLICT (relation) DO UPDATE SET request = $2, error = $3, columns = $4";
-            if error.is_some() {
-                session.batch_execute("ROLLBACK").await?;
-            }
-            session.execute(record, &[&table, &row.request, &error, &columns]).await?;
-        }
-        outcome
+    // A build that is overtaken by a change to its table is followed by another at once.
+    let outcome = attempt(tenure, &mut row).await;
+    if let Err(error) = &outcome {
+        // If this fails too, the next attempt records its own outcome.
+        let record = async { record_failure(&tenure.server.connect().await?, &row, error).await };
+        _ = record.await.inspect_err(|it| tracing::warn!("cannot record a failed build: {it:#}"));
     }
-    .await;
 
     let unfinished = tenure.state.lock().generations.builds[&table].capture.clone();
     if let Some(capture) = unfinished {
@@ -116,22 +105,24 @@ pub async fn build(tenure: &Arc<Tenure>, mut row: CatalogueRow) -> Result<()> {
 }
 
 /// Returns whether the new generation serves. It brings `row` up to date.
-async fn attempt(tenure: &Arc<Tenure>, session: &Session, row: &mut CatalogueRow) -> Result<bool> {
+async fn attempt(tenure: &Arc<Tenure>, row: &mut CatalogueRow) -> Result<bool> {
     let table = row.table;
+    let session = tenure.server.connect().await?;
     session.batch_execute(LOCK_TIMEOUT).await?;
     session.execute("DELETE FROM snapdex.builds WHERE relation = $1", &[&table]).await?;
     if !row.is_prepared {
         session.execute("SELECT snapdex.prepare($1::oid)", &[&table]).await?;
     }
     session.batch_execute(BEGIN).await?;
-    let present = read_row(session, table).await?;
+    let present = CatalogueRow::read(&session, table).await?;
     // From here on the shared catalogue is no older than this build's.
     tenure.catch_up(Vec::new()).await?;
     let Some(present) = present else { return Ok(false) };
     *row = present;
-    let (definition, layout) = Layout::read(session, row).await?;
+    let (definition, layout, stored) = Layout::read(&session, row).await?;
     ensure!(row.is_prepared, "the table's partitions or its publication keep changing");
     session.batch_execute("COMMIT").await?;
+    drop(session);
 
     let index = tenure.link.create_generation(definition, None).await?;
     let generation = index.generation();
@@ -159,7 +150,7 @@ async fn attempt(tenure: &Arc<Tenure>, session: &Session, row: &mut CatalogueRow
         () = overtaken => None,
     };
     let Some(backfill) = backfill else { return Ok(false) };
-    tenure.commit(Step::Serve(table, BuiltGeneration { capture, backfill })).await?;
+    tenure.commit(Step::Serve(table, BuiltGeneration { capture, backfill }, stored.into())).await?;
     Ok(tenure.link.index(generation).is_some())
 }
 
@@ -185,7 +176,7 @@ async fn fill(
     let pg_snapshot = crate::probe::read_snapshot(snapshot.get(0), None);
     let pg_snapshot = pg_snapshot.context("cannot read a snapshot")?;
     tenure.catch_up(Vec::new()).await?;
-    if !read_row(session, table).await?.is_some_and(|row| row.matches(fingerprint)) {
+    if !CatalogueRow::read(session, table).await?.is_some_and(|row| row.matches(fingerprint)) {
         return Ok(None);
     }
     let backfill = {
@@ -213,9 +204,4 @@ async fn has_locked_only(session: &Session, leaves: &[u32]) -> Result<bool> {
         SELECT relation FROM pg_locks JOIN pg_class ON oid = relation WHERE pid = pg_backend_pid()
             AND relkind = 'r' AND oid >= 16384 AND relnamespace <> 'snapdex'::regnamespace)) it (locked)";
     Ok(session.query_one(query, &[&leaves]).await?.get(0))
-}
-
-async fn read_row(session: &Session, table: TableId) -> Result<Option<CatalogueRow>> {
-    let text = session.query_one("SELECT snapdex.catalogue()::text", &[]).await?;
-    Ok(serde_json::from_str::<Catalogue>(text.get(0))?.get(table).cloned())
 }

@@ -4,7 +4,10 @@
 //! system catalogues, so a generation answers a snapshot only if that sees the very rows that its
 //! backfill saw. Their `xmin`s are compared, so undoing a change does not hide it.
 
+use anyhow::Result;
 use serde::{Deserialize, Serialize};
+
+use crate::login::Session;
 
 /// The OID of a table that has an index.
 pub type TableId = u32;
@@ -18,10 +21,13 @@ pub struct CatalogueRow {
     pub table: TableId,
     /// The index's name over HTTP.
     pub name: String,
-    /// Those in its body. A search of one must be refused while the index is stale.
+    /// A search of one must be refused while the index is stale.
     pub aliases: Vec<String>,
-    /// It changes whenever a build is asked for.
+    /// It changes whenever a build is asked for, and changes back if that is refused.
     pub request: String,
+    /// The request that was last built, and the digest of its mapping.
+    pub accepted_request: Option<String>,
+    pub accepted_mapping: Option<i64>,
     /// Whether all its changes are published, and have been since its writers were last locked out.
     pub is_prepared: bool,
     structure: String,
@@ -42,7 +48,18 @@ impl Catalogue {
     }
 }
 
+impl Fingerprint {
+    pub fn reads(&self, column_index: u16) -> bool {
+        self.columns.iter().any(|(index, _)| *index == column_index)
+    }
+}
+
 impl CatalogueRow {
+    pub async fn read(session: &Session, table: TableId) -> Result<Option<CatalogueRow>> {
+        let text = session.query_one("SELECT snapdex.catalogue()::text", &[]).await?;
+        Ok(serde_json::from_str::<Catalogue>(text.get(0))?.get(table).cloned())
+    }
+
     /// The fingerprint of a generation that reads these columns.
     pub fn fingerprint(&self, columns: &[u16]) -> Fingerprint {
         let columns = columns.iter().map(|&index| (index, self.column(index).cloned()));

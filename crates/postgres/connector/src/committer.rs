@@ -104,17 +104,16 @@ impl Effects {
             }
             Step::Reached(position) => log.state.decoded = log.state.decoded.max(Some(position)),
             Step::Token(message, _memory) => self.tokens.push(*message),
-            Step::Serve(table, built) => {
+            Step::Serve(table, built, definition) => {
                 // Only a generation that has been sent every commit may serve.
                 let generation = built.capture.generation;
                 if tenure.link.index(generation).is_some()
                     && self.retired.iter().all(|(retired, _)| *retired != generation)
                 {
-                    if let Some(old) = log.state.serving.insert(table, built) {
+                    if let Some(old) = log.push_generation(table, built, *definition) {
                         self.retired.push((old.capture.generation, Retirement::TableChanged));
                     }
                     self.has_new_generation = true;
-                    log.require_checkpoint();
                 }
             }
             Step::Retire(generation, why) => self.retire(generation, why, log),

@@ -209,7 +209,7 @@ impl Database for Connector {
         // Searches may wait for a build, but health must not count it.
         let mut present = state.present().ok().map(|grant| grant.snapshot);
         for entry in present.iter_mut().flat_map(|it| Arc::make_mut(&mut it.indexes)) {
-            if generations.serving.values().all(|it| it.capture.generation != entry.generation) {
+            if !generations.is_serving(entry.generation) {
                 entry.generation = NO_GENERATION;
             }
         }

@@ -9,9 +9,10 @@ use snapdex_mvcc::{Generation, Position, Snapshot};
 use snapdex_protocol::status::RebuildStatus;
 use snapdex_protocol::to_database::{IndexCatalogueEntry, NO_GENERATION};
 use snapdex_relay::xid::Xid;
-use snapdex_schema::IndexDefinition;
+use snapdex_schema::{Error, ErrorKind, IndexDefinition};
 
 use crate::catalogue::{Catalogue, CatalogueRow, TableId};
+use crate::definition::mapping_digest;
 use crate::layout::Layout;
 
 /// A search waits for a build that began less than this long ago, as that of a small table does after
@@ -135,23 +136,51 @@ impl Generations {
         build.filter(|_| !self.failures.contains_key(&table))
     }
 
-    /// One of the indexes that `snapshot` sees, as the nodes receive it.
+    /// One of the indexes that `snapshot` sees, as the nodes receive it. Unless the snapshot
+    /// `is_single_use`, it must always give the same answer, and so gets only the mapping that it sees.
     pub fn entry(
         &self,
         seen: &CatalogueRow,
         latest: &Catalogue,
         snapshot: &Snapshot,
+        is_single_use: bool,
     ) -> IndexCatalogueEntry {
+        let name = seen.name.clone();
+        if latest.get(seen.table).is_none() {
+            return IndexCatalogueEntry::dropped(name, seen.aliases.clone());
+        }
         let answering = self.answering(seen, latest);
         let is_covered = answering.and_then(|it| it.1).is_none_or(|it| snapshot.covers(it));
+        let remapped = answering.filter(|(it, _)| !is_single_use && !it.has_mapping_of(seen));
+        let refusal = remapped.map(|(it, _)| match self.is_serving(it.generation) {
+            true => ErrorKind::NoIndex.because(format!(
+                "index [{name}] was built with another mapping after this snapshot was taken"
+            )),
+            false => being_built(&name),
+        });
         IndexCatalogueEntry {
-            name: seen.name.clone(),
-            aliases: answering.map_or(&seen.aliases, |(it, _)| &it.definition.aliases).clone(),
+            name,
+            aliases: seen.aliases.clone(),
             generation: answering.map_or(NO_GENERATION, |(it, _)| it.generation),
-            since: Position(if is_covered { 0 } else { u64::MAX }),
+            since: Position(if is_covered && refusal.is_none() { 0 } else { u64::MAX }),
             instead: None,
-            rewind_refusal: None,
+            rewind_refusal: refusal.map(Box::new),
             has_row_security: false,
         }
     }
+
+    pub fn is_serving(&self, generation: Generation) -> bool {
+        self.serving.values().any(|it| it.capture.generation == generation)
+    }
+}
+
+impl Capture {
+    fn has_mapping_of(&self, seen: &CatalogueRow) -> bool {
+        self.request == *seen.accepted_request.as_ref().unwrap_or(&seen.request)
+            || seen.accepted_mapping == Some(mapping_digest(&self.definition))
+    }
+}
+
+pub fn being_built(name: &str) -> Error {
+    ErrorKind::Unavailable.because(format!("index [{name}] is stale, and being built; try again"))
 }

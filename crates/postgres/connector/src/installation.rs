@@ -14,6 +14,7 @@ use crate::replication::{self, Lsn};
 const SCRIPT: &str = concat!(
     include_str!("../sql/tables.sql"),
     include_str!("../sql/catalogue.sql"),
+    include_str!("../sql/definitions.sql"),
     include_str!("../sql/standbys.sql"),
     include_str!("../sql/publishing.sql"),
     include_str!("../sql/indexes.sql"),
@@ -130,6 +131,7 @@ impl LockedServer {
         let mark = rand::random_range(0..i32::MAX);
         let announce = format!(
             "SET idle_session_timeout = '{LOCK_TIMEOUT}';
+             SET idle_in_transaction_session_timeout = '{LOCK_TIMEOUT}';
              SELECT pg_advisory_lock({SERVER_MARKS}, {mark}), pg_try_advisory_lock({FIXED_LOCK}, 0)"
         );
         session.batch_execute(&announce).await?;

@@ -5,17 +5,20 @@ use std::collections::BTreeSet;
 use anyhow::{Context, Result, bail};
 use serde::{Deserialize, Serialize};
 use snapdex_relay::collation::{self, BYTEWISE};
+use snapdex_relay::definition::{IndexName, Naming, StoredDefinition};
 use snapdex_relay::projection::{Projection, infer_mapping};
 use snapdex_relay::sql_type::{built_in, of_extension};
 use snapdex_relay::table::{Attribute, TableColumns};
-use snapdex_schema::{Column, ColumnType, IndexDefinition};
+use snapdex_schema::{Column, ColumnType, ErrorKind, IndexDefinition};
 
 use crate::catalogue::{CatalogueRow, Fingerprint};
+use crate::definition::Definition;
 use crate::login::Session;
 use crate::pgoutput::RelationColumn;
+use crate::restored_columns::Restored;
 
 const INDEX: &str = "
-    SELECT snapdex.obstacle(relation), body, CASE WHEN origin = snapdex.origin(relation) THEN columns END,
+    SELECT snapdex.obstacle(relation), snapdex.origin(relation), snapdex.column_names(relation),
         (SELECT conkey FROM pg_constraint WHERE conrelid = relation AND contype = 'p'),
         ARRAY(SELECT member FROM snapdex.members(relation) WHERE class_kind = 'r')
     FROM snapdex.indexes WHERE relation = $1::oid";
@@ -52,11 +55,16 @@ struct TableColumn {
     declared: RelationColumn,
     collation: Option<String>,
     is_generated: bool,
+    /// Whether the index's definition has it.
+    is_defined: bool,
 }
 
 impl Layout {
-    /// Reads it in a transaction whose snapshot sees `row`.
-    pub async fn read(session: &Session, row: &CatalogueRow) -> Result<(IndexDefinition, Layout)> {
+    /// Reads it in a transaction whose snapshot sees `row`, with the definition to accept once it is built.
+    pub async fn read(
+        session: &Session,
+        row: &CatalogueRow,
+    ) -> Result<(IndexDefinition, Layout, Definition)> {
         let index = session.query_one(INDEX, &[&row.table]).await?;
         if let Some(obstacle) = index.get::<_, Option<&str>>(0) {
             bail!("cannot index [{}], because {obstacle}", row.name);
@@ -67,17 +75,23 @@ impl Layout {
             key: index.try_get::<_, Vec<i16>>(3)?.into_iter().map(column_index).collect(),
             columns: columns.iter().map(TableColumn::of).collect(),
         };
-        let body = table.present_body(index.get(1), index.get(2))?;
+        let mut stored = Definition::read(session, row.table).await?;
+        let origin: String = index.get(1);
+        let then = table.as_defined(&stored, stored.origin != origin)?;
+        let body = then.present_body(&stored.body)?;
+        let table = then.with_present_names();
         let (definition, projection) = Projection::parse(&table, &body)?;
         if let Some(conflict) = collation::conflict(&table, &definition.mapping) {
-            bail!(conflict);
+            bail!(ErrorKind::Invalid.because(conflict));
         }
 
         let read = Vec::from_iter(BTreeSet::from_iter(projection.column_indexes()));
         let columns = table.columns.iter().filter(|it| read.contains(&it.attribute.column_index));
         if let Some(generated) = columns.clone().find(|it| it.is_generated) {
             let name = &generated.declared.name;
-            bail!("column [{name}] is generated, and only the extension can index such a column");
+            bail!(ErrorKind::Invalid.because(format!(
+                "column [{name}] is generated, and only the extension can index such a column"
+            )));
         }
         let layout = Layout {
             leaves: index.get(4),
@@ -86,7 +100,14 @@ impl Layout {
                 .rearranged(|it| read.partition_point(|&other| other < it) as u16),
             fingerprint: row.fingerprint(&read),
         };
-        Ok((definition, layout))
+        stored.origin = origin;
+        stored.present_columns = index.get(2);
+        stored.columns = vec![None; stored.present_columns.len()];
+        let defined = then.columns.into_iter().filter(|it| it.is_defined).map(|it| it.attribute);
+        for it in defined.filter(|it| read.contains(&it.column_index)) {
+            stored.columns[usize::from(it.column_index)] = Some(it.column.name);
+        }
+        Ok((definition, layout, stored))
     }
 
     /// The projection for rows in which `place` finds each column. Reading one that it does not find
@@ -98,34 +119,64 @@ impl Layout {
 }
 
 impl Table {
-    /// What `body` means now, if the columns had the `former` names when it was given. Its mapping is
-    /// inferred from the columns that the table had then, so a rebuild never exposes a later one.
-    fn present_body(&self, body: &str, former: Option<Vec<String>>) -> Result<String> {
+    /// The table with only the columns that the definition may read, by the names that its body uses.
+    /// A column that has joined the primary key since is there too, but is never inferred.
+    fn as_defined(&self, stored: &Definition, is_restored: bool) -> Result<Table> {
+        let places = match is_restored {
+            true => stored
+                .find_restored(&Vec::from_iter(self.columns.iter().map(|it| &*it.declared.name))),
+            false => Vec::from_iter((0..stored.columns.len() as u16).map(|index| {
+                let place = self.columns.iter().position(|it| it.attribute.column_index == index);
+                place.map_or(Restored::Dropped, Restored::At)
+            })),
+        };
         let mut then = self.clone();
-        if let Some(former) = former {
-            then.columns.retain_mut(|TableColumn { attribute, .. }| {
-                let name = former.get(usize::from(attribute.column_index));
-                name.inspect(|name| attribute.column.name.clone_from(name)).is_some()
-            });
+        let mut doubtful = Vec::new();
+        for (name, place) in stored.columns.iter().zip(places) {
+            match (name, place) {
+                (Some(name), Restored::At(place)) => {
+                    then.columns[place].attribute.column.name.clone_from(name);
+                    then.columns[place].is_defined = true;
+                }
+                (Some(name), Restored::Doubtful) => doubtful.push(name),
+                _ => {}
+            }
         }
-        let mut inferable = then.clone();
-        inferable.columns.retain(|it| !it.is_generated);
-        let mut body = infer_mapping(&inferable, body)?.body;
+        then.columns.retain(|it| it.is_defined || self.key.contains(&it.attribute.column_index));
 
-        // Columns may have swapped names, so each first gets one that no column can have.
-        let is_renamed = |it: &TableColumn| it.attribute.column.name != it.declared.name;
-        let renamed =
-            Vec::from_iter((0..then.columns.len()).filter(|&at| is_renamed(&then.columns[at])));
-        let spare = renamed.iter().map(|&at| (at, format!("c{at:064}")));
-        let present = renamed.iter().map(|&at| (at, then.columns[at].declared.name.clone()));
-        for (at, name) in Vec::from_iter(spare.chain(present)) {
-            let (definition, _) = Projection::parse(&then, &body)?;
-            let old = std::mem::replace(&mut then.columns[at].attribute.column.name, name.clone());
-            let columns = Vec::from_iter(definition.mapping.columns.into_iter().map(|it| it.name));
-            body = snapdex_query::rename_column(&body, &columns, &old, &name)
-                .context("cannot follow the renaming of a column")?;
+        // A request that has yet to be built lists all the columns, and its body may do without these.
+        if let Some(name) = doubtful.first()
+            && (stored.is_accepted
+                || infer_mapping(&then, &stored.body)?.body != stored.body
+                || Projection::parse(&then, &stored.body).is_err())
+        {
+            bail!(ErrorKind::Invalid.because(format!(
+                "the table has been restored, and it is not certain which column was [{name}]; give \
+                 snapdex.rebuild_index a body"
+            )));
         }
-        Ok(body)
+        Ok(then)
+    }
+
+    /// What `body` means by the columns' present names, with its mapping inferred.
+    fn present_body(&self, body: &str) -> Result<String> {
+        let mut inferable = self.clone();
+        inferable.columns.retain(|it| it.is_defined && !it.is_generated);
+        let body = infer_mapping(&inferable, body)?.body;
+        let (definition, _) = Projection::parse(self, &body)?;
+        let name = IndexName { text: self.name.clone(), naming: Naming::Table };
+        let names = self.columns.iter().map(|it| (&*it.attribute.column.name, &*it.declared.name));
+        StoredDefinition::new(name, &definition, false)
+            .rename_columns(&body, &Vec::from_iter(names))
+            .context("cannot follow the renaming of a column")
+    }
+
+    fn with_present_names(&self) -> Table {
+        let mut table = self.clone();
+        for TableColumn { attribute, declared, .. } in &mut table.columns {
+            attribute.column.name.clone_from(&declared.name);
+        }
+        table
     }
 }
 
@@ -147,6 +198,7 @@ impl TableColumn {
             declared: RelationColumn { name, type_id: row.get(2), modifier: row.get(3) },
             collation: row.get(10),
             is_generated: row.get(4),
+            is_defined: false,
         }
     }
 }

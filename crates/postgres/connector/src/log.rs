@@ -25,7 +25,8 @@ use snapdex_relay::xid::{PgSnapshot, Xid};
 use tokio_postgres::Statement;
 
 use crate::catalogue::TableId;
-use crate::generations::BuiltGeneration;
+use crate::definition::Definition;
+use crate::generations::{BuiltGeneration, Capture};
 use crate::login::Session;
 use crate::replication::Lsn;
 
@@ -50,6 +51,8 @@ pub struct Log {
     sequence: u64,
     append: Statement,
     entry: Entry,
+    /// These are committed with the entry.
+    accepted: Vec<(TableId, Arc<Capture>, Definition)>,
     next_checkpoint: Instant,
 }
 
@@ -117,6 +120,7 @@ impl Log {
             last_checkpoint: 0,
             sequence: 0,
             entry: Entry::default(),
+            accepted: Vec::new(),
             next_checkpoint: Instant::now(),
         };
         let begin_feed = |FeedCursor { position, nonce }| {
@@ -192,6 +196,18 @@ impl Log {
         self.entry.commits.push((xid, position));
     }
 
+    /// Has a generation serve its table, and returns the one that it replaces.
+    pub fn push_generation(
+        &mut self,
+        table: TableId,
+        built: BuiltGeneration,
+        definition: Definition,
+    ) -> Option<BuiltGeneration> {
+        self.accepted.push((table, built.capture.clone(), definition));
+        self.require_checkpoint();
+        self.state.serving.insert(table, built)
+    }
+
     /// Call it after any change to `state` but that of `decoded`.
     pub fn require_checkpoint(&mut self) {
         self.next_checkpoint = Instant::now();
@@ -228,10 +244,21 @@ impl Log {
         let bytes = postcard::to_stdvec(&(FORMAT, &entry))?;
         let echo = postcard::to_stdvec(&echo)?;
         let prefix = &self.echo_prefix;
-        self.session
+        let session = &self.session;
+        let accepted = std::mem::take(&mut self.accepted);
+        if !accepted.is_empty() {
+            session.batch_execute("BEGIN").await?;
+        }
+        session
             .execute(&self.append, &[&sequence, &head, &bytes, &checkpoint, prefix, &echo])
             .await
             .context("cannot write to snapdex.log")?;
+        if !accepted.is_empty() {
+            for (table, capture, definition) in accepted {
+                definition.accept(session, table, &capture).await?;
+            }
+            session.batch_execute("COMMIT").await?;
+        }
         if is_due {
             self.last_checkpoint = self.sequence;
             self.next_checkpoint = Instant::now() + CHECKPOINT_INTERVAL;

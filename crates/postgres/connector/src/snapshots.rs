@@ -11,6 +11,7 @@ use snapdex_schema::{Error, ErrorKind};
 use tokio::time::{Instant, sleep};
 
 use crate::catalogue::{Catalogue, TableId};
+use crate::generations::being_built;
 use crate::tenure::{State, Tenure};
 use crate::tokens::{Sight, lock_of};
 
@@ -40,23 +41,22 @@ impl Tenure {
     /// The snapshot behind an open token. A pin is kept for at least `keep_alive` longer.
     pub async fn resolve(&self, token: &str, keep_alive: Duration) -> Result<Grant, DatabaseError> {
         let probe = self.catch_up(Vec::from_iter(lock_of(token))).await?;
-        let Sight { catalogue, edits, rewritten, searched } =
+        let Sight { catalogue, edits, rewritten, searched, is_single_use } =
             self.state.lock().tokens.sight(token, &probe.held_locks)?;
         self.await_placement(searched).await;
 
         let (mut grant, captures) = {
             let state = self.state.lock();
             let held = state.tokens.holds.find(token, keep_alive)?;
-            let mut grant = state.grant(&catalogue, held.feed_snapshot.clone(), searched);
+            let mut grant =
+                state.grant(&catalogue, held.feed_snapshot.clone(), searched, is_single_use);
             if let SnapshotOwner::Pin { index, .. } = &held.holder {
                 grant.snapshot.pinned_index = Some(index.clone());
             }
             // A fresh search starts again if the backfill turns out to be later, but this one cannot.
             for row in &catalogue.0 {
                 if let Some((_, None)) = state.generations.answering(row, &state.latest.catalogue) {
-                    let reason =
-                        format!("index [{}] is stale, and being built; try again", row.name);
-                    grant.refuse(row.table, ErrorKind::Unavailable.because(reason));
+                    grant.refuse(row.table, being_built(&row.name));
                 }
             }
             let captures = catalogue.0.iter().filter(|_| edits.is_some()).filter_map(|row| {
@@ -97,21 +97,27 @@ impl State {
     pub fn present(&self) -> Result<Grant, Error> {
         let latest = &self.latest;
         let snapshot = self.order.to_feed_snapshot(&latest.snapshot, &latest.snapshot)?;
-        Ok(self.grant(&latest.catalogue, snapshot, None))
+        Ok(self.grant(&latest.catalogue, snapshot, None, true))
     }
 
     pub fn release_orphaned_pins(&mut self) {
         let latest = &self.latest.catalogue;
         self.tokens.release_orphaned_pins(|seen, snapshot| {
-            let rows = seen.0.iter().filter(|row| latest.get(row.table).is_some());
-            rows.map(|row| self.generations.entry(row, latest, snapshot)).collect()
+            seen.0.iter().map(|row| self.generations.entry(row, latest, snapshot, false)).collect()
         });
     }
 
-    fn grant(&self, seen: &Catalogue, snapshot: Snapshot, searched: Option<TableId>) -> Grant {
+    fn grant(
+        &self,
+        seen: &Catalogue,
+        snapshot: Snapshot,
+        searched: Option<TableId>,
+        is_single_use: bool,
+    ) -> Grant {
         let latest = &self.latest.catalogue;
-        let rows = Vec::from_iter(seen.0.iter().filter(|row| latest.get(row.table).is_some()));
-        let indexes = rows.iter().map(|row| self.generations.entry(row, latest, &snapshot));
+        let rows = &seen.0;
+        let indexes =
+            rows.iter().map(|row| self.generations.entry(row, latest, &snapshot, is_single_use));
         let mut grant = Grant {
             tables: rows.iter().map(|row| row.table).collect(),
             snapshot: SearchSnapshot {

@@ -28,7 +28,7 @@ use crate::replication::ServerError;
 use crate::stuck_slot::DecodingFailures;
 use crate::tenure::{Ended, State, Tenure};
 use crate::tokens::Tokens;
-use crate::{build, check, upkeep};
+use crate::{build, check, definition, upkeep};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -170,6 +170,9 @@ impl Supervisor {
                 );
             }
             log.state.serving.clear();
+        }
+        for (&table, built) in &log.state.serving {
+            definition::migrate(&log.session, table, &built.capture).await?;
         }
         log.state.serving.retain(|_, it| it.capture.definition.mapping.is_current());
         let timeline = i64::from(slot.server.1);

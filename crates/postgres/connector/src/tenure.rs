@@ -19,6 +19,7 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use crate::catalogue::TableId;
+use crate::definition::Definition;
 use crate::generations::{BuiltGeneration, Generations};
 use crate::installation::LockedServer;
 use crate::log::{Echo, LogHistory};
@@ -84,7 +85,7 @@ pub enum Step {
     Reached(Lsn),
     /// The permit is for its memory while it is queued.
     Token(Box<TokenMessage>, OwnedSemaphorePermit),
-    Serve(TableId, BuiltGeneration),
+    Serve(TableId, BuiltGeneration, Box<Definition>),
     Retire(Generation, Retirement),
     Horizon(Horizon),
     SetCleanup {

@@ -35,6 +35,8 @@ pub struct TokenMessage {
     snapshot: String,
     own: Option<Xid>,
     searched: Option<TableId>,
+    #[serde(default)]
+    is_single_use: bool,
     catalogue: Catalogue,
     rewritten: Vec<TableId>,
     edits_id: Option<String>,
@@ -52,6 +54,8 @@ pub struct Sight {
     pub rewritten: Vec<TableId>,
     /// The table that it may search through `dblink`.
     pub searched: Option<TableId>,
+    /// Whether it is for the first search at its snapshot, and for no other.
+    pub is_single_use: bool,
 }
 
 pub struct Tokens {
@@ -120,7 +124,7 @@ impl Tokens {
         self.holds.add(token, pg_snapshot, feed_snapshot, owner);
         let is_latest = catalogue == *latest.catalogue;
         let catalogue = if is_latest { latest.catalogue.clone() } else { Arc::new(catalogue) };
-        Ok(Sight { catalogue, edits, rewritten, searched })
+        Ok(Sight { catalogue, edits, rewritten, searched, is_single_use: message.is_single_use })
     }
 
     /// Only the first token with a state of the edits carries them.

@@ -55,7 +55,7 @@ pub async fn sweep_tokens(tenure: &Tenure) -> Result<()> {
     }
 }
 
-/// Records the standbys, watches the slot and trims the log.
+/// Records the standbys and the tables' names, watches the slot and trims the log.
 pub async fn watch_server(
     tenure: &Tenure,
     slot: &str,
@@ -64,7 +64,7 @@ pub async fn watch_server(
     let session = tenure.server.connect().await?;
     let mut trimmed = Default::default();
     loop {
-        session.batch_execute("SELECT snapdex.record_standbys()").await?;
+        session.batch_execute("SELECT snapdex.record_standbys(), snapdex.follow_tables()").await?;
         if let Some(time) = taken_over {
             session
                 .execute(CANCEL_STRANDED_SEARCHES, &[&time, &TOKEN_LOCKS.cast_unsigned()])

@@ -1,0 +1,65 @@
+-- Which definition each index has, and how that follows its table. `definition.rs` has the other half.
+
+-- Whether the table itself has our triggers, which go with it in a dump.
+CREATE OR REPLACE FUNCTION snapdex.is_marked(root oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN EXISTS (SELECT FROM pg_trigger WHERE tgrelid = root AND tgparentid = 0 AND tgfoid = 'snapdex.never_called'::regproc);
+END $$;
+
+-- Each index, with the names that it answers to and the request that it should be built for.
+-- `is_accepted` says whether that build goes by snapdex.definitions or by the body in snapdex.indexes.
+--
+-- A dump has a dropped table as a bare OID, which after a restore may be any table's. Such a row is left out.
+CREATE OR REPLACE FUNCTION snapdex.current_indexes() RETURNS TABLE (
+    relation regclass, id uuid, name text, aliases text[], request uuid, prepared text,
+    is_accepted boolean, accepted_request uuid, accepted_mapping bigint
+) LANGUAGE sql STABLE AS $$
+    SELECT i.relation, i.id,
+        CASE WHEN is_renamed THEN i.name ELSE i.former_name END,
+        CASE WHEN is_renamed THEN i.aliases ELSE i.former_aliases END,
+        CASE WHEN i.request = d.refused THEN d.request ELSE i.request END,
+        i.prepared,
+        d.id IS NOT NULL AND (i.request IN (d.request, d.refused) OR NOT i.has_new_body) IS TRUE,
+        d.request, d.mapping
+    FROM snapdex.indexes i LEFT JOIN snapdex.definitions d USING (id),
+        LATERAL (SELECT i.former_aliases IS NULL OR i.request = d.request) it (is_renamed)
+    WHERE snapdex.is_marked(i.relation) OR snapdex.origin(i.relation) IN (i.origin, d.origin)
+$$;
+
+CREATE OR REPLACE FUNCTION snapdex.column_names(root oid) RETURNS text[] LANGUAGE sql STABLE AS $$
+    SELECT ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = root AND attnum > 0 ORDER BY attnum) COLLATE "default"
+$$;
+
+CREATE OR REPLACE FUNCTION snapdex.schema_and_table(root oid) RETURNS name[] LANGUAGE sql STABLE AS $$
+    SELECT ARRAY[nspname, relname] FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = root
+$$;
+
+-- Records the names of the tables and their columns. The index of a dropped table is put aside, and comes
+-- back if a table of that name appears with our triggers, as it does in `pg_restore --clean`.
+CREATE OR REPLACE FUNCTION snapdex.follow_tables() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    UPDATE snapdex.definitions d SET present_columns = names, schema_and_table = place
+    FROM snapdex.indexes i, snapdex.column_names(i.relation) names, snapdex.schema_and_table(i.relation) place
+    WHERE i.id = d.id AND place IS NOT NULL AND CASE
+        WHEN (d.present_columns, d.schema_and_table) IS DISTINCT FROM (names, place) THEN d.origin = snapdex.origin(i.relation) END;
+
+    WITH gone AS (
+        DELETE FROM snapdex.indexes i WHERE relation IN (
+            SELECT relation FROM snapdex.indexes WHERE snapdex.schema_and_table(relation) IS NULL FOR UPDATE SKIP LOCKED)
+        RETURNING id, to_jsonb(i) AS request
+    )
+    UPDATE snapdex.definitions d SET dropped = gone.request FROM gone WHERE d.id = gone.id;
+
+    DELETE FROM snapdex.definitions WHERE dropped IS NOT NULL
+        AND schema_and_table IN (SELECT snapdex.schema_and_table(relation) FROM snapdex.current_indexes());
+    WITH restored AS (
+        INSERT INTO snapdex.indexes
+        SELECT request.* FROM snapdex.definitions d
+            JOIN pg_namespace n ON nspname = d.schema_and_table[1]
+            JOIN pg_class c ON relnamespace = n.oid AND relname = d.schema_and_table[2],
+            jsonb_populate_record(NULL::snapdex.indexes, dropped || jsonb_build_object('relation', c.oid)) request
+        WHERE CASE WHEN dropped IS NOT NULL THEN snapdex.is_marked(c.oid) END
+        ON CONFLICT DO NOTHING RETURNING id
+    )
+    UPDATE snapdex.definitions SET dropped = NULL WHERE id IN (TABLE restored);
+END $$;

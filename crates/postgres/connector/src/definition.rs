@@ -1,0 +1,134 @@
+//! The definition that an index is built from, and the record of a build's end.
+//!
+//! `snapdex.indexes` has what was last asked for, and `snapdex.definitions` what was last built. A
+//! definition is *accepted* in the same commit as the entry of the log that makes its generation serve.
+//! So a rebuild that fails changes nothing, and each snapshot sees which mapping the index had for it.
+//!
+//! A definition is a body and the columns that it may read. A mapping is inferred from those alone, so
+//! no later build exposes another.
+
+use anyhow::Result;
+use snapdex_protocol::stable_hash;
+use snapdex_schema::{ErrorKind, IndexDefinition};
+
+use crate::backfill::UnreadableValue;
+use crate::catalogue::{CatalogueRow, TableId};
+use crate::generations::Capture;
+use crate::login::Session;
+
+const ACCEPTED: &str = "
+    SELECT id::text, body, origin, columns, present_columns, true
+    FROM snapdex.definitions
+    WHERE id = (SELECT id FROM snapdex.current_indexes() WHERE relation = $1::oid AND is_accepted)";
+
+const REQUESTED: &str = "
+    SELECT id::text, body, origin, columns, columns, false
+    FROM snapdex.indexes WHERE relation = $1::oid";
+
+/// It also deletes the definitions of dropped indexes. Upkeep must not, since a restore fills this table
+/// before `snapdex.indexes`.
+const ACCEPT: &str = "
+    WITH unwanted AS (
+        DELETE FROM snapdex.definitions
+        WHERE dropped IS NULL AND id <> $3::text::uuid AND id NOT IN (SELECT id FROM snapdex.indexes)
+    ), built AS (
+        INSERT INTO snapdex.builds VALUES ($1::oid, $2::text)
+        ON CONFLICT (relation) DO UPDATE SET request = $2, error = NULL
+    )
+    INSERT INTO snapdex.definitions
+    VALUES ($3::uuid, $2::uuid, $4, $5, $6, $7, snapdex.schema_and_table($1), $8)
+    ON CONFLICT (id) DO UPDATE SET request = excluded.request, body = $4, origin = $5, columns = $6,
+        present_columns = $7, schema_and_table = excluded.schema_and_table, mapping = $8";
+
+const RECORD_FAILURE: &str = "
+    WITH refusal AS (
+        UPDATE snapdex.definitions d SET refused = i.request, refusal = $3 FROM snapdex.current_indexes() i
+        WHERE $4 AND d.id = i.id AND i.relation = $1::oid AND i.request::text = $2 AND NOT is_accepted
+    )
+    INSERT INTO snapdex.builds VALUES ($1, $2, $3) ON CONFLICT (relation) DO UPDATE SET request = $2, error = $3";
+
+/// `tables.sql` describes the members.
+pub struct Definition {
+    id: String,
+    pub body: String,
+    pub origin: String,
+    pub columns: Vec<Option<String>>,
+    pub present_columns: Vec<String>,
+    pub is_accepted: bool,
+}
+
+impl Definition {
+    /// The one that the table's next build goes by.
+    pub async fn read(session: &Session, table: TableId) -> Result<Definition> {
+        Ok(Definition::of(&match session.query_opt(ACCEPTED, &[&table]).await? {
+            Some(row) => row,
+            None => session.query_one(REQUESTED, &[&table]).await?,
+        }))
+    }
+
+    fn of(row: &tokio_postgres::Row) -> Definition {
+        Definition {
+            id: row.get(0),
+            body: row.get(1),
+            origin: row.get(2),
+            columns: row.get(3),
+            present_columns: row.get(4),
+            is_accepted: row.get(5),
+        }
+    }
+
+    /// Records that `capture` has been built from it.
+    pub async fn accept(&self, session: &Session, table: TableId, capture: &Capture) -> Result<()> {
+        let Definition { id, body, origin, columns, present_columns, .. } = self;
+        let mapping = &mapping_digest(&capture.definition);
+        let request = &capture.request;
+        session
+            .execute(
+                ACCEPT,
+                &[&table, request, id, body, origin, columns, present_columns, mapping],
+            )
+            .await?;
+        Ok(())
+    }
+}
+
+/// Gives a definition to a generation of a release that stored only the request.
+pub async fn migrate(session: &Session, table: TableId, capture: &Capture) -> Result<()> {
+    let undefined = format!(
+        "{REQUESTED} AND origin = snapdex.origin($1) AND id NOT IN (SELECT id FROM snapdex.definitions)"
+    );
+    let Some(row) = session.query_opt(&undefined, &[&table]).await? else { return Ok(()) };
+    // The index may have been dropped and created again since.
+    let present = CatalogueRow::read(session, table).await?;
+    if !present
+        .is_some_and(|it| it.request == capture.request || it.matches(&capture.layout.fingerprint))
+    {
+        return Ok(());
+    }
+    let mut definition = Definition::of(&row);
+    for (index, name) in (0..).zip(&mut definition.columns) {
+        name.take_if(|_| !capture.layout.fingerprint.reads(index));
+    }
+    definition.accept(session, table, capture).await
+}
+
+/// Tells `wait_for_index` of a failure. If a new body is to blame, the index goes back to the definition
+/// that it had. Otherwise the request stands, and is tried again.
+pub async fn record_failure(
+    session: &Session,
+    row: &CatalogueRow,
+    error: &anyhow::Error,
+) -> Result<()> {
+    let kind = error.downcast_ref::<snapdex_schema::Error>().map(|it| it.kind);
+    let is_refused = matches!(kind, Some(ErrorKind::Invalid | ErrorKind::Overloaded))
+        || error.is::<UnreadableValue>();
+    let text = format!("{error:#}").replace('\0', "\\0");
+    session.execute(RECORD_FAILURE, &[&row.table, &row.request, &text, &is_refused]).await?;
+    Ok(())
+}
+
+/// Two generations with the same digest read the same columns, and give the same answers.
+pub fn mapping_digest(definition: &IndexDefinition) -> i64 {
+    let bytes = postcard::to_stdvec(&(&definition.mapping, &definition.routing_column));
+    stable_hash(&bytes.expect("a mapping can be encoded")) as i64
+}

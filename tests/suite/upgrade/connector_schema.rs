@@ -1,0 +1,80 @@
+//! The connector's schema as the release 0a4003d0 made it, and its dumps.
+
+use anyhow::{Result, ensure};
+use serde_json::json;
+use snapdex_tests::{Cluster, Release, Signal, wait_for};
+
+use crate::managed::definitions::{dump, first_source, restore};
+
+/// The index `users` has an inferred mapping, and `people` follows a renamed column.
+fn released() -> Result<Cluster> {
+    let cluster = Cluster::options().nodes(1).managed().released(Release::Format8)?.start()?;
+    let mut sql = cluster.sql()?;
+    sql.run(
+        r#"CREATE TABLE users (gone int, id int PRIMARY KEY, name text);
+        CREATE TABLE people (id int PRIMARY KEY, name text);
+        INSERT INTO users VALUES (0, 1, 'lampfan'); INSERT INTO people VALUES (1, 'lampfan');
+        SELECT snapdex.create_index('users', '{"aliases": {"members": {}}}');
+        SELECT snapdex.create_index('people', '{"mappings": {"properties": {"name": {"type": "keyword"}}}}');
+        ALTER TABLE users DROP gone, ADD hash text DEFAULT 'private';
+        ALTER TABLE people RENAME name TO nickname; ALTER TABLE people ADD name text DEFAULT 'private';
+        CREATE ROLE clerk; GRANT ALL ON ALL TABLES IN SCHEMA snapdex TO clerk"#,
+    )?;
+    sql.run("SELECT snapdex.wait_for_index('users'), snapdex.wait_for_index('people')")?;
+    Ok(cluster)
+}
+
+fn expect_users(cluster: &Cluster) -> Result<()> {
+    assert_eq!(first_source(cluster, "members")?, json!({"id": 1, "name": "lampfan"}));
+    let is_open = "SELECT has_table_privilege('clerk', 'snapdex.indexes', 'INSERT')";
+    assert_eq!(cluster.sql()?.value(is_open)?, "f");
+    Ok(())
+}
+
+#[test]
+fn an_upgrade_closes_the_schema_and_gives_each_index_its_definition() -> Result<()> {
+    let mut cluster = released()?;
+    cluster.signal_dev(Signal::SIGTERM)?;
+    cluster.upgrade()?;
+    expect_users(&cluster)?;
+    let mut sql = cluster.sql()?;
+    let follows = "SELECT bool_or('nickname' = ANY (present_columns)) FROM snapdex.definitions";
+    crate::postgres::wait_until(&mut sql, follows)?;
+    sql.run("SELECT snapdex.wait_for_index('people'); BEGIN; INSERT INTO people VALUES (2)")?;
+    assert_eq!(sql.search("people", "{}")?["hits"]["total"]["value"], 2);
+    sql.run("ROLLBACK")?;
+    assert!(cluster.log("connector-1")?.matches("has been built").count() <= 2);
+
+    dump(&cluster)?;
+    restore(&cluster)?;
+    assert_eq!(first_source(&cluster, "people")?, json!({"nickname": "lampfan"}));
+    expect_users(&cluster)
+}
+
+#[test]
+fn an_old_dump_exposes_no_column_and_no_table_that_was_not_indexed() -> Result<()> {
+    let mut cluster = released()?;
+    let mut sql = cluster.sql()?;
+    sql.run("CREATE TABLE private (id int PRIMARY KEY); CREATE TABLE trial (id int PRIMARY KEY)")?;
+    let dropped = sql.value("SELECT 'trial'::regclass::oid")?;
+    sql.run("SELECT snapdex.create_index('trial'); DROP TABLE trial")?;
+    dump(&cluster)?;
+    // On a new server, any table may get the OID that the dump has for the dropped one.
+    let path = cluster.dir().join("dump");
+    let text = std::fs::read_to_string(&path)?;
+    ensure!(text.contains(&format!("\n{dropped}\t{{}}")));
+    std::fs::write(&path, text.replace(&format!("\n{dropped}\t{{}}"), "\npublic.private\t{}"))?;
+    cluster.signal_dev(Signal::SIGTERM)?;
+    cluster.upgrade()?;
+    restore(&cluster)?;
+
+    expect_users(&cluster)?;
+    assert_eq!(cluster.http(0).get("/private/_count?timeout=50s")?.status, 404);
+    // That release kept no record of the renaming.
+    wait_for("the status to ask for a body", || {
+        assert_ne!(cluster.http(0).get("/people/_count")?.status, 200);
+        ensure!(cluster.status()?.to_string().contains("which column was [name]"));
+        Ok(())
+    })?;
+    cluster.sql()?.run("SELECT snapdex.create_index('private')").map(drop)
+}
