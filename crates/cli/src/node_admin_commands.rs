@@ -9,7 +9,7 @@ use clap::Args;
 use indicatif::{BinaryBytes, HumanDuration};
 use serde_json::{Value, json};
 use snapdex_protocol::map::PlacementSettings;
-use snapdex_protocol::status::{ClusterStatus, NodeState};
+use snapdex_protocol::status::{ClusterStatus, NodeState, ProblemKind};
 use tokio::time::{Instant, sleep};
 
 use crate::cluster_http_client::ClusterHttpClient;
@@ -123,6 +123,9 @@ async fn wait_until_empty(
     let mut next_progress = Instant::now() + PROGRESS_INTERVAL;
     loop {
         let status = client.get("/_status").await.and_then(read::<ClusterStatus>);
+        let problems = status.iter().flat_map(|status| &status.problems);
+        let obstacles = problems.filter(|problem| problem.kind == ProblemKind::Disk);
+        let obstacles = String::from_iter(obstacles.map(|it| format!(" {}", it.message)));
         let progress = match status.and_then(|status| roster_state(status, name)) {
             Ok((state, _)) if state == goal => return Ok(()),
             Ok((state, left)) if state == Some(busy) => format!("{} to go", count(left, "replica")),
@@ -131,7 +134,7 @@ async fn wait_until_empty(
             }
             Err(error) => format!("{error:#}"),
         };
-        spinner.set_message(format!("{verb} {name}: {progress}"));
+        spinner.set_message(format!("{verb} {name}: {progress}.{obstacles}"));
         if spinner.is_hidden() && Instant::now() >= next_progress {
             warn(spinner.message());
             next_progress += PROGRESS_INTERVAL;

@@ -2,6 +2,7 @@
 
 pub mod bank;
 mod random_membership;
+mod room;
 
 use std::cell::Cell;
 use std::collections::BTreeSet;

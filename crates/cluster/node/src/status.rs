@@ -35,15 +35,11 @@ pub async fn gather(
 ) -> ClusterStatus {
     let members: Vec<_> = discovery.cluster().members().cloned().collect();
     let map = discovery.map.get();
-    let (epoch_problem, mut status, mut disks, links) = tokio::join!(
+    let (epoch_problem, mut status, links) = tokio::join!(
         database_status::epoch_problem(&discovery.network, &map, stranded),
         gather_groups(discovery, me),
-        discovery.network.call_all(&members, &CheckDisk, TIMEOUT),
         discovery.network.call_all(&members, &GetPeerHealth, TIMEOUT)
     );
-    for member in status.stores.iter_mut().chain(&mut status.nodes) {
-        member.disk = disks.remove(&MemberId::of(&member.name));
-    }
     let of_members = problem_diagnosis::diagnose(&status, &links, &discovery.network);
     // Stores that have found a loss name the command themselves.
     let is_explained = of_members
@@ -64,8 +60,13 @@ async fn gather_groups(discovery: &NodeDiscovery, me: MemberId) -> ClusterStatus
     let present = leader.and_then(|leader| leader.present.as_ref());
     let position = present.map(|present| present.snapshot.position);
     let report = GetNodeReport { expected: present.map(|present| present.snapshot.clone()) };
-    let nodes = network.call_all(&cluster.nodes, &report, TIMEOUT).await;
+    let members: Vec<_> = cluster.members().cloned().collect();
+    let (nodes, disks) = tokio::join!(
+        network.call_all(&cluster.nodes, &report, TIMEOUT),
+        network.call_all(&members, &CheckDisk, TIMEOUT)
+    );
     let map = discovery.map.get();
+    let node_reports = NodeReports::new(&nodes, &disks, &NodeReports::default());
 
     let builder = StatusBuilder { network, map: &map, nodes: &nodes, position };
     let indexes: Vec<_> =
@@ -97,7 +98,7 @@ async fn gather_groups(discovery: &NodeDiscovery, me: MemberId) -> ClusterStatus
         up: report.is_some(),
         group: report.flatten(),
         versions: stores.get(&member.id()).map(|report| report.versions),
-        disk: None,
+        disk: disks.get(&member.id()).cloned(),
         zone: map.roster.get(&member.id()).and_then(|node| node.info.zone.clone()),
         state: builder.state(member.id()),
         replicas: map
@@ -118,6 +119,8 @@ async fn gather_groups(discovery: &NodeDiscovery, me: MemberId) -> ClusterStatus
             .map(|it| database_status::problem(vec![store.name.clone()], Health::Green, it.clone()))
     });
     let awaited = database_status::witness_problem(nodes.values());
+    let crowded = placement::node_without_room(&map, &node_reports);
+    let warnings = warnings.chain(crowded.map(|node| no_room_for_copy(network.name_of(node))));
     ClusterStatus {
         database: database_status::describe(&map),
         replication: leader.map(|leader| leader.replication.clone()).unwrap_or_default(),
@@ -135,8 +138,7 @@ async fn gather_groups(discovery: &NodeDiscovery, me: MemberId) -> ClusterStatus
             .iter()
             .map(|(&replica_group, each)| builder.moving(replica_group, each.stage))
             .collect(),
-        settled: all_know_the_map
-            && placement::is_settled(&map, &NodeReports::new(&nodes, &NodeReports::default())),
+        settled: all_know_the_map && placement::is_settled(&map, &node_reports),
         broken_indexes,
         stale_indexes,
         snapshots: leader.map(|leader| leader.snapshots.clone()).unwrap_or_default(),
@@ -147,6 +149,14 @@ async fn gather_groups(discovery: &NodeDiscovery, me: MemberId) -> ClusterStatus
 
 fn leader(stores: &HashMap<MemberId, StoreReport>) -> Option<&StoreReport> {
     stores.values().filter(|store| store.group.leading).max_by_key(|store| store.group.term)
+}
+
+fn no_room_for_copy(name: String) -> ClusterProblem {
+    let message = format!(
+        "A replica must be copied, but neither {name} nor any other node has room for it. Make room, \
+         or add a node."
+    );
+    ClusterProblem { kind: ProblemKind::Disk, members: vec![name], health: Health::Yellow, message }
 }
 
 fn locked_catalogue(Member { name, .. }: &Member) -> ClusterProblem {

@@ -9,6 +9,7 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use snapdex_protocol::MemberId;
+use snapdex_protocol::maintenance::CheckDisk;
 use snapdex_protocol::map::{ClusterMap, MoveStage, ReplicaGroup};
 use snapdex_protocol::to_node::GetNodeReport;
 use tokio::time::{Instant, sleep, timeout};
@@ -48,15 +49,16 @@ async fn lead(member: &MapGroupMember) {
     loop {
         let before = maps.borrow_and_update().clone();
         let nodes = before.nodes();
-        let (mut reports, is_witnessed) = tokio::join!(
+        let (mut reports, disks, is_witnessed) = tokio::join!(
             member.network.call_all(&nodes, &report, TIMEOUT),
+            member.network.call_all(&nodes, &CheckDisk, TIMEOUT),
             member.is_move_witnessed(before.clone())
         );
         // A node with an old disk may still be in an earlier group, whose membership is not ours.
         for report in reports.values_mut() {
             report.map.take_if(|_| report.map_group_nonce != Some(member.first.group_nonce));
         }
-        node_reports = NodeReports::new(&reports, &node_reports);
+        node_reports = NodeReports::new(&reports, &disks, &node_reports);
         node_reports.witnessed_move =
             before.moves.get(&ReplicaGroup::Map).copied().filter(|_| is_witnessed);
         let passed = std::mem::replace(&mut last_round, Instant::now()).elapsed().min(MAX_ROUND);

@@ -57,7 +57,8 @@ impl MapGroupMember {
                 let initial_boots = up.values().map(|report| report.boot).collect();
                 let routing =
                     IndexRouting { generation, definition, start, shards: vec![], initial_boots };
-                let node_reports = NodeReports::new(&up, &NodeReports::default());
+                let node_reports =
+                    NodeReports::new(&up, &Default::default(), &NodeReports::default());
                 self.edit(|map| is_holder(map).then(|| add_generation(map, &node_reports, routing)))
                     .await
             }

@@ -7,6 +7,7 @@ use snapdex_protocol::MemberId;
 use snapdex_protocol::map::{ClusterMap, DesiredNodeState, MoveStage, ReplicaGroup, RosterEntry};
 
 use super::NodeReports;
+use super::room::DiskRoom;
 
 /// The map is replicated on this many nodes, if the cluster has that many.
 pub const MAP_VOTERS: usize = 5;
@@ -26,6 +27,7 @@ pub struct NodeModel {
     /// Nodes with no zone are each in one of their own.
     pub zone: usize,
     pub condition: NodeCondition,
+    pub room: DiskRoom,
 }
 
 /// A node's ability to hold replicas, best first.
@@ -54,6 +56,8 @@ pub struct ShardPlacement {
     pub replica_nodes: Vec<usize>,
     /// Whether a move could begin.
     pub is_free: bool,
+    /// What a new replica would take.
+    pub disk_bytes: u64,
 }
 
 /// Adds, removes or moves one replica.
@@ -79,7 +83,8 @@ impl ClusterModel {
                 replica_nodes.iter().filter_map(|node| numbers.get(node).copied()).collect();
             let is_free =
                 map.stage(replica_group).is_none() && node_reports.is_movable(replica_group);
-            ShardPlacement { replica_group, replica_nodes, is_free }
+            let disk_bytes = node_reports.disk_bytes(replica_group);
+            ShardPlacement { replica_group, replica_nodes, is_free, disk_bytes }
         };
         let mut model = ClusterModel { loads: vec![0; hosts.len()], hosts, indexes: Vec::new() };
         model.add_index(MAP_VOTERS, vec![placement(ReplicaGroup::Map)]);
@@ -104,7 +109,11 @@ impl ClusterModel {
         replica_nodes.retain(|&replica_node| Some(replica_node) != from);
         replica_nodes.extend(to);
         from.inspect(|&host| self.count(index, host, -1));
-        to.inspect(|&host| self.count(index, host, 1));
+        if let Some(host) = to {
+            self.count(index, host, 1);
+            let room = &mut self.hosts[host].room;
+            *room = room.after(self.indexes[index].shards[placement].disk_bytes);
+        }
     }
 
     /// Writes the model's placements to the map, for the groups that are free to move.
@@ -164,7 +173,13 @@ fn hosts(map: &ClusterMap, node_reports: &NodeReports) -> Vec<NodeModel> {
             DesiredNodeState::Serving if entry.is_away => NodeCondition::Away,
             DesiredNodeState::Serving => NodeCondition::Closed,
         };
-        NodeModel { node, zone, condition }
+        // What a copy has written already counts twice, which can only delay the next one.
+        let arriving = map.moves.iter().filter_map(|(&replica_group, each)| {
+            matches!(each.stage, MoveStage::Copying { to, .. } if to == node)
+                .then(|| node_reports.disk_bytes(replica_group))
+        });
+        let room = node_reports.rooms.get(&node).copied().unwrap_or_default();
+        NodeModel { node, zone, condition, room: room.after(arriving.sum()) }
     };
     roster.into_iter().enumerate().map(host).collect()
 }

@@ -51,6 +51,7 @@ pub fn place_generation(
             replica_group: ReplicaGroup::Shard(ShardId { generation, number }),
             replica_nodes,
             is_free: true,
+            disk_bytes: 0,
         }
     };
     model.add_index(wanted, (0..definition.shards).map(placement).collect());
@@ -66,8 +67,12 @@ pub fn place_map_voters(map: &ClusterMap) -> Vec<MemberId> {
     let versions = map.roster.keys().map(|&node| (node, map.version)).collect();
     let mut model = ClusterModel::new(map, &NodeReports { versions, ..NodeReports::default() });
     let replica_nodes = ring(&model, MAP_VOTERS).into_iter().take(MAP_VOTERS).collect();
-    model.indexes[0].shards =
-        vec![ShardPlacement { replica_group: ReplicaGroup::Map, replica_nodes, is_free: true }];
+    model.indexes[0].shards = vec![ShardPlacement {
+        replica_group: ReplicaGroup::Map,
+        replica_nodes,
+        is_free: true,
+        disk_bytes: 0,
+    }];
     while let Some(step) = planner::next_step(&model) {
         model.take(step);
     }

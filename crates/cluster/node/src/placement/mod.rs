@@ -12,6 +12,7 @@ mod leader_balance;
 mod move_stages;
 mod node_reports;
 mod planner;
+mod room;
 #[cfg(test)]
 mod tests;
 
@@ -23,6 +24,7 @@ use snapdex_protocol::map::{ClusterMap, DesiredNodeState, MoveStage, ReplicaGrou
 use self::cluster_model::ClusterModel;
 pub use self::initial_placement::{place_generation, place_map_voters};
 pub use self::node_reports::NodeReports;
+use self::room::DiskRoom;
 
 /// A node receives this many replicas at once. More would only share the same disk and network, and
 /// make each wait longer for its copy.
@@ -45,6 +47,16 @@ pub fn update_placement(map: &mut ClusterMap, node_reports: &NodeReports) {
 /// Whether no move is under way or due.
 pub fn is_settled(map: &ClusterMap, node_reports: &NodeReports) -> bool {
     map.moves.is_empty() && planner::next_step(&ClusterModel::new(map, node_reports)).is_none()
+}
+
+/// A node that would be given a replica which is needed, but that it has no room for, nor any other.
+pub fn node_without_room(map: &ClusterMap, node_reports: &NodeReports) -> Option<MemberId> {
+    let mut model = ClusterModel::new(map, node_reports);
+    if !map.moves.is_empty() || planner::needed_step(&model).is_some() {
+        return None;
+    }
+    model.hosts.iter_mut().for_each(|host| host.room = DiskRoom::UNLIMITED);
+    Some(model.hosts[planner::needed_step(&model)?.to?].node)
 }
 
 /// Whether a group has fewer copies than it should, and than there are nodes to take them.

@@ -92,7 +92,9 @@ fn redirected(
         .copied()
         .find(|&replica_node| is_gone(replica_node));
     match stage {
-        MoveStage::Copying { to, .. } if is_gone(to) || node_reports.is_unfit_target(to) => {
+        MoveStage::Copying { to, .. }
+            if is_gone(to) || node_reports.cannot_receive(to, replica_group) =>
+        {
             Some(MoveStage::Retiring(to))
         }
         MoveStage::Copying { to, from } if lost_replica_node.is_some() => (!from
@@ -101,7 +103,7 @@ fn redirected(
         MoveStage::Copying { to, .. } if is_draining(to) => Some(MoveStage::Retiring(to)),
         // The group will not remove a live member while it has a lost one.
         MoveStage::Switching(from) | MoveStage::Retiring(from)
-            if !is_gone(from) && !node_reports.is_unfit_target(from) =>
+            if !is_gone(from) && !node_reports.cannot_receive(from, replica_group) =>
         {
             lost_replica_node.map(|lost| MoveStage::Copying { to: from, from: Some(lost) })
         }

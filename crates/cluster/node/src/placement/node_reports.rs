@@ -4,8 +4,10 @@ use std::collections::{HashMap, HashSet};
 
 use snapdex_mvcc::Position;
 use snapdex_protocol::map::{ReplicaGroup, ReplicaMove};
-use snapdex_protocol::status::{DiskState, GroupReport, NodeReport};
+use snapdex_protocol::status::{DiskReport, DiskState, GroupReport, NodeReport};
 use snapdex_protocol::{MemberId, Membership};
+
+use super::room::DiskRoom;
 
 /// One round of reports.
 #[derive(Default)]
@@ -14,6 +16,8 @@ pub struct NodeReports {
     pub(super) versions: HashMap<MemberId, u64>,
     /// The nodes that answered, but whose disks are not healthy.
     pub(super) bad_disks: HashMap<MemberId, DiskState>,
+    /// The space of the nodes that reported on their disks.
+    pub(super) rooms: HashMap<MemberId, DiskRoom>,
     /// Nodes that have been silent for a while but are not being replaced yet, or to which a copy
     /// has recently stalled.
     pub avoided: HashSet<MemberId>,
@@ -36,28 +40,37 @@ pub(super) struct ReplicaReportsSummary {
     /// The highest position of the previous round. Reports are not simultaneous, so under writes no
     /// replica would appear to have caught up with this round's highest.
     pub previous_position: Option<Position>,
+    /// The size of the largest replica's files.
+    pub disk_bytes: u64,
 }
 
 impl NodeReports {
-    /// Summarises `reports`. `last` is the previous round.
-    pub fn new(reports: &HashMap<MemberId, NodeReport>, last: &NodeReports) -> NodeReports {
+    /// Summarises `reports` and `disks`. `last` is the previous round.
+    pub fn new(
+        reports: &HashMap<MemberId, NodeReport>,
+        disks: &HashMap<MemberId, DiskReport>,
+        last: &NodeReports,
+    ) -> NodeReports {
         let mut node_reports = NodeReports::default();
         for (&node, report) in reports {
             node_reports.versions.insert(node, report.map_version);
             node_reports
                 .bad_disks
                 .extend((report.disk != DiskState::Healthy).then_some((node, report.disk)));
+            if let Some(disk) = disks.get(&node) {
+                let spare_bytes = disk.free_bytes.saturating_sub(disk.reserve_bytes);
+                let held_bytes = report.replicas.iter().map(|replica| replica.disk_bytes).sum();
+                node_reports.rooms.insert(node, DiskRoom { spare_bytes, held_bytes });
+            }
             if let Some(group) = &report.map {
                 node_reports.note(ReplicaGroup::Map, node, group, Some(Position(0)));
             }
             for replica in &report.replicas {
                 let position = (replica.ready && !replica.failed).then_some(replica.position);
-                node_reports.note(
-                    ReplicaGroup::Shard(replica.shard),
-                    node,
-                    &replica.group,
-                    position,
-                );
+                let replica_group = ReplicaGroup::Shard(replica.shard);
+                node_reports.note(replica_group, node, &replica.group, position);
+                let group = node_reports.groups.entry(replica_group).or_default();
+                group.disk_bytes = group.disk_bytes.max(replica.disk_bytes);
             }
         }
         for (replica_group, group) in &mut node_reports.groups {
@@ -76,6 +89,17 @@ impl NodeReports {
     /// Whether the node is known to be unable to take more replicas at present.
     pub(super) fn is_unfit_target(&self, node: MemberId) -> bool {
         self.bad_disks.contains_key(&node) || self.avoided.contains(&node)
+    }
+
+    /// Whether the node cannot go on receiving a replica of the group.
+    pub(super) fn cannot_receive(&self, node: MemberId, replica_group: ReplicaGroup) -> bool {
+        let is_running_out = self.rooms.get(&node).is_some_and(|room| room.is_running_out());
+        self.is_unfit_target(node) || (is_running_out && self.disk_bytes(replica_group) > 0)
+    }
+
+    /// What a new replica of the group would take. The map's is negligible.
+    pub(super) fn disk_bytes(&self, replica_group: ReplicaGroup) -> u64 {
+        self.groups.get(&replica_group).map_or(0, |group| group.disk_bytes)
     }
 
     /// Whether every node that answered has this version of the map, or a later one.

@@ -23,10 +23,17 @@ use super::cluster_model::{
 const FEWEST_MAP_VOTERS: usize = 3;
 
 pub fn next_step(model: &ClusterModel) -> Option<PlannedMove> {
-    let indexes = || (0..model.indexes.len()).map(|index| MovePlanner { model, index });
+    needed_step(model).or_else(|| planners(model).find_map(|planner| planner.improve()))
+}
+
+/// The next move that does more than improve the balance.
+pub fn needed_step(model: &ClusterModel) -> Option<PlannedMove> {
     let urgencies = [MoveReason::Replacement, MoveReason::Copy, MoveReason::Drain];
-    let needed = |need| indexes().find_map(|planner| planner.meet(need));
-    urgencies.into_iter().find_map(needed).or_else(|| indexes().find_map(|each| each.improve()))
+    urgencies.into_iter().find_map(|need| planners(model).find_map(|planner| planner.meet(need)))
+}
+
+fn planners(model: &ClusterModel) -> impl Iterator<Item = MovePlanner<'_>> {
+    (0..model.indexes.len()).map(move |index| MovePlanner { model, index })
 }
 
 #[derive(Clone, Copy)]
@@ -130,8 +137,11 @@ impl MovePlanner<'_> {
         from: Option<usize>,
     ) -> impl Iterator<Item = PlannedMove> {
         let hosts = 0..self.model.hosts.len();
-        let free = hosts
-            .filter(|host| self.model.is_open(*host) && !placement.replica_nodes.contains(host));
+        let free = hosts.filter(|host| {
+            self.model.is_open(*host)
+                && !placement.replica_nodes.contains(host)
+                && self.model.hosts[*host].room.fits(placement.disk_bytes)
+        });
         free.map(move |to| PlannedMove { index: self.index, placement: at, from, to: Some(to) })
     }
 

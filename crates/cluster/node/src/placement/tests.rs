@@ -20,6 +20,9 @@ struct SimulatedCluster {
     down: BTreeSet<MemberId>,
     bad_disks: HashMap<MemberId, DiskState>,
     groups: BTreeMap<ReplicaGroup, Membership>,
+    /// The size of each shard, and how much the nodes that are listed have for their replicas.
+    shard_bytes: u64,
+    capacities: HashMap<MemberId, u64>,
     zones: usize,
     /// Replicas of shards that have been made since their generation was.
     copied: usize,
@@ -89,7 +92,7 @@ impl SimulatedCluster {
 
     fn node_reports(&self) -> NodeReports {
         let up = self.map.roster.keys().filter(|&&node| self.is_up(node));
-        let group = |membership: &Membership| {
+        let group = |replica_group, membership: &Membership| {
             let live = || membership.voters.iter().copied().filter(|&node| self.is_up(node));
             let leader = live().next().filter(|_| membership.has_majority(|node| self.is_up(node)));
             ReplicaReportsSummary {
@@ -98,19 +101,31 @@ impl SimulatedCluster {
                 settled: (1, leader.is_some()),
                 in_sync: live().map(|node| (node, Position(0))).collect(),
                 previous_position: Some(Position(0)),
+                disk_bytes: if replica_group == ReplicaGroup::Map { 0 } else { self.shard_bytes },
             }
+        };
+        let room = |node| {
+            let held_bytes = self.held_bytes(node);
+            let capacity = self.capacities.get(&node).copied().unwrap_or(u64::MAX);
+            DiskRoom { spare_bytes: capacity.saturating_sub(held_bytes), held_bytes }
         };
         NodeReports {
             versions: up.map(|&node| (node, self.map.version)).collect(),
             bad_disks: self.bad_disks.clone(),
+            rooms: self.nodes.iter().map(|&node| (node, room(node))).collect(),
             avoided: self.down.iter().copied().collect(),
             witnessed_move: self.map.moves.get(&ReplicaGroup::Map).copied(),
             groups: self
                 .groups
                 .iter()
-                .map(|(&replica_group, each)| (replica_group, group(each)))
+                .map(|(&replica_group, each)| (replica_group, group(replica_group, each)))
                 .collect(),
         }
+    }
+
+    fn held_bytes(&self, node: MemberId) -> u64 {
+        let shards = self.groups.iter().filter(|(group, _)| **group != ReplicaGroup::Map);
+        shards.filter(|(_, members)| members.includes(node)).count() as u64 * self.shard_bytes
     }
 
     /// The replicas that a search could be answered by.
@@ -347,6 +362,37 @@ proptest! {
         // The nodes that shared its shards cannot take them, and get their part by a second move.
         prop_assert!(world.settle() <= held + held / 2 + 1);
     }
+}
+
+#[test]
+fn a_lost_node_is_replaced_only_as_far_as_the_others_have_room() {
+    let mut world = SimulatedCluster { shard_bytes: 100, ..SimulatedCluster::new(4, 0) };
+    world.add_index(16, 2);
+    let survivors = world.nodes[..3].to_vec();
+    // Each holds 1,200, and may hold four fifths of this.
+    world.capacities.extend(survivors.iter().map(|&node| (node, 1700)));
+    world.lose(3);
+    assert_eq!(world.settle(), 3);
+    assert!(survivors.iter().all(|&node| world.held_bytes(node) == 1300));
+    assert!(node_without_room(&world.map, &world.node_reports()).is_some());
+
+    world.capacities.clear();
+    assert_eq!(world.settle(), 9);
+    assert_eq!(node_without_room(&world.map, &world.node_reports()), None);
+}
+
+#[test]
+fn a_copy_is_given_up_before_its_disk_is_low() {
+    let mut world = SimulatedCluster { shard_bytes: 100, ..SimulatedCluster::new(4, 0) };
+    world.add_index(4, 2);
+    world.lose(3);
+    let roomy = world.node_reports();
+    update_placement(&mut world.map, &roomy);
+    let filling = world.nodes[0];
+    assert_eq!(arrivals(&world.map, &roomy, filling), 1);
+    world.capacities.insert(filling, 310);
+    world.settle();
+    assert_eq!(world.held_bytes(filling), 300);
 }
 
 #[test]
