@@ -3,6 +3,7 @@
 mod clients;
 mod machine;
 mod members;
+mod restored_keys;
 mod scoped_keys;
 mod tls;
 

@@ -16,7 +16,7 @@ fn holding(admin: &Http, key: &str) -> Http {
     admin.with_headers(&[("authorization", &format!("Bearer {}", key.trim()))])
 }
 
-fn issue(admin: &Http, name: &str, scope: Value) -> Result<Http> {
+pub(super) fn issue(admin: &Http, name: &str, scope: Value) -> Result<Http> {
     let made =
         admin.request("PUT", &format!("/_keys/{name}?timeout=60s"), &scope.to_string())?.ok()?;
     Ok(holding(admin, made["key"].as_str().context("there is no key")?))

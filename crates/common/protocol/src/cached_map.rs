@@ -44,6 +44,11 @@ pub struct CachedMap {
 }
 
 impl CachedMap {
+    /// Begins with `map` as a hint.
+    pub(crate) fn of(map: Arc<ClusterMap>) -> CachedMap {
+        CachedMap { map: watch::Sender::new(map), is_confirmed: Arc::default() }
+    }
+
     /// The map as it is now.
     pub fn get(&self) -> Arc<ClusterMap> {
         self.map.borrow().clone()

@@ -115,11 +115,10 @@ pub struct NodeDiscovery {
 impl NodeDiscovery {
     /// Starts from the copy of the map in `dir`, if it has an intact one.
     pub fn open(dir: &Path, network: Network) -> NodeDiscovery {
-        let (map, saved): (CachedMap, CachedMap) = Default::default();
         let known = Arc::new(NodeDiscovery::known_map(dir));
         update_peers(&network, &ClusterMap::default(), &known);
-        map.offer_hint(known.clone());
-        saved.offer_hint(known);
+        let map = CachedMap::of(known.clone());
+        let saved = CachedMap::of(known);
         let cluster = network.cluster().clone();
         let keeping =
             cluster.identity.clone().keep(network.clone(), move || stores_roster(cluster.clone()));
@@ -140,12 +139,12 @@ impl NodeDiscovery {
         read.ok().flatten().unwrap_or_default()
     }
 
-    /// Deletes that copy. A backup must not testify to what its original knew.
+    /// Reduces that copy to a placeholder. A backup must not testify to what its original knew, but may
+    /// be all that is left of the keys and the settings.
     pub fn forget_map(dir: &Path) -> io::Result<()> {
-        match std::fs::remove_file(dir.join(FILE)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            removed => removed,
-        }
+        let mut placeholder = ClusterMap::default();
+        placeholder.inherit(&NodeDiscovery::known_map(dir));
+        state_file::write(&dir.join(FILE), &placeholder)
     }
 
     /// Adds the handlers for peers. A node passes its own details, which it reports until it has a

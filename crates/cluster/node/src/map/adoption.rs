@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep};
 
 use super::MapGroupMember;
 use super::grants::refusal;
-use super::witnesses::reach;
+use super::witnesses::{maps_of, reach};
 
 const SAVE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Stores that have only now met must first elect a leader.
@@ -151,7 +151,17 @@ impl MapGroupMember {
         let cluster = self.network.cluster();
         let id = self.cluster.ok_or_else(NotLeader::default)?;
         let in_force = Some(Adoption { is_in_force: true, ..adoption.clone() });
-        let ((), before) = self.edit(|map| map.record.adoption = in_force).await?;
+        // A backup of another cluster is about to have its copy of the map replaced by this one.
+        let stranger =
+            candidates.iter().find(|(_, it)| it.cluster.is_some_and(|its| !its.continues(id)));
+        let Some(theirs) = maps_of(&self.network, Vec::from_iter(stranger)).await else {
+            return Ok(Err(advice(Standing::Idle, &adopt.address)));
+        };
+        let enforcing = self.edit(|map| {
+            map.record.adoption = in_force;
+            theirs.iter().for_each(|(_, theirs)| map.inherit(theirs));
+        });
+        let ((), before) = enforcing.await?;
         for (address, Testimony { process, .. }) in candidates {
             let join = JoinCluster(process.boot, id);
             let _ =

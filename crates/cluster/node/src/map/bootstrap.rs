@@ -5,7 +5,7 @@
 //! create a second cluster with the same name. So the node asks every member that it knows of, and
 //! every member that those know of. That includes the stores, which remember the
 //! roster. The cluster is new only if all answer and no node has a map. The first node by name then
-//! makes the map, with the record and the keys that its witnesses have, and the others copy it.
+//! makes the map, with the record, keys and settings that its witnesses have, and the others copy it.
 //!
 //! A minority of the stores may be silent if the others have maps, since most stores have saved every
 //! move of the map's voters (`voter_moves.rs`). A store that has moved is found only through a map.
@@ -28,6 +28,7 @@ use snapdex_protocol::{MemberId, Membership, Network};
 use tokio::time::{Instant, sleep};
 
 use super::Witnesses;
+use super::witnesses::maps_of;
 use crate::placement;
 
 const TIMEOUT: Duration = Duration::from_secs(1);
@@ -53,7 +54,8 @@ pub async fn bootstrap_if_new(discovery: &NodeDiscovery, witnesses: &Witnesses, 
         match poll_members(&discovery.network).await {
             Ok(roll) if roll.nodes.first().is_some_and(|first| first.member.id() == me) => {
                 let hearing = witnesses.question(&DatabaseRecord::default(), &[]).await;
-                let earlier_maps = witnesses.other_maps(&hearing, &ClusterMap::default()).await;
+                let earlier_maps =
+                    maps_of(&discovery.network, hearing.testimonies().collect()).await;
                 let Some(earlier_maps) = earlier_maps.filter(|_| hearing.awaited().is_empty())
                 else {
                     sleep(TIMEOUT / 4).await;
@@ -62,11 +64,12 @@ pub async fn bootstrap_if_new(discovery: &NodeDiscovery, witnesses: &Witnesses, 
                 // Each first map is followed by a new epoch, so this orders maps of several histories too.
                 let earlier_maps = earlier_maps.into_iter().map(|(_, map)| map);
                 let latest = earlier_maps.max_by_key(|map| (map.record.epoch.number, map.version));
-                let keys = latest.unwrap_or_default().keys.clone();
                 tracing::info!("no node has a map, so the cluster is new");
                 let record = hearing.latest_record().cloned().unwrap_or_default();
                 let record = DatabaseRecord { adoption: None, ..record };
-                discovery.map.offer_hint(Arc::new(ClusterMap { record, keys, ..first_map(roll) }));
+                let mut map = ClusterMap { record, ..first_map(roll) };
+                map.inherit(&latest.unwrap_or_default());
+                discovery.map.offer_hint(Arc::new(map));
             }
             Err(awaited) if Instant::now() >= next_warning => {
                 tracing::warn!("this node has no map, and waits for {}", awaited.join(", "));

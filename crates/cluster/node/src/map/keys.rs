@@ -41,7 +41,7 @@ struct GetLiveMapId;
 /// Changes the keys. It may be repeated.
 #[derive(Serialize, Deserialize)]
 enum ChangeKeys {
-    /// It also drops the keys that have expired by then.
+    /// It also drops the tombstones, and the keys that have expired by then.
     Add {
         hash: KeyHash,
         key: Arc<ScopedKey>,
@@ -103,14 +103,21 @@ impl KeyRing {
             self.wants_renewal.notify_one();
         }
         match self.discovery.map.get().keys.get(&hash) {
-            Some(key) if age < LEASE => Some(key.clone()),
+            Some(key) if age < LEASE && !key.is_tombstone() => Some(key.clone()),
             // An unknown key may just have been issued.
-            _ => self.current().await.get(&hash).cloned(),
+            _ => self.catch_up().await.get(&hash).filter(|key| !key.is_tombstone()).cloned(),
         }
     }
 
     /// The keys, with every change that was committed before the call.
-    pub async fn current(&self) -> Arc<ScopedKeys> {
+    pub async fn current(&self) -> ScopedKeys {
+        let mut keys = ScopedKeys::clone(&*self.catch_up().await);
+        keys.retain(|_, key| !key.is_tombstone());
+        keys
+    }
+
+    /// The same, with the tombstones.
+    async fn catch_up(&self) -> Arc<ScopedKeys> {
         let now = Some(Instant::now());
         self.wants_renewal.notify_one();
         let _ = self.lease.subscribe().wait_for(|&began| began >= now).await;
@@ -140,7 +147,7 @@ impl KeyRing {
     /// Waits until most stores have the live map on disk. If every node loses its folder, the next
     /// first map takes its keys from them.
     async fn save_at_stores(&self) {
-        self.current().await;
+        self.catch_up().await;
         let network = &self.discovery.network;
         let save = &SaveMap(self.discovery.map.get());
         let save_at = |store| async move {
@@ -158,7 +165,7 @@ impl ChangeKeys {
     fn apply(self, keys: &mut Arc<ScopedKeys>) -> Result<()> {
         let mut changed = ScopedKeys::clone(keys);
         match self {
-            ChangeKeys::Remove(hash) => _ = changed.remove(&hash),
+            ChangeKeys::Remove(hash) => _ = changed.insert(hash, ScopedKey::tombstone().into()),
             ChangeKeys::Add { hash, key, now_micros } => {
                 changed.retain(|&other, it| other != hash && !it.has_expired(now_micros));
                 if changed.values().any(|other| other.name == key.name) {

@@ -173,18 +173,26 @@ impl Witnesses {
         hearing: &Hearing,
         own: &ClusterMap,
     ) -> Option<Vec<(String, Arc<ClusterMap>)>> {
-        let fetch = async |(address, testimony): &(String, Testimony)| {
-            let callee = Some(Member::id(&testimony.process.member));
-            let map = Network::call_as_client(self.network.cluster(), address, callee, &GetMapCopy);
-            Some((address.clone(), map.await.ok()?))
-        };
         let others = hearing.testimonies().filter(|(_, it)| !own.descends_from(it.map));
-        join_all(others.map(fetch)).await.into_iter().collect()
+        maps_of(&self.network, others.collect()).await
     }
 }
 
+/// The maps of these witnesses, each with its address, unless one of them does not show its map.
+pub async fn maps_of(
+    network: &Network,
+    witnesses: Vec<&(String, Testimony)>,
+) -> Option<Vec<(String, Arc<ClusterMap>)>> {
+    let fetch = async |(address, testimony): &(String, Testimony)| {
+        let callee = Some(Member::id(&testimony.process.member));
+        let map = Network::call_as_client(network.cluster(), address, callee, &GetMapCopy);
+        Some((address.clone(), map.await.ok()?))
+    };
+    join_all(witnesses.into_iter().map(fetch)).await.into_iter().collect()
+}
+
 impl Hearing {
-    fn testimonies(&self) -> impl Iterator<Item = &(String, Testimony)> {
+    pub fn testimonies(&self) -> impl Iterator<Item = &(String, Testimony)> {
         self.servers.iter().flat_map(|server| &server.testimonies)
     }
 

@@ -21,7 +21,7 @@ pub type ScopedKeys = BTreeMap<KeyHash, Arc<ScopedKey>>;
 pub struct KeyHash([u8; 32]);
 
 /// What the holder of a key may do.
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ScopedKey {
     /// What operators call it. No two keys have the same.
     pub name: String,
@@ -66,6 +66,16 @@ impl KeyHash {
 }
 
 impl ScopedKey {
+    /// What takes the place of a key that is revoked.
+    pub fn tombstone() -> ScopedKey {
+        ScopedKey { expires_at_micros: Some(i64::MIN), ..ScopedKey::default() }
+    }
+
+    /// Whether it stands for a key that was revoked.
+    pub fn is_tombstone(&self) -> bool {
+        self.has_expired(i64::MIN)
+    }
+
     /// Whether it no longer works at that time.
     pub fn has_expired(&self, now_micros: i64) -> bool {
         self.expires_at_micros.is_some_and(|end| now_micros >= end)

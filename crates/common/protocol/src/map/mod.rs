@@ -62,7 +62,7 @@ pub struct ClusterMap {
     pub record: DatabaseRecord,
     /// The version of the protocol that the last rolling upgrade reached, or 0. It never falls.
     pub raised_protocol_version: u16,
-    /// The keys that operators have issued.
+    /// The keys that operators have issued. Those that were revoked stay until another is issued.
     pub keys: Arc<ScopedKeys>,
 }
 
@@ -87,7 +87,8 @@ pub struct IndexRouting {
 pub struct BootId(pub u64);
 
 impl ClusterMap {
-    /// Whether this is the placeholder that a process has before it has seen a map.
+    /// Whether this is the placeholder that a process has before it has seen a map. That of a
+    /// restored database has the keys and the settings of its backup.
     pub fn is_placeholder(&self) -> bool {
         self.version == 0
     }
@@ -95,6 +96,17 @@ impl ClusterMap {
     /// The newest version of the protocol that every member is known to speak, even if it is down.
     pub fn protocol_version(&self) -> u16 {
         self.raised_protocol_version.max(*PROTOCOL_VERSIONS.start())
+    }
+
+    /// Takes from a database's copy of another map what operators have made, and nothing can compute
+    /// again. A map that has ever had a key keeps its own, so that no revocation is undone.
+    pub fn inherit(&mut self, other: &ClusterMap) {
+        if self.keys.is_empty() {
+            self.keys = other.keys.clone();
+        }
+        if self.settings == PlacementSettings::default() {
+            self.settings = other.settings;
+        }
     }
 
     /// The nodes of the roster, by name.
