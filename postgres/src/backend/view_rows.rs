@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use snapdex_link::MAX_ROW_BYTES;
-use snapdex_schema::joins::{self, JoinKind, TableRow};
+use snapdex_schema::joins::{self, JoinKind, Joins, TableRow};
 use snapdex_schema::{ErrorKind, Key, Result, Row, Value};
 
 use crate::index_projection::{ViewProjection, ViewTable};
@@ -82,11 +82,12 @@ impl ViewRows {
 
     fn encode(&self, table: &Table, (own_routing, row): RoutedRow) -> Result<Option<(Value, Row)>> {
         match self.view.joins().encode(&self.view.mapping, self.id, &row)? {
-            Some((_, stored)) if stored.size_bytes() > MAX_ROW_BYTES => Err(ErrorKind::Invalid
-                .because(format!(
+            Some((_, stored)) if Joins::row_bytes(&stored) > MAX_ROW_BYTES => {
+                Err(ErrorKind::Invalid.because(format!(
                     "a row of \"{}\" gives an indexed view more than {MAX_ROW_BYTES} bytes",
                     table.name()
-                ))),
+                )))
+            }
             stored => Ok(stored.map(|(routing, row)| (own_routing.unwrap_or(routing), row))),
         }
     }

@@ -125,7 +125,7 @@ pub fn admit(definition: &IndexDefinition, row: &Row) -> Result<()> {
     let mapping = definition.stream_mapping();
     let problem = if !mapping.fits(row) {
         "does not fit the mapping".into()
-    } else if row.size_bytes() > MAX_ROW_BYTES {
+    } else if definition.row_bytes(row) > MAX_ROW_BYTES {
         format!("has more than {MAX_ROW_BYTES} bytes in its mapped columns")
     } else if Document::new(mapping, row).has_more_tokens_than(Document::MAX_TOKENS) {
         format!(

@@ -52,15 +52,19 @@ impl Value {
 
     /// About how much memory the value takes.
     pub fn size_bytes(&self) -> usize {
-        size_of::<Value>()
-            + match self {
-                Value::Text(text) | Value::Json(text) => text.len(),
-                Value::Texts(texts) => texts
-                    .iter()
-                    .map(|text| size_of::<String>() + text.as_ref().map_or(0, String::len))
-                    .sum(),
-                _ => 0,
-            }
+        size_of::<Value>() + self.content_bytes()
+    }
+
+    /// The part of that which its texts take.
+    pub fn content_bytes(&self) -> usize {
+        match self {
+            Value::Text(text) | Value::Json(text) => text.len(),
+            Value::Texts(texts) => texts
+                .iter()
+                .map(|text| size_of::<String>() + text.as_ref().map_or(0, String::len))
+                .sum(),
+            _ => 0,
+        }
     }
 }
 

@@ -40,8 +40,8 @@ pub enum CatchUpError {
     InvalidDocument(String),
     /// In an index of a view, the snapshot sees a document that is too large. This is its `_id`.
     #[error(
-        "the view's document [{0}] has rows of more than {mib} MiB in all, or too many tokens; delete \
-         some of the rows that it gathers, or leave it out of the view, and searches will work again",
+        "the view's document [{0}] or its rows have more than {mib} MiB in all, or too many tokens; \
+         delete some of the rows that it gathers, or leave it out of the view, and searches will work again",
         mib = Joins::MAX_DOCUMENT_BYTES >> 20
     )]
     OversizedDocument(String),

@@ -8,6 +8,7 @@
 //! ```
 
 mod jobs;
+mod slices;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -17,7 +18,7 @@ use snapdex_schema::Mapping;
 use snapdex_segment::{Part, SegmentWriter, Tail, View};
 
 use crate::apply::LongStepRunner;
-use crate::assembly::Assembler;
+use crate::assembly::{Assembler, BackfillQueue};
 use crate::catch_up_forecast::CatchUpForecast;
 use crate::checkpoint::{Checkpoint, Manifest};
 use crate::error::{FeedGap, IndexError, Result};
@@ -36,6 +37,7 @@ pub struct Replica {
     /// One for each [`PartSet`].
     segment_writers: Vec<Arc<SegmentWriter>>,
     assembler: Option<Assembler>,
+    backfill_queue: BackfillQueue,
     policy: MergePolicy,
     state: ReplicaState,
     log_index: u64,
@@ -124,6 +126,7 @@ impl Replica {
         let mut replica = Replica {
             segment_writers: segment_writers(&mapping),
             assembler: Assembler::of(&mapping, &mut state),
+            backfill_queue: BackfillQueue::default(),
             mapping,
             policy: MergePolicy::default(),
             state,
@@ -246,18 +249,32 @@ impl Replica {
 
     /// Applies an entry of the Raft log, which need not hold a batch. Changes that were applied
     /// before, that follow a gap, or that come from a superseded incarnation are skipped.
+    ///
+    /// A view's backfill may be left for [`continue_assembly`](Self::continue_assembly) to finish.
     pub fn apply(&mut self, log_index: u64, batch: Option<ChangeBatch>) {
-        if log_index <= self.log_index {
+        if log_index <= self.backfill_queue.last_index().unwrap_or(self.log_index) {
+            return;
+        }
+        if self.assembler.is_some() && self.backfill_queue.takes(batch.as_ref()) {
+            let begins_now = self.takes_entries();
+            self.backfill_queue.push(log_index, batch);
+            if begins_now {
+                self.continue_backfill();
+            }
             return;
         }
         self.log_index = log_index;
         if let Some(batch) = batch {
-            self.replace_full_tails();
-            self.policy.note_changes(batch.changes.len(), self.state.progress.is_building());
-            let changes = self.state.progress.streams.admit(batch);
-            self.state.take(changes, self.assembler.as_mut());
+            self.take_changes(batch);
             self.resolve();
         }
+    }
+
+    fn take_changes(&mut self, batch: ChangeBatch) {
+        self.replace_full_tails();
+        self.policy.note_changes(batch.changes.len(), self.state.progress.is_building());
+        let changes = self.state.progress.streams.admit(batch);
+        self.state.take(changes, self.assembler.as_mut());
     }
 
     /// Applies a batch of the feed, which may overlap earlier batches, and may include or omit the
@@ -290,29 +307,9 @@ impl Replica {
         Ok(())
     }
 
-    /// Whether the feed waits for [`continue_assembly`](Self::continue_assembly), because a commit to a
-    /// view's tables affects more documents than one call assembles.
-    pub fn is_assembling(&self) -> bool {
-        self.assembler.as_ref().is_some_and(Assembler::is_unfinished)
-    }
-
-    /// Applies the feed's events as far as a few milliseconds of assembling documents allow.
-    pub fn continue_assembly(&mut self) {
-        if let Some(assembler) = &mut self.assembler {
-            assembler.begin_slice(self.state.limits.assembly_slice_rows);
-        }
-        self.state.resolve(&mut self.outcomes, self.assembler.as_mut(), &self.run_long);
-        if let Some(assembler) = &mut self.assembler {
-            self.policy.note_changes(std::mem::take(&mut assembler.assembled_keys), false);
-            self.replace_full_tails();
-        }
-    }
-
-    /// Applies what it can of the feed. The log must not wait for a slice of assembly at each entry.
-    fn resolve(&mut self) {
-        if !self.is_assembling() {
-            self.continue_assembly();
-        }
+    /// Whether the node should give it more of the log now.
+    pub fn takes_entries(&self) -> bool {
+        self.backfill_queue.is_empty() && !self.is_backlogged()
     }
 
     /// Whether so much is unsealed that the node should apply no more until a checkpoint finishes.

@@ -4,6 +4,8 @@ mod changes;
 mod concurrent;
 mod failover;
 mod forms;
+mod limits;
+mod memory;
 mod privileges;
 
 use anyhow::{Result, ensure};

@@ -83,6 +83,9 @@ pub struct ChangeStream {
     /// only under the lock of `waiters`.
     voided: watch::Sender<()>,
     advanced_at: Mutex<Instant>,
+    /// When the leader last reported having applied more. One batch of a view's backfill can make so
+    /// many documents that its answer takes minutes.
+    applied_at: Mutex<Instant>,
     /// Whether a writer has waited for [`BLOCKED_WRITER_DELAY`] since this was last asked.
     has_blocked_writer: AtomicBool,
     outage: OutageDetector,
@@ -139,6 +142,7 @@ impl ChangeStream {
             waiters: Mutex::default(),
             voided: watch::Sender::default(),
             advanced_at: Mutex::new(Instant::now()),
+            applied_at: Mutex::new(Instant::now()),
             has_blocked_writer: AtomicBool::new(false),
             outage: OutageDetector::default(),
         }
@@ -306,7 +310,8 @@ impl ChangeStream {
     async fn wait_while_advancing(&self, mut woken: oneshot::Receiver<()>) -> bool {
         let mut deadline = Instant::now() + PROGRESS_TIMEOUT;
         while timeout_at(deadline, &mut woken).await.is_err() {
-            deadline = *self.advanced_at.lock() + PROGRESS_TIMEOUT;
+            let advanced_at = *self.advanced_at.lock();
+            deadline = advanced_at.max(*self.applied_at.lock()) + PROGRESS_TIMEOUT;
             if deadline <= Instant::now() {
                 return false;
             }
@@ -343,7 +348,10 @@ impl ChangeStream {
 
     /// Records what the shard's replicas have reported. Call it about once per second.
     pub fn record_replication(&self, replicated: ReplicationProgress) {
-        self.replicated.send_replace(replicated);
+        let before = self.replicated.send_replace(replicated);
+        if before.at_leader.is_some() && replicated.at_leader > before.at_leader {
+            *self.applied_at.lock() = Instant::now();
+        }
     }
 
     /// Whether the stream has ended because the shard lacks changes that cannot be sent again.
@@ -545,3 +553,6 @@ impl ChangeStream {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -25,6 +25,10 @@ pub trait RowFinder {
 
     /// The rows at `address`, in any order.
     fn find(&mut self, address: &RowAddress) -> Result<Vec<Rc<TableRow>>, Self::Error>;
+
+    /// Accounts for about this many more bytes of the document, before they are made. A value that
+    /// each element of an array repeats makes a document far larger than its rows.
+    fn reserve(&mut self, bytes: usize) -> Result<(), Self::Error>;
 }
 
 /// One row of a join's result: for each table, its row, if it has been joined and has one.
@@ -61,6 +65,23 @@ impl Joins {
         self.columns.iter().map(|column| evaluate(column, table, row)).collect()
     }
 
+    /// The values that `expression` can take from no row at all, each with only one default in it.
+    pub(super) fn defaults(&self, expression: &Expression) -> Vec<Value> {
+        match expression {
+            Expression::Value(it) => vec![self.value(*it, &vec![None; self.tables.len()]).clone()],
+            Expression::Object(members) => {
+                let each = members.iter().flat_map(|(name, it)| {
+                    self.defaults(it).into_iter().map(move |value| object([(name, value)]))
+                });
+                each.collect()
+            }
+            Expression::Array(it) => {
+                let elements = self.defaults(&it.element).into_iter();
+                elements.map(|value| array(it, vec![value])).chain([it.if_empty.clone()]).collect()
+            }
+        }
+    }
+
     /// Adds to `tuple` a row of `table`, or the lack of one, and then all that is looked up from it.
     /// Returns whether the joins and conditions keep the tuple.
     fn extend<F: RowFinder>(
@@ -95,13 +116,25 @@ impl Joins {
         finder: &mut F,
     ) -> Result<Value, F::Error> {
         Ok(match expression {
-            Expression::Value(value) => self.value(*value, tuple).clone(),
+            Expression::Value(value) => {
+                let value = self.value(*value, tuple);
+                finder.reserve(value.content_bytes())?;
+                value.clone()
+            }
             Expression::Object(members) => {
+                let member_bytes = |(name, _): &(String, _)| name.len() + r#""": , "#.len();
+                finder.reserve(members.iter().map(member_bytes).sum())?;
                 let values =
                     members.iter().map(|(name, it)| Ok((name, self.evaluate(it, tuple, finder)?)));
                 object(values.collect::<Result<Vec<_>, F::Error>>()?)
             }
-            Expression::Array(it) => array(it, self.elements(it, tuple, finder)?),
+            Expression::Array(it) => {
+                let elements = self.elements(it, tuple, finder)?;
+                if elements.is_empty() {
+                    finder.reserve(it.if_empty.content_bytes())?;
+                }
+                array(it, elements)
+            }
         })
     }
 
@@ -187,7 +220,12 @@ fn array(array: &ArrayExpression, elements: Vec<Value>) -> Value {
     if elements.is_empty() {
         array.if_empty.clone()
     } else if array.is_json {
-        Value::Json(format!("[{}]", Vec::from_iter(elements.iter().map(json_of)).join(", ")))
+        let mut json = String::with_capacity(elements.iter().map(|it| json_of(it).len() + 2).sum());
+        for element in elements {
+            json += if json.is_empty() { "[" } else { ", " };
+            json += json_of(&element);
+        }
+        Value::Json(json + "]")
     } else {
         let text = |element| if let Value::Text(text) = element { Some(text) } else { None };
         Value::Texts(elements.into_iter().map(text).collect())

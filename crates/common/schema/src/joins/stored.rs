@@ -51,7 +51,7 @@ impl Joins {
     pub const JOIN_KEYS_FIELD: FieldId = FieldId(0);
     /// The field whose text [`Joins::decode`] reads.
     pub const ROW_FIELD: FieldId = FieldId(1);
-    /// The most that the stored rows of one document may hold.
+    /// The most that one document may hold, and the most that its rows may hold together.
     pub const MAX_DOCUMENT_BYTES: usize = 32 << 20;
 
     /// The mapping of the stored rows, which is the same for every view.
@@ -107,6 +107,19 @@ impl Joins {
         postcard::from_bytes(&bytes).ok()
     }
 
+    /// The size of the row in that text, in which each byte beyond ASCII takes two.
+    pub fn decoded_bytes(text: &str) -> usize {
+        text.chars().count()
+    }
+
+    /// The same, for the whole stored form of a row.
+    pub fn row_bytes(stored: &Row) -> usize {
+        match stored.values.last() {
+            Some(Value::Json(text)) => Joins::decoded_bytes(text),
+            _ => stored.size_bytes(),
+        }
+    }
+
     /// The table of the row with this stored key.
     pub fn table_of(key: &Key) -> Option<TableId> {
         let Key::Text(key) = key else { return None };
@@ -142,6 +155,11 @@ impl IndexDefinition {
     /// The mapping of the rows in its streams.
     pub fn stream_mapping(&self) -> &Mapping {
         if self.mapping.joins.is_some() { Joins::stored_mapping() } else { &self.mapping }
+    }
+
+    /// The size of a row of its streams, as it counts against the limit on rows.
+    pub fn row_bytes(&self, row: &Row) -> usize {
+        if self.mapping.joins.is_some() { Joins::row_bytes(row) } else { row.size_bytes() }
     }
 
     /// Whether the row with this key in its streams may be joined to a root in any shard.

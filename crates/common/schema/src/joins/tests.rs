@@ -17,6 +17,10 @@ impl RowFinder for Children {
     fn find(&mut self, address: &RowAddress) -> Result<Vec<Rc<TableRow>>, AmbiguousJoin> {
         Ok(if matches!(address, RowAddress::Term(_)) { self.0.clone() } else { Vec::new() })
     }
+
+    fn reserve(&mut self, _: usize) -> Result<(), AmbiguousJoin> {
+        Ok(())
+    }
 }
 
 fn mapping() -> Mapping {

@@ -1,7 +1,7 @@
 //! Checks that joins form a tree, and that expressions read only the tables in their scope.
 
 use super::{Expression, JoinKind, Joins, TableId, TableRow};
-use crate::{ErrorKind, FieldType, Mapping, Result, Value};
+use crate::{Document, ErrorKind, FieldType, Key, Mapping, Result, Row, Value};
 
 impl Joins {
     /// Fails unless these joins can make the documents of `mapping`.
@@ -32,8 +32,20 @@ impl Joins {
                 "the view's column [{}] reads a table outside its subquery",
                 column.name
             ))),
-            None => Ok(()),
+            None => self.expect_exact_defaults(mapping),
         }
+    }
+
+    /// No write is checked for the values that stand in for missing rows.
+    fn expect_exact_defaults(&self, mapping: &Mapping) -> Result<()> {
+        for (at, column) in self.columns.iter().enumerate() {
+            let mut row = Row { key: Key::Int(0), values: vec![Value::Null; self.columns.len()] };
+            for default in self.defaults(column) {
+                row.values[at] = default;
+                Document::new(mapping, &row).expect_exact()?;
+            }
+        }
+        Ok(())
     }
 
     /// Whether each value that `row` gives to an array or an object is of the type that it takes.

@@ -17,7 +17,7 @@ use super::AssemblyError;
 use super::document_batch::DocumentBatch;
 use super::stored_rows::StoredRows;
 
-const BATCH_ROWS: usize = 128;
+const BATCH_WORK: usize = 128;
 
 /// The work that is left, which is done a batch at a time.
 pub struct AffectedRoots {
@@ -48,15 +48,15 @@ impl AffectedRoots {
         self.pending.is_empty()
     }
 
-    /// Goes on until it has read about `max_rows` rows, or a batch is full.
+    /// Goes on until it has done about that much [work](StoredRows::work), or a batch is full.
     pub fn next_batch(
         &mut self,
         mapping: &Mapping,
-        max_rows: usize,
+        max_work: usize,
     ) -> Result<DocumentBatch, AssemblyError> {
         let mut rows = StoredRows::new(mapping, &self.views);
         let mut batch = DocumentBatch::default();
-        while rows.rows_read < max_rows.min(BATCH_ROWS)
+        while rows.work() < max_work.min(BATCH_WORK)
             && let Some((place, docs)) = self.pending.last_mut()
         {
             let place = *place;
@@ -91,6 +91,6 @@ impl AffectedRoots {
                 batch.keys.push(row.key.clone());
             }
         }
-        Ok(DocumentBatch { rows_read: rows.rows_read, ..batch })
+        Ok(DocumentBatch { rows_read: rows.rows_read, work: rows.work(), ..batch })
     }
 }

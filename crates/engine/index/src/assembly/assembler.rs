@@ -35,11 +35,13 @@ pub struct Assembler {
     unfinished: Option<CommitRun>,
     /// Those up to here have their documents.
     prepared: Position,
-    /// How many more rows the current slice may read.
+    /// How much more [work](StoredRows::work) the current slice may do.
     slice_rows: usize,
     has_backfilled_roots: bool,
     /// How many keys it has assembled since this was last reset.
     pub assembled_keys: usize,
+    /// How much [work](StoredRows::work) the backfill has taken since this was last reset.
+    pub backfill_work: usize,
 }
 
 impl Assembler {
@@ -53,6 +55,7 @@ impl Assembler {
             slice_rows: 0,
             has_backfilled_roots: !state.assembled_parts.is_empty(),
             assembled_keys: 0,
+            backfill_work: 0,
         };
         assembler.abandon(state);
         Some(assembler)
@@ -86,6 +89,7 @@ impl Assembler {
                 self.has_backfilled_roots = true;
                 let mut batch = DocumentBatch::default();
                 rows.assemble(Rc::new(row), &mut batch).map_err(|it| it.to_string())?;
+                self.backfill_work += rows.work();
                 if !batch.oversized.is_empty() {
                     self.record_sizes(state, &batch, Position(0));
                 }
@@ -141,7 +145,7 @@ impl Assembler {
         let stamp = Stamp { writer, command: Command(0) };
         while self.slice_rows > 0 && !roots.is_done() {
             let batch = roots.next_batch(&self.mapping, self.slice_rows)?;
-            self.slice_rows = self.slice_rows.saturating_sub(batch.rows_read);
+            self.slice_rows = self.slice_rows.saturating_sub(batch.work);
             self.assembled_keys += batch.keys.len();
             self.record_sizes(state, &batch, position);
             let tail = state.tail_mut(PartSet::Assembled);

@@ -12,4 +12,6 @@ pub struct DocumentBatch {
     /// Those of the keys whose documents are too large, and so are not among those.
     pub oversized: Vec<Key>,
     pub rows_read: usize,
+    /// See [`StoredRows::work`](super::stored_rows::StoredRows::work).
+    pub work: usize,
 }

@@ -15,6 +15,7 @@
 
 mod affected_roots;
 mod assembler;
+mod backfill_queue;
 mod commit_run;
 mod document_batch;
 mod overlay;
@@ -26,6 +27,7 @@ use snapdex_schema::joins::AmbiguousJoin;
 use snapdex_segment::{Doc, ReadError, View};
 
 pub use self::assembler::Assembler;
+pub use self::backfill_queue::BackfillQueue;
 pub use self::overlay::DocumentOverlays;
 pub use self::oversized::OversizedDocuments;
 use crate::commit_replay::PREFETCHED_KEYS;
@@ -35,6 +37,8 @@ use crate::commit_replay::PREFETCHED_KEYS;
 pub enum AssemblyError {
     #[error("a row of one of the view's tables does not fit the mapping")]
     Malformed,
+    #[error("a document is too large")]
+    Oversized,
     #[error(transparent)]
     Ambiguous(#[from] AmbiguousJoin),
     #[error("a document could not be assembled, because {0}")]

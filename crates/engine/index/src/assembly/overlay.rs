@@ -260,7 +260,9 @@ impl From<AssemblyError> for CatchUpError {
         match error {
             AssemblyError::Unreadable(error) => error.into(),
             AssemblyError::Ambiguous(error) => CatchUpError::AmbiguousJoin(error),
-            AssemblyError::Malformed => CatchUpError::InvalidDocument(error.to_string()),
+            AssemblyError::Malformed | AssemblyError::Oversized => {
+                CatchUpError::InvalidDocument(error.to_string())
+            }
         }
     }
 }

@@ -3,21 +3,29 @@
 use std::rc::Rc;
 
 use snapdex_schema::joins::{Joins, RowAddress, RowFinder, TableId, TableRow};
-use snapdex_schema::{Document, Mapping};
+use snapdex_schema::{Document, Mapping, Row};
 use snapdex_segment::{BorrowedValue, Doc, PartReader, ReadError, View};
 
 use super::AssemblyError;
 use super::document_batch::DocumentBatch;
 
+/// Reading or making this many bytes counts as the work of one row.
+const BYTES_PER_ROW_OF_WORK: usize = 1024;
+
 /// The rows that some views show. It pins the blocks that it reads, so it is for a few documents.
 pub struct StoredRows<'a> {
     pub joins: &'a Joins,
-    /// How many it has read, as a measure of work.
+    /// How many it has read.
     pub rows_read: usize,
+    /// The size of those, and of the documents that it has made.
+    total_bytes: usize,
     mapping: &'a Mapping,
     views: &'a [View],
     readers: Vec<PartReader<'a>>,
     buffer: Vec<u8>,
+    /// The size of the rows that have been joined to the present root.
+    joined_bytes: usize,
+    /// The size of its document so far.
     document_bytes: usize,
 }
 
@@ -31,14 +39,28 @@ impl<'a> StoredRows<'a> {
             mapping,
             readers: views.iter().map(|view| view.part().reader()).collect(),
             buffer: Vec::new(),
+            total_bytes: 0,
+            joined_bytes: 0,
             document_bytes: 0,
         }
     }
 
+    /// What it has done, in rows. Large rows and documents count as many, so that a limit on this
+    /// bounds memory as well as time.
+    pub fn work(&self) -> usize {
+        self.rows_read + self.total_bytes / BYTES_PER_ROW_OF_WORK
+    }
+
     /// Reads a row of the view with this index, which need not be visible.
     pub fn read(&mut self, place: usize, doc: Doc) -> Result<(TableId, TableRow), AssemblyError> {
+        let cells = self.readers[place].cells(Joins::ROW_FIELD);
+        let BorrowedValue::Text(text) = cells.get(doc, &mut self.buffer)? else {
+            return Err(AssemblyError::Malformed);
+        };
         self.rows_read += 1;
-        decode(&self.readers[place], doc, &mut self.buffer)
+        self.total_bytes += text.len();
+        self.joined_bytes += Joins::decoded_bytes(&text);
+        Joins::decode(&text).ok_or(AssemblyError::Malformed)
     }
 
     /// The visible rows at `address`, by the indexes of their views.
@@ -70,50 +92,45 @@ impl<'a> StoredRows<'a> {
         root: Rc<TableRow>,
         batch: &mut DocumentBatch,
     ) -> Result<(), AssemblyError> {
-        self.document_bytes = 0;
-        let document = self.joins.assemble(root.clone(), self)?;
-        let has_too_many_tokens =
-            |row| Document::new(self.mapping, row).has_more_tokens_than(Document::MAX_TOKENS);
-        if self.document_bytes > Joins::MAX_DOCUMENT_BYTES
-            || document.iter().any(has_too_many_tokens)
-        {
-            batch.oversized.push(root.key.clone());
-        } else if document.iter().all(|row| self.mapping.fits(row)) {
-            batch.documents.extend(document);
-        } else {
-            return Err(AssemblyError::Malformed);
+        match self.document(root.clone()) {
+            Err(AssemblyError::Oversized) => batch.oversized.push(root.key.clone()),
+            document => batch.documents.extend(document?),
         }
         Ok(())
+    }
+
+    fn document(&mut self, root: Rc<TableRow>) -> Result<Option<Row>, AssemblyError> {
+        self.joined_bytes = 0;
+        self.document_bytes = 0;
+        let Some(row) = self.joins.assemble(root, self)? else { return Ok(None) };
+        if Document::new(self.mapping, &row).has_more_tokens_than(Document::MAX_TOKENS) {
+            return Err(AssemblyError::Oversized);
+        }
+        if self.mapping.fits(&row) { Ok(Some(row)) } else { Err(AssemblyError::Malformed) }
     }
 }
 
 impl RowFinder for StoredRows<'_> {
     type Error = AssemblyError;
 
-    /// Stops reading once the document is too large, which `assemble` then reports.
     fn find(&mut self, address: &RowAddress) -> Result<Vec<Rc<TableRow>>, AssemblyError> {
         let mut rows = Vec::new();
         for (place, docs) in self.locate(address)? {
             for doc in docs {
-                if self.document_bytes > Joins::MAX_DOCUMENT_BYTES {
-                    break;
-                }
-                rows.push(Rc::new(decode(&self.readers[place], doc, &mut self.buffer)?.1));
-                self.document_bytes += self.buffer.len();
+                rows.push(Rc::new(self.read(place, doc)?.1));
+                expect_within_limit(self.joined_bytes)?;
             }
         }
-        self.rows_read += rows.len();
         Ok(rows)
+    }
+
+    fn reserve(&mut self, bytes: usize) -> Result<(), AssemblyError> {
+        self.total_bytes += bytes;
+        self.document_bytes += bytes;
+        expect_within_limit(self.document_bytes)
     }
 }
 
-fn decode(
-    part: &PartReader,
-    doc: Doc,
-    buffer: &mut Vec<u8>,
-) -> Result<(TableId, TableRow), AssemblyError> {
-    match part.cells(Joins::ROW_FIELD).get(doc, buffer)? {
-        BorrowedValue::Text(text) => Joins::decode(&text).ok_or(AssemblyError::Malformed),
-        BorrowedValue::Plain(_) | BorrowedValue::Array(_) => Err(AssemblyError::Malformed),
-    }
+fn expect_within_limit(bytes: usize) -> Result<(), AssemblyError> {
+    if bytes > Joins::MAX_DOCUMENT_BYTES { Err(AssemblyError::Oversized) } else { Ok(()) }
 }

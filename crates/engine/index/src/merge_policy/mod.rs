@@ -53,7 +53,7 @@ pub struct ReplicaSizeThresholds {
     pub cached_writers: usize,
     /// With this many outcomes waiting for the stream, the replica takes no more of the feed.
     pub queued_outcomes: usize,
-    /// How many of a view's rows one slice of assembly reads.
+    /// How many of a view's rows one slice of assembly reads. Large ones count as several.
     pub assembly_slice_rows: usize,
     /// A search is refused if assembling documents for it alone would read more rows than this.
     pub overlay_rows: usize,

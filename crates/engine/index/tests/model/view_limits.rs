@@ -42,6 +42,7 @@ impl Shop {
         let dir = TempDir::new().unwrap();
         let mut shop = Shop { replica: Relation::View.open(dir.path(), Position(0)), dir };
         shop.send(rows.into_iter().map(Change::Backfill).collect());
+        finish_assembly(&mut shop.replica);
         shop.send(vec![Change::BackfillComplete(Snapshot::at(Position(0)))]);
         shop
     }
@@ -152,11 +153,13 @@ fn only_the_snapshots_that_see_an_oversized_document_are_refused() {
     finish_assembly(&mut shop.replica);
     assert_eq!(shop.count(&within(third.clone(), 2), "old"), oversized);
     shop.feed([FeedEvent::Commit(third)]);
+    finish_assembly(&mut shop.replica);
     let unrelated = shop.write(row(LISTINGS, 5, "retitled"), true);
     assert_eq!(shop.count(&within(unrelated, 3), "old"), oversized);
     let remedy = shop.write(row(VARIANTS, 1, "1"), true);
     assert_eq!(shop.count(&within(remedy.clone(), 3), "old"), Ok(LISTING_COUNT));
     shop.feed([FeedEvent::Commit(remedy)]);
+    finish_assembly(&mut shop.replica);
 
     let checkpoint = shop.replica.start_checkpoint().unwrap();
     shop.replica.finish(checkpoint.run()).unwrap();
@@ -171,6 +174,7 @@ fn a_document_that_the_backfill_finds_oversized_appears_once_it_is_smaller() {
     let mut shop = Shop::built_from((1..=3).map(large_variant).chain(rest));
     let remedy = shop.write(row(VARIANTS, 1, "1"), true);
     shop.feed([FeedEvent::Commit(remedy)]);
+    finish_assembly(&mut shop.replica);
     let counts = [0, 1].map(|at| shop.count(&Snapshot::at(Position(at)), "old"));
     assert_eq!(counts, [Err(CatchUpError::OversizedDocument("0".into())), Ok(1)]);
 }

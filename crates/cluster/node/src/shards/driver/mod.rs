@@ -184,7 +184,7 @@ impl ReplicaDriver {
             let waits_for_feed = self.waits_for_feed();
             let received = self.replica.cursor();
             let (is_reading, is_awaited) = (reading.is_some(), cleanup_wanted.borrow().is_some());
-            let takes_log = !self.replica.is_backlogged() && !waits_for_feed;
+            let takes_log = self.replica.takes_entries() && !waits_for_feed;
             let assembles = self.replica.is_assembling() && !self.replica.is_backlogged();
             let input = async {
                 linger.over(|| !inbox.is_empty()).await;
@@ -268,7 +268,7 @@ impl ReplicaDriver {
             if bytes >= TURN_BYTES {
                 self.waker.wake();
             }
-            let takes_log = bytes < TURN_BYTES && !self.replica.is_backlogged();
+            let takes_log = bytes < TURN_BYTES && self.replica.takes_entries();
             let events = takes_log.then_some(&mut *events);
             let received = self.replica.cursor();
             next = next_input(events, inbox.as_deref_mut(), received).now_or_never();
@@ -419,7 +419,7 @@ impl ReplicaDriver {
                     }
                     break;
                 }
-                event = events.next(), if !self.replica.is_backlogged() => self.take(event).await?,
+                event = events.next(), if self.replica.takes_entries() => self.take(event).await?,
             }
             self.publish();
         }

@@ -1,0 +1,60 @@
+//! Paces the assembly of a view's documents.
+//!
+//! A small commit or entry can make gigabytes of documents. So they are made a slice at a time, and
+//! the node asks for the next slice only while the tails have room.
+
+use super::Replica;
+use crate::assembly::Assembler;
+
+impl Replica {
+    /// Whether the feed or the log waits for [`continue_assembly`](Self::continue_assembly), because a
+    /// commit or a backfill makes more documents than one call assembles.
+    pub fn is_assembling(&self) -> bool {
+        !self.backfill_queue.is_empty() || self.has_unfinished_commit()
+    }
+
+    fn has_unfinished_commit(&self) -> bool {
+        self.assembler.as_ref().is_some_and(Assembler::is_unfinished)
+    }
+
+    /// Goes on as far as a few milliseconds of assembling documents allow.
+    pub fn continue_assembly(&mut self) {
+        match self.backfill_queue.is_empty() {
+            true => self.apply_feed(self.state.limits.assembly_slice_rows),
+            false => self.continue_backfill(),
+        }
+    }
+
+    pub(super) fn continue_backfill(&mut self) {
+        let mut work = 0;
+        while work < self.state.limits.assembly_slice_rows
+            && let Some(step) = self.backfill_queue.pop()
+        {
+            if let Some(batch) = step.batch {
+                self.take_changes(batch);
+            }
+            self.log_index = step.completes.unwrap_or(self.log_index);
+            work += self.assembler.as_mut().map_or(0, |it| std::mem::take(&mut it.backfill_work));
+        }
+        self.resolve();
+    }
+
+    /// Applies what it can of the feed. The log must not wait for a slice of assembly at each entry.
+    pub(super) fn resolve(&mut self) {
+        if !self.has_unfinished_commit() {
+            let must_wait = self.assembler.is_some() && self.is_backlogged();
+            self.apply_feed(if must_wait { 0 } else { self.state.limits.assembly_slice_rows });
+        }
+    }
+
+    fn apply_feed(&mut self, slice_rows: usize) {
+        if let Some(assembler) = &mut self.assembler {
+            assembler.begin_slice(slice_rows);
+        }
+        self.state.resolve(&mut self.outcomes, self.assembler.as_mut(), &self.run_long);
+        if let Some(assembler) = &mut self.assembler {
+            self.policy.note_changes(std::mem::take(&mut assembler.assembled_keys), false);
+            self.replace_full_tails();
+        }
+    }
+}

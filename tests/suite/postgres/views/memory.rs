@@ -1,0 +1,66 @@
+//! Small rows can make very large documents, or very many large ones. No node runs out of memory.
+
+use anyhow::{Result, ensure};
+use snapdex_tests::{Cluster, Sql, wait_for};
+
+use super::create_indexed_view;
+use crate::hostile::peak_memory_mib;
+use crate::postgres::assert_fails;
+
+const MEMORY_MIB: u64 = 256;
+const WITH_TERMS: &str =
+    "SELECT l.id, s.terms FROM listings l JOIN sellers s ON s.id = l.seller_id";
+
+/// One seller has all the listings.
+fn with_listings(listings: u64) -> Result<(Cluster, Sql)> {
+    let options = Cluster::options().postgres().nodes(1);
+    let cluster = options.env("SNAPDEX_MEMORY", &MEMORY_MIB.to_string()).start()?;
+    let mut sql = cluster.sql()?;
+    sql.run(&format!(
+        "CREATE TABLE sellers (id int PRIMARY KEY, terms jsonb);
+         CREATE TABLE listings (id int PRIMARY KEY, seller_id int);
+         INSERT INTO sellers VALUES (1);
+         INSERT INTO listings SELECT n, 1 FROM generate_series(1, {listings}) n"
+    ))?;
+    Ok((cluster, sql))
+}
+
+fn set_terms(sql: &mut Sql, letters: u64) -> Result<()> {
+    sql.run(&format!("UPDATE sellers SET terms = to_jsonb(repeat('a', {letters}))")).map(drop)
+}
+
+fn expect_documents(cluster: &Cluster, documents: u64) -> Result<()> {
+    let counted = wait_for("the documents", || cluster.http(0).get("/v/_count")?.ok())?;
+    assert_eq!(counted["count"], documents);
+    let peak_mib = peak_memory_mib(cluster)?;
+    ensure!(peak_mib <= MEMORY_MIB, "the node took {peak_mib} MiB");
+    Ok(())
+}
+
+#[test]
+fn a_commit_enlarges_a_row_that_many_documents_share() -> Result<()> {
+    let (cluster, mut sql) = with_listings(400)?;
+    create_indexed_view(&mut sql, "v", WITH_TERMS, "{}")?;
+    set_terms(&mut sql, 1_000_000)?;
+    expect_documents(&cluster, 400)
+}
+
+#[test]
+fn a_build_finds_such_a_row() -> Result<()> {
+    let (cluster, mut sql) = with_listings(4000)?;
+    set_terms(&mut sql, 100_000)?;
+    create_indexed_view(&mut sql, "v", WITH_TERMS, "{}")?;
+    expect_documents(&cluster, 4000)
+}
+
+#[test]
+fn a_value_that_each_element_repeats_counts_against_the_limit() -> Result<()> {
+    let (cluster, mut sql) = with_listings(2000)?;
+    let query = "SELECT id, (SELECT jsonb_agg(jsonb_build_object('id', id, 'terms', s.terms))
+        FROM listings WHERE seller_id = s.id) AS listings FROM sellers s";
+    create_indexed_view(&mut sql, "v", query, "{}")?;
+    set_terms(&mut sql, 200_000)?;
+    assert_fails(sql.search("v", r#"{"size": 0}"#), "22023", "more than 32 MiB");
+    set_terms(&mut sql, 10)?;
+    expect_documents(&cluster, 1)
+}
