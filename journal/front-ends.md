@@ -14,10 +14,15 @@ The alternatives below were argued and not built, so they have no figures.
 | **in the id** | any node can serve it, and a retry gets the same page | the id is as long as the search, and a client must send the latest |
 
 opensearch-py, the JavaScript helper and Wagtail all send the latest id, so we first guessed that this would do. But OpenSearch's ids never change, and a hand-written loop that kept the first got the second page for ever.
-So the first id alone now stands for a cursor in the database's memory, beside the pin, at two more round trips for each page that it fetches. Refusing an id after a few repeats would have kept such loops broken, and a cursor for every id would have made every retry skip a page.
+So we let the first id stand for a cursor in the database's memory. That was wrong too: a retry with the first id looks just like such a loop, and [lost a page](bugs/retried-scroll-lost-a-page.md).
 
-A retry with the first id looks just like such a loop. The id that it gets is therefore marked, and is refused if it is ever sent, since only a client that retried would send it.
-One gap remains, as it does in OpenSearch: if the lost second page was also the last, the retry gets an empty page and the client stops. A new leader of the stand-in has no cursor, and refuses the first id.
+| when the first id comes again | a client whose reply was lost | a loop that keeps the first id |
+|---|---|---|
+| give the next page | loses rows | is right |
+| give the same page, a few times | is right | gets rows twice, with no error if it stops at `hits.total` |
+| **refuse** | must begin again | fails, and is told which id to send |
+
+Only a refusal is never wrong. The database remembers beside the pin whether the id has been spent. A new leader of the stand-in does not know, and refuses it.
 The id also holds `now`, since a decay would otherwise move rows between pages, and the names of the indexes, since a pattern would otherwise lose a dropped one without a word.
 
 ## Several indexes

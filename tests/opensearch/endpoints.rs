@@ -92,8 +92,7 @@ fn create_shop(
     )
 }
 
-/// Every page, by the latest id and then by the first, and the statuses of ending the scroll twice
-/// and of using it afterwards.
+/// Every page, and the statuses of ending the scroll twice and of using it afterwards.
 fn scroll(http: &Http, index: &str, body: &str) -> Result<Value> {
     let mut page = http.post(&format!("/{index}/_search?scroll=10m"), body)?.ok()?;
     let mut seen = vec![page.clone()];
@@ -102,10 +101,6 @@ fn scroll(http: &Http, index: &str, body: &str) -> Result<Value> {
         ensure!(seen.len() < 100, "the scroll does not end");
         page = http.post("/_search/scroll", &next(&page))?.ok()?;
         seen.push(page.clone());
-    }
-    let first = http.post(&format!("/{index}/_search?scroll=10m"), body)?.ok()?;
-    for _ in 1..seen.len() {
-        seen.push(http.post("/_search/scroll", &next(&first))?.ok()?);
     }
     if let Some(id) = page["_scroll_id"].as_str() {
         let clear = || http.request("DELETE", &format!("/_search/scroll/{id}"), "");

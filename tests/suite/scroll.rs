@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anyhow::{Result, ensure};
 use serde_json::{Value, json};
-use snapdex_tests::{Cluster, Http, wait_for};
+use snapdex_tests::{Cluster, Http, Options, Response, wait_for};
 
 use crate::sample_table::{self, assert_prices, expect_error};
 
@@ -14,6 +14,15 @@ fn next_page(page: &Value) -> String {
 
 fn hits(page: &Value) -> Vec<Value> {
     page["hits"]["hits"].as_array().cloned().unwrap_or_default()
+}
+
+/// The first response to a page's id that does not say to try again.
+fn verdict(http: &Http, page: &Value) -> Result<Response> {
+    wait_for("a page or a refusal", || {
+        let response = http.post("/_search/scroll", &next_page(page))?;
+        ensure!(!matches!(response.status, 429 | 503), "{response:?}");
+        Ok(response)
+    })
 }
 
 #[test]
@@ -32,13 +41,15 @@ fn a_scroll_outlives_writes_and_the_node_that_began_it() -> Result<()> {
                 cluster.http(node).post("/_search/scroll", &next_page(&page))?.ok()
             })
         };
+        // A client whose response was lost asks again, perhaps on another node.
+        let lost = ask(1)?;
         if seen.len() == 9 {
-            // The first id fetches a new page each time.
-            page = ask(1)?;
+            // The first id cannot tell that from a request for the third page, so it gives neither.
+            expect_error(verdict(&cluster.http(2), &page)?, 404, "sent before")?;
+            page = lost;
             continue;
         }
-        // A client whose response was lost asks again, perhaps on another node.
-        let (lost, again) = (ask(1)?, ask(2)?);
+        let again = ask(2)?;
         assert_eq!(lost["hits"], again["hits"]);
         page = again;
     }
@@ -48,23 +59,28 @@ fn a_scroll_outlives_writes_and_the_node_that_began_it() -> Result<()> {
 }
 
 #[test]
-fn the_first_id_fetches_every_page_from_any_node() -> Result<()> {
-    let cluster = Cluster::options().postgres().start()?;
-    sample_table::create(&cluster, 2)?;
-    cluster.wait_for_green()?;
-    let first = cluster.http(0).get("/shop/_search?scroll=1h&size=9")?.ok()?;
-    cluster.kill("node-1")?;
-    let mut pages = vec![first.clone()];
-    while !hits(&pages[pages.len() - 1]).is_empty() {
-        ensure!(pages.len() < 100, "the scroll does not end");
-        sample_table::reprice(&cluster, pages.len() as u64)?;
-        let http = cluster.http(1 + pages.len() % 2);
-        pages.push(wait_for("a page", || http.post("/_search/scroll", &next_page(&first))?.ok())?);
+fn a_first_id_that_is_sent_again_neither_skips_nor_repeats_a_page() -> Result<()> {
+    for options in each_database() {
+        let cluster = options.nodes(2).start()?;
+        sample_table::create(&cluster, 0)?;
+        // The second page is in the middle, the last, and empty.
+        for size in [9, 60, 100] {
+            let path = format!("/shop/_search?scroll=1h&size={size}");
+            let first = wait_for("a scroll", || cluster.http(0).get(&path)?.ok())?;
+            let second = verdict(&cluster.http(0), &first)?.ok()?;
+            assert_eq!(hits(&second).len(), size.min(100 - size));
+            let again = verdict(&cluster.http(1), &first)?;
+            match size {
+                100 => assert!(hits(&again.ok()?).is_empty()),
+                _ => expect_error(again, 404, "sent before")?,
+            }
+        }
     }
-    assert_prices(&json!({"hits": {"hits": Vec::from_iter(pages.iter().flat_map(hits))}}), 0);
+    Ok(())
+}
 
-    // A client that lost the second page, and asked again, got the third. It must not carry on.
-    expect_error(cluster.http(1).post("/_search/scroll", &next_page(&pages[2]))?, 404, "lost")
+fn each_database() -> [Options; 3] {
+    [Cluster::options().stores(1), Cluster::options().postgres(), Cluster::options().managed()]
 }
 
 #[test]

@@ -9,8 +9,7 @@ use snapdex_mvcc::{Generation, Position};
 use snapdex_protocol::maintenance::CleanupProgress;
 use snapdex_protocol::status::{PinStatus, StoreReport};
 use snapdex_protocol::to_database::{
-    AdvanceScroll, DatabaseError, HorizonLease, LeaseReply, PinSnapshot, ScrollCursor,
-    SearchSnapshot,
+    DatabaseError, HorizonLease, LeaseReply, PinSnapshot, SearchSnapshot, SpendFirstScrollId,
 };
 use snapdex_relay::report::{lone_store_report, oldest_snapshots};
 
@@ -83,12 +82,12 @@ impl Database for Relay {
         Ok(())
     }
 
-    async fn advance_scroll(
+    async fn spend_first_scroll_id(
         &self,
-        request: AdvanceScroll,
-    ) -> Result<Option<ScrollCursor>, DatabaseError> {
+        request: SpendFirstScrollId,
+    ) -> Result<bool, DatabaseError> {
         self.confirm_leadership().await?;
-        Ok(self.ask(move |main_thread| main_thread.holds.advance_scroll(request)).await?)
+        Ok(self.ask(move |main_thread| main_thread.holds.spend_first_scroll_id(request)).await?)
     }
 
     async fn list_pins(&self) -> Result<Vec<PinStatus>, DatabaseError> {

@@ -11,10 +11,10 @@ use snapdex_protocol::maintenance::{CleanUp, CleanupProgress};
 use snapdex_protocol::record::Epoch;
 use snapdex_protocol::status::{PinStatus, StoreReport};
 use snapdex_protocol::to_database::{
-    AdvanceHorizon, AdvanceScroll, DatabaseError, ExchangeBookmark, FeedBookmark, FeedReply,
-    GetFreshSnapshot, GetLoggedSnapshot, GetStoreReport, HorizonLease, LeaseReply, ListPins,
-    PinSnapshot, ReadFeed, ReleasePin, ReliedOn, ResolveToken, ScrollCursor, SearchSnapshot,
-    SetCleanup, UnpinSnapshots, VoidAcknowledgements,
+    AdvanceHorizon, DatabaseError, ExchangeBookmark, FeedBookmark, FeedReply, GetFreshSnapshot,
+    GetLoggedSnapshot, GetStoreReport, HorizonLease, LeaseReply, ListPins, PinSnapshot, ReadFeed,
+    ReleasePin, ReliedOn, ResolveToken, SearchSnapshot, SetCleanup, SpendFirstScrollId,
+    UnpinSnapshots, VoidAcknowledgements,
 };
 use snapdex_protocol::to_node::LONG_POLL;
 
@@ -64,11 +64,11 @@ pub trait Database: Send + Sync + 'static {
     /// Durably releases pins, if they are open.
     async fn unpin(&self, tokens: &[String]) -> Result<(), DatabaseError>;
 
-    /// Calls [`PinDeadlines::advance_scroll`](crate::PinDeadlines::advance_scroll).
-    async fn advance_scroll(
+    /// Calls [`PinDeadlines::spend_first_scroll_id`](crate::PinDeadlines::spend_first_scroll_id).
+    async fn spend_first_scroll_id(
         &self,
-        request: AdvanceScroll,
-    ) -> Result<Option<ScrollCursor>, DatabaseError>;
+        request: SpendFirstScrollId,
+    ) -> Result<bool, DatabaseError>;
 
     /// The open pins, oldest first.
     async fn list_pins(&self) -> Result<Vec<PinStatus>, DatabaseError>;
@@ -161,7 +161,7 @@ pub fn routes(router: Router, database: Arc<dyn Database>, claimant: &Claimant) 
             Ok(it.serve(void_acknowledgements(&*it.0, request)).await?.1)
         })
         .request_with(&holder, async |it, request| {
-            Ok(it.serve(it.0.advance_scroll(request)).await?.1)
+            Ok(it.serve(it.0.spend_first_scroll_id(request)).await?.1)
         })
         .request_with(&database, async |db, UnpinSnapshots { tokens }| db.unpin(&tokens).await)
         .request_with(&database, async |db, ListPins| db.list_pins().await)

@@ -1,4 +1,4 @@
-//! Expiry of pinned snapshots, and the cursors of their scrolls.
+//! Expiry of pinned snapshots, and the use of their scrolls' first ids.
 //!
 //! Each incarnation tracks expiry by itself, on its monotonic clock. A pin may last longer than was
 //! asked, but never shorter.
@@ -8,7 +8,7 @@ use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use snapdex_protocol::to_database::{AdvanceScroll, MAX_PINS, ScrollCursor};
+use snapdex_protocol::to_database::{MAX_PINS, SpendFirstScrollId};
 use snapdex_schema::{ErrorKind, Result};
 
 use crate::Token;
@@ -27,14 +27,22 @@ struct OpenPin {
     idle_since: Instant,
     /// It is not known for a pin of an earlier incarnation.
     client: Option<IpAddr>,
-    /// Nor is this.
-    cursor: Option<ScrollCursor>,
+    first_scroll_id: FirstScrollId,
+}
+
+#[derive(PartialEq)]
+enum FirstScrollId {
+    Unspent,
+    /// By the request with this nonce.
+    Spent(u64),
+    /// The pin is of an earlier incarnation.
+    Unknown,
 }
 
 impl OpenPin {
-    fn new(client: Option<IpAddr>, cursor: Option<ScrollCursor>) -> OpenPin {
+    fn new(client: Option<IpAddr>, first_scroll_id: FirstScrollId) -> OpenPin {
         let now = Instant::now();
-        OpenPin { deadline: now + MAX_KEEP_ALIVE, idle_since: now, client, cursor }
+        OpenPin { deadline: now + MAX_KEEP_ALIVE, idle_since: now, client, first_scroll_id }
     }
 }
 
@@ -54,14 +62,15 @@ impl PinDeadlines {
             );
             return Err(ErrorKind::Overloaded.because(reason));
         }
-        deadlines.insert(token, OpenPin::new(client, Some(ScrollCursor::default())));
+        deadlines.insert(token, OpenPin::new(client, FirstScrollId::Unspent));
         Ok(token)
     }
 
     /// Starts a pin's clock.
     pub fn start(&self, token: Token, keep_alive: Duration) {
         let deadline = Instant::now() + keep_alive;
-        self.0.lock().entry(token).or_insert(OpenPin::new(None, None)).deadline = deadline;
+        let inherited = OpenPin::new(None, FirstScrollId::Unknown);
+        self.0.lock().entry(token).or_insert(inherited).deadline = deadline;
     }
 
     /// Says whether the pin is open and, if so, keeps it for at least `keep_alive` longer.
@@ -77,17 +86,15 @@ impl PinDeadlines {
         Ok(true)
     }
 
-    /// Answers an [`AdvanceScroll`].
-    pub fn advance_scroll(&self, request: AdvanceScroll) -> Result<Option<ScrollCursor>> {
+    /// Answers an [`SpendFirstScrollId`].
+    pub fn spend_first_scroll_id(&self, request: SpendFirstScrollId) -> Result<bool> {
         let mut pins = self.0.lock();
         let pin = Token::parse(&request.token).and_then(|token| pins.get_mut(&token));
-        let cursor = &mut pin.ok_or_else(Token::not_open_error)?.cursor;
-        if let (Some(from), Some(to)) = (&cursor, request.to)
-            && to.pages == from.pages + 1
-        {
-            *cursor = (to.place.len() <= ScrollCursor::MAX_PLACE_BYTES).then_some(to);
+        let id = &mut pin.ok_or_else(Token::not_open_error)?.first_scroll_id;
+        if *id == FirstScrollId::Unspent {
+            *id = FirstScrollId::Spent(request.nonce);
         }
-        Ok(cursor.clone())
+        Ok(*id == FirstScrollId::Spent(request.nonce))
     }
 
     /// The pins that nobody has used for `period`. Each is returned once in every such period.
@@ -131,20 +138,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_cursor_moves_one_page_at_a_time_and_is_never_guessed() {
+    fn a_first_id_serves_one_request_and_none_if_its_past_is_unknown() {
         let deadlines = PinDeadlines::default();
-        let advance = |token: Token, pages, bytes| {
-            let to = Some(ScrollCursor { pages, place: vec![0; bytes] });
-            let cursor = deadlines.advance_scroll(AdvanceScroll { token: token.to_string(), to });
-            cursor.unwrap().map(|it| it.pages)
+        let spend = |token: Token, nonce| {
+            let request = SpendFirstScrollId { token: token.to_string(), nonce };
+            deadlines.spend_first_scroll_id(request).unwrap()
         };
         let own = deadlines.reserve(None, MAX_KEEP_ALIVE).unwrap();
-        assert_eq!([1, 1, 3, 2, 1].map(|pages| advance(own, pages, 1)), [1, 1, 1, 2, 2].map(Some));
-        assert_eq!(advance(own, 3, ScrollCursor::MAX_PLACE_BYTES + 1), None);
+        assert_eq!([7, 7, 8, 7].map(|nonce| spend(own, nonce)), [true, true, false, true]);
 
         let inherited = Token::random().unwrap();
         deadlines.start(inherited, MAX_KEEP_ALIVE);
-        assert_eq!(advance(inherited, 1, 1), None);
+        assert!(!spend(inherited, 7));
     }
 
     #[test]

@@ -20,9 +20,9 @@ use snapdex_mvcc::{FeedCursor, Position, ShardId};
 use snapdex_protocol::record::Epoch;
 use snapdex_protocol::status::PinStatus;
 use snapdex_protocol::to_database::{
-    AdvanceHorizon, AdvanceScroll, DatabaseError, ExchangeBookmark, FeedBookmark, FeedReply,
-    GetFreshSnapshot, GetLoggedSnapshot, HorizonLease, LEASE, LeaseReply, ListPins, PinSnapshot,
-    ReadFeed, ReleasePin, ReliedOn, ResolveToken, ScrollCursor, SearchSnapshot, SetCleanup,
+    AdvanceHorizon, DatabaseError, ExchangeBookmark, FeedBookmark, FeedReply, GetFreshSnapshot,
+    GetLoggedSnapshot, HorizonLease, LEASE, LeaseReply, ListPins, PinSnapshot, ReadFeed,
+    ReleasePin, ReliedOn, ResolveToken, SearchSnapshot, SetCleanup, SpendFirstScrollId,
     TOKEN_BYTES, UnpinSnapshots, VoidAcknowledgements, token_is_not_open,
 };
 use snapdex_protocol::to_node::{LONG_POLL, NotLeader};
@@ -112,7 +112,7 @@ impl DatabaseClient {
         let router = self.relay::<HorizonLease, _>(router, Channel::Control, RELAY_INTERVAL);
         let router = self.relay::<PinSnapshot, _>(router, Channel::Search, RELAY_TIMEOUT);
         let router = self.relay::<UnpinSnapshots, _>(router, Channel::Search, RELAY_TIMEOUT);
-        let router = self.relay::<AdvanceScroll, _>(router, Channel::Search, RELAY_TIMEOUT);
+        let router = self.relay::<SpendFirstScrollId, _>(router, Channel::Search, RELAY_TIMEOUT);
         let router = self.relay::<ListPins, _>(router, Channel::Search, RELAY_TIMEOUT);
         let router = self.relay::<ReleasePin, _>(router, Channel::Search, RELAY_TIMEOUT);
         let router = self.relay::<AdvanceHorizon, _>(router, Channel::Control, RELAY_TIMEOUT);
@@ -213,16 +213,13 @@ impl DatabaseClient {
         Ok(were_open)
     }
 
-    /// Moves a scroll's cursor, if `to` is given, and returns it if the database has kept it.
-    pub async fn advance_scroll(
-        &self,
-        token: &str,
-        to: Option<ScrollCursor>,
-    ) -> Result<Option<ScrollCursor>> {
+    /// Records that a scroll's first id has fetched a page. Returns whether it is surely the only one.
+    pub async fn spend_first_scroll_id(&self, token: &str) -> Result<bool> {
         if token.len() != TOKEN_BYTES {
             return Err(token_is_not_open());
         }
-        self.stores.call_for_client(&AdvanceScroll { token: token.into(), to }).await
+        let request = SpendFirstScrollId { token: token.into(), nonce: rand::random() };
+        self.stores.call_for_client(&request).await
     }
 
     /// The open pins.

@@ -35,7 +35,7 @@ requests! {
     SetCleanup = 12 => Result<(), DatabaseError>;
     ListPins = 13 => Result<Vec<PinStatus>, DatabaseError>;
     ReleasePin = 14 => Result<(), DatabaseError>;
-    AdvanceScroll = 19 => Result<Option<ScrollCursor>, DatabaseError>;
+    SpendFirstScrollId = 19 => Result<bool, DatabaseError>;
 }
 
 /// Asks for a snapshot that includes every commit that any client could have seen before now. The
@@ -81,28 +81,14 @@ pub struct PinSnapshot {
     pub keep_alive: Duration,
 }
 
-/// Moves the cursor that is kept beside a scroll's pin. The reply is where it then is, unless the
-/// database has not kept it.
+/// Records beside a scroll's pin that its first id has fetched a page. The reply is whether the
+/// database is sure that the id has fetched no other.
 #[derive(Serialize, Deserialize)]
-pub struct AdvanceScroll {
+pub struct SpendFirstScrollId {
     /// The pin's token.
     pub token: String,
-    /// It is ignored unless it is one page on, so the request can be sent twice.
-    pub to: Option<ScrollCursor>,
-}
-
-/// How far a scroll has been read by sending its first id.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct ScrollCursor {
-    /// How many pages that id has fetched.
-    pub pages: u64,
-    /// The place after the last of them, as the nodes encode it.
-    pub place: Vec<u8>,
-}
-
-impl ScrollCursor {
-    /// The database does not keep a cursor whose place is longer.
-    pub const MAX_PLACE_BYTES: usize = 4096;
+    /// A random number for the client's request, so that a node can send this twice.
+    pub nonce: u64,
 }
 
 /// Releases pins. Those that are not open are ignored.

@@ -1,4 +1,4 @@
-//! The id of a scroll. Each but the first holds all that the next page depends on.
+//! The id of a scroll. It holds all that the next page depends on.
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use serde::{Deserialize, Serialize};
@@ -26,13 +26,10 @@ pub struct ScrollId {
 /// What sending a [`ScrollId`] means.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum ScrollIdKind {
-    /// It came with the first page, and fetches one more each time that it is sent.
+    /// It came with the first page, and fetches the second only once.
     First,
-    /// It always fetches the page after its `places`.
+    /// It fetches the same page however often it is sent.
     Later,
-    /// It came with a page that the first id fetched when that was sent again. A client that uses it
-    /// takes each id from the latest response, so it sent the first again for want of a response.
-    AfterRepeat,
 }
 
 impl ScrollId {

@@ -13,8 +13,8 @@ use snapdex_protocol::maintenance::CleanupProgress;
 use snapdex_protocol::record::{Floor, FolderId};
 use snapdex_protocol::status::{IndexedTable, PinStatus, StoreReport};
 use snapdex_protocol::to_database::{
-    AdvanceScroll, DatabaseError, HorizonLease, LeaseReply, NO_GENERATION, PinSnapshot,
-    ScrollCursor, SearchSnapshot,
+    DatabaseError, HorizonLease, LeaseReply, NO_GENERATION, PinSnapshot, SearchSnapshot,
+    SpendFirstScrollId,
 };
 use snapdex_relay::report::{lone_store_report, oldest_snapshots};
 
@@ -116,11 +116,11 @@ impl Database for Connector {
         Ok(())
     }
 
-    async fn advance_scroll(
+    async fn spend_first_scroll_id(
         &self,
-        request: AdvanceScroll,
-    ) -> Result<Option<ScrollCursor>, DatabaseError> {
-        Ok(self.tenure()?.state.lock().tokens.holds.advance_scroll(request)?)
+        request: SpendFirstScrollId,
+    ) -> Result<bool, DatabaseError> {
+        Ok(self.tenure()?.state.lock().tokens.holds.spend_first_scroll_id(request)?)
     }
 
     async fn list_pins(&self) -> Result<Vec<PinStatus>, DatabaseError> {

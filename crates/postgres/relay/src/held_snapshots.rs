@@ -13,7 +13,7 @@ use snapdex_link::{PinDeadlines, Token};
 use snapdex_mvcc::{Generation, Snapshot};
 use snapdex_protocol::status::{OpenSnapshot, PinStatus};
 use snapdex_protocol::to_database::{
-    AdvanceScroll, IndexCatalogueEntry, PinSnapshot, ScrollCursor, SearchSnapshot,
+    IndexCatalogueEntry, PinSnapshot, SearchSnapshot, SpendFirstScrollId,
 };
 use snapdex_schema::{ErrorKind, Result};
 
@@ -162,9 +162,9 @@ impl HeldSnapshots {
         if is_open { Ok(hold) } else { Err(Token::not_open_error()) }
     }
 
-    /// Answers an [`AdvanceScroll`].
-    pub fn advance_scroll(&self, request: AdvanceScroll) -> Result<Option<ScrollCursor>> {
-        self.deadlines.advance_scroll(request)
+    /// Answers an [`SpendFirstScrollId`].
+    pub fn spend_first_scroll_id(&self, request: SpendFirstScrollId) -> Result<bool> {
+        self.deadlines.spend_first_scroll_id(request)
     }
 
     /// Whether it has not been released.

@@ -15,8 +15,7 @@ use snapdex_protocol::map::{ClusterMap, IndexRouting};
 use snapdex_protocol::record::{DatabaseRecord, EnrolledServer, Epoch, Floor, FolderId, Seat};
 use snapdex_protocol::status::{PinStatus, StoreReport};
 use snapdex_protocol::to_database::{
-    AdvanceScroll, DatabaseError, HorizonLease, LeaseReply, PinSnapshot, ScrollCursor,
-    SearchSnapshot,
+    DatabaseError, HorizonLease, LeaseReply, PinSnapshot, SearchSnapshot, SpendFirstScrollId,
 };
 use snapdex_protocol::to_node::{
     AppendBatch, AppendReply, AppliedSerial, CommitNotice, LogEntryId, MapAuthority, MapOffer,
@@ -221,10 +220,7 @@ impl Database for IdleDatabase {
         Err(DatabaseError::NotLeading)
     }
 
-    async fn advance_scroll(
-        &self,
-        _: AdvanceScroll,
-    ) -> Result<Option<ScrollCursor>, DatabaseError> {
+    async fn spend_first_scroll_id(&self, _: SpendFirstScrollId) -> Result<bool, DatabaseError> {
         Err(DatabaseError::NotLeading)
     }
 

@@ -5,8 +5,9 @@
 //! ask what it could have asked with the token, at a time of its choosing. A scoped key's filter may
 //! depend on the time, so such a key's ids are signed.
 //!
-//! OpenSearch's ids do not change, so some clients only ever send the first. That one id therefore
-//! stands for a cursor, which the database keeps in memory beside the pin.
+//! OpenSearch's ids do not change, so some clients only ever send the first. Such a client wants the
+//! third page when it sends that id again, and one whose reply was lost wants the second. Nothing
+//! tells them apart, so the first id fetches rows only once. The database remembers that beside the pin.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,7 +18,7 @@ use serde::Deserialize;
 use serde_json::json;
 use serde_json::value::RawValue;
 use snapdex_protocol::map::{KeyRight, ScopedKey};
-use snapdex_protocol::to_database::{MAX_PINS, ScrollCursor};
+use snapdex_protocol::to_database::MAX_PINS;
 use snapdex_query::limits::MAX_BODY_BYTES;
 use snapdex_query::{Body, PointInTime, ScrollId, ScrollIdKind, parse_duration};
 use snapdex_schema::{ErrorKind, Result};
@@ -89,58 +90,23 @@ pub async fn next_page(State(node): State<Arc<Node>>, mut call: HttpRequest) -> 
     call.expect_no_more()?;
     let deadline = Deadline::after(timeout.or(body.timeout()?));
     let indexes = call.selector();
-    let json = match scroll.kind {
-        ScrollIdKind::First => {
-            page_at_cursor(&mut scroll, &node, indexes, &body, keep_alive, deadline).await?
-        }
-        ScrollIdKind::Later => {
-            page(&mut scroll, &node, indexes, &body, keep_alive, deadline).await?
-        }
-        ScrollIdKind::AfterRepeat => Err(ErrorKind::SnapshotClosed.because(
-            "this scroll's first id was sent more than once and then another, so a page may have \
-             been lost on its way; begin the scroll again",
-        ))?,
-    };
-    call.reply(json)
-}
-
-/// The page after the cursor, which moves only once that page is ready to be sent.
-async fn page_at_cursor(
-    scroll: &mut ScrollId,
-    node: &Node,
-    indexes: IndexSelector<'_>,
-    body: &Body,
-    keep_alive: Option<Duration>,
-    deadline: Deadline,
-) -> Result<String> {
-    let database = &node.coordinator.database;
-    let cursor = deadline.database(database.advance_scroll(&scroll.token, None)).await?;
-    let is_lost = || {
-        ErrorKind::SnapshotClosed.because(format!(
-            "this scroll's place was not kept, since the database changed its leader or the sort \
-             values have over {} bytes; begin it again, and send each page's own [_scroll_id]",
-            ScrollCursor::MAX_PLACE_BYTES
-        ))
-    };
-    let ScrollCursor { pages, place } = cursor.ok_or_else(is_lost)?;
-    scroll.kind = ScrollIdKind::Later;
-    if pages > 0 {
-        scroll.kind = ScrollIdKind::AfterRepeat;
-        scroll.places = postcard::from_bytes(&place).map_err(|_| is_lost())?;
-    }
+    let sent_kind = std::mem::replace(&mut scroll.kind, ScrollIdKind::Later);
     let before = scroll.places.clone();
-    let json = page(scroll, node, indexes, body, keep_alive, deadline).await?;
-    if scroll.places != before {
-        let place = postcard::to_stdvec(&scroll.places).expect("plain data always encodes");
-        let to = Some(ScrollCursor { pages: pages + 1, place });
-        // The cursor may have moved although this failed, so the client must not simply ask again.
-        deadline.database(database.advance_scroll(&scroll.token, to)).await.map_err(|error| {
-            ErrorKind::SnapshotClosed.because(format!(
-                "this scroll's place could not be saved; begin the scroll again: {error}"
-            ))
-        })?;
+    let json = page(&mut scroll, &node, indexes, &body, keep_alive, deadline).await?;
+    // The id is spent last, so that a request whose search has failed can be sent again.
+    if matches!(sent_kind, ScrollIdKind::First)
+        && scroll.places != before
+        && !deadline
+            .database(node.coordinator.database.spend_first_scroll_id(&scroll.token))
+            .await?
+    {
+        Err(ErrorKind::SnapshotClosed.because(
+            "this scroll's first id has been sent before, or the database has changed its leader \
+             since, so a page could be lost or repeated; begin the scroll again, and always send the \
+             [_scroll_id] of the latest page",
+        ))?;
     }
-    Ok(json)
+    call.reply(json)
 }
 
 pub async fn clear(State(node): State<Arc<Node>>, mut call: HttpRequest) -> HandlerResult {

@@ -18,8 +18,8 @@ use snapdex_protocol::status::{
     GroupReport, OpenSnapshot, PinStatus, RejoinObstacle, StoreReport, TableVersionCounts,
 };
 use snapdex_protocol::to_database::{
-    AdvanceScroll, DatabaseError, ExchangeBookmark, FeedBookmark, HorizonLease, LeaseReply,
-    PinSnapshot, ScrollCursor, SearchSnapshot,
+    DatabaseError, ExchangeBookmark, FeedBookmark, HorizonLease, LeaseReply, PinSnapshot,
+    SearchSnapshot, SpendFirstScrollId,
 };
 use snapdex_protocol::{MemberId, Network};
 use snapdex_rows::{self as rows, SqlState, VersionCounts};
@@ -185,13 +185,13 @@ impl snapdex_link::Database for Store {
         self.leader()?.pins().unpin(tokens).await
     }
 
-    async fn advance_scroll(
+    async fn spend_first_scroll_id(
         &self,
-        request: AdvanceScroll,
-    ) -> Result<Option<ScrollCursor>, DatabaseError> {
+        request: SpendFirstScrollId,
+    ) -> Result<bool, DatabaseError> {
         let leader = self.leader()?;
         leader.confirm().await?;
-        Ok(leader.pins().deadlines.advance_scroll(request)?)
+        Ok(leader.pins().deadlines.spend_first_scroll_id(request)?)
     }
 
     async fn list_pins(&self) -> Result<Vec<PinStatus>, DatabaseError> {
