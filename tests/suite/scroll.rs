@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use serde_json::{Value, json};
 use snapdex_tests::{Cluster, Http, Options, Response, wait_for};
 
-use crate::sample_table::{self, assert_prices, expect_error};
+use crate::sample_table::{self, assert_prices, at, expect_error, total};
 
 fn next_page(page: &Value) -> String {
     json!({"scroll_id": page["_scroll_id"], "scroll": "1h"}).to_string()
@@ -151,4 +151,63 @@ fn expect_all_the_money(http: &Http) -> Result<()> {
         ensure!(rows.len() == 10 && sum == Some(1000), "{rows:?}");
     }
     Ok(())
+}
+
+#[test]
+fn a_pin_or_scroll_of_a_pattern_has_the_indexes_of_its_own_snapshot() -> Result<()> {
+    const INDEXES: u64 = 30;
+    let create = |name: &str| {
+        format!(
+            r#"SELECT snapdex.create_index('{name}', '{{"settings": {{"number_of_shards": 1}},
+                "mappings": {{"properties": {{"id": {{"type": "long"}}}}}}}}')"#
+        )
+    };
+    for options in each_database() {
+        let cluster = options.nodes(1).start()?;
+        let mut sql = cluster.sql()?;
+        let rows = Vec::from_iter((1..=INDEXES).map(|id| format!("({id})"))).join(", ");
+        sql.run("CREATE TABLE logs_0 (id bigint PRIMARY KEY)")?;
+        sql.run(&format!("INSERT INTO logs_0 VALUES {rows}"))?;
+        sql.run(&create("logs_0"))?;
+        let is_done = AtomicBool::new(false);
+        let read = |scrolls: bool| {
+            let http = cluster.http(0);
+            let answers = std::iter::repeat_with(|| match scrolls {
+                true => http.get("/logs_*/_search?scroll=5s&size=1")?.ok(),
+                false => http.post("/_search", &at(&http.pin("logs_*")?))?.ok(),
+            });
+            // With the connector, a new index refuses searches until it is built.
+            let answers = answers.take_while(|_| !is_done.load(Relaxed)).flatten();
+            answers.map(|answer| total(&answer)).find(|&total| total != INDEXES)
+        };
+        std::thread::scope(|scope| {
+            let readers = Vec::from_iter((0..6).map(|n| scope.spawn(move || read(n % 2 == 0))));
+            let moved = (1..=INDEXES).try_for_each(|n| {
+                sql.run(&format!(
+                    "BEGIN; CREATE TABLE logs_{n} (id bigint PRIMARY KEY);
+                     DELETE FROM logs_0 WHERE id = {n}; INSERT INTO logs_{n} VALUES ({n}); {}; COMMIT",
+                    create(&format!("logs_{n}"))
+                ))
+                .map(drop)
+            });
+            is_done.store(true, Relaxed);
+            readers.into_iter().for_each(|reader| assert_eq!(reader.join().unwrap(), None));
+            moved
+        })?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_pin_never_takes_a_name_with_a_comma_for_two_others() -> Result<()> {
+    let cluster = Cluster::options().nodes(1).postgres().start()?;
+    for table in [r#""a,b""#, "a", "b", "ab"] {
+        cluster.sql()?.run(&format!(
+            "CREATE TABLE {table} (id bigint PRIMARY KEY); INSERT INTO {table} VALUES (1);
+             SELECT snapdex.create_index('{table}')"
+        ))?;
+    }
+    let http = cluster.http(0);
+    assert_eq!(total(&http.post("/_search", &at(&http.pin("a,b")?))?.ok()?), 1);
+    expect_error(http.post("/a*b/_search/point_in_time?keep_alive=1m", "")?, 400, "comma")
 }

@@ -11,7 +11,9 @@ use snapdex_schema::{ErrorKind, Result};
 
 use super::request::{HandlerResult, HttpRequest};
 use crate::node::Node;
-use crate::search::{Deadline, MAX_INDEXES, NamedRouting, all_shards, shards_of, too_many_indexes};
+use crate::search::{
+    Deadline, IndexSelector, MAX_INDEXES, NamedRouting, all_shards, shards_of, too_many_indexes,
+};
 
 /// It leaves room for every pin's token, in any layout.
 const MAX_UNPIN_BYTES: usize = 64 * MAX_PINS;
@@ -42,29 +44,86 @@ pub async fn pin(State(node): State<Arc<Node>>, mut call: HttpRequest) -> Handle
     call.expect_no_more()?;
 
     let indexes = call.selector().of(call.index.as_deref().unwrap_or_default());
-    let routings = node.coordinator.fresh_routings(indexes, deadline).await?;
-    let token = open_pin(&node, &call, &routings, keep_alive, deadline).await?;
+    let pin = open_pin(&node, &call, indexes, keep_alive, deadline).await?;
+    let NewPin { token, routings } = pin.expect("this selector fails if it finds no index");
     let shards = shards_of(&routings);
     let now_ms = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |now| now.as_millis() as u64);
     let reply = json!({"pit_id": token, "_shards": all_shards(shards), "creation_time": now_ms});
     call.reply(reply.to_string())
 }
 
-/// Returns the token of a new pin. It names the indexes themselves, so that it fails if one of them
-/// is dropped, where a pattern or an alias would lose its rows.
+/// A pin, and the indexes that its request's names stand for at its snapshot.
+pub struct NewPin {
+    pub token: String,
+    pub routings: Vec<NamedRouting>,
+}
+
+/// Pins a fresh snapshot, unless no index is selected. The pin names the indexes themselves, so that
+/// it fails if one of them is dropped, where a pattern or an alias would lose its rows.
+///
+/// Those names must come from an earlier snapshot. A transaction that commits in between can add an
+/// index or move an alias, so they are looked up again at the pin, which is kept only if they agree.
 pub async fn open_pin(
     node: &Node,
     call: &HttpRequest,
-    indexes: &[NamedRouting],
+    indexes: IndexSelector<'_>,
     keep_alive: Duration,
     deadline: Deadline,
-) -> Result<String> {
-    if indexes.len() > MAX_INDEXES {
-        return Err(too_many_indexes());
+) -> Result<Option<NewPin>> {
+    loop {
+        let routings = node.coordinator.fresh_routings(indexes, deadline).await?;
+        match routings.len() {
+            0 => return Ok(None),
+            1..=MAX_INDEXES => {}
+            _ => return Err(too_many_indexes()),
+        }
+        let names: Vec<_> = routings.iter().map(|(name, _)| name.as_str()).collect();
+        let request = PinSnapshot { index: names.join(","), client: call.client, keep_alive };
+        let token = deadline.database(node.coordinator.database.pin(request)).await?;
+        let pin = NewPin { token, routings };
+        let agrees = pin.has_selected_indexes(node, indexes, deadline).await;
+        if agrees == Ok(true) {
+            return Ok(Some(pin));
+        }
+        abandon_pin(node, pin.token).await;
+        agrees?;
+        if deadline.has_passed() {
+            let reason = "the indexes kept changing while they were being pinned; try again";
+            return Err(ErrorKind::Unavailable.because(reason));
+        }
     }
-    let names: Vec<_> = indexes.iter().map(|(name, _)| name.as_str()).collect();
-    let request = PinSnapshot { index: names.join(","), client: call.client, keep_alive };
-    deadline.database(node.coordinator.database.pin(request)).await
+}
+
+impl NewPin {
+    async fn has_selected_indexes(
+        &self,
+        node: &Node,
+        indexes: IndexSelector<'_>,
+        deadline: Deadline,
+    ) -> Result<bool> {
+        let resolving = node.coordinator.database.resolve(&self.token, None);
+        let at = match deadline.database(resolving).await {
+            // A pin that has expired already will answer nothing.
+            Err(error) if error.kind == ErrorKind::SnapshotClosed => return Ok(true),
+            at => at?,
+        };
+        let pinned = self.routings.iter().map(|(name, it)| (name.as_str(), it.generation));
+        let pinned = Vec::from_iter(pinned);
+        if indexes.generations(&at)? != pinned {
+            return Ok(false);
+        }
+        // A search with no path reads the pin's names as a list again.
+        if (IndexSelector { names: None, ..indexes }).generations(&at) != Ok(pinned) {
+            let reason = "an index whose name has a comma or a star can be pinned only by itself";
+            return Err(ErrorKind::Invalid.because(reason));
+        }
+        Ok(true)
+    }
+}
+
+/// Releases a pin that no client has been told of. If that fails, the pin expires.
+pub async fn abandon_pin(node: &Node, token: String) {
+    let _ = Deadline::after(None).database(node.coordinator.database.unpin(vec![token])).await;
 }
 
 pub async fn unpin(State(node): State<Arc<Node>>, mut call: HttpRequest) -> HandlerResult {

@@ -23,7 +23,7 @@ use snapdex_query::limits::MAX_BODY_BYTES;
 use snapdex_query::{Body, PointInTime, ScrollId, ScrollIdKind, parse_duration};
 use snapdex_schema::{ErrorKind, Result};
 
-use super::pins::{OneOrMany, open_pin};
+use super::pins::{NewPin, OneOrMany, abandon_pin, open_pin};
 use super::request::{HandlerResult, HttpRequest, invalid};
 use crate::diagnosis::SearchOrigin;
 use crate::node::Node;
@@ -51,11 +51,10 @@ pub async fn begin(
     call.expect_right(KeyRight::Pin)?;
     let indexes = call.selector();
     let has_own_sort = body.prepare_to_scroll()?;
-    let routings = node.coordinator.fresh_routings(indexes, deadline).await?;
-    if routings.is_empty() {
+    let pin = open_pin(node, call, indexes, keep_alive, deadline).await?;
+    let Some(NewPin { token, routings }) = pin else {
         return Ok(Response::merge(&body, &[], deadline)?.json);
-    }
-    let token = open_pin(node, call, &routings, keep_alive, deadline).await?;
+    };
     let mut scroll = ScrollId {
         token: token.clone(),
         body: body.for_later_pages().to_text(),
@@ -68,8 +67,7 @@ pub async fn begin(
     scroll.signature = call.key().map(|key| key.sign(&scroll.origin()));
     let first = page(&mut scroll, node, indexes, &body, None, deadline).await;
     if first.is_err() {
-        // If this fails too, the pin expires.
-        let _ = Deadline::after(None).database(node.coordinator.database.unpin(vec![token])).await;
+        abandon_pin(node, token).await;
     }
     first
 }
