@@ -41,6 +41,7 @@ mod restores;
 mod rewinds;
 mod sample_table;
 mod scroll;
+mod search_answers;
 mod several_indexes;
 mod shard_pruning;
 mod slow_searches;

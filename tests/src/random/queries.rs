@@ -7,9 +7,11 @@ use super::table::{COUNTABLE, TEXTS};
 
 pub(super) const MINIMUMS: &[&str] = &["0", "1", "2", "2", "-1", "60%", "-34%", "2<-1"];
 
+/// OpenSearch takes their rules from its JDK, so none may have had its law changed lately. In the
+/// Azores, midnight comes twice on one day of the year, and never on another.
 pub(super) const ZONES: &[&str] = &[
     "Europe/Vilnius",
-    "America/Havana",
+    "Atlantic/Azores",
     "Australia/Lord_Howe",
     "Asia/Kathmandu",
     "America/St_Johns",

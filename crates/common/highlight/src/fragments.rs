@@ -122,11 +122,11 @@ impl Fragment<'_> {
         let rows = f64::from(1.0 + text_length as f32 / MEAN_LENGTH);
         let norm = K1 * ((1.0 - B) + B * (self.units.len() as f32 / MEAN_LENGTH));
         let of_term = |(term, frequency): (usize, f32)| {
-            let idf = (1.0 + (rows + 0.5) / (f64::from(in_text[&term]) + 0.5)).ln() as f32;
+            let idf = libm::log(1.0 + (rows + 0.5) / (f64::from(in_text[&term]) + 0.5)) as f32;
             f64::from(frequency / (frequency + norm) * ((K1 + 1.0) * idf))
         };
         let sum: f64 = frequencies(self.matches, |it| it.weight).into_iter().map(of_term).sum();
-        let earliness = 1.0 + 1.0 / f64::from(MEAN_LENGTH + self.offset as f32).ln() as f32;
+        let earliness = 1.0 + 1.0 / libm::log(f64::from(MEAN_LENGTH + self.offset as f32)) as f32;
         (sum * f64::from(earliness)) as f32
     }
 

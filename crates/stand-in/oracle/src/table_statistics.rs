@@ -136,7 +136,7 @@ impl TableStatistics {
 
 /// The idf of a term that some of the rows have.
 pub fn idf(rows: u64, rows_with: u64) -> f32 {
-    (1.0 + (rows as f64 - rows_with as f64 + 0.5) / (rows_with as f64 + 0.5)).ln() as f32
+    libm::log(1.0 + (rows as f64 - rows_with as f64 + 0.5) / (rows_with as f64 + 0.5)) as f32
 }
 
 /// The part of a weight that a row gets for its frequency and its length.

@@ -4,7 +4,7 @@
 //! caller says which end of the period is meant.
 
 use jiff::civil::DateTime;
-use jiff::tz::{Offset, TimeZone};
+use jiff::tz::{Offset, TimeZone, TimeZoneDatabase};
 use jiff::{Span, Timestamp};
 use snapdex_schema::{Result, read_infinite_date};
 
@@ -25,13 +25,14 @@ pub enum Rounding {
     Up,
 }
 
-/// The zone with this IANA name, or with an offset such as `+01:00`.
+/// The zone with this IANA name, or with an offset such as `+01:00`. Its rules are the
+/// program's own, since nodes must agree and their hosts may not.
 pub fn time_zone(name: &str) -> Result<TimeZone> {
     let offset = ["UTC", "GMT", "UT"].iter().find_map(|prefix| name.strip_prefix(prefix));
     let mut input = DateScanner(offset.unwrap_or(name));
     match input.offset() {
         Some(offset) if input.0.is_empty() => Ok(TimeZone::fixed(offset)),
-        _ => match TimeZone::get(name) {
+        _ => match TimeZoneDatabase::bundled().get(name) {
             Ok(zone) if !zone.is_unknown() => Ok(zone),
             _ => refuse!("[time_zone] [{name}] is unknown; use a name or an offset like +01:00"),
         },

@@ -73,10 +73,10 @@ impl PhraseSuggester {
         }
         let words = Vec::from_iter(stacks.map(|stack| self.candidates(stack, counts)));
         let as_typed = (1..=words.len()).map(|len| self.log_score(&words, len, &[0; 3], counts));
-        let cutoff = as_typed.sum::<f64>().exp() * f64::from(self.confidence);
+        let cutoff = libm::exp(as_typed.sum()) * f64::from(self.confidence);
         let mut options = Vec::new();
         for Path { choices, log_score } in self.best_paths(&words, counts)? {
-            let score = log_score.exp();
+            let score = libm::exp(log_score);
             if score.min((score as f32).into()) > cutoff {
                 options.push((score as f32, print(&words, &choices, ["", ""]), choices));
             }
@@ -197,7 +197,7 @@ impl PhraseSuggester {
             },
         };
         // OpenSearch takes logarithms to the base 10, but raises e to their sum.
-        (gram[0].likelihood * probability).log10()
+        libm::log10(gram[0].likelihood * probability)
     }
 }
 
@@ -208,7 +208,8 @@ fn for_word_with(rows: u64, mut generator: SpellChecker, counts: &CountReader) -
     if rows > 0 && generator.mode != SuggestMode::Always {
         let least = generator.min_doc_freq;
         let plateau = f64::from(if least >= 1.0 { least } else { least * all_rows }).trunc();
-        let threshold = (rows as f64 * (rows as f64 - plateau).log(5.0) + 1.0).round();
+        let log5 = libm::log(rows as f64 - plateau) / libm::log(5.0);
+        let threshold = (rows as f64 * log5 + 1.0).round();
         generator.min_doc_freq = least.max(threshold as f32);
     }
     generator

@@ -1,5 +1,5 @@
 use jiff::Timestamp;
-use jiff::tz::TimeZone;
+use jiff::tz::{TimeZone, TimeZoneDatabase};
 use serde_json::{Value, json};
 use snapdex_query::{
     AggregationKind, CalendarUnit, DateBucketing, DateInterval, Query, Range, Scalar, iso_8601,
@@ -93,7 +93,7 @@ fn a_day_holds_just_the_instants_of_that_local_date() {
     let zones = "America/Nuuk America/Havana America/Sao_Paulo America/Toronto Asia/Dhaka \
         Australia/Lord_Howe Europe/Vilnius Pacific/Apia";
     for name in zones.split(' ') {
-        let zone = TimeZone::get(name).unwrap();
+        let zone = TimeZoneDatabase::bundled().get(name).unwrap();
         let date_of =
             |micros| zone.to_datetime(Timestamp::from_microsecond(micros).unwrap()).date();
         let changes = zone.following("1915-01-01T00:00Z".parse().unwrap());

@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::str::FromStr;
 
 use jiff::civil::{Date, DateTime, Time, date};
-use jiff::tz::{AmbiguousOffset, Offset, TimeZone};
+use jiff::tz::{AmbiguousOffset, Offset, TimeZone, TimeZoneDatabase};
 use jiff::{SignedDuration, Timestamp};
 
 use super::Type;
@@ -74,9 +74,15 @@ pub(crate) fn zone(name: &str) -> Result<TimeZone> {
         let seconds = parse_offset(offset).filter(|seconds| !is_packed && seconds % 60 == 0)?;
         Some(TimeZone::fixed(Offset::from_seconds(-seconds).ok()?))
     };
-    TimeZone::get(name).ok().filter(|zone| !zone.is_unknown()).or_else(posix).ok_or_else(|| {
-        SqlState::INVALID_PARAMETER_VALUE.because(format!("time zone \"{name}\" not recognized"))
-    })
+    TimeZoneDatabase::bundled()
+        .get(name)
+        .ok()
+        .filter(|zone| !zone.is_unknown())
+        .or_else(posix)
+        .ok_or_else(|| {
+            SqlState::INVALID_PARAMETER_VALUE
+                .because(format!("time zone \"{name}\" not recognized"))
+        })
 }
 
 /// Like [`zone`], but an abbreviation is a fixed offset, even if a zone has the same name.

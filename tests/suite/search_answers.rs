@@ -1,0 +1,49 @@
+//! Answers that are worked out by hand, because the oracle shares the parser that decides them.
+
+use std::fs;
+
+use anyhow::Result;
+use serde_json::{Value, json};
+use snapdex_tests::{Cluster, Options};
+
+/// One node beside PostgreSQL, with an index on the table `t`.
+fn start(options: Options, columns: &str, rows: &str, fields: Value) -> Result<Cluster> {
+    let cluster = options.nodes(1).postgres().start()?;
+    let body = json!({"settings": {"number_of_shards": 2}, "mappings": {"properties": fields}});
+    cluster.sql()?.run(&format!(
+        "CREATE TABLE t (id bigint PRIMARY KEY, {columns}); INSERT INTO t VALUES {rows};
+         SELECT snapdex.create_index('t', '{body}')"
+    ))?;
+    Ok(cluster)
+}
+
+fn search(cluster: &Cluster, body: Value) -> Result<Value> {
+    cluster.http(0).search("t", &body.to_string())
+}
+
+fn hits(response: &Value) -> impl Iterator<Item = &Value> {
+    response["hits"]["hits"].as_array().into_iter().flatten()
+}
+
+fn ids(response: &Value) -> Vec<&str> {
+    hits(response).filter_map(|hit| hit["_id"].as_str()).collect()
+}
+
+#[test]
+fn a_node_ignores_its_hosts_time_zones() -> Result<()> {
+    // A file in the first version of TZif, with no transitions and one offset, which is that of UTC.
+    let counts = [0_u32, 0, 0, 0, 1, 4].map(u32::to_be_bytes);
+    let utc = [b"TZif", &[0; 16][..], counts.as_flattened(), &[0; 6], b"UTC\0"].concat();
+    let zones = tempfile::tempdir()?;
+    fs::create_dir(zones.path().join("Asia"))?;
+    fs::write(zones.path().join("Asia/Tokyo"), utc)?;
+    let cluster = start(
+        Cluster::options().env("TZDIR", &zones.path().to_string_lossy()),
+        "at timestamptz",
+        "(1, '2020-01-01 14:00Z'), (2, '2020-01-01 16:00Z')",
+        json!({"at": {"type": "date"}}),
+    )?;
+    let query = json!({"range": {"at": {"gte": "2020-01-02", "time_zone": "Asia/Tokyo"}}});
+    assert_eq!(ids(&search(&cluster, json!({"query": query}))?), ["2"]);
+    Ok(())
+}
