@@ -47,3 +47,41 @@ fn a_node_ignores_its_hosts_time_zones() -> Result<()> {
     assert_eq!(ids(&search(&cluster, json!({"query": query}))?), ["2"]);
     Ok(())
 }
+
+#[test]
+fn a_box_includes_the_whole_cells_of_its_geohashes() -> Result<()> {
+    // The cell `u` has the latitudes from 45 and the longitudes from 0 to 45, and `s` is south of it.
+    let rows = "(1, '50,10'), (2, '89,44'), (3, '44,10'), (4, '50,46'), (5, '50,-1')";
+    let fields = json!({"place": {"type": "geo_point"}});
+    let cluster = start(Cluster::options(), "place text", rows, fields)?;
+    for (corners, expected) in [
+        (json!({"top_left": "u", "bottom_right": "u"}), &["1", "2"][..]),
+        (json!({"top_right": "u", "bottom_left": "s"}), &["1", "2", "3"]),
+    ] {
+        let body = json!({"query": {"geo_bounding_box": {"place": corners}}});
+        assert_eq!(ids(&search(&cluster, body)?), expected);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_range_of_numbers_or_dates_highlights_no_word() -> Result<()> {
+    let cluster = start(
+        Cluster::options(),
+        "title text, price float8, at date",
+        "(1, 'red wool coat', 20, '2020-01-01')",
+        json!({"title": {"type": "text"}, "price": {"type": "double"}, "at": {"type": "date"}}),
+    )?;
+    let ranges = [
+        json!({"price": {"gte": 10}}),
+        json!({"at": {"gt": "2019"}}),
+        json!({"title": {"gte": "w"}}),
+    ];
+    let body = json!({
+        "query": {"bool": {"filter": ranges.map(|range| json!({"range": range}))}},
+        "highlight": {"require_field_match": false, "fields": {"title": {}}},
+    });
+    let hit = &search(&cluster, body)?["hits"]["hits"][0];
+    assert_eq!(hit["highlight"]["title"], json!(["red <em>wool</em> coat"]));
+    Ok(())
+}

@@ -78,7 +78,12 @@ impl<'a> Clauses<'a> {
                 [Scalar::Text(_), ..] => self.add_set(TermSet::Sorted(values)),
                 _ => {}
             },
-            Query::Range { field, range } if counts(field) => self.add_set(TermSet::Range(range)),
+            Query::Range { field, range } if counts(field) => {
+                // Every text would be above a number or a date.
+                if let Some(Scalar::Text(_)) = range.from.as_ref().or(range.to.as_ref()) {
+                    self.add_set(TermSet::Range(range));
+                }
+            }
             Query::Pattern { field, pattern } if counts(field) => {
                 self.add_set(TermSet::Pattern(pattern));
             }

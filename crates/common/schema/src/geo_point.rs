@@ -39,13 +39,32 @@ impl GeoPoint {
         else {
             return match coordinates(text.split(',')) {
                 Some([lat, lon]) => GeoPoint::new(lat, lon),
-                None => of_geohash(text.trim()),
+                None => GeoPoint::geohash_cell(text).map(|[south_west, _]| south_west),
             };
         };
         let is_point = word.is_empty() || word.trim().eq_ignore_ascii_case("point");
         let parts = inside.split([',', ' ']).filter(|part| !part.is_empty());
         let [lon, lat] = coordinates(parts).filter(|_| is_point)?;
         GeoPoint::new(lat, lon)
+    }
+
+    /// The south-west and north-east corners of a geohash's cell.
+    pub fn geohash_cell(hash: &str) -> Option<[GeoPoint; 2]> {
+        const DIGITS: &str = "0123456789bcdefghjkmnpqrstuvwxyz";
+        let hash = Some(hash.trim()).filter(|hash| (1..=12).contains(&hash.len()))?;
+        // The bits halve the longitudes and the latitudes in turn.
+        let mut corner = [-180.0, -90.0];
+        let mut size = [360.0, 180.0];
+        for (place, character) in hash.chars().enumerate() {
+            let digit = DIGITS.find(character)?;
+            for bit in 0..5 {
+                let axis = (place + bit) % 2;
+                size[axis] /= 2.0;
+                corner[axis] += size[axis] * (digit >> (4 - bit) & 1) as f64;
+            }
+        }
+        let [lon, lat] = corner;
+        Some([GeoPoint { lat, lon }, GeoPoint { lat: lat + size[1], lon: lon + size[0] }])
     }
 
     /// Reads a text, `[lon, lat]`, `{"lat", "lon"}` or a GeoJSON point.
@@ -107,23 +126,6 @@ impl GeoPoint {
 fn coordinates<'a>(mut parts: impl Iterator<Item = &'a str>) -> Option<[f64; 2]> {
     let pair = [parts.next()?.trim().parse().ok()?, parts.next()?.trim().parse().ok()?];
     parts.nth(1).is_none().then_some(pair)
-}
-
-/// The south-west corner of a geohash's cell.
-fn of_geohash(hash: &str) -> Option<GeoPoint> {
-    const DIGITS: &str = "0123456789bcdefghjkmnpqrstuvwxyz";
-    // The bits halve the longitudes and the latitudes in turn.
-    let mut corner = [-180.0, -90.0];
-    let mut size = [360.0, 180.0];
-    for (place, character) in hash.chars().enumerate() {
-        let digit = DIGITS.find(character)?;
-        for bit in 0..5 {
-            let axis = (place + bit) % 2;
-            size[axis] /= 2.0;
-            corner[axis] += size[axis] * (digit >> (4 - bit) & 1) as f64;
-        }
-    }
-    GeoPoint::new(corner[1], corner[0]).filter(|_| (1..=12).contains(&hash.len()))
 }
 
 #[cfg(test)]

@@ -75,7 +75,13 @@ fn bounding_box(value: &Value) -> Result<GeoBox> {
         let names = known.split(' ').filter(|name| name.contains(edge));
         match Vec::from_iter(names.filter_map(|name| Some((name, options.get(name)?))))[..] {
             [(name, value)] if name == edge => finite(name, value),
-            [(name, corner)] => point(name, corner).map(of_corner),
+            // A geohash is a cell, all of which is in the box.
+            [(name, corner)] => match corner.as_str().and_then(GeoPoint::geohash_cell) {
+                Some([_, north_east]) if matches!(edge, "top" | "right") => {
+                    Ok(of_corner(north_east))
+                }
+                _ => point(name, corner).map(of_corner),
+            },
             _ => refuse!("[geo_bounding_box] needs its [{edge}] edge exactly once"),
         }
     };
