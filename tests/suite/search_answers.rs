@@ -85,3 +85,20 @@ fn a_range_of_numbers_or_dates_highlights_no_word() -> Result<()> {
     assert_eq!(hit["highlight"]["title"], json!(["red <em>wool</em> coat"]));
     Ok(())
 }
+
+#[test]
+fn a_collapsed_row_is_an_inner_hit_only_in_the_group_of_its_least_value() -> Result<()> {
+    let cluster = start(
+        Cluster::options(),
+        "tags text[], sizes int[]",
+        "(1, '{b,a}', '{2,1}'), (2, '{b}', '{2}'), (3, '{}', NULL), (4, '{c,b,c}', '{3,2,3}')",
+        json!({"tags": {"type": "keyword"}, "sizes": {"type": "integer"}}),
+    )?;
+    for field in ["tags", "sizes"] {
+        let body = json!({"collapse": {"field": field, "inner_hits": {"name": "rows"}}});
+        let response = search(&cluster, body)?;
+        let groups = Vec::from_iter(hits(&response).map(|hit| ids(&hit["inner_hits"]["rows"])));
+        assert_eq!(groups, [&["1"][..], &["2", "4"], &["3"]], "{field}");
+    }
+    Ok(())
+}

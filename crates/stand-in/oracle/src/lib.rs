@@ -214,7 +214,7 @@ fn inner_hits(
         let Some(score) = score_of_hit(&matcher) else { return Ok(()) };
         let own = values::of(&document, values);
         for (group, bucket) in groups.iter().zip(buckets) {
-            if group.value().map_or(own.is_empty(), |value| own.contains(value)) {
+            if group.value() == own.iter().min() {
                 counter.add(bucket, subs, &matcher, score)?;
             }
         }

@@ -37,6 +37,7 @@
 //! `CONTRIBUTING.md` lists the steps for adding an aggregation.
 
 mod bucket_hits;
+mod collapsed_groups;
 mod collection_pass;
 mod collector;
 mod column_readers;

@@ -4,6 +4,7 @@
 use snapdex_query::{Aggregation, ValuesSource};
 use snapdex_schema::{Field, FieldType, Result};
 
+use super::collapsed_groups::CollapsedGroups;
 use super::collector::{AggregationCollector, CollectorPlanner, PredefinedBuckets, ReplyBuilder};
 use super::group_by::GroupBy;
 use super::page_key_range::PageKeyRanges;
@@ -19,6 +20,8 @@ use crate::ordered_key::OrderedKey;
 pub(super) struct SelectedGroupsCollector<'a> {
     of: &'a Aggregation,
     groups: GroupBy<'a>,
+    /// If it is set, it assigns the rows in place of `groups`.
+    collapsed: Option<CollapsedGroups<'a>>,
     /// The ordered keys that are asked about in each parent bucket.
     ordered_keys: Vec<&'a [OrderedKey]>,
     /// The groups are made when the first row comes, which with a cached state may be never.
@@ -36,6 +39,7 @@ impl<'a> SelectedGroupsCollector<'a> {
         Ok(SelectedGroupsCollector {
             of,
             groups,
+            collapsed: CollapsedGroups::new(of, context),
             ordered_keys: Vec::new(),
             has_groups: false,
             buckets: PredefinedBuckets::new(of),
@@ -103,6 +107,9 @@ impl<'a> AggregationCollector<'a> for SelectedGroupsCollector<'a> {
         };
         self.ordered_keys.push(ordered_keys);
         self.groups.parents += 1;
+        if let Some(collapsed) = &mut self.collapsed {
+            collapsed.buckets = ordered_keys.iter().zip(0..).collect();
+        }
         if let AggregationRequest::CountGroups(_) = request {
             ordered_keys.iter().try_for_each(|_| self.buckets.add_group(self.of, planner))
         } else {
@@ -126,7 +133,10 @@ impl<'a> AggregationCollector<'a> for SelectedGroupsCollector<'a> {
             Some((_, Some(docs))) => scan.rows_among(docs, block, &mut self.selection),
             _ => block,
         };
-        let (block, _) = self.groups.assign(block, &mut PageKeyRanges::default(), scan)?;
+        let block = match &mut self.collapsed {
+            Some(collapsed) => collapsed.assign(block, scan)?,
+            None => self.groups.assign(block, &mut PageKeyRanges::default(), scan)?.0,
+        };
         self.buckets.collect(block, scan)
     }
 

@@ -41,6 +41,7 @@ use snapdex_query::Request;
 
 pub(crate) use self::collector::{SuspendedHits, TopHitsCollector};
 pub(crate) use self::local_scoring::{LocalScoreCollector, is_possible as can_score_locally};
+pub(crate) use self::ordered_keys::ordered_keys_by;
 pub(crate) use self::pruning::PartMatches;
 pub(crate) use self::reducer::HitReducer;
 

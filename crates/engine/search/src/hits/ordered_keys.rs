@@ -24,7 +24,7 @@ pub(super) fn ordered_keys(
 }
 
 /// The same, of just these sort keys.
-pub(super) fn ordered_keys_by<'k>(
+pub(crate) fn ordered_keys_by<'k>(
     sort_keys: impl IntoIterator<Item = &'k SortKey>,
     part: QueryCompiler,
     docs: &[Doc],
