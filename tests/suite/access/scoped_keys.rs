@@ -1,14 +1,14 @@
 //! Keys with a scope: their rights, their indexes, their filters, and how they end.
 
 use anyhow::{Context, Result, ensure};
-use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
+use base64::prelude::{BASE64_STANDARD, BASE64_URL_SAFE_NO_PAD, Engine};
 use serde_json::{Value, json};
 use snapdex_tests::{Cluster, Http, wait_for};
 
 use super::clients::{PUBLIC, routes};
 use super::closed_cluster;
 use crate::command_line::printed;
-use crate::sample_table;
+use crate::sample_table::{self, expect_error};
 
 const RIGHTS: [&str; 3] = ["search", "describe", "pin"];
 
@@ -227,6 +227,38 @@ fn a_key_opens_only_its_indexes_however_they_are_named() -> Result<()> {
     }
     let of_all = issue(&admin, "c", json!({"indexes": ["_all"], "filter": {"match_all": {}}}))?;
     assert_eq!(of_all.search("mine,theirs", "{}")?["hits"]["total"]["value"], 90);
+    Ok(())
+}
+
+#[test]
+fn a_filter_with_a_clause_that_has_no_condition_opens_no_row() -> Result<()> {
+    let cluster = closed_cluster()?;
+    let admin = cluster.http(0);
+    let tenant = json!({"term": {"tenant": "a"}});
+    let filters = [
+        json!({"bool": {"minimum_should_match": 1}}),
+        json!({"bool": {"must_not": []}}),
+        json!({"bool": {"must_not": tenant, "minimum_should_match": 1}}),
+        json!({"bool": {"filter": [{"term": {"tag": "tagz"}}, {"bool": {"boost": 1}}]}}),
+        json!({"range": {"price": {"boost": 1}}}),
+        json!({"function_score": {"boost": 2}}),
+        json!({"prefix": {"tenant": ""}}),
+        json!({"wildcard": {"tenant": {"value": "*", "case_insensitive": true}}}),
+        json!({"match": {"title": {"query": "", "zero_terms_query": "all"}}}),
+        json!({"wrapper": {"query": BASE64_STANDARD.encode(r#"{"bool": {"should": []}}"#)}}),
+    ];
+    // With no index to parse them for, these are issued unchecked, as an earlier release's were.
+    let scope = |filter| json!({"indexes": ["notes"], "filter": filter});
+    let early = filters.iter().zip(0..).map(|(it, n)| issue(&admin, &format!("k{n}"), scope(it)));
+    let early = early.collect::<Result<Vec<_>>>()?;
+    create_notes(&cluster, "notes", 1)?;
+    for (filter, holder) in filters.iter().zip(early) {
+        expect_error(holder.get("/notes/_count")?, 400, "would hide no row")?;
+        let issuing = admin.request("PUT", "/_keys/late", &scope(filter).to_string())?;
+        expect_error(issuing, 400, "would hide no row")?;
+    }
+    let meant = json!({"bool": {"filter": {"match_all": {}}, "must_not": tenant}});
+    assert_eq!(issue(&admin, "late", scope(&meant))?.get("/notes/_count")?.ok()?["count"], 30);
     Ok(())
 }
 

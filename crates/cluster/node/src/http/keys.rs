@@ -8,7 +8,7 @@ use axum::http::StatusCode;
 use serde::{Deserialize, Deserializer};
 use serde_json::{Map, Value, json};
 use snapdex_protocol::map::{KeyRight, ScopedKey};
-use snapdex_query::{Body, Request, check_pattern, iso_8601, parse_duration};
+use snapdex_query::{check_pattern, iso_8601, key_filter, parse_duration};
 use snapdex_schema::{ErrorKind, Result};
 use tokio::time::timeout_at;
 
@@ -42,9 +42,7 @@ pub async fn issue(State(node): State<Arc<Node>>, mut call: HttpRequest) -> Hand
         Err(invalid(format!("a key's description is over the limit of {MAX_BODY_BYTES} bytes")))?;
     }
     let key = call.json_body::<KeyBody>()?.into_key(call.name.take().unwrap_or_default())?;
-    if key.filter.is_some() {
-        check_filter(&node, IndexSelector { key: Some(&key), ..call.selector() }, deadline).await?;
-    }
+    check_filter(&node, IndexSelector { key: Some(&key), ..call.selector() }, deadline).await?;
     let mut reply = describe(&key);
     reply["key"] = within(deadline, node.keys.issue(key.into(), now_micros())).await??.into();
     tracing::info!("issued the key {}", reply["name"]);
@@ -90,7 +88,7 @@ impl KeyBody {
             return Err(invalid("[rights] and [filter] cannot be empty; leave them out instead"));
         }
         let filter = self.filter.map(Value::from);
-        filter.iter().try_for_each(|filter| expect_no_blanks("filter", filter))?;
+        filter.iter().try_for_each(key_filter::expect_no_blanks)?;
         let as_pattern = |index: String| if index == "_all" { "*".into() } else { index };
         let lifetime = self.expires_in.as_deref().map(parse_duration).transpose()?;
         Ok(ScopedKey {
@@ -104,33 +102,12 @@ impl KeyBody {
     }
 }
 
-/// Refuses what a search takes for no condition at all. In a filter that a program has made, such as
-/// a `should` for each of a user's tenants, that would open every row.
-fn expect_no_blanks(name: &str, value: &Value) -> Result<()> {
-    let is_blank = match value {
-        Value::Array(items) => items.is_empty() && ["must", "filter", "should"].contains(&name),
-        Value::Object(members) => {
-            members.is_empty() && !["match_all", "match_none"].contains(&name)
-        }
-        _ => value.is_null(),
-    };
-    match value {
-        _ if is_blank => Err(invalid(format!(
-            "[{name}] is null or empty in the key's filter, so it would hide no row; give it a value, \
-             or leave it out"
-        ))),
-        Value::Array(items) => items.iter().try_for_each(|item| expect_no_blanks(name, item)),
-        Value::Object(members) => members.iter().try_for_each(|it| expect_no_blanks(it.0, it.1)),
-        _ => Ok(()),
-    }
-}
-
 /// Tries the filter on the indexes that the key opens now. On a later one that it does not suit, every
 /// search fails.
 async fn check_filter(node: &Node, indexes: IndexSelector<'_>, deadline: Deadline) -> Result<()> {
-    let body = indexes.filter()?.into_iter().fold(Body::default(), Body::restricted_to);
+    let Some(filter) = indexes.filter()? else { return Ok(()) };
     for (name, routing) in node.coordinator.present_routings(indexes, deadline).await? {
-        Request::parse(&body, &routing.definition.mapping, now_micros())
+        key_filter::check(&filter, &routing.definition.mapping, now_micros())
             .map_err(|error| invalid(format!("[filter] does not suit [{name}]: {error}")))?;
     }
     Ok(())

@@ -14,7 +14,7 @@ use serde_json::value::RawValue;
 use snapdex_mvcc::Generation;
 use snapdex_protocol::to_database::SearchSnapshot;
 use snapdex_query::limits::{MAX_RESPONSE_BYTES, response_too_large};
-use snapdex_query::{Body, Request};
+use snapdex_query::{Body, Request, key_filter};
 use snapdex_schema::{Error, ErrorKind, FieldType, IndexDefinition, Result};
 use tokio::time::timeout_at;
 
@@ -69,7 +69,10 @@ impl Coordinator {
         let searches = match caller.filter()? {
             None => searches,
             Some(filter) => {
-                for &(_, body) in searches {
+                for &(generation, body) in searches {
+                    // The key may be older than this index, or than the rules for filters.
+                    let routing = self.routing(generation, deadline).await?;
+                    key_filter::check(&filter, &routing.definition.mapping, now_micros)?;
                     filtered_bodies.push(body.clone().restricted_to(filter.clone()));
                     if searches.len() > 1 {
                         // The memory budget is checked only at a wait.

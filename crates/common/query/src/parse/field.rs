@@ -25,6 +25,8 @@ pub type QueryParser = fn(&ParseContext, &Value, f32) -> Result<Query>;
 pub struct ParseContext<'a> {
     pub mapping: &'a Mapping,
     pub typed_keys: bool,
+    /// Whether this is the [filter of a key](super::key_filter).
+    pub is_of_key: bool,
     pub clauses: RequestItemLimit,
     pub aggregations: RequestItemLimit,
     /// A `multi_match` copies or analyses its text for each of its fields.
@@ -92,6 +94,7 @@ impl<'a> ParseContext<'a> {
         ParseContext {
             mapping,
             typed_keys,
+            is_of_key: false,
             takes_min_score: Cell::new(false),
             scope: Cell::new(None),
             inner_hits: RefCell::default(),

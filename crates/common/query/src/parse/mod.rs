@@ -14,6 +14,7 @@ mod highlight;
 mod histogram;
 mod hit_members;
 mod hits;
+pub mod key_filter;
 mod knn;
 mod nested;
 mod order;
@@ -72,8 +73,10 @@ impl Request {
                 .reduce(f64::max)
                 .map(|it| it as f32)
                 .filter(|&it| it > 0.0),
-            restriction: options
-                .read("restriction", |_, it| restriction(it, mapping, now_micros))?,
+            // It has limits of its own, since the caller may not have written it.
+            restriction: options.read("restriction", |_, it| {
+                restriction(&ParseContext::new(mapping, now_micros, false), it)
+            })?,
             similarities: similarities.filter(|&(_, it)| it != Default::default()).collect(),
             from,
             size,
@@ -110,9 +113,8 @@ fn default_query(body: &Body, options: JsonOptions) -> Query {
     if only_suggests { Query::None } else { query::constant(Query::All, 1.0) }
 }
 
-/// It has limits of its own, since the caller may not have written it.
-fn restriction(value: &Value, mapping: &Mapping, now_micros: i64) -> Result<Query> {
-    let restriction = query::filter(&ParseContext::new(mapping, now_micros, false), value)?;
+fn restriction(context: &ParseContext, value: &Value) -> Result<Query> {
+    let restriction = query::filter(context, value)?;
     if restriction.depends_on_other_rows() {
         refuse!(
             "[restriction] cannot have a query that depends on other rows, such as a fuzzy one"

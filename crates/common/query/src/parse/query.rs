@@ -7,7 +7,7 @@ use snapdex_schema::{FieldType, Result};
 use super::clauses::{self, RangeBounds, boolean_term, boosted, field_options, term, times};
 use super::field::{ParseContext, ResolvedField};
 use super::{full_text_queries, fuzziness, pattern_queries, query_string};
-use super::{function_score, geo, knn, nested};
+use super::{function_score, geo, key_filter, knn, nested};
 use crate::json::read_object;
 use crate::limits::MAX_TERMS;
 use crate::options::{JsonOptions, array, finite, flag, list, object, single, text};
@@ -20,6 +20,14 @@ pub use super::clauses::constant;
 pub fn parse(context: &ParseContext, query: &Value, boost: f32) -> Result<Query> {
     context.clauses.spend(1)?;
     let (kind, body) = single("query", query)?;
+    let parsed = of_kind(context, kind, body, boost)?;
+    if context.is_of_key {
+        key_filter::expect_condition(kind, body, &parsed)?;
+    }
+    Ok(parsed)
+}
+
+fn of_kind(context: &ParseContext, kind: &str, body: &Value, boost: f32) -> Result<Query> {
     match kind {
         "match_all" => {
             Ok(constant(Query::All, boosted(JsonOptions::new(kind, body, "boost")?, boost)?))
@@ -65,6 +73,9 @@ pub fn parse(context: &ParseContext, query: &Value, boost: f32) -> Result<Query>
             // Each would get the whole limit on depth again.
             if query.to_string().contains(r#""wrapper":"#) {
                 refuse!("[wrapper] cannot hold another");
+            }
+            if context.is_of_key {
+                key_filter::expect_no_blanks(&query)?;
             }
             parse(context, &query, boost)
         }
