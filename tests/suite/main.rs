@@ -34,6 +34,7 @@ mod memory;
 mod nodes;
 mod overload;
 mod packaging;
+mod paging;
 mod postgres;
 mod rebuild;
 mod relays;

@@ -94,6 +94,11 @@ impl Body {
         Ok((from, size))
     }
 
+    /// Whether it asks for the page after some hit.
+    pub fn has_search_after(&self) -> bool {
+        self.get("search_after").is_some()
+    }
+
     /// Whether `hits.total` is to be a number, and not an object.
     pub fn is_total_a_number(&self) -> Result<bool> {
         let name = "rest_total_hits_as_int";

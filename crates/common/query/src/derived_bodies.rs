@@ -1,6 +1,6 @@
 //! The searches that a scroll, or a search of several indexes, is made of.
 
-use serde_json::Value;
+use serde_json::{Value, json};
 use snapdex_schema::Result;
 
 use crate::Body;
@@ -46,6 +46,20 @@ impl Body {
         let mut body = self.clone();
         body.members.insert("search_after".into(), values);
         Ok(body)
+    }
+
+    /// The search for the row that `search_after` goes on from, whose `_id` is at this place in it.
+    pub fn for_last_hit(&self, place_of_id: usize) -> Body {
+        let id = self.get("search_after").map(|values| &values[place_of_id]);
+        let of_id = json!({"ids": {"values": [id]}});
+        let filters = Vec::from_iter(self.get("post_filter").into_iter().chain([&of_id]));
+        let mut body = self.for_later_pages();
+        body.members.extend([
+            ("post_filter".into(), json!({"bool": {"filter": filters}})),
+            ("search_after".into(), Value::Null),
+            ("size".into(), 1.into()),
+        ]);
+        body
     }
 
     /// Refuses what cannot be put together from the answers of several indexes.

@@ -6,7 +6,7 @@ use std::fmt::Display;
 
 use snapdex_query::{
     BucketHits, NestedHits, Query, Request, Scalar, SortBy, SortKey, SortMode, SourceColumn,
-    explain, iso_8601,
+    explain, iso_8601, position_as_string,
 };
 use snapdex_schema::{ColumnType, Document, FieldType, Key, Mapping, Row, Value};
 
@@ -238,6 +238,7 @@ impl Hit {
         let sort_value = |(key, rank): (&SortKey, &OrderedValue)| match &key.by {
             SortBy::Score => print_score(Some(self.score)),
             SortBy::Id => id.clone(),
+            SortBy::Index(name) => json::string(name),
             SortBy::Distance(_) => {
                 rank.value().map_or(NULL.to_owned(), |it| json::scalar(it, FieldType::Double))
             }
@@ -246,7 +247,8 @@ impl Hit {
                 rank.value().zip(key.by.values()).map_or(NULL.to_owned(), |(value, values)| {
                     let kind = mapping.field(values.field).kind;
                     let printed = json::scalar(value, kind);
-                    key.as_string(&printed, kind).map_or(printed, |string| json::string(&string))
+                    position_as_string(&printed, kind, key.format.as_ref())
+                        .map_or(printed, |string| json::string(&string))
                 })
             }
         };
@@ -267,6 +269,7 @@ fn sort_value(key: &SortKey, row: &Document, score: f32) -> Option<Scalar> {
     match (&key.by, &row.row.key) {
         (SortBy::Score, _) => Some(Scalar::double(score.into())),
         (SortBy::Unmapped, _) => None,
+        (SortBy::Index(name), _) => Some(Scalar::Text(name.clone())),
         (SortBy::Distance(sort), _) => Some(Scalar::double(geo::sort_value(row, sort))),
         (SortBy::Id, Key::Int(id)) => Some(Scalar::Int((*id).into())),
         (SortBy::Id, Key::Text(id)) => Some(Scalar::Text(id.clone())),

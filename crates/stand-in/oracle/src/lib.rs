@@ -131,9 +131,11 @@ pub fn scan(
         neighbours = fold(rows, || neighbours.clone(), add, Neighbours::merge)?;
     }
     let searched = request;
-    let request = &request.rewritten(&|it| {
+    let mut request = request.rewritten(&|it| {
         neighbours.rewrite(it).unwrap_or_else(|| expansion::rewrite(it, &vocabulary, request))
     });
+    request.set_index_name(index_name);
+    let request = &request;
 
     let scored = request.nested_hits.iter().map(|it| &it.request.query).chain([&request.query]);
     let mut statistics =

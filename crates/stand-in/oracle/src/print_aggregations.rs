@@ -7,7 +7,7 @@ use snapdex_query::limits::{MAX_BUCKETS, MAX_RESULTS};
 use snapdex_query::{
     Aggregation, AggregationKind, Composite, CompositeSource, Filters, Histogram, Metric,
     MetricKind, MultiTerms, Nulls, Order, OrderBy, Percentiles, Ranges, Scalar, Spread, Terms,
-    ValuesSource,
+    ValuesSource, position_as_string,
 };
 use snapdex_schema::{FieldType, Mapping, Result};
 
@@ -314,7 +314,7 @@ impl<'a> AggregationPrinter<'a> {
             (Some(value), FieldType::Boolean) => (*value != Scalar::Int(0)).to_string(),
             (Some(value), kind) if is_position => {
                 let printed = json::key(value, kind, source.steps.as_ref());
-                let string = source.format.as_ref().and_then(|it| it.print_position(&printed));
+                let string = position_as_string(&printed, kind, source.format.as_ref());
                 string.map_or(printed, |string| json::string(&string))
             }
             (Some(value), kind) => {

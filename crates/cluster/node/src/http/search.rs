@@ -119,7 +119,13 @@ async fn respond(
         if searches.is_empty() {
             return Response::merge(body, &[], deadline);
         }
-        node.coordinator.search_together(indexes, &searches, at, now_micros(), deadline).await
+        let coordinator = &node.coordinator;
+        let now = now_micros();
+        if searches.len() > 1 && body.has_search_after() {
+            Box::pin(coordinator.expect_no_tied_indexes(indexes, &searches, &at, now, deadline))
+                .await?;
+        }
+        coordinator.search_together(indexes, &searches, at, now, deadline).await
     };
     let pit = body.pit()?;
     let searching = || node.coordinator.at_snapshot(pit.as_ref(), deadline, search);

@@ -38,6 +38,7 @@ mod run_queue;
 mod scheduler;
 mod several_indexes;
 mod shard_pruning;
+mod tied_indexes;
 
 pub use coordinator::{Coordinator, NamedRouting, now_micros, shards_of};
 pub use deadline::Deadline;

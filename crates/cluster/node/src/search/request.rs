@@ -55,7 +55,8 @@ impl ParsedIndexRequest {
         deadline: Deadline,
         caches: Arc<SearchCaches>,
     ) -> Result<ParsedIndexRequest> {
-        let parsed = Request::parse(body, &routing.definition.mapping, now_micros)?;
+        let mut parsed = Request::parse(body, &routing.definition.mapping, now_micros)?;
+        parsed.set_index_name(new_name.as_ref().unwrap_or(&routing.definition.name));
         let pit_id = body.pit()?.map(|pit| pit.id);
         Ok(ParsedIndexRequest { parsed, now_micros, deadline, new_name, routing, pit_id, caches })
     }

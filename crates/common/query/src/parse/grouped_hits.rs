@@ -1,7 +1,7 @@
 //! `top_hits`, `collapse`, and the `inner_hits` of a `collapse` or a `nested` query.
 
 use serde_json::Value;
-use snapdex_schema::Result;
+use snapdex_schema::{FieldId, Result};
 
 use super::field::ParseContext;
 use super::{clauses, highlight, hit_members, hits, query};
@@ -38,6 +38,9 @@ fn hits_request(context: &ParseContext, options: JsonOptions) -> Result<Request>
         );
     }
     let sort = hits::sort(context, options.list("sort"), None)?.keys;
+    if sort.iter().any(|key| matches!(key.by, SortBy::Index(_))) {
+        refuse!("a group's hits are all from one index, and cannot be sorted by [_index]");
+    }
     let track_scores = options.flag("track_scores")?;
     let is_score = |key: &SortKey| matches!(key.by, SortBy::Score);
     let mut request = Request {
@@ -69,9 +72,12 @@ pub fn add_collapse(
     let options =
         JsonOptions::new("collapse", body, "field inner_hits max_concurrent_group_searches")?;
     let (field, values) = context.values(options)?;
-    let is_sorted_by_group = matches!(&request.sort[..], [SortKey { by: SortBy::Field { values, .. }, .. }] if values.field == field.id);
-    if request.search_after.is_some() && !is_sorted_by_group {
-        refuse!("[collapse] with [search_after] needs a [sort] by [{}] alone", field.name);
+    if request.search_after.is_some() && !is_sorted_by_group(context, &request.sort, field.id) {
+        refuse!(
+            "[collapse] with [search_after] needs a [sort] by [{}] alone, with no value as \
+             [missing], and with the [mode] [min] if a row can have several values",
+            field.name
+        );
     }
     let mut subs = Vec::<Aggregation>::new();
     for item in options.list("inner_hits") {
@@ -111,6 +117,15 @@ pub fn add_collapse(
         shown.insert(place, HitField { id: field.id, is_sorted: true, format: field.format });
     }
     Ok(())
+}
+
+/// Whether the rows of a group all have one sort value, which no other group has. Only then are the
+/// rows after a hit those of the groups after it.
+fn is_sorted_by_group(context: &ParseContext, sort: &[SortKey], field: FieldId) -> bool {
+    let [SortKey { by: SortBy::Field { values, mode }, .. }] = sort else { return false };
+    values.field == field
+        && values.missing.is_none()
+        && (*mode == SortMode::Min || !context.mapping.field(field).is_multi_valued)
 }
 
 fn inner_hits(context: &ParseContext, body: &Value, field: &str) -> Result<Aggregation> {

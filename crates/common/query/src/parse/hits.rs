@@ -56,10 +56,14 @@ fn sort_key<'a>(
         return Ok((geo::sort_key(context, options)?, None));
     }
     let options = field_options(options, "order");
-    if let "_score" | "_id" | "_doc" = name {
+    if let "_score" | "_id" | "_doc" | "_index" = name {
         let known = if name == "_id" { "order missing unmapped_type" } else { "order" };
         let order = JsonOptions::new(name, &options, known)?.read("order", descending)?;
-        let by = if name == "_score" { SortBy::Score } else { SortBy::Id };
+        let by = match name {
+            "_score" => SortBy::Score,
+            "_index" => SortBy::Index(String::new()),
+            _ => SortBy::Id,
+        };
         let descending = order.unwrap_or(name == "_score");
         return Ok((SortKey { by, descending, nulls: Nulls::Last, format: None }, None));
     }
@@ -133,14 +137,20 @@ fn search_after(
     }
     let read = |((key, field), value): (&(SortKey, Option<ResolvedField>), &Value)| {
         if let Some(field) = field {
-            // A sum may be more than the field can hold.
-            let is_sum = matches!(&key.by, SortBy::Field { mode: SortMode::Sum, .. })
-                || matches!(&key.by, SortBy::Nested(it) if it.mode == SortMode::Sum);
-            if is_sum
-                && field.kind.is_integer()
-                && let Ok(sum) = value.to_string().parse()
-            {
-                return Ok(Some(Scalar::Int(sum)));
+            let mode = match &key.by {
+                SortBy::Field { mode, .. } => *mode,
+                SortBy::Nested(it) => it.mode,
+                _ => unreachable!("only these keys have a field"),
+            };
+            // A sum may be more than the field can hold, and several reals are combined as doubles.
+            let given = text("search_after", value).unwrap_or_default();
+            let combined = match mode {
+                SortMode::Min | SortMode::Max => None,
+                _ if field.kind.is_double() => given.parse().ok().map(Scalar::double),
+                _ => given.parse().ok().map(Scalar::Int),
+            };
+            if combined.is_some() {
+                return Ok(combined);
             }
             return (!value.is_null())
                 .then(|| field.position(value, key.format.is_some()))
@@ -157,6 +167,7 @@ fn search_after(
                 let score = given.parse::<f32>().ok().filter(|score| score.is_finite());
                 score.map(|score| Scalar::double(score.into()))
             }
+            SortBy::Index(_) => Some(Scalar::Text(given.into())),
             SortBy::Distance(_) => given.parse().ok().map(Scalar::double),
             _ if primary.is_integer() => {
                 given.parse::<i64>().ok().map(|key| Scalar::Int(key.into()))

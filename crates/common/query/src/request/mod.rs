@@ -97,6 +97,15 @@ impl Request {
         }
     }
 
+    /// Gives a sort by `_index` its value.
+    pub fn set_index_name(&mut self, name: &str) {
+        for key in &mut self.sort {
+            if let SortBy::Index(own) = &mut key.by {
+                name.clone_into(own);
+            }
+        }
+    }
+
     pub(crate) fn set_highlight(&mut self, mapping: &Mapping, fields: Vec<HighlightedField>) {
         fields.iter().for_each(|field| self.fetch(mapping, field.id));
         self.highlight = fields;
@@ -122,17 +131,26 @@ pub struct SortKey {
     pub format: Option<Format>,
 }
 
-impl SortKey {
-    /// The string that stands for a field's sort value, if it is not to be printed as a number.
-    ///
-    /// Most clients read a number with decimals as a double. One that rounded a date, and sent it
-    /// back in `search_after`, would get the same page forever.
-    pub fn as_string(&self, number: &str, field: FieldType) -> Option<String> {
-        if let Some(format) = &self.format {
-            return format.print_position(number);
+/// The string that stands for a sort value or a part of an `after_key`, if that is not to be printed
+/// as a number.
+///
+/// Most clients read a number with decimals as a double. One that rounded a date or a decimal, and
+/// sent it back for the next page, would skip rows or get the same page forever.
+pub fn position_as_string(
+    number: &str,
+    field: FieldType,
+    format: Option<&Format>,
+) -> Option<String> {
+    let is_rounded = || match field {
+        FieldType::Date => is_far_date(number),
+        _ if field.is_double() || !number.contains('.') => false,
+        _ => {
+            let digits = number.trim_matches(['-', '0', '.']).bytes().filter(u8::is_ascii_digit);
+            digits.count() > f64::DIGITS as usize
         }
-        (field == FieldType::Date && is_far_date(number)).then(|| number.to_owned())
-    }
+    };
+    let formatted = format.and_then(|format| format.print_position(number));
+    formatted.or_else(|| is_rounded().then(|| number.to_owned()))
 }
 
 /// Whether these milliseconds have decimals that a double might round.
@@ -150,6 +168,8 @@ pub enum SortBy {
     Score,
     /// The primary key: in `search_after`, a [`Scalar::Int`] or [`Scalar::Text`], as it is stored.
     Id,
+    /// The name of the index, once [`Request::set_index_name`] has given it.
+    Index(String),
     /// A field that the index does not have, so that no row has a value.
     Unmapped,
     /// The distance of a `geo_point`: in `search_after`, a [`Scalar::Double`].
@@ -171,7 +191,11 @@ impl SortBy {
         match self {
             SortBy::Field { values, .. } => Some(values),
             SortBy::Nested(it) => Some(&it.values),
-            SortBy::Score | SortBy::Id | SortBy::Unmapped | SortBy::Distance(_) => None,
+            SortBy::Score
+            | SortBy::Id
+            | SortBy::Index(_)
+            | SortBy::Unmapped
+            | SortBy::Distance(_) => None,
         }
     }
 }

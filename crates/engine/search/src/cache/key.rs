@@ -144,6 +144,8 @@ impl CacheKey {
             (std::mem::discriminant(by), descending, *nulls == Nulls::First).hash(self);
             if let SortBy::Field { values: ValuesSource { field, missing }, mode } = by {
                 (field, missing, mode).hash(self);
+            } else if let SortBy::Index(name) = by {
+                name.hash(self);
             } else if let SortBy::Distance(distance) = by {
                 distance.hash(self);
             } else if let SortBy::Nested(it) = by {

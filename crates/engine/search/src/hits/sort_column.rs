@@ -89,6 +89,10 @@ impl<'a> SortColumn<'a> {
         let (source, zone_map) = match &sort_key.by {
             SortBy::Score => return Ok(None),
             SortBy::Id => (SortValueSource::PrimaryKeys(reader.keys()), reader.keys().zone_map()),
+            SortBy::Index(name) => {
+                missing = SortValue::Text(name.as_bytes().into());
+                (SortValueSource::Nothing, None)
+            }
             SortBy::Unmapped => (SortValueSource::Nothing, None),
             SortBy::Distance(sort) => {
                 let points = DocNumbers::open(reader, sort.field, part.deadline);
@@ -435,9 +439,9 @@ impl<'a> SortColumn<'a> {
             SortValueSource::Keywords { terms, .. } => !terms.is_sorted(),
             SortValueSource::PrimaryKeys(keys) => keys.are_texts(),
             SortValueSource::Children(values) => values.are_texts(),
+            SortValueSource::Nothing => matches!(self.missing, SortValue::Text(_)),
             SortValueSource::Scores(_)
             | SortValueSource::Numbers { .. }
-            | SortValueSource::Nothing
             | SortValueSource::NumberLists(_)
             | SortValueSource::Distances(_) => false,
         };

@@ -5,6 +5,7 @@ use std::cell::RefCell;
 use foldhash::HashMap;
 use snapdex_query::{
     Aggregation, AggregationKind, Composite, Format, Histogram, MultiTerms, Ranges, Request, Terms,
+    position_as_string,
 };
 use snapdex_schema::{FieldType, Mapping};
 
@@ -211,10 +212,10 @@ impl AggregationWriter<'_> {
     fn composite(self, json: &mut JsonWriter, composite: &Composite) {
         if let Some(last) = self.state.buckets().last() {
             json.name("after_key")
-                .object(|json| self.composite_key(json, composite, last, Format::print_position));
+                .object(|json| self.composite_key(json, composite, last, position_as_string));
         }
         self.buckets(json, UNNAMED, |json, _, bucket| {
-            let print = |format: &Format, number: &str| Some(format.print(number));
+            let print = |number: &str, _, format: Option<&Format>| Some(format?.print(number));
             json.name("key").object(|json| self.composite_key(json, composite, bucket, print));
         });
     }
@@ -224,7 +225,7 @@ impl AggregationWriter<'_> {
         json: &mut JsonWriter,
         composite: &Composite,
         bucket: &Bucket,
-        print: impl Fn(&Format, &str) -> Option<String>,
+        print: impl Fn(&str, FieldType, Option<&Format>) -> Option<String>,
     ) {
         for (source, value) in composite.sources.iter().zip(bucket.ordered_key.values()) {
             let field = self.mapping.field(source.values.field).kind;
@@ -237,7 +238,7 @@ impl AggregationWriter<'_> {
                     json.name(&source.name).raw(flag != 0);
                 }
                 (value, ..) => {
-                    let as_string = |number: &str| print(source.format.as_ref()?, number);
+                    let as_string = |number: &str| print(number, field, source.format.as_ref());
                     write_value(json.name(&source.name), &value, text, as_string);
                 }
             }

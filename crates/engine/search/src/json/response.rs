@@ -6,7 +6,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use snapdex_highlight::Highlighter;
 use snapdex_query::limits::MAX_RESPONSE_BYTES;
-use snapdex_query::{Aggregation, AggregationKind, NestedHits, Query, Request, SortBy, SortKey};
+use snapdex_query::{
+    Aggregation, AggregationKind, NestedHits, Query, Request, SortBy, SortKey, position_as_string,
+};
 use snapdex_schema::{FieldType, Key, Mapping, Result};
 use snapdex_segment::number_to_double;
 
@@ -247,7 +249,7 @@ fn write_sort_value(json: &mut JsonWriter, value: DecodedValue, key: &SortKey, m
         (by @ (SortBy::Field { .. } | SortBy::Nested(_)), DecodedValue::Number(number)) => {
             let field = mapping.field(by.values().expect("it is by a field").field).kind;
             let number = number_text(number, field);
-            match key.as_string(&number, field) {
+            match position_as_string(&number, field, key.format.as_ref()) {
                 Some(string) => json.string(&string),
                 None => json.number(&number),
             }
@@ -258,7 +260,9 @@ fn write_sort_value(json: &mut JsonWriter, value: DecodedValue, key: &SortKey, m
         (SortBy::Score, DecodedValue::Number(score)) => {
             write_score(json, Some(number_to_double(score as i64) as f32));
         }
-        (SortBy::Field { .. } | SortBy::Nested(_), DecodedValue::Text(text)) => json.string(&text),
+        (SortBy::Field { .. } | SortBy::Nested(_) | SortBy::Index(_), DecodedValue::Text(text)) => {
+            json.string(&text)
+        }
         (_, value) => write_key(json, value, mapping),
     }
 }
