@@ -86,6 +86,11 @@ impl Announcements {
         }
     }
 
+    /// Whether the transaction will change a catalogue if it commits.
+    pub fn has_announced(&self, xid: Xid) -> bool {
+        self.uncommitted.contains_key(&xid)
+    }
+
     /// The databases whose files have been removed since the last call.
     pub fn take_dropped_databases(&mut self) -> Vec<DatabaseId> {
         std::mem::take(&mut self.dropped_databases)

@@ -88,9 +88,17 @@ impl FeedReplay {
                 DecodedRecord::Started(at) => self.history.record_start(at.0),
                 _ => {}
             }
+            // A build, a truncation or a drop changes what searches find, but has no commit in the feed.
+            let changes_catalogue = match record {
+                DecodedRecord::Committed(xid) => self.announcements.has_announced(xid),
+                DecodedRecord::DatabaseDropped(it) => self.wal_state.has_generations(it),
+                _ => false,
+            };
             self.announcements.observe(&record);
             let record = self.wal_state.apply(record)?;
-            if let Some(FeedRecord { event: FeedEvent::Commit(_), .. }) = record {
+            if changes_catalogue
+                || matches!(record, Some(FeedRecord { event: FeedEvent::Commit(_), .. }))
+            {
                 self.history.record_change(end.0);
             }
             records.extend(record);

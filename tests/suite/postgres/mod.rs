@@ -9,6 +9,7 @@ mod databases;
 mod dev;
 pub(crate) mod dumps;
 mod failover;
+mod floors;
 mod health;
 mod hot_standby;
 mod newer_tables;
