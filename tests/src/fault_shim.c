@@ -17,7 +17,7 @@
 #include <time.h>
 #include <unistd.h>
 
-enum { SOUND, LOW, FULL, SYNC_FAILS, SLOW };
+enum { SOUND, LOW, FULL, SYNC_FAILS, SLOW, STALLED };
 
 static struct machine {
     int64_t disk, clock_seconds, free_mebibytes, watched;
@@ -97,6 +97,7 @@ static int sync_by(int (*real)(int), int file) {
     struct stat before;
     if (machine->disk == SYNC_FAILS) return errno = EIO, -1;
     if (machine->disk == SLOW) usleep(400000);
+    while (machine->disk == STALLED) usleep(10000);
     int watched = describe(file, &entry) && fstat(diary, &before) == 0;
     int outcome = real(file);
     if (watched && outcome == 0) entry.offset = before.st_size, enter(&entry, NULL);

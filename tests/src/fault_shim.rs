@@ -44,6 +44,8 @@ pub enum DiskBehavior {
     SyncFails,
     /// Every fsync takes 400 ms longer, as on a disk that is limited to 20 operations per second.
     Slow,
+    /// No fsync returns, as when a network volume is lost.
+    Stalled,
 }
 
 /// The machines of one cluster. They keep their settings when their processes restart.

@@ -3,6 +3,7 @@
 pub mod bank;
 mod random_membership;
 mod room;
+mod stalled_disk;
 
 use std::cell::Cell;
 use std::collections::BTreeSet;

@@ -167,12 +167,10 @@ impl NodeDiscovery {
     /// Follows the map, keeps the network and the saved copy in step with it, and tells every peer
     /// where the member `me` is. It never returns.
     pub async fn run(self, me: Member) {
-        tokio::join!(
-            self.map.follow(&self.network),
-            self.keep_peers_updated(),
-            self.keep_saving(),
-            self.announce(&me)
-        );
+        // A disk that hangs blocks this task. The member must follow the map all the same, since every
+        // move waits for all the nodes that answer.
+        let _saving = AbortOnDropHandle::new(tokio::spawn(essential(self.clone().keep_saving())));
+        tokio::join!(self.map.follow(&self.network), self.keep_peers_updated(), self.announce(&me));
     }
 
     /// Takes `map` as a hint, and waits until it or a later one is on this member's disk.
@@ -247,7 +245,7 @@ impl NodeDiscovery {
         }
     }
 
-    async fn keep_saving(&self) {
+    async fn keep_saving(self) {
         loop {
             let (saved, was_confirmed) = self.saved.get_with_confirmation();
             let has_changed = |map: &ClusterMap, is_confirmed| {

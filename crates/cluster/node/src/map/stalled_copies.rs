@@ -10,10 +10,12 @@ use std::time::Duration;
 
 use snapdex_protocol::MemberId;
 use snapdex_protocol::map::{ClusterMap, MoveStage, ReplicaGroup};
-use snapdex_protocol::status::{NodeReport, ReplicaReport};
+use snapdex_protocol::status::{GroupReport, NodeReport, ReplicaReport};
 
 /// Long enough for one chunk of a file to pass the tightest throttle.
 const STALL_TIMEOUT: Duration = Duration::from_secs(300);
+/// A node that has not even opened the new replica in this time probably has a disk that hangs.
+const OPENING_TIMEOUT: Duration = Duration::from_secs(15);
 const EXCLUSION_TIME: Duration = Duration::from_secs(60);
 
 /// What the map's leader remembers of the copies that are being made.
@@ -30,6 +32,13 @@ pub struct StalledCopies {
 struct ReplicaCopyProgress {
     copied_bytes: u64,
     versions: Option<(u64, u64)>,
+    is_open: bool,
+}
+
+impl ReplicaCopyProgress {
+    fn timeout(self) -> Duration {
+        if self.is_open { STALL_TIMEOUT } else { OPENING_TIMEOUT }
+    }
 }
 
 impl StalledCopies {
@@ -54,7 +63,7 @@ impl StalledCopies {
             ))
         });
         self.copies = copies.collect();
-        let stalled = self.copies.extract_if(|_, (_, still)| *still >= STALL_TIMEOUT);
+        let stalled = self.copies.extract_if(|_, (progress, still)| *still >= progress.timeout());
         let nodes = stalled.map(|((_, node), _)| node);
         nodes.filter(|&node| self.excluded.insert(node, EXCLUSION_TIME).is_none()).collect()
     }
@@ -70,22 +79,25 @@ fn replica(report: &NodeReport, replica_group: ReplicaGroup) -> Option<&ReplicaR
 }
 
 fn leads(report: &NodeReport, replica_group: ReplicaGroup) -> bool {
-    let group = match replica_group {
+    group(report, replica_group).is_some_and(|group| group.leading)
+}
+
+fn group(report: &NodeReport, replica_group: ReplicaGroup) -> Option<&GroupReport> {
+    match replica_group {
         ReplicaGroup::Map => report.map.as_ref(),
         ReplicaGroup::Shard(_) => replica(report, replica_group).map(|replica| &replica.group),
-    };
-    group.is_some_and(|group| group.leading)
+    }
 }
 
 fn copy_progress(report: &NodeReport, replica_group: ReplicaGroup) -> ReplicaCopyProgress {
     let versions = replica(report, replica_group).map(|it| (it.live_versions, it.dead_versions));
-    ReplicaCopyProgress { copied_bytes: report.copied_bytes, versions }
+    let is_open = group(report, replica_group).is_some();
+    ReplicaCopyProgress { copied_bytes: report.copied_bytes, versions, is_open }
 }
 
 #[cfg(test)]
 mod tests {
     use snapdex_protocol::map::{BootId, ReplicaMove};
-    use snapdex_protocol::status::GroupReport;
 
     use super::*;
 
