@@ -90,6 +90,22 @@ fn an_only_voter_waits_for_its_database_until_an_operator_vouches() -> Result<()
 }
 
 #[test]
+fn a_vouch_does_not_cover_a_voter_that_starts_later() -> Result<()> {
+    let cluster = Cluster::options().stores(1).start()?;
+    sample_table::create(&cluster, 2)?;
+    expect_service(&cluster, 1)?;
+    ["store-1", "node-2", "node-3"].iter().try_for_each(|name| cluster.kill(name))?;
+    operate(&cluster, &["vouch"])?;
+    cluster.restart("node-2")?;
+
+    wait_for_problem(&cluster, 0, "waits for the database at")?;
+    let ask_leader = || cluster.http(0).get("/_placement?timeout=10s");
+    assert_eq!(ask_leader()?.status, 503);
+    operate(&cluster, &["vouch"])?;
+    wait_for("the map to have a leader", || ask_leader()?.ok()).map(drop)
+}
+
+#[test]
 fn an_adoption_waits_for_every_voter() -> Result<()> {
     let mut cluster = Cluster::options().stores(1).start()?;
     sample_table::create(&cluster, 2)?;

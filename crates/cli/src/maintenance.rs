@@ -64,7 +64,7 @@ pub struct PinsArguments {
 /// copy. If one has, ACKNOWLEDGED COMMITS CAN BE LOST FOR GOOD, with no warning. If the missing
 /// member can be started at all, start it instead.
 ///
-/// The declaration lasts until each process next restarts.
+/// The declaration covers the processes that are running now, and only this outage.
 #[derive(Args)]
 pub struct VouchArguments {
     #[command(flatten)]

@@ -36,7 +36,7 @@ const MAX_TOTAL_BYTES: usize = 1 << 20;
 
 /// Asks the map's leader for the live map's id, which it confirms with a majority.
 #[derive(Serialize, Deserialize)]
-struct GetLiveMapId;
+pub(super) struct GetLiveMapId;
 
 /// Changes the keys. It may be repeated.
 #[derive(Serialize, Deserialize)]

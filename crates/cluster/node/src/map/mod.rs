@@ -276,6 +276,7 @@ impl MapVoter {
             }
             outcome = applier.run(&group, events) => outcome,
             () = member.keep_attesting(&self.witnesses) => Ok(()),
+            () = self.witnesses.end_vouches(|| call_leader(&self.discovery, &keys::GetLiveMapId)) => Ok(()),
             () = allocator::run(&member, self.me) => Ok(()),
             () = protocol_version::keep_raising(&member, self.me) => Ok(()),
             () = self.hear_for_new_leader(&member) => Ok(()),
@@ -399,7 +400,9 @@ impl MapGroupMember {
             if let Some(maps) = self.maps_that_name_witnesses().await {
                 let records: Vec<_> = maps.iter().map(|map| map.record.clone()).collect();
                 let copy = self.copy.get();
-                let hearing = witnesses.question(&copy.record, &records).await;
+                // A member that was vouched for needs no attestation. One that does has started since,
+                // perhaps with another disk.
+                let hearing = witnesses.question(&copy.record, &records).await.unvouched();
                 let judge = |entry: Option<&Entry>| {
                     let map = entry.map_or(Some(applied.map.clone()), MapEntry::map_in)?;
                     // A map that was logged during the hearing may name a server that was not asked.

@@ -3,7 +3,8 @@
 //! A voter whose disk was rolled back may have forgotten a failover, of which the deposed primary knows
 //! nothing either. So a voter that cannot hear from all its peers asks every enrolled server, and every
 //! server that those name. So does an only voter, and a node that founds or refounds the map. A server
-//! that is silent might hold a later epoch, so it is waited for until an operator vouches.
+//! that is silent might hold a later epoch, so it is waited for until an operator vouches. That
+//! covers only the processes that were told, and only until the map has a leader again.
 //!
 //! No witness need know of an adoption, and an only voter has no peer that does. So the addresses in
 //! `--stores` are waited for too, if this folder has not yet had a confirmed map with them.
@@ -19,6 +20,7 @@ use snapdex_protocol::discovery::GetMapCopy;
 use snapdex_protocol::map::ClusterMap;
 use snapdex_protocol::record::{DatabaseRecord, Seat, Testimony, testimony_at};
 use snapdex_protocol::{CachedMap, Member, Network, state_file};
+use tokio::sync::watch;
 use tokio::task::block_in_place;
 use tokio::time::Instant;
 
@@ -31,7 +33,7 @@ const AWAITED_FOR: Duration = Duration::from_secs(3);
 #[derive(Clone)]
 pub struct Witnesses {
     network: Network,
-    is_vouched: Arc<AtomicBool>,
+    is_vouched: watch::Sender<bool>,
     told_path: PathBuf,
     are_told_stores_new: Arc<AtomicBool>,
     awaited: Arc<Mutex<Option<Awaited>>>,
@@ -106,11 +108,21 @@ impl Witnesses {
 
     /// Takes an operator's word that no silent server knows more than those that answer.
     pub fn vouch(&self) {
-        self.is_vouched.store(true, Relaxed);
+        self.is_vouched.send_replace(true);
     }
 
     pub fn is_vouched(&self) -> bool {
-        self.is_vouched.load(Relaxed)
+        *self.is_vouched.borrow()
+    }
+
+    /// Ends each such declaration once `is_led` resolves, since the map may then grant epochs that this
+    /// node does not hear of. It never returns.
+    pub async fn end_vouches<F: Future>(&self, is_led: impl Fn() -> F) {
+        loop {
+            let _ = self.is_vouched.subscribe().wait_for(|&is_vouched| is_vouched).await.is_ok();
+            is_led().await;
+            self.is_vouched.send_replace(false);
+        }
     }
 
     /// The addresses of the servers that keep this node's map from going on.
@@ -192,6 +204,11 @@ pub async fn maps_of(
 }
 
 impl Hearing {
+    /// The same, with no silent server excused.
+    pub fn unvouched(self) -> Hearing {
+        Hearing { is_vouched: false, ..self }
+    }
+
     pub fn testimonies(&self) -> impl Iterator<Item = &(String, Testimony)> {
         self.servers.iter().flat_map(|server| &server.testimonies)
     }
