@@ -48,6 +48,7 @@ pub extern "C-unwind" fn _PG_init() {
         between_commands: backend::between_commands,
         moved: backend::record_moved,
         dropping_tables: backend::partitions::before_drop,
+        before_dropping_extensions: backend::restores::before_dropping_extensions,
         dropping_extension: backend::dropping_extension,
         redefining: backend::announcements::note_redefinition,
         created_database: backend::rebuilder::created_database,
@@ -210,6 +211,7 @@ fn altered(call: FunctionCallInfo) {
     // Since PostgreSQL 17 a `REINDEX` comes here too, and it changes nothing that an index reads.
     if !pg::is_reindexing() {
         backend::record_write();
+        backend::definitions::altered();
         backend::view_changes::altered();
         indexes::altered();
     }

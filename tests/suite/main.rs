@@ -31,6 +31,7 @@ mod managed;
 mod map_histories;
 mod map_moves;
 mod memory;
+mod names_at_snapshots;
 mod nodes;
 mod overload;
 mod packaging;

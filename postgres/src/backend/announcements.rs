@@ -10,8 +10,8 @@
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 
-use crate::catalogue::{self, CatalogueChange, CatalogueRow, IndexDescriptor};
-use crate::pg::{self, IndexesTable, LockMode, Snapshot, StoredDescriptor, TableId, transaction};
+use crate::catalogue::{self, CatalogueChange, CatalogueRow, IndexDescriptor, StoredRow};
+use crate::pg::{self, IndexesTable, LockMode, Snapshot, TableId, transaction};
 
 /// A rolled-back subtransaction leaves its notes, since announcing too much is harmless.
 #[derive(Default)]
@@ -29,15 +29,15 @@ thread_local! {
 }
 
 /// Replaces or deletes the row of a table that this transaction has locked against other builds.
-pub fn write_row(table: TableId, row: Option<(&str, &IndexDescriptor)>) {
+pub fn write_row(table: TableId, row: Option<(&StoredRow, &str)>) {
     NOTES.with_borrow_mut(|notes| notes.written_rows.insert(table));
-    catalogue::write(table, row, StoredDescriptor::Own);
+    catalogue::write(table, row);
 }
 
-/// The same for a row that is like one from a dump.
-pub fn write_unbuilt_row(table: TableId, body: &str, former: &IndexDescriptor) {
+/// As [`catalogue::amend`].
+pub fn amend_row(table: TableId, change: impl FnOnce(&mut StoredRow, &mut String)) {
     NOTES.with_borrow_mut(|notes| notes.written_rows.insert(table));
-    catalogue::write(table, Some((body, former)), StoredDescriptor::Dumped);
+    catalogue::amend(table, change);
 }
 
 /// As [`catalogue::update`].

@@ -19,14 +19,14 @@ use std::cmp::Ordering;
 
 use snapdex_link::RewindAllowance;
 use snapdex_mvcc::{self as mvcc, Generation};
+use snapdex_relay::definition::{IndexName, StoredDefinition};
 use snapdex_schema::{IndexDefinition, Result};
 
 use super::heap::{Heap, versions};
 use super::index_changes::{BuiltGeneration, Rewind};
 use super::session::BackendSession;
 use super::{announcements, backfill, earlier_writers};
-use crate::catalogue::{self, FeedId, IndexDescriptor};
-use crate::index_name::{IndexName, qualify};
+use crate::catalogue::{self, FeedId, IndexDescriptor, StoredRow};
 use crate::index_projection::IndexProjection;
 use crate::pg::transaction::{self, Isolation};
 use crate::pg::{BuildProgress, PartitionIdentity, Snapshot, Table, Tid};
@@ -88,11 +88,9 @@ impl IndexBuild<'_> {
             Err(refusal) => (None, Some(refusal)),
         };
         let name = definition.name.clone();
-        let database = transaction::database_name();
         let built = BuiltGeneration {
             generation,
             name,
-            aliases: definition.aliases.iter().map(|alias| qualify(&database, alias)).collect(),
             cid: snapshot.cid(),
             scanned,
             rewind,
@@ -114,9 +112,10 @@ impl IndexBuild<'_> {
             identity: identity.expect("the table is locked"),
             partitions: PartitionIdentity::read_all(table.id(), &snapshot),
             repartitioned_by: None,
-            name: index_name,
         };
-        announcements::write_row(table.id(), Some((body, &descriptor)));
+        let is_secured = descriptor.identity.has_row_security;
+        let stored = StoredDefinition::new(index_name, &descriptor.definition, is_secured);
+        announcements::write_row(table.id(), Some((&StoredRow::built(stored, &descriptor), body)));
         Ok(())
     }
 }

@@ -65,6 +65,7 @@ pub(super) fn guard_catalogue(table: &Table) {
     // Deleting or changing a row drops its index, which a deposed primary must not go on serving.
     await_deposition().or_raise();
     announcements::note_unknown_change();
+    super::restores::note_written_catalogue();
 }
 
 /// Captures a row that the executor has handed over.

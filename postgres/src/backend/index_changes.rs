@@ -58,7 +58,6 @@ pub struct IndexChange {
 pub struct BuiltGeneration {
     pub generation: Generation,
     pub name: String,
-    pub aliases: Vec<String>,
     /// The command that put it in the catalogue.
     pub cid: CommandId,
     /// The snapshot that was scanned.
@@ -219,13 +218,6 @@ impl IndexChanges {
     /// The last edit of a table's index.
     pub fn of(&self, table: TableId) -> Option<&IndexChange> {
         self.index_changes.iter().rfind(|edit| edit.table == table)
-    }
-
-    /// The table that one of its generations was built for.
-    pub fn table_of(&self, built: &BuiltGeneration) -> TableId {
-        let is_it = |it: &BuiltGeneration| it.generation == built.generation;
-        let edit = self.index_changes.iter().find(|edit| edit.built.as_ref().is_some_and(is_it));
-        edit.expect("this transaction has built it").table
     }
 
     pub fn retired(&self) -> impl Iterator<Item = Generation> {

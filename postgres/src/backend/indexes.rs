@@ -9,12 +9,13 @@
 //! longer has the [`TableIdentity`] that its index recorded, and the index is stale.
 
 use snapdex_mvcc::Generation;
-use snapdex_query::{InferredBody, rename_column};
+use snapdex_query::InferredBody;
 use snapdex_schema::IndexDefinition;
 
 use super::build::IndexBuild;
 use super::build_locks::{lock_for_build, lock_inputs, prepare_partitions};
 use super::connection;
+use super::definitions::{self, SavedIndex};
 use super::index_changes::IndexChanges;
 use super::partitions::{self, Followed};
 use super::redefinitions::follow_enums;
@@ -25,7 +26,7 @@ use super::{
 use crate::catalogue::{self, CatalogueRow, IndexDescriptor};
 use crate::collation;
 use crate::error::{OrRaise, no_index, raise, refuse};
-use crate::index_name::IndexName;
+use crate::index_name::in_database;
 use crate::index_projection::{IndexProjection, Unindexable};
 use crate::pg::triggers::{self, TriggerState};
 use crate::pg::{
@@ -55,7 +56,10 @@ pub fn rebuild(name: &str, body: Option<&str>) {
     let entry = || catalogue::find(id).unwrap_or_else(|| raise(no_index(name)));
     let body = |table: &Table| match body {
         Some(body) => infer_mapping(table, body).or_raise(),
-        None => InferredBody { body: saved_body(table, &entry()), notices: Vec::new() },
+        None => InferredBody {
+            body: checked_body(table, SavedIndex::read(table, &entry())),
+            notices: Vec::new(),
+        },
     };
     let table = lock_for_build(id, name, |table| {
         entry();
@@ -67,17 +71,10 @@ pub fn rebuild(name: &str, body: Option<&str>) {
     build(&table, &announce(body(&table)), retired, predecessor.map(|it| &*it.definition));
 }
 
-/// The body that an index was built from. If an earlier release built it, it may have been allowed
-/// to ignore a collation without saying so.
-fn saved_body(table: &Table, entry: &CatalogueRow) -> String {
-    let body = catalogue::body(table.id());
-    let is_of_another_release = entry.generation.is_some() && entry.descriptor.is_none();
-    let ignores_collation =
-        |(it, _): (IndexDefinition, _)| collation::conflict(table, &it.mapping).is_some();
-    if is_of_another_release && Projection::parse(table, &body).is_ok_and(ignores_collation) {
-        return collation::accept_bytewise(&body);
-    }
-    body
+/// The body for a build that is given none. It must still mean the columns that it did.
+fn checked_body(table: &Table, saved: SavedIndex) -> String {
+    saved.definition.expect_no_new_columns(&describe(table, &saved.body).0).or_raise();
+    saved.body
 }
 
 /// Tells the caller what was inferred, and returns the body.
@@ -228,11 +225,6 @@ pub fn altered() {
                 Some(table) => review(&table, &entry),
                 None => forget(&entry),
             }
-        } else if naming::has_former_schema(entry.table, &entry.name)
-            && let Some(table) = Table::open(entry.table, LockMode::ShareUpdateExclusive)
-            && let Some(entry) = catalogue::find(entry.table)
-        {
-            review(&table, &entry);
         } else if entry.descriptor.as_ref().is_some_and(has_locked_partitions) {
             follow_partitions(entry.table);
         }
@@ -274,13 +266,10 @@ pub fn before_commit() {
     }
 }
 
-pub(super) fn update_row(old: &IndexDescriptor, identity: TableIdentity, name: IndexName) {
-    if identity != old.identity || name != old.name {
+pub(super) fn update_row(old: &IndexDescriptor, identity: TableIdentity) {
+    if identity != old.identity {
         record_catalogue_change();
-        announcements::update_row(old.table, |index| {
-            index.identity = identity;
-            index.name = name;
-        });
+        announcements::update_row(old.table, |index| index.identity = identity);
     }
 }
 
@@ -291,12 +280,12 @@ fn review(table: &Table, entry: &CatalogueRow) {
     // The index is stale from the moment that a row can be elsewhere.
     let is_followed = trigger_state != TriggerState::Absent && !table.is_taken_over();
     let Some(old) = entry.descriptor.as_ref().filter(|_| is_followed) else {
-        restores::follow_renamed_column(table.id());
+        definitions::follow_columns(table.id(), &entry.definition);
         return settle(table.id());
     };
     if restores::has_dropped_key(table) {
         retire(entry);
-        return restores::suspend(old);
+        return restores::suspend(table.id());
     }
     let found = old.identity_at(&Snapshot::latest()).expect("the table is locked");
     let mut expected =
@@ -312,12 +301,9 @@ fn review(table: &Table, entry: &CatalogueRow) {
         found.key_constraint != expected.key_constraint && !pg::is_nested_in_alteration();
     // The table must still be indexable, and the index's body must still mean the same columns.
     // After a rewrite the columns may differ, because the index is rebuilt anyway.
-    let mut body = catalogue::body(entry.table);
-    let renamed = old.identity.renamed_columns(&found);
-    for (from, to) in &renamed {
-        body = rename_column(&body, &old.columns(), from, to).or_raise();
-    }
-    let problem = match (table.unsupported_reason(), Projection::parse(table, &body)) {
+    let mut saved = SavedIndex::read(table, entry);
+    let has_renamed_columns = saved.follow_columns(&old.identity, &found);
+    let problem = match (table.unsupported_reason(), Projection::parse(table, &saved.body)) {
         (Some(unsupported_reason), _) => format!("the table then {unsupported_reason}"),
         _ if trigger_state == TriggerState::Partial => {
             "it needs all its triggers, always enabled".into()
@@ -326,11 +312,14 @@ fn review(table: &Table, entry: &CatalogueRow) {
         (_, Ok((it, _))) if let Some(conflict) = collation::conflict(table, &it.mapping) => {
             conflict
         }
-        (_, Ok(_)) if !renamed.is_empty() => {
+        (_, Ok((it, _))) if let Err(error) = saved.definition.expect_no_new_columns(&it) => {
+            error.reason
+        }
+        (_, Ok(_)) if has_renamed_columns => {
             if table.is_in_use() || pg::is_nested_in_alteration() {
                 "a column cannot be renamed while a statement or a cursor uses its table".into()
             } else {
-                return follow_renamed_columns(table, entry, &body, found);
+                return follow_renamed_columns(table, entry, saved, found);
             }
         }
         (_, Ok(_)) if is_rewritten || has_lost_partition_rows(table.id()) => {
@@ -349,8 +338,10 @@ fn review(table: &Table, entry: &CatalogueRow) {
             expected.columns = found.columns;
             expected.name = found.name;
             expected.has_row_security = found.has_row_security;
-            return update_row(old, expected, naming::choose(table, &body));
+            return update_row(old, expected);
         }
+        // A stale generation's mapping says nothing about the next one's.
+        _ if live_generation(entry).is_none() => return settle(table.id()),
         _ => "the table's key or a mapped column would change".into(),
     };
     refuse_change(old, &problem);
@@ -360,17 +351,21 @@ fn review(table: &Table, entry: &CatalogueRow) {
 pub(super) fn follow_renamed_columns(
     table: &Table,
     entry: &CatalogueRow,
-    body: &str,
+    saved: SavedIndex,
     found: TableIdentity,
 ) {
     match (live_generation(entry), entry.descriptor.clone()) {
         (None, Some(mut stale)) => {
             stale.identity.columns = found.columns;
-            announcements::write_row(entry.table, Some((body, &stale)));
+            announcements::amend_row(entry.table, |row, body| {
+                row.set_descriptor(&stale);
+                row.header.definition.columns = saved.definition.columns;
+                *body = saved.body;
+            });
         }
         (retired, _) => {
             prepare_partitions(table);
-            build(table, body, retired, None);
+            build(table, &checked_body(table, saved), retired, None);
         }
     }
     settle(table.id());
@@ -384,7 +379,7 @@ pub(super) fn is_replaced(table: TableId) -> bool {
 pub(super) fn renew(table: &Table, entry: &CatalogueRow) {
     if let Some(retired) = live_generation(entry).filter(|_| !table.is_taken_over()) {
         prepare_partitions(table);
-        build(table, &catalogue::body(entry.table), Some(retired), None);
+        build(table, &checked_body(table, SavedIndex::read(table, entry)), Some(retired), None);
     }
     settle(table.id());
 }
@@ -408,7 +403,7 @@ fn build(
     lock_inputs(table, || describe(table, body).1);
     let (mut definition, projection) = describe(table, body);
     let index_name = naming::choose(table, body);
-    definition.name = index_name.in_database(&transaction::database_name());
+    definition.name = in_database(&index_name, &transaction::database_name());
     let build =
         IndexBuild { table, body, index_name, predecessor, definition, projection, retired };
     with_session(|session| build.run(session)).or_raise();
@@ -416,20 +411,22 @@ fn build(
     // may have committed since the name was chosen.
     let rows = catalogue::read(&Snapshot::latest());
     let own = rows.iter().find(|it| it.table == table.id()).expect("it has just been written");
-    if rows
-        .iter()
-        .any(|it| it.table != own.table && it.name == own.name && it.table.name().is_some())
-    {
+    if rows.iter().any(|it| {
+        it.table != own.table
+            && it.definition.name == own.definition.name
+            && it.table.name().is_some()
+    }) {
         refuse!(
             DUPLICATE_TABLE,
             "another table has just got an index [{}]; try again",
-            own.name.text
+            own.definition.name.text
         );
     }
 }
 
 pub(super) fn forget(entry: &CatalogueRow) {
     retire(entry);
+    restores::keep_dropped(entry.table);
     announcements::write_row(entry.table, None);
 }
 
@@ -449,7 +446,7 @@ pub(super) fn live_generation(entry: &CatalogueRow) -> Option<Generation> {
 
 fn expect_no_index(table: &Table) {
     if let Some(row) = catalogue::find(table.id()) {
-        let name = row.name.text;
+        let name = row.definition.name.text;
         refuse!(
             DUPLICATE_TABLE,
             "index [{name}] already exists; call snapdex.rebuild_index to replace it"

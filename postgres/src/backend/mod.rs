@@ -18,17 +18,19 @@ pub mod catalogue_reader;
 mod command_numbering;
 mod concurrent_overwrites;
 mod connection;
+pub mod definitions;
 pub mod earlier_writers;
 mod heap;
 mod index_changes;
 pub mod indexes;
 mod naming;
+mod own_indexes;
 mod page_ranges;
 mod partition_changes;
 pub mod partitions;
 pub mod rebuilder;
 mod redefinitions;
-mod restores;
+pub mod restores;
 mod row_security;
 pub mod searches;
 mod session;
@@ -81,7 +83,11 @@ fn expect_named(table: TableId, name: &str) {
 
 /// Fails the running command, which the index could not follow.
 fn refuse_change(index: &IndexDescriptor, problem: &str) -> ! {
-    let name = &index.name.text;
+    refuse_change_of(index.table, problem)
+}
+
+fn refuse_change_of(table: TableId, problem: &str) -> ! {
+    let name = catalogue::find(table).map(|it| it.definition.name.text).unwrap_or_default();
     refuse!(
         NOT_SUPPORTED,
         "this would break index [{name}]: {problem}; call snapdex.drop_index first, and create it \
@@ -93,6 +99,7 @@ pub fn ending(ending: TransactionEvent) {
     if ending == TransactionEvent::Ended {
         _ = COMMIT_GUARDS.try_with(Cell::take);
         announcements::forget();
+        restores::forget_transaction();
         with_session_if_free(BackendSession::end);
         return;
     }
@@ -103,6 +110,7 @@ pub fn ending(ending: TransactionEvent) {
     }
     uncaptured_write_check::before_commit();
     indexes::before_commit();
+    restores::before_commit();
     COMMIT_GUARDS.set((None, announce_catalogue_change()));
     with_session(|session| {
         let has_index_changes = session.transaction.index_changes.has_any();
@@ -169,7 +177,6 @@ pub fn record_catalogue_change() {
 pub fn dropping_extension() {
     record_catalogue_change();
     announcements::note_unknown_change();
-    restores::forget();
 }
 
 pub fn record_moved(table: TableId, from: TableStorage, to: TableStorage) {

@@ -1,13 +1,14 @@
 //! Choosing an index's name, when it is built and when its table is renamed.
 
 use snapdex_query::index_name_setting;
+use snapdex_relay::definition::{IndexName, Naming};
 
 use super::connection::has_relay;
 use super::with_session;
 use crate::catalogue;
 use crate::error::{OrRaise, refuse};
-use crate::index_name::{IndexName, Naming};
-use crate::pg::{Snapshot, Table, TableId, transaction};
+use crate::index_name::in_database;
+use crate::pg::{LockMode, Snapshot, Table, TableId, transaction};
 use crate::wire::Call;
 
 /// The first name that no other index has, even as an alias, of the two that the table and the body
@@ -20,54 +21,66 @@ pub fn choose(table: &Table, body: &str) -> IndexName {
     let [first, second] = candidates.map(|(text, naming)| IndexName { text, naming });
     let mut others = catalogue::read(&Snapshot::latest());
     let own = others.extract_if(.., |row| row.table == table.id()).next();
-    // A row from a dump has only the name's text.
-    if second.naming == Naming::SchemaAndTable
-        && own.as_ref().is_some_and(|row| row.name.text == second.text)
+    let is_unbuilt = own.as_ref().is_some_and(|row| row.generation.is_none());
+    let former = own.map(|row| row.definition.name);
+    // A restored index has yet to find out whether this server has its name already.
+    if let Some(former) = former.clone().filter(|it| *it == second || (*it == first && !is_unbuilt))
     {
-        return second;
-    }
-    let is_copy = own.as_ref().is_some_and(|row| row.descriptor.is_none());
-    let former_text = own.as_ref().map(|row| row.name.text.clone());
-    if let Some(present) = own.and_then(|row| row.descriptor).map(|descriptor| descriptor.name)
-        && (present == first || present == second)
-    {
-        return present;
+        return former;
     }
 
     let database = transaction::database_name();
     let holder = |name: &IndexName| {
-        // A new name would hide such an alias, whose clients would then get another table's rows.
-        let is_new = former_text.as_ref() != Some(&name.text);
-        let mut rivals = others.iter().filter(|row| {
-            row.name.text == name.text || (is_new && row.aliases.contains(&name.text))
-        });
+        let is_new = former.as_ref().is_none_or(|it| it.text != name.text);
+        let mut rivals = others.iter().filter(|row| row.definition.keeps_from(&name.text, is_new));
         if let Some(rival) = rivals.find(|row| row.table.name().is_some()) {
             return Some(format!("for the table {}", with_schema(rival.table)));
         }
         // A table can be renamed while no relay runs. The next one decides who has the name.
-        let call = has_relay().then(|| Call::DatabaseWithIndex(name.in_database(&database)))?;
+        let call = has_relay().then(|| Call::DatabaseWithIndex(in_database(name, &database)))?;
         let other: Option<String> = with_session(|it| it.connection()?.call(call)).or_raise();
         other.map(|other| format!("in the database \"{other}\""))
     };
-    let Some(place) = holder(&first) else { return first };
-    if (first.naming == Naming::Setting && !is_copy) || holder(&second).is_some() {
+    let refuse = |name: &IndexName, place: &str| -> ! {
         refuse!(
             DUPLICATE_TABLE,
             "index [{}] already exists, {place}; choose another name with settings.index_name",
-            first.in_database(&database)
+            in_database(name, &database)
         );
+    };
+    // The plain name's clients would get another table's rows.
+    if second.naming == Naming::SchemaAndTable
+        && former.as_ref().is_some_and(|it| it.naming == second.naming && is_of_table(it, table))
+    {
+        holder(&second).inspect(|place| refuse(&second, place));
+        return second;
+    }
+    let Some(place) = holder(&first) else { return first };
+    if (first.naming == Naming::Setting && !is_unbuilt) || holder(&second).is_some() {
+        refuse(&first, &place);
     }
     pgrx::notice!(
         "over HTTP this index is called [{}], because [{}] already exists, {place}",
-        second.in_database(&database),
-        first.in_database(&database)
+        in_database(&second, &database),
+        in_database(&first, &database)
     );
     second
 }
 
-/// Whether the name has that of a schema which has since been renamed.
-pub fn has_former_schema(table: TableId, name: &IndexName) -> bool {
-    name.naming == Naming::SchemaAndTable && name.text != with_schema(table)
+/// Whether the name has that of a table or a schema which has since been renamed.
+pub fn is_outdated(table: TableId, name: &IndexName) -> bool {
+    match name.naming {
+        Naming::Table => {
+            table.is_locked(LockMode::Exclusive) && table.name().is_some_and(|it| it != name.text)
+        }
+        Naming::SchemaAndTable => name.text != with_schema(table),
+        Naming::Setting | Naming::SettingOfCopy => false,
+    }
+}
+
+/// Whether a name of the form `SCHEMA.TABLE` ends with the table's present name.
+fn is_of_table(name: &IndexName, table: &Table) -> bool {
+    name.text.ends_with(&format!(".{}", table.name()))
 }
 
 fn with_schema(table: TableId) -> String {

@@ -6,7 +6,9 @@
 
 use std::time::Duration;
 
-use super::{connection, indexes, restores, trigger_installer};
+use snapdex_relay::definition::Naming;
+
+use super::{announcements, connection, indexes, restores, trigger_installer};
 use crate::catalogue;
 use crate::pg::database_worker::{
     DatabaseWorker, WorkerKind, connect_for_task, in_brief_transaction,
@@ -42,7 +44,12 @@ pub fn created_database(name: &str) {
 /// The entry point of the worker that `CREATE DATABASE` starts.
 pub fn build_copies() {
     let [] = connect_for_task();
-    for row in worker::in_transaction(|| catalogue::read(&Snapshot::executing())) {
+    let rows = worker::in_transaction(|| catalogue::read(&Snapshot::executing()));
+    // From now on a dump has the copy's own names, even if the builds fail.
+    for row in rows.iter().filter(|it| it.definition.name.naming == Naming::SettingOfCopy) {
+        worker::in_transaction(|| announcements::amend_row(row.table, |_, _| ()));
+    }
+    for row in rows {
         if !rebuild(row.table, TABLE_LOCK_TIMEOUT) {
             return;
         }
@@ -75,15 +82,16 @@ fn rebuild(id: TableId, writer_timeout: Duration) -> bool {
         worker::set_lock_timeout(TABLE_LOCK_TIMEOUT);
         let Some(_table) = Table::open(id, LockMode::ShareUpdateExclusive) else { return };
         worker::set_lock_timeout(writer_timeout);
-        if restores::awaits_row_security(id) {
+        // Somebody may have rebuilt or dropped the index meanwhile.
+        let Some(row) = catalogue::find(id) else { return };
+        if let Some(step) = restores::awaited_step(&row) {
             return pgrx::warning!(
-                "the index of {} is not built until the table has row-level security, as it had \
-                 before the restore; to build it without that, call snapdex.rebuild_index",
+                "the index of {} is not built until {step}; to build it without that, call \
+                 snapdex.rebuild_index",
                 id.qualified_name()
             );
         }
-        // Somebody may have rebuilt or dropped the index meanwhile.
-        if catalogue::find(id).is_some_and(|row| indexes::live_generation(&row).is_none()) {
+        if indexes::live_generation(&row).is_none() {
             indexes::rebuild(&id.qualified_name(), None);
         }
     });

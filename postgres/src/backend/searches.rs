@@ -4,14 +4,15 @@ use std::collections::BTreeSet;
 
 use serde::Deserialize;
 use snapdex_link::Token;
-use snapdex_mvcc::{Generation, Position};
-use snapdex_protocol::to_database::IndexCatalogueEntry;
+use snapdex_mvcc::Generation;
 use snapdex_query::limits::MAX_BODY_BYTES;
 use snapdex_schema::{ErrorKind, Result};
 
 use super::connection::{has_relay, shared, short_timeout};
 use super::session::{BackendSession, TransactionState};
-use super::{expect_named, redefinitions, row_security, standby_searches, with_session};
+use super::{
+    expect_named, own_indexes, redefinitions, row_security, standby_searches, with_session,
+};
 use crate::error::{OrRaise, no_index, raise, refuse, stale, too_early};
 use crate::pg::transaction::{self, Isolation};
 use crate::pg::{self, ImportError, LockMode, Snapshot, Table, TableId};
@@ -85,28 +86,14 @@ pub fn export() -> String {
         let view = view(session, &snapshot, None);
         session.transaction.captured_counts.expect_all_tables();
         let index_changes = &session.transaction.index_changes;
-        let mut own_drops: Vec<_> = index_changes.retired().collect();
+        let mut refused = Vec::new();
         if pg::has_altered_a_table() {
-            own_drops.extend(redefinitions::outdated(index_changes).iter().map(|it| it.generation));
+            refused.extend(redefinitions::outdated(index_changes).iter().map(|it| it.generation));
         }
         let partitions = &index_changes.partitions;
         let is_too_early = |&it: &_| !partitions.answers(it, &view.pg_snapshot, snapshot.cid());
-        own_drops.extend(partitions.generations().into_iter().filter(is_too_early));
-        let own_indexes =
-            index_changes.built().filter(|built| !own_drops.contains(&built.generation));
-        let own_indexes = own_indexes.map(|built| {
-            let answers = built.answers(&view.pg_snapshot, snapshot.cid());
-            IndexCatalogueEntry {
-                name: built.name.clone(),
-                aliases: built.aliases.clone(),
-                generation: built.generation,
-                since: Position(if answers.is_some() { 0 } else { u64::MAX }),
-                instead: answers.flatten().cloned().map(Box::new),
-                rewind_refusal: built.rewind_refusal.clone().map(Box::new),
-                has_row_security: index_changes.table_of(built).has_row_security(),
-            }
-        });
-        let own_indexes = own_indexes.collect();
+        refused.extend(partitions.generations().into_iter().filter(is_too_early));
+        let (own_indexes, own_drops) = own_indexes::at(&snapshot, index_changes, &refused);
         session.transaction.guard_token(&snapshot, view.pg_snapshot.xmin);
         let unseen = view.command;
         session.transaction.has_holds = true;

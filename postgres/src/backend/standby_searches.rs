@@ -11,6 +11,7 @@ use snapdex_schema::Result;
 use super::connection::Connection;
 use crate::catalogue;
 use crate::error::{no_index, stale, too_early};
+use crate::index_name::in_database;
 use crate::pg::{Snapshot, Table, transaction};
 use crate::wire::{Call, StandbySearch, StatementSnapshot};
 
@@ -29,7 +30,7 @@ pub fn ask(table: &Table, view: StatementSnapshot, body: &str) -> Result<(Genera
         return Err(too_early(&name));
     }
     let search = StandbySearch {
-        name: index.name.in_database(&transaction::database_name()),
+        name: in_database(&row.definition.name, &transaction::database_name()),
         feed_id: index.feed_id,
         generation: index.generation,
         view,

@@ -8,12 +8,10 @@
 
 use std::collections::BTreeSet;
 
-use snapdex_query::rename_column;
-
+use super::definitions::SavedIndex;
 use super::indexes::{self, live_generation};
-use super::{naming, refuse_change, restores, view_tables, with_session};
+use super::{refuse_change, restores, view_tables, with_session};
 use crate::catalogue::{self, CatalogueRow, IndexDescriptor};
-use crate::error::OrRaise;
 use crate::index_projection::{IndexProjection, Unindexable};
 use crate::pg::triggers::{self, TriggerState};
 use crate::pg::{self, LockMode, Snapshot, Table, TableId, TableIdentity, transaction};
@@ -36,7 +34,6 @@ pub fn altered() {
                 view_tables::remove_triggers(old.table, old.projection.base_tables());
             }
         } else if replaced_views().contains(&old.table)
-            || naming::has_former_schema(old.table, &old.name)
             || (may_differ && old.identity_at(&snapshot) != Some(expected_identity(old)))
         {
             with_locked(old.table, review);
@@ -101,22 +98,20 @@ fn expected_identity(index: &IndexDescriptor) -> TableIdentity {
 fn review(view: &Table, entry: &CatalogueRow, old: &IndexDescriptor) {
     let found = old.identity_at(&Snapshot::latest()).expect("the view is locked");
     let expected = expected_identity(old);
-    let mut body = catalogue::body(old.table);
-    let renamed = old.identity.renamed_columns(&found);
-    for (from, to) in &renamed {
-        body = rename_column(&body, &old.columns(), from, to).or_raise();
-    }
-    let is_same = || IndexProjection::parse(view, &body).is_ok_and(|it| it.1 == old.projection);
+    let mut saved = SavedIndex::read(view, entry);
+    let has_renamed_columns = saved.follow_columns(&old.identity, &found);
+    let body = &saved.body;
+    let is_same = || IndexProjection::parse(view, body).is_ok_and(|it| it.1 == old.projection);
     if !replaced_views().contains(&old.table)
         && found.has_inputs_of(&expected)
         && (found.has_query_of(&expected) || is_same())
     {
-        return indexes::update_row(old, found, naming::choose(view, &body));
+        return indexes::update_row(old, found);
     }
     let tables = old.projection.base_tables();
     let lacks_triggers =
         |&id: &TableId| Table::peek(id, triggers::state) != Some(TriggerState::Complete);
-    let problem = match IndexProjection::parse(view, &body) {
+    let problem = match IndexProjection::parse(view, body) {
         Err(Unindexable::Relation(reason)) => Some(format!("its view then {reason}")),
         Err(Unindexable::Collation(reason) | Unindexable::Unowned(reason)) => Some(reason),
         Err(Unindexable::Body(error)) => Some(error.reason),
@@ -129,11 +124,11 @@ fn review(view: &Table, entry: &CatalogueRow, old: &IndexDescriptor) {
         // `--clean` drops the tables' keys before it drops the view.
         Some(_) if transaction::is_restoring_a_dump() => {
             indexes::retire(entry);
-            restores::suspend(old);
+            restores::suspend(old.table);
         }
         Some(problem) if live_generation(entry).is_some() => refuse_change(old, &problem),
-        _ if !renamed.is_empty() => {
-            indexes::follow_renamed_columns(view, entry, &body, found.clone())
+        _ if has_renamed_columns => {
+            indexes::follow_renamed_columns(view, entry, saved, found.clone())
         }
         _ => {
             // Until the commit, other writers would compute the former values.

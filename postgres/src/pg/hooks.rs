@@ -46,6 +46,8 @@ pub struct Hooks {
     pub moved: fn(TableId, TableStorage, TableStorage),
     /// `DROP TABLE` has locked these tables, and has yet to delete anything.
     pub dropping_tables: fn(&[TableId]),
+    /// `DROP EXTENSION` is about to run.
+    pub before_dropping_extensions: fn(),
     pub dropping_extension: fn(),
     /// A command is about to rename an enum's label or to change a function. Neither locks a table.
     pub redefining: fn(),
@@ -189,6 +191,9 @@ unsafe extern "C-unwind" fn on_access(
     }
     if access == pg_sys::ObjectAccessType::OAT_DROP {
         report_dropped_tables();
+        if class == pg_sys::RelationRelationId {
+            running_commands::record_drop(TableId(object.to_u32()), part as i16);
+        }
     }
     // SAFETY: it only reads the catalogues.
     let is_ours = || object == unsafe { pg_sys::get_extension_oid(c"snapdex".as_ptr(), true) };
@@ -318,6 +323,9 @@ unsafe extern "C-unwind" fn begin_command(command: *mut pg_sys::Node) -> usize {
     // SAFETY: its type is checked first.
     let drop =
         (kind == NodeTag::T_DropStmt).then(|| unsafe { &*command.cast::<pg_sys::DropStmt>() });
+    if drop.is_some_and(|it| it.removeType == pg_sys::ObjectType::OBJECT_EXTENSION) {
+        (installed().hooks.before_dropping_extensions)();
+    }
     let drop = drop.filter(|it| it.removeType == pg_sys::ObjectType::OBJECT_TABLE);
     // SAFETY: its type is checked first, and its names are null or strings.
     let column_names = (kind == NodeTag::T_RenameStmt)
@@ -344,6 +352,7 @@ unsafe extern "C-unwind" fn begin_command(command: *mut pg_sys::Node) -> usize {
         new_database,
         column_names,
         altered_tables: Vec::new(),
+        dropped: Vec::new(),
     };
     running_commands::push(command)
 }

@@ -27,12 +27,17 @@ const COLUMNS: [Oid; 3] = [pg_sys::TEXTOID, pg_sys::BYTEAOID, pg_sys::TEXTOID];
 /// The table, known to be a heap with those columns.
 pub struct IndexesTable(Table);
 
-/// A row's encoded descriptor.
-pub enum StoredDescriptor {
-    /// The extension has written the row, as its `xmin` shows.
-    Own(Vec<u8>),
-    /// It tells what the index was when it was dumped, and no generation serves it.
-    Dumped(Vec<u8>),
+/// A row without its body.
+pub struct IndexesRow {
+    /// It has none while it awaits one, or if it came from a dump that left its table out.
+    pub table: Option<TableId>,
+    pub name: String,
+    /// What follows the `xmin` in its descriptor.
+    pub bytes: Vec<u8>,
+    /// Whether the extension has written it, as its `xmin` shows.
+    pub is_own: bool,
+    /// Whether this transaction has added it.
+    pub is_uncommitted: bool,
 }
 
 impl IndexesTable {
@@ -90,7 +95,7 @@ impl IndexesTable {
         table.name() == "indexes" && is_in_extension(pg_sys::RelationRelationId, table.id().oid())
     }
 
-    fn find() -> Option<TableId> {
+    pub fn find() -> Option<TableId> {
         // SAFETY: these only read the catalogues.
         let table = unsafe {
             let schema = pg_sys::get_namespace_oid(c"snapdex".as_ptr(), true);
@@ -100,27 +105,24 @@ impl IndexesTable {
             .then(|| TableId(table.to_u32()))
     }
 
-    /// Each row's table, name and descriptor.
-    pub fn descriptors(&self, snapshot: &Snapshot) -> Vec<(TableId, String, StoredDescriptor)> {
-        self.rows(snapshot, |tuple| {
+    pub fn rows(&self, snapshot: &Snapshot) -> Vec<IndexesRow> {
+        self.scan(snapshot, row_of)
+    }
+
+    /// A table's rows, or those that have none, with their bodies.
+    pub fn rows_of(
+        &self,
+        table: Option<TableId>,
+        is_wanted: impl Fn(&IndexesRow) -> bool,
+    ) -> Vec<(IndexesRow, String)> {
+        self.scan(&Snapshot::latest(), |tuple| {
+            let row = (table_of(tuple) == table).then(|| row_of(tuple))?.filter(&is_wanted)?;
             // SAFETY: that is the column's type.
-            let name = String::from_utf8(unsafe { bytes(tuple.raw(3)?) }).ok()?;
-            Some((table_of(tuple)?, name, descriptor_of(tuple)?))
+            Some((row, String::from_utf8(unsafe { bytes(tuple.raw(1)?) }).ok()?))
         })
     }
 
-    /// The body in the table's row that the extension wrote, or else in its last.
-    pub fn body(&self, table: TableId, snapshot: &Snapshot) -> Option<String> {
-        let bodies = self.rows(snapshot, |tuple| {
-            table_of(tuple).filter(|&other| other == table)?;
-            // SAFETY: that is the column's type.
-            let body = String::from_utf8(unsafe { bytes(tuple.raw(1)?) }).ok()?;
-            Some((matches!(descriptor_of(tuple)?, StoredDescriptor::Own(_)), body))
-        });
-        bodies.into_iter().max_by_key(|(is_own, _)| *is_own).map(|(_, body)| body)
-    }
-
-    fn rows<T>(&self, snapshot: &Snapshot, read: impl Fn(&Tuple) -> Option<T>) -> Vec<T> {
+    fn scan<T>(&self, snapshot: &Snapshot, read: impl Fn(&Tuple) -> Option<T>) -> Vec<T> {
         let mut scan = self.0.scan(snapshot);
         let mut rows = Vec::new();
         while let Some(tuple) = scan.next() {
@@ -129,12 +131,12 @@ impl IndexesTable {
         rows
     }
 
-    /// Deletes a table's rows, under the write lock. A restored dump can have left several.
-    pub fn delete(&self, table: TableId) {
+    /// Deletes some of those, under the write lock.
+    pub fn delete(&self, table: Option<TableId>, is_unwanted: impl Fn(&IndexesRow) -> bool) {
         let snapshot = Snapshot::latest();
         let mut scan = self.0.scan(&snapshot);
         while let Some(tuple) = scan.next() {
-            if table_of(&tuple) == Some(table) {
+            if table_of(&tuple) == table && row_of(&tuple).is_some_and(|row| is_unwanted(&row)) {
                 // SAFETY: the row is this heap's, which has no index to keep up.
                 unsafe { pg_sys::simple_heap_delete(self.0.0, &mut tuple.tid()) };
             }
@@ -143,17 +145,15 @@ impl IndexesTable {
     }
 
     /// Adds a row, under the write lock.
-    pub fn insert(&self, table: TableId, name: &str, body: &str, descriptor: StoredDescriptor) {
+    pub fn insert(&self, table: Option<TableId>, name: &str, body: &str, descriptor: &[u8]) {
         // SAFETY: we are in a transaction that may write.
         let xmin = u32::from(unsafe { pg_sys::GetCurrentTransactionId() });
-        let stored = match descriptor {
-            StoredDescriptor::Own(bytes) => [&xmin.to_le_bytes(), &bytes[..]].concat(),
-            StoredDescriptor::Dumped(bytes) => [&[0; 4], &bytes[..]].concat(),
-        };
+        let stored = [&xmin.to_le_bytes(), descriptor].concat();
+        // pgrx would turn the invalid OID into NULL.
+        let table = Some(pg_sys::Datum::from(table.map_or(0, |it| it.0)));
         // Storing a long value takes a snapshot, and a transaction that is committing has none.
         let _snapshot = Snapshot::latest();
-        let datums =
-            [table.oid().into_datum(), body.into_datum(), stored.into_datum(), name.into_datum()];
+        let datums = [table, body.into_datum(), stored.into_datum(), name.into_datum()];
         let mut datums = datums.map(|datum| datum.expect("none is null"));
         let mut nulls = [false; 4];
         // SAFETY: the datums have the columns' types.
@@ -246,17 +246,23 @@ pub fn relation_named(name: &CStr) -> Oid {
     unsafe { TableId::of_name_list(version::parse_name(name)) }.map_or(Oid::INVALID, TableId::oid)
 }
 
-/// A row has no table if it came from a dump that left its table out.
 fn table_of(tuple: &Tuple) -> Option<TableId> {
     Some(TableId(tuple.raw(0)?.value() as u32)).filter(|it| it.oid() != Oid::INVALID)
 }
 
-fn descriptor_of(tuple: &Tuple) -> Option<StoredDescriptor> {
-    // SAFETY: that is the column's type.
-    let stored = unsafe { bytes(tuple.raw(2)?) };
+fn row_of(tuple: &Tuple) -> Option<IndexesRow> {
+    // SAFETY: those are the columns' types.
+    let (stored, name) = unsafe { (bytes(tuple.raw(2)?), bytes(tuple.raw(3)?)) };
     // SAFETY: the scan has the row's page pinned.
     let xmin = u32::from(unsafe { version::raw_xmin(tuple.header()) });
-    let is_own = stored.starts_with(&xmin.to_le_bytes());
-    let encoded = stored.get(size_of_val(&xmin)..).unwrap_or_default().to_vec();
-    Some(if is_own { StoredDescriptor::Own(encoded) } else { StoredDescriptor::Dumped(encoded) })
+    Some(IndexesRow {
+        table: table_of(tuple),
+        name: String::from_utf8(name).ok()?,
+        bytes: stored.get(size_of_val(&xmin)..).unwrap_or_default().to_vec(),
+        is_own: stored.starts_with(&xmin.to_le_bytes()),
+        // SAFETY: as above.
+        is_uncommitted: unsafe {
+            pg_sys::TransactionIdIsCurrentTransactionId(version::xmin(tuple.header()))
+        },
+    })
 }

@@ -67,7 +67,7 @@ pub use self::database::{Database, DatabaseId, ServerTable};
 pub use self::function_call::{FunctionCall, rewritten_table};
 pub use self::future_changes::{RunningTransactions, updaters};
 pub use self::hooks::{Hooks, TransactionEvent, install_hooks, is_preloading, reserve_settings};
-pub use self::indexes_table::{IndexesTable, StoredDescriptor, relation_named};
+pub use self::indexes_table::{IndexesRow, IndexesTable, relation_named};
 pub use self::invalidation::{
     InvalidatedTables, has_altered_a_table, have_databases_changed, listen_for_invalidations,
 };
@@ -84,9 +84,9 @@ pub use self::progress::BuildProgress;
 pub use self::replication_slot::ReplicationSlot;
 pub use self::row_counts::ChangedRowCounts;
 pub use self::running_commands::{
-    command_depth, created_table, detached_tables, is_altering_an_enum, is_altering_or_truncating,
-    is_defining_code, is_detaching, is_moving_rows, is_nested_in_alteration, is_reindexing,
-    renamed_column,
+    command_depth, created_table, detached_tables, dropped_columns, dropped_table_name,
+    is_altering_an_enum, is_altering_or_truncating, is_defining_code, is_detaching, is_moving_rows,
+    is_nested_in_alteration, is_reindexing, renamed_column,
 };
 pub use self::snapshot::{
     CommandId, ImportError, Snapshot, SnapshotGuard, current_backend, import_snapshot, is_running,

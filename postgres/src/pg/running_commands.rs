@@ -4,8 +4,8 @@ use std::cell::RefCell;
 
 use pgrx::pg_sys::{self, NodeTag};
 
-use super::TableId;
 use super::transaction::Subtransaction;
+use super::{TableId, string};
 
 /// A utility command that is running.
 pub(super) struct RunningUtilityCommand {
@@ -31,6 +31,14 @@ pub(super) struct RunningUtilityCommand {
     pub column_names: Option<(String, String)>,
     /// The tables in which it has altered a column.
     pub altered_tables: Vec<TableId>,
+    /// The relations and the columns that it has dropped.
+    pub dropped: Vec<DroppedName>,
+}
+
+/// What a relation or one of its columns was called until it was dropped.
+pub(super) enum DroppedName {
+    Relation(TableId, String),
+    Column(TableId, String),
 }
 
 thread_local! {
@@ -107,6 +115,38 @@ pub fn created_table() -> Option<TableId> {
 /// The former and the new name of the table's column that the innermost command has renamed.
 pub fn renamed_column(table: TableId) -> Option<(String, String)> {
     with_innermost(|it| it.column_names.clone().filter(|_| it.altered_tables.contains(&table)))?
+}
+
+/// Records that the innermost command is about to drop a relation's column, or with 0, the relation.
+pub(super) fn record_drop(table: TableId, column: i16) {
+    if with_innermost(|_| ()).is_none() {
+        return;
+    }
+    let name = match column {
+        0 => Some(DroppedName::Relation(table, table.qualified_name())),
+        // SAFETY: it returns null or a string.
+        _ => unsafe { string(pg_sys::get_attname(table.oid(), column, true)) }
+            .map(|name| DroppedName::Column(table, name)),
+    };
+    with_innermost(|it| it.dropped.extend(name));
+}
+
+/// The qualified name of a table that the innermost command has dropped.
+pub fn dropped_table_name(table: TableId) -> Option<String> {
+    let name = |dropped: &DroppedName| match dropped {
+        DroppedName::Relation(id, name) if *id == table => Some(name.clone()),
+        _ => None,
+    };
+    with_innermost(|it| it.dropped.iter().find_map(name))?
+}
+
+/// The names of the table's columns that the innermost command has dropped.
+pub fn dropped_columns(table: TableId) -> Vec<String> {
+    let name = |dropped: &DroppedName| match dropped {
+        DroppedName::Column(id, name) if *id == table => Some(name.clone()),
+        _ => None,
+    };
+    with_innermost(|it| it.dropped.iter().filter_map(name).collect()).unwrap_or_default()
 }
 
 /// How many utility commands are running, one within another.

@@ -15,6 +15,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
+use super::listings::{ListingHistory, Moment};
 use crate::catalogue::{CatalogueChange, CatalogueRow};
 use crate::pg::database_worker::{DatabaseWorker, WorkerKind};
 use crate::pg::wal::DecodedRecord;
@@ -40,6 +41,7 @@ pub struct Announcements {
 
 pub struct Catalogues {
     copies: BTreeMap<DatabaseId, CatalogueCopy>,
+    pub listings: ListingHistory,
     /// The databases whose copies have changed or gone since [`Catalogues::take_changed`].
     changed: BTreeSet<DatabaseId>,
     /// The databases that are to be read.
@@ -102,6 +104,7 @@ impl Catalogues {
     pub fn new() -> Catalogues {
         Catalogues {
             copies: BTreeMap::new(),
+            listings: ListingHistory::default(),
             changed: BTreeSet::new(),
             unread: BTreeMap::new(),
             unheard: BTreeSet::new(),
@@ -122,20 +125,15 @@ impl Catalogues {
     /// What a table's index is called over HTTP.
     pub fn index_name(&self, table: ServerTable) -> Option<String> {
         let copy = self.get(table.database)?;
-        Some(copy.rows.as_ref()?.get(&table.table)?.name.in_database(&copy.database.name))
-    }
-
-    /// Its aliases. They have its database's name before them too, or a copy would have its template's.
-    pub fn aliases(&self, table: ServerTable) -> Option<Vec<String>> {
-        let copy = self.get(table.database)?;
-        let aliases = copy.rows.as_ref()?.get(&table.table)?.aliases.iter();
-        Some(aliases.map(|alias| index_name::qualify(&copy.database.name, alias)).collect())
+        let name = &copy.rows.as_ref()?.get(&table.table)?.definition.name;
+        Some(index_name::in_database(name, &copy.database.name))
     }
 
     /// A database other than `own` in which an index has this alias over HTTP.
     pub fn other_with_alias(&self, name: &str, own: DatabaseId) -> Option<DatabaseId> {
         let has_it = |copy: &&CatalogueCopy| {
-            let mut aliases = copy.rows.iter().flatten().flat_map(|(_, row)| &row.aliases);
+            let mut aliases =
+                copy.rows.iter().flatten().flat_map(|(_, row)| &row.definition.aliases);
             aliases.any(|alias| index_name::qualify(&copy.database.name, alias) == name)
         };
         self.copies.values().filter(has_it).map(|copy| copy.database.id).find(|&id| id != own)
@@ -164,14 +162,15 @@ impl Catalogues {
         for database in databases {
             let id = database.id;
             let copy = former.remove(&id);
-            if copy.as_ref().is_none_or(|copy| copy.database != database) {
-                self.changed.insert(id);
-            }
+            let has_changed = copy.as_ref().is_none_or(|copy| copy.database != database);
             let rows = copy.and_then(|copy| copy.rows);
             if rows.is_none() && (database.allows_connections || indexed.contains(&id)) {
                 self.unread.entry(id).or_default();
             }
             self.copies.insert(id, CatalogueCopy { database, rows });
+            if has_changed {
+                self.note_change(id, Some(Moment::Noticed(Instant::now())));
+            }
         }
         let gone = former.into_keys().chain(indexed).filter(|id| !self.copies.contains_key(id));
         Vec::from_iter(gone).into_iter().for_each(|id| self.forget(id));
@@ -203,7 +202,10 @@ impl Catalogues {
         let Some(copy) = self.copies.get_mut(&database) else { return };
         let Some(unread) = self.unread.remove(&database) else { return };
         copy.rows = Some(rows);
-        self.changed.insert(database);
+        // Of several changes, the reader shows only the outcome. A snapshot between them cannot be told
+        // its indexes.
+        let last_read = unread.changes.iter().rfind(|it| snapshot.includes(it.0));
+        self.note_change(database, last_read.map(|it| Moment::Commit(it.0)));
         let is_unheard = |&xid: &Xid| xid < self.first_heard && !snapshot.includes(xid);
         self.unheard.extend(committing.into_iter().filter(is_unheard).map(|xid| (xid, database)));
         for (xid, change) in unread.changes.into_iter().filter(|it| !snapshot.includes(it.0)) {
@@ -240,7 +242,6 @@ impl Catalogues {
     fn apply(&mut self, database: DatabaseId, xid: Xid, change: CatalogueChange) {
         // The reader of a database that is yet to be listed will see the change.
         let Some(copy) = self.copies.get_mut(&database) else { return };
-        self.changed.insert(database);
         match (&mut copy.rows, change) {
             (Some(known), CatalogueChange::Rows { tables, rows, outdated }) => {
                 for row in known.values_mut() {
@@ -254,12 +255,18 @@ impl Catalogues {
                 self.unread.entry(database).or_default().changes.push((xid, change));
             }
         }
+        self.note_change(database, Some(Moment::Commit(xid)));
     }
 
     pub fn forget(&mut self, database: DatabaseId) {
         self.copies.remove(&database);
         self.unread.remove(&database);
+        self.note_change(database, Some(Moment::Noticed(Instant::now())));
+    }
+
+    fn note_change(&mut self, database: DatabaseId, moment: Option<Moment>) {
         self.changed.insert(database);
+        self.listings.follow(database, self.copies.get(&database), moment);
     }
 }
 

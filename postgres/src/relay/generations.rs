@@ -10,12 +10,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
-use std::time::Instant;
 
 use snapdex_link::failed_build_error;
 use snapdex_mvcc::{Generation, Position};
 use snapdex_protocol::status::IndexedTable;
-use snapdex_protocol::to_database::{IndexCatalogueEntry, NO_GENERATION};
+use snapdex_protocol::to_database::NO_GENERATION;
 use snapdex_schema::{ErrorKind, Result};
 
 use super::catalogues::{CatalogueCopy, Catalogues};
@@ -37,8 +36,8 @@ pub struct GenerationRegistry {
     stale: BTreeSet<ServerTable>,
     /// Those of them whose generations the cluster has lost.
     lost: BTreeMap<ServerTable, IndexProjection>,
-    /// Those of them that are rebuilt automatically, with their indexes' names.
-    to_rebuild: BTreeMap<ServerTable, String>,
+    /// Those of them that are rebuilt automatically.
+    to_rebuild: BTreeSet<ServerTable>,
     pub names: IndexNames,
     builds: Vec<PendingBuild>,
 }
@@ -132,11 +131,10 @@ impl GenerationRegistry {
         latest: &PgSnapshot,
         WalReplayState { feed_id, capturing, lost, .. }: &mut WalReplayState,
     ) {
-        self.names.follow(database, copy);
         self.served.retain(|table, _| table.database != database);
         self.stale.retain(|table| table.database != database);
         self.lost.retain(|table, _| table.database != database);
-        self.to_rebuild.retain(|table, _| table.database != database);
+        self.to_rebuild.retain(|table| table.database != database);
         self.builds.retain(|it| it.table.database != database || !latest.includes(it.builder));
         let mut own_lost: BTreeMap<_, _> =
             lost.extract_if(.., |_, it| it.database == database).collect();
@@ -158,8 +156,11 @@ impl GenerationRegistry {
                 self.lost.insert(table, capture.projection.clone());
                 lost.insert(generation, capture);
             }
-            if self.lost.contains_key(&table) || row.feed_id != Some(*feed_id) {
-                self.to_rebuild.insert(table, row.name.in_database(&copy.database.name));
+            if self.lost.contains_key(&table)
+                || row.feed_id != Some(*feed_id)
+                || row.is_of_earlier_release()
+            {
+                self.to_rebuild.insert(table);
             }
         }
     }
@@ -189,10 +190,11 @@ impl GenerationRegistry {
         true
     }
 
-    /// The tables whose indexes the cluster has lost, or that are from an earlier feed, a dump or a
-    /// template, with those indexes' names. Only these are rebuilt automatically.
-    pub fn to_rebuild(&self) -> &BTreeMap<ServerTable, String> {
-        &self.to_rebuild
+    /// The tables whose indexes the cluster has lost, or that are from an earlier feed or release, a dump
+    /// or a template, with those indexes' names. Only these are rebuilt automatically.
+    pub fn to_rebuild(&self) -> BTreeMap<ServerTable, String> {
+        let due = self.names.by_table().into_iter().filter(|it| self.to_rebuild.contains(&it.0));
+        due.map(|(table, name)| (table, name.clone())).collect()
     }
 
     /// Fails the build of `generation`, and returns whether there was one that could still fail.
@@ -342,40 +344,9 @@ impl GenerationRegistry {
         }
     }
 
-    /// The indexes, as the nodes receive them with a snapshot that was `opened` then. Those of a
-    /// database that cannot be read count as stale, so that it holds up no other.
-    pub fn entries(
-        &self,
-        pg_snapshot: &PgSnapshot,
-        opened: Instant,
-        catalogues: &Catalogues,
-    ) -> impl Iterator<Item = IndexCatalogueEntry> {
-        let unread = self.builds.iter().filter(|it| {
-            !catalogues.is_read(it.table.database) && self.names.tables(&it.name).next().is_none()
-        });
-        let former = self.names.changed_since(opened);
-        let has_index =
-            |(_, table): &(_, _)| self.served.contains_key(table) || self.stale.contains(table);
-        let renamed =
-            former.clone().into_iter().filter(has_index).map(|(name, it)| (name, Some(it)));
-        let unchanged = self.names.iter().filter(move |(name, _)| !former.contains_key(name));
-        renamed.chain(unchanged).chain(unread.map(|it| (&it.name, None))).map(|(name, table)| {
-            let table = table.filter(|it| catalogues.is_read(it.database));
-            let served = table.and_then(|table| self.descriptor(table));
-            IndexCatalogueEntry {
-                name: name.clone(),
-                aliases: table.and_then(|it| catalogues.aliases(it)).unwrap_or_default(),
-                generation: served.map_or(NO_GENERATION, |it| it.generation),
-                since: Position(if served.is_none_or(|it| it.answers(pg_snapshot)) {
-                    0
-                } else {
-                    u64::MAX
-                }),
-                instead: None,
-                rewind_refusal: None,
-                has_row_security: served.is_some_and(|it| it.identity.has_row_security),
-            }
-        })
+    /// The table of each build, and the name under which that began.
+    pub fn build_names(&self) -> impl Iterator<Item = (ServerTable, &String)> {
+        self.builds.iter().map(|it| (it.table, &it.name))
     }
 
     /// The table that each name means.
@@ -393,7 +364,7 @@ impl GenerationRegistry {
         served.chain(self.builds.iter().map(|build| (build.table, build.capture.generation)))
     }
 
-    fn descriptor(&self, table: ServerTable) -> Option<&IndexDescriptor> {
+    pub fn descriptor(&self, table: ServerTable) -> Option<&IndexDescriptor> {
         self.served.get(&table).map(|it| &it.descriptor)
     }
 }

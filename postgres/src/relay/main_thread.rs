@@ -23,12 +23,9 @@ use snapdex_link::Link;
 use snapdex_mvcc::{Generation, Incarnation, Snapshot};
 use snapdex_protocol::record::Epoch;
 use snapdex_protocol::status::OpenSnapshot;
-use snapdex_protocol::to_database::SearchSnapshot;
 use snapdex_relay::backend_snapshots::BackendSnapshots;
 use snapdex_relay::commit_order::CommitOrder;
-use snapdex_relay::held_snapshots::{
-    HeldSnapshot, HeldSnapshots, ORPHANED_PIN_TIMEOUT, SnapshotOwner,
-};
+use snapdex_relay::held_snapshots::{HeldSnapshots, ORPHANED_PIN_TIMEOUT};
 use snapdex_relay::standbys::Standbys;
 use snapdex_schema::Result;
 
@@ -37,8 +34,10 @@ use super::catalogues::Catalogues;
 use super::epoch::EpochKeeper;
 use super::feed_log::DurableFeedLog;
 use super::generations::GenerationRegistry;
+use super::index_names::IndexNames;
 use super::memory::MemoryWatchdog;
 use super::recovery_check::RecoveryCheck;
+use super::search_snapshots::SeenIndexes;
 use super::wal_state::ClusterOwnership;
 use crate::epoch_obstacle::EpochObstacle;
 use crate::pg::database_worker::DatabaseWorker;
@@ -246,35 +245,6 @@ impl MainThread {
             && self.catalogues.default_database.is_none_or(|it| !self.catalogues.is_due(it))
     }
 
-    /// The latest snapshot, with the indexes that it sees.
-    pub fn fresh(&self) -> Result<SearchSnapshot> {
-        let snapshot = self.to_feed_snapshot(&self.latest)?;
-        let indexes = Arc::new(
-            self.generations.entries(&self.latest, Instant::now(), &self.catalogues).collect(),
-        );
-        Ok(SearchSnapshot { snapshot, indexes, pinned_index: None })
-    }
-
-    /// A token's snapshot, with the indexes that it sees.
-    pub fn resolve(&self, token: &str, keep_alive: Duration) -> Result<SearchSnapshot> {
-        let HeldSnapshot { pg_snapshot, feed_snapshot, holder, since } =
-            self.holds.find(token, keep_alive)?;
-        let committed = self.generations.entries(pg_snapshot, *since, &self.catalogues);
-        let (indexes, pinned_index) = match holder {
-            SnapshotOwner::Pin { index, .. } => (committed.collect(), Some(index.clone())),
-            SnapshotOwner::Importer { .. } => (committed.collect(), None),
-            SnapshotOwner::Transaction { own_indexes, own_drops, .. } => {
-                let kept = committed.filter(|index| !own_drops.contains(&index.generation));
-                (own_indexes.iter().cloned().chain(kept).collect(), None)
-            }
-        };
-        Ok(SearchSnapshot {
-            snapshot: feed_snapshot.clone(),
-            indexes: Arc::new(indexes),
-            pinned_index,
-        })
-    }
-
     /// Keeps `VACUUM` away from what the pins can see. Call it before telling anybody of a new
     /// one.
     pub fn hold_vacuum(&self) {
@@ -374,6 +344,7 @@ impl MainThread {
         let with_ended_builders = self.generations.with_ended_builders(&self.latest);
         changed.extend(with_ended_builders.filter(|&it| self.catalogues.is_read(it)));
         if !changed.is_empty() {
+            self.generations.names = IndexNames::of(self.catalogues.listings.present());
             changed.into_iter().for_each(|database| self.follow_catalogue(database));
             self.drop_unwanted_generations();
         }
@@ -388,9 +359,10 @@ impl MainThread {
         // A restore has got further, so its next attempt need not wait for the failures so far.
         if let Some((copy, link)) = copy.zip(self.relay.link.get()) {
             let unbuilt = copy.rows.iter().flatten().filter(|(_, row)| row.generation.is_none());
-            unbuilt.for_each(|(_, row)| {
-                link.reset_rebuild_delay(&row.name.in_database(&copy.database.name))
-            });
+            let names = self.generations.names.by_table();
+            let names =
+                unbuilt.filter_map(|(&table, _)| names.get(&ServerTable { database, table }));
+            names.for_each(|name| link.reset_rebuild_delay(name));
         }
     }
 
@@ -443,11 +415,11 @@ impl MainThread {
         self.drop_generations(&Vec::from_iter(forgotten.copied()));
         self.has_lock_reserve = self.has_lock_reserve || pg::try_reserve_locks();
         self.holds.release_orphaned_pins(ORPHANED_PIN_TIMEOUT, |_, hold| {
-            self.generations.entries(&hold.pg_snapshot, hold.since, &self.catalogues).collect()
+            SeenIndexes::at(&hold.pg_snapshot, hold.since, &self.generations, &self.catalogues)
+                .entries()
         });
         self.holds.sweep();
-        let oldest = self.holds.iter().map(|hold| hold.since).min();
-        self.generations.names.forget_before(oldest.unwrap_or_else(Instant::now));
+        self.forget_former_names();
         self.hold_vacuum();
         self.advance_horizon();
     }

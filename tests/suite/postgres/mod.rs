@@ -5,7 +5,8 @@ mod cleanup;
 mod client_output;
 mod concurrent_index_build;
 mod concurrent_reindex;
-mod databases;
+pub(crate) mod databases;
+mod definitions;
 mod dev;
 pub(crate) mod dumps;
 mod failover;
@@ -71,7 +72,7 @@ pub(crate) fn wait_until(sql: &mut Sql, query: &str) -> Result<()> {
 }
 
 /// Ends the relay alone, and waits until the next one has taken the slot.
-fn restart_relay(sql: &mut Sql) -> Result<()> {
+pub(crate) fn restart_relay(sql: &mut Sql) -> Result<()> {
     let slot = "FROM pg_replication_slots WHERE slot_name = 'snapdex'";
     let relay = sql.value(&format!("SELECT active_pid {slot}"))?;
     sql.run(&format!("SELECT pg_terminate_backend({relay})"))?;

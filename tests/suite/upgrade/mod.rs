@@ -1,6 +1,7 @@
 //! Folders that earlier releases wrote.
 
 mod connector_schema;
+mod definitions;
 mod from_format_7;
 mod from_format_8;
 mod stores_of_format_6;

@@ -1,5 +1,6 @@
 //! What the database gives a node to search with: a snapshot, and the indexes that exist at it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -14,10 +15,14 @@ pub const NO_GENERATION: Generation = Generation::new(0, 0);
 pub struct SearchSnapshot {
     /// The snapshot.
     pub snapshot: Snapshot,
-    /// The indexes that exist now.
+    /// The indexes that it sees, with the names and the aliases that they had then.
     pub indexes: Arc<Vec<IndexCatalogueEntry>>,
     /// For a pin, the index that it names.
     pub pinned_index: Option<String>,
+    /// The present name of each index that has been renamed since, with its name in `indexes`.
+    pub later_names: BTreeMap<String, String>,
+    /// A database whose catalogue cannot be read, so that `indexes` may lack some names and aliases.
+    pub unread_database: Option<String>,
 }
 
 /// An index, as the database knows it.
@@ -75,6 +80,21 @@ impl IndexCatalogueEntry {
 }
 
 impl SearchSnapshot {
+    /// A snapshot that is no pin, with all its indexes.
+    pub fn new(snapshot: Snapshot, indexes: Arc<Vec<IndexCatalogueEntry>>) -> SearchSnapshot {
+        let later_names = BTreeMap::new();
+        SearchSnapshot { snapshot, indexes, pinned_index: None, later_names, unread_database: None }
+    }
+
+    /// Fails if an index may have a name or an alias that is not listed.
+    pub fn expect_all_names(&self) -> Result<()> {
+        let Some(database) = &self.unread_database else { return Ok(()) };
+        Err(ErrorKind::Unavailable.because(format!(
+            "the names of the indexes in the database \"{database}\" are not known, because its \
+             catalogue cannot be read; see `snapdex status`, or name each index in full"
+        )))
+    }
+
     /// The snapshot at which to search one of its generations.
     pub fn into_snapshot(self, generation: Generation) -> Snapshot {
         let entry = self.indexes.iter().find(|entry| entry.generation == generation);

@@ -118,13 +118,10 @@ impl State {
         let rows = &seen.0;
         let indexes =
             rows.iter().map(|row| self.generations.entry(row, latest, &snapshot, is_single_use));
+        let indexes = Arc::new(indexes.collect());
         let mut grant = Grant {
             tables: rows.iter().map(|row| row.table).collect(),
-            snapshot: SearchSnapshot {
-                indexes: Arc::new(indexes.collect()),
-                snapshot,
-                pinned_index: None,
-            },
+            snapshot: SearchSnapshot::new(snapshot, indexes),
             searched,
         };
         // A table can be renamed to another index's name. In SQL an index is known by its table.

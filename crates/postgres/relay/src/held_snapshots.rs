@@ -78,9 +78,9 @@ pub enum SnapshotOwner {
         backend: BackendTransaction,
         /// The role that its memory is charged to.
         role: RoleId,
-        /// The indexes that it has built.
+        /// The indexes that it has built or altered.
         own_indexes: Vec<IndexCatalogueEntry>,
-        /// The generations that it has dropped.
+        /// The committed generations that it has dropped or altered.
         own_drops: Vec<Generation>,
     },
 }
@@ -201,11 +201,8 @@ impl HeldSnapshots {
         for token in self.deadlines.idle(period) {
             let Some(hold) = self.holds.get(&token) else { continue };
             let SnapshotOwner::Pin { index, .. } = &hold.holder else { continue };
-            let at = SearchSnapshot {
-                snapshot: hold.feed_snapshot.clone(),
-                indexes: indexes_at(token, hold).into(),
-                pinned_index: None,
-            };
+            let at =
+                SearchSnapshot::new(hold.feed_snapshot.clone(), indexes_at(token, hold).into());
             // The names are joined by commas, but a name may have one too.
             let is_gone = |name| at.generation(name).is_err_and(|it| it.kind == ErrorKind::NoIndex);
             if is_gone(index) && index.split(',').all(is_gone) {

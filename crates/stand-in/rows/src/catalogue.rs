@@ -58,6 +58,15 @@ pub struct AttachedSearchIndex {
     pub since: Position,
 }
 
+/// A search index that has been replaced or dropped. It is kept while an open snapshot sees it.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct FormerAttachment {
+    pub table: String,
+    pub attachment: AttachedSearchIndex,
+    /// The commit that ended it.
+    pub until: Position,
+}
+
 /// A DDL change to one table. The table's name is stored beside it.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum CatalogueChange {

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::catalogue::{Catalogue, TableMetadata};
+use crate::catalogue::{Catalogue, FormerAttachment, TableMetadata};
 use crate::row::{RowSlot, append};
 use crate::{Database, Position, Row, Snapshot, Table};
 
@@ -38,6 +38,7 @@ type StoredVersion = (Position, Option<Row>);
 /// The database at one position, ready to be written to a file.
 pub struct Checkpoint {
     catalogue: Arc<Catalogue>,
+    former_attachments: Vec<FormerAttachment>,
     snapshot: Snapshot,
 }
 
@@ -52,13 +53,15 @@ enum CheckpointFrame<'a> {
     End,
     /// The slots of generated rows that have ended, and when. These come before a table's versions.
     Ended(Vec<(u32, Position)>),
+    FormerAttachment(FormerAttachment),
 }
 
 impl Checkpoint {
     /// Takes the checkpoint's snapshot. This is instant.
     pub fn begin(database: &Database) -> Checkpoint {
         let (catalogue, snapshot) = database.catalogue_and_snapshot("checkpoint");
-        Checkpoint { catalogue, snapshot }
+        let former_attachments = database.former_attachments().clone();
+        Checkpoint { catalogue, former_attachments, snapshot }
     }
 
     /// Writes the checkpoint, together with `blobs`: the caller's own state at the same position.
@@ -67,6 +70,9 @@ impl Checkpoint {
         write_frame(out, &CheckpointFrame::Begin(self.snapshot.position()))?;
         for blob in blobs {
             write_frame(out, &CheckpointFrame::Blob(blob))?;
+        }
+        for former in &self.former_attachments {
+            write_frame(out, &CheckpointFrame::FormerAttachment(former.clone()))?;
         }
         for table in self.catalogue.values() {
             write_frame(
@@ -86,6 +92,7 @@ impl Checkpoint {
         if magic != MAGIC {
             return Err(invalid("it is not a checkpoint, or is in another version's format"));
         }
+        let database = Database::new();
         let mut position = Position(0);
         let mut blobs = Vec::new();
         let mut tables = Vec::<Table>::new();
@@ -108,11 +115,11 @@ impl Checkpoint {
                         heap.last_written = heap.last_written.max(at);
                     }
                 }
+                CheckpointFrame::FormerAttachment(it) => database.former_attachments().push(it),
                 CheckpointFrame::End => break,
             }
         }
         tables.iter().for_each(Table::build_indexes);
-        let database = Database::new();
         let named = tables.into_iter().map(|table| (table.schema().name.clone(), table));
         database.install(Arc::new(named.collect()), position);
         Ok((database, blobs))

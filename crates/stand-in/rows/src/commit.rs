@@ -13,7 +13,7 @@ use std::sync::Arc;
 use bytes::{Buf, Bytes};
 use snapdex_schema::Key;
 
-use crate::catalogue::{Catalogue, CatalogueChange};
+use crate::catalogue::{Catalogue, CatalogueChange, FormerAttachment};
 use crate::commit_record::CommitRecordOperation;
 use crate::{CommitRecord, Database, Position, Result, Row, SqlState, Table};
 
@@ -52,7 +52,7 @@ pub struct PendingCommit {
 
 enum PendingDefinition {
     /// A new table, which has the rows that have been written to it.
-    Created(Table),
+    Created(Table, Position),
     Other(CatalogueChange, Position),
 }
 
@@ -136,13 +136,21 @@ impl PendingCommit {
         let mut catalogue = Catalogue::clone(&self.database.catalogue());
         for (name, definition) in self.definitions {
             let current = catalogue.remove(&name);
-            let table = match definition {
-                PendingDefinition::Created(table) => Some(table),
-                PendingDefinition::Other(change, position) => change.apply(current, position),
+            let former = current.as_ref().and_then(Table::attachment).cloned();
+            let (table, until) = match definition {
+                PendingDefinition::Created(table, position) => (Some(table), position),
+                PendingDefinition::Other(change, at) => (change.apply(current, at), at),
             };
+            if let Some(attachment) =
+                former.filter(|it| Some(it) != table.as_ref().and_then(Table::attachment))
+            {
+                let ended = FormerAttachment { table: name.clone(), attachment, until };
+                self.database.former_attachments().push(ended);
+            }
             catalogue.extend(table.map(|table| (name, table)));
         }
         self.database.install(Arc::new(catalogue), self.position);
+        self.database.forget_unseen_attachments();
         Ok(self.position)
     }
 
@@ -186,7 +194,9 @@ impl PendingCommit {
         let catalogue = Arc::make_mut(&mut self.catalogue);
         let table = change.apply(catalogue.remove(name), self.position);
         let definition = match (change, &table) {
-            (CatalogueChange::Create(..), Some(table)) => PendingDefinition::Created(table.clone()),
+            (CatalogueChange::Create(..), Some(table)) => {
+                PendingDefinition::Created(table.clone(), self.position)
+            }
             (change, _) => PendingDefinition::Other(change, self.position),
         };
         self.definitions.push((name.into(), definition));

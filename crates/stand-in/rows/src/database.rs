@@ -1,12 +1,12 @@
 //! The state that all transactions share. It changes only when a commit is applied.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 
-use parking_lot::{Mutex, RwLock};
+use parking_lot::{Mutex, MutexGuard, RwLock};
 
-use crate::catalogue::Catalogue;
+use crate::catalogue::{AttachedSearchIndex, Catalogue, FormerAttachment};
 use crate::heap::Heap;
 use crate::latch::Latch;
 use crate::locks::{HeldLocks, LockOwner, LockTable};
@@ -28,6 +28,7 @@ pub struct Database(Arc<SharedDatabaseState>);
 #[derive(Default)]
 struct SharedDatabaseState {
     catalogue: RwLock<Arc<Catalogue>>,
+    former_attachments: Mutex<Vec<FormerAttachment>>,
     registry: Arc<SnapshotRegistry>,
     locks: Arc<Latch<LockTable>>,
     /// Held while a commit is applied.
@@ -78,6 +79,7 @@ impl Database {
     /// commits need.
     pub fn clean(&self, mut pause: impl FnMut()) {
         let _cleaning = self.0.cleaning.lock();
+        self.forget_unseen_attachments();
         let retained = self.retained();
         for table in self.tables() {
             let step = || {
@@ -131,6 +133,19 @@ impl Database {
         (catalogue.values().cloned().collect(), self.position())
     }
 
+    /// The search indexes as a snapshot sees them, by their tables' names.
+    pub fn attachments_at(&self, snapshot: &Snapshot) -> BTreeMap<String, AttachedSearchIndex> {
+        let position = snapshot.position();
+        // An attachment is among the former ones before it leaves the catalogue.
+        let catalogue = self.catalogue();
+        let present = catalogue.iter().filter_map(|(name, it)| Some((name, it.attachment()?)));
+        let former = self.former_attachments();
+        let former = former.iter().filter(|it| position < it.until);
+        let all = present.chain(former.map(|it| (&it.table, &it.attachment)));
+        let seen = all.filter(|(_, attachment)| attachment.since <= position);
+        seen.map(|(name, attachment)| (name.clone(), attachment.clone())).collect()
+    }
+
     /// Commits `record` at the next position. Even an empty record uses a position. This fails only
     /// if the record is corrupt, and the database must not be used after that.
     pub fn apply(&self, record: &CommitRecord) -> Result<Position> {
@@ -155,6 +170,17 @@ impl Database {
 
     pub(crate) fn catalogue(&self) -> Arc<Catalogue> {
         self.0.catalogue.read().clone()
+    }
+
+    pub(crate) fn former_attachments(&self) -> MutexGuard<'_, Vec<FormerAttachment>> {
+        self.0.former_attachments.lock()
+    }
+
+    pub(crate) fn forget_unseen_attachments(&self) {
+        let retained = self.retained();
+        self.former_attachments().retain(|it| {
+            retained.first_from(it.attachment.since).unwrap_or(retained.present) < it.until
+        });
     }
 
     pub(crate) fn publish(&self, position: Position) {

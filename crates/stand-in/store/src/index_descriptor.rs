@@ -9,8 +9,8 @@ use snapdex_mvcc::{Generation, Position};
 use snapdex_protocol::to_database::{IndexCatalogueEntry, NO_GENERATION};
 use snapdex_query as query;
 use snapdex_rows::{
-    self as rows, CommitRecord, Database, Datum, Result, RowChange, RowChangeKind, Schema,
-    SqlState, Table, Transaction,
+    self as rows, AttachedSearchIndex, CommitRecord, Database, Datum, Result, RowChange,
+    RowChangeKind, Schema, Snapshot, SqlState, Table, Transaction,
 };
 use snapdex_schema::format7::Versioned;
 use snapdex_schema::{Column, ColumnType, IndexDefinition, Key, Row, Value};
@@ -59,7 +59,23 @@ impl IndexDescriptor {
 /// The table's index, as it is described to nodes. This is called often, so it decodes only the
 /// first fields of the descriptor.
 pub fn catalogue_entry(table: &Table) -> Option<IndexCatalogueEntry> {
-    let attachment = table.attachment()?;
+    entry_of(&table.schema().name, table.attachment()?)
+}
+
+/// The indexes that a snapshot sees, with the aliases that they had then and the generations that serve
+/// them now.
+pub fn entries_at(database: &Database, snapshot: &Snapshot) -> Vec<IndexCatalogueEntry> {
+    let entry = |(name, attachment): (String, AttachedSearchIndex)| {
+        let aliases = entry_of(&name, &attachment)?.aliases;
+        Some(match database.table(&name).as_ref().and_then(catalogue_entry) {
+            Some(present) => IndexCatalogueEntry { aliases, ..present },
+            None => IndexCatalogueEntry::dropped(name, aliases),
+        })
+    };
+    database.attachments_at(snapshot).into_iter().filter_map(entry).collect()
+}
+
+fn entry_of(name: &str, attachment: &AttachedSearchIndex) -> Option<IndexCatalogueEntry> {
     let ((generation, answers_since, marker), rest): ((_, Option<_>, &str), _) =
         postcard::take_from_bytes(&attachment.descriptor).ok()?;
     let (_name, aliases) = match marker == IndexDefinition::MARKER {
@@ -69,7 +85,7 @@ pub fn catalogue_entry(table: &Table) -> Option<IndexCatalogueEntry> {
     let since = answers_since.unwrap_or(Position(attachment.since.0));
     Some(IndexCatalogueEntry {
         has_row_security: false,
-        name: table.schema().name.clone(),
+        name: name.into(),
         aliases,
         generation,
         since,

@@ -204,7 +204,7 @@ impl Database for IdleDatabase {
     async fn fresh(&self) -> Result<SearchSnapshot, DatabaseError> {
         let FeedCursor { position, nonce } = self.feed.end();
         let snapshot = Snapshot { position, running: None, own: None, nonce };
-        let fresh = SearchSnapshot { snapshot, indexes: Arc::default(), pinned_index: None };
+        let fresh = SearchSnapshot::new(snapshot, Arc::default());
         self.can_confirm.then_some(fresh).ok_or(DatabaseError::NotLeading)
     }
 

@@ -1,7 +1,8 @@
 //! Which indexes a request over HTTP means: names, aliases and patterns, joined by commas.
 //!
 //! They are looked up in the catalogue that comes with the request's snapshot. An index that they
-//! select is searched, or the request fails. A stale one is never passed over.
+//! select is searched, or the request fails. One that is stale, or has been dropped since, is never
+//! passed over.
 //!
 //! To a scoped key, patterns fit only the indexes that it opens. Naming any other is forbidden, whether
 //! it exists or not.
@@ -84,7 +85,7 @@ impl<'a> IndexSelector<'a> {
 
     /// The names of the selected indexes, in order.
     pub fn select(self, at: &SearchSnapshot) -> Result<Vec<&str>> {
-        let names = self.names.or(at.pinned_index.as_deref());
+        let names = self.names.or(at.pinned_index.as_deref()).map(|it| self.name_then(at, it));
         // A table's name may have any character.
         if let Some(entry) = at.indexes.iter().find(|entry| Some(entry.name.as_str()) == names) {
             self.expect_to_open(at, &entry.name)?;
@@ -98,6 +99,9 @@ impl<'a> IndexSelector<'a> {
         let mut follows_pattern = false;
         for name in names.split(',').map(|name| if name == "_all" { "*" } else { name }) {
             check_pattern(name)?;
+            if name.contains('*') || named(at, name).next().is_none() {
+                at.expect_all_names()?;
+            }
             match name.strip_prefix('-').filter(|_| follows_pattern) {
                 Some(excluded) => named(at, excluded).for_each(|it| _ = selected.remove(it)),
                 None if name.contains('*') => selected.extend(named(at, name)),
@@ -115,10 +119,16 @@ impl<'a> IndexSelector<'a> {
         if selected.is_empty() && !self.allows_none {
             return Err(no_such_index(names));
         }
-        // At a pin or a token, an index that has since been renamed has both of its names.
-        let mut seen = BTreeSet::new();
-        selected.retain(|name| at.generation(name).map_or(true, |it| seen.insert(it)));
         Ok(selected.into_iter().collect())
+    }
+
+    /// An index that has been renamed since the snapshot also answers to its present name, if a request
+    /// for just that name would otherwise fail.
+    fn name_then<'n>(self, at: &'n SearchSnapshot, name: &'n str) -> &'n str {
+        let would_fail = || {
+            !self.ignores_missing && !name.contains([',', '*']) && named(at, name).next().is_none()
+        };
+        at.later_names.get(name).filter(|_| would_fail()).map_or(name, String::as_str)
     }
 }
 

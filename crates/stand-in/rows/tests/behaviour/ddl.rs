@@ -283,3 +283,32 @@ fn an_index_is_filled_in_steps_while_its_table_changes() {
     database.clean(|| {});
     expect_right_rows(&mut begin(&database));
 }
+
+#[test]
+fn a_replaced_attachment_lasts_through_a_checkpoint_and_as_long_as_a_snapshot_sees_it() {
+    let database = database(&[]);
+    let attach = |descriptor: Option<Bytes>| {
+        let mut transaction = begin(&database);
+        let table = now(transaction.open_to_attach("t")).unwrap();
+        transaction.attach(&table, descriptor);
+        transaction.commit().unwrap()
+    };
+    let checkpoint = || {
+        let mut bytes = Vec::new();
+        Checkpoint::begin(&database).write(&[], &mut bytes).unwrap();
+        bytes
+    };
+    let since = attach(Some("first".into()));
+    let pin = database.snapshot("a pin");
+    attach(Some("second".into()));
+    attach(None);
+    assert!(database.attachments_at(&database.snapshot("a search")).is_empty());
+
+    let (loaded, _) = Checkpoint::read(&mut &checkpoint()[..]).unwrap();
+    let seen = loaded.attachments_at(&loaded.snapshot_at(since, "a pin"));
+    assert_eq!(seen["t"], AttachedSearchIndex { descriptor: "first".into(), since });
+    assert!(!String::from_utf8_lossy(&checkpoint()).contains("second"));
+    drop(pin);
+    database.clean(|| ());
+    assert!(!String::from_utf8_lossy(&checkpoint()).contains("first"));
+}

@@ -45,7 +45,7 @@ use self::overtaken_writers::OvertakenWriters;
 use self::pins::PinManager;
 use self::proposal_queue::ProposalQueue;
 pub use self::proposal_queue::{ApplyNotifier, LeadershipLost};
-use crate::index_descriptor::{IndexDescriptor, Projection, catalogue_entry};
+use crate::index_descriptor::{IndexDescriptor, Projection, catalogue_entry, entries_at};
 use crate::replica::{LogOperation, StoreReplica};
 
 /// The leading store, for one incarnation.
@@ -78,7 +78,7 @@ pub struct ExportedSnapshot {
     /// The indexes that the transaction has created, which other transactions do not see yet.
     pub own_indexes: Vec<IndexCatalogueEntry>,
     /// The indexes that it has dropped, which other transactions still see.
-    pub own_drops: Vec<Generation>,
+    pub own_drops: Vec<String>,
 }
 
 impl Leader {
@@ -284,7 +284,7 @@ impl Leader {
         // the drop of a listed index, which no longer receives commits.
         let (tables, position) = self.database.present();
         let indexes = Arc::new(tables.iter().filter_map(catalogue_entry).collect());
-        SearchSnapshot { snapshot: self.sign(position, None), indexes, pinned_index: None }
+        SearchSnapshot::new(self.sign(position, None), indexes)
     }
 
     /// Looks up the snapshot behind a transaction's token or a pin's token.
@@ -311,10 +311,12 @@ impl Leader {
                     (export, Some(pin.details.index))
                 }
             };
-        let committed = self.indexes().filter(|index| !own_drops.contains(&index.generation));
+        let mut committed = entries_at(&self.database, &snapshot);
+        let replaced = || own_drops.iter().chain(own_indexes.iter().map(|it| &it.name));
+        committed.retain(|index| replaced().all(|name| *name != index.name));
         let indexes = Arc::new(own_indexes.into_iter().chain(committed).collect());
         let at = self.sign(snapshot.position(), own);
-        Ok((snapshot, SearchSnapshot { snapshot: at, indexes, pinned_index }))
+        Ok((snapshot, SearchSnapshot { pinned_index, ..SearchSnapshot::new(at, indexes) }))
     }
 
     /// The committed indexes.

@@ -189,12 +189,13 @@ impl StoreTransaction {
             })
         };
         let own_indexes = transaction.tables().iter().filter_map(own_index).collect();
-        let is_dropped = |index: &IndexCatalogueEntry| {
-            let seen = transaction.table(&index.name).as_ref().and_then(catalogue_entry);
-            seen.is_none_or(|seen| seen.generation != index.generation)
+        // An index that is no longer committed either has just been dropped by somebody else.
+        let is_dropped = |name: &String| {
+            let is_indexed =
+                |table: Option<Table>| table.is_some_and(|it| it.attachment().is_some());
+            !is_indexed(transaction.table(name)) && is_indexed(self.leader.database.table(name))
         };
-        let own_drops =
-            self.leader.indexes().filter(is_dropped).map(|index| index.generation).collect();
+        let own_drops = self.leader.indexes().map(|index| index.name).filter(is_dropped).collect();
         let export = ExportedSnapshot {
             snapshot,
             own: self.forwarder.own(transaction),

@@ -4,19 +4,25 @@
 //! outlive its index, in a dump or a copy of the server. The row is then *stale*, and can only be
 //! used to rebuild the index.
 
+mod format8;
+mod stored;
+
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use snapdex_mvcc::Generation;
+use snapdex_relay::definition::StoredDefinition;
 use snapdex_schema::IndexDefinition;
 
+pub use self::stored::StoredRow;
+use self::stored::{FORMAT, RowHeader};
 use crate::error::{no_index, raise, refuse};
-use crate::index_name::{IndexName, Naming};
 use crate::index_projection::IndexProjection;
 use crate::pg::{
-    DatabaseId, IndexesTable, LockMode, PartitionIdentity, Partitions, Snapshot, StoredDescriptor,
-    TableId, TableIdentity, TableStorage, transaction,
+    IndexesRow, IndexesTable, LockMode, PartitionIdentity, Partitions, Snapshot, TableId,
+    TableIdentity, TableStorage, transaction,
 };
 use crate::xid::{PgSnapshot, Xid};
 
@@ -28,9 +34,11 @@ pub struct FeedId(pub u64);
 #[derive(Serialize, Deserialize)]
 pub struct CatalogueRow {
     pub table: TableId,
-    pub name: IndexName,
-    /// They outlast the descriptor, so that a search of an alias does not pass over a stale index.
-    pub aliases: Vec<String>,
+    pub definition: StoredDefinition,
+    /// The folder format of the release that last built it, unless that is not known.
+    pub format: Option<u8>,
+    /// The name that its database had then, unless that is not known.
+    pub built_in: Option<String>,
     /// Missing if the row came from a dump or a template, cannot be read, or is of another release.
     pub descriptor: Option<IndexDescriptor>,
     /// The generation that it names, even if that is of another release. A row from a dump or a
@@ -76,11 +84,14 @@ pub struct IndexDescriptor {
     /// The last transaction that has made rows come or go with a whole partition. PostgreSQL shows
     /// that to older snapshots too, and the generation does not.
     pub repartitioned_by: Option<Xid>,
-    /// A rename changes this. The definition keeps the name that the index had at its build.
-    pub name: IndexName,
 }
 
 impl CatalogueRow {
+    /// Whether an earlier release built it, whose descriptors may not match an unchanged table.
+    pub fn is_of_earlier_release(&self) -> bool {
+        self.format.is_some_and(|it| it < FORMAT)
+    }
+
     /// Whether it has a descriptor, and its table still has the identity and the partitions in that.
     pub fn matches_table(&self, snapshot: &Snapshot) -> bool {
         let descriptor = self.descriptor.as_ref();
@@ -119,11 +130,6 @@ impl CatalogueChange {
 }
 
 impl IndexDescriptor {
-    /// The names of the mapped columns.
-    pub fn columns(&self) -> Vec<String> {
-        self.definition.mapping.columns.iter().map(|it| it.name.clone()).collect()
-    }
-
     /// The identity that its table has at `snapshot`, unless the table is gone.
     pub fn identity_at(&self, snapshot: &Snapshot) -> Option<TableIdentity> {
         self.projection.identity(self.table, snapshot)
@@ -162,34 +168,26 @@ impl IndexDescriptor {
 
 /// One entry for each table that has a row at `snapshot`. Without the extension there are none.
 pub fn read(snapshot: &Snapshot) -> Vec<CatalogueRow> {
-    let mut entries = BTreeMap::<TableId, CatalogueRow>::new();
-    for (table, text, stored) in
-        IndexesTable::with(|it| it.descriptors(snapshot)).unwrap_or_default()
-    {
-        let (StoredDescriptor::Own(bytes) | StoredDescriptor::Dumped(bytes)) = &stored;
-        let is_dumped = matches!(stored, StoredDescriptor::Dumped(_));
-        let descriptor = postcard::from_bytes::<IndexDescriptor>(bytes).ok();
-        // Restoring a dump can add rows beside the one that we wrote, which alone names this table.
-        if entries.get(&table).is_none_or(|other| other.generation.is_none()) {
-            let head = postcard::from_bytes::<(FeedId, TableId, Generation)>(bytes).ok();
-            // A copy of a database has its template's rows, even with their `xmin`s.
-            let is_copy =
-                descriptor.as_ref().is_some_and(|it| it.identity.database != DatabaseId::current());
-            let aliases =
-                descriptor.as_ref().map_or(Vec::new(), |it| it.definition.aliases.clone());
-            let head = head.filter(|head| head.1 == table && !is_copy && !is_dumped);
-            let (feed_id, generation) = head.map(|head| (head.0, head.2)).unzip();
-            let descriptor =
-                descriptor.filter(|it| head.is_some() && it.definition.mapping.is_current());
-            let naming = descriptor.as_ref().map_or(Naming::Table, |it| it.name.naming);
-            let name = IndexName { text, naming };
-            entries.insert(
-                table,
-                CatalogueRow { table, name, aliases, descriptor, generation, feed_id },
-            );
+    let mut by_table = BTreeMap::<TableId, Vec<IndexesRow>>::new();
+    for row in IndexesTable::with(|it| it.rows(snapshot)).unwrap_or_default() {
+        if let Some(table) = row.table {
+            by_table.entry(table).or_default().push(row);
         }
     }
-    entries.into_values().collect()
+    let entry = |(table, rows): (TableId, Vec<IndexesRow>)| {
+        let row = rows.iter().map(StoredRow::decode).min_by_key(precedence)?;
+        let descriptor = row.descriptor(table);
+        let (feed_id, generation) = row.generation(table).unzip();
+        let RowHeader { definition, format, built_in, .. } = row.header;
+        Some(CatalogueRow { table, definition, format, built_in, descriptor, generation, feed_id })
+    };
+    by_table.into_iter().filter_map(entry).collect()
+}
+
+/// Of several rows for one table, the least counts. That is the one that the extension wrote, or else
+/// the one of the latest build.
+fn precedence(row: &StoredRow) -> Reverse<(bool, Option<Generation>)> {
+    Reverse((row.is_own, row.last_generation()))
 }
 
 /// The table's row as it is now. The caller's lock on the table keeps it so.
@@ -202,50 +200,94 @@ pub fn descriptor_at(table: TableId, snapshot: &Snapshot) -> Option<IndexDescrip
     read(snapshot).into_iter().find(|entry| entry.table == table)?.descriptor
 }
 
-/// What the table's index was when it was dumped, if it has been restored and is yet to be built.
-pub fn dumped_descriptor(table: TableId) -> Option<IndexDescriptor> {
-    let rows = IndexesTable::with(|it| it.descriptors(&Snapshot::latest()))?;
-    let mut last = None;
-    for (.., stored) in rows.into_iter().filter(|row| row.0 == table) {
-        let StoredDescriptor::Dumped(bytes) = stored else { return None };
-        last = postcard::from_bytes(&bytes).ok();
+/// Changes the table's row and its body. A transaction that has locked only a partition may do so too,
+/// so this takes a lock of the row's own, and reads the row again.
+pub fn amend(table: TableId, change: impl FnOnce(&mut StoredRow, &mut String)) {
+    IndexesTable::lock_row(table);
+    if let Some((mut row, mut body)) = stored(table) {
+        change(&mut row, &mut body);
+        write(table, Some((&row, &body)));
     }
-    last
 }
 
-/// Changes the descriptor in the table's row. A transaction that has locked only a partition may do
-/// so too, so this takes a lock of the row's own, and reads the row again.
+/// The same for the descriptor in it.
 pub fn update(table: TableId, change: impl FnOnce(&mut IndexDescriptor)) {
-    IndexesTable::lock_row(table);
-    if let Some(mut descriptor) = descriptor_at(table, &Snapshot::latest()) {
-        change(&mut descriptor);
-        write(table, Some((&body(table), &descriptor)), StoredDescriptor::Own);
-    }
+    amend(table, |row, _| {
+        if let Some(mut descriptor) = row.descriptor(table) {
+            change(&mut descriptor);
+            row.set_descriptor(&descriptor);
+        }
+    });
 }
 
 /// What `create_index` was given for the table. It can be megabytes long, so it is no part of an
 /// [`CatalogueRow`]: every DDL command reads all of those.
 pub fn body(table: TableId) -> String {
-    let body = IndexesTable::with(|it| it.body(table, &Snapshot::latest())).flatten();
-    body.unwrap_or_else(|| raise(no_index(&table.name().unwrap_or_default())))
+    stored(table).unwrap_or_else(|| raise(no_index(&table.name().unwrap_or_default()))).1
 }
 
-/// Replaces the table's row by one with this body and descriptor, or deletes it. The caller must
-/// have that announced to the relay.
-pub fn write(
-    table: TableId,
-    row: Option<(&str, &IndexDescriptor)>,
-    stored_as: fn(Vec<u8>) -> StoredDescriptor,
-) {
-    transaction::expect_no_lazy_vacuum();
-    let written = IndexesTable::with_write_lock(|indexes| {
-        indexes.delete(table);
-        if let Some((body, descriptor)) = row {
-            let encoded = postcard::to_stdvec(descriptor).expect("plain data always encodes");
-            indexes.insert(table, &descriptor.name.text, body, stored_as(encoded));
+/// The table's row as it is now, with its body.
+pub fn stored(table: TableId) -> Option<(StoredRow, String)> {
+    with_bodies(Some(table), |_| true).into_iter().min_by_key(|it| precedence(&it.0))
+}
+
+/// The same of the rows that SQL has added.
+pub fn loaded(table: TableId) -> Option<(StoredRow, String)> {
+    let rows = with_bodies(Some(table), |row| !row.is_own);
+    rows.into_iter().min_by_key(|it| precedence(&it.0))
+}
+
+/// The rows that await their tables, with their bodies.
+pub fn awaiting() -> Vec<(StoredRow, String)> {
+    with_bodies(None, |row| row.is_own)
+}
+
+/// Deletes some of those, and returns them.
+pub fn take_awaiting(is_wanted: impl Fn(&RowHeader) -> bool) -> Vec<(StoredRow, String)> {
+    let is_wanted = |row: &IndexesRow| row.is_own && is_wanted(&StoredRow::decode(row).header);
+    let rows = with_bodies(None, is_wanted);
+    if !rows.is_empty() {
+        with_write_lock(|indexes| indexes.delete(None, is_wanted));
+    }
+    rows
+}
+
+pub fn add_awaiting(row: &StoredRow, body: &str) {
+    with_write_lock(|it| it.insert(None, &row.header.definition.name.text, body, &row.encode()));
+}
+
+/// Deletes the rows that this transaction has added otherwise than through the extension.
+pub fn discard_loaded() {
+    let is_loaded = |row: &IndexesRow| row.is_uncommitted && !row.is_own;
+    with_write_lock(|indexes| {
+        let loaded = indexes.rows(&Snapshot::latest()).into_iter().filter(is_loaded);
+        loaded.for_each(|row| indexes.delete(row.table, is_loaded));
+    });
+}
+
+fn with_bodies(
+    table: Option<TableId>,
+    is_wanted: impl Fn(&IndexesRow) -> bool,
+) -> Vec<(StoredRow, String)> {
+    let rows = IndexesTable::with(|it| it.rows_of(table, is_wanted));
+    rows.into_iter().flatten().map(|(row, body)| (StoredRow::decode(&row), body)).collect()
+}
+
+/// Replaces the table's row by this one with its body, or deletes it. The caller must have that
+/// announced to the relay.
+pub fn write(table: TableId, row: Option<(&StoredRow, &str)>) {
+    IndexesTable::lock_row(table);
+    with_write_lock(|indexes| {
+        indexes.delete(Some(table), |_| true);
+        if let Some((row, body)) = row {
+            indexes.insert(Some(table), &row.header.definition.name.text, body, &row.encode());
         }
     });
-    if written.is_none() {
+}
+
+fn with_write_lock(work: impl FnOnce(&IndexesTable)) {
+    transaction::expect_no_lazy_vacuum();
+    if IndexesTable::with_write_lock(work).is_none() {
         refuse!(WRONG_STATE, "snapdex.indexes is missing or altered; create the extension again");
     }
 }
