@@ -1,6 +1,8 @@
 //! A stock PostgreSQL with a connector. The role `postgres` is no superuser there.
 
+mod change_memory;
 pub(crate) mod definitions;
+mod outages;
 mod own_edits;
 mod privileges;
 mod restarts;

@@ -136,3 +136,53 @@ fn edits_that_are_too_many_or_unknown_are_refused_and_still_commit() -> Result<(
     assert_fails(sql.search("items", "{}"), "22023", "ENABLE ALWAYS");
     Ok(())
 }
+
+#[test]
+fn edits_whose_notes_a_refresh_has_undone_are_refused() -> Result<()> {
+    let (_cluster, mut sql) = with_items(10)?;
+    sql.run(
+        "CREATE FUNCTION expire() RETURNS bigint LANGUAGE sql
+             AS 'DELETE FROM public.items WHERE id = (SELECT min(id) FROM public.items) RETURNING id';
+         CREATE MATERIALIZED VIEW expired AS SELECT expire() WITH NO DATA",
+    )?;
+    sql.run("BEGIN; SELECT expire()")?;
+    compare(&mut sql)?;
+    sql.run("SAVEPOINT s; REFRESH MATERIALIZED VIEW expired")?;
+    assert_fails(compare(&mut sql), "22023", "REFRESH MATERIALIZED VIEW");
+    sql.run("ROLLBACK TO s")?;
+    compare(&mut sql)
+}
+
+#[test]
+fn a_row_counts_once_although_its_key_changes() -> Result<()> {
+    let (_cluster, mut sql) = with_items(11_000)?;
+    sql.run("BEGIN; UPDATE items SET id = -id")?;
+    compare(&mut sql)
+}
+
+#[test]
+fn a_token_ends_with_its_savepoint_although_an_earlier_one_had_the_same_rows() -> Result<()> {
+    let (cluster, mut sql) = with_items(1)?;
+    sql.run("BEGIN; UPDATE items SET price = 7; SELECT snapdex.snapshot()")?;
+    sql.run("UPDATE items SET price = 8; SAVEPOINT s; UPDATE items SET price = 7")?;
+    let token = sql.value("SELECT snapdex.snapshot()")?;
+    sql.run("ROLLBACK TO s")?;
+    assert_refused(over_http(&cluster, Some(&token)), 404, "not open");
+    Ok(())
+}
+
+#[test]
+fn asking_for_a_rebuild_replaces_only_the_triggers_that_are_wrong() -> Result<()> {
+    let (cluster, mut sql) = with_items(5)?;
+    let mut seller = cluster.sql()?;
+    seller.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")?;
+    sql.run(&format!("SELECT snapdex.rebuild_index('items', '{}')", BODY.replace("long", "lnog")))?;
+    seller.run("DELETE FROM items WHERE id = 1")?;
+    compare(&mut seller)?;
+
+    seller
+        .run("ALTER TABLE items DROP CONSTRAINT items_pkey, ADD PRIMARY KEY (name, id); COMMIT")?;
+    wait_until_exact(&cluster, &mut sql)?;
+    seller.run("BEGIN; DELETE FROM items WHERE id = 2")?;
+    compare(&mut seller)
+}

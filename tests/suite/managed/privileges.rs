@@ -116,3 +116,23 @@ fn only_the_tables_owner_is_told_of_the_value_that_fails_a_build() -> Result<()>
     assert_fails(sql.run("SELECT snapdex.wait_for_index('items')"), "22023", "987654.321");
     Ok(())
 }
+
+#[test]
+fn other_readers_of_the_wal_get_neither_a_token_nor_its_rows() -> Result<()> {
+    let (cluster, mut sql) = with_items(1)?;
+    sql.run("CREATE PUBLICATION others")?;
+    sql.run("SELECT pg_create_logical_replication_slot('consumer', 'pgoutput')")?;
+    sql.run("BEGIN; UPDATE items SET name = 'unannounced'")?;
+    let token = sql.value("SELECT snapdex.snapshot()")?;
+    assert_eq!(over_http(&cluster, Some(&token))?, in_sql(&mut sql)?);
+    sql.run("ROLLBACK")?;
+    let read = sql.value(
+        "SELECT string_agg(encode(data, 'escape'), '') FROM pg_logical_slot_get_binary_changes(
+             'consumer', NULL, NULL, 'proto_version', '1', 'publication_names', 'others', 'messages', 'true')",
+    )?;
+    assert!(read.contains(&sql.value("SELECT secret FROM snapdex.installation")?));
+    assert!(!read.contains("unannounced") && !read.contains(&token), "{read}");
+
+    sql.run("REFRESH MATERIALIZED VIEW snapdex.token_key")?;
+    wait_until_exact(&cluster, &mut sql)
+}

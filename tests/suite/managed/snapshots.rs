@@ -213,3 +213,17 @@ fn a_token_from_before_a_backfill_has_no_index_but_is_not_closed() -> Result<()>
     }
     Ok(())
 }
+
+#[test]
+fn an_imported_snapshot_outlives_its_exporter() -> Result<()> {
+    let (cluster, mut sql) = with_items(10)?;
+    let mut exporter = cluster.sql()?;
+    let name =
+        exporter.value("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT pg_export_snapshot()")?;
+    sql.run("UPDATE items SET price = 0")?;
+    assert!(cluster.command(&["cleanup"])?.status.success());
+    sql.run(&format!("BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '{name}'"))?;
+    exporter.run("COMMIT")?;
+    assert!(cluster.command(&["cleanup"])?.status.success());
+    compare(&mut sql)
+}

@@ -213,3 +213,22 @@ fn the_status_says_what_a_new_slot_waits_for() -> Result<()> {
     sql.run("COMMIT PREPARED 'forgotten'")?;
     wait_until_exact(&cluster, &mut sql)
 }
+
+#[test]
+fn the_index_gives_way_if_its_old_rows_would_stop_the_tables_updates() -> Result<()> {
+    let (cluster, mut sql) = with_items(20)?;
+    let mut changes =
+        vec![("CREATE PUBLICATION other FOR TABLE items (id)", "DROP PUBLICATION other")];
+    if snapdex_tests::postgres_version() >= 18 {
+        let add = "ALTER TABLE items ADD twice bigint GENERATED ALWAYS AS (2 * price)";
+        changes.push((add, "ALTER TABLE items DROP twice"));
+    }
+    for (change, undoing) in changes {
+        sql.run(change)?;
+        wait_for("an update", || sql.run("UPDATE items SET price = price + 1"))?;
+        wait_for_status(&cluster, "rules out REPLICA IDENTITY FULL")?;
+        sql.run(undoing)?;
+        wait_until_exact(&cluster, &mut sql)?;
+    }
+    Ok(())
+}

@@ -7,8 +7,12 @@ use super::PostgresServer;
 /// The service's own superuser. It has the same password.
 pub const ADMINISTRATOR: &str = "administrator";
 
-pub const SETTINGS: [(&str, &str); 2] =
-    [("wal_level", "logical"), ("max_slot_wal_keep_size", "10GB")];
+pub const SETTINGS: [(&str, &str); 3] = [
+    ("wal_level", "logical"),
+    ("max_slot_wal_keep_size", "10GB"),
+    // One standby's base backup must not remove the WAL that another has yet to ask for.
+    ("wal_keep_size", "96MB"),
+];
 
 impl PostgresServer {
     pub(super) fn hand_over_to_customer(&self, data: &str) -> Result<()> {

@@ -59,6 +59,11 @@ impl Index {
         self.backfill_ends.get().map(Vec::as_slice)
     }
 
+    /// Whether one of its shards has kept writers waiting for so long that they are refused.
+    pub fn is_down(&self) -> bool {
+        self.streams.iter().any(|stream| stream.is_down())
+    }
+
     /// The generation.
     pub fn generation(&self) -> Generation {
         self.generation

@@ -90,6 +90,23 @@ BEGIN
     );
 END $$;
 
+-- Why REPLICA IDENTITY FULL would make the application's own updates of a table fail, if it would.
+CREATE OR REPLACE FUNCTION snapdex.conflict_with_old_rows(member oid) RETURNS text LANGUAGE sql STABLE AS $$
+    SELECT CASE
+        WHEN EXISTS (SELECT FROM pg_attribute WHERE attrelid = member AND attgenerated = 'v' AND NOT attisdropped)
+            THEN 'has a virtual generated column, which rules out REPLICA IDENTITY FULL'
+        WHEN EXISTS (
+            SELECT FROM pg_publication_rel r JOIN pg_publication p ON p.oid = r.prpubid
+            WHERE r.prrelid = member AND r.prattrs IS NOT NULL AND (pubupdate OR pubdelete) AND p.pubname <> 'snapdex'
+        ) THEN 'is published with a column list, which rules out REPLICA IDENTITY FULL'
+        WHEN EXISTS (SELECT FROM pg_attribute WHERE attrelid = member AND attgenerated = 's' AND NOT attisdropped) AND EXISTS (
+            SELECT FROM pg_publication p JOIN pg_publication_tables USING (pubname)
+                JOIN pg_namespace n ON nspname = schemaname JOIN pg_class t ON t.relnamespace = n.oid AND t.relname = tablename
+            WHERE t.oid = member AND (pubupdate OR pubdelete) AND to_jsonb(p) ->> 'pubgencols' = 'n' AND pubname <> 'snapdex'
+        ) THEN 'is published without its generated columns, which rules out REPLICA IDENTITY FULL; see publish_generated_columns'
+    END
+$$;
+
 -- Why the connector cannot index a table, if so.
 CREATE OR REPLACE FUNCTION snapdex.obstacle(root oid) RETURNS text LANGUAGE sql STABLE AS $$
     SELECT format('%s %s', member::regclass, reason)
@@ -109,18 +126,7 @@ CREATE OR REPLACE FUNCTION snapdex.obstacle(root oid) RETURNS text LANGUAGE sql 
             THEN 'is being detached'
         WHEN NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = member AND contype = 'p' AND NOT condeferrable)
             THEN 'has no primary key that is not DEFERRABLE'
-        -- With REPLICA IDENTITY FULL, any of these would make the application's own updates fail.
-        WHEN EXISTS (SELECT FROM pg_attribute WHERE attrelid = member AND attgenerated = 'v' AND NOT attisdropped)
-            THEN 'has a virtual generated column, which rules out REPLICA IDENTITY FULL'
-        WHEN EXISTS (
-            SELECT FROM pg_publication_rel r JOIN pg_publication p ON p.oid = r.prpubid
-            WHERE r.prrelid = member AND r.prattrs IS NOT NULL AND p.pubname <> 'snapdex'
-        ) THEN 'is published with a column list, which rules out REPLICA IDENTITY FULL'
-        WHEN EXISTS (SELECT FROM pg_attribute WHERE attrelid = member AND attgenerated = 's' AND NOT attisdropped) AND EXISTS (
-            SELECT FROM pg_publication p JOIN pg_publication_tables USING (pubname)
-                JOIN pg_namespace n ON nspname = schemaname JOIN pg_class t ON t.relnamespace = n.oid AND t.relname = tablename
-            WHERE t.oid = member AND (pubupdate OR pubdelete) AND to_jsonb(p) ->> 'pubgencols' = 'n' AND pubname <> 'snapdex'
-        ) THEN 'is published without its generated columns, which rules out REPLICA IDENTITY FULL; see publish_generated_columns'
+        WHEN snapdex.conflict_with_old_rows(member) IS NOT NULL THEN snapdex.conflict_with_old_rows(member)
         WHEN NOT pg_has_role(c.relowner, 'USAGE')
             THEN format('does not belong to the connector''s role; run GRANT %s TO %I', c.relowner::regrole, current_user)
     END) found (reason)

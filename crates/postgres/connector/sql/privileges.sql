@@ -6,7 +6,7 @@ CREATE OR REPLACE FUNCTION snapdex.public_functions() RETURNS regproc[] LANGUAGE
         snapdex.search, snapdex.hits, snapdex.find, snapdex.request_build, snapdex.request_drop, snapdex.await_build,
         snapdex.search_table, snapdex.token_for_http, snapdex.note, snapdex.never_called, snapdex.own_edits,
         snapdex.rows_with_keys, snapdex.may_read, snapdex.status_of, snapdex.has_committed, snapdex.members,
-        snapdex.base_type}'::regproc[]
+        snapdex.base_type, snapdex.is_security_restricted}'::regproc[]
 $$;
 
 -- Takes from other roles whatever goes beyond the grants below. Default privileges give them more
@@ -41,8 +41,11 @@ BEGIN
             EXECUTE format('GRANT %s %s ON %s TO %s WITH GRANT OPTION; REVOKE %1$s %s ON %s FROM %s CASCADE',
                 excess.privilege_type, excess.columns, excess.object, excess.grantor);
         END IF;
-        -- Whoever knows the secret can make up a token for any table.
+        -- Another role may have read these.
         UPDATE snapdex.installation SET secret = DEFAULT WHERE excess.object = 'TABLE snapdex.installation';
+        IF excess.object = 'TABLE snapdex.token_key' THEN
+            REFRESH MATERIALIZED VIEW snapdex.token_key;
+        END IF;
     END LOOP;
 END $$;
 

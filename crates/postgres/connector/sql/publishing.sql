@@ -159,3 +159,20 @@ BEGIN
     PERFORM snapdex.tidy();
 END $$;
 
+
+-- Gives up the old rows of a table whose updates PostgreSQL has begun to refuse. Its index is then stale.
+CREATE OR REPLACE FUNCTION snapdex.unblock_updates() RETURNS void LANGUAGE plpgsql SET lock_timeout = '100ms' AS $$
+DECLARE
+    leaf regclass;
+BEGIN
+    FOR leaf IN
+        SELECT member FROM snapdex.current_indexes(), snapdex.members(relation)
+        WHERE replica_identity = 'f' AND snapdex.conflict_with_old_rows(member) IS NOT NULL
+    LOOP
+        BEGIN
+            EXECUTE format('ALTER TABLE %s REPLICA IDENTITY DEFAULT', snapdex.held_name(leaf, 'ACCESS EXCLUSIVE'));
+        -- The table may be busy or gone, which must not stop the connector. The next call tries again.
+        EXCEPTION WHEN OTHERS THEN
+        END;
+    END LOOP;
+END $$;

@@ -15,6 +15,11 @@ ALTER TABLE snapdex.installation
     ADD IF NOT EXISTS primary_address text,
     ADD IF NOT EXISTS primary_timeline bigint;
 
+-- The key of the tokens' messages. No publication can have a materialized view, and a refresh is not decoded.
+CREATE MATERIALIZED VIEW IF NOT EXISTS snapdex.token_key AS
+    SELECT uuid_send(gen_random_uuid()) || uuid_send(gen_random_uuid()) AS key WITH NO DATA;
+REFRESH MATERIALIZED VIEW snapdex.token_key;
+
 -- The feed and the connector's state. `head` is the feed's position after the entry.
 CREATE TABLE IF NOT EXISTS snapdex.log (
     sequence bigint PRIMARY KEY,

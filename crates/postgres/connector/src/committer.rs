@@ -162,7 +162,7 @@ impl Effects {
             tenure.builds_wanted.notify_one();
         }
         for message in self.tokens {
-            tokens.open(message, order, latest, &tenure.link);
+            tokens.open(message, order, latest);
         }
         state.horizon.clone_from(&log.state.horizon);
         state.last_change = log.state.last_change;

@@ -1,6 +1,6 @@
 //! The schema `snapdex`, the connector's lock and its replication slot.
 
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use snapdex_protocol::record::FolderId;
@@ -18,15 +18,17 @@ const SCRIPT: &str = concat!(
     include_str!("../sql/standbys.sql"),
     include_str!("../sql/publishing.sql"),
     include_str!("../sql/indexes.sql"),
+    include_str!("../sql/own_edits.sql"),
     include_str!("../sql/searches.sql"),
     include_str!("../sql/privileges.sql"),
 );
 
-/// Classes of advisory locks. `searches.sql` has the first too.
+/// Classes of advisory locks. `searches.sql` has the first and the last too.
 pub const TOKEN_LOCKS: i32 = 1_936_613_477;
 /// A connector of the first release goes by this alone, and must not write the log beside us.
 const FIXED_LOCK: i32 = TOKEN_LOCKS + 1;
 const SERVER_MARKS: i32 = TOKEN_LOCKS + 2;
+pub const CALLED_ADDRESSES: i32 = TOKEN_LOCKS + 3;
 
 /// A connector that is silent for this long loses the lock, so that another can take over.
 const LOCK_TIMEOUT: &str = "10s";
@@ -41,9 +43,6 @@ pub struct Installation {
     pub id: FolderId,
     /// The prefix of the tokens' messages.
     pub secret: String,
-    search_address: Option<String>,
-    /// When searches in SQL were last sent to another connector, if this one has just replaced it.
-    pub taken_over: Option<SystemTime>,
 }
 
 /// The server on which this connector holds the lock. Its address may come to mean another server,
@@ -77,7 +76,7 @@ impl Installation {
         cluster: &str,
         search_address: Option<&str>,
     ) -> Result<Installation> {
-        let before = Installation::read(session, cluster).await?.and_then(|it| it.search_address);
+        Installation::read(session, cluster).await?;
         let version = format!("Snapdex connector {:x}", stable_hash(SCRIPT.as_bytes()));
         let comment = "SELECT obj_description(to_regnamespace('snapdex'), 'pg_namespace')";
         if session.query_one(comment, &[]).await?.get::<_, Option<&str>>(0) != Some(&version) {
@@ -92,10 +91,7 @@ impl Installation {
         session
             .batch_execute("SELECT snapdex.revoke_excess(), snapdex.prepare_publication()")
             .await?;
-        let now = session.query_one("SELECT now()", &[]).await?.get(0);
-        let taken_over = before.filter(|it| Some(it.as_str()) != search_address).and(Some(now));
-        let installation = Installation::read(session, cluster).await?;
-        Ok(Installation { taken_over, ..installation.context("snapdex.installation is empty")? })
+        Installation::read(session, cluster).await?.context("snapdex.installation is empty")
     }
 
     /// It fails if the database belongs to another cluster.
@@ -104,7 +100,7 @@ impl Installation {
         if !session.query_one(exists, &[]).await?.get::<_, bool>(0) {
             return Ok(None);
         }
-        let query = "SELECT cluster, id, secret, search_address FROM snapdex.installation";
+        let query = "SELECT cluster, id, secret FROM snapdex.installation";
         let Some(row) = session.query_opt(query, &[]).await? else { return Ok(None) };
         let owner: &str = row.get(0);
         ensure!(
@@ -112,12 +108,7 @@ impl Installation {
             "this database belongs to the cluster {owner}; if it is a copy, give it to {cluster} \
              with TRUNCATE snapdex.installation, snapdex.log"
         );
-        Ok(Some(Installation {
-            id: FolderId(row.get::<_, i64>(1) as u64),
-            secret: row.get(2),
-            search_address: row.get(3),
-            taken_over: None,
-        }))
+        Ok(Some(Installation { id: FolderId(row.get::<_, i64>(1) as u64), secret: row.get(2) }))
     }
 }
 

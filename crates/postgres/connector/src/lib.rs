@@ -40,8 +40,10 @@ mod stuck_slot;
 mod supervisor;
 mod tenure;
 mod text_row;
+mod token_cipher;
 mod tokens;
 mod upkeep;
+mod writer;
 
 use std::path::PathBuf;
 use std::sync::Arc;

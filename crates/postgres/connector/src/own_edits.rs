@@ -3,14 +3,19 @@
 //! Its token carries the keys that it has changed, and the rows that its snapshot sees under those
 //! keys. They go to the shards as the changes of a writer that never commits: a side record for each
 //! key, and then a version for each row. The replicas' ordinary overlay of own changes does the rest.
+//!
+//! The shards' copy takes memory that commits need, so it may be withdrawn at any time. A search that is
+//! using it is then refused, and the next one sends it again under another writer.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use serde::Deserialize;
 use snapdex_link::{Link, Transaction};
 use snapdex_mvcc::{Command, Generation, OwnChanges};
 use snapdex_relay::projection::Projection;
+use snapdex_relay::xid::Xid;
 use snapdex_schema::{Error, ErrorKind, Result};
 use tokio::sync::Mutex;
 
@@ -36,28 +41,76 @@ pub struct TextTable {
     rows: Vec<Vec<Option<String>>>,
 }
 
+/// The ids of the writers that carry own edits are beyond any transaction's.
+static NEXT_WRITER: AtomicU64 = AtomicU64::new(1 << 63);
+
 /// One state of one transaction's edits. Dropping it frees them in the shards.
 pub struct OwnEdits {
+    pub transaction: Option<Xid>,
     tables: BTreeMap<TableId, TableEdits>,
     /// The size of their text.
     pub bytes: usize,
-    writer: Mutex<(Transaction, BTreeMap<Generation, Result<()>>)>,
+    /// Whether a token for HTTP has them, whose searches may outlast the transaction's next edit.
+    pub is_exported: AtomicBool,
+    copy: Mutex<Option<ShardCopy>>,
+}
+
+struct ShardCopy {
+    writer: Transaction,
+    outcomes: BTreeMap<Generation, Result<()>>,
 }
 
 impl OwnEdits {
-    pub fn new(tables: BTreeMap<TableId, TableEdits>, bytes: usize, writer: Transaction) -> Self {
-        OwnEdits { tables, bytes, writer: Mutex::new((writer, BTreeMap::new())) }
+    pub fn new(
+        transaction: Option<Xid>,
+        tables: BTreeMap<TableId, TableEdits>,
+        bytes: usize,
+    ) -> Self {
+        OwnEdits { transaction, tables, bytes, is_exported: false.into(), copy: Mutex::new(None) }
+    }
+
+    /// Frees the shards' copy, once it has been sent.
+    pub async fn withdraw(&self) {
+        *self.copy.lock().await = None;
     }
 
     /// Sends them to those of the tables' generations that lack them. Returns what a snapshot needs to
     /// see them, and why any table cannot be searched.
+    ///
+    /// The transaction's `other` states give way. One that no search can be using always does.
     pub async fn send(
+        self: Arc<Self>,
+        link: &Link,
+        captures: BTreeMap<TableId, Arc<Capture>>,
+        other: Vec<Arc<OwnEdits>>,
+    ) -> (Option<OwnChanges>, BTreeMap<TableId, Error>) {
+        let is_in_sql = |edits: &OwnEdits| !edits.is_exported.load(Relaxed);
+        for finished in other.iter().filter(|it| is_in_sql(it) && is_in_sql(&self)) {
+            finished.withdraw().await;
+        }
+        let (own, refusals) = self.clone().try_send(link.clone(), captures.clone()).await;
+        if !refusals.values().any(is_shortage) {
+            return (own, refusals);
+        }
+        for edits in &other {
+            edits.withdraw().await;
+        }
+        self.try_send(link.clone(), captures).await
+    }
+
+    async fn try_send(
         self: Arc<Self>,
         link: Link,
         captures: BTreeMap<TableId, Arc<Capture>>,
     ) -> (Option<OwnChanges>, BTreeMap<TableId, Error>) {
         let sending = async move {
-            let (writer, outcomes) = &mut *self.writer.lock().await;
+            let mut copy = self.copy.lock().await;
+            // There may be room now for a copy that was cut short.
+            copy.take_if(|it| it.outcomes.values().any(|it| it.as_ref().is_err_and(is_shortage)));
+            let ShardCopy { writer, outcomes } = copy.get_or_insert_with(|| ShardCopy {
+                writer: link.transaction(NEXT_WRITER.fetch_add(1, Relaxed)),
+                outcomes: BTreeMap::new(),
+            });
             let mut refusals = BTreeMap::new();
             for (table, edits) in &self.tables {
                 let outcome = match (edits.rows(), captures.get(table)) {
@@ -78,6 +131,10 @@ impl OwnEdits {
         // A search that is cancelled must not leave half of them sent.
         tokio::spawn(sending).await.expect("sending does not panic")
     }
+}
+
+fn is_shortage(error: &Error) -> bool {
+    error.kind == ErrorKind::Overloaded
 }
 
 async fn send_rows(
@@ -131,7 +188,11 @@ impl TableEdits {
             TableEdits::Unreadable => {
                 (ErrorKind::Invalid, "has written to a table on which its role lacks SELECT")
             }
-            TableEdits::Reset => (ErrorKind::Invalid, "has run RESET ALL after its edits"),
+            TableEdits::Reset => (
+                ErrorKind::Invalid,
+                "has run RESET ALL after its edits, or has made some within a command such as \
+                 REFRESH MATERIALIZED VIEW",
+            ),
             TableEdits::TooLarge => (
                 ErrorKind::Overloaded,
                 "has changed more than 20000 rows or 64 MiB of one table, or 4 MiB of keys",

@@ -70,7 +70,9 @@ impl Tenure {
             grant.refuse(table, ErrorKind::SnapshotClosed.because(reason));
         }
         if let Some(edits) = edits {
-            let (own, refusals) = edits.send(self.link.clone(), captures).await;
+            let mut other = self.state.lock().tokens.all_edits();
+            other.retain(|it| it.transaction == edits.transaction && !Arc::ptr_eq(it, &edits));
+            let (own, refusals) = edits.send(&self.link, captures, other).await;
             grant.snapshot.snapshot.own = own;
             refusals.into_iter().for_each(|(table, refusal)| grant.refuse(table, refusal));
         }

@@ -27,6 +27,7 @@ use crate::probe::{self, MAX_WAITING, Probe, Prober};
 use crate::replication::ServerError;
 use crate::stuck_slot::DecodingFailures;
 use crate::tenure::{Ended, State, Tenure};
+use crate::token_cipher::TokenKey;
 use crate::tokens::Tokens;
 use crate::{build, check, definition, upkeep};
 
@@ -219,6 +220,7 @@ impl Supervisor {
             Slot::read(&log.session).await?.continues(slot.server.0, Some(from)),
             "the slot has been moved"
         );
+        let token_key = TokenKey::read(&log.session).await?;
         let mut prober = Prober::new(server.connect().await?).await?;
         let barrier_session = server.connect().await?;
         let state = first_state(&mut log, prober.probe(&[]).await?);
@@ -258,15 +260,18 @@ impl Supervisor {
             }};
         }
         let echo_prefix = log.echo_prefix.clone();
+        let decoder_key = token_key.clone();
         let slot_name = slot.name.clone();
-        spawn!(|it| Decoder::new(&it, decoded, installation.secret, echo_prefix).run(stream));
+        spawn!(|it| Decoder::new(&it, decoded, installation.secret, decoder_key, echo_prefix)
+            .run(stream));
         spawn!(|it| committer::await_shards(&it, decoded_queue));
         spawn!(|it| committer::run(&it, log, step_queue));
         spawn!(|it| build::run(&it));
         spawn!(|it| upkeep::confirm(&it, sender));
         spawn!(|it| upkeep::sweep_tokens(&it));
         spawn!(|it| upkeep::advance_horizons(&it));
-        spawn!(|it| upkeep::watch_server(&it, &slot_name, installation.taken_over));
+        spawn!(|it| upkeep::watch_server(&it, &slot_name, token_key));
+        spawn!(|it| upkeep::unblock_stream(&it));
         tasks.spawn(prober.run(probe_queue));
         tasks.spawn(probe::run_barriers(barrier_session, barrier_queue));
         {

@@ -5,10 +5,11 @@
 //! A token of any other server, such as a deposed primary's successor or a copy, never arrives.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
 use serde::Deserialize;
-use snapdex_link::{Link, Token};
+use snapdex_link::Token;
 use snapdex_mvcc::Snapshot;
 use snapdex_protocol::to_database::IndexCatalogueEntry;
 use snapdex_relay::backend::{BackendTransaction, RoleId};
@@ -23,8 +24,6 @@ use crate::probe::{Probe, read_snapshot};
 
 /// The text of all open transactions' edits together.
 const MAX_EDIT_BYTES: usize = 512 << 20;
-/// The ids of the writers that carry own edits begin here, beyond any transaction's.
-const FIRST_OVERLAY_WRITER: u64 = 1 << 63;
 
 /// What `snapdex.issue_token` emits.
 #[derive(Deserialize)]
@@ -35,7 +34,6 @@ pub struct TokenMessage {
     snapshot: String,
     own: Option<Xid>,
     searched: Option<TableId>,
-    #[serde(default)]
     is_single_use: bool,
     catalogue: Catalogue,
     rewritten: Vec<TableId>,
@@ -64,7 +62,6 @@ pub struct Tokens {
     issued: BTreeMap<i32, HashMap<Token, Result<Sight>>>,
     pins: HashMap<Token, Sight>,
     edits: HashMap<String, Weak<OwnEdits>>,
-    last_writer: u64,
 }
 
 impl TokenMessage {
@@ -85,20 +82,13 @@ impl Tokens {
             issued: BTreeMap::new(),
             pins: HashMap::new(),
             edits: HashMap::new(),
-            last_writer: FIRST_OVERLAY_WRITER,
         }
     }
 
     /// Opens a token. Every commit that precedes its message must be in `order`.
-    pub fn open(
-        &mut self,
-        message: TokenMessage,
-        order: &CommitOrder,
-        latest: &Probe,
-        link: &Link,
-    ) {
+    pub fn open(&mut self, message: TokenMessage, order: &CommitOrder, latest: &Probe) {
         if let Some((token, lock)) = Token::parse(&message.token).zip(lock_of(&message.token)) {
-            let sight = self.hold(token, lock, message, order, latest, link);
+            let sight = self.hold(token, lock, message, order, latest);
             self.issued.entry(lock).or_default().insert(token, sight);
         }
     }
@@ -110,14 +100,17 @@ impl Tokens {
         message: TokenMessage,
         order: &CommitOrder,
         latest: &Probe,
-        link: &Link,
     ) -> Result<Sight> {
         let TokenMessage { pid, role, searched, catalogue, rewritten, edits, bytes, .. } = message;
         self.holds.expect_room(role)?;
         let pg_snapshot = read_snapshot(&message.snapshot, message.own);
         let pg_snapshot = pg_snapshot.ok_or_else(Token::not_open_error)?;
         let feed_snapshot = order.to_feed_snapshot(&pg_snapshot, &latest.snapshot)?;
-        let edits = message.edits_id.map(|id| self.edits(id, edits, bytes, link)).transpose()?;
+        let edits =
+            message.edits_id.map(|id| self.edits(id, message.own, edits, bytes)).transpose()?;
+        if let Some(edits) = &edits {
+            edits.is_exported.fetch_or(searched.is_none(), Relaxed);
+        }
         let backend = BackendTransaction { pid, transaction: lock.cast_unsigned() };
         let owner =
             SnapshotOwner::Transaction { backend, role, own_indexes: vec![], own_drops: vec![] };
@@ -131,9 +124,9 @@ impl Tokens {
     fn edits(
         &mut self,
         id: String,
+        transaction: Option<Xid>,
         carried: Option<BTreeMap<TableId, TableEdits>>,
         bytes: usize,
-        link: &Link,
     ) -> Result<Arc<OwnEdits>> {
         let Some(tables) = carried else {
             return self.edits.get(&id).and_then(Weak::upgrade).ok_or_else(|| {
@@ -146,10 +139,13 @@ impl Tokens {
             return Err(ErrorKind::Overloaded
                 .because("too many open transactions are searching their own edits; try again"));
         }
-        self.last_writer += 1;
-        let edits = Arc::new(OwnEdits::new(tables, bytes, link.transaction(self.last_writer)));
+        let edits = Arc::new(OwnEdits::new(transaction, tables, bytes));
         self.edits.insert(id, Arc::downgrade(&edits));
         Ok(edits)
+    }
+
+    pub fn all_edits(&self) -> Vec<Arc<OwnEdits>> {
+        self.edits.values().filter_map(Weak::upgrade).collect()
     }
 
     pub fn add_pin(&mut self, token: Token, catalogue: Arc<Catalogue>) {

@@ -1,16 +1,17 @@
 //! What a tenure does twice a second: horizons, ended tokens, the log's tail and the slot.
 
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use snapdex_mvcc::{Horizon, Position};
 use snapdex_relay::backend::{BackendProcess, BackendTransaction};
 use tokio::time::sleep;
 
-use crate::installation::TOKEN_LOCKS;
+use crate::installation::CALLED_ADDRESSES;
 use crate::log;
 use crate::replication::{Lsn, Sender};
-use crate::tenure::{Step, Tenure};
+use crate::tenure::{Retirement, Step, Tenure};
+use crate::token_cipher::TokenKey;
 
 pub const INTERVAL: Duration = Duration::from_millis(500);
 
@@ -27,12 +28,16 @@ const SLOT_LAG: &str = "
     WHERE slot_name::text = $1 AND pg_current_wal_lsn() - restart_lsn > coalesce(safe_wal_size, 1 << 30)";
 
 /// From PostgreSQL 16, `dblink` waits without limit for a connector that hangs. Its successor ends those
-/// searches, as far as its role may. They are in transactions from before the takeover.
+/// searches, as far as its role may. Their transactions have called only other connectors.
 const CANCEL_STRANDED_SEARCHES: &str = "
-    SELECT pg_cancel_backend(pid) FROM pg_stat_activity JOIN pg_roles r ON r.oid = usesysid
-    WHERE wait_event_type = 'Extension' AND xact_start < $1 AND query_start < now() - interval '2s'
+    SELECT pg_cancel_backend(pid) FROM pg_stat_activity a JOIN pg_roles r ON r.oid = usesysid
+    WHERE wait_event_type = 'Extension' AND query_start < now() - interval '2s'
         AND datname = current_database() AND pg_has_role(usesysid, 'USAGE') AND NOT rolsuper
-        AND pid = ANY (ARRAY(SELECT pid FROM pg_locks WHERE locktype = 'advisory' AND classid = $2))";
+        AND (SELECT bool_and(objid IS DISTINCT FROM hashtext(search_address)::oid) FROM pg_locks, snapdex.installation
+             WHERE pid = a.pid AND locktype = 'advisory' AND classid = $1)";
+
+/// A generation whose shard is down is given this long to return, once a rebuild is waiting behind it.
+const REBUILD_PATIENCE: Duration = Duration::from_secs(20);
 
 /// Tells the slot how far the log has got. It also shows the server that the stream is alive.
 pub async fn confirm(tenure: &Tenure, mut sender: Sender) -> Result<()> {
@@ -55,21 +60,51 @@ pub async fn sweep_tokens(tenure: &Tenure) -> Result<()> {
     }
 }
 
+/// Gives up a generation that is no longer wanted, if decoding waits for one of its shards and so would
+/// never get to the command that says so. The shared catalogue must not run ahead of decoding instead,
+/// or searches would miss commits.
+pub async fn unblock_stream(tenure: &Tenure) -> Result<()> {
+    let mut rebuild_waits_since = None;
+    loop {
+        sleep(INTERVAL).await;
+        let mut down = tenure.state.lock().generations.serving.clone();
+        down.retain(|_, it| {
+            tenure.link.index(it.capture.generation).is_some_and(|it| it.is_down())
+        });
+        let mut rebuild_waits = false;
+        for (table, built) in down {
+            let present = tenure.probe(Vec::new()).await?;
+            let row = present.catalogue.get(table);
+            if let Some(row) = row.filter(|it| it.matches(&built.capture.layout.fingerprint)) {
+                if built.capture.request == row.request {
+                    continue;
+                }
+                rebuild_waits = true;
+                if rebuild_waits_since.get_or_insert_with(Instant::now).elapsed() < REBUILD_PATIENCE
+                {
+                    continue;
+                }
+            }
+            let name = &built.capture.definition.name;
+            tracing::warn!("index [{name}] is given up: it is outdated, and a shard of it is down");
+            tenure.commit(Step::Retire(built.capture.generation, Retirement::TableChanged)).await?;
+        }
+        rebuild_waits_since.take_if(|_| !rebuild_waits);
+    }
+}
+
 /// Records the standbys and the tables' names, watches the slot and trims the log.
-pub async fn watch_server(
-    tenure: &Tenure,
-    slot: &str,
-    taken_over: Option<SystemTime>,
-) -> Result<()> {
+pub async fn watch_server(tenure: &Tenure, slot: &str, token_key: TokenKey) -> Result<()> {
     let session = tenure.server.connect().await?;
     let mut trimmed = Default::default();
     loop {
         session.batch_execute("SELECT snapdex.record_standbys(), snapdex.follow_tables()").await?;
-        if let Some(time) = taken_over {
-            session
-                .execute(CANCEL_STRANDED_SEARCHES, &[&time, &TOKEN_LOCKS.cast_unsigned()])
-                .await?;
-        }
+        session.batch_execute("SELECT snapdex.unblock_updates()").await?;
+        session.execute(CANCEL_STRANDED_SEARCHES, &[&CALLED_ADDRESSES.cast_unsigned()]).await?;
+        ensure!(
+            TokenKey::read(&session).await? == token_key,
+            "snapdex.token_key has been refreshed"
+        );
         let warning = session.query_opt(SLOT_LAG, &[&slot]).await?.map(|row| {
             let [held, limit]: [&str; 2] = [row.get(0), row.get(1)];
             format!(
@@ -100,16 +135,22 @@ pub async fn advance_horizons(tenure: &Tenure) -> Result<()> {
         let backends = session.query(BACKENDS, &[]).await?;
         tenure.catch_up(Vec::new()).await?;
         let before = &before.snapshot;
-        // Other roles' transactions cannot be told apart, so each process counts as one.
-        let processes = Vec::from_iter(backends.iter().map(|row| BackendProcess {
-            backend: BackendTransaction { pid: row.get(0), transaction: 0 },
-            xmin: Some(before.xmax.nearest(row.get::<_, i64>(1) as u32)),
-            waits_for_lock: false,
+        // A backend may have imported a snapshot of any age, so nothing but its `xmin` bounds what it
+        // needs. Neither the last poll's position does, nor what it needed with another `xmin`.
+        let processes = Vec::from_iter(backends.iter().map(|row| {
+            let xmin = row.get::<_, i64>(1) as u32;
+            BackendProcess {
+                backend: BackendTransaction { pid: row.get(0), transaction: xmin },
+                xmin: Some(before.xmax.nearest(xmin)),
+                waits_for_lock: false,
+            }
         }));
         let horizon = {
             let state = &mut *tenure.state.lock();
             let settled = state.order.settled(before);
-            state.backends.record_poll(&processes, settled, |it| state.order.before_any_from(it));
+            state
+                .backends
+                .record_poll(&processes, Position(0), |it| state.order.before_any_from(it));
             let xmin = state.backends.xmin().into_iter().fold(before.xmin, Ord::min);
             state.order.forget(xmin, &state.latest.snapshot);
 

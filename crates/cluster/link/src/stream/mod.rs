@@ -341,6 +341,11 @@ impl ChangeStream {
         }
     }
 
+    /// Whether writers that wait for the shard are being refused.
+    pub fn is_down(&self) -> bool {
+        self.outage.is_outage()
+    }
+
     /// Whether a writer has been blocked since the last call.
     pub fn take_blocked_writer(&self) -> bool {
         self.has_blocked_writer.swap(false, Relaxed)

@@ -44,6 +44,10 @@ impl OutageDetector {
     /// Whether a writer that is waiting for the shard should give up.
     pub fn refuses_writer(&self) -> bool {
         self.writer_waits.notify_waiters();
+        self.is_outage()
+    }
+
+    pub fn is_outage(&self) -> bool {
         self.silence.lock().is_some_and(|silence| silence.is_outage)
     }
 
