@@ -76,12 +76,20 @@ impl PendingFeedEventQueue {
     /// Forgets what was received after `position`, and returns the writers of the commits among that.
     pub fn truncate(&mut self, position: Position) -> impl Iterator<Item = Writer> + use<> {
         self.received = self.received.min(position);
-        self.latest_horizon = None;
         let later = self.queue.split_off(self.queue.partition_point(|(at, _)| *at <= position));
+        self.find_latest_horizon();
         later.into_iter().filter_map(|(_, outcome)| match outcome {
             ShardFeedEvent::Commit { writer, .. } => Some(writer),
             ShardFeedEvent::Incarnation(_) | ShardFeedEvent::Horizon(_) => None,
         })
+    }
+
+    /// Looks for the last horizon in the queue, which a checkpoint does not record.
+    pub fn find_latest_horizon(&mut self) {
+        self.latest_horizon = self.queue.iter().rev().find_map(|(_, event)| match event {
+            ShardFeedEvent::Horizon(horizon) => Some(horizon.clone()),
+            ShardFeedEvent::Commit { .. } | ShardFeedEvent::Incarnation(_) => None,
+        });
     }
 
     /// Takes the first of the [`ready`](Self::ready) events.

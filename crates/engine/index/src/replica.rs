@@ -144,6 +144,7 @@ impl Replica {
             room: MergeRoom::UNLIMITED,
             run_long: Arc::new(|step| step()),
         };
+        replica.outcomes.find_latest_horizon();
         if replica.state.is_ready() {
             make_tables(replica.state.all_parts().map(Arc::as_ref));
         }

@@ -106,6 +106,21 @@ fn commits_that_no_snapshot_can_tell_apart_are_assembled_once() {
 }
 
 #[test]
+fn so_are_those_that_a_checkpoint_has_queued() {
+    let mut shop = Shop::new();
+    let rename = |at| FeedEvent::Commit(shop.write(row(SELLERS, 0, &format!("name{at}")), true));
+    let commits = Vec::from_iter((1..=50).map(rename));
+    shop.feed(commits.into_iter().chain([FeedEvent::Horizon(Horizon::new(Position(50), []))]));
+    let checkpoint = shop.replica.start_checkpoint().unwrap();
+    shop.replica.finish(checkpoint.run()).unwrap();
+    shop.replica = Relation::View.open(shop.dir.path(), Position(0));
+    shop.replica.continue_assembly();
+    finish_assembly(&mut shop.replica);
+    assert_eq!(shop.count(&Snapshot::at(Position(50)), "name50"), Ok(LISTING_COUNT));
+    assert!(shop.replica.state().stats().dead_versions < 50 + 2 * LISTING_COUNT);
+}
+
+#[test]
 fn a_writer_that_affects_too_many_documents_cannot_search_until_it_commits() {
     let mut shop = Shop::new();
     let commit = shop.write(row(SELLERS, 0, "new"), true);
