@@ -122,8 +122,8 @@ fn an_adoption_waits_for_every_voter() -> Result<()> {
     expect_service(&cluster, 2)
 }
 
-#[test]
-fn an_adoption_ends_with_the_leader_that_began_it() -> Result<()> {
+/// A cluster whose database has been replaced by an old copy at another address.
+fn with_a_stale_copy() -> Result<Cluster> {
     let mut cluster = Cluster::options().stores(1).start()?;
     sample_table::create(&cluster, 2)?;
     let stale = back_up(&cluster, "store-1")?;
@@ -132,6 +132,12 @@ fn an_adoption_ends_with_the_leader_that_began_it() -> Result<()> {
     move_store(&mut cluster, "store-1", |name| name == "store-1")?;
     restart(&cluster, &["store-1"], |name| restore(&cluster, name, &stale))?;
     wait_for_problem(&cluster, 0, "snapdex adopt ")?;
+    Ok(cluster)
+}
+
+#[test]
+fn an_adoption_ends_with_the_leader_that_began_it() -> Result<()> {
+    let cluster = with_a_stale_copy()?;
 
     // It lacks the floor, so the adoption stays in force until its verdict is due.
     let adoption = || NodeDiscovery::known_map(&cluster.nodes()[0].dir).record.adoption;
@@ -152,6 +158,21 @@ fn an_adoption_ends_with_the_leader_that_began_it() -> Result<()> {
         ensure!(adoption().is_none());
         Ok(())
     })
+}
+
+#[test]
+fn an_adoption_that_waited_for_another_is_not_carried_out() -> Result<()> {
+    let cluster = with_a_stale_copy()?;
+
+    // It lacks the floor, so whichever request comes first is in force for seconds, and then fails.
+    let body = format!(r#"{{"address": "{}"}}"#, peer_address(&cluster, "store-1")?);
+    let ask = || cluster.http(0).post("/_database/adopt", &body).map(|reply| reply.text);
+    let replies = std::thread::scope(|scope| {
+        let other = scope.spawn(ask);
+        anyhow::Ok(ask()? + &other.join().unwrap()?)
+    })?;
+    ensure!(replies.contains("--accept-loss") && replies.contains("another adoption"), "{replies}");
+    Ok(())
 }
 
 /// Its replicas could prove the snapshot, but the others may have granted the epoch to another server.

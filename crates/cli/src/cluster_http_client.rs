@@ -23,6 +23,8 @@ use crate::tls::Trust;
 
 /// The URL parameter that says how long a node may wait for its shards.
 pub const SEARCH_TIMEOUT: &str = "timeout=60s";
+/// A node answers this only if it reaches the map's leader.
+pub const LEADER_PROBE: &str = "/_placement?timeout=40s";
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(70);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// If a store's machine loses power, its connections are not closed. TCP keepalive detects that.
@@ -143,6 +145,21 @@ impl ClusterHttpClient {
 
     pub async fn delete(&self, path: &str) -> Result<Value> {
         self.ask_any(Method::DELETE, path, "").await
+    }
+
+    /// Sends a request that must not be repeated, and so goes to one node only: the first that can
+    /// answer a GET of `probe`.
+    pub async fn send_once(
+        &self,
+        probe: &str,
+        method: Method,
+        path: &str,
+        body: &str,
+    ) -> Result<Value> {
+        self.get(probe).await?;
+        let node = &self.nodes[self.favourite.load(Ordering::Relaxed)];
+        let answer = self.ask(node, method, path, body).await;
+        answer.context("the command may or may not have taken effect")?
     }
 
     /// Opens a SQL session on the leading store.

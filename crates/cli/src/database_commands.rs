@@ -2,8 +2,10 @@
 
 use anyhow::Result;
 use clap::Args;
+use reqwest::Method;
 use serde_json::json;
 
+use crate::cluster_http_client::LEADER_PROBE;
 use crate::cluster_location::ClusterLocation;
 use crate::terminal::say;
 
@@ -47,7 +49,9 @@ pub async fn adopt(
     AdoptArguments { address, accept_loss, location }: AdoptArguments,
 ) -> Result<()> {
     let body = json!({"address": address, "accept_loss": accept_loss});
-    let reply = location.client()?.post("/_database/adopt", &body).await?;
+    let client = location.client()?;
+    let reply =
+        client.send_once(LEADER_PROBE, Method::POST, "/_database/adopt", &body.to_string()).await?;
     say(format_args!("The database at {address} holds epoch {}.", reply["epoch"]));
     Ok(())
 }

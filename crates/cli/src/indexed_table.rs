@@ -12,6 +12,16 @@ pub async fn is_postgres(session: &Client) -> bool {
     session.batch_execute("SELECT 1 FROM pg_collation").await.is_ok()
 }
 
+/// Begins a transaction on PostgreSQL that the timeouts set for its applications do not end.
+pub async fn begin_untimed(session: &Client, isolation: &str) -> Result<()> {
+    let begin = format!(
+        "BEGIN ISOLATION LEVEL {isolation}; SET LOCAL statement_timeout = 0;
+         SELECT set_config(name, '0', true) FROM pg_settings
+         WHERE name IN ('idle_in_transaction_session_timeout', 'transaction_timeout')"
+    );
+    Ok(session.batch_execute(&begin).await?)
+}
+
 /// A session in the database of the index that has this name over HTTP, and the name by which that
 /// session knows its table. There is none on the stand-in, or if the nodes cannot say.
 pub async fn connect(client: &ClusterHttpClient, index: &str) -> Result<Option<(Client, String)>> {

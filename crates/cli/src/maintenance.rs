@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use clap::Args;
 use indicatif::HumanDuration;
+use reqwest::Method;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
@@ -137,7 +138,7 @@ pub async fn set_cleanup(client: &ClusterHttpClient, automatic: bool) -> Result<
 pub async fn pins(PinsArguments { release, json, location }: PinsArguments) -> Result<()> {
     let client = location.client()?;
     if let Some(id) = release {
-        client.delete(&format!("/_pins/{id}")).await?;
+        client.send_once("/_pins", Method::DELETE, &format!("/_pins/{id}"), "").await?;
         say(format_args!("Released pin {id}."));
         return Ok(());
     }
@@ -151,7 +152,8 @@ pub async fn pins(PinsArguments { release, json, location }: PinsArguments) -> R
 }
 
 pub async fn vouch(VouchArguments { location }: VouchArguments) -> Result<()> {
-    let vouched: VouchReply = read(location.client()?.post("/_vouch", &Value::Null).await?)?;
+    let reply = location.client()?.send_once("/_status", Method::POST, "/_vouch", "").await?;
+    let vouched: VouchReply = read(reply)?;
     say(format_args!("Vouched for {}.", vouched.vouched_for.join(", ")));
     if !vouched.absent.is_empty() {
         say(format_args!("They will stop waiting for {}.", vouched.absent.join(", ")));
@@ -160,7 +162,7 @@ pub async fn vouch(VouchArguments { location }: VouchArguments) -> Result<()> {
 }
 
 pub async fn accept_loss(AcceptLossArguments { location }: AcceptLossArguments) -> Result<()> {
-    let reply = location.client()?.post("/_accept_loss", &Value::Null).await?;
+    let reply = location.client()?.send_once("/_status", Method::POST, "/_accept_loss", "").await?;
     let AcceptLossReply { accepted_by } = read(reply)?;
     say(format_args!("Told {} to go on with the commits that are left.", accepted_by.join(", ")));
     Ok(())

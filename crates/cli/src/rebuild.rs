@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use clap::Args;
+use tokio_postgres::Client;
 
 use crate::cluster_http_client::ClusterHttpClient;
 use crate::cluster_location::ClusterLocation;
@@ -14,8 +15,8 @@ use crate::terminal::{say, spinner};
 ///
 /// Use this when a shard has lost all its replicas. It does not need the old shards. Searches and
 /// commits go on meanwhile. The new index takes over at one commit; if the command fails or is
-/// interrupted before that, nothing has changed. Snapshots from before the rebuild cannot be
-/// searched afterwards.
+/// interrupted before that, nothing has changed. A connector, though, finishes a build that it has
+/// been asked for. Snapshots from before the rebuild cannot be searched afterwards.
 #[derive(Args)]
 pub struct Arguments {
     /// The table, which needs no schema, or the index's name over HTTP
@@ -35,28 +36,40 @@ pub async fn run(Arguments { table, body, location }: Arguments) -> Result<()> {
     let found = find(&location.client()?, &table).await;
     let (session, relation) = &found.with_context(|| format!("cannot rebuild {table}"))?;
     let spinner = spinner("Rebuilding");
-    let rebuilt = match body {
-        Some(body) => {
-            session.execute("SELECT snapdex.rebuild_index($1, $2)", &[relation, &body]).await
-        }
-        None => session.execute("SELECT snapdex.rebuild_index($1)", &[relation]).await,
-    };
-    // Without the extension, that only asks for the build.
-    let has_connector = "SELECT 'snapdex.wait_for_index'::regproc";
-    let rebuilt = match rebuilt {
-        Ok(_) if session.batch_execute(has_connector).await.is_ok() => {
-            session.execute("SELECT snapdex.wait_for_index($1)", &[relation]).await
-        }
-        outcome => outcome,
-    };
+    let rebuilt = rebuild(session, relation, body).await;
     drop(spinner);
     rebuilt.with_context(|| format!("cannot rebuild {table}"))?;
     say(format_args!("The index {table} has been built again."));
     Ok(())
 }
 
+async fn rebuild(session: &Client, relation: &str, body: Option<String>) -> Result<()> {
+    let call = async || match &body {
+        Some(body) => {
+            session.execute("SELECT snapdex.rebuild_index($1, $2)", &[&relation, body]).await
+        }
+        None => session.execute("SELECT snapdex.rebuild_index($1)", &[&relation]).await,
+    };
+    if !indexed_table::is_postgres(session).await {
+        return Ok(call().await.map(drop)?);
+    }
+    // By itself, the statement would go on and commit after this command had been interrupted.
+    indexed_table::begin_untimed(session, "READ COMMITTED").await?;
+    session.batch_execute("SET LOCAL client_connection_check_interval = '1s'").await?;
+    call().await?;
+    session.batch_execute("COMMIT").await?;
+
+    // Without the extension, that has only asked for the build.
+    if session.batch_execute("SELECT 'snapdex.wait_for_index'::regproc").await.is_ok() {
+        indexed_table::begin_untimed(session, "READ COMMITTED").await?;
+        session.execute("SELECT snapdex.wait_for_index($1)", &[&relation]).await?;
+        session.batch_execute("COMMIT").await?;
+    }
+    Ok(())
+}
+
 /// A session in the table's database, and the table's name there.
-async fn find(client: &ClusterHttpClient, name: &str) -> Result<(tokio_postgres::Client, String)> {
+async fn find(client: &ClusterHttpClient, name: &str) -> Result<(Client, String)> {
     let session = client.session().await?;
     if !indexed_table::is_postgres(&session).await {
         return Ok((session, name.into()));

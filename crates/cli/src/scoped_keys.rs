@@ -3,8 +3,10 @@
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use reqwest::Method;
 use serde_json::{Value, json};
 
+use crate::cluster_http_client::LEADER_PROBE;
 use crate::cluster_location::ClusterLocation;
 use crate::status::table;
 use crate::terminal::say;
@@ -69,7 +71,7 @@ pub async fn run(command: KeyCommand) -> Result<()> {
             });
         }
         KeyCommand::Revoke { name, location } => {
-            location.client()?.delete(&path_of(&name)).await?;
+            location.client()?.send_once(LEADER_PROBE, Method::DELETE, &path_of(&name), "").await?;
             say(format_args!("Revoked {name}."));
         }
     }
@@ -85,12 +87,15 @@ async fn create(arguments: CreateArguments) -> Result<String> {
     if let Some(expires_in) = expires_in {
         body["expires_in"] = expires_in.into();
     }
-    let made = location.client()?.put(&path_of(&name), &body).await?;
+    let client = location.client()?;
+    let made =
+        client.send_once(LEADER_PROBE, Method::PUT, &path_of(&name), &body.to_string()).await?;
     Ok(made["key"].as_str().context("the answer has no key")?.into())
 }
 
+/// A change of keys waits for the database, which may be restarting.
 fn path_of(name: &str) -> String {
-    format!("/_keys/{}", utf8_percent_encode(name, NON_ALPHANUMERIC))
+    format!("/_keys/{}?timeout=60s", utf8_percent_encode(name, NON_ALPHANUMERIC))
 }
 
 fn cell(value: &Value) -> String {

@@ -3,6 +3,7 @@
 mod against_sql;
 mod cleanup;
 mod client_output;
+mod commands;
 mod concurrent_index_build;
 mod concurrent_reindex;
 pub(crate) mod databases;

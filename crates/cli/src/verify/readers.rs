@@ -73,7 +73,10 @@ impl<'a> TableAndIndex<'a> {
             None => (client.session().await?, None),
         };
         let is_postgres = indexed_table::is_postgres(&session).await;
-        session.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ").await?;
+        match is_postgres {
+            true => indexed_table::begin_untimed(&session, "REPEATABLE READ").await?,
+            false => session.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ").await?,
+        }
         let token = session.query_one("SELECT snapdex.snapshot()", &[]).await?.try_get(0)?;
 
         let relation = if let Some(relation) = relation {
@@ -233,6 +236,7 @@ fn cursor(relation: &str, key: &[(&String, &Type)], values: &[(&String, &Type)])
     // A role that is subject to policies then gets an error, instead of a part of the table.
     format!(
         "SET LOCAL timezone = 'UTC'; SET LOCAL datestyle = 'ISO'; SET LOCAL row_security = off;
+         SET LOCAL extra_float_digits = 1; SET LOCAL bytea_output = hex;
          DECLARE pages CURSOR FOR SELECT {selected} FROM {relation} t ORDER BY {order}"
     )
 }

@@ -37,7 +37,10 @@ impl MapGroupMember {
     pub async fn adopt(&self, adopt: Adopt) -> Result<Result<Epoch>, NotLeader> {
         // This ends any adoption that an earlier leader has left.
         self.edit(|_| ()).await?;
-        let _turn = self.adopting.lock().await;
+        let (_turn, has_waited) = match self.adopting.try_lock() {
+            Ok(turn) => (turn, false),
+            Err(_) => (self.adopting.lock().await, true),
+        };
         let map = self.confirm().await?;
         let (candidates, seats) = match self.find_server(&adopt, &map).await {
             Ok(found) => found,
@@ -45,6 +48,13 @@ impl MapGroupMember {
         };
         if candidates.iter().any(|(_, it)| it.standing == Standing::Holds(map.record.epoch)) {
             return Ok(Ok(map.record.epoch));
+        }
+        // The operator may have heard that the other one failed, and have chosen another server since.
+        if has_waited {
+            return Ok(Err(refusal(
+                "another adoption was under way; see `snapdex status`, and try again if need be"
+                    .into(),
+            )));
         }
         let is_witness = map.record.holder_in(self.cluster).is_some_and(|it| it.seats == seats);
         let adoption = Adoption { seats, accepts_loss: adopt.accepts_loss, is_in_force: false };
