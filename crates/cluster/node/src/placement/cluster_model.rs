@@ -174,9 +174,11 @@ fn hosts(map: &ClusterMap, node_reports: &NodeReports) -> Vec<NodeModel> {
             DesiredNodeState::Serving => NodeCondition::Closed,
         };
         // What a copy has written already counts twice, which can only delay the next one.
-        let arriving = map.moves.iter().filter_map(|(&replica_group, each)| {
-            matches!(each.stage, MoveStage::Copying { to, .. } if to == node)
-                .then(|| node_reports.disk_bytes(replica_group))
+        let arriving = map.moves.iter().filter_map(|(&replica_group, each)| match each.stage {
+            MoveStage::Copying { to, .. } if to == node => {
+                Some(node_reports.disk_bytes(replica_group))
+            }
+            _ => None,
         });
         let room = node_reports.rooms.get(&node).copied().unwrap_or_default();
         NodeModel { node, zone, condition, room: room.after(arriving.sum()) }
