@@ -50,7 +50,7 @@ pub extern "C-unwind" fn _PG_init() {
         dropping_tables: backend::partitions::before_drop,
         before_dropping_extensions: backend::restores::before_dropping_extensions,
         dropping_extension: backend::dropping_extension,
-        redefining: backend::announcements::note_redefinition,
+        redefining: backend::redefinitions::record,
         created_database: backend::rebuilder::created_database,
     });
 }

@@ -50,6 +50,11 @@ pub fn note_redefinition() {
     NOTES.with_borrow_mut(|notes| notes.has_redefinition = true);
 }
 
+/// Whether this transaction may have changed a [`pg::Dependency`] of some index.
+pub fn has_redefinition() -> bool {
+    NOTES.with_borrow(|notes| notes.has_redefinition)
+}
+
 /// Notes that a superuser drops the extension, or writes `snapdex.indexes` or a system catalogue in SQL.
 pub fn note_unknown_change() {
     NOTES.with_borrow_mut(|notes| notes.has_unknown_change = true);

@@ -1,13 +1,16 @@
 //! Building a generation while its table takes writes.
 //!
 //! ```text
-//!   start capturing ─► wait for the writers so far ─► snapshot B ─► backfill ─► catalogue
+//!   read the identity ─► start capturing ─► wait for the writers so far ─► snapshot B ─► backfill ─► catalogue
 //! ```
 //!
 //! A writer that missed the start of the capture has ended by B, and so is in the backfill whole.
 //! Any other sends all its changes, and the shards apply them on top unless B includes it. The
 //! builder's own earlier changes go in the backfill, since they cannot be undone without undoing
 //! the build.
+//!
+//! The caller's locks keep the identity as it is until the commit. Should anything get past them, the
+//! index is stale from the start, because it has the identity from before its first change.
 //!
 //! A partitioned table's partitions, or a view's tables, are all scanned at B.
 //!
@@ -59,6 +62,8 @@ impl IndexBuild<'_> {
             };
         let indexed = rows.into_iter().map(|row| row.table);
         let owned = indexed.filter(|other| other.owner() == Some(owner)).collect();
+        transaction::next_command();
+        let identity = projection.identity(table.id(), &Snapshot::latest());
         session.transaction.is_creating = true;
         let (generation, feed_id): (Generation, FeedId) =
             session.begin_writing()?.call(Call::Create {
@@ -99,7 +104,6 @@ impl IndexBuild<'_> {
         session.transaction.index_changes.record(table.id(), retired, Some(built));
         heaps.iter().for_each(|heap| session.transaction.captured_counts.reset(heap.table.id()));
 
-        let identity = projection.identity(table.id(), &snapshot);
         let descriptor = IndexDescriptor {
             feed_id,
             table: table.id(),

@@ -4,7 +4,7 @@ use super::indexes::{expect_owned, is_replaced, with_parts};
 use super::{expect_named, trigger_installer, view_tables, with_session};
 use crate::error::{OrRaise, refuse};
 use crate::index_projection::IndexProjection;
-use crate::pg::{self, LockMode, Table, TableId, triggers};
+use crate::pg::{self, Dependency, LockMode, Table, TableId, triggers};
 
 /// Locks the table for a build, with its triggers in place. It must pass `check` before anything is
 /// done to it, and again once it is locked.
@@ -46,11 +46,23 @@ pub fn lock_for_build(id: TableId, name: &str, check: impl Fn(&Table) -> IndexPr
     table
 }
 
-/// Locks what the index reads. The caller must then read the `projection` again.
+/// Keeps all that the index reads as it is, until the transaction ends. The caller must then read the
+/// `projection` again, since a function may have been replaced during the wait.
 pub fn lock_inputs(table: &Table, projection: impl FnOnce() -> IndexProjection) {
-    if table.is_view() {
-        view_tables::prepare(table, &projection().base_tables());
+    let projection = projection();
+    let id = table.id();
+    let base_tables = projection.base_tables();
+    pg::lock_together(&base_tables, LockMode::ShareUpdateExclusive);
+    let dependencies = Dependency::lock_all(|snapshot| projection.dependencies(id, snapshot));
+    if dependencies.into_iter().any(Dependency::is_uncommitted) {
+        // Other writers would compute the former values until the commit. A reader could do so even
+        // afterwards, since only a new lock makes it refresh its caches and plans.
+        let all = id.with_partitions().into_iter().chain(base_tables.clone()).collect();
+        let mode = |it| if it == id { LockMode::Exclusive } else { LockMode::ShareRowExclusive };
+        pg::lock_each_together(&all, mode);
+        all.into_iter().for_each(TableId::keep_locks);
     }
+    view_tables::prepare(&base_tables);
 }
 
 /// Locks the table's partitions for a build, with their triggers in place.

@@ -11,7 +11,7 @@ use snapdex_schema::Result;
 use super::connection::await_deposition;
 use super::session::BackendSession;
 use super::view_rows::ViewRows;
-use super::{announcements, partitions, with_session};
+use super::{announcements, partitions, redefinitions, with_session};
 use crate::error::{OrRaise, refuse};
 use crate::index_projection::{IndexProjection, ViewTable};
 use crate::pg::triggers;
@@ -166,7 +166,10 @@ fn send(
                         continue;
                     }
                     let rows = session.transaction.view_rows.entry((generation, id));
-                    let rows = rows.or_insert_with(|| ViewRows::new(table, view, id));
+                    let rows = rows.or_insert_with(|| {
+                        redefinitions::expect_same_dependencies(generation);
+                        ViewRows::new(table, view, id)
+                    });
                     for change in rows.changes(table, old, new)?.into_iter().flatten() {
                         session.send(generation, cid, change)?;
                     }

@@ -29,7 +29,7 @@ mod page_ranges;
 mod partition_changes;
 pub mod partitions;
 pub mod rebuilder;
-mod redefinitions;
+pub mod redefinitions;
 pub mod restores;
 mod row_security;
 pub mod searches;

@@ -6,14 +6,17 @@ use serde::Deserialize;
 use snapdex_link::Token;
 use snapdex_mvcc::Generation;
 use snapdex_query::limits::MAX_BODY_BYTES;
-use snapdex_schema::{ErrorKind, Result};
+use snapdex_schema::{Error, ErrorKind, Result};
 
+use super::announcements::has_redefinition;
 use super::connection::{has_relay, shared, short_timeout};
 use super::session::{BackendSession, TransactionState};
 use super::{
     expect_named, own_indexes, redefinitions, row_security, standby_searches, with_session,
 };
+use crate::catalogue;
 use crate::error::{OrRaise, no_index, raise, refuse, stale, too_early};
+use crate::index_projection::{IndexProjection, Unindexable};
 use crate::pg::transaction::{self, Isolation};
 use crate::pg::{self, ImportError, LockMode, Snapshot, Table, TableId};
 use crate::wire::{Call, NewMapping, Request, SearchTarget, StatementSnapshot};
@@ -41,7 +44,23 @@ pub fn search(name: &str, body: &str) -> String {
     expect_readable(id, name);
     table.expect_view_privileges();
     let search = |body: &str| with_session(|session| ask(session, &table, body));
-    row_security::search_visible_rows(&table, body, search).or_raise()
+    row_security::search_visible_rows(&table, body, search)
+        .map_err(|error| explain_staleness(&table, error))
+        .or_raise()
+}
+
+/// Says why a view's stale index cannot be rebuilt, if the view has a form that is refused.
+fn explain_staleness(table: &Table, error: Error) -> Error {
+    let name = table.name();
+    if !table.is_view() || error.reason != stale(&name).reason {
+        return error;
+    }
+    match IndexProjection::parse(table, &catalogue::body(table.id())) {
+        Err(Unindexable::Relation(reason)) => error.kind.because(format!(
+            "index [{name}] is stale, and cannot be rebuilt because its view {reason}"
+        )),
+        _ => error,
+    }
 }
 
 /// Locks the table while its search is planned, and so before the statement takes its snapshot. A
@@ -87,7 +106,7 @@ pub fn export() -> String {
         session.transaction.captured_counts.expect_all_tables();
         let index_changes = &session.transaction.index_changes;
         let mut refused = Vec::new();
-        if pg::has_altered_a_table() {
+        if pg::has_altered_a_table() || has_redefinition() {
             refused.extend(redefinitions::outdated(index_changes).iter().map(|it| it.generation));
         }
         let partitions = &index_changes.partitions;
@@ -160,8 +179,9 @@ fn ask(session: &mut BackendSession, table: &Table, body: &str) -> Result<(Gener
     if transaction::is_standby() {
         return standby_searches::ask(table, view, body);
     }
-    // Without a strong lock, this transaction cannot have changed the table's definition.
+    // Without a strong lock or a redefinition, this transaction cannot have changed the identity.
     if (table.id().is_locked(LockMode::ShareUpdateExclusive)
+        || has_redefinition()
         || (pg::has_altered_a_table() && (table.id().is_partitioned() || table.is_view())))
         && redefinitions::outdated(&session.transaction.index_changes)
             .iter()

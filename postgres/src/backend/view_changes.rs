@@ -1,4 +1,4 @@
-//! Following the commands that change an indexed view, one of its tables, or a function that it calls.
+//! Following the commands that change an indexed view, one of its tables, or a function or a type that it uses.
 //!
 //! The index's identity covers all of those. If a command has changed it, the view is read again. One
 //! that can no longer be indexed has the command refused. Otherwise the index is rebuilt within the
@@ -8,6 +8,7 @@
 
 use std::collections::BTreeSet;
 
+use super::announcements::has_redefinition;
 use super::definitions::SavedIndex;
 use super::indexes::{self, live_generation};
 use super::{refuse_change, restores, view_tables, with_session};
@@ -27,7 +28,7 @@ pub fn altered() {
         let Some(old) = entry.descriptor.as_ref().filter(|it| it.projection.is_view()) else {
             continue;
         };
-        let may_differ = old.is_locked() || pg::is_altering_an_enum() || pg::is_defining_code();
+        let may_differ = old.is_locked() || pg::is_altering_an_enum() || has_redefinition();
         if old.table.name().is_none() {
             if old.table.is_locked(LockMode::Exclusive) {
                 indexes::forget(&entry);
@@ -131,10 +132,6 @@ fn review(view: &Table, entry: &CatalogueRow, old: &IndexDescriptor) {
             indexes::follow_renamed_columns(view, entry, saved, found.clone())
         }
         _ => {
-            // Until the commit, other writers would compute the former values.
-            if pg::is_altering_an_enum() || pg::is_defining_code() {
-                pg::lock_together(&tables, LockMode::ShareRowExclusive);
-            }
             indexes::renew(view, entry);
             view_tables::remove_triggers(old.table, &tables - &view.base_tables());
         }

@@ -16,13 +16,8 @@ pub fn install_triggers(tables: &BTreeSet<TableId>) {
     tables.iter().copied().filter(has_none).for_each(trigger_installer::install_triggers);
 }
 
-/// Locks the tables for a build, with their triggers in place.
-pub fn prepare(view: &Table, tables: &BTreeSet<TableId>) {
-    let lock = match view.uses_uncommitted_objects() {
-        true => LockMode::ShareRowExclusive,
-        false => LockMode::ShareUpdateExclusive,
-    };
-    pg::lock_together(tables, lock);
+/// Puts the triggers in place on tables that have been locked for a build.
+pub fn prepare(tables: &BTreeSet<TableId>) {
     for &id in tables {
         id.keep_locks();
         let table = Table::open(id, LockMode::Held).expect("the view depends on it");

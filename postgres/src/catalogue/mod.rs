@@ -137,7 +137,11 @@ impl IndexDescriptor {
 
     /// Whether this transaction may have altered its table, or its view or one of that's tables.
     pub fn is_locked(&self) -> bool {
-        let mut all = self.projection.base_tables().into_iter().chain([self.table]);
+        let selected =
+            self.projection.is_view().then(|| self.table.selected_tables(&Snapshot::latest()));
+        let tables =
+            self.projection.base_tables().into_iter().chain(selected.into_iter().flatten());
+        let mut all = tables.chain([self.table]);
         all.any(|it| it.is_locked(LockMode::ShareUpdateExclusive))
     }
 

@@ -11,8 +11,8 @@ use snapdex_schema::joins::{self, Expression, Joins};
 use snapdex_schema::{Error, IndexDefinition, Mapping};
 
 use crate::collation;
-use crate::pg::views::{TableProjection, ViewReader, expect_followable, view_identity};
-use crate::pg::{LockMode, Snapshot, Table, TableId, TableIdentity};
+use crate::pg::views::{TableProjection, ViewReader, view_dependencies, view_identity};
+use crate::pg::{Dependency, LockMode, Snapshot, Table, TableId, TableIdentity};
 use crate::projection::Projection;
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -102,8 +102,20 @@ impl IndexProjection {
             }
             IndexProjection::View(view) => {
                 let own = TableIdentity::read(table, &view.column_indexes, snapshot)?;
-                let tables = Vec::from_iter(view.tables.iter().map(|it| &it.rest));
-                Some(own.of_view(view_identity(table, &tables, snapshot)))
+                Some(view_identity(table, own, &view.table_projections(), snapshot))
+            }
+        }
+    }
+
+    /// The enums, functions and the like from which its values are computed.
+    pub fn dependencies(&self, table: TableId, snapshot: &Snapshot) -> BTreeSet<Dependency> {
+        match self {
+            IndexProjection::Table(it) => {
+                let types = Dependency::of_columns(table, &it.column_indexes(), snapshot);
+                Dependency::closure(types, snapshot)
+            }
+            IndexProjection::View(view) => {
+                view_dependencies(table, &view.table_projections(), snapshot)
             }
         }
     }
@@ -139,7 +151,6 @@ impl ViewProjection {
         let mut routing = routing.transpose().map_err(Unindexable::Relation)?;
         let mapping = &mut definition.mapping;
         let (joins, tables) = reader.finish(&mapping.columns).map_err(Unindexable::Relation)?;
-        expect_followable(&tables).map_err(Unindexable::Relation)?;
         joins.validate(mapping)?;
         mapping.joins = Some(joins.into());
 
@@ -157,6 +168,10 @@ impl ViewProjection {
             tables,
         };
         Ok((definition, view))
+    }
+
+    fn table_projections(&self) -> Vec<&TableProjection> {
+        self.tables.iter().map(|it| &it.rest).collect()
     }
 
     pub fn joins(&self) -> &Joins {

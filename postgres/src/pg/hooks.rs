@@ -8,7 +8,6 @@ use std::sync::OnceLock;
 use pgrx::pg_sys::{self, NodeTag, Oid};
 use pgrx::{is_a, pg_guard};
 
-use super::running_commands::defines_code;
 use super::running_commands::{
     self, RunningUtilityCommand, command_depth, forget_commands, is_reindexing, with_innermost,
 };
@@ -16,7 +15,7 @@ use super::table_identity::PG_INHERITS;
 use super::transaction::{self, Subtransaction};
 use super::triggers::{self, TriggerState};
 use super::{
-    ChangedRowCounts, LockMode, Table, TableId, TableStorage, all_triggers, elements,
+    ChangedRowCounts, Dependency, LockMode, Table, TableId, TableStorage, all_triggers, elements,
     indexes_table, planner, snapshot, string, toast_index, version,
 };
 
@@ -49,7 +48,7 @@ pub struct Hooks {
     /// `DROP EXTENSION` is about to run.
     pub before_dropping_extensions: fn(),
     pub dropping_extension: fn(),
-    /// A command is about to rename an enum's label or to change a function. Neither locks a table.
+    /// A command is changing what may be a [`Dependency`] of some index, and need not lock its table.
     pub redefining: fn(),
     /// `CREATE DATABASE` has made one with this name, and has yet to commit.
     pub created_database: fn(&str),
@@ -195,6 +194,10 @@ unsafe extern "C-unwind" fn on_access(
             running_commands::record_drop(TableId(object.to_u32()), part as i16);
         }
     }
+    if let Some(redefined) = Dependency::redefined_by(access, class, object, part) {
+        redefined.lock(LockMode::Write);
+        (installed().hooks.redefining)();
+    }
     // SAFETY: it only reads the catalogues.
     let is_ours = || object == unsafe { pg_sys::get_extension_oid(c"snapdex".as_ptr(), true) };
     if access == pg_sys::ObjectAccessType::OAT_DROP
@@ -332,6 +335,9 @@ unsafe extern "C-unwind" fn begin_command(command: *mut pg_sys::Node) -> usize {
         .then(|| unsafe { &*command.cast::<pg_sys::RenameStmt>() })
         .filter(|it| it.renameType == pg_sys::ObjectType::OBJECT_COLUMN)
         .and_then(|it| unsafe { string(it.subname).zip(string(it.newname)) });
+    // SAFETY: its type is checked first.
+    let renames_label = kind == NodeTag::T_AlterEnumStmt
+        && !unsafe { (*command.cast::<pg_sys::AlterEnumStmt>()).oldVal }.is_null();
     // SAFETY: its type is checked first, and its name is a string.
     let new_database = (kind == NodeTag::T_CreatedbStmt)
         .then(|| unsafe { string((*command.cast::<pg_sys::CreatedbStmt>()).dbname) })
@@ -350,6 +356,7 @@ unsafe extern "C-unwind" fn begin_command(command: *mut pg_sys::Node) -> usize {
         reparented: Vec::new(),
         created_table: None,
         new_database,
+        renames_label,
         column_names,
         altered_tables: Vec::new(),
         dropped: Vec::new(),
@@ -474,45 +481,8 @@ unsafe extern "C-unwind" fn before_command(command: *mut pg_sys::Node) {
             || (is_a(command, NodeTag::T_CopyStmt) && (*command.cast::<pg_sys::CopyStmt>()).is_from)
         {
             record_write();
-        } else if (is_a(command, NodeTag::T_AlterEnumStmt)
-            && !(*command.cast::<pg_sys::AlterEnumStmt>()).oldVal.is_null())
-            || defines_code((*command).type_)
-            || removes_code(command)
-        {
-            (hooks.redefining)();
         }
     }
-}
-
-/// Whether it drops, renames or moves something that a function's body may use without a dependency.
-unsafe fn removes_code(command: *mut pg_sys::Node) -> bool {
-    // SAFETY: the node's type is checked before it is used.
-    let object = unsafe {
-        match (*command).type_ {
-            NodeTag::T_DropStmt => (*command.cast::<pg_sys::DropStmt>()).removeType,
-            NodeTag::T_RenameStmt => (*command.cast::<pg_sys::RenameStmt>()).renameType,
-            NodeTag::T_AlterObjectSchemaStmt => {
-                (*command.cast::<pg_sys::AlterObjectSchemaStmt>()).objectType
-            }
-            _ => return false,
-        }
-    };
-    use pg_sys::ObjectType::*;
-    matches!(
-        object,
-        OBJECT_FUNCTION
-            | OBJECT_ROUTINE
-            | OBJECT_PROCEDURE
-            | OBJECT_AGGREGATE
-            | OBJECT_OPERATOR
-            | OBJECT_CAST
-            | OBJECT_OPCLASS
-            | OBJECT_OPFAMILY
-            | OBJECT_TYPE
-            | OBJECT_DOMAIN
-            | OBJECT_SCHEMA
-            | OBJECT_EXTENSION
-    )
 }
 
 /// The string that the command has, if it is `SET TRANSACTION SNAPSHOT`.

@@ -17,6 +17,8 @@ mod collation;
 mod control_file;
 mod database;
 pub mod database_worker;
+mod dependencies;
+mod dependency_locks;
 mod function_call;
 mod future_changes;
 pub mod heap_page;
@@ -64,6 +66,7 @@ pub use snapdex_relay::table::{Attribute, MappedColumn};
 
 pub use self::client_output::NonBlockingOutput;
 pub use self::database::{Database, DatabaseId, ServerTable};
+pub use self::dependencies::Dependency;
 pub use self::function_call::{FunctionCall, rewritten_table};
 pub use self::future_changes::{RunningTransactions, updaters};
 pub use self::hooks::{Hooks, TransactionEvent, install_hooks, is_preloading, reserve_settings};
@@ -71,7 +74,7 @@ pub use self::indexes_table::{IndexesRow, IndexesTable, relation_named};
 pub use self::invalidation::{
     InvalidatedTables, has_altered_a_table, have_databases_changed, listen_for_invalidations,
 };
-pub use self::joint_locks::lock_together;
+pub use self::joint_locks::{lock_each_together, lock_together};
 pub use self::lock_reserve::try_reserve_locks;
 pub use self::logged_changes::LoggedChange;
 pub use self::partitions::{PartitionIdentity, Partitions};
@@ -85,7 +88,7 @@ pub use self::replication_slot::ReplicationSlot;
 pub use self::row_counts::ChangedRowCounts;
 pub use self::running_commands::{
     command_depth, created_table, detached_tables, dropped_columns, dropped_table_name,
-    is_altering_an_enum, is_altering_or_truncating, is_defining_code, is_detaching, is_moving_rows,
+    is_altering_an_enum, is_altering_or_truncating, is_detaching, is_moving_rows,
     is_nested_in_alteration, is_reindexing, renamed_column,
 };
 pub use self::snapshot::{

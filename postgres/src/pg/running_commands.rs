@@ -27,6 +27,8 @@ pub(super) struct RunningUtilityCommand {
     pub created_table: Option<TableId>,
     /// For `CREATE DATABASE`, the name.
     pub new_database: Option<String>,
+    /// Whether it renames a label of an enum.
+    pub renames_label: bool,
     /// For `RENAME COLUMN`, the former and the new name.
     pub column_names: Option<(String, String)>,
     /// The tables in which it has altered a column.
@@ -61,27 +63,6 @@ pub fn is_altering_or_truncating() -> bool {
 /// Whether the innermost command adds or renames a label of an enum.
 pub fn is_altering_an_enum() -> bool {
     with_innermost(|it| it.kind == NodeTag::T_AlterEnumStmt) == Some(true)
-}
-
-/// Whether the innermost command [defines code](defines_code).
-pub fn is_defining_code() -> bool {
-    with_innermost(|it| defines_code(it.kind)) == Some(true)
-}
-
-/// Whether such a command creates or alters a function, or something that calls one implicitly.
-pub(super) fn defines_code(command: NodeTag) -> bool {
-    use NodeTag::*;
-    matches!(
-        command,
-        T_CreateFunctionStmt
-            | T_AlterFunctionStmt
-            | T_DefineStmt
-            | T_CreateCastStmt
-            | T_CreateDomainStmt
-            | T_AlterDomainStmt
-            | T_CreateOpClassStmt
-            | T_AlterOpFamilyStmt
-    )
 }
 
 /// Whether the innermost command is a `REINDEX`.

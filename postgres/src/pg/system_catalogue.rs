@@ -7,6 +7,7 @@ use super::{LockMode, Table, TableId};
 
 const PG_DEPEND: u32 = 2608;
 const PG_DEPEND_DEPENDER_INDEX: u32 = 2673;
+const PG_DEPEND_REFERENCE_INDEX: u32 = 2674;
 
 /// A row of `pg_depend`.
 #[repr(C)]
@@ -29,6 +30,15 @@ pub(super) fn dependencies(class: Oid, object: Oid, snapshot: pg_sys::Snapshot) 
     };
     let mut keys = [oid_is(1, class), oid_is(2, object)];
     scan_by(PG_DEPEND.into(), PG_DEPEND_DEPENDER_INDEX, &mut keys, snapshot, read)
+}
+
+/// Whether any object has a normal dependency on this one.
+pub(super) fn has_dependents(class: Oid, object: Oid) -> bool {
+    // SAFETY: the tuple is a row of `pg_depend`.
+    let read = |tuple| (unsafe { (*form::<Dependency>(tuple)).kind } == b'n').then_some(());
+    let mut keys = [oid_is(4, class), oid_is(5, object)];
+    let latest = std::ptr::null_mut();
+    !scan_by(PG_DEPEND.into(), PG_DEPEND_REFERENCE_INDEX, &mut keys, latest, read).is_empty()
 }
 
 /// Reads a system catalogue's rows that have `object` in `column`, the first column of `index`.
@@ -93,12 +103,19 @@ pub(super) unsafe fn form<T>(tuple: HeapTuple) -> *const T {
 /// # Safety
 /// The caller is scanning `catalogue`, the tuple is one of its rows, and the column has a variable length.
 pub(super) unsafe fn long_value(catalogue: Oid, tuple: HeapTuple, column: u32) -> Option<Vec<u8>> {
+    // SAFETY: the caller guarantees this.
+    unsafe { datum(catalogue, tuple, column).map(|it| bytes(it)) }
+}
+
+/// A column's datum, unless it is NULL.
+///
+/// # Safety
+/// The caller is scanning `catalogue`, and the tuple is one of its rows.
+pub(super) unsafe fn datum(catalogue: Oid, tuple: HeapTuple, column: u32) -> Option<pg_sys::Datum> {
     let catalogue = Table::open(TableId(catalogue.to_u32()), LockMode::Held)?;
     let mut is_null = false;
+    let layout = catalogue.relation().rd_att;
     // SAFETY: the caller guarantees this.
-    unsafe {
-        let value =
-            pg_sys::heap_getattr(tuple, column as _, catalogue.relation().rd_att, &mut is_null);
-        (!is_null).then(|| bytes(value))
-    }
+    let value = unsafe { pg_sys::heap_getattr(tuple, column as _, layout, &mut is_null) };
+    (!is_null).then_some(value)
 }

@@ -12,6 +12,9 @@ use std::collections::BTreeMap;
 use pgrx::pg_sys::{self, HeapTuple, Oid};
 use serde::{Deserialize, Serialize};
 
+use super::dependencies::{
+    PG_CAST, PG_CAST_SOURCE_INDEX, PG_TS_CONFIG_MAP, PG_TS_CONFIG_MAP_INDEX, checksum,
+};
 use super::managed_tables::is_managed_by_extension;
 use super::sql_type::bytes;
 use super::system_catalogue::{form, scan};
@@ -27,13 +30,13 @@ pub(super) const PG_INHERITS_CHILD_INDEX: u32 = 2680;
 pub(super) const PG_INHERITS_PARENT_INDEX: u32 = 2187;
 pub(super) const PG_REWRITE: u32 = 2618;
 pub(super) const PG_REWRITE_TABLE_INDEX: u32 = 2693;
-pub(super) const PG_CAST: u32 = 2605;
 pub(super) const PG_CONSTRAINT: u32 = 2606;
 pub(super) const PG_CONSTRAINT_TYPE_INDEX: u32 = 2666;
 const PG_CONSTRAINT_TABLE_INDEX: u32 = 2665;
 
-/// The system catalogues and indexes that a catalogue reader reads, directly or to refill a cache.
-const CATALOGUES: [&[u32]; 18] = [
+/// The system catalogues that a catalogue reader reads, directly or to refill a cache, each with the
+/// indexes and TOAST tables that it needs.
+const CATALOGUES: [&[u32]; 19] = [
     &[1259, 2662, 2663], // pg_class
     &[1249, 2659],       // pg_attribute
     &[2610, 2678, 2679], // pg_index
@@ -48,10 +51,11 @@ const CATALOGUES: [&[u32]; 18] = [
     &[2603, 2655], // pg_amproc
     &[1247, 2703], // pg_type
     &[3501, 3503], // pg_enum
-    &[PG_REWRITE, PG_REWRITE_TABLE_INDEX],
-    &[1255, 2690], // pg_proc
-    &[2617],       // pg_operator
-    &[PG_CAST],
+    &[PG_REWRITE, PG_REWRITE_TABLE_INDEX, 2838, 2839],
+    &[1255, 2690, 2836, 2837], // pg_proc
+    &[PG_CAST, PG_CAST_SOURCE_INDEX],
+    &[PG_TS_CONFIG_MAP, PG_TS_CONFIG_MAP_INDEX],
+    &[3600, 3605], // pg_ts_dict
 ];
 
 /// Everything about a table that must stay the same for its index to stay exact.
@@ -81,8 +85,8 @@ pub struct TableIdentity {
     /// Each capturing trigger's OID, and the `xmin` of its row. The `xmin` gives away a trigger
     /// that was disabled and then enabled again.
     pub triggers: Vec<(u32, u32)>,
-    /// The OID and the `xmin` of each label of those columns' enums whose row has been updated. A new
-    /// label changes no value, and so is not among them.
+    /// The OID and the [`row_version`] of each label of those columns' enums whose row has been
+    /// updated. A new label changes no value, and so is not among them.
     pub renamed_labels: Vec<(u32, u32)>,
     /// What its rows are made from, if it is a view.
     view: Option<ViewIdentity>,
@@ -90,14 +94,14 @@ pub struct TableIdentity {
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct ViewIdentity {
-    /// The `xmin` of the rule that has its query.
+    /// The [`row_version`] of the rule that has its query.
     pub(super) query: Option<u32>,
     pub(super) tables: BTreeMap<TableId, TableIdentity>,
     /// All the columns of the tables whose whole rows it reads.
     pub(super) whole_rows: Vec<ColumnIdentity>,
     /// Whether each join that is to find one row still has its unique key.
     pub(super) has_unique_keys: bool,
-    /// A checksum of each function that it can reach, and the OID of each operator, cast or constraint.
+    /// The checksum of each [dependency](super::Dependency), and the OID of each constraint that it checks.
     pub(super) definitions: Vec<Option<u32>>,
     /// As for a table, of the enums in its expressions.
     pub(super) renamed_labels: Vec<(u32, u32)>,
@@ -157,19 +161,24 @@ impl TableIdentity {
         })
     }
 
-    /// Completes the identity of a view. It has row-level security if any of its tables has, and does not
-    /// depend on what those or their columns are called.
-    pub fn of_view(mut self, mut view: ViewIdentity) -> TableIdentity {
+    /// Completes the identity of a view, which does not depend on what its tables or their columns are called.
+    pub(super) fn of_view(self, mut view: ViewIdentity, has_row_security: bool) -> TableIdentity {
         for table in view.tables.values_mut() {
-            self.has_row_security |= table.has_row_security;
             table.name.clear();
             table.columns.iter_mut().for_each(|column| column.name.clear());
         }
-        TableIdentity { has_triggers: false, view: Some(view), ..self }
+        TableIdentity { has_triggers: false, has_row_security, view: Some(view), ..self }
     }
 
     pub fn has_query_of(&self, other: &Self) -> bool {
         self.view.as_ref().map(|it| it.query) == other.view.as_ref().map(|it| it.query)
+    }
+
+    /// Whether two identities of a view have the same functions, types and the like.
+    pub fn has_dependencies_of(&self, other: &Self) -> bool {
+        self.view.as_ref().zip(other.view.as_ref()).is_some_and(|(own, other)| {
+            own.definitions == other.definitions && own.renamed_labels == other.renamed_labels
+        })
     }
 
     /// Whether two identities of a view differ in no more than its name, its query and row-level security.
@@ -276,6 +285,22 @@ pub(super) fn columns(
     columns
 }
 
+/// The columns of a table or a composite type, with those that have been dropped.
+pub(super) fn all_columns(table: TableId, snapshot: &Snapshot) -> Vec<ColumnIdentity> {
+    columns(table, &Vec::from_iter(0..pg_sys::MaxHeapAttributeNumber as u16), snapshot)
+}
+
+/// A checksum that changes with each update of a catalogue's row. The `contents` give away a second
+/// change in one transaction, and the `xmin` gives away a change that was undone.
+///
+/// # Safety
+/// The tuple's page is pinned.
+pub(super) unsafe fn row_version(tuple: HeapTuple, contents: impl Serialize) -> u32 {
+    // SAFETY: the caller guarantees this. Freezing or moving a row keeps its raw `xmin`.
+    let xmin = u32::from(unsafe { version::raw_xmin((*tuple).t_data) });
+    checksum(&(xmin, contents))
+}
+
 /// The updated labels of a type, if it is an enum, or a domain or an array over one.
 pub(super) fn renamed_labels(kind: Oid, snapshot: &Snapshot) -> Vec<(u32, u32)> {
     if kind.to_u32() < pg_sys::FirstNormalObjectId {
@@ -290,12 +315,14 @@ pub(super) fn renamed_labels(kind: Oid, snapshot: &Snapshot) -> Vec<(u32, u32)> 
     if let Some(inner) = scan(pg_sys::TypeRelationId, index, 1, kind, snapshot.0, inner).pop() {
         return renamed_labels(inner, snapshot);
     }
-    // SAFETY: the tuple is a row of `pg_enum`. Freezing or moving it keeps its flag and raw `xmin`.
+    // SAFETY: the tuple is a row of `pg_enum`. Freezing or moving it keeps its flag.
     let read = |tuple: HeapTuple| unsafe {
         let header = (*tuple).t_data;
-        let label = (*form::<pg_sys::FormData_pg_enum>(tuple)).oid.to_u32();
+        let label = &*form::<pg_sys::FormData_pg_enum>(tuple);
         let is_updated = u32::from((*header).t_infomask) & pg_sys::HEAP_UPDATED != 0;
-        is_updated.then(|| (label, version::raw_xmin(header).into()))
+        is_updated.then(|| {
+            (label.oid.to_u32(), row_version(tuple, string(label.enumlabel.data.as_ptr())))
+        })
     };
     let index = pg_sys::EnumTypIdLabelIndexId;
     let column = pg_sys::Anum_pg_enum_enumtypid;

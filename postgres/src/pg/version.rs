@@ -221,12 +221,11 @@ pub fn owns_table(table: Oid) -> bool {
     }
 }
 
-/// Whether the current role may call the function.
-pub fn may_execute(function: Oid) -> bool {
+/// Whether the role may call the function.
+pub fn may_execute(role: Oid, function: Oid) -> bool {
     let execute = pg_sys::ACL_EXECUTE as _;
     // SAFETY: it raises an error if there is no such function.
     let outcome = unsafe {
-        let role = pg_sys::GetUserId();
         cfg_select! {
             feature = "pg15" => pg_sys::pg_proc_aclcheck(function, role, execute),
             _ => pg_sys::object_aclcheck(pg_sys::ProcedureRelationId, function, role, execute),
@@ -244,6 +243,30 @@ pub unsafe fn expect_table_privileges(query: &pg_sys::Query) {
             _ => pg_sys::ExecCheckPermissions(query.rtable, query.rteperminfos, true),
         }
     };
+}
+
+/// Whether such a node is `JSON_OBJECT`, `JSON_ARRAY` or the like, which came with 16.
+pub fn is_json_constructor(tag: pg_sys::NodeTag) -> bool {
+    [
+        #[cfg(not(feature = "pg15"))]
+        pg_sys::NodeTag::T_JsonConstructorExpr,
+    ]
+    .contains(&tag)
+}
+
+/// Whether such a node is any part of the SQL standard's syntax for JSON.
+pub fn is_sql_json(tag: pg_sys::NodeTag) -> bool {
+    let others = [
+        #[cfg(not(feature = "pg15"))]
+        pg_sys::NodeTag::T_JsonValueExpr,
+        #[cfg(not(feature = "pg15"))]
+        pg_sys::NodeTag::T_JsonIsPredicate,
+        #[cfg(any(feature = "pg17", feature = "pg18"))]
+        pg_sys::NodeTag::T_JsonExpr,
+        #[cfg(any(feature = "pg17", feature = "pg18"))]
+        pg_sys::NodeTag::T_JsonBehavior,
+    ];
+    is_json_constructor(tag) || others.contains(&tag)
 }
 
 /// `flatten_join_alias_vars`.

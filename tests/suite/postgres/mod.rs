@@ -19,6 +19,8 @@ mod other_extensions;
 mod parallel_build;
 mod partitions;
 mod procedures;
+mod random_ddl;
+mod redefinitions;
 mod relay_limits;
 mod relay_start;
 mod renames;
@@ -30,7 +32,7 @@ mod switchover;
 mod tokens;
 mod vacuum;
 mod versions;
-mod views;
+pub(crate) mod views;
 mod wal;
 pub(crate) mod wraparound;
 

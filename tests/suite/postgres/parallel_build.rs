@@ -12,6 +12,8 @@ use super::{BODY, assert_fails, create_index, wait_until, with_items};
 
 const WITH_WORKERS: &str =
     "SET max_parallel_maintenance_workers = 3; SET min_parallel_table_scan_size = 0";
+/// Lets a view call one of PostgreSQL's volatile functions.
+const AS_IMMUTABLE: &str = "IMMUTABLE STRICT PARALLEL SAFE LANGUAGE internal AS";
 const WORKERS: &str = "FROM pg_stat_activity WHERE backend_type = 'parallel worker'";
 
 #[test]
@@ -62,15 +64,14 @@ fn workers_build_partitions_under_writes_and_see_the_builders_own_changes() -> R
 fn a_cancel_a_killed_worker_or_a_workers_error_fails_the_build_and_nothing_else() -> Result<()> {
     let (cluster, mut builder) = with_items(60_000)?;
     builder.run(&format!(
-        "CREATE FUNCTION gate(price bigint) RETURNS bigint IMMUTABLE PARALLEL SAFE AS $$ BEGIN
-             IF price > 30000 AND price % 100 = 0 THEN
-                 PERFORM pg_advisory_xact_lock_shared(1);
-                 IF current_setting('test.only_pid', true) NOT IN ('', pg_backend_pid()::text) THEN
-                     RAISE division_by_zero USING MESSAGE = 'a worker has failed';
-                 END IF;
-             END IF;
-             RETURN price;
-         END $$ LANGUAGE plpgsql;
+        "CREATE FUNCTION wait_at(bigint) RETURNS void {AS_IMMUTABLE} 'pg_advisory_xact_lock_shared_int8';
+         CREATE FUNCTION setting(text, bool) RETURNS text {AS_IMMUTABLE} 'show_config_by_name_missing_ok';
+         CREATE FUNCTION pid() RETURNS int {AS_IMMUTABLE} 'pg_backend_pid';
+         CREATE FUNCTION gate(price bigint) RETURNS bigint IMMUTABLE PARALLEL SAFE RETURN CASE
+             WHEN price <= 30000 OR price % 100 <> 0 THEN price
+             WHEN wait_at(price / price) IS NULL THEN NULL
+             WHEN setting('test.only_pid', true) NOT IN ('', pid()::text) THEN price / 0
+             ELSE price END;
          CREATE VIEW gated AS SELECT id, name, gate(price) AS price FROM items;
          {WITH_WORKERS}"
     ))?;
@@ -89,7 +90,7 @@ fn a_cancel_a_killed_worker_or_a_workers_error_fails_the_build_and_nothing_else(
 
     builder.run(&format!("SET test.only_pid = {pid}; BEGIN; SAVEPOINT a"))?;
     let failed = build_held(&cluster, &mut builder, create, |_| Ok(()))?;
-    assert_fails(failed, "22012", "a worker has failed");
+    assert_fails(failed, "22012", "division by zero");
     builder.run(&format!("ROLLBACK TO a; RESET test.only_pid; {create}; COMMIT"))?;
     cluster.verify("gated")?;
 

@@ -6,12 +6,13 @@ use snapdex_schema::{ColumnType, Value};
 
 use super::ViewResult;
 use super::clauses::{Select, SortKey, TO_JSON, only_aggregate, only_output, with_default};
+use super::evaluation::CAST_AROUND_SUBQUERY;
 use super::join_order::{JOIN_TYPES, JoinOrder, bytewise_key_type, not_unique};
 use super::node::Node;
 use super::reader::{ViewReader, unfit};
 use super::table_projection::json_element;
-use crate::pg::SqlType;
 use crate::pg::collation::orders_by_bytes;
+use crate::pg::{SqlType, StoredType};
 
 const BUILD_OBJECT: [u32; 2] = [pg_sys::F_JSON_BUILD_OBJECT_ANY, pg_sys::F_JSONB_BUILD_OBJECT_ANY];
 
@@ -75,7 +76,16 @@ impl ViewReader<'_> {
         if !has_subquery(node) && select.places(node).len() <= 1 && !is_too_wide {
             return self.value(select, node, form).map(Expression::Value);
         }
+        let outer = node.kind();
         let node = node.without_relabelling();
+        // A cast that keeps the bytes can still change the JSON, as that from `cidr` to `inet` does.
+        let text = SqlType { element: ColumnType::Text, is_array: false };
+        let is_same_json = outer == node.kind()
+            || outer.is_stored_like(text)
+            || outer.element == ColumnType::WideNumeric;
+        if matches!(form, Form::Json { .. }) && !is_same_json {
+            return Err(CAST_AROUND_SUBQUERY.into());
+        }
         let children = node.children();
         let is_text = |it: Node| it.kind().element == ColumnType::Text;
         let is_json = |it: Node| it.kind().element.is_json() && !it.kind().is_array;
@@ -166,7 +176,7 @@ impl ViewReader<'_> {
         let mut order = order.collect::<ViewResult<Vec<_>>>()?;
         let is_distinct = select.is_distinct;
         if is_distinct {
-            order.push(self.distinct_key(&select, element)?);
+            order.push(self.distinct_key(&select, element, form)?);
         }
         let element = self.expression(&select, element, form, Value::Null)?;
         let array = ArrayExpression { table, element, order, is_distinct, is_json, if_empty };
@@ -174,10 +184,24 @@ impl ViewReader<'_> {
     }
 
     /// The order that brings equal elements together.
-    fn distinct_key(&mut self, select: &Select, element: Node) -> ViewResult<ArrayOrder> {
+    fn distinct_key(
+        &mut self,
+        select: &Select,
+        element: Node,
+        form: Form,
+    ) -> ViewResult<ArrayOrder> {
         let is_plain = !has_subquery(element) && select.places(element).len() <= 1;
         if !is_plain || bytewise_key_type(element, element.collation()).is_none() {
             return Err(format!("has DISTINCT on values that are not {JOIN_TYPES}"));
+        }
+        // SAFETY: it is an expression.
+        let has_no_length = unsafe { pg_sys::exprTypmod(element.pointer()) } < 0;
+        // JSON shows the padding, in which equal values of that type can differ.
+        if matches!(form, Form::Json { .. })
+            && element.kind().element == ColumnType::Char
+            && has_no_length
+        {
+            return Err("has DISTINCT on a bpchar of no fixed length; cast it to text".into());
         }
         let value = self.value(select, element, Form::Sql(element.kind()))?;
         Ok(ArrayOrder { value, descending: false, nulls_first: false })
@@ -225,6 +249,7 @@ impl ViewReader<'_> {
         };
         if kind.is_array
             || is_unordered.contains(&kind.element)
+            || matches!(kind.element, Vector { .. })
             || ![operators.lt_opr, operators.gt_opr].contains(&operator)
         {
             return Err(

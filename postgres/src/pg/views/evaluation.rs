@@ -25,6 +25,9 @@ unsafe extern "C" {
 
 const BYTEA_OUTPUT_HEX: c_int = 1;
 
+pub const CAST_AROUND_SUBQUERY: &str =
+    "casts the result of a subquery; cast within the subquery instead";
+
 /// An immutable expression of one table's row.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub enum RowExpression {
@@ -56,14 +59,14 @@ pub struct EvaluatedRow<'a> {
 }
 
 /// The settings that no abort would put back.
-struct FormerSettings(*mut pg_sys::pg_tz, c_int, c_int, pg_sys::MemoryContext);
+struct FormerSettings(*mut pg_sys::pg_tz, c_int, c_int, pg_sys::MemoryContext, bool);
 
 impl RowExpression {
     /// `node` is immutable, and names only the ordinary columns of one table. It fails unless the node's
     /// datums can be read as `kind`.
     pub(super) fn of(node: Node, kind: SqlType) -> ViewResult<RowExpression> {
         if !node.kind().is_stored_like(kind) {
-            return Err("casts the result of a subquery; cast within the subquery instead".into());
+            return Err(CAST_AROUND_SUBQUERY.into());
         }
         if let Some(column) = node.column().filter(|it| it.varattno > 0 && node.kind() == kind) {
             let column_index = column.varattno as u16 - 1;
@@ -256,6 +259,7 @@ impl FormerSettings {
                 (&raw mut pg_sys::extra_float_digits).replace(1),
                 (&raw mut bytea_output).replace(BYTEA_OUTPUT_HEX),
                 (&raw mut pg_sys::CurrentMemoryContext).replace(memory),
+                (&raw mut pg_sys::quote_all_identifiers).replace(false),
             )
         }
     }
@@ -269,6 +273,7 @@ impl Drop for FormerSettings {
             pg_sys::extra_float_digits = self.1;
             bytea_output = self.2;
             pg_sys::CurrentMemoryContext = self.3;
+            pg_sys::quote_all_identifiers = self.4;
         }
     }
 }

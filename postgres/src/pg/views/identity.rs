@@ -5,19 +5,23 @@ use std::collections::{BTreeMap, BTreeSet};
 use pgrx::pg_sys::{self, HeapTuple, Oid};
 
 use super::TableProjection;
-use super::reachable::Reachable;
-use crate::pg::system_catalogue::{form, long_value, scan};
+use crate::pg::dependencies::{Dependency, DependencyKind};
+use crate::pg::system_catalogue::{dependencies, form, long_value, scan};
 use crate::pg::table_identity::{
-    self, PG_REWRITE, PG_REWRITE_TABLE_INDEX, ViewIdentity, renamed_labels,
+    self, PG_REWRITE, PG_REWRITE_TABLE_INDEX, ViewIdentity, renamed_labels, row_version,
 };
-use crate::pg::{Snapshot, TableId, TableIdentity, version};
+use crate::pg::{Snapshot, TableId, TableIdentity};
 
-/// The identity of all that a view's rows are made from.
+/// The text search configuration `simple`. It is pinned, so `pg_depend` never mentions it.
+const SIMPLE_CONFIGURATION: u32 = 3748;
+
+/// Adds to a view's `own` identity that of all that its rows are made from.
 pub fn view_identity(
     view: TableId,
+    own: TableIdentity,
     tables: &[&TableProjection],
     snapshot: &Snapshot,
-) -> ViewIdentity {
+) -> TableIdentity {
     let mut columns = BTreeMap::<TableId, Vec<u16>>::new();
     for it in tables {
         columns.entry(it.table).or_default().extend(it.columns.iter().map(|it| it.column_index));
@@ -29,21 +33,63 @@ pub fn view_identity(
         it.unique_columns.as_ref().is_none_or(|columns| has_unique_key(it.table, columns, snapshot))
     };
     let whole = tables.iter().filter(|it| it.reads_whole_row);
-    let all_columns = Vec::from_iter(0..pg_sys::MaxHeapAttributeNumber as u16);
-    let Reachable { mut functions, mut types, others, .. } = Reachable::of(tables, snapshot);
-    functions.sort_by_key(|(id, _)| id.to_u32());
-    let functions = functions.iter().map(|(id, name)| function_checksum(*id, name, snapshot));
-    types.extend(tables.iter().flat_map(|it| &it.types));
-    let labels = types.into_iter().flat_map(|it| renamed_labels(it.into(), snapshot));
-    ViewIdentity {
+    let all = view_dependencies(view, tables, snapshot);
+    let types = all.iter().filter(|it| it.kind == DependencyKind::Type);
+    let labels = types.flat_map(|it| renamed_labels(it.id.into(), snapshot));
+    // A constraint changes no value, but a row on which a cast to its domain fails could not be deleted.
+    // PostgreSQL checks the domains of columns itself.
+    let computed = Dependency::closure(named_objects(view, tables, snapshot), snapshot);
+    let constraints = computed.iter().flat_map(|it| it.constraints(snapshot));
+    let checksums = all.iter().filter_map(|it| it.checksum(snapshot));
+    let identity = ViewIdentity {
         query: query_version(view, snapshot),
         tables: columns.into_iter().filter_map(identity).collect(),
-        whole_rows: whole
-            .flat_map(|it| table_identity::columns(it.table, &all_columns, snapshot))
-            .collect(),
+        whole_rows: whole.flat_map(|it| table_identity::all_columns(it.table, snapshot)).collect(),
         has_unique_keys: tables.iter().all(is_unique),
-        definitions: functions.chain(others.into_iter().map(Some)).collect(),
+        definitions: checksums.chain(constraints).map(Some).collect(),
         renamed_labels: Vec::from_iter(BTreeSet::from_iter(labels)),
+    };
+    let has_row_security =
+        |table| table_identity::class(table, snapshot.0).is_some_and(|it| it.relrowsecurity);
+    own.of_view(identity, view.selected_tables(snapshot).into_iter().any(has_row_security))
+}
+
+/// The functions, types and the like from which a view's index computes its values.
+pub fn view_dependencies(
+    view: TableId,
+    tables: &[&TableProjection],
+    snapshot: &Snapshot,
+) -> BTreeSet<Dependency> {
+    let mut used = named_objects(view, tables, snapshot);
+    for table in tables {
+        let columns = Vec::from_iter(table.columns.iter().map(|it| it.column_index));
+        used.extend(Dependency::of_columns(table.table, &columns, snapshot));
+    }
+    Dependency::closure(used, snapshot)
+}
+
+/// Those that its expressions name. The functions and types of unmapped columns are left out.
+fn named_objects(
+    view: TableId,
+    tables: &[&TableProjection],
+    snapshot: &Snapshot,
+) -> Vec<Dependency> {
+    use DependencyKind::{Function, TextSearchConfiguration, Type};
+    let mut named = Dependency::of(PG_REWRITE.into(), rule_id(view, snapshot), snapshot);
+    named.retain(|it| !matches!(it.kind, Function | Type));
+    named.push(TextSearchConfiguration.object(SIMPLE_CONFIGURATION));
+    for table in tables {
+        named.extend(table.functions.iter().map(|&it| Function.object(it)));
+        named.extend(table.types.iter().map(|&it| Type.object(it)));
+    }
+    named
+}
+
+impl TableId {
+    /// All the relations that a view selects from, even for unmapped columns. It needs no lock on the view.
+    pub fn selected_tables(self, snapshot: &Snapshot) -> BTreeSet<TableId> {
+        let all = dependencies(PG_REWRITE.into(), rule_id(self, snapshot), snapshot.0).into_iter();
+        all.filter(|it| it.0 == pg_sys::RelationRelationId).map(|it| TableId(it.1.into())).collect()
     }
 }
 
@@ -71,8 +117,21 @@ pub(super) fn has_unique_key(
     !scan(pg_sys::IndexRelationId, index, column, table.oid(), snapshot.0, read).is_empty()
 }
 
-/// The `xmin` of the rule that has the view's query.
 fn query_version(view: TableId, snapshot: &Snapshot) -> Option<u32> {
+    const QUERY_COLUMN: u32 = 8;
+    // SAFETY: the tuple is a row of `pg_rewrite`, and that column has a variable length.
+    read_rule(view, snapshot, |tuple| unsafe {
+        row_version(tuple, long_value(PG_REWRITE.into(), tuple, QUERY_COLUMN))
+    })
+}
+
+fn rule_id(view: TableId, snapshot: &Snapshot) -> Oid {
+    // SAFETY: a row of `pg_rewrite` begins with its OID.
+    read_rule(view, snapshot, |tuple| unsafe { *form::<Oid>(tuple) }).unwrap_or_default()
+}
+
+/// Reads the row of `pg_rewrite` that has the view's query.
+fn read_rule<T>(view: TableId, snapshot: &Snapshot, read: impl Fn(HeapTuple) -> T) -> Option<T> {
     /// The first columns of `pg_rewrite`.
     #[repr(C)]
     struct Rule {
@@ -82,27 +141,7 @@ fn query_version(view: TableId, snapshot: &Snapshot) -> Option<u32> {
         event: u8,
     }
     const ON_SELECT: u8 = b'1';
-    // SAFETY: the tuple is a row of `pg_rewrite`. Freezing it leaves its raw `xmin` as it was.
-    let read = |tuple: HeapTuple| unsafe {
-        ((*form::<Rule>(tuple)).event == ON_SELECT)
-            .then(|| version::raw_xmin((*tuple).t_data).into())
-    };
+    // SAFETY: the tuple is a row of `pg_rewrite`.
+    let read = |tuple| (unsafe { (*form::<Rule>(tuple)).event } == ON_SELECT).then(|| read(tuple));
     scan(PG_REWRITE.into(), PG_REWRITE_TABLE_INDEX, 3, view.oid(), snapshot.0, read).pop()
-}
-
-/// A checksum of all that decides what a function returns. A `GRANT` would change its `xmin`.
-fn function_checksum(id: Oid, name: &Option<[String; 2]>, snapshot: &Snapshot) -> Option<u32> {
-    let catalogue = pg_sys::ProcedureRelationId;
-    // SAFETY: the tuple is a row of `pg_proc`, and each of those columns has a variable length.
-    let read = |tuple| unsafe {
-        let function = form::<pg_sys::FormData_pg_proc>(tuple);
-        let mut sum = crc32fast::Hasher::new();
-        sum.update(&[(*function).provolatile as u8, (*function).proisstrict.into()]);
-        name.iter().flatten().for_each(|name| sum.update(name.as_bytes()));
-        for column in pg_sys::Anum_pg_proc_proargdefaults..=pg_sys::Anum_pg_proc_proconfig {
-            sum.update(&long_value(catalogue, tuple, column).unwrap_or_default());
-        }
-        Some(sum.finalize())
-    };
-    scan(catalogue, pg_sys::ProcedureOidIndexId, 1, id, snapshot.0, read).pop()
 }

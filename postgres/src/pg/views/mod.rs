@@ -7,14 +7,13 @@
 
 mod clauses;
 mod columns;
-mod definitions;
 mod evaluation;
+mod function;
 mod identity;
 mod immutability;
 mod join_order;
 mod node;
 mod privileges;
-mod reachable;
 mod reader;
 mod table_projection;
 
@@ -22,9 +21,8 @@ use std::collections::BTreeSet;
 
 use pgrx::pg_sys;
 
-pub use self::identity::view_identity;
+pub use self::identity::{view_dependencies, view_identity};
 use self::node::Node;
-pub use self::reachable::expect_followable;
 pub use self::reader::ViewReader;
 pub use self::table_projection::{TableProjection, TableRowReader};
 use super::{Table, TableId};

@@ -11,7 +11,7 @@ use snapdex_schema::{ColumnType, ErrorKind, Key, Result, Value};
 
 use super::ViewResult;
 use super::evaluation::{EvaluatedRow, RowEvaluator, RowExpression};
-use super::immutability::{expect_immutable, has_fixed_json};
+use super::immutability::{expect_immutable, expect_immutable_json, has_fixed_json};
 use super::node::Node;
 use crate::pg::{MappedColumn, SqlType, Table, TableId, Tuple};
 
@@ -185,6 +185,7 @@ impl TableProjection {
                     table.name()
                 ));
             }
+            expect_immutable_json(column.atttypid)?;
             self.add_column(table, column.attnum)?;
         }
         Ok(())
@@ -203,7 +204,13 @@ impl TableProjection {
             self.functions.extend(node.functions().into_iter().filter_map(if_added));
             if matches!(
                 node.tag(),
-                T_Const | T_FuncExpr | T_OpExpr | T_FieldSelect | T_CoerceToDomain
+                T_Const
+                    | T_FuncExpr
+                    | T_OpExpr
+                    | T_FieldSelect
+                    | T_CoerceToDomain
+                    | T_CoerceViaIO
+                    | T_RowExpr
             ) {
                 self.types.extend(if_added(node.type_id()));
             } else if let Some(variable) = node.cast::<pg_sys::Var>() {

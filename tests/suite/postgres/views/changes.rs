@@ -10,7 +10,7 @@ use crate::postgres::{assert_fails, databases, restart_relay, restart_with, wait
 const EDIT: &str = "UPDATE listings SET price = price + 1; UPDATE variants SET stock = 1 - stock";
 
 /// Runs a command, and returns whether older snapshots have lost the index, as they do by a rebuild.
-fn rebuilds(sql: &mut Sql, reader: &mut Sql, command: &str) -> Result<bool> {
+pub(super) fn rebuilds(sql: &mut Sql, reader: &mut Sql, command: &str) -> Result<bool> {
     reader.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")?;
     sql.run(command)?;
     let outcome = reader.search("v", "{}");
@@ -90,89 +90,6 @@ fn ddl_is_followed_or_refused() -> Result<()> {
         sql.run("SELECT snapdex.rebuild_index('v')")?;
         expect_same_rows(&mut sql, "v")?;
     }
-    Ok(())
-}
-
-#[test]
-fn functions_that_are_called_through_others_are_followed() -> Result<()> {
-    let (cluster, mut sql) = with_shop()?;
-    let mut reader = cluster.sql()?;
-    let function = |name: &str, rest: &str| {
-        format!("CREATE OR REPLACE FUNCTION {name}(text) RETURNS text IMMUTABLE {rest};")
-    };
-    let third = |body| function(r#"util."Third""#, body);
-    sql.run("CREATE SCHEMA util; CREATE SCHEMA elsewhere")?;
-    sql.run(&function("fourth", "RETURN upper($1)"))?;
-    sql.run(&third("RETURN fourth($1)"))?;
-    sql.run(&function("second", r#"SET search_path = util LANGUAGE sql AS 'SELECT "Third"($1)'"#))?;
-    sql.run(&function("first", "LANGUAGE plpgsql AS 'BEGIN RETURN public.SECOND($1); END'"))?;
-    create_indexed_view(&mut sql, "v", "SELECT id, first(title) FROM listings", SHARDS)?;
-    for (command, is_rebuilt) in [
-        (function("fourth", "RETURN reverse($1)"), true),
-        ("ALTER FUNCTION fourth RENAME TO last".into(), false),
-        (function("elsewhere.second", "RETURN $1"), false),
-        (function("util.spare", "RETURN 'spare'"), false),
-        (third("RETURN initcap($1)"), true),
-        (format!(r#"DROP FUNCTION util."Third"; {}"#, third("RETURN md5($1)")), true),
-    ] {
-        assert_eq!(rebuilds(&mut sql, &mut reader, &command)?, is_rebuilt, "{command}");
-    }
-    sql.run(r#"DROP FUNCTION util."Third"; ALTER FUNCTION util.spare RENAME TO "Third""#)?;
-    assert_fails(sql.search("v", "{}"), "57014", "stale");
-    Ok(())
-}
-
-#[test]
-fn functions_that_are_called_without_their_names_are_followed() -> Result<()> {
-    let (cluster, mut sql) = with_shop()?;
-    let mut reader = cluster.sql()?;
-    let function = |head: &str, body: &str| {
-        format!("CREATE OR REPLACE FUNCTION {head} RETURNS text IMMUTABLE {body};")
-    };
-    let operator = |name, function| {
-        format!("CREATE OPERATOR {name} (RIGHTARG = text, FUNCTION = {function});")
-    };
-    let outer = |statement: &str| {
-        let body = format!(
-            "LANGUAGE plpgsql AS $$ BEGIN {statement}
-                RETURN concat(OPERATOR(public.###) $1, ROW($1)::public.box1::text, public.parsed($1),
-                    enum_first(NULL::public.mood), $1::public.checked);
-             EXCEPTION WHEN check_violation THEN RETURN 'invalid'; END $$"
-        );
-        function("outermost(text)", &body)
-    };
-    sql.run("CREATE TYPE box1 AS (it text); CREATE TYPE box2 AS (it text)")?;
-    for head in ["by_operator(text)", "by_parsed_operator(text)", "by_check(text)", "spare(text)"] {
-        sql.run(&function(head, "RETURN $1"))?;
-    }
-    sql.run(&(function("by_cast(box1)", "RETURN $1.it") + &function("spare(box2)", "RETURN ''")))?;
-    sql.run(&(operator("###", "by_operator") + &operator("@@@@", "by_parsed_operator")))?;
-    sql.run(
-        "CREATE TYPE mood AS ENUM ('calm');
-         CREATE DOMAIN checked AS text CONSTRAINT valid CHECK (by_check(VALUE) <> '?')",
-    )?;
-    sql.run(&(function("parsed(text)", "RETURN @@@@ $1") + &outer("")))?;
-    create_indexed_view(&mut sql, "v", "SELECT id, outermost(title) FROM listings", SHARDS)?;
-    for (command, is_rebuilt) in [
-        (function("by_operator(text)", "RETURN upper($1)"), true),
-        (function("by_parsed_operator(text)", "RETURN reverse($1)"), true),
-        (format!("DROP OPERATOR ### (NONE, text); {}", operator("###", "md5")), true),
-        ("CREATE CAST (box1 AS text) WITH FUNCTION by_cast".into(), true),
-        (function("by_cast(box1)", "RETURN initcap($1.it)"), true),
-        ("ALTER TYPE mood RENAME VALUE 'calm' TO 'still'".into(), true),
-        (function("by_check(text)", "RETURN '?'"), true),
-        ("ALTER DOMAIN checked DROP CONSTRAINT valid".into(), true),
-        ("CREATE CAST (box2 AS text) WITH FUNCTION spare(box2)".into(), false),
-        (operator("%%%", "spare") + &function("spare(text)", "RETURN ''"), false),
-        ("CREATE EXTENSION citext; CREATE TABLE invalid (it mood)".into(), false),
-    ] {
-        assert_eq!(rebuilds(&mut sql, &mut reader, &command)?, is_rebuilt, "{command}");
-    }
-
-    let computing = outer("EXECUTE 'SELECT public.spa' || 're($1)' USING $1;");
-    assert_fails(sql.run(&computing), "0A000", "outermost(), which has the word EXECUTE");
-    sql.run(&format!("SELECT snapdex.drop_index('v'); {computing}"))?;
-    assert_fails(sql.run("SELECT snapdex.create_index('v')"), "0A000", "has the word EXECUTE");
     Ok(())
 }
 

@@ -15,7 +15,7 @@ const MORE_TABLES: &str = "
     INSERT INTO orders SELECT shop, md5(n::text)::uuid FROM generate_series(1, 3) n, unnest(ARRAY['a', 'b']) shop;
     INSERT INTO lines SELECT n, md5((n % 4)::text)::uuid, 'a', '2020-01-01 12:00Z', n / 3.0 FROM generate_series(1, 9) n;
     CREATE TABLE carts AS SELECT DISTINCT id FROM orders; ALTER TABLE carts ADD PRIMARY KEY (id);
-    CREATE FUNCTION shout(text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN RETURN upper($1); END $$";
+    CREATE FUNCTION shout(text) RETURNS text IMMUTABLE RETURN upper($1)";
 
 const ACCEPTED: &[&str] = &[
     "SELECT * FROM listings WHERE price > 5 ORDER BY title",
@@ -155,7 +155,7 @@ fn every_other_form_is_refused_by_name() -> Result<()> {
         "CREATE VIEW inner_view AS TABLE sellers; CREATE TABLE keyless (id int);
          CREATE TABLE parted (id int PRIMARY KEY) PARTITION BY HASH (id);
          CREATE TABLE loose (id int PRIMARY KEY, late int UNIQUE DEFERRABLE, part int, amount numeric UNIQUE,
-             padded varchar UNIQUE);
+             padded varchar UNIQUE, net cidr);
          CREATE UNIQUE INDEX ON loose (part) WHERE id > 0",
     )?;
     let joined = |rest: &str| format!("SELECT l.id FROM listings l {rest}");
@@ -225,6 +225,8 @@ fn every_other_form_is_refused_by_name() -> Result<()> {
         (column(&format!("ARRAY{}", children("ARRAY[size]", ""))), "array of arrays"),
         (column(&format!("ARRAY{}", children("size", "ORDER BY grade"))), "orders an array"),
         (column(&format!("cardinality(ARRAY{})", children("size", ""))), "result of a subquery"),
+        (column("to_jsonb((SELECT net FROM loose WHERE id = l.id)::inet)"), "cast within"),
+        (column(&children("jsonb_agg(DISTINCT size::bpchar)", "")), "no fixed length"),
         (column("ARRAY(SELECT size FROM variants)"), "not joined to an outer table"),
     ] {
         println!("{query}");

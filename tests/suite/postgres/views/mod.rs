@@ -2,6 +2,7 @@
 
 mod changes;
 mod concurrent;
+mod dependencies;
 mod failover;
 mod forms;
 mod limits;
@@ -60,7 +61,7 @@ fn create_indexed_view(sql: &mut Sql, name: &str, query: &str, body: &str) -> Re
 }
 
 /// Fails unless a search and a `SELECT` in one statement give the same rows.
-fn expect_same_rows(sql: &mut Sql, view: &str) -> Result<()> {
+pub(crate) fn expect_same_rows(sql: &mut Sql, view: &str) -> Result<()> {
     let differences = sql.run(&format!(
         r#"WITH hits AS (SELECT hit::jsonb -> '_source'
                  FROM json_array_elements(snapdex.search('{view}', '{{"size": 10000}}') #> '{{hits,hits}}') hit),

@@ -1,7 +1,8 @@
 //! A search of a view is allowed just when a `SELECT` of it is.
 
 use anyhow::Result;
-use snapdex_tests::{sqlstate, wait_for};
+use snapdex_protocol::Credential;
+use snapdex_tests::{secret, sqlstate, wait_for};
 
 use super::{CATALOGUE, SHARDS, create_indexed_view, expect_same_rows, with_shop};
 use crate::postgres::assert_fails;
@@ -11,7 +12,8 @@ fn a_search_needs_what_a_select_does() -> Result<()> {
     let (cluster, mut sql) = with_shop()?;
     sql.run(
         "CREATE ROLE reader; CREATE ROLE keeper;
-         CREATE FUNCTION f(text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1; END'",
+         CREATE FUNCTION unseal(text) RETURNS text IMMUTABLE RETURN $1;
+         CREATE FUNCTION f(text) RETURNS text IMMUTABLE RETURN unseal($1)",
     )?;
     create_indexed_view(
         &mut sql,
@@ -26,6 +28,8 @@ fn a_search_needs_what_a_select_does() -> Result<()> {
         ("GRANT SELECT ON v TO reader", true),
         ("REVOKE EXECUTE ON FUNCTION f FROM PUBLIC", false),
         ("GRANT EXECUTE ON FUNCTION f TO reader", true),
+        ("REVOKE EXECUTE ON FUNCTION unseal FROM PUBLIC", false),
+        ("ALTER FUNCTION f SECURITY DEFINER", true),
         ("ALTER VIEW v OWNER TO keeper", false),
         ("GRANT SELECT ON ALL TABLES IN SCHEMA public TO keeper", true),
         ("ALTER VIEW v SET (security_invoker)", false),
@@ -56,12 +60,34 @@ fn a_search_needs_what_a_select_does() -> Result<()> {
 }
 
 #[test]
+fn the_search_key_is_refused_if_only_an_unmapped_column_reads_a_protected_table() -> Result<()> {
+    let (cluster, mut sql) = with_shop()?;
+    let query =
+        "SELECT id, title, ARRAY(SELECT id FROM variants WHERE listing_id = l.id) FROM listings l";
+    create_indexed_view(
+        &mut sql,
+        "v",
+        query,
+        r#"{"mappings": {"properties": {"title": {"type": "text"}}}}"#,
+    )?;
+    let search_key = format!("Bearer {}", secret().derive(Credential::SearchKey));
+    let searcher = cluster.http(0).with_headers(&[("authorization", &search_key)]);
+    for (switch, status) in [("ENABLE", 403), ("DISABLE", 200)] {
+        sql.run(&format!("ALTER TABLE variants {switch} ROW LEVEL SECURITY"))?;
+        assert_eq!(searcher.get("/v/_search")?.status, status);
+    }
+    Ok(())
+}
+
+#[test]
 fn expressions_are_chosen_by_and_run_as_the_tables_owner() -> Result<()> {
     let (_cluster, mut sql) = with_shop()?;
     sql.run(
         "CREATE ROLE keeper; GRANT CREATE ON SCHEMA public TO keeper; GRANT ALL ON sellers TO keeper;
-         CREATE FUNCTION who(int) RETURNS text IMMUTABLE LANGUAGE plpgsql
-             AS $$ BEGIN RETURN current_user || ' ' || current_setting('search_path'); END $$;
+         CREATE FUNCTION role_name(int) RETURNS name IMMUTABLE LANGUAGE internal AS 'current_user';
+         CREATE FUNCTION setting(text, int) RETURNS text IMMUTABLE LANGUAGE internal AS 'show_config_by_name';
+         CREATE FUNCTION who(int) RETURNS text IMMUTABLE
+             RETURN role_name($1) || ' ' || setting('search_path', $1);
          SET ROLE keeper",
     )?;
     let query = "SELECT id, who(id) FROM sellers";

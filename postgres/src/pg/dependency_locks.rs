@@ -1,0 +1,142 @@
+//! Locks on the objects that PostgreSQL changes without locking any table: see [`Dependency`].
+//!
+//! Each writer computes an index's values from its own view of the catalogues. So no such object may
+//! change between the start of a generation's capture and the commit of its build, when the generation
+//! is not yet in the catalogue for the command to find.
+//!
+//! | who | lock, until its transaction ends |
+//! |---|---|
+//! | a build | shared with other builds, on each object that the index depends on |
+//! | a command that redefines an object | shared with other such commands, on that object |
+//!
+//! Writers and searches take neither, and nor does a command that creates a new function.
+
+use std::collections::BTreeSet;
+use std::ffi::c_int;
+use std::ptr::null_mut;
+
+use pgrx::pg_sys::ObjectAccessType::{self, OAT_DROP, OAT_POST_ALTER, OAT_POST_CREATE};
+use pgrx::pg_sys::{self, NodeTag, Oid};
+
+use super::dependencies::{Dependency, DependencyKind, PG_CAST};
+use super::running_commands::with_innermost;
+use super::system_catalogue::{datum, form, has_dependents, scan};
+use super::table_identity::PG_CONSTRAINT;
+use super::{LockMode, Snapshot, version};
+
+const PG_CAST_OID_INDEX: u32 = 2660;
+const PG_CONSTRAINT_OID_INDEX: u32 = 2667;
+
+/// PostgreSQL's own locks on objects have the `objsubid` 0, so they never conflict with ours.
+const LOCK_SUBID: u16 = 1;
+
+impl Dependency {
+    /// Keeps other transactions from redefining the objects that `find` returns, and returns those.
+    pub fn lock_all(find: impl Fn(&Snapshot) -> BTreeSet<Dependency>) -> BTreeSet<Dependency> {
+        let mut locked = BTreeSet::new();
+        // A redefinition that we waited for may have brought in more objects.
+        loop {
+            let found = find(&Snapshot::latest());
+            if found.is_subset(&locked) {
+                return found;
+            }
+            found.difference(&locked).for_each(|it| it.lock(LockMode::Share));
+            locked.extend(found);
+        }
+    }
+
+    /// Whether this transaction has created or redefined it, so that others see it differently.
+    pub fn is_uncommitted(self) -> bool {
+        version::holds_lock(&self.tag(), LockMode::Write as _)
+            || self.has_own_row(&Snapshot::latest())
+    }
+
+    /// The object that is being redefined, given the arguments of PostgreSQL's `object_access_hook`.
+    pub(super) fn redefined_by(
+        access: ObjectAccessType::Type,
+        class: Oid,
+        object: Oid,
+        column: c_int,
+    ) -> Option<Dependency> {
+        use DependencyKind::*;
+        if !matches!(access, OAT_POST_CREATE | OAT_POST_ALTER | OAT_DROP) {
+            return None;
+        }
+        let Some(kind) = DependencyKind::of_catalogue(class) else {
+            return owning_type(class, object, column).map(|it| Type.object(it));
+        };
+        // A new name, schema or owner changes no value, and a restore may give thousands of those.
+        let is_redefined = match (kind, access) {
+            (Function, OAT_POST_CREATE) => {
+                // The command's own row is not visible yet, so this finds only one that it replaces.
+                let index = pg_sys::ProcedureOidIndexId;
+                !scan(class, index, 1, object, null_mut(), |_| Some(())).is_empty()
+            }
+            (Function, OAT_POST_ALTER) => {
+                with_innermost(|it| it.kind == NodeTag::T_AlterFunctionStmt)?
+            }
+            (Type, OAT_POST_ALTER) => {
+                with_innermost(|it| it.renames_label || it.kind == NodeTag::T_AlterDomainStmt)?
+            }
+            (TextSearchConfiguration | Dictionary, OAT_POST_ALTER) => true,
+            _ => false,
+        };
+        is_redefined.then(|| kind.object(object))
+    }
+
+    /// The lock lasts as long as the current subtransaction's work, even if a cursor takes it and fails.
+    pub(super) fn lock(self, mode: LockMode) {
+        // SAFETY: any tag can be locked. An abort resets the current owner. As after any new lock, the
+        // caches must be brought up to date.
+        unsafe {
+            let owner = pg_sys::CurrentResourceOwner;
+            pg_sys::CurrentResourceOwner = pg_sys::CurTransactionResourceOwner;
+            pg_sys::LockAcquire(&self.tag(), mode as _, false, false);
+            pg_sys::CurrentResourceOwner = owner;
+            pg_sys::AcceptInvalidationMessages();
+        }
+    }
+
+    fn tag(self) -> pg_sys::LOCKTAG {
+        pg_sys::LOCKTAG {
+            locktag_field1: super::DatabaseId::current().0,
+            locktag_field2: self.kind.catalogue().0.to_u32(),
+            locktag_field3: self.id,
+            locktag_field4: LOCK_SUBID,
+            locktag_type: pg_sys::LockTagType::LOCKTAG_OBJECT as u8,
+            locktag_lockmethodid: pg_sys::DEFAULT_LOCKMETHOD as u8,
+        }
+    }
+}
+
+/// The type of which this is an attribute, a constraint or the cast to `json`.
+fn owning_type(class: Oid, object: Oid, column: c_int) -> Option<Oid> {
+    // Unlike any other snapshot, this sees the row that the running command has just added.
+    let own = &raw mut pg_sys::SnapshotSelfData;
+    match class.to_u32() {
+        PG_CAST => {
+            let read = |tuple| {
+                // SAFETY: a row of `pg_cast` begins with these.
+                let [_, source, target] = unsafe { *form::<[Oid; 3]>(tuple) };
+                (target == pg_sys::JSONOID).then_some(source)
+            };
+            scan(class, PG_CAST_OID_INDEX, 1, object, own, read).pop()
+        }
+        PG_CONSTRAINT => {
+            // SAFETY: the tuple is a row of the catalogue that is being scanned.
+            let contypid = |tuple| unsafe { datum(class, tuple, version::CONRELID_COLUMN + 1) };
+            let domain = scan(class, PG_CONSTRAINT_OID_INDEX, 1, object, own, contypid).pop()?;
+            Some(Oid::from(domain.value() as u32)).filter(|&it| it != Oid::INVALID)
+        }
+        _ if class == pg_sys::RelationRelationId && column > 0 => {
+            // SAFETY: these only read the catalogues.
+            let row_type = unsafe { pg_sys::get_rel_type_id(object) };
+            // SAFETY: as above.
+            let array_type = unsafe { pg_sys::get_array_type(row_type) };
+            // Every table has a row type, and few of those are used.
+            let is_used = |it| has_dependents(pg_sys::TypeRelationId, it);
+            (is_used(row_type) || is_used(array_type)).then_some(row_type)
+        }
+        _ => None,
+    }
+}

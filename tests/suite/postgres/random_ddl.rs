@@ -1,0 +1,158 @@
+//! Random migrations of tables, partitions, types, functions and views, beside writers and builds. Each search
+//! must equal SQL or be refused, and no index may end up wrong or stale.
+//!
+//! `SNAPDEX_SEEDS=100..200` chooses the seeds.
+
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+use std::thread;
+
+use anyhow::{Context, Result};
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use snapdex_tests::{Cluster, Sql, seeds, sqlstate};
+
+use super::views::expect_same_rows;
+
+const SCHEMA: &str = "
+    CREATE TYPE grade AS ENUM ('a', 'b', 'c');
+    CREATE TYPE place AS (city text);
+    CREATE DOMAIN amount AS int;
+    CREATE TABLE items (id int PRIMARY KEY, title text, grade grade, place place DEFAULT ROW('Lyon'));
+    CREATE TABLE sales (id int PRIMARY KEY, title text, grade grade) PARTITION BY RANGE (id);
+    CREATE TABLE sales0 PARTITION OF sales FOR VALUES FROM (0) TO (100);
+    CREATE TABLE sales1 PARTITION OF sales FOR VALUES FROM (100) TO (200);
+    CREATE FUNCTION styled(text) RETURNS text IMMUTABLE RETURN $1;
+    CREATE FUNCTION shown(text) RETURNS text IMMUTABLE RETURN styled($1);
+    ALTER DATABASE postgres SET deadlock_timeout = '50ms';
+    ALTER DATABASE postgres SET jit = off";
+const VIEW: &str = "CREATE OR REPLACE VIEW v AS
+    SELECT id, shown(title), grade, place IS NOT NULL AS is_placed, id::amount AS number FROM items";
+const INDEXES: [&str; 2] = ["sales", "v"];
+const BODY: &str = r#"{"settings": {"number_of_shards": 1}}"#;
+
+const MIGRATIONS_PER_SESSION: usize = 12;
+/// How PostgreSQL refuses a statement that has lost a race, or does not suit the present schema.
+const CONFLICTS: [&str; 7] = ["23514", "40001", "40P01", "42701", "42710", "42809", "42P01"];
+
+#[test]
+fn searches_agree_with_sql_during_random_migrations() -> Result<()> {
+    let cluster = &Cluster::options().postgres().start()?;
+    let mut sql = cluster.sql()?;
+    sql.run(&format!("{SCHEMA}; {VIEW}"))?;
+    for index in INDEXES {
+        sql.run(&format!("SELECT snapdex.create_index('{index}', '{BODY}')"))?;
+    }
+    for seed in seeds(0..1) {
+        run_sessions(cluster, seed)
+            .and_then(|()| INDEXES.iter().try_for_each(|index| expect_same_rows(&mut sql, index)))
+            .with_context(|| format!("SNAPDEX_SEEDS={seed}..{}", seed + 1))?;
+    }
+    Ok(())
+}
+
+fn run_sessions(cluster: &Cluster, seed: u64) -> Result<()> {
+    let is_over = &AtomicBool::new(false);
+    let session = |number: u64, draw: fn(&mut StdRng) -> String, transactions: usize| {
+        let random = &mut StdRng::seed_from_u64(seed * 100 + number);
+        let mut sql = cluster.sql()?;
+        (0..transactions)
+            .take_while(|_| !is_over.load(SeqCst))
+            .try_for_each(|_| run_transaction(&mut sql, random, draw))
+    };
+    thread::scope(|scope| {
+        let writers = [0, 1].map(|it| scope.spawn(move || session(it, draw_write, usize::MAX)));
+        let migrators =
+            [2, 3].map(|it| scope.spawn(move || session(it, draw_command, MIGRATIONS_PER_SESSION)));
+        let migrated = migrators.map(|it| it.join());
+        is_over.store(true, SeqCst);
+        migrated.into_iter().chain(writers.map(|it| it.join())).try_for_each(Result::unwrap)
+    })
+}
+
+fn run_transaction(
+    sql: &mut Sql,
+    random: &mut StdRng,
+    draw: fn(&mut StdRng) -> String,
+) -> Result<()> {
+    let level = ["READ COMMITTED", "REPEATABLE READ"].choose(random).unwrap();
+    let end = if random.random_ratio(1, 6) { "ROLLBACK" } else { "COMMIT" };
+    let mut steps = vec![(format!("BEGIN ISOLATION LEVEL {level}; SAVEPOINT s"), None)];
+    for _ in 0..random.random_range(1..6) {
+        let statement = match random.random_range(0..12) {
+            0 => "SAVEPOINT s".into(),
+            1 => "ROLLBACK TO s".into(),
+            _ => draw(random),
+        };
+        steps.push((statement, INDEXES.get(random.random_range(0..4))));
+    }
+    steps.push((end.into(), INDEXES.choose(random)));
+
+    let outcome = steps.iter().try_for_each(|(statement, searched)| {
+        sql.run(statement)?;
+        searched.map_or(Ok(()), |index| expect_same_rows(sql, index))
+    });
+    match outcome {
+        Err(error) if is_conflict(&error) => sql.run("ROLLBACK").map(drop),
+        outcome => outcome.with_context(|| format!("{steps:#?}")),
+    }
+}
+
+/// A search at a snapshot from before a rebuild counts too, with 42P01.
+fn is_conflict(error: &anyhow::Error) -> bool {
+    sqlstate(error).is_some_and(|it| CONFLICTS.contains(&it))
+        // PostgreSQL has no code for two replacements of one function.
+        || format!("{:?}", error.root_cause()).contains("tuple concurrently updated")
+}
+
+fn draw_write(random: &mut StdRng) -> String {
+    let id = random.random_range(0..200);
+    let partition = format!("sales{}", id / 100);
+    let table = *["items", "items", "sales", &partition].choose(random).unwrap();
+    if random.random_ratio(1, 5) {
+        return format!("DELETE FROM {table} WHERE id = {id}");
+    }
+    format!(
+        "INSERT INTO {table} VALUES ({id}, 'Oak desk {}', (enum_range(NULL::grade))[{}])
+         ON CONFLICT (id) DO UPDATE SET title = excluded.title, grade = excluded.grade",
+        random.random_range(0..100),
+        random.random_range(1..5),
+    )
+}
+
+fn draw_command(random: &mut StdRng) -> String {
+    let number = random.random_range(2..1000);
+    let index = INDEXES.choose(random).unwrap();
+    let style = ["upper", "lower", "initcap", "reverse"].choose(random).unwrap();
+    let [one, other] = [["a", "b"], ["b", "c"], ["c", "a"]].choose(random).unwrap();
+    let rename = "ALTER TYPE grade RENAME VALUE";
+    let function = |name, body| {
+        format!(
+            "CREATE OR REPLACE FUNCTION {name}(text) RETURNS text IMMUTABLE RETURN {style}({body})"
+        )
+    };
+    match random.random_range(0..18) {
+        0 | 1 => format!(
+            "{rename} '{one}' TO 'x'; {rename} '{other}' TO '{one}'; {rename} 'x' TO '{other}'"
+        ),
+        2 => function("styled", "$1"),
+        3 => function("shown", "styled($1)"),
+        4 | 5 => format!("{VIEW} WHERE id % {} <> 0", 2 + number % 5),
+        6 => "ALTER TYPE place ADD ATTRIBUTE country text".into(),
+        7 => "ALTER TYPE place DROP ATTRIBUTE IF EXISTS country".into(),
+        8 => "ALTER DOMAIN amount ADD CONSTRAINT valid CHECK (VALUE >= 0)".into(),
+        9 => "ALTER DOMAIN amount DROP CONSTRAINT IF EXISTS valid".into(),
+        10 => "ALTER TABLE sales DETACH PARTITION sales1".into(),
+        11 => "ALTER TABLE sales ATTACH PARTITION sales1 FOR VALUES FROM (100) TO (200)".into(),
+        12 => format!("TRUNCATE {}", ["items", "sales", "sales0"][number % 3]),
+        13 => {
+            "ALTER TABLE items ADD lot float8 DEFAULT random(); ALTER TABLE items DROP lot".into()
+        }
+        14 => format!("SELECT snapdex.rebuild_index('{index}')"),
+        15 => format!(
+            "SELECT snapdex.drop_index('{index}'); SELECT snapdex.create_index('{index}', '{BODY}')"
+        ),
+        _ => draw_write(random),
+    }
+}
