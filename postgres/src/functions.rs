@@ -157,7 +157,7 @@ fn hits(
 /// The support function of `search` and `hits`. Its null pointer leaves the plan as it is.
 #[pg_extern]
 fn planning(request: Internal) -> Internal {
-    pg::planned_first_argument(request).inspect(|table| searches::planning(table));
+    pg::PlannedSearch::of(request).inspect(searches::planning);
     Some(pg_sys::Datum::null()).into()
 }
 

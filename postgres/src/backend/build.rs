@@ -30,6 +30,7 @@ use super::index_changes::{BuiltGeneration, Rewind};
 use super::session::BackendSession;
 use super::{announcements, backfill, earlier_writers};
 use crate::catalogue::{self, FeedId, IndexDescriptor, StoredRow};
+use crate::error::too_early;
 use crate::index_projection::IndexProjection;
 use crate::pg::transaction::{self, Isolation};
 use crate::pg::{BuildProgress, PartitionIdentity, Snapshot, Table, Tid};
@@ -87,7 +88,7 @@ impl IndexBuild<'_> {
         let scanned = snapshot.to_pg_snapshot();
         let (backfill, allowance) = connection.call(Call::CompleteBackfill(scanned.clone()))?;
         let rebuilt_at = predecessor.map(|_| scanned.clone());
-        let (rewind, rewind_refusal) = match Difference::find(&heaps, &snapshot, allowance) {
+        let (rewind, rewind_refusal) = match Difference::find(table, &heaps, &snapshot, allowance) {
             Ok(None) => (None, None),
             Ok(Some(it)) => (Some(it.rewind(session, generation, backfill)?), None),
             Err(refusal) => (None, Some(refusal)),
@@ -133,8 +134,10 @@ struct Difference<'a> {
 
 impl<'a> Difference<'a> {
     /// Returns `None` if the transaction has no older snapshot. It fails if the allowance is too
-    /// small, or the index cannot hold a row. The build itself needs neither.
+    /// small, the index cannot hold a row, or that snapshot has a partition that was not scanned. None of
+    /// those stops the build itself.
     fn find(
+        table: &Table,
         heaps: &'a [Heap],
         scanned: &Snapshot,
         mut allowance: RewindAllowance,
@@ -146,6 +149,9 @@ impl<'a> Difference<'a> {
         // With two command ids, the snapshots would differ in the builder's own changes too.
         if own.to_pg_snapshot().covers(&scanned.to_pg_snapshot()) || own.cid() != scanned.cid() {
             return Ok(None);
+        }
+        if PartitionIdentity::read_all(table.id(), &own).keys().any(|it| it.is_being_detached()) {
+            return Err(too_early(&table.name()));
         }
         let mut difference = Difference { own, only_own: Vec::new(), only_scanned: Vec::new() };
         for heap in heaps {

@@ -230,8 +230,8 @@ fn send_rows(index: &IndexDescriptor, partition: Table, direction: Direction) ->
     } else if !with_session(|session| session.transaction.captured_counts.has_all(id)) {
         return Followed::NeedsRebuild;
     }
-    // No snapshot sees a row in it, so none need be refused.
-    if heap.table.pages() == 0 {
+    // No snapshot sees a row in it, so none need be refused, unless an older one can still add rows.
+    if heap.table.pages() == 0 && !id.is_being_detached() {
         return Followed::Yes;
     }
     earlier_writers::wait(std::slice::from_ref(&heap));

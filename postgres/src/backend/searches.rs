@@ -18,7 +18,7 @@ use crate::catalogue;
 use crate::error::{OrRaise, no_index, raise, refuse, stale, too_early};
 use crate::index_projection::{IndexProjection, Unindexable};
 use crate::pg::transaction::{self, Isolation};
-use crate::pg::{self, ImportError, LockMode, Snapshot, Table, TableId};
+use crate::pg::{self, ImportError, LockMode, PlannedSearch, Snapshot, Table, TableId};
 use crate::wire::{Call, NewMapping, Request, SearchTarget, StatementSnapshot};
 use crate::xid::PgSnapshot;
 
@@ -65,10 +65,12 @@ fn explain_staleness(table: &Table, error: Error) -> Error {
 
 /// Locks the table while its search is planned, and so before the statement takes its snapshot. A
 /// search that has to wait for a command such as `TRUNCATE` then sees its outcome, and is not refused.
-pub fn planning(name: &str) {
-    if let Some(id) = TableId::find(name).filter(|id| id.may_select()) {
-        let tables = Table::open(id, LockMode::Read).into_iter().flat_map(|it| it.base_tables());
-        tables.for_each(|table| _ = Table::open(table, LockMode::Read));
+pub fn planning(search: &PlannedSearch) {
+    let id = TableId::find(&search.table_name).filter(|id| id.may_select());
+    let Some(table) = id.and_then(|id| Table::open(id, LockMode::Read)) else { return };
+    for id in [table.id()].into_iter().chain(table.base_tables()) {
+        _ = Table::open(id, LockMode::Read);
+        search.depend_on(id);
     }
 }
 
@@ -252,6 +254,15 @@ fn view(
             "could not search, because this statement has changed a row that a concurrent \
              transaction had just changed; try again, or search in a statement of its own",
         ));
+    }
+    let misplanned = pg::misplanned_tables(snapshot, is_asked).into_iter();
+    if let Some(name) =
+        misplanned.filter(|&it| pg::triggers::are_in_catalogue(it)).find_map(TableId::name)
+    {
+        raise(ErrorKind::NoIndex.because(format!(
+            "could not search, because this statement was planned with other partitions or \
+             constraints of \"{name}\" than its snapshot has; try again"
+        )));
     }
     if session.transaction.index_changes.replaced().next().is_some() {
         refuse!(

@@ -31,6 +31,7 @@ mod logged_changes;
 mod managed_tables;
 pub mod parallel;
 mod partitions;
+mod plan_notes;
 mod planner;
 mod planner_support;
 mod policies;
@@ -78,8 +79,9 @@ pub use self::joint_locks::{lock_each_together, lock_together};
 pub use self::lock_reserve::try_reserve_locks;
 pub use self::logged_changes::LoggedChange;
 pub use self::partitions::{PartitionIdentity, Partitions};
+pub use self::plan_notes::misplanned_tables;
 pub use self::planner::install_planner_hook;
-pub use self::planner_support::planned_first_argument;
+pub use self::planner_support::PlannedSearch;
 pub use self::primary_key_check::{
     KeyCollector, KeyHasher, PrimaryKeyCheck, ScannedKeys, is_only_row_with_key,
 };

@@ -89,6 +89,13 @@ impl TableId {
         parents.pop().map_or(self, TableId::root)
     }
 
+    /// Whether `DETACH CONCURRENTLY` has marked it or a table above it. Older snapshots still take it for
+    /// a partition.
+    pub fn is_being_detached(self) -> bool {
+        // SAFETY: it only reads the catalogues.
+        unsafe { pg_sys::get_rel_relispartition(self.root().oid()) }
+    }
+
     /// Itself, and then its partitions at every level, each after its parent. It takes no locks.
     pub fn with_partitions(self) -> Vec<TableId> {
         let mut all = vec![self];
@@ -126,6 +133,11 @@ impl Table {
         let children = children(self.id(), null_mut()).into_iter();
         children.filter_map(|it| Table::open(it.0, lock)).flat_map(|it| it.heaps(lock)).collect()
     }
+}
+
+/// The partitions that are directly below a table at `snapshot`.
+pub(super) fn own_partitions(table: TableId, snapshot: &Snapshot) -> impl Iterator<Item = TableId> {
+    children(table, snapshot.0).into_iter().map(|(child, _)| child)
 }
 
 /// A table's own partitions in the order in which PostgreSQL locks them, each with the `xmin` of its

@@ -23,8 +23,8 @@ use pgrx::{pg_guard, pg_sys};
 
 use super::triggers::{self, TriggerState};
 use super::{
-    LockMode, Table, TableId, elements, extension, is_moving_rows, shared_memory, transaction,
-    version,
+    LockMode, Table, TableId, elements, extension, is_moving_rows, plan_notes, shared_memory,
+    transaction, version,
 };
 use crate::error::refuse;
 
@@ -36,6 +36,7 @@ thread_local! {
 }
 
 pub fn install_planner_hook() {
+    plan_notes::install_hook();
     // SAFETY: the library is being loaded, and is never unloaded.
     unsafe {
         if NEXT_HOOK.set(pg_sys::get_relation_info_hook).is_ok() {
@@ -136,6 +137,7 @@ unsafe extern "C-unwind" fn on_relation_info(
                 }
             }
         }
+        plan_notes::note_table(&*planner, TableId(table.to_u32()), &*info);
         if let Some(Some(next)) = NEXT_HOOK.get() {
             pg_sys::ffi::pg_guard_ffi_boundary(|| next(planner, table, is_parent, info));
         }

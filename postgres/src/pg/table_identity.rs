@@ -32,7 +32,7 @@ pub(super) const PG_REWRITE: u32 = 2618;
 pub(super) const PG_REWRITE_TABLE_INDEX: u32 = 2693;
 pub(super) const PG_CONSTRAINT: u32 = 2606;
 pub(super) const PG_CONSTRAINT_TYPE_INDEX: u32 = 2666;
-const PG_CONSTRAINT_TABLE_INDEX: u32 = 2665;
+pub(super) const PG_CONSTRAINT_TABLE_INDEX: u32 = 2665;
 
 /// The system catalogues that a catalogue reader reads, directly or to refill a cache, each with the
 /// indexes and TOAST tables that it needs.

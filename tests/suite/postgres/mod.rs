@@ -18,6 +18,7 @@ mod newer_tables;
 mod other_extensions;
 mod parallel_build;
 mod partitions;
+mod plans;
 mod procedures;
 mod random_ddl;
 mod redefinitions;

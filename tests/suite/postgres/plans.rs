@@ -1,0 +1,111 @@
+//! Searches in statements whose plans are older or newer than their snapshots.
+
+use std::thread;
+
+use anyhow::Result;
+use snapdex_tests::{Cluster, Sql};
+
+use super::redefinitions::start;
+use super::{assert_fails, wait_until};
+
+const TOTAL: &str = "SELECT snapdex.search('items', '{}') #>> '{hits,total,value}'";
+const DETACH: &str = "ALTER TABLE items DETACH PARTITION second CONCURRENTLY";
+
+/// The partitions `first` and `second` have 10 and 5 rows, and `empty` has never had any.
+fn with_partitions() -> Result<(Cluster, Sql)> {
+    let cluster = Cluster::options().postgres().start()?;
+    let mut sql = cluster.sql()?;
+    sql.run(
+        "CREATE TABLE items (id int PRIMARY KEY) PARTITION BY RANGE (id);
+         CREATE TABLE first PARTITION OF items FOR VALUES FROM (0) TO (10);
+         CREATE TABLE second PARTITION OF items FOR VALUES FROM (10) TO (20);
+         CREATE TABLE empty PARTITION OF items FOR VALUES FROM (20) TO (30);
+         INSERT INTO items SELECT generate_series(0, 14);
+         SELECT snapdex.create_index('items')",
+    )?;
+    Ok((cluster, sql))
+}
+
+fn both_totals() -> String {
+    format!("SELECT ({TOTAL}) || ' ' || count(*) FROM items")
+}
+
+#[test]
+fn a_search_is_refused_if_its_statement_was_planned_with_other_partitions() -> Result<()> {
+    let (cluster, mut sql) = with_partitions()?;
+    let attach = "ALTER TABLE items ATTACH PARTITION second FOR VALUES FROM (10) TO (20)";
+    for (command, total) in [(DETACH, 10), (attach, 15)] {
+        // The planner waits for this lock after it has listed the partitions.
+        sql.run("BEGIN; REINDEX TABLE first")?;
+        let reader = start(&cluster, &both_totals())?;
+        let command = start(&cluster, command)?;
+        wait_until(&mut cluster.sql()?, &format!("SELECT ({TOTAL}) = '{total}'"))?;
+        sql.run("COMMIT")?;
+        assert_fails(reader.join().unwrap(), "42P01", "planned with other partitions");
+        command.join().unwrap()?;
+        assert_eq!(sql.value(&both_totals())?, format!("{total} {total}"));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_search_is_refused_if_its_snapshot_keeps_a_partition_that_is_being_detached() -> Result<()> {
+    let (cluster, mut sql) = with_partitions()?;
+    for (partition, step) in [
+        ("empty", "INSERT INTO items VALUES (20)"),
+        ("second", "SELECT snapdex.rebuild_index('items')"),
+    ] {
+        sql.run("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE items")?;
+        let detach = start(&cluster, &DETACH.replace("second", partition))?;
+        wait_until(&mut cluster.sql()?, "SELECT bool_or(inhdetachpending) FROM pg_inherits")?;
+        sql.run(step)?;
+        assert_fails(sql.value(&both_totals()), "42P01", "partitions have changed");
+        sql.run("ROLLBACK")?;
+        detach.join().unwrap()?;
+    }
+    assert_eq!(sql.value(&both_totals())?, "10 10");
+    Ok(())
+}
+
+#[test]
+fn a_search_is_refused_if_its_statement_relies_on_a_constraint_that_its_snapshot_lacks()
+-> Result<()> {
+    let (cluster, mut sql) = with_partitions()?;
+    let mut report = cluster.sql()?;
+    sql.run("ALTER TABLE items ADD CHECK (id < 100)")?;
+    report.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")?;
+    sql.run("CREATE TABLE later PARTITION OF items FOR VALUES FROM (30) TO (40)")?;
+    assert_eq!(report.value(&both_totals())?, "15 15");
+
+    report.run("COMMIT; BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")?;
+    sql.run("DELETE FROM items WHERE id < 3; ALTER TABLE first ADD CHECK (id >= 3)")?;
+    assert_eq!(report.value(TOTAL)?, "15");
+    let outcome = report.value(&format!("{} WHERE id < 3", both_totals()));
+    assert_fails(outcome, "42P01", "or constraints");
+    Ok(())
+}
+
+#[test]
+fn a_prepared_search_that_waits_for_a_migration_sees_its_outcome() -> Result<()> {
+    let (cluster, mut sql) = with_partitions()?;
+    let mut reader = cluster.sql()?;
+    sql.run("CREATE TABLE next (id int PRIMARY KEY); SELECT snapdex.create_index('next')")?;
+    reader.run(&format!("EXPLAIN (ANALYZE, VERBOSE) {}", both_totals()))?;
+    let search = reader.prepare(TOTAL)?;
+    for (migration, total) in [
+        ("DROP TABLE second", "10"),
+        ("TRUNCATE items; INSERT INTO items VALUES (1)", "1"),
+        ("DROP TABLE items; ALTER TABLE next RENAME TO items", "0"),
+    ] {
+        reader.query_one(&search, &[])?;
+        sql.run(&format!("BEGIN; {migration}"))?;
+        let row = thread::scope(|scope| -> Result<_> {
+            let answer = scope.spawn(|| reader.query_one(&search, &[]));
+            let waited = wait_until(&mut sql, "SELECT NOT bool_and(granted) FROM pg_locks");
+            sql.run("COMMIT").and(waited)?;
+            Ok(answer.join().unwrap()?)
+        })?;
+        assert_eq!(row.get::<_, &str>(0), total, "{migration}");
+    }
+    Ok(())
+}
