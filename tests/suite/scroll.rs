@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anyhow::{Result, ensure};
 use serde_json::{Value, json};
+use snapdex_protocol::to_database::MAX_PINS;
 use snapdex_tests::{Cluster, Http, Options, Response, wait_for};
 
 use crate::sample_table::{self, assert_prices, at, expect_error, total};
@@ -210,4 +211,26 @@ fn a_pin_never_takes_a_name_with_a_comma_for_two_others() -> Result<()> {
     let http = cluster.http(0);
     assert_eq!(total(&http.post("/_search", &at(&http.pin("a,b")?))?.ok()?), 1);
     expect_error(http.post("/a*b/_search/point_in_time?keep_alive=1m", "")?, 400, "comma")
+}
+
+#[test]
+fn a_scroll_counts_among_the_pins_of_its_own_address() -> Result<()> {
+    let cluster = Cluster::options().nodes(1).postgres().start()?;
+    sample_table::create(&cluster, 0)?;
+    let take_all_pins = || {
+        let http = cluster.http(0);
+        let path = "/shop/_search/point_in_time?keep_alive=1h&timeout=2m";
+        for _ in 0..MAX_PINS {
+            if http.post(path, "")?.text.contains("from this address") {
+                break;
+            }
+        }
+        anyhow::Ok(())
+    };
+    std::thread::scope(|scope| {
+        let clients = [(); 16].map(|()| scope.spawn(take_all_pins));
+        clients.into_iter().try_for_each(|client| client.join().unwrap())
+    })?;
+    let scroll = cluster.http(0).get("/shop/_search?scroll=1h&timeout=2m")?;
+    expect_error(scroll, 429, "from this address")
 }

@@ -1,5 +1,8 @@
 //! Keys with a scope: their rights, their indexes, their filters, and how they end.
 
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
 use anyhow::{Context, Result, ensure};
 use base64::prelude::{BASE64_STANDARD, BASE64_URL_SAFE_NO_PAD, Engine};
 use serde_json::{Value, json};
@@ -315,4 +318,47 @@ fn a_key_ends_when_it_expires_or_is_revoked_and_not_with_the_nodes() -> Result<(
     keys("keys revoke kept")?;
     assert_eq!(verdict(&kept)?, 401);
     Ok(())
+}
+
+#[test]
+fn a_key_that_is_revoked_during_its_request_reads_nothing() -> Result<()> {
+    let cluster = closed_cluster()?;
+    let admin = cluster.http(0);
+    let made = admin.request("PUT", "/_keys/a?timeout=60s", r#"{"indexes": ["shop"]}"#)?.ok()?;
+    let key = made["key"].as_str().context("there is no key")?;
+    let mut streams = Vec::new();
+    // The first of these bypasses the router.
+    for endpoint in ["_search", "_count"] {
+        let mut stream = TcpStream::connect(&cluster.nodes()[0].address)?;
+        write!(
+            stream,
+            "POST /shop/{endpoint} HTTP/1.1\r\nauthorization: Bearer {key}\r\nconnection: close\r\n\
+             expect: 100-continue\r\ncontent-length: 2\r\n\r\n"
+        )?;
+        // The node asks for the body once it has admitted the request.
+        let mut asked = [0; 25];
+        stream.read_exact(&mut asked)?;
+        assert_eq!(&asked, b"HTTP/1.1 100 Continue\r\n\r\n");
+        streams.push(stream);
+    }
+    admin.request("DELETE", "/_keys/a?timeout=60s", "")?.ok()?;
+    for mut stream in streams {
+        stream.write_all(b"{}")?;
+        let response = std::io::read_to_string(stream)?;
+        assert!(response.starts_with("HTTP/1.1 401"), "{response}");
+    }
+    Ok(())
+}
+
+#[test]
+fn only_a_key_that_may_pin_can_keep_a_pin_alive() -> Result<()> {
+    let cluster = closed_cluster()?;
+    let admin = cluster.http(0);
+    let pin = admin.pin("shop")?;
+    let extending = json!({"pit": {"id": pin, "keep_alive": "24h"}}).to_string();
+    let searcher = issue(&admin, "a", json!({"indexes": ["shop"]}))?;
+    searcher.search("shop", &sample_table::at(&pin))?;
+    expect_error(searcher.post("/_search", &extending)?, 403, "pin")?;
+    let pinner = issue(&admin, "b", json!({"indexes": ["shop"], "rights": RIGHTS}))?;
+    pinner.search("shop", &extending).map(drop)
 }

@@ -1,6 +1,7 @@
 //! Who may make which request.
 //!
-//! A request is checked before it waits for a rate limiter, and before its body is read.
+//! A request is checked before it waits for a rate limiter, and before its body is read. A scoped
+//! key is checked again before the response is sent, so it was still good at every snapshot in that.
 //!
 //! A browser sends requests for any page that its user visits, with any password that it remembers.
 //! So requests that come from another site's page are refused, whatever key they have. A site
@@ -77,8 +78,21 @@ pub async fn guard(
         request.headers_mut().remove(header::CONTENT_ENCODING);
     }
     match access.admit(&mut request, right, &node.keys).await {
-        Ok(()) => next.run(request).await,
+        Ok(admission) => admission.confirm(next.run(request).await, &node.keys).await,
         Err(refusal) => refusal.into_response(),
+    }
+}
+
+/// That a request was let in, and by which scoped key, if by any.
+#[must_use]
+pub struct Admission(Option<KeyHash>);
+
+impl Admission {
+    /// The response, unless the key has been revoked or has expired since. A client can delay its
+    /// body, and so its snapshot, for a long time.
+    pub async fn confirm(self, response: Response, keys: &KeyRing) -> Response {
+        let Some(hash) = self.0 else { return response };
+        Box::pin(holder_of(hash, keys)).await.map_or_else(Refusal::into_response, |_| response)
     }
 }
 
@@ -113,11 +127,12 @@ impl AccessControl {
         request: &mut Request<B>,
         needed: Right,
         keys: &KeyRing,
-    ) -> Result<(), Refusal> {
+    ) -> Result<Admission, Refusal> {
         let headers = request.headers();
         self.check_source(headers, needed)?;
         let key = headers.get(header::AUTHORIZATION).map(|it| key_in(it).unwrap_or_default());
-        let caller = match key.as_deref().and_then(KeyHash::of) {
+        let hash = key.as_deref().and_then(KeyHash::of).filter(|_| needed != Right::Public);
+        let caller = match hash {
             _ if needed == Right::Public => Caller::Stranger,
             Some(hash) => Box::pin(holder_of(hash, keys)).await?,
             None => self.holder_of_derived(key.as_deref()),
@@ -134,7 +149,7 @@ impl AccessControl {
             _ => return Err(Refusal::MissingRight(needed)),
         }
         request.extensions_mut().insert(caller);
-        Ok(())
+        Ok(Admission(hash))
     }
 
     fn holder_of_derived(&self, key: Option<&[u8]>) -> Caller {

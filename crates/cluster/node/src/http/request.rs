@@ -37,7 +37,7 @@ pub struct HttpRequest {
     /// The URL's parameters that no handler has taken yet.
     pub parameters: Vec<(String, String)>,
     pub body: String,
-    /// The address that it came from, if the router has served it.
+    /// The address that it came from.
     pub client: Option<IpAddr>,
     caller: Caller,
     pretty: bool,

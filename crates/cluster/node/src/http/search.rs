@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use axum::extract::State;
 use futures::{StreamExt, stream};
 use serde_json::{Map, Value, json};
+use snapdex_protocol::map::KeyRight;
 use snapdex_query::Body;
 use snapdex_query::limits::MAX_RESPONSE_BYTES;
 use snapdex_schema::{ErrorKind, Result};
@@ -29,7 +30,7 @@ pub async fn search(State(node): State<Arc<Node>>, mut call: HttpRequest) -> Han
         Some(keep_alive) => {
             Box::pin(scroll::begin(&node, &call, body, keep_alive, deadline)).await?
         }
-        None => respond(&node, call.selector(), &body, deadline).await?.json,
+        None => respond(&node, &call, call.selector(), &body, deadline).await?.json,
     })
 }
 
@@ -38,7 +39,7 @@ pub async fn count(State(node): State<Arc<Node>>, mut call: HttpRequest) -> Hand
     let mut body = Body::parse(&call.body)?.into_count()?;
     body.set_parameters(&call.parameters)?;
     let deadline = deadline_of(&body, timeout)?;
-    let answered = respond(&node, call.selector(), &body, deadline).await?;
+    let answered = respond(&node, &call, call.selector(), &body, deadline).await?;
     let count = answered.total;
     let shards = all_shards(answered.shards);
     call.reply(json!({"count": count, "_shards": shards}).to_string())
@@ -67,7 +68,7 @@ pub async fn multi_search(State(node): State<Arc<Node>>, mut call: HttpRequest) 
                     header.index.as_deref().filter(|it| !it.is_empty()).or(indexes.names);
                 indexes.ignores_missing = ignores_missing;
                 indexes.allows_none = allows_none;
-                respond(node, indexes, &body, deadline).await
+                respond(node, call, indexes, &body, deadline).await
             };
             match searching.await {
                 Ok(Response { json, .. }) => {
@@ -109,6 +110,7 @@ fn deadline_of(body: &Body, timeout: Option<Duration>) -> Result<Deadline> {
 
 async fn respond(
     node: &Node,
+    call: &HttpRequest,
     indexes: IndexSelector<'_>,
     body: &Body,
     deadline: Deadline,
@@ -128,6 +130,9 @@ async fn respond(
         coordinator.search_together(indexes, &searches, at, now, deadline).await
     };
     let pit = body.pit()?;
+    if pit.as_ref().is_some_and(|pit| pit.keep_alive.is_some()) {
+        call.expect_right(KeyRight::Pin)?;
+    }
     let searching = || node.coordinator.at_snapshot(pit.as_ref(), deadline, search);
     node.searches.run_search(SearchOrigin::Http, body, searching).await
 }

@@ -53,7 +53,7 @@ pub async fn serve(
     let socket = SharedSocket(writer.as_ref());
     let router = TowerToHyperService::new(router);
     let service = service_fn(async |mut request: Request<Incoming>| {
-        if let Some(client) = client.filter(|_| plainly_searched(&request).is_none()) {
+        if let Some(client) = client {
             request.extensions_mut().insert(client);
         }
         state.enter(ConnectionPhase::Serving);
@@ -118,16 +118,16 @@ async fn route(
     let Some(index) = plainly_searched(&request).map(String::from) else {
         return router.call(request).await.into_response();
     };
-    if let Err(refusal) =
-        access.admit(&mut request, Right::Scoped(KeyRight::Search), &node.keys).await
-    {
-        return refusal.into_response();
-    }
+    let admission =
+        match access.admit(&mut request, Right::Scoped(KeyRight::Search), &node.keys).await {
+            Ok(admission) => admission,
+            Err(refusal) => return refusal.into_response(),
+        };
     let reply = match HttpRequest::read(Some(index), request.map(Body::new)).await {
         Ok(call) => search(State(node.clone()), call).await,
         Err(failure) => Err(failure),
     };
-    reply.into_response()
+    admission.confirm(reply.into_response(), &node.keys).await
 }
 
 impl AsRef<[u8]> for UnsentBody {
