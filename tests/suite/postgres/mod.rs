@@ -19,6 +19,7 @@ mod other_extensions;
 mod parallel_build;
 mod partitions;
 mod plans;
+mod policy_types;
 mod procedures;
 mod random_ddl;
 mod redefinitions;

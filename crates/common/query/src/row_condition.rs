@@ -104,14 +104,13 @@ impl TestedColumn<'_> {
         let texts = || values.iter().map(text).collect::<Result<Vec<_>, _>>();
         match self.exact_fields(values).next() {
             _ if values.is_empty() => Ok(any(Vec::new())),
-            Some((field, _)) if field.kind == FieldType::Date => {
+            // A `terms` reads dates in the field's own format, which may not name an instant.
+            Some((field, _)) if field.kind == FieldType::Date && field.options.format.is_some() => {
                 let instants = values.iter().map(|value| range(field, &["gte", "lte"], value));
                 Ok(any(instants.collect::<Result<_, _>>()?))
             }
             Some((field, _)) => Ok(json!({"terms": {&field.name: texts()?}})),
-            None if self.is_whole_key()
-                && !matches!(values[0], Value::Date(_) | Value::Json(_)) =>
-            {
+            None if self.is_whole_key() && values.iter().all(is_spelt_as_a_key) => {
                 Ok(json!({"ids": {"values": texts()?}}))
             }
             None => Err(NOT_HELD),
@@ -123,12 +122,13 @@ impl TestedColumn<'_> {
             return Ok(all(Vec::new()));
         }
         let has_every_value = |(field, kind): &(&Field, ColumnType)| {
-            let is_wordless = field.kind == FieldType::Text && field.options.is_unindexed;
-            let is_json = matches!(kind, ColumnType::Json | ColumnType::Jsonb);
-            !(field.is_multi_valued
-                || field.options.ignore_above.is_some()
-                || is_wordless
-                || is_json)
+            let leaves_none_out = match (field.kind, *kind) {
+                (FieldType::Text, kind) => kind.is_string() && !field.options.is_unindexed,
+                (FieldType::Keyword, kind) => kind.is_string(),
+                (FieldType::Double, kind) => !kind.is_json(),
+                (field_kind, kind) => keeps_every_value(kind, field_kind),
+            };
+            leaves_none_out && !field.is_multi_valued && field.options.ignore_above.is_none()
         };
         let (field, _) =
             self.fields().find(has_every_value).ok_or("no field shows where it is NULL")?;
@@ -157,17 +157,42 @@ impl TestedColumn<'_> {
         let is_rounded =
             |value: &Value| matches!(*value, Value::Double(it) if f64::from(it as f32) != it);
         let are_reals = !values.iter().any(is_rounded);
-        self.fields().filter(move |(field, kind)| match (field.kind, kind) {
-            (_, ColumnType::Citext | ColumnType::Json | ColumnType::Jsonb) => false,
-            (FieldType::Keyword, _) => {
+        let fields = self.fields().filter(|(field, kind)| keeps_every_value(*kind, field.kind));
+        fields.filter(move |(field, _)| match field.kind {
+            FieldType::Keyword => {
                 field.options.normalizer.is_none()
                     && field.options.ignore_above.is_none_or(|limit| longest <= limit as usize)
             }
-            (FieldType::Double, _) => matches!(kind, ColumnType::Double | ColumnType::Real),
-            (FieldType::Float, _) => are_reals,
-            (FieldType::ScaledFloat { .. } | FieldType::Boolean | FieldType::Date, _) => true,
-            (other, _) => other.is_integer(),
+            FieldType::Float => are_reals,
+            _ => true,
         })
+    }
+}
+
+/// The pairs of types in which the field holds each of the column's values, and no two alike.
+fn keeps_every_value(column: ColumnType, field: FieldType) -> bool {
+    use ColumnType::*;
+    matches!(
+        (column, field),
+        (Text | Char | Uuid | Enum | Inet | Cidr, FieldType::Keyword)
+            | (
+                BigInt | Integer | SmallInt,
+                FieldType::Long | FieldType::Integer | FieldType::Short
+            )
+            | (Double | Real, FieldType::Double)
+            | (Real, FieldType::Float)
+            | (Numeric { .. } | WideNumeric, FieldType::ScaledFloat { .. })
+            | (Boolean, FieldType::Boolean)
+            | (Timestamptz | Timestamp | Date, FieldType::Date)
+    )
+}
+
+/// Whether a key that equals this value is sure to have its text as `_id`. A mapping does not say if
+/// its key is a `char(n)`, which ignores spaces at the end.
+fn is_spelt_as_a_key(value: &Value) -> bool {
+    match value {
+        Value::Text(text) => !text.ends_with(' '),
+        _ => matches!(value, Value::Int(_) | Value::Bool(_)),
     }
 }
 
