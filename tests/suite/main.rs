@@ -12,6 +12,7 @@ mod cluster_identity;
 mod command_line;
 mod commit_quorums;
 mod console;
+mod costly_requests;
 mod damage;
 mod diagnosis;
 mod differential;

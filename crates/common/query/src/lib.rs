@@ -48,7 +48,7 @@ pub use explanation::{Explanation, ScoreEvidence, TermEvidence, explain};
 pub use format::{Format, iso_8601};
 pub use json::read_object;
 pub use options::{check_pattern, fits};
-pub use parse::key_filter;
+pub use parse::{ParseStep, key_filter};
 pub use parse_cache::AggregationParseCache;
 pub use pattern::{PatternState, TermPattern};
 pub use request::*;

@@ -49,6 +49,8 @@ pub const MAX_SOURCE_NAMES: usize = 1024;
 pub const MAX_PATTERN_BYTES: usize = 255;
 /// A wildcard, a regular expression, a text in any case, or a word with typos.
 pub const MAX_TERM_PATTERN_CHARS: usize = 1000;
+/// The characters in the classes of a regular expression in any case, each of which is folded by itself.
+pub const MAX_FOLDED_CHARS: usize = 10_000_000;
 /// The automaton of one such pattern.
 pub const MAX_AUTOMATON_BYTES: usize = 1 << 20;
 /// The automata of all the patterns of a request's queries.

@@ -28,6 +28,8 @@ const COLUMNS: [[&str; 2]; 10] = [
     ["store.size", "ss"],
     ["pri.store.size", "pri.store.size"],
 ];
+/// A request may repeat a column, and the table is built in one step.
+const MAX_COLUMNS: usize = 32;
 /// Each is 1,024 of the one before.
 const UNITS: [&str; 6] = ["b", "kb", "mb", "gb", "tb", "pb"];
 
@@ -50,6 +52,9 @@ pub async fn indices(State(node): State<Arc<Node>>, mut call: HttpRequest) -> Ha
     let order = call.take("s");
     call.ignore(&METADATA_PARAMETERS);
     call.expect_no_more()?;
+    if order.iter().chain([&names]).any(|list| list.split(',').count() > MAX_COLUMNS) {
+        Err(invalid(format!("[h] and [s] each take at most {MAX_COLUMNS} columns")))?;
+    }
     let columns = names.split(',').map(|name| Ok((name, column(name)?)));
     let columns = columns.collect::<Result<Vec<_>>>()?;
 

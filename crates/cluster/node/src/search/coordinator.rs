@@ -250,6 +250,7 @@ impl Coordinator {
         let new_name = index.filter(|&it| it != routing.definition.name).map(String::from);
         let request = Arc::new(ParsedIndexRequest::new(
             body,
+            self.bind(body, &routing, now_micros, deadline).await?,
             routing.clone(),
             new_name,
             now_micros,

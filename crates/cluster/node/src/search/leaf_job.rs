@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use snapdex_index::{CatchUpError, ReplicaState};
 use snapdex_protocol::map::IndexRouting;
-use snapdex_query::AggregationParseCache;
+use snapdex_query::{AggregationParseCache, Request};
 use snapdex_runtime::memory::{MemoryBudget, uncharged};
 use snapdex_schema::{Error, ErrorKind, Result};
-use snapdex_search::SearchCaches;
+use snapdex_search::{SearchCaches, YieldCheck};
 use snapdex_segment::View;
 use tokio::time::Instant;
 
@@ -80,7 +80,7 @@ impl LeafJob {
         let (bound, views, saved_matches) = match context {
             Some(context) => (context.request, context.views, Some(context.saved_matches)),
             None => {
-                let bound = source.bind(&shared)?;
+                let bound = source.bind(&shared, &permit)?;
                 let is_restricted = bound.parsed.restriction.is_some();
                 let views = views_at(&states, &request, is_restricted, &shared.memory)?;
                 let views = bound.restrict(views, permit.clone())?;
@@ -111,14 +111,23 @@ impl LeafJob {
 }
 
 impl RequestSource {
-    fn bind(self, shared: &SharedLeafResources) -> Result<Arc<ParsedIndexRequest>> {
+    fn bind(
+        self,
+        shared: &SharedLeafResources,
+        permit: &CorePermit,
+    ) -> Result<Arc<ParsedIndexRequest>> {
         match self {
             RequestSource::Local(request) => Ok(request),
             RequestSource::Remote { body, routing, new_name, now_micros, deadline } => {
                 let body = shared.parse_cache.parse(&body)?;
                 let caches = shared.caches.clone();
-                ParsedIndexRequest::new(&body, routing, new_name, now_micros, deadline, caches)
-                    .map(Arc::new)
+                let mapping = &routing.definition.mapping;
+                let parsed =
+                    Request::parse_checked(&body, mapping, now_micros, &|_| permit.check())?;
+                ParsedIndexRequest::new(
+                    &body, parsed, routing, new_name, now_micros, deadline, caches,
+                )
+                .map(Arc::new)
             }
         }
     }

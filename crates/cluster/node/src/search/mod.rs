@@ -28,6 +28,7 @@ mod leaf_messages;
 mod node_loads;
 #[cfg(test)]
 mod overload_model;
+mod parsing;
 mod plan;
 mod replica_costs;
 mod replica_selection;

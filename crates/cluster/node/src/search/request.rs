@@ -49,13 +49,13 @@ impl AsMut<String> for Response {
 impl ParsedIndexRequest {
     pub fn new(
         body: &Body,
+        mut parsed: Request,
         routing: Arc<IndexRouting>,
         new_name: Option<String>,
         now_micros: i64,
         deadline: Deadline,
         caches: Arc<SearchCaches>,
     ) -> Result<ParsedIndexRequest> {
-        let mut parsed = Request::parse(body, &routing.definition.mapping, now_micros)?;
         parsed.set_index_name(new_name.as_ref().unwrap_or(&routing.definition.name));
         let pit_id = body.pit()?.map(|pit| pit.id);
         Ok(ParsedIndexRequest { parsed, now_micros, deadline, new_name, routing, pit_id, caches })

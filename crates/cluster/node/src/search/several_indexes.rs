@@ -118,9 +118,16 @@ impl Coordinator {
             let in_index =
                 |error: Error| error.kind.because(format!("in [{}], {error}", index.name));
             let caches = self.leaves.local.shared.caches.clone();
-            let request =
-                ParsedIndexRequest::new(body, routing.clone(), None, now_micros, deadline, caches)
-                    .map_err(in_index)?;
+            let parsed = self.bind(body, &routing, now_micros, deadline).await.map_err(in_index)?;
+            let request = ParsedIndexRequest::new(
+                body,
+                parsed,
+                routing.clone(),
+                None,
+                now_micros,
+                deadline,
+                caches,
+            )?;
             types.add(&request.parsed, &aggregated, index)?;
             requests.push((generation, Arc::new(request)));
             // The memory budget is checked only at a wait.

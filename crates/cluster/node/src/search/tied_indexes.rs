@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use snapdex_mvcc::Generation;
 use snapdex_protocol::to_database::SearchSnapshot;
-use snapdex_query::{Body, Request, SortBy};
+use snapdex_query::{Body, SortBy};
 use snapdex_schema::{ErrorKind, Result};
 
 use super::{Coordinator, Deadline, IndexSelector};
@@ -24,7 +24,7 @@ impl Coordinator {
     ) -> Result<()> {
         let (generation, body) = searches[0];
         let first = self.routing(generation, deadline).await?;
-        let sort = Request::parse(body, &first.definition.mapping, now_micros)?.sort;
+        let sort = self.bind(body, &first, now_micros, deadline).await?.sort;
         let Some(place_of_id) = sort.iter().position(|key| matches!(key.by, SortBy::Id)) else {
             return Ok(());
         };

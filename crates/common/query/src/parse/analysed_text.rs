@@ -11,7 +11,7 @@ use super::fuzziness::{ExpansionOptions, Fuzziness};
 use super::pattern_queries;
 use crate::limits::MAX_CLAUSES;
 use crate::options::text;
-use crate::{Bool, Expansion, Query, SpanPath, Spans, SpansKind};
+use crate::{Bool, Expansion, ParseStep, Query, SpanPath, Spans, SpansKind};
 
 /// How a text is searched for, in any field.
 #[derive(Clone, Copy)]
@@ -66,6 +66,7 @@ pub type Places = Vec<(Vec<String>, u32)>;
 
 /// The tokens of a query's text. Each but the first counts as a clause.
 pub fn tokens(context: &ParseContext, analyzer: &Analyzer, text: &str) -> Result<Vec<Token>> {
+    (context.check)(ParseStep::Clause)?;
     context.analysed_bytes.spend(text.len().saturating_mul(analyzer.growth()))?;
     let tokens = analyzer.tokens(&[text], MAX_CLAUSES + 1)?;
     context.clauses.spend(tokens.len().saturating_sub(1))?;

@@ -16,7 +16,7 @@ use crate::limits::{
 use crate::options::{JsonOptions, check_pattern, fits, flag, repeated, text};
 use crate::request::is_far_date;
 use crate::source::leads_into;
-use crate::{Format, Query, Scalar, ValuesSource};
+use crate::{Format, ParseStep, Query, Scalar, TermPattern, ValuesSource};
 
 /// Parses a query below boosts with the given product.
 pub type QueryParser = fn(&ParseContext, &Value, f32) -> Result<Query>;
@@ -25,17 +25,21 @@ pub type QueryParser = fn(&ParseContext, &Value, f32) -> Result<Query>;
 pub struct ParseContext<'a> {
     pub mapping: &'a Mapping,
     pub typed_keys: bool,
+    /// It is called before each step, and stops the parser by failing.
+    pub check: &'a dyn Fn(ParseStep) -> Result<()>,
     /// Whether this is the [filter of a key](super::key_filter).
     pub is_of_key: bool,
     pub clauses: RequestItemLimit,
     pub aggregations: RequestItemLimit,
     /// A `multi_match` copies or analyses its text for each of its fields.
     pub multi_match_bytes: RequestItemLimit,
+    /// A `boosting` parses its `positive` twice.
+    pub boosting_bytes: RequestItemLimit,
     pub analysed_bytes: RequestItemLimit,
     pub field_patterns: RequestItemLimit,
     pub expanded_terms: RequestItemLimit,
     pub neighbours: RequestItemLimit,
-    pub automaton_bytes: RequestItemLimit,
+    automaton_bytes: RequestItemLimit,
     /// Whether the next `function_score` may have a `min_score`.
     pub takes_min_score: Cell<bool>,
     pub now_micros: i64,
@@ -89,11 +93,17 @@ impl RequestItemLimit {
 }
 
 impl<'a> ParseContext<'a> {
-    pub fn new(mapping: &'a Mapping, now_micros: i64, typed_keys: bool) -> Self {
+    pub fn new(
+        mapping: &'a Mapping,
+        now_micros: i64,
+        typed_keys: bool,
+        check: &'a dyn Fn(ParseStep) -> Result<()>,
+    ) -> Self {
         let count_limit = |what, limit| RequestItemLimit { what, limit, used: Cell::new(0) };
         ParseContext {
             mapping,
             typed_keys,
+            check,
             is_of_key: false,
             takes_min_score: Cell::new(false),
             scope: Cell::new(None),
@@ -102,6 +112,10 @@ impl<'a> ParseContext<'a> {
             aggregations: count_limit("aggregations", MAX_AGGREGATIONS),
             multi_match_bytes: count_limit(
                 "bytes of text in [multi_match], counted once for each field",
+                MAX_BODY_BYTES,
+            ),
+            boosting_bytes: count_limit(
+                "bytes in the [positive] of [boosting], doubled by each [boosting] above",
                 MAX_BODY_BYTES,
             ),
             analysed_bytes: count_limit(
@@ -117,6 +131,14 @@ impl<'a> ParseContext<'a> {
             ),
             now_micros,
         }
+    }
+
+    /// Compiles a pattern, within the request's limits.
+    pub fn pattern(&self, compile: impl FnOnce() -> Result<TermPattern>) -> Result<TermPattern> {
+        (self.check)(ParseStep::Pattern)?;
+        let pattern = compile()?;
+        self.automaton_bytes.spend(pattern.size_bytes())?;
+        Ok(pattern)
     }
 
     /// Parses something that is about rows, or about the children at a path.

@@ -12,8 +12,9 @@ use crate::{Query, Range, Scalar};
 
 /// Fails unless the filter suits an index, and each of its clauses has a condition there.
 pub fn check(filter: &Value, mapping: &Mapping, now_micros: i64) -> Result<()> {
-    let context = ParseContext::new(mapping, now_micros, false);
-    super::restriction(&ParseContext { is_of_key: true, ..context }, filter).map(drop)
+    let mut context = ParseContext::new(mapping, now_micros, false, &|_| Ok(()));
+    context.is_of_key = true;
+    super::restriction(&context, filter).map(drop)
 }
 
 /// Refuses a `null` or an empty clause, which needs no mapping to be seen.

@@ -38,15 +38,36 @@ const MEMBERS: &str = "query post_filter size from sort search_after _source agg
     explain profile request_cache rest_total_hits_as_int stats min_score suggest highlight \
     restriction collapse";
 
+/// What the parser is about to do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ParseStep {
+    /// Read one query or text, in a time that is proportional to its size.
+    Clause,
+    /// Compile a pattern, which can take long however short that is.
+    Pattern,
+}
+
 impl Request {
     /// Binds a body to a mapping. Date math counts from `now_micros`.
     pub fn parse(body: &Body, mapping: &Mapping, now_micros: i64) -> Result<Request> {
+        Request::parse_checked(body, mapping, now_micros, &|_| Ok(()))
+    }
+
+    /// The same, but `check` is called before each step, and stops it by failing.
+    pub fn parse_checked(
+        body: &Body,
+        mapping: &Mapping,
+        now_micros: i64,
+        check: &dyn Fn(ParseStep) -> Result<()>,
+    ) -> Result<Request> {
         let options =
             JsonOptions::checked("_search", &body.members, &[MEMBERS, hit_members::OPTIONS])?;
         body.wants_profile()?;
         body.pit()?;
         body.timeout()?;
-        let context = &ParseContext::new(mapping, now_micros, options.flag("typed_keys")?);
+        let typed_keys = options.flag("typed_keys")?;
+        let new_context = || ParseContext::new(mapping, now_micros, typed_keys, check);
+        let context = &new_context();
 
         let (from, size) = body.window()?;
         let sort = hits::sort(context, options.list("sort"), options.get("search_after"))?;
@@ -74,9 +95,7 @@ impl Request {
                 .map(|it| it as f32)
                 .filter(|&it| it > 0.0),
             // It has limits of its own, since the caller may not have written it.
-            restriction: options.read("restriction", |_, it| {
-                restriction(&ParseContext::new(mapping, now_micros, false), it)
-            })?,
+            restriction: options.read("restriction", |_, it| restriction(&new_context(), it))?,
             similarities: similarities.filter(|&(_, it)| it != Default::default()).collect(),
             from,
             size,

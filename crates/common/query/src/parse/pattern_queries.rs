@@ -32,8 +32,8 @@ pub fn parse(context: &ParseContext, kind: &str, body: &Value, boost: f32) -> Re
         "wildcard" => wildcard(context, &field, wildcard_parts(value), any_case)?,
         _ => {
             let flags = RegexpFlags::parse(options.read("flags", text)?.unwrap_or_default())?;
-            let pattern = TermPattern::regexp_with(&field.term(value)?, flags, any_case)?;
-            matching(context, &field, pattern)?
+            let regexp = field.term(value)?;
+            matching(context, &field, || TermPattern::regexp_with(&regexp, flags, any_case))?
         }
     };
     Ok(constant(filter, boosted(options, boost)?))
@@ -63,7 +63,7 @@ pub fn wildcard(
             *text = field.term(text)?;
         }
     }
-    matching(context, field, TermPattern::wildcard(&parts, any_case)?)
+    matching(context, field, || TermPattern::wildcard(&parts, any_case))
 }
 
 /// The rows with a term that starts so.
@@ -79,8 +79,7 @@ pub fn prefix(field: &ResolvedField, start: &str) -> Result<Query> {
 pub fn matching(
     context: &ParseContext,
     field: &ResolvedField,
-    pattern: TermPattern,
+    compile: impl FnOnce() -> Result<TermPattern>,
 ) -> Result<Query> {
-    context.automaton_bytes.spend(pattern.size_bytes())?;
-    Ok(Query::Pattern { field: field.id, pattern })
+    Ok(Query::Pattern { field: field.id, pattern: context.pattern(compile)? })
 }

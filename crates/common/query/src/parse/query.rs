@@ -12,12 +12,13 @@ use crate::json::read_object;
 use crate::limits::MAX_TERMS;
 use crate::options::{JsonOptions, array, finite, flag, list, object, single, text};
 use crate::pattern::WildcardPart;
-use crate::{Bool, Query, Scalar};
+use crate::{Bool, ParseStep, Query, Scalar};
 
 pub use super::clauses::constant;
 
 /// A query below boosts whose product is `boost`.
 pub fn parse(context: &ParseContext, query: &Value, boost: f32) -> Result<Query> {
+    (context.check)(ParseStep::Clause)?;
     context.clauses.spend(1)?;
     let (kind, body) = single("query", query)?;
     let parsed = of_kind(context, kind, body, boost)?;
@@ -142,6 +143,7 @@ fn boosting(context: &ParseContext, body: &Value, boost: f32) -> Result<Query> {
             [(Query::All, boost), (negative, times(1.0, factor)?)],
         ));
     }
+    context.boosting_bytes.spend(options.require("positive")?.to_string().len())?;
     let positive = |factor| -> Result<Bool> {
         let must = vec![parse(context, options.require("positive")?, times(boost, factor)?)?];
         Ok(Bool { must, ..Bool::default() })

@@ -84,9 +84,7 @@ fn value_set(
 ) -> Result<ValueSet> {
     match value {
         Value::String(pattern) if field.is_string() => {
-            let pattern = TermPattern::regexp(pattern)?;
-            context.automaton_bytes.spend(pattern.size_bytes())?;
-            Ok(ValueSet::Pattern(pattern))
+            context.pattern(|| TermPattern::regexp(pattern)).map(ValueSet::Pattern)
         }
         Value::Array(items) => {
             let mut values = Vec::new();

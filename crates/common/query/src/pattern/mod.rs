@@ -81,7 +81,7 @@ impl TermPattern {
 
     pub(crate) fn regexp_with(pattern: &str, flags: RegexpFlags, any_case: bool) -> Result<Self> {
         check_length(pattern)?;
-        Self::compile(pattern, &regexp::translate(pattern, flags)?, any_case)
+        Self::compile(pattern, &regexp::translate(pattern, flags, any_case)?, any_case)
     }
 
     pub(crate) fn wildcard(parts: &[WildcardPart], any_case: bool) -> Result<TermPattern> {

@@ -6,7 +6,7 @@
 use snapdex_schema::Result;
 
 use super::push_literal;
-use crate::limits::MAX_DEPTH;
+use crate::limits::{MAX_DEPTH, MAX_FOLDED_CHARS};
 
 /// Which of Lucene's optional operators are special.
 #[derive(Clone, Copy)]
@@ -45,14 +45,26 @@ impl RegexpFlags {
 }
 
 /// A term must match each of the results. There are several if the pattern has `&`.
-pub(super) fn translate(pattern: &str, flags: RegexpFlags) -> Result<Vec<String>> {
-    let mut translator =
-        Translator { pattern, rest: pattern, flags, regex: String::new(), operands: Vec::new() };
+pub(super) fn translate(pattern: &str, flags: RegexpFlags, any_case: bool) -> Result<Vec<String>> {
+    let mut translator = Translator {
+        pattern,
+        rest: pattern,
+        flags,
+        regex: String::new(),
+        operands: Vec::new(),
+        class_chars: 0,
+    };
     if !pattern.is_empty() {
         translator.alternatives(0)?;
     }
     if !translator.rest.is_empty() {
         refuse!("the regular expression [{pattern}] closes a bracket that is not open");
+    }
+    if any_case && translator.class_chars > MAX_FOLDED_CHARS {
+        refuse!(
+            "with [case_insensitive], the classes of a regular expression pass the limit of \
+             {MAX_FOLDED_CHARS} characters"
+        );
     }
     translator.operands.push(translator.regex);
     Ok(translator.operands)
@@ -65,6 +77,8 @@ struct Translator<'a> {
     regex: String,
     /// What came before each `&`.
     operands: Vec<String>,
+    /// About how many characters the classes list, before any `^` of their own.
+    class_chars: usize,
 }
 
 impl<'a> Translator<'a> {
@@ -128,7 +142,7 @@ impl<'a> Translator<'a> {
                 self.until(')')?;
                 self.regex.push(')');
             }
-            first => self.literal(first)?,
+            first => _ = self.literal(first)?,
         }
         Ok(())
     }
@@ -137,12 +151,16 @@ impl<'a> Translator<'a> {
         let opening = if self.eat('^') { "[^" } else { "[" };
         self.regex.push_str(opening);
         loop {
+            let start = self.regex.len();
             if !self.named_class() {
-                self.next().and_then(|first| self.literal(first))?;
+                let least = self.next().and_then(|first| self.literal(first))?;
                 if self.eat('-') {
                     self.regex.push('-');
-                    self.next().and_then(|first| self.literal(first))?;
+                    let greatest = self.next().and_then(|first| self.literal(first))?;
+                    self.class_chars += (least..=greatest).count();
                 }
+            } else if self.regex[start..].starts_with("[^") {
+                self.class_chars += char::MAX as usize;
             }
             if self.eat(']') {
                 self.regex.push(']');
@@ -166,13 +184,13 @@ impl<'a> Translator<'a> {
         true
     }
 
-    fn literal(&mut self, first: char) -> Result<()> {
+    fn literal(&mut self, first: char) -> Result<char> {
         let character = if first == '\\' { self.next()? } else { first };
         if first == '\\' && character.is_ascii_alphabetic() {
             refuse!("the regular expression [{}] has no class [\\{character}]", self.pattern);
         }
         push_literal(&mut self.regex, character);
-        Ok(())
+        Ok(character)
     }
 
     fn unsupported(&self, operator: char) -> Result<()> {

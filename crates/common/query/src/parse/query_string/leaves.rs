@@ -157,7 +157,7 @@ impl<'a> LeafBuilder<'a> {
 
     pub fn regexp(&self, scope: Scope, pattern: &str) -> Result<Option<Query>> {
         self.in_each_with_terms(scope, "regexp", |target @ Target { field, boost, .. }| {
-            let pattern = TermPattern::regexp(&field.term(&self.normalize(target, pattern)?)?)?;
+            let pattern = || TermPattern::regexp(&field.term(&self.normalize(target, pattern)?)?);
             Ok(constant(pattern_queries::matching(self.context, field, pattern)?, *boost))
         })
     }
