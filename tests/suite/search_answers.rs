@@ -102,3 +102,25 @@ fn a_collapsed_row_is_an_inner_hit_only_in_the_group_of_its_least_value() -> Res
     }
     Ok(())
 }
+
+#[test]
+fn a_json_members_name_means_nothing_to_any_endpoint() -> Result<()> {
+    let value = r#"[{"$serde_json::private::RawValue":"1"},{"$serde_json::private::Number":"2"}]"#;
+    let fields = json!({"extra": {"properties": {"colour": {"type": "keyword"}}}});
+    let cluster = start(Cluster::options(), "extra json", &format!("(1, '{value}')"), fields)?;
+    cluster
+        .sql()?
+        .run("CREATE TABLE t2 (id bigint PRIMARY KEY); SELECT snapdex.create_index('t2')")?;
+    for path in [
+        "/t*/_search",
+        "/t/_doc/1",
+        "/t/_search?scroll=1m",
+        "/t/_search?pretty",
+        "/t/_search?filter_path=**.$serde*",
+        "/t/_search?_source_excludes=extra.colour",
+    ] {
+        let text = cluster.http(0).get(path)?.text;
+        assert!(text.replace([' ', '\n'], "").contains(value), "{path}: {text}");
+    }
+    Ok(())
+}

@@ -5,11 +5,14 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use serde_json::Value as Json;
-use snapdex_schema::{Column, ColumnId, ColumnType, Result, Value, print_decimal};
+use snapdex_schema::{Column, ColumnId, ColumnType, Result, Value, json, print_decimal};
 
 use crate::iso_8601;
 use crate::limits::MAX_SOURCE_NAMES;
 use crate::options::{check_pattern, fits, text};
+
+/// What is nested more deeply is not taken apart, but shown whole.
+const MAX_FILTERED_DEPTH: usize = 128;
 
 /// One column of a hit's `_source`.
 #[derive(Clone, Debug, Hash)]
@@ -72,9 +75,7 @@ impl SourceColumn {
         is_inside_included: bool,
     ) -> Option<Cow<'a, str>> {
         let Some(filter) = &self.filter else { return Some(json.into()) };
-        // What is nested too deeply to be taken apart is shown whole.
-        let Ok(mut value) = serde_json::from_str::<Json>(json) else { return Some(json.into()) };
-        filter.retain(name, &mut value, is_inside_included).then(|| value.to_string().into())
+        filter.wanted(name, json.trim(), is_inside_included, 0)
     }
 }
 
@@ -114,23 +115,32 @@ impl SourceFilter {
         self.excludes.iter().any(|pattern| fits(pattern, path))
     }
 
-    /// Removes what is not wanted from the value at `path`, and says whether the value is wanted.
-    fn retain(&self, path: &str, value: &mut Json, is_inside_included: bool) -> bool {
+    /// What is wanted of the value at `path`, which is `depth` levels into its column.
+    fn wanted<'a>(
+        &self,
+        path: &str,
+        value: &'a str,
+        is_inside_included: bool,
+        depth: usize,
+    ) -> Option<Cow<'a, str>> {
         if self.excludes(path) {
-            return false;
+            return None;
         }
         let is_included = is_inside_included || self.includes(path);
-        match value {
-            Json::Object(members) => {
-                members.retain(|name, it| self.retain(&format!("{path}.{name}"), it, is_included));
-                is_included || !members.is_empty()
-            }
-            Json::Array(elements) => {
-                elements.retain_mut(|it| self.retain(path, it, is_included));
-                is_included || !elements.is_empty()
-            }
-            _ => is_included,
+        if !value.starts_with(['{', '[']) {
+            return is_included.then_some(value.into());
         }
+        if depth == MAX_FILTERED_DEPTH {
+            return Some(value.into());
+        }
+        let wanted = |path: &str, child| self.wanted(path, child, is_included, depth + 1);
+        let kept = Vec::from_iter(json::children(value).filter_map(|(name, child)| {
+            let Some(name) = name else { return wanted(path, child) };
+            let path = format!("{path}.{}", json::scalar_text(name).unwrap_or_default());
+            Some(format!("{name}:{}", wanted(&path, child)?).into())
+        }));
+        (is_included || !kept.is_empty())
+            .then(|| [&value[..1], &kept.join(","), &value[value.len() - 1..]].concat().into())
     }
 }
 

@@ -60,7 +60,7 @@ impl<'a> Document<'a> {
     /// The row itself has the values of all its children in those fields.
     pub fn children(&self, path: NestedId) -> impl Iterator<Item = Document<'a>> {
         self.children_json(path).into_iter().map(move |json| Document {
-            child: Some((path, serde_json::from_str(json).unwrap_or_default())),
+            child: Some((path, json::object(json))),
             ..Document::new(self.mapping, self.row)
         })
     }
@@ -356,6 +356,12 @@ mod tests {
         assert_eq!(at("a.b", FieldType::Keyword, json).0, ["true", "x", "y", "1.50"]);
         assert!(at("a.c", FieldType::Keyword, json).0.is_empty());
         assert_eq!(at("a", FieldType::Keyword, r#"{"a": "old", "a": "\"new"}"#).0, ["\"new"]);
+    }
+
+    #[test]
+    fn no_name_of_a_member_hides_the_others() {
+        let json = r#"{"$serde_json::private::RawValue": "1", "\ud800": 2, "a": "x"}"#;
+        assert_eq!(at("a", FieldType::Keyword, json).0, ["x"]);
     }
 
     #[test]

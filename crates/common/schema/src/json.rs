@@ -1,30 +1,63 @@
-//! Finds the values at a path in JSON text, without building a tree.
+//! Takes JSON text apart, without building a tree. The text must be valid.
 //!
-//! A number keeps all its digits, and no depth of nesting can overflow the stack.
+//! A number keeps all its digits, and no depth of nesting can overflow the stack. A row's JSON must
+//! be read here, because `serde_json`'s `Value` and `RawValue` give a meaning to some members' names.
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
-use serde_json::value::RawValue;
+use serde::de::IgnoredAny;
 
 /// An object's members. Of several with one name the last counts, as in PostgreSQL.
-pub(crate) type Members<'a> = BTreeMap<String, &'a RawValue>;
+pub(crate) type Members<'a> = BTreeMap<Cow<'a, str>, &'a str>;
+
+/// The values in a text, with nothing but white space and `separators` between them.
+fn values<'a>(mut rest: &'a str, separators: &'static str) -> impl Iterator<Item = &'a str> {
+    std::iter::from_fn(move || {
+        rest =
+            rest.trim_start_matches(|it: char| it.is_ascii_whitespace() || separators.contains(it));
+        let mut values = serde_json::Deserializer::from_str(rest).into_iter::<IgnoredAny>();
+        values.next()?.ok()?;
+        let value;
+        (value, rest) = rest.split_at(values.byte_offset());
+        Some(value)
+    })
+}
 
 /// The value itself, or the elements of an array and of all the arrays inside it.
 pub(crate) fn elements(json: &str) -> impl Iterator<Item = &str> {
-    let mut rest = json;
-    std::iter::from_fn(move || {
-        rest = rest.trim_start_matches(['[', ']', ',', ' ', '\t', '\n', '\r']);
-        let mut values = serde_json::Deserializer::from_str(rest).into_iter::<&RawValue>();
-        let element = values.next()?.ok()?.get();
-        rest = &rest[values.byte_offset()..];
-        Some(element)
-    })
+    values(json, "[],")
+}
+
+/// The items of an array. Anything else has none.
+pub fn items(json: &str) -> impl Iterator<Item = &str> {
+    values(json.trim_start().strip_prefix('[').unwrap_or_default(), ",")
+}
+
+/// The name, as a JSON string, and the value of each member of an object. Anything else has none.
+pub fn members(json: &str) -> impl Iterator<Item = (&str, &str)> {
+    let mut values = values(json.trim_start().strip_prefix('{').unwrap_or_default(), ":,");
+    std::iter::from_fn(move || values.next().zip(values.next()))
+}
+
+/// The value of an object's first member with this name.
+pub fn member<'a>(json: &'a str, name: &str) -> Option<&'a str> {
+    members(json).find(|it| scalar_text(it.0).as_deref() == Some(name)).map(|it| it.1)
+}
+
+/// The [`members`] of an object, or the [`items`] of an array, which have no names.
+pub fn children(json: &str) -> impl Iterator<Item = (Option<&str>, &str)> {
+    members(json).map(|(name, value)| (Some(name), value)).chain(items(json).map(|it| (None, it)))
+}
+
+/// The members of an object, by name.
+pub(crate) fn object(json: &str) -> Members<'_> {
+    members(json).filter_map(|(name, value)| Some((scalar_text(name)?, value))).collect()
 }
 
 /// The members of each object among the [`elements`].
 pub(crate) fn objects(json: &str) -> Vec<Members<'_>> {
-    elements(json).filter_map(|element| serde_json::from_str(element).ok()).collect()
+    elements(json).filter(|element| element.starts_with('{')).map(object).collect()
 }
 
 /// Visits the values at a path. As in OpenSearch, `a.b` is found both in `{"a": {"b": 1}}` and
@@ -32,18 +65,18 @@ pub(crate) fn objects(json: &str) -> Vec<Members<'_>> {
 pub(crate) fn visit<'a>(parents: &[Members<'a>], path: &str, each: &mut impl FnMut(&'a str)) {
     for members in parents {
         if let Some(value) = members.get(path) {
-            each(value.get());
+            each(value);
         }
         for (dot, _) in path.match_indices('.') {
             if let Some(inner) = members.get(&path[..dot]) {
-                visit(&objects(inner.get()), &path[dot + 1..], each);
+                visit(&objects(inner), &path[dot + 1..], each);
             }
         }
     }
 }
 
 /// The contents of a string, or the text of a number or a boolean.
-pub(crate) fn scalar_text(element: &str) -> Option<Cow<'_, str>> {
+pub fn scalar_text(element: &str) -> Option<Cow<'_, str>> {
     match element.as_bytes().first()? {
         b'"' if !element.contains('\\') => element.get(1..element.len() - 1).map(Cow::Borrowed),
         b'"' => serde_json::from_str::<String>(element).ok().map(Cow::Owned),

@@ -21,7 +21,7 @@ mod field_analysis;
 pub mod format7;
 mod geo_point;
 pub mod joins;
-mod json;
+pub mod json;
 mod key;
 mod mapping;
 mod nested;

@@ -15,7 +15,7 @@ pub struct PrintedRow<'a> {
 impl<'a> PrintedRow<'a> {
     /// `json` is an object with a member for each column. Anything else has no values.
     pub fn new(mapping: &'a Mapping, json: &'a str) -> Self {
-        PrintedRow { mapping, columns: serde_json::from_str(json).unwrap_or_default() }
+        PrintedRow { mapping, columns: json::object(json) }
     }
 
     /// The values of a field that is not a string, in order.
@@ -38,9 +38,9 @@ impl<'a> PrintedRow<'a> {
     /// Visits the JSON values that a field reads.
     fn visit(&self, id: FieldId, mut each: impl FnMut(&'a str)) {
         for Origin { column, path } in &self.mapping.field(id).origins {
-            match self.columns.get(&self.mapping.column(*column).name) {
-                Some(value) if path.is_empty() => each(value.get()),
-                Some(value) => json::visit(&json::objects(value.get()), path, &mut each),
+            match self.columns.get(self.mapping.column(*column).name.as_str()) {
+                Some(value) if path.is_empty() => each(value),
+                Some(value) => json::visit(&json::objects(value), path, &mut each),
                 None => {}
             }
         }

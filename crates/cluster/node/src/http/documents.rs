@@ -8,12 +8,12 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use indexmap::IndexMap;
 use serde::Deserialize;
-use serde_json::value::RawValue;
 use serde_json::{Value, json};
 use snapdex_mvcc::Generation;
 use snapdex_protocol::to_database::SearchSnapshot;
 use snapdex_query::Body;
 use snapdex_query::limits::{MAX_RESPONSE_BYTES, MAX_RESULT_WINDOW, response_too_large};
+use snapdex_schema::json::{member, scalar_text};
 use snapdex_schema::{ErrorKind, Result};
 
 use super::request::{HandlerResult, HttpRequest, error_object, invalid};
@@ -53,18 +53,10 @@ struct WantedRow {
     _version_type: Value,
 }
 
-#[derive(Deserialize)]
-struct WithHits<T> {
-    hits: T,
-}
-
-#[derive(Deserialize)]
+/// The JSON text of what a row shows.
 struct Hit {
-    #[serde(rename = "_id")]
-    id: String,
-    #[serde(rename = "_source")]
-    source: Option<Box<RawValue>>,
-    fields: Option<Box<RawValue>>,
+    source: Option<String>,
+    fields: Option<String>,
 }
 
 /// What is known of one wanted row. It is an error if there is no such index.
@@ -99,7 +91,7 @@ pub async fn document(State(node): State<Arc<Node>>, mut call: HttpRequest) -> H
 pub async fn source(State(node): State<Arc<Node>>, mut call: HttpRequest) -> HandlerResult {
     let Lookup { index, id, hit } = RowReader::new(&node, &mut call)?.row_in_path().await?;
     if let Some(source) = hit?.as_ref().and_then(|hit| hit.source.as_ref()) {
-        return call.reply(source.get());
+        return call.reply(source);
     }
     let reason = format!("[{index}] has no [_source] for the id [{id}]");
     let error = error_object("resource_not_found_exception", &reason);
@@ -229,10 +221,15 @@ impl<'a> RowReader<'a> {
             now_micros(),
             self.deadline,
         );
-        let page: WithHits<WithHits<Vec<Hit>>> = serde_json::from_str(&searching.await?.json)
-            .map_err(|_| invalid("[stored_fields] cannot be [_none_] here"))?;
-        let hits = page.hits.hits.into_iter().map(|hit| (hit.id.clone(), Arc::new(hit)));
-        let hits: HashMap<_, _> = hits.collect();
+        let response = searching.await?;
+        let mut hits = HashMap::new();
+        for hit in response.hits()? {
+            let id = member(hit, "_id").and_then(scalar_text);
+            let id = id.ok_or_else(|| invalid("[stored_fields] cannot be [_none_] here"))?;
+            let [source, fields] =
+                ["_source", "fields"].map(|name| member(hit, name).map(String::from));
+            hits.insert(id.into_owned(), Arc::new(Hit { source, fields }));
+        }
         Ok(ids.iter().map(|id| hits.get(id.as_ref()?).cloned()).collect())
     }
 }
@@ -242,7 +239,7 @@ impl Lookup {
         let names = format!(r#""_index":{},"_id":{}"#, json!(self.index), json!(self.id));
         match &self.hit {
             Ok(Some(hit)) => {
-                let member = |name, value: &Option<Box<RawValue>>| {
+                let member = |name, value: &Option<String>| {
                     value.as_ref().map_or(String::new(), |value| format!(r#","{name}":{value}"#))
                 };
                 let source = member("_source", &hit.source);

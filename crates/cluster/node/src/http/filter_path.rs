@@ -2,19 +2,32 @@
 //!
 //! The response is walked as text, since a tree of it would take many times its size.
 
-use indexmap::IndexMap;
-use serde_json::value::RawValue;
 use snapdex_query::fits;
 use snapdex_query::limits::MAX_DEPTH;
+use snapdex_schema::json::{children, scalar_text};
 use snapdex_schema::{ErrorKind, Result};
 
+use crate::search::Deadline;
+
+/// After reading or comparing about this many bytes, filtering lets other requests run.
+const BYTES_PER_WAIT: usize = 1 << 18;
 const MAX_BYTES: usize = 4096;
 
 /// Paths such as `hits.hits._id`, `**.key` and `-took`, joined by commas.
+#[derive(Clone)]
 pub struct FilterPath(String);
 
 /// What is left of each path that has matched so far.
 struct OpenPaths<'a>(Vec<&'a [&'a str]>);
+
+/// One pass over a response.
+struct Filtering {
+    /// Whether the paths say what to keep, or what to leave out.
+    are_wanted: bool,
+    kept: String,
+    deadline: Deadline,
+    bytes_since_wait: usize,
+}
 
 impl FilterPath {
     pub fn new(paths: String) -> Result<FilterPath> {
@@ -26,84 +39,80 @@ impl FilterPath {
     }
 
     /// What the paths leave of a JSON object or array.
-    pub fn apply(&self, json: &str) -> Result<String> {
+    pub async fn apply(&self, mut json: String, deadline: Deadline) -> Result<String> {
         // `\.` is a dot within a name.
         let escaped = self.0.replace("\\.", "\0");
         let paths = escaped.split(',').map(str::trim).filter(|path| !path.is_empty());
         let (excludes, includes): (Vec<_>, Vec<_>) = paths.partition(|path| path.starts_with('-'));
         let excludes = excludes.iter().map(|path| &path[1..]).collect();
-        let mut json = json.to_owned();
         for (paths, are_wanted) in [(excludes, false), (includes, true)] {
             if !paths.is_empty() && !json.is_empty() {
-                json = filter(&json, &paths, are_wanted)?;
+                let pass =
+                    Filtering { are_wanted, kept: String::new(), deadline, bytes_since_wait: 0 };
+                json = pass.run(&json, &paths).await?;
             }
         }
         Ok(if json.is_empty() { "{}".into() } else { json })
     }
 }
 
-fn filter(json: &str, paths: &[&str], are_wanted: bool) -> Result<String> {
-    let split = |path: &&str| Vec::from_iter(path.split('.').map(|name| name.replace('\0', ".")));
-    let paths: Vec<_> = paths.iter().map(split).collect();
-    let paths: Vec<Vec<_>> =
-        paths.iter().map(|it| it.iter().map(String::as_str).collect()).collect();
-    let mut kept = String::new();
-    copy(json, &OpenPaths(paths.iter().map(Vec::as_slice).collect()), are_wanted, 0, &mut kept)?;
-    Ok(kept)
-}
+impl Filtering {
+    async fn run(mut self, json: &str, paths: &[&str]) -> Result<String> {
+        let split =
+            |path: &&str| Vec::from_iter(path.split('.').map(|name| name.replace('\0', ".")));
+        let paths: Vec<_> = paths.iter().map(split).collect();
+        let paths: Vec<Vec<_>> =
+            paths.iter().map(|it| it.iter().map(String::as_str).collect()).collect();
+        let paths = OpenPaths(paths.iter().map(Vec::as_slice).collect());
+        self.copy(json, &paths, 0).await?;
+        Ok(self.kept)
+    }
 
-/// Appends what is wanted of a value that no path ends at, and says whether that was anything.
-fn copy(
-    json: &str,
-    paths: &OpenPaths,
-    are_wanted: bool,
-    depth: usize,
-    kept: &mut String,
-) -> Result<bool> {
-    const VALID: &str = "a response is JSON";
-    if depth > MAX_DEPTH {
-        let reason = format!("[filter_path] cannot look more than {MAX_DEPTH} levels deep");
-        return Err(ErrorKind::Invalid.because(reason));
+    /// Appends what is wanted of a value that no path ends at, and says whether that was anything.
+    async fn copy(&mut self, json: &str, paths: &OpenPaths<'_>, depth: usize) -> Result<bool> {
+        if depth > MAX_DEPTH {
+            let reason = format!("[filter_path] cannot look more than {MAX_DEPTH} levels deep");
+            return Err(ErrorKind::Invalid.because(reason));
+        }
+        if paths.0.is_empty() || !json.starts_with(['{', '[']) {
+            return Ok(self.keep_if(!self.are_wanted, json));
+        }
+        let start = self.kept.len();
+        for (name, value) in children(json) {
+            self.spend(value.len() + paths.0.len() * name.map_or(0, str::len)).await?;
+            let before = self.kept.len();
+            self.kept.push_str(if before == start { &json[..1] } else { "," });
+            self.kept.extend(name.into_iter().flat_map(|name| [name, ":"]));
+            let inside = name.map(|name| paths.enter(&scalar_text(name).unwrap_or_default()));
+            let is_kept = if inside.as_ref().is_some_and(OpenPaths::has_ended) {
+                self.keep_if(self.are_wanted, value)
+            } else {
+                Box::pin(self.copy(value, inside.as_ref().unwrap_or(paths), depth + 1)).await?
+            };
+            if !is_kept {
+                self.kept.truncate(before);
+            }
+        }
+        Ok(self.keep_if(self.kept.len() > start, &json[json.len() - 1..]))
     }
-    let (items, close): (Vec<(Option<String>, &RawValue)>, _) = match json.as_bytes()[0] {
-        b'{' if !paths.0.is_empty() => {
-            // Of the JSON that PostgreSQL takes, only a name with half a surrogate pair fails.
-            let members: IndexMap<String, &RawValue> =
-                serde_json::from_str(json).map_err(|it| {
-                    ErrorKind::Invalid.because(format!("[filter_path] cannot read a name: {it}"))
-                })?;
-            (members.into_iter().map(|(name, value)| (Some(name), value)).collect(), '}')
-        }
-        b'[' if !paths.0.is_empty() => {
-            let elements: Vec<&RawValue> = serde_json::from_str(json).expect(VALID);
-            (elements.into_iter().map(|value| (None, value)).collect(), ']')
-        }
-        _ => {
-            kept.push_str(if are_wanted { "" } else { json });
-            return Ok(!are_wanted);
-        }
-    };
-    let start = kept.len();
-    for (name, value) in items {
-        let before = kept.len();
-        kept.push_str(if before == start { &json[..1] } else { "," });
-        let inside = name.as_ref().map(|name| paths.enter(name));
-        if let Some(name) = name {
-            kept.push_str(&format!("{}:", serde_json::Value::from(name)));
-        }
-        let is_kept = if inside.as_ref().is_some_and(OpenPaths::has_ended) {
-            kept.push_str(if are_wanted { value.get() } else { "" });
-            are_wanted
-        } else {
-            copy(value.get(), inside.as_ref().unwrap_or(paths), are_wanted, depth + 1, kept)?
-        };
-        if !is_kept {
-            kept.truncate(before);
-        }
+
+    fn keep_if(&mut self, is_kept: bool, text: &str) -> bool {
+        self.kept.extend(is_kept.then_some(text));
+        is_kept
     }
-    let has_items = kept.len() > start;
-    kept.extend(has_items.then_some(close));
-    Ok(has_items)
+
+    /// Only at a wait is the memory budget checked, or a request stopped whose client has left.
+    async fn spend(&mut self, bytes: usize) -> Result<()> {
+        self.bytes_since_wait += bytes;
+        if self.bytes_since_wait >= BYTES_PER_WAIT {
+            self.bytes_since_wait = 0;
+            if self.deadline.has_passed() {
+                return Err(self.deadline.missed("[filter_path] could not be applied"));
+            }
+            tokio::task::yield_now().await;
+        }
+        Ok(())
+    }
 }
 
 impl OpenPaths<'_> {
@@ -130,10 +139,24 @@ impl OpenPaths<'_> {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
 
     fn filtered(paths: &str, json: &str) -> Result<String> {
-        FilterPath::new(paths.into())?.apply(json)
+        within(Duration::MAX, paths, json)
+    }
+
+    #[tokio::main(flavor = "current_thread")]
+    async fn within(timeout: Duration, paths: &str, json: &str) -> Result<String> {
+        FilterPath::new(paths.into())?.apply(json.into(), Deadline::after(Some(timeout))).await
+    }
+
+    #[test]
+    fn many_paths_are_stopped_at_the_deadline() {
+        let json = format!("[{}]", [r#"{"name":1}"#; 1000].join(","));
+        let late = within(Duration::ZERO, &["**.*z*"; 500].join(","), &json);
+        assert_eq!(late.unwrap_err().kind, ErrorKind::Unavailable);
     }
 
     #[test]

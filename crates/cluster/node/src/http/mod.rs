@@ -22,6 +22,7 @@ mod rights;
 mod scroll;
 mod search;
 mod service;
+mod shaping;
 mod shared_socket;
 mod tasks;
 mod tls;

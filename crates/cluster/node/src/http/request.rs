@@ -20,11 +20,10 @@ use tokio::time::timeout;
 
 use super::connections::TRANSFER_TIMEOUT;
 use super::filter_path::FilterPath;
-use crate::search::IndexSelector;
+use super::shaping::Shape;
+use crate::search::{Deadline, IndexSelector};
 
 const MAX_DISCARDED_BYTES: usize = 256 << 20;
-/// `?pretty` is ignored for a larger response. It parses the response, at many times its size.
-const MAX_PRETTY_BYTES: usize = 2 << 20;
 const MAX_SPARE_BYTES: usize = 64 << 10;
 
 /// A request, read whole.
@@ -40,8 +39,7 @@ pub struct HttpRequest {
     /// The address that it came from.
     pub client: Option<IpAddr>,
     caller: Caller,
-    pretty: bool,
-    filter_path: Option<FilterPath>,
+    shape: Shape,
 }
 
 /// What a request says to do about names that stand for no index. See [`IndexSelector`].
@@ -92,7 +90,7 @@ impl HttpRequest {
         })??;
         let body = String::from_utf8(body)
             .map_err(|error| invalid(format!("the body is not UTF-8: {error}")))?;
-        let pretty = take(&mut parameters, "pretty").is_some_and(|value| value != "false");
+        let is_pretty = take(&mut parameters, "pretty").is_some_and(|value| value != "false");
         let filter_path = take(&mut parameters, "filter_path").map(FilterPath::new).transpose()?;
         let index_options = IndexOptions::DEFAULT.changed_by(&mut parameters)?;
         parameters.retain(|(name, _)| name != "human" && name != "error_trace");
@@ -104,8 +102,7 @@ impl HttpRequest {
             body,
             client,
             caller,
-            pretty,
-            filter_path,
+            shape: Shape { is_pretty, filter_path, deadline: None },
         })
     }
 
@@ -178,17 +175,17 @@ impl HttpRequest {
 
     /// A response in the form that the request asks for.
     pub fn reply_with(&self, status: StatusCode, body: impl Into<String>) -> HandlerResult {
-        let mut body = body.into();
-        if let Some(filter_path) = &self.filter_path {
-            body = filter_path.apply(&body)?;
+        let mut response = json(status, body.into());
+        if self.shape.is_pretty || self.shape.filter_path.is_some() {
+            response.extensions_mut().insert(self.shape.clone());
         }
-        if self.pretty
-            && body.len() <= MAX_PRETTY_BYTES
-            && let Ok(value) = serde_json::from_str::<serde_json::Value>(&body)
-        {
-            body = format!("{value:#}\n");
-        }
-        Ok(json(status, body))
+        Ok(response)
+    }
+
+    /// A successful response, which must have been given that form by the deadline.
+    pub fn reply_by(mut self, deadline: Deadline, body: String) -> HandlerResult {
+        self.shape.deadline = Some(deadline);
+        self.reply(body)
     }
 }
 
@@ -262,6 +259,11 @@ impl From<Error> for HttpError {
 }
 
 impl HttpError {
+    /// The status of the response.
+    pub fn status(&self) -> StatusCode {
+        StatusCode::from_u16(self.0.kind.status()).unwrap_or(StatusCode::INTERNAL_SERVER_ERROR)
+    }
+
     /// The body of the response.
     pub fn to_json(&self) -> String {
         error_json(self.0.kind.name(), &self.0.reason, self.0.kind.status())
@@ -270,8 +272,7 @@ impl HttpError {
 
 impl IntoResponse for HttpError {
     fn into_response(self) -> Response {
-        let status = StatusCode::from_u16(self.0.kind.status());
-        json(status.unwrap_or(StatusCode::INTERNAL_SERVER_ERROR), self.to_json())
+        json(self.status(), self.to_json())
     }
 }
 

@@ -16,18 +16,18 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use serde::Deserialize;
 use serde_json::json;
-use serde_json::value::RawValue;
 use snapdex_protocol::map::{KeyRight, ScopedKey};
 use snapdex_protocol::to_database::MAX_PINS;
 use snapdex_query::limits::MAX_BODY_BYTES;
 use snapdex_query::{Body, PointInTime, ScrollId, ScrollIdKind, parse_duration};
+use snapdex_schema::json::{items, member, scalar_text};
 use snapdex_schema::{ErrorKind, Result};
 
 use super::pins::{NewPin, OneOrMany, abandon_pin, open_pin};
 use super::request::{HandlerResult, HttpRequest, invalid};
 use crate::diagnosis::SearchOrigin;
 use crate::node::Node;
-use crate::search::{Deadline, IndexSelector, Response, now_micros};
+use crate::search::{Deadline, IndexSelector, Response, malformed_page, now_micros};
 
 /// The id must fit the body of the next request.
 const MAX_ID_BYTES: usize = MAX_BODY_BYTES - 1024;
@@ -104,7 +104,7 @@ pub async fn next_page(State(node): State<Arc<Node>>, mut call: HttpRequest) -> 
              [_scroll_id] of the latest page",
         ))?;
     }
-    call.reply(json)
+    call.reply_by(deadline, json)
 }
 
 pub async fn clear(State(node): State<Arc<Node>>, mut call: HttpRequest) -> HandlerResult {
@@ -156,7 +156,7 @@ async fn page(
     };
     let searching = || node.coordinator.at_snapshot(Some(&pit), deadline, search);
     let response = node.searches.run_search(SearchOrigin::Http, body, searching).await?;
-    let pieces = advance(scroll, &response.json)?;
+    let pieces = advance(scroll, &response)?;
     let id = scroll.encode();
     if id.len() > MAX_ID_BYTES {
         return Err(invalid(format!(
@@ -169,36 +169,24 @@ async fn page(
 
 /// Moves past the hits of a response. Returns the pieces of it that follow its opening brace,
 /// without the sort values that the client did not ask for.
-fn advance<'a>(scroll: &mut ScrollId, json: &'a str) -> Result<Vec<&'a str>> {
-    #[derive(Deserialize)]
-    struct WithHits<T> {
-        hits: T,
-    }
-    #[derive(Deserialize)]
-    struct Hit<'a> {
-        #[serde(rename = "_index")]
-        index: String,
-        #[serde(borrow)]
-        sort: &'a RawValue,
-    }
-    let malformed = || ErrorKind::Unavailable.because("a node sent a malformed page");
-    let page: WithHits<WithHits<Vec<Hit>>> = serde_json::from_str(json).map_err(|_| malformed())?;
+fn advance<'a>(scroll: &mut ScrollId, response: &'a Response) -> Result<Vec<&'a str>> {
+    let json = &response.json;
     let offset = |part: &str| part.as_ptr().addr() - json.as_ptr().addr();
     let mut pieces = Vec::new();
     let mut copied = "{".len();
-    for Hit { index, sort } in page.hits.hits {
-        let sort = sort.get();
+    for hit in response.hits()? {
+        let index = member(hit, "_index").and_then(scalar_text).ok_or_else(malformed_page)?;
+        let sort = member(hit, "sort").ok_or_else(malformed_page)?;
         let end = offset(sort) + sort.len();
         let hidden = if scroll.has_own_sort {
-            let values: Vec<&RawValue> = serde_json::from_str(sort).map_err(|_| malformed())?;
-            offset(values.last().ok_or_else(malformed)?.get()) - ",".len()..end - "]".len()
+            offset(items(sort).last().ok_or_else(malformed_page)?) - ",".len()..end - "]".len()
         } else {
             offset(sort) - r#","sort":"#.len()..end
         };
         pieces.push(&json[copied..hidden.start]);
         copied = hidden.end;
-        let place = scroll.places.binary_search_by_key(&&index, |(name, _)| name);
-        scroll.places[place.map_err(|_| malformed())?].1 = Some(sort.into());
+        let place = scroll.places.binary_search_by_key(&&*index, |(name, _)| name);
+        scroll.places[place.map_err(|_| malformed_page())?].1 = Some(sort.into());
     }
     pieces.push(&json[copied..]);
     Ok(pieces)

@@ -26,12 +26,13 @@ pub async fn search(State(node): State<Arc<Node>>, mut call: HttpRequest) -> Han
     let scroll = call.take_duration("scroll")?;
     let body = parse(&node, &call.body, &call.parameters)?;
     let deadline = deadline_of(&body, timeout)?;
-    call.reply(match scroll {
+    let json = match scroll {
         Some(keep_alive) => {
             Box::pin(scroll::begin(&node, &call, body, keep_alive, deadline)).await?
         }
         None => respond(&node, &call, call.selector(), &body, deadline).await?.json,
-    })
+    };
+    call.reply_by(deadline, json)
 }
 
 pub async fn count(State(node): State<Arc<Node>>, mut call: HttpRequest) -> HandlerResult {

@@ -9,6 +9,7 @@ use axum::extract::State;
 use axum::http::{HeaderValue, Method, Request, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
+use futures::FutureExt;
 use hyper::body::{Body as _, Incoming};
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
@@ -25,7 +26,7 @@ use super::request::{HttpError, HttpRequest};
 use super::rights::Right;
 use super::search::search;
 use super::shared_socket::SharedSocket;
-use super::tls;
+use super::{shaping, tls};
 use crate::executor::{MAX_SMALL_BODY_BYTES, offload_if};
 use crate::node::Node;
 use crate::search::out_of_memory;
@@ -91,7 +92,7 @@ async fn respond(
 ) -> Result<Response> {
     let budget = &node.coordinator.request_memory;
     let is_large = !is_small_search(&request, request.body().size_hint().upper());
-    let routing = pin!(route(node, router, access, request));
+    let routing = pin!(route(node, router, access, request).then(shaping::apply));
     let response = budget.track(offload_if(|| is_large, routing)).await.map_err(out_of_memory)?;
     let (mut head, body) = response.into_parts();
     if node.shutdown.has_begun() {

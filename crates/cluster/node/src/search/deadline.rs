@@ -63,7 +63,8 @@ impl Deadline {
         timeout_at(self.instant(), call).await.map_err(late)?
     }
 
-    pub(super) fn missed(self, problem: &str) -> Error {
+    /// The error for a request that has timed out.
+    pub fn missed(self, problem: &str) -> Error {
         ErrorKind::Unavailable.because(format!(
             "{problem} within {:?}; try again, or run `snapdex status` to see what is down",
             self.timeout

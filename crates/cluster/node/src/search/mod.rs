@@ -47,7 +47,7 @@ pub use index_selector::IndexSelector;
 pub use leaf::SearchResources;
 #[cfg(test)]
 pub use replica_selection::tests::{LoadSpread, spread};
-pub use request::Response;
+pub use request::{Response, malformed_page};
 pub use several_indexes::{MAX_INDEXES, all_shards, too_many_indexes};
 
 /// The error for a request that a memory budget has refused.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use snapdex_protocol::map::IndexRouting;
 use snapdex_query::{Body, Request};
-use snapdex_schema::{Mapping, Result};
+use snapdex_schema::{Error, ErrorKind, Mapping, Result, json};
 use snapdex_search::{
     ExecutionPhase, HitRank, IndexCacheHandle, LeafSearch, ResponseMetadata, SearchCaches,
     SearchResult, YieldCheck,
@@ -38,6 +38,24 @@ pub struct Response {
     pub json: String,
     /// One for each hit, by which the pages of several indexes are merged.
     pub ranks: Vec<HitRank>,
+}
+
+impl Response {
+    /// The JSON text of one member of the response's `hits`.
+    pub(super) fn of_hits(&self, name: &str) -> Result<&str> {
+        let member = json::member(&self.json, "hits").and_then(|hits| json::member(hits, name));
+        member.ok_or_else(malformed_page)
+    }
+
+    /// The JSON text of each hit.
+    pub fn hits(&self) -> Result<impl Iterator<Item = &str>> {
+        self.of_hits("hits").map(json::items)
+    }
+}
+
+/// The error for a response that lacks a member.
+pub fn malformed_page() -> Error {
+    ErrorKind::Unavailable.because("a node sent a malformed page")
 }
 
 impl AsMut<String> for Response {

@@ -8,9 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use serde::Deserialize;
 use serde_json::json;
-use serde_json::value::RawValue;
 use snapdex_mvcc::Generation;
 use snapdex_protocol::to_database::SearchSnapshot;
 use snapdex_query::limits::{MAX_RESPONSE_BYTES, response_too_large};
@@ -27,19 +25,6 @@ use crate::executor::offload_if;
 /// The indexes of one search.
 pub const MAX_INDEXES: usize = 256;
 const MAX_CONCURRENT_INDEXES: usize = 8;
-
-#[derive(Deserialize)]
-struct PrintedResponse<'a> {
-    #[serde(borrow)]
-    hits: PrintedPage<'a>,
-}
-
-#[derive(Deserialize)]
-struct PrintedPage<'a> {
-    max_score: Option<f32>,
-    #[serde(borrow)]
-    hits: Vec<&'a RawValue>,
-}
 
 /// The type of each field whose values are compared across indexes, and the first index that has it.
 #[derive(Default)]
@@ -219,15 +204,14 @@ impl Response {
         // That is what OpenSearch says of no index.
         let mut max_score = responses.is_empty().then_some(0.0);
         for response in responses {
-            let PrintedResponse { hits: page } = serde_json::from_str(&response.json)
-                .map_err(|_| ErrorKind::Unavailable.because("a node sent a malformed page"))?;
-            max_score = max_score.into_iter().chain(page.max_score).reduce(f32::max);
-            hits.extend(response.ranks.iter().zip(page.hits));
+            let own_max_score = response.of_hits("max_score")?.parse().ok();
+            max_score = max_score.into_iter().chain(own_max_score).reduce(f32::max);
+            hits.extend(response.ranks.iter().zip(response.hits()?));
         }
         // The sort is stable, so rows with the same key stay in the order of their indexes.
         hits.sort_by_key(|&(rank, _)| rank);
         let (from, size) = body.window()?;
-        let page = Vec::from_iter(hits.iter().skip(from).take(size).map(|(_, hit)| hit.get()));
+        let page = Vec::from_iter(hits.iter().skip(from).take(size).map(|&(_, hit)| hit));
         if page.iter().map(|hit| hit.len()).sum::<usize>() > MAX_RESPONSE_BYTES {
             return Err(response_too_large());
         }
