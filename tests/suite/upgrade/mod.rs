@@ -1,5 +1,6 @@
 //! Folders that earlier releases wrote.
 
+mod arrays_of_reals;
 mod connector_schema;
 mod definitions;
 mod from_format_7;

@@ -166,7 +166,8 @@ impl<'a> Document<'a> {
         let mut texts = Vec::new();
         field.origins.iter().for_each(|origin| self.add_texts(origin, &mut texts));
         let is_time = field.options.format.as_deref() == Some(TIME_OF_DAY);
-        let mut numbers = texts.iter().filter_map(|text| match read_number(text, field.kind) {
+        let kind = field.read_as(&self.mapping.columns);
+        let mut numbers = texts.iter().filter_map(|text| match read_number(text, kind) {
             None if is_time => read_number(&format!("1970-01-01T{text}"), field.kind),
             number => number,
         });

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ColumnId, Scope, VectorType};
+use crate::{Column, ColumnId, ColumnType, Scope, VectorType};
 
 /// Something that a request can search, sort or aggregate.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -228,6 +228,18 @@ impl Field {
             [Origin { column, path }] if path.is_empty() => Some(*column),
             _ => None,
         }
+    }
+
+    /// Whether it is a `double` that reads a column of reals.
+    pub(crate) fn widens_reals(&self, columns: &[Column]) -> bool {
+        let is_real = |column: ColumnId| columns[column.index()].kind == ColumnType::Real;
+        self.kind == FieldType::Double && self.whole_column().is_some_and(is_real)
+    }
+
+    /// The type as which its values' texts are read. A `real` is printed with fewer digits than the
+    /// double that equals it.
+    pub(crate) fn read_as(&self, columns: &[Column]) -> FieldType {
+        if self.widens_reals(columns) { FieldType::Float } else { self.kind }
     }
 }
 

@@ -72,7 +72,7 @@ impl Mapping {
                 None => {}
             }
         }
-        let versions = IndexVersions::CURRENT;
+        let versions = IndexVersions::current(&columns, &fields);
         Mapping {
             key,
             columns,
@@ -91,7 +91,7 @@ impl Mapping {
 
     /// Whether this release can search a generation that has this mapping.
     pub fn is_current(&self) -> bool {
-        self.versions == IndexVersions::CURRENT
+        self.versions == IndexVersions::current(&self.columns, &self.fields)
     }
 
     /// A mapping with `_source`, in which each field reads a column of its own name and type.

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use crate::json::{self, Members};
 use crate::scalar_text::read_number;
-use crate::{ColumnType, FieldId, FieldType, GeoPoint, Mapping, Number, Origin};
+use crate::{FieldId, GeoPoint, Mapping, Number, Origin};
 
 /// Some columns of a row, as `_source` prints them.
 pub struct PrintedRow<'a> {
@@ -20,11 +20,7 @@ impl<'a> PrintedRow<'a> {
 
     /// The values of a field that is not a string, in order.
     pub fn numbers(&self, id: FieldId) -> Vec<Number> {
-        let field = self.mapping.field(id);
-        // A `real` is printed with fewer digits than the double that equals it.
-        let is_real =
-            field.whole_column().is_some_and(|it| self.mapping.column(it).kind == ColumnType::Real);
-        let kind = if is_real && !field.is_multi_valued { FieldType::Float } else { field.kind };
+        let kind = self.mapping.field(id).read_as(&self.mapping.columns);
         self.texts(id).iter().filter_map(|text| read_number(text, kind)).collect()
     }
 

@@ -57,7 +57,8 @@ impl StoreTransaction {
             Some(body) => parse_definition(table.schema(), body)?,
             None => {
                 let mut definition = IndexDefinition::clone(&old.definition);
-                definition.mapping.versions = IndexVersions::CURRENT;
+                definition.mapping.versions =
+                    IndexVersions::current(&definition.mapping.columns, &definition.mapping.fields);
                 definition
             }
         };
