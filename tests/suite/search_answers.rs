@@ -124,3 +124,28 @@ fn a_json_members_name_means_nothing_to_any_endpoint() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn the_rows_of_groups_and_buckets_show_their_matching_children() -> Result<()> {
+    let cluster = start(
+        Cluster::options(),
+        "seller bigint, parts jsonb",
+        r#"(1, 7, '[{"name": "red"}]'), (2, 7, '[{"name": "blue"}, {"name": "dark red"}]')"#,
+        json!({"seller": {"type": "long"}, "parts": {"type": "nested", "properties": {"name": {"type": "text"}}}}),
+    )?;
+    let red = json!({"match": {"parts.name": "red"}});
+    let query = json!({"nested": {"path": "parts", "query": red, "inner_hits": {}}});
+    let children = |page: &Value| Value::from_iter(hits(page).map(|hit| hit["inner_hits"].clone()));
+    let expected = children(&search(&cluster, json!({"query": query, "sort": "_id"}))?);
+    assert_eq!(expected[1]["parts"]["hits"]["hits"][0]["_nested"]["offset"], 1);
+    let body = json!({
+        "query": query,
+        "sort": "_id",
+        "collapse": {"field": "seller", "inner_hits": {"name": "rows", "sort": "_id"}},
+        "aggs": {"top": {"top_hits": {"sort": "_id"}}},
+    });
+    let grouped = search(&cluster, body)?;
+    assert_eq!(children(&grouped["hits"]["hits"][0]["inner_hits"]["rows"]), expected);
+    assert_eq!(children(&grouped["aggregations"]["top"]), expected);
+    Ok(())
+}

@@ -120,7 +120,7 @@ impl HitPrinter<'_> {
             let source = hit.source(request, self.mapping);
             let fetched = hit.columns(&request.fetched, self.mapping).to_string();
             let mut inner = None;
-            for (of, searched) in request.nested_hits.iter().zip(&self.searched.nested_hits) {
+            for (of, searched) in self.search.nested_hits.iter().zip(&self.searched.nested_hits) {
                 let children = self.of_children(&document, of, &searched.request.query);
                 inner = Some(JsonObject::with(
                     inner.unwrap_or_default(),

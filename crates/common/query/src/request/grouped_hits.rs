@@ -33,12 +33,16 @@ impl Request {
         self.size > 0 && (self.scores || self.max_score || sorts_by_score || self.explain)
     }
 
-    /// Whether that is so for some `top_hits` or `inner_hits`, with the scores of this query.
+    /// Whether that is so for some `top_hits` or `inner_hits`, with the scores of this query, or for
+    /// the children that their hits show.
     pub fn needs_scores_in_buckets(&self) -> bool {
-        fn needs_scores(of: &Aggregation) -> bool {
-            matches!(&of.kind, AggregationKind::TopHits(it) if !it.is_global && it.request.needs_scores())
-                || of.subs.iter().any(needs_scores)
+        fn any(of: &Aggregation, test: &impl Fn(&BucketHits) -> bool) -> bool {
+            matches!(&of.kind, AggregationKind::TopHits(it) if test(it))
+                || of.subs.iter().any(|sub| any(sub, test))
         }
-        self.aggregations.iter().chain(self.inner_hits()).any(needs_scores)
+        let scores_children = self.nested_hits.iter().any(|it| it.request.needs_scores());
+        let needs_scores =
+            |it: &BucketHits| scores_children || !it.is_global && it.request.needs_scores();
+        self.aggregations.iter().chain(self.inner_hits()).any(|of| any(of, &needs_scores))
     }
 }

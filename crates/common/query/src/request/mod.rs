@@ -75,7 +75,7 @@ pub struct Request {
     pub is_total_a_number: bool,
     /// If set, only the first row of each group is a hit. It does not change the total.
     pub collapse: Option<Box<Collapse>>,
-    /// The children that each hit shows in `inner_hits`.
+    /// The children that each hit shows in `inner_hits`, as do the hits of its buckets and groups.
     pub nested_hits: Vec<NestedHits>,
     /// Whether each hit has an `_explanation`.
     pub explain: bool,

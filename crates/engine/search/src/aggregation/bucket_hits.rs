@@ -44,10 +44,14 @@ impl BucketHitsCollector {
         // Like a `post_filter`, a bucket has only some of the query's matches.
         let mut request =
             Request { post_filter: Some(Query::All), uses_cache: false, ..of.request.clone() };
-        if !of.is_global && request.needs_scores() {
+        let is_scored = !of.is_global && request.needs_scores();
+        if is_scored || !context.request.nested_hits.is_empty() {
             let terms = ScoredTerms::of(context.request);
-            request.query =
-                weights(&terms, context)?.with_given_scores(context.request).query.clone();
+            let search = weights(&terms, context)?.with_given_scores(context.request);
+            request.nested_hits = search.nested_hits.clone();
+            if is_scored {
+                request.query = search.query.clone();
+            }
         }
         Ok(BucketHitsCollector { request, buckets: Vec::new(), listed_docs: 0 })
     }

@@ -74,6 +74,7 @@ impl SearchResult {
         let hits_writer = HitsWriter {
             mapping,
             searched: &request.query,
+            nested_hits: &request.nested_hits,
             index: metadata.index,
             is_total_a_number: request.is_total_a_number,
             guard: &guard,
@@ -119,6 +120,7 @@ impl SearchResult {
 struct HitsWriter<'a> {
     mapping: &'a Mapping,
     searched: &'a Query,
+    nested_hits: &'a [NestedHits],
     index: &'a str,
     is_total_a_number: bool,
     guard: &'a SizeGuard<'a>,
@@ -135,9 +137,9 @@ impl HitsWriter<'_> {
     ) {
         let write_inner = |json: &mut JsonWriter, place: usize, hit: &Hit| {
             let of_group = request.inner_hits().zip(inner_hits.get(place));
-            if of_group.is_some() || !request.nested_hits.is_empty() {
+            if of_group.is_some() || !self.nested_hits.is_empty() {
                 json.name("inner_hits").object(|json| {
-                    for (of, children) in request.nested_hits.iter().zip(&hit.nested) {
+                    for (of, children) in self.nested_hits.iter().zip(&hit.nested) {
                         json.name(&of.name).object(|json| self.write_children(json, of, children));
                     }
                     of_group.inspect(|(of, bucket)| self.write_inner_hits(json, of, bucket));
