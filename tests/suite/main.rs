@@ -40,6 +40,7 @@ mod paging;
 mod postgres;
 mod rebuild;
 mod relays;
+mod request_options;
 mod restores;
 mod rewinds;
 mod sample_table;

@@ -43,6 +43,7 @@ const IGNORED_PARAMETERS: &[&str] = &[
     "pre_filter_shard_size",
     "preference",
     "pretty",
+    "routing",
     "search_type",
     "stats",
     "track_total_hits",

@@ -38,7 +38,6 @@ use axum::routing::{MethodRouter, delete, get, post, put};
 use snapdex_protocol::essential;
 use tokio::net::TcpListener;
 use tokio_util::task::AbortOnDropHandle;
-use tower_http::decompression::RequestDecompressionLayer;
 
 pub use self::access::AccessControl;
 pub use self::cors::WebOrigin;
@@ -123,7 +122,6 @@ pub async fn serve(
         .method_not_allowed_fallback(async |request| {
             no_handler(StatusCode::METHOD_NOT_ALLOWED, request)
         })
-        .layer(RequestDecompressionLayer::new())
         .layer(from_fn_with_state((access.clone(), node.clone()), access::guard))
         .with_state(node.clone());
     if !access.origins.is_empty() {

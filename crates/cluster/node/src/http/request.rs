@@ -1,15 +1,17 @@
 //! A parsed HTTP request, and helpers for building responses and errors.
 
+use std::io;
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use async_compression::tokio::bufread::GzipDecoder;
 use axum::RequestExt;
 use axum::body::Body;
 use axum::extract::{FromRequest, Query, RawPathParams, Request};
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use futures::StreamExt;
+use futures::{StreamExt, TryStreamExt};
 use serde::de::DeserializeOwned;
 use serde_json::json;
 use snapdex_protocol::map::{KeyRight, ScopedKey};
@@ -17,6 +19,7 @@ use snapdex_query::limits::MAX_BODY_BYTES;
 use snapdex_query::parse_duration;
 use snapdex_schema::{Error, ErrorKind, Result};
 use tokio::time::timeout;
+use tokio_util::io::{ReaderStream, StreamReader};
 
 use super::connections::TRANSFER_TIMEOUT;
 use super::filter_path::FilterPath;
@@ -85,7 +88,7 @@ impl HttpRequest {
         let caller =
             request.extensions().get::<Caller>().expect("every request is admitted first").clone();
         let client = request.extensions().get().copied();
-        let body = timeout(TRANSFER_TIMEOUT, read(request.into_body())).await.map_err(|_| {
+        let body = timeout(TRANSFER_TIMEOUT, read(decoded(request)?)).await.map_err(|_| {
             invalid(format!("the body did not arrive within {TRANSFER_TIMEOUT:?}"))
         })??;
         let body = String::from_utf8(body)
@@ -195,7 +198,14 @@ impl IndexOptions {
     /// Takes the parameters that set these options.
     pub fn changed_by(self, parameters: &mut Vec<(String, String)>) -> Result<Self> {
         // No index is closed, hidden or frozen.
-        parameters.retain(|(name, _)| name != "expand_wildcards" && name != "ignore_throttled");
+        take(parameters, "ignore_throttled");
+        if let Some(states) = take(parameters, "expand_wildcards")
+            && !states.split(',').any(|state| matches!(state.trim(), "open" | "all"))
+        {
+            return Err(invalid(
+                "every index is open, so [expand_wildcards] must have [open] or [all]",
+            ));
+        }
         Ok(IndexOptions {
             ignores_missing: take_flag(parameters, "ignore_unavailable")?
                 .unwrap_or(self.ignores_missing),
@@ -214,6 +224,21 @@ fn take_flag(parameters: &mut Vec<(String, String)>, name: &str) -> Result<Optio
         Some("" | "true") => Ok(Some(true)),
         Some("false") => Ok(Some(false)),
         Some(other) => Err(invalid(format!("[{name}] must be true or false, not [{other}]"))),
+    }
+}
+
+/// A request's body, without its `Content-Encoding`.
+fn decoded(request: Request) -> Result<Body> {
+    let (head, body) = request.into_parts();
+    match head.headers.get(header::CONTENT_ENCODING).map(HeaderValue::as_bytes) {
+        None | Some(b"identity") => Ok(body),
+        Some(b"gzip") => {
+            let compressed = StreamReader::new(body.into_data_stream().map_err(io::Error::other));
+            let mut decoder = GzipDecoder::new(compressed);
+            decoder.multiple_members(true);
+            Ok(Body::from_stream(ReaderStream::new(decoder)))
+        }
+        Some(_) => Err(invalid("[Content-Encoding] supports only [gzip]")),
     }
 }
 

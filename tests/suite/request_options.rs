@@ -1,0 +1,44 @@
+//! What could change an answer is obeyed or refused, and what cannot is ignored.
+
+use std::io::Write;
+use std::net::TcpStream;
+
+use anyhow::Result;
+use snapdex_tests::Cluster;
+
+use crate::sample_table::{self, ROWS, expect_error};
+
+#[test]
+fn parameters_are_ignored_only_if_they_change_nothing() -> Result<()> {
+    let cluster = Cluster::options().nodes(1).stores(1).start()?;
+    sample_table::create(&cluster, 0)?;
+    let count = |parameter| cluster.http(0).get(&format!("/sh*/_count?{parameter}"));
+    for harmless in ["routing=7", "expand_wildcards=hidden,open", "expand_wildcards=all"] {
+        assert_eq!(count(harmless)?.ok()?["count"], ROWS);
+    }
+    for narrowing in ["expand_wildcards=none", "expand_wildcards=closed"] {
+        expect_error(count(narrowing)?, 400, "[expand_wildcards]")?;
+    }
+    Ok(())
+}
+
+#[test]
+fn every_member_of_a_gzip_body_is_read() -> Result<()> {
+    // Two lines of `{}`, which are one search of an `_msearch`.
+    const MEMBER: &[u8] =
+        b"\x1f\x8b\x08\0\0\0\0\0\x02\x03\xab\xae\xe5\xaa\xae\xe5\x02\0\xaf\xf1\x38\x9c\x06\0\0\0";
+    let cluster = Cluster::options().nodes(1).stores(1).start()?;
+    sample_table::create(&cluster, 0)?;
+    let mut stream = TcpStream::connect(&cluster.nodes()[0].address)?;
+    let body = MEMBER.repeat(3);
+    write!(
+        stream,
+        "POST /shop/_msearch HTTP/1.1\r\nconnection: close\r\ncontent-encoding: gzip\r\n\
+         content-length: {}\r\n\r\n",
+        body.len()
+    )?;
+    stream.write_all(&body)?;
+    let response = std::io::read_to_string(stream)?;
+    assert_eq!(response.matches(r#""status":"#).count(), 3, "{response}");
+    Ok(())
+}
