@@ -85,6 +85,17 @@ impl DateBucketing {
         }
     }
 
+    /// The last instant of the step that holds this one.
+    pub(crate) fn last_instant(&self, micros: i64) -> i64 {
+        let before_next = self.next(self.floor(micros)) - 1;
+        let DateInterval::Calendar(_) = self.interval else { return before_next };
+        // If the clock went back over midnight, the end of the day came twice.
+        let (near, _) = bring_near(before_next);
+        let again = self.zone.to_ambiguous_timestamp(self.zone.to_datetime(near)).later();
+        before_next
+            .saturating_add(again.map_or(0, |it| it.as_microsecond() - near.as_microsecond()))
+    }
+
     /// The last instant, up to `micros`, at which the local clock reached a multiple of the step.
     fn floor_fixed(&self, mut micros: i64, step_micros: i64) -> i64 {
         let counts_skips = matches!(self.interval, DateInterval::Fixed(_));

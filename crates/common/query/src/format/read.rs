@@ -98,7 +98,7 @@ impl DateFormat {
                 ('+', _) => self.add(micros, span)?,
                 ('-', _) => self.add(micros, -span)?,
                 ('/', Rounding::Down) => steps.floor(micros),
-                ('/', Rounding::Up) => steps.next(steps.floor(micros)) - 1,
+                ('/', Rounding::Up) => steps.last_instant(micros),
                 _ => return None,
             };
         }

@@ -234,3 +234,11 @@ fn steps_follow_the_local_clock() {
         steps.next(steps.floor(i64::MIN));
     }
 }
+
+#[test]
+fn rounding_up_includes_an_hour_that_was_repeated_before_midnight() {
+    // At 00:01 on the 7th, the clocks went back to 23:01 on the 6th.
+    let holds = holder(json!({"lte": "2010-11-06||/d", "time_zone": "America/St_Johns"}));
+    let second_midnight = "2010-11-07T03:30Z".parse::<Timestamp>().unwrap().as_microsecond();
+    assert!(holds(second_midnight - 1) && !holds(second_midnight));
+}
