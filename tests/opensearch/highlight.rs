@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 use snapdex_tests::random::Random;
@@ -107,6 +109,9 @@ fn prose(most_words: usize, random: &mut Random) -> String {
 
 fn query(field: &str, random: &mut Random) -> Value {
     let text = Vec::from_iter((0..=random.below(3)).map(|_| word(random))).join(" ");
+    // A fuzzy word that is repeated is a listed difference.
+    let mut seen = BTreeSet::new();
+    let distinct = Vec::from_iter(text.split(' ').filter(|it| seen.insert(it.to_lowercase())));
     let start = String::from_iter(word(random).to_lowercase().chars().take(3));
     let choices = [
         json!({"match": {field: text}}),
@@ -115,7 +120,7 @@ fn query(field: &str, random: &mut Random) -> Value {
         json!({"terms": {field: ["red", "boot", "leather"]}}),
         json!({"bool": {"filter": {"match": {field: text}}, "must_not": {"term": {field: "40"}}}}),
         json!({"match_phrase": {field: text}}),
-        json!({"match": {field: {"query": text.split(' ').next(), "fuzziness": "AUTO"}}}),
+        json!({"match": {field: {"query": distinct.join(" "), "fuzziness": "AUTO"}}}),
         json!({"match_phrase": {field: {"query": text, "slop": 3}}}),
         json!({"match_bool_prefix": {field: format!("{text} {start}")}}),
         json!({"match_phrase_prefix": {field: format!("{} {start}", word(random))}}),
