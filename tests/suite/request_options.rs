@@ -23,6 +23,18 @@ fn parameters_are_ignored_only_if_they_change_nothing() -> Result<()> {
 }
 
 #[test]
+fn a_name_is_not_passed_over_unless_the_request_allows_that() -> Result<()> {
+    let cluster = Cluster::options().nodes(1).stores(1).start()?;
+    sample_table::create(&cluster, 0)?;
+    let http = cluster.http(0);
+    for names in ["%3Clogs-%7Bnow%7D%3E", "%3Clogs-%7Bnow%7D-*%3E", "*,-%3Cshop%3E"] {
+        expect_error(http.get(&format!("/{names}/_count?ignore_unavailable"))?, 400, "date math")?;
+    }
+    expect_error(http.get("/shop,logs*/_count?allow_no_indices=false")?, 404, "[logs*]")?;
+    http.pin("shop,logs*").map(drop)
+}
+
+#[test]
 fn every_member_of_a_gzip_body_is_read() -> Result<()> {
     // Two lines of `{}`, which are one search of an `_msearch`.
     const MEMBER: &[u8] =

@@ -116,6 +116,7 @@ impl HttpRequest {
             names: self.index.as_deref(),
             ignores_missing,
             allows_none,
+            needs_one: false,
             bypasses_row_security: self.caller == Caller::Admin
                 || self.key().is_some_and(|key| key.rights.contains(&KeyRight::BypassRowSecurity)),
             key: self.key(),

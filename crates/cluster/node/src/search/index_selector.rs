@@ -26,8 +26,10 @@ pub struct IndexSelector<'a> {
     pub names: Option<&'a str>,
     /// `ignore_unavailable`: whether a name may be that of no index.
     pub ignores_missing: bool,
-    /// `allow_no_indices`: whether there may be no index at all.
+    /// `allow_no_indices`: whether a pattern may fit no index.
     pub allows_none: bool,
+    /// Whether some index must be selected, whatever the request allows.
+    pub needs_one: bool,
     /// Whether the caller may see the rows that row-level security hides.
     pub bypasses_row_security: bool,
     /// The caller's key, if it has a scope.
@@ -37,7 +39,7 @@ pub struct IndexSelector<'a> {
 impl<'a> IndexSelector<'a> {
     /// The same request's selector for other names, all of which must exist.
     pub fn of(self, names: &'a str) -> IndexSelector<'a> {
-        IndexSelector { names: Some(names), ignores_missing: false, allows_none: false, ..self }
+        IndexSelector { names: Some(names), ignores_missing: false, needs_one: true, ..self }
     }
 
     /// The query that a row must match for the caller to see it.
@@ -99,12 +101,22 @@ impl<'a> IndexSelector<'a> {
         let mut follows_pattern = false;
         for name in names.split(',').map(|name| if name == "_all" { "*" } else { name }) {
             check_pattern(name)?;
+            let is_date_math = name.trim_start_matches('-').starts_with('<') && name.ends_with('>');
+            if is_date_math && named(at, name).next().is_none() {
+                let reason = "date math in an index's name is not supported; spell the name out";
+                return Err(ErrorKind::Invalid.because(reason));
+            }
             if name.contains('*') || named(at, name).next().is_none() {
                 at.expect_all_names()?;
             }
             match name.strip_prefix('-').filter(|_| follows_pattern) {
                 Some(excluded) => named(at, excluded).for_each(|it| _ = selected.remove(it)),
-                None if name.contains('*') => selected.extend(named(at, name)),
+                None if name.contains('*') => {
+                    if !self.allows_none && !named(at, name).any(|it| self.opens(at, it)) {
+                        return Err(no_such_index(name));
+                    }
+                    selected.extend(named(at, name));
+                }
                 None => {
                     self.expect_to_open(at, name)?;
                     if named(at, name).next().is_none() && !self.ignores_missing {
@@ -116,7 +128,7 @@ impl<'a> IndexSelector<'a> {
             follows_pattern |= name.contains('*');
         }
         selected.retain(|index| self.opens(at, index));
-        if selected.is_empty() && !self.allows_none {
+        if selected.is_empty() && (self.needs_one || !self.allows_none) {
             return Err(no_such_index(names));
         }
         Ok(selected.into_iter().collect())
