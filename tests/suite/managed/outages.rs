@@ -72,3 +72,26 @@ fn a_successor_cancels_no_statement_of_a_transaction_that_has_reached_it() -> Re
     let slow = "'SELECT pg_sleep(4)') it (nothing text)";
     sql.run(&format!("SELECT FROM dblink($${}$$, {slow}", cluster.connection_string())).map(drop)
 }
+
+#[test]
+fn edits_that_an_outage_kept_from_the_shards_are_sent_again() -> Result<()> {
+    let (cluster, mut sql) = with_items(100)?;
+    cluster.wait_for_green()?;
+    let victims = ["node-2", "node-3"];
+    victims.iter().try_for_each(|name| cluster.kill(name))?;
+    // Sending waits for a shard only once its queue is full.
+    sql.run("BEGIN; UPDATE items SET name = repeat('x', 20000)")?;
+    wait_for("the edits to be refused", || {
+        sql.run("UPDATE items SET price = price + 1; SAVEPOINT s")?;
+        let outcome = sql.search("items", r#"{"timeout": "500ms"}"#);
+        sql.run("ROLLBACK TO s")?;
+        let refusal = format!("{:?}", outcome.expect_err("most nodes are down"));
+        ensure!(refusal.contains("of index [items]"), "{refusal}");
+        Ok(())
+    })?;
+    victims.iter().try_for_each(|name| cluster.restart(name))?;
+    wait_for("the edits to be searched", || {
+        sql.run("ROLLBACK TO s")?;
+        compare(&mut sql)
+    })
+}

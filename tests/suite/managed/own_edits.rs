@@ -186,3 +186,61 @@ fn asking_for_a_rebuild_replaces_only_the_triggers_that_are_wrong() -> Result<()
     seller.run("BEGIN; DELETE FROM items WHERE id = 2")?;
     compare(&mut seller)
 }
+
+/// Deletes the first row, and loses the table's lock when the cursor fails.
+const WRITE_WITHOUT_A_LOCK: &str = "
+    CREATE OR REPLACE FUNCTION remove(divisor int) RETURNS void LANGUAGE plpgsql
+        AS 'BEGIN DELETE FROM items WHERE id = (SELECT min(id) FROM items) / divisor; END';
+    COMMIT; BEGIN; DECLARE edits CURSOR FOR SELECT remove(it) FROM generate_series(1, 0, -1) it;
+    FETCH edits; SAVEPOINT s; FETCH edits";
+
+#[test]
+fn the_writes_of_a_cursor_that_has_failed_are_not_missed() -> Result<()> {
+    let (cluster, mut sql) = with_items(5)?;
+    sql.run("SELECT snapdex.drop_index('items')")?;
+    let mut writer = cluster.sql()?;
+    assert_fails(writer.run(WRITE_WITHOUT_A_LOCK), "22012", "");
+    writer.run("ROLLBACK TO s")?;
+    sql.run(&format!("SELECT snapdex.create_index('items', '{BODY}')"))?;
+    wait_for_status(&cluster, "waits for transaction")?;
+    writer.run("COMMIT")?;
+    wait_until_exact(&cluster, &mut sql)?;
+
+    assert_fails(writer.run(WRITE_WITHOUT_A_LOCK), "22012", "");
+    writer.run("ROLLBACK TO s")?;
+    assert_fails(compare(&mut writer), "22023", "cursor");
+    Ok(())
+}
+
+#[test]
+fn a_cursor_cannot_search_a_table_to_which_its_transaction_has_attached_another() -> Result<()> {
+    let (_cluster, mut sql) = with_items(0)?;
+    sql.run(
+        "CREATE TABLE t (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE two (LIKE t);
+         INSERT INTO two VALUES (2); SELECT snapdex.create_index('t')",
+    )?;
+    sql.run("SELECT snapdex.wait_for_index('t')")?;
+    sql.run("BEGIN; DECLARE report CURSOR FOR SELECT snapdex.search('t', '{}')")?;
+    sql.run("ALTER TABLE t ATTACH PARTITION two FOR VALUES IN (2)")?;
+    assert_fails(sql.run("FETCH report"), "22023", "has altered");
+    Ok(())
+}
+
+/// Such a commit runs its deferred triggers with no current query, as a subscription's worker has none.
+#[test]
+fn a_deferred_trigger_can_search_its_edits_at_the_extended_protocols_commit() -> Result<()> {
+    let (cluster, mut sql) = with_items(0)?;
+    sql.run(
+        "CREATE TABLE orders (id int);
+         CREATE FUNCTION settle() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+             INSERT INTO items VALUES (NEW.id);
+             ASSERT (SELECT count(*) = 1 FROM snapdex.hits('items', '{}'));
+             RETURN NULL;
+         END $$;
+         CREATE CONSTRAINT TRIGGER settle AFTER INSERT ON orders INITIALLY DEFERRED
+             FOR EACH ROW EXECUTE FUNCTION settle()",
+    )?;
+    let mut driver = ::postgres::Client::connect(&cluster.connection_string(), ::postgres::NoTls)?;
+    driver.execute("INSERT INTO orders VALUES ($1)", &[&1])?;
+    Ok(())
+}

@@ -2,8 +2,8 @@
 
 use std::process::Command;
 
-use snapdex_tests::Ports;
 use snapdex_tests::promises::copy_folder;
+use snapdex_tests::{Ports, Process};
 
 use super::*;
 
@@ -63,10 +63,7 @@ fn a_restored_server_is_followed_only_once_it_has_been_adopted() -> Result<()> {
     wait_until_exact(&cluster, &mut cluster.sql()?)
 }
 
-#[test]
-fn a_second_connector_takes_over_from_one_that_dies_or_hangs() -> Result<()> {
-    let (cluster, mut sql) = with_items(100)?;
-    let ports = Ports::reserve()?;
+fn start_second_connector(cluster: &Cluster, ports: &Ports) -> Result<Process> {
     let mut second = cluster.process(CONNECTOR)?.clone();
     second.set_flag("--name", "connector-2")?;
     second.set_flag("--dir", &cluster.dir().join("connector-2").to_string_lossy())?;
@@ -74,15 +71,60 @@ fn a_second_connector_takes_over_from_one_that_dies_or_hangs() -> Result<()> {
     second.set_flag("--dblink", &format!("127.0.0.1:{}", ports.first() + 1))?;
     second.dir = cluster.dir().join("connector-2");
     cluster.spawn("connector-2", Command::new(&second.command[0]).args(&second.command[1..]))?;
-    let wait_until_enrolled = |port: u16| {
-        wait_for("the standby to be enrolled", || {
-            let standbys = cluster.status()?["database"]["standbys"].to_string();
-            ensure!(standbys.contains(&format!(":{port}")), "there are {standbys}");
-            Ok(())
-        })
-    };
+    Ok(second)
+}
 
-    wait_until_enrolled(ports.first())?;
+fn wait_until_enrolled(cluster: &Cluster, port: u16) -> Result<()> {
+    wait_for("the standby to be enrolled", || {
+        let standbys = cluster.status()?["database"]["standbys"].to_string();
+        ensure!(standbys.contains(&format!(":{port}")), "there are {standbys}");
+        Ok(())
+    })
+}
+
+#[test]
+fn a_second_connector_that_was_down_does_not_take_over_for_a_restored_server() -> Result<()> {
+    let cluster = Cluster::options().managed().env("SNAPDEX_REPLACE_AFTER", "3600").start()?;
+    add_items(&cluster, 10)?;
+    let ports = Ports::reserve()?;
+    let second = start_second_connector(&cluster, &ports)?;
+    wait_until_enrolled(&cluster, ports.first())?;
+    nix::sys::signal::kill(nix::unistd::Pid::from_raw(second.pid()?), nix::sys::signal::SIGKILL)?;
+
+    let folder = &cluster.process("store-1")?.dir.join("data");
+    let backup = cluster.dir().join("backup");
+    let copy = format!(
+        r#"pg_basebackup -c fast --no-sync -d "$DB" -D '{0}'; chown -R --reference='{1}' '{0}'"#,
+        backup.display(),
+        folder.display()
+    );
+    crate::postgres::dumps::shell(&cluster, &copy)?;
+    let mut sql = cluster.sql()?;
+    sql.run(EDIT)?;
+    wait_until_exact(&cluster, &mut sql)?;
+    // This takes several rounds of the log, and the map's floors follow those.
+    assert!(cluster.command(&["cleanup"])?.status.success());
+    cluster.kill(CONNECTOR)?;
+    cluster.kill("store-1")?;
+    std::fs::remove_dir_all(folder)?;
+    std::fs::rename(&backup, folder)?;
+    cluster.restart("store-1")?;
+    start_second_connector(&cluster, &ports)?;
+    wait_for("the second connector to ask for an operator", || {
+        let log = cluster.log("connector-2")?;
+        assert!(!log.contains("serves as"), "{log}");
+        ensure!(log.contains("accept-loss"));
+        Ok(())
+    })
+}
+
+#[test]
+fn a_second_connector_takes_over_from_one_that_dies_or_hangs() -> Result<()> {
+    let (cluster, mut sql) = with_items(100)?;
+    let ports = Ports::reserve()?;
+    let second = start_second_connector(&cluster, &ports)?;
+
+    wait_until_enrolled(&cluster, ports.first())?;
     cluster.pause(CONNECTOR)?;
     sql.run(EDIT)?;
     wait_until_exact(&cluster, &mut sql)?;
@@ -90,7 +132,7 @@ fn a_second_connector_takes_over_from_one_that_dies_or_hangs() -> Result<()> {
     sql.run(EDIT)?;
     wait_until_exact(&cluster, &mut sql)?;
 
-    wait_until_enrolled(cluster.process(CONNECTOR)?.peer_port()?)?;
+    wait_until_enrolled(&cluster, cluster.process(CONNECTOR)?.peer_port()?)?;
     nix::sys::signal::kill(nix::unistd::Pid::from_raw(second.pid()?), nix::sys::signal::SIGKILL)?;
     sql.run(EDIT)?;
     wait_until_exact(&cluster, &mut sql)?;

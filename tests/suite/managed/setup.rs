@@ -201,3 +201,15 @@ fn the_django_example_passes_its_tests() -> Result<()> {
     ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     Ok(())
 }
+
+#[test]
+fn hits_are_listed_whatever_their_json_holds() -> Result<()> {
+    let (_cluster, mut sql) = with_items(0)?;
+    sql.run(
+        r#"CREATE TABLE t (id text PRIMARY KEY, details json); SELECT snapdex.create_index('t');
+           INSERT INTO t VALUES ('\u0000\', '{"note": "\u0000"}')"#,
+    )?;
+    sql.run("SELECT snapdex.wait_for_index('t')")?;
+    assert_eq!(sql.value("SELECT key FROM snapdex.hits('t', '{}')")?, r"\u0000\");
+    Ok(())
+}

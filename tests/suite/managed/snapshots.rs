@@ -227,3 +227,38 @@ fn an_imported_snapshot_outlives_its_exporter() -> Result<()> {
     assert!(cluster.command(&["cleanup"])?.status.success());
     compare(&mut sql)
 }
+
+#[test]
+fn a_token_is_refused_once_its_sql_would_read_other_rows() -> Result<()> {
+    let (cluster, mut sql) = with_items(10)?;
+    let mut report = cluster.sql()?;
+    let token = report.value("BEGIN; SELECT snapdex.snapshot()")?;
+    report.run("DECLARE older CURSOR FOR SELECT snapdex.search('items', '{}')")?;
+    sql.run("VACUUM FULL items")?;
+    assert_eq!(over_http(&cluster, Some(&token))?, in_sql(&mut sql)?);
+    sql.run("ALTER TABLE items ADD number serial")?;
+    assert_refused(over_http(&cluster, Some(&token)), 404, "rewritten");
+    assert_fails(report.run("FETCH older"), "72000", "rewritten");
+
+    report.run("ROLLBACK; BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")?;
+    sql.run("ALTER TABLE items RENAME TO former; CREATE TABLE items (LIKE former)")?;
+    let token = report.value("SELECT snapdex.snapshot()")?;
+    assert_refused(over_http(&cluster, Some(&token)), 404, "renamed");
+    Ok(())
+}
+
+#[test]
+fn searches_in_sql_go_on_through_rebuilds() -> Result<()> {
+    let (cluster, mut sql) = with_items(10)?;
+    std::thread::scope(|scope| {
+        let rebuilds = scope.spawn(|| {
+            (0..10).try_for_each(|_| {
+                crate::command_line::printed(cluster.command(&["rebuild", "items"])?).map(drop)
+            })
+        });
+        while !rebuilds.is_finished() {
+            compare(&mut sql)?;
+        }
+        rebuilds.join().unwrap()
+    })
+}

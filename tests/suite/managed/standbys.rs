@@ -146,3 +146,23 @@ fn a_new_standby_does_not_stand_for_one_that_has_gone() -> Result<()> {
     assert_refused(over_http(&cluster, None), 503, "forget_standbys");
     Ok(())
 }
+
+#[test]
+fn a_wal_archiver_is_no_standby() -> Result<()> {
+    let (cluster, mut sql) = with_items(10)?;
+    let archive = r#"receive="pg_receivewal --slot archive --dbname"; $receive "$DB" --create-slot
+        $receive "$DB" --directory . --no-loop 2>/dev/null || true"#;
+    std::thread::scope(|scope| {
+        let archiver = scope.spawn(|| crate::postgres::dumps::shell(&cluster, archive));
+        let is_seen = "SELECT to_jsonb(it)::text ~ '\"archive\"' OR standbys > 0 FROM snapdex.installation it";
+        let seen = wait_until(&mut sql, is_seen);
+        wait_until(
+            &mut sql,
+            "SELECT pg_terminate_backend(active_pid) FROM pg_replication_slots WHERE slot_name = 'archive'",
+        )?;
+        archiver.join().unwrap().and(seen)
+    })?;
+    sql.run("SELECT snapdex.forget_standbys()")?;
+    assert_eq!(over_http(&cluster, None)?, in_sql(&mut sql)?);
+    Ok(())
+}

@@ -232,3 +232,15 @@ fn the_index_gives_way_if_its_old_rows_would_stop_the_tables_updates() -> Result
     }
     Ok(())
 }
+
+#[test]
+fn an_empty_partition_joins_the_index_while_a_report_is_open() -> Result<()> {
+    let cluster = Cluster::options().nodes(1).managed().start()?;
+    let mut sql = cluster.sql()?;
+    sql.run("CREATE TABLE items (id bigint PRIMARY KEY, name text, price bigint) PARTITION BY RANGE (id)")?;
+    create_index(&mut sql, BODY)?;
+    let mut report = cluster.sql()?;
+    report.run("BEGIN; TABLE items")?;
+    sql.run("CREATE TABLE rest (LIKE items); ALTER TABLE items ATTACH PARTITION rest DEFAULT")?;
+    wait_until_exact(&cluster, &mut sql)
+}

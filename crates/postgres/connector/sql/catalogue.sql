@@ -72,6 +72,8 @@ BEGIN
             'accepted_mapping', i.accepted_mapping,
             'is_prepared', coalesce(m.membership = i.prepared AND m.has_old_rows, false),
             'structure', md5(concat_ws(' ', m.membership, i.prepared, m.has_old_rows, c.relrowsecurity)),
+            'table_name', c.relname,
+            'files', m.files,
             'columns', (
                 SELECT json_agg(a.xmin::text || CASE WHEN a.atttypid < 16384 THEN '' ELSE (
                     SELECT coalesce(md5(string_agg(e.oid || ' ' || e.xmin::text, ' ' ORDER BY e.oid)), '')
@@ -84,7 +86,8 @@ BEGIN
             LATERAL (SELECT * FROM pg_class WHERE oid = i.relation OFFSET 0) c,
             LATERAL (
                 SELECT md5(string_agg(membership, ',' ORDER BY member)) AS membership,
-                    bool_and(class_kind = 'p' OR replica_identity = 'f') AS has_old_rows
+                    bool_and(class_kind = 'p' OR replica_identity = 'f') AS has_old_rows,
+                    md5(string_agg(file::text, ',' ORDER BY member)) AS files
                 FROM snapdex.members(c.oid)
             ) m
     );

@@ -72,6 +72,7 @@ DECLARE
     new_aliases text[];
     table_name text := (snapdex.schema_and_table(root))[2];
     present record;
+    writers xid[];
 BEGIN
     PERFORM snapdex.expect_owner(root);
     IF NOT is_new THEN
@@ -99,10 +100,10 @@ BEGIN
         END IF;
         PERFORM snapdex.expect_free_name(root, coalesce(new_name, table_name),
             is_new OR coalesce(new_name, table_name) <> coalesce(present.name, table_name));
-        DELETE FROM snapdex.indexes WHERE relation = root;
-        INSERT INTO snapdex.indexes (relation, id, body, name, aliases, former_name, former_aliases, columns, origin)
+        DELETE FROM snapdex.indexes WHERE relation = root RETURNING earlier_writers INTO writers;
+        INSERT INTO snapdex.indexes (relation, id, body, name, aliases, former_name, former_aliases, columns, origin, earlier_writers)
         VALUES (root, coalesce(present.id, gen_random_uuid()), new_body, new_name, new_aliases, present.name, present.aliases,
-            snapdex.column_names(root), snapdex.origin(root));
+            snapdex.column_names(root), snapdex.origin(root), writers);
     END IF;
     PERFORM snapdex.prepare(root);
 END $$;

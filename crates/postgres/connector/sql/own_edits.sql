@@ -32,6 +32,7 @@ BEGIN
     -- which has no query, loses it after each row. A restricted operation can write only through a function.
     GET DIAGNOSTICS callers = PG_CONTEXT;
     IF (notes OPERATOR(pg_catalog.<>) '') IS NOT TRUE AND pg_catalog.current_query() IS NULL
+            AND pg_catalog.current_setting('session_replication_role') OPERATOR(pg_catalog.=) 'replica'
         OR pg_catalog.strpos(callers, E'\n') OPERATOR(pg_catalog.>) 0 AND snapdex.is_security_restricted()
     THEN
         PERFORM pg_catalog.pg_advisory_xact_lock_shared(1936613476, 0), pg_catalog.pg_advisory_xact_lock_shared(1936613476, 1);
@@ -123,7 +124,9 @@ BEGIN
     END IF;
     SELECT count(*) FILTER (WHERE locktype = 'advisory' AND classid = 1936613476 AND objsubid = 2) AS marks,
         array_agg(relation) FILTER (WHERE mode = 'RowExclusiveLock') AS written,
-        array_agg(relation) FILTER (WHERE mode IN ('ShareRowExclusiveLock', 'AccessExclusiveLock')) AS altered
+        array_agg(relation) FILTER (WHERE mode IN ('ShareRowExclusiveLock', 'AccessExclusiveLock'))
+            -- A cursor's snapshot does not see a partition that the transaction has attached since.
+            || array_agg(pg_partition_root(relation)::oid) FILTER (WHERE mode = 'AccessExclusiveLock') AS altered
     INTO locks FROM pg_locks WHERE pid = pg_backend_pid();
     IF notes <> 'full' THEN
         SELECT concat_ws(',', notes, string_agg(current_setting('snapdex_edits.keys_' || chunk), ','))
@@ -139,7 +142,9 @@ BEGIN
         ), tables AS MATERIALIZED (
             SELECT i.relation::oid, CASE
                 WHEN m.is_altered THEN '"altered"'
-                WHEN m.is_written IS NOT TRUE THEN NULL
+                -- A cursor that fails releases its locks, although its earlier writes stay.
+                WHEN m.is_written IS NOT TRUE AND keys IS NULL THEN NULL
+                WHEN m.is_written IS NOT TRUE THEN '"unlocked"'
                 WHEN m.lacks_triggers THEN '"untracked"'
                 WHEN m.is_changed THEN '"altered"'
                 WHEN locks.marks <> num_nonnulls(notes) THEN '"reset"'
@@ -166,10 +171,12 @@ BEGIN
 END $$;
 
 -- Whether the transaction has locked each table that these edits name, or a partition, as a writer.
+-- One that says it has lost its lock is only refused that table.
 CREATE OR REPLACE FUNCTION snapdex.has_written(edits json) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 DECLARE
     locked oid[] := ARRAY(SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND mode LIKE '%Exclusive%');
 BEGIN
     RETURN NOT EXISTS (
-        SELECT FROM json_object_keys(edits) root WHERE NOT ARRAY(SELECT member FROM snapdex.members(root::oid)) && locked);
+        SELECT FROM json_each(edits) it (root, edits)
+        WHERE it.edits::text <> '"unlocked"' AND NOT ARRAY(SELECT member FROM snapdex.members(root::oid)) && locked);
 END $$;

@@ -101,20 +101,33 @@ CREATE OR REPLACE FUNCTION snapdex.has_trigger(root oid, event text) RETURNS boo
     )) FROM snapdex.members(root)
 $$;
 
+-- The other transactions that have written in this database.
+CREATE OR REPLACE FUNCTION snapdex.open_writers() RETURNS xid[] LANGUAGE sql AS $$
+    SELECT pg_stat_clear_snapshot();
+    SELECT ARRAY(
+        SELECT backend_xid FROM pg_stat_activity
+        WHERE datname = current_database() AND backend_xid IS NOT NULL AND usesysid IS NOT NULL AND pid <> pg_backend_pid()
+        UNION ALL SELECT transaction FROM pg_prepared_xacts WHERE database = current_database())
+$$;
+
 -- Publishes a table's leaves with their old rows. The lock ensures that no transaction has changes
--- from before that, which it would commit afterwards.
+-- from before that, which it would commit afterwards. But a cursor that fails releases its locks and keeps
+-- its earlier writes, so unless a new leaf is empty, the build also waits for all open writers.
 CREATE OR REPLACE FUNCTION snapdex.prepare(root regclass) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     root_name text;
     leaf record;
     leaf_name text;
+    has_earlier_rows boolean := false;
     key text;
     event text;
 BEGIN
     PERFORM snapdex.expect_indexable(root);
-    root_name := snapdex.held_name(root, CASE
-        WHEN EXISTS (SELECT FROM snapdex.members(root) WHERE class_kind = 'r' AND replica_identity <> 'f')
-        THEN 'ACCESS EXCLUSIVE' ELSE 'SHARE ROW EXCLUSIVE' END);
+    -- An empty partition that has joined an indexed table concerns none of that one's readers.
+    root_name := snapdex.held_name(root, CASE WHEN EXISTS (
+        SELECT FROM snapdex.members(root) WHERE class_kind = 'r' AND replica_identity <> 'f'
+            AND (member = root OR NOT snapdex.is_marked(root) OR pg_relation_size(member) > 0)
+    ) THEN 'ACCESS EXCLUSIVE' ELSE 'SHARE ROW EXCLUSIVE' END);
     -- The table may have changed while we waited. Adding a trigger evaluates the expressions of
     -- partition keys, which only a table without a primary key can have.
     PERFORM snapdex.expect_indexable(root), snapdex.prepare_publication();
@@ -135,6 +148,7 @@ BEGIN
         IF leaf.is_partial OR leaf.is_missing THEN
             EXECUTE format('ALTER PUBLICATION snapdex ADD TABLE ONLY %s', leaf_name);
         END IF;
+        has_earlier_rows := has_earlier_rows OR pg_relation_size(leaf.member) > 0;
     END LOOP;
 
     FOREACH event IN ARRAY '{insert, update, delete}'::text[] LOOP
@@ -154,7 +168,8 @@ BEGIN
     END LOOP;
     UPDATE snapdex.indexes
     SET prepared = (SELECT md5(string_agg(membership, ',' ORDER BY member)) FROM snapdex.members(root)),
-        labels = snapdex.labels(root)
+        labels = snapdex.labels(root),
+        earlier_writers = CASE WHEN has_earlier_rows THEN snapdex.open_writers() ELSE earlier_writers END
     WHERE relation = root;
     PERFORM snapdex.tidy();
 END $$;

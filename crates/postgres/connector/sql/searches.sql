@@ -172,10 +172,14 @@ LANGUAGE sql STABLE STRICT AS $$ SELECT snapdex.search_table(snapdex.find("table
 
 CREATE OR REPLACE FUNCTION snapdex.hits("table" text, body text) RETURNS TABLE (key text, score double precision)
 LANGUAGE plpgsql STABLE STRICT ROWS 10 AS $$
+DECLARE
+    -- The JSON operators fail on an escaped NUL anywhere in the response. No key has one.
+    response pg_catalog.json := pg_catalog.replace(pg_catalog.replace(
+        snapdex.search("table", body)::pg_catalog.text, E'\\\\', E'\\u005c'), E'\\u0000', '');
 BEGIN
     FOR key, score IN
         SELECT hit ->> '_id', hit ->> '_score'
-        FROM pg_catalog.json_array_elements(snapdex.search("table", body) #> '{hits,hits}') hit
+        FROM pg_catalog.json_array_elements(response #> '{hits,hits}') hit
     LOOP
         IF key IS NULL THEN
             RAISE invalid_parameter_value USING MESSAGE = '[stored_fields] cannot be [_none_] in snapdex.hits';

@@ -8,14 +8,19 @@ CREATE OR REPLACE FUNCTION snapdex.present_standbys() RETURNS TABLE (name text, 
         SELECT pid, r.application_name, r.state, flush_lsn
         FROM pg_stat_replication r JOIN pg_stat_activity a USING (pid) WHERE a.datid IS NULL
     ), slots AS (
-        SELECT slot_name, active_pid, restart_lsn FROM pg_replication_slots WHERE slot_type = 'physical' AND NOT temporary
+        SELECT slot_name, active_pid, restart_lsn FROM pg_replication_slots
+        -- A slot has no status until it has been used.
+        WHERE slot_type = 'physical' AND NOT temporary AND (active OR wal_status IS NOT NULL)
     ), standbys (name, flushed) AS (
         -- A slot that no sender serves may have been advanced by hand.
         SELECT coalesce('slot ' || slot_name, application_name), CASE WHEN pid IS NOT NULL THEN coalesce(flush_lsn, restart_lsn) END
         FROM senders FULL JOIN slots ON active_pid = pid
-        -- A sender that is starting has yet to take its slot.
-        WHERE slot_name IS NOT NULL OR application_name NOT IN ('pg_basebackup', 'pg_receivewal')
-            AND coalesce(state, '') NOT IN ('startup', 'backup')
+        WHERE CASE
+            WHEN pid IS NULL THEN slot_name NOT IN (SELECT unnest(archive_slots) FROM snapdex.installation)
+            WHEN slot_name IS NOT NULL THEN application_name <> 'pg_receivewal'
+            -- A sender that is starting has yet to take its slot.
+            ELSE application_name NOT IN ('pg_basebackup', 'pg_receivewal') AND coalesce(state, '') NOT IN ('startup', 'backup')
+        END
     )
     SELECT name || ' #' || row_number() OVER (PARTITION BY name ORDER BY flushed DESC NULLS LAST), flushed FROM standbys
 $$;
@@ -27,6 +32,9 @@ BEGIN
 END $$;
 
 CREATE OR REPLACE FUNCTION snapdex.record_standbys() RETURNS void LANGUAGE sql AS $$
+    UPDATE snapdex.installation SET archive_slots = archive_slots || slot_name
+    FROM pg_replication_slots JOIN pg_stat_replication ON pid = active_pid
+    WHERE application_name = 'pg_receivewal' AND slot_name <> ALL (archive_slots);
     UPDATE snapdex.installation SET (standby_names, standbys) = (
         SELECT array_agg(DISTINCT name), greatest(count(DISTINCT name), standbys) FROM unnest(standby_names || present) name)
     FROM (SELECT array_agg(name) FROM snapdex.present_standbys()) found (present) WHERE NOT present <@ standby_names

@@ -2,7 +2,8 @@
 
 -- One row. `secret` marks the messages that only the connector's own functions can have written.
 -- `standbys` counts those that could be promoted, and `standby_names` says which they are.
--- The last two columns tell the primary that they follow from a successor.
+-- `archive_slots` are those that pg_receivewal has used, which stand for no standby while they are idle.
+-- The last two columns tell the primary that the standbys follow from a successor.
 CREATE TABLE IF NOT EXISTS snapdex.installation (
     cluster text PRIMARY KEY,
     id bigint NOT NULL DEFAULT hashtextextended(gen_random_uuid()::text, 0),
@@ -12,6 +13,7 @@ CREATE TABLE IF NOT EXISTS snapdex.installation (
 );
 ALTER TABLE snapdex.installation
     ADD IF NOT EXISTS standby_names text[] NOT NULL DEFAULT '{}',
+    ADD IF NOT EXISTS archive_slots name[] NOT NULL DEFAULT '{}',
     ADD IF NOT EXISTS primary_address text,
     ADD IF NOT EXISTS primary_timeline bigint;
 
@@ -44,12 +46,14 @@ CREATE TABLE IF NOT EXISTS snapdex.indexes (
 -- `has_new_body` is false if the request is for the definition that has been accepted.
 -- Until the request's build succeeds, the index keeps the former name and aliases, unless those aliases are NULL.
 -- No open transaction has written to the table with other labels in its enums than `labels`.
+-- Only `earlier_writers` can have written to it before it was published.
 ALTER TABLE snapdex.indexes
     ADD IF NOT EXISTS id uuid NOT NULL DEFAULT gen_random_uuid(),
     ADD IF NOT EXISTS has_new_body boolean NOT NULL DEFAULT true,
     ADD IF NOT EXISTS former_name text,
     ADD IF NOT EXISTS former_aliases text[],
-    ADD IF NOT EXISTS labels text;
+    ADD IF NOT EXISTS labels text,
+    ADD IF NOT EXISTS earlier_writers xid[];
 
 -- What each index was last built from. It is written with the log, which must never wait for the
 -- application, so only the connector's own sessions may write it.

@@ -30,6 +30,13 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const LOCK_TIMEOUT: &str = "SET lock_timeout = '2s'";
 const BEGIN: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
 
+/// A new generation cannot answer a snapshot from before its backfill, and a small table is built within
+/// a statement's time. So it takes over only once such statements have ended, or this long after its snapshot.
+const TAKEOVER_PATIENCE: Duration = Duration::from_secs(2);
+const OLDER_SNAPSHOTS: &str = "
+    SELECT FROM pg_stat_activity
+    WHERE datname = current_database() AND pid <> pg_backend_pid() AND age(backend_xmin) > age($1::text::xid)";
+
 /// Gives up the generations whose tables have changed, and begins the builds that are due.
 pub async fn run(tenure: &Arc<Tenure>) -> Result<()> {
     loop {
@@ -173,6 +180,7 @@ async fn fill(
     let lock = format!("{BEGIN}; LOCK TABLE {} IN ACCESS SHARE MODE", name.get::<_, &str>(0));
     session.batch_execute(&lock).await?;
     let snapshot = session.query_one("SELECT pg_current_snapshot()::text", &[]).await?;
+    let takeover = Instant::now() + TAKEOVER_PATIENCE;
     let pg_snapshot = crate::probe::read_snapshot(snapshot.get(0), None);
     let pg_snapshot = pg_snapshot.context("cannot read a snapshot")?;
     tenure.catch_up(Vec::new()).await?;
@@ -195,6 +203,15 @@ async fn fill(
     }
     session.batch_execute("COMMIT").await?;
     index.complete_backfill(&backfill).await.context(RowsError)?;
+
+    let first_unseen = (pg_snapshot.xmax.0 as u32).to_string();
+    let replaces_another = tenure.state.lock().generations.serving.contains_key(&table);
+    while replaces_another
+        && Instant::now() < takeover
+        && session.execute(OLDER_SNAPSHOTS, &[&first_unseen]).await? > 0
+    {
+        sleep(POLL_INTERVAL).await;
+    }
     Ok(Some(backfill))
 }
 

@@ -30,6 +30,9 @@ pub struct CatalogueRow {
     pub accepted_mapping: Option<i64>,
     /// Whether all its changes are published, and have been since its writers were last locked out.
     pub is_prepared: bool,
+    table_name: String,
+    /// A digest of the numbers of its leaves' files.
+    files: String,
     structure: String,
     /// A text for each column, by its index.
     columns: Option<Vec<String>>,
@@ -70,6 +73,19 @@ impl CatalogueRow {
         self.is_prepared
             && self.structure == *structure
             && columns.iter().all(|(index, column)| self.column(*index) == column.as_ref())
+    }
+
+    /// Whether SQL now means another table, or none, by the name that this index has from its table.
+    pub fn is_renamed_in(&self, latest: &CatalogueRow) -> bool {
+        self.name == self.table_name && self.table_name != latest.table_name
+    }
+
+    /// Whether an `ALTER TABLE` may have hidden the rows from SQL at the snapshot that sees this row.
+    /// `VACUUM FULL` and `CLUSTER` hide none, and change no column.
+    pub fn is_rewritten_in(&self, latest: &CatalogueRow) -> bool {
+        self.structure == latest.structure
+            && self.files != latest.files
+            && self.columns != latest.columns
     }
 
     fn column(&self, index: u16) -> Option<&String> {

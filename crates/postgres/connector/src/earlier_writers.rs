@@ -6,6 +6,8 @@
 //!
 //! The server decodes an enum by the label that it had when the row was written, and renaming a label
 //! locks no table. So after a change of labels, the build waits for all the table's writers.
+//!
+//! Lastly, `snapdex.prepare` lists those that may have written to the table before it was published.
 
 use std::time::Duration;
 
@@ -28,6 +30,11 @@ const WRITERS: &str = "
         AND written.database = (SELECT oid FROM pg_database WHERE datname = current_database())
         AND own.locktype = 'transactionid' AND own.mode = 'ExclusiveLock'";
 
+/// The list may be from long ago or from another server, so only the ids that are running count.
+const UNPUBLISHED_WRITERS: &str = "
+    SELECT transactionid::text::bigint FROM pg_locks, snapdex.indexes i
+    WHERE i.relation = $1::oid AND transactionid = ANY (earlier_writers) AND mode = 'ExclusiveLock'";
+
 const NEW_LABELS: &str = "
     SELECT present FROM snapdex.indexes, snapdex.labels(relation) present
     WHERE relation = $1::oid AND present <> coalesce(labels, '')";
@@ -41,16 +48,19 @@ const RECORD_LABELS: &str = "
 pub async fn await_writers(tenure: &Tenure, table: TableId, layout: &Layout) -> Result<()> {
     let mut streamed = tenure.state.lock().streamed.clone();
     streamed.retain(|(_, leaf)| layout.leaves.contains(leaf));
-    await_ends(tenure, table, streamed.into_iter().map(|(xid, _)| xid).collect()).await?;
+    let session = tenure.server.connect().await?;
+    let mut rows = session.query(UNPUBLISHED_WRITERS, &[&table]).await?;
+    let has_enum = layout.projection.all_columns().any(|it| it.kind.element == ColumnType::Enum);
+    let labels = session.query_opt(NEW_LABELS, &[&table]).await?.filter(|_| has_enum);
+    if labels.is_some() {
+        rows.extend(session.query(WRITERS, &[&layout.leaves]).await?);
+    }
+    drop(session);
 
-    if layout.projection.all_columns().any(|it| it.kind.element == ColumnType::Enum) {
-        let session = tenure.server.connect().await?;
-        let Some(labels) = session.query_opt(NEW_LABELS, &[&table]).await? else { return Ok(()) };
-        let writers = session.query(WRITERS, &[&layout.leaves]).await?;
-        drop(session);
-        let recent = tenure.state.lock().latest.snapshot.xmax;
-        let writers = writers.iter().map(|row| recent.nearest(row.get::<_, i64>(0) as u32));
-        await_ends(tenure, table, writers.collect()).await?;
+    let recent = tenure.state.lock().latest.snapshot.xmax;
+    let writers = rows.iter().map(|row| recent.nearest(row.get::<_, i64>(0) as u32));
+    await_ends(tenure, table, writers.chain(streamed.iter().map(|it| it.0)).collect()).await?;
+    if let Some(labels) = labels {
         let session = tenure.server.connect().await?;
         session.execute(RECORD_LABELS, &[&table, &labels.get::<_, &str>(0)]).await?;
     }

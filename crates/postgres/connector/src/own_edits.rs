@@ -31,6 +31,7 @@ pub enum TableEdits {
     Altered,
     Untracked,
     Unreadable,
+    Unlocked,
     Reset,
     TooLarge,
 }
@@ -105,8 +106,9 @@ impl OwnEdits {
     ) -> (Option<OwnChanges>, BTreeMap<TableId, Error>) {
         let sending = async move {
             let mut copy = self.copy.lock().await;
-            // There may be room now for a copy that was cut short.
-            copy.take_if(|it| it.outcomes.values().any(|it| it.as_ref().is_err_and(is_shortage)));
+            // A copy that a shortage or an outage has cut short may get through now.
+            let is_passing = |it: &Error| is_shortage(it) || it.kind == ErrorKind::Unavailable;
+            copy.take_if(|it| it.outcomes.values().any(|it| it.as_ref().is_err_and(is_passing)));
             let ShardCopy { writer, outcomes } = copy.get_or_insert_with(|| ShardCopy {
                 writer: link.transaction(NEXT_WRITER.fetch_add(1, Relaxed)),
                 outcomes: BTreeMap::new(),
@@ -187,6 +189,9 @@ impl TableEdits {
             ),
             TableEdits::Unreadable => {
                 (ErrorKind::Invalid, "has written to a table on which its role lacks SELECT")
+            }
+            TableEdits::Unlocked => {
+                (ErrorKind::Invalid, "has written to a table through a cursor that has failed")
             }
             TableEdits::Reset => (
                 ErrorKind::Invalid,

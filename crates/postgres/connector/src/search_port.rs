@@ -94,11 +94,7 @@ async fn converse(
         let body = body.ok_or_else(|| {
             ErrorKind::Invalid.because(format!("the body has more than {MAX_BODY_BYTES} bytes"))
         })?;
-        let name = resolved.indexes[0].name.clone();
-        let generation = resolved.generation(&name)?;
-        let tenure =
-            connector.tenure().map_err(|it| ErrorKind::Unavailable.because(it.to_string()))?;
-        tenure.link.search(Some(name), generation, resolved.snapshot, &body).await
+        search(connector, &token, resolved, &body).await
     };
     let response = tokio::select! {
         response = searching => response,
@@ -129,6 +125,26 @@ async fn converse(
     socket.shutdown().await?;
     timeout(LOGIN_TIMEOUT, tokio::io::copy(&mut socket, &mut tokio::io::sink())).await??;
     Ok(())
+}
+
+/// If a rebuild takes over meanwhile, the search begins again on the new generation.
+async fn search(
+    connector: &Connector,
+    token: &str,
+    mut resolved: SearchSnapshot,
+    body: &str,
+) -> Result<String, Error> {
+    let tenure = connector.tenure().map_err(|it| ErrorKind::Unavailable.because(it.to_string()))?;
+    loop {
+        let name = resolved.indexes[0].name.clone();
+        let generation = resolved.generation(&name)?;
+        let outcome = tenure.link.search(Some(name), generation, resolved.snapshot, body).await;
+        if outcome.is_ok() || tenure.ended.is_cancelled() || tenure.link.index(generation).is_some()
+        {
+            return outcome;
+        }
+        resolved = resolve(connector, token).await?;
+    }
 }
 
 /// It reads only the request for TLS, so nothing that was sent in the clear can pass for encrypted.

@@ -41,7 +41,7 @@ impl Tenure {
     /// The snapshot behind an open token. A pin is kept for at least `keep_alive` longer.
     pub async fn resolve(&self, token: &str, keep_alive: Duration) -> Result<Grant, DatabaseError> {
         let probe = self.catch_up(Vec::from_iter(lock_of(token))).await?;
-        let Sight { catalogue, edits, rewritten, searched, is_single_use } =
+        let Sight { catalogue, edits, mut rewritten, searched, is_single_use } =
             self.state.lock().tokens.sight(token, &probe.held_locks)?;
         self.await_placement(searched).await;
 
@@ -52,6 +52,20 @@ impl Tenure {
                 state.grant(&catalogue, held.feed_snapshot.clone(), searched, is_single_use);
             if let SnapshotOwner::Pin { index, .. } = &held.holder {
                 grant.snapshot.pinned_index = Some(index.clone());
+            } else {
+                // A transaction's SQL goes by the latest catalogues, and must agree with its searches.
+                for seen in &catalogue.0 {
+                    let Some(latest) = state.latest.catalogue.get(seen.table) else { continue };
+                    if seen.is_rewritten_in(latest) {
+                        rewritten.push(seen.table);
+                    } else if searched.is_none() && seen.is_renamed_in(latest) {
+                        let reason = format!(
+                            "the table of index [{}] was renamed after this snapshot was taken",
+                            seen.name
+                        );
+                        grant.refuse(seen.table, ErrorKind::NoIndex.because(reason));
+                    }
+                }
             }
             // A fresh search starts again if the backfill turns out to be later, but this one cannot.
             for row in &catalogue.0 {

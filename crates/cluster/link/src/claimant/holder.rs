@@ -73,8 +73,8 @@ impl Claimant {
         let mut raised = (Vec::new(), 0);
         loop {
             sleep(FLOOR_INTERVAL).await;
-            let own = server.floor().await.map(|it| (self.0.process.member.clone(), folder, it));
-            let floors: Vec<_> = own.into_iter().chain(self.standbys_floors()).collect();
+            let own = server.floor().await.map_or(Vec::new(), |it| self.own_floors(folder, it));
+            let floors = [own, self.standbys_floors()].concat();
             // A map that was founded again has floors from some server's copy, which lag.
             let due = (floors.clone(), self.0.discovery.map.get().group_nonce);
             if due == raised {
@@ -100,6 +100,16 @@ impl Claimant {
             let reason = self.advice().unwrap_or("the search cluster's map does not answer".into());
             ErrorKind::Unavailable.because(reason)
         })
+    }
+
+    /// An enrolled standby with this very folder, as a second connector has, shares this log. Its floor
+    /// must rise while it is silent too, or it could claim the epoch for a restored copy.
+    fn own_floors(&self, folder: FolderId, floor: Floor) -> Vec<(Member, FolderId, Floor)> {
+        let map = self.0.discovery.map.get();
+        let sharing =
+            map.record.standbys.iter().filter(|it| it.folder == folder && it.floor.is_some());
+        let members = sharing.flat_map(|it| &it.seats).map(|seat| &seat.member);
+        members.chain([&self.0.process.member]).map(|it| (it.clone(), folder, floor)).collect()
     }
 
     /// A standby's first floor lets it claim the epoch. So it gets one only once this server has saved
