@@ -29,12 +29,16 @@ const SCHEMA: &str = "
     ALTER DATABASE postgres SET jit = off";
 const VIEW: &str = "CREATE OR REPLACE VIEW v AS
     SELECT id, shown(title), grade, place IS NOT NULL AS is_placed, id::amount AS number FROM items";
+/// PostgreSQL does not lock a domain, so two such commands at once can fail with an internal error. So does
+/// a `SAVEPOINT` after a `DROP CONSTRAINT IF EXISTS` that found nothing, even without the extension.
+const ALTER_DOMAIN: &str = "SELECT pg_advisory_xact_lock(1); ALTER DOMAIN amount";
 const INDEXES: [&str; 2] = ["sales", "v"];
 const BODY: &str = r#"{"settings": {"number_of_shards": 1}}"#;
 
 const MIGRATIONS_PER_SESSION: usize = 12;
 /// How PostgreSQL refuses a statement that has lost a race, or does not suit the present schema.
-const CONFLICTS: [&str; 7] = ["23514", "40001", "40P01", "42701", "42710", "42809", "42P01"];
+const CONFLICTS: [&str; 8] =
+    ["23514", "40001", "40P01", "42701", "42704", "42710", "42809", "42P01"];
 
 #[test]
 fn searches_agree_with_sql_during_random_migrations() -> Result<()> {
@@ -141,8 +145,8 @@ fn draw_command(random: &mut StdRng) -> String {
         4 | 5 => format!("{VIEW} WHERE id % {} <> 0", 2 + number % 5),
         6 => "ALTER TYPE place ADD ATTRIBUTE country text".into(),
         7 => "ALTER TYPE place DROP ATTRIBUTE IF EXISTS country".into(),
-        8 => "ALTER DOMAIN amount ADD CONSTRAINT valid CHECK (VALUE >= 0)".into(),
-        9 => "ALTER DOMAIN amount DROP CONSTRAINT IF EXISTS valid".into(),
+        8 => format!("{ALTER_DOMAIN} ADD CONSTRAINT valid CHECK (VALUE >= 0)"),
+        9 => format!("{ALTER_DOMAIN} DROP CONSTRAINT valid"),
         10 => "ALTER TABLE sales DETACH PARTITION sales1".into(),
         11 => "ALTER TABLE sales ATTACH PARTITION sales1 FOR VALUES FROM (100) TO (200)".into(),
         12 => format!("TRUNCATE {}", ["items", "sales", "sales0"][number % 3]),
