@@ -38,6 +38,7 @@ mod overload;
 mod packaging;
 mod paging;
 mod postgres;
+mod random_migrations;
 mod rebuild;
 mod relays;
 mod request_options;

@@ -4,13 +4,14 @@
 //! names, since a restore numbers them anew. So where no generation has their numbers, they follow
 //! the command that renames or drops one.
 
+use snapdex_query::widen_fields;
 use snapdex_relay::definition::StoredDefinition;
 
 use super::{announcements, naming, record_catalogue_change, refuse_change_of};
 use crate::catalogue::{self, CatalogueRow};
 use crate::collation;
 use crate::error::OrRaise;
-use crate::pg::{self, LockMode, Snapshot, Table, TableId, TableIdentity, transaction};
+use crate::pg::{self, LockMode, Snapshot, Table, TableId, TableIdentity};
 use crate::projection::Projection;
 
 /// An index's stored definition with its body, as a build that is given no new body takes them.
@@ -21,7 +22,9 @@ pub struct SavedIndex {
 
 impl SavedIndex {
     pub fn read(table: &Table, entry: &CatalogueRow) -> SavedIndex {
-        let mut body = catalogue::body(entry.table);
+        let body = catalogue::body(entry.table);
+        let columns = Vec::from_iter(table.attributes().into_iter().map(|it| it.column));
+        let mut body = widen_fields(&body, &columns).or_raise().unwrap_or(body);
         // Before format 8, an index ignored a collation without saying so.
         if entry.format.is_some_and(|it| it < 8)
             && let Ok((it, _)) = Projection::parse(table, &body)
@@ -79,13 +82,16 @@ fn update(entry: &CatalogueRow, change: impl FnOnce(&mut StoredDefinition)) {
     announcements::amend_row(entry.table, |row, _| change(&mut row.header.definition));
 }
 
-/// Follows the running command's change to a column of a table that no generation follows.
-pub fn follow_columns(id: TableId, definition: &StoredDefinition) {
-    if let Some(dropped) = pg::dropped_columns(id).into_iter().find(|it| definition.reads(it))
-        && !transaction::is_restoring_a_dump()
-    {
+/// Fails if the running command has dropped a column that the index reads, even if another has its name now.
+pub fn expect_no_dropped_column(id: TableId, definition: &StoredDefinition) {
+    if let Some(dropped) = pg::dropped_columns(id).into_iter().find(|it| definition.reads(it)) {
         refuse_change_of(id, &format!("it reads the column [{dropped}]"));
     }
+}
+
+/// Follows the running command's change to a column of a table that no generation follows.
+pub fn follow_columns(id: TableId, definition: &StoredDefinition) {
+    expect_no_dropped_column(id, definition);
     if let Some((from, to)) = pg::renamed_column(id).filter(|(from, _)| definition.reads(from)) {
         announcements::amend_row(id, |row, body| {
             *body = row.header.definition.rename_columns(body, &[(&from, &to)]).or_raise();

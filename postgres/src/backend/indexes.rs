@@ -1,9 +1,9 @@
 //! Creating, rebuilding and dropping indexes, and what commands on their tables do to them.
 //!
 //! There is no list of harmful commands. After any command, we describe again each indexed table
-//! that the transaction has locked strongly enough to alter. If the index's definition would
-//! change, the command is refused. If the command rewrote the table or replaced its primary key,
-//! or renamed a column, the index is rebuilt instead.
+//! that the transaction has locked strongly enough to alter. If the index's body no longer fits it, the
+//! command is refused. If the command rewrote the table, replaced its primary key, or changed a mapped
+//! column's name or type, the index is rebuilt.
 //!
 //! None of this is needed for an answer to be right. If a command goes unnoticed here, the table no
 //! longer has the [`TableIdentity`] that its index recorded, and the index is stale.
@@ -90,7 +90,10 @@ pub fn drop(name: &str) {
         return drop_of_view(id, name);
     }
     // Writers may be waiting for the cluster, and readers would queue behind an exclusive lock.
-    id.try_lock_after_writers();
+    pg::outwait_long_readers(&id.with_partitions(), || {
+        id.try_lock_after_writers();
+        id.with_partitions().iter().all(|it| it.is_locked(LockMode::Exclusive))
+    });
     let table = Table::open(id, LockMode::Exclusive).unwrap_or_else(|| raise(no_index(name)));
     expect_named(id, name);
     expect_owned(id, name);
@@ -115,7 +118,9 @@ fn drop_of_view(id: TableId, name: &str) {
         view_tables::needed_only_by(id, all.filter(|it| it.is_owned()).collect())
     };
     tables().into_iter().for_each(TableId::wait_for_writers);
-    pg::lock_together(&tables().into_iter().chain([id]).collect(), LockMode::Exclusive);
+    let all = || tables().into_iter().chain([id]);
+    pg::outwait_long_readers(&Vec::from_iter(all()), || false);
+    pg::lock_together(&all().collect(), LockMode::Exclusive);
     expect_named(id, name);
     expect_owned(id, name);
     match catalogue::find(id) {
@@ -340,9 +345,17 @@ fn review(table: &Table, entry: &CatalogueRow) {
             expected.has_row_security = found.has_row_security;
             return update_row(old, expected);
         }
-        // A stale generation's mapping says nothing about the next one's.
-        _ if live_generation(entry).is_none() => return settle(table.id()),
-        _ => "the table's key or a mapped column would change".into(),
+        _ => {
+            definitions::expect_no_dropped_column(table.id(), &entry.definition);
+            let can_rebuild = table.id().is_locked(LockMode::Exclusive)
+                && !table.is_in_use()
+                && !pg::is_nested_in_alteration();
+            // A stale generation's mapping says nothing about the next one's.
+            if can_rebuild || live_generation(entry).is_none() {
+                return renew(table, entry);
+            }
+            "the table's key or a mapped column would change".into()
+        }
     };
     refuse_change(old, &problem);
 }

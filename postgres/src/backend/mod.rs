@@ -23,6 +23,7 @@ pub mod earlier_writers;
 mod heap;
 mod index_changes;
 pub mod indexes;
+mod leftover_triggers;
 mod naming;
 mod own_indexes;
 mod page_ranges;

@@ -1,29 +1,30 @@
 //! The background workers that build indexes which nobody has asked for: those that the cluster has
 //! lost, and those of a restored dump or a copied database.
 //!
-//! The relay runs one at a time, so each wait has a limit. After a failure the link decides when to
-//! try again.
+//! The relay runs one at a time, so each of its waits has a limit. After a failure the link decides when
+//! to try again. A copy's worker has no limits, since it may have to wait for the relay's whole build.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use snapdex_relay::definition::Naming;
 
 use super::{announcements, connection, indexes, restores, trigger_installer};
-use crate::catalogue;
 use crate::pg::database_worker::{
     DatabaseWorker, WorkerKind, connect_for_task, in_brief_transaction,
 };
 use crate::pg::triggers::{self, TriggerState};
 use crate::pg::{Database, LockMode, Snapshot, Table, TableId, transaction, worker};
+use crate::{catalogue, settings};
 
 /// This is longer than the default `deadlock_timeout`, after which an autovacuum makes way.
 const TABLE_LOCK_TIMEOUT: Duration = Duration::from_secs(3);
 const TRIGGER_LOCK_TIMEOUT: Duration = Duration::from_secs(1);
+const WORKER_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The entry point of the worker that the relay starts for one table.
 pub fn run() {
     let [table, writer_timeout_ms] = connect_for_task();
-    rebuild(TableId(table), Duration::from_millis(writer_timeout_ms.into()));
+    rebuild(TableId(table), Some(Duration::from_millis(writer_timeout_ms.into())));
 }
 
 /// Commits `CREATE DATABASE`, and waits until the indexes that came with its template are built. If
@@ -34,10 +35,23 @@ pub fn created_database(name: &str) {
     }
     transaction::commit_and_begin();
     let created = Database::list(&Snapshot::latest()).into_iter().find(|it| it.name == name);
-    if let Some(database) = created
-        && let Ok(worker) = DatabaseWorker::start(WorkerKind::CopyBuilder, database.id, &[])
-    {
-        worker.wait();
+    let Some(database) = created else { return };
+    let mut deadline = Instant::now() + settings::timeout();
+    loop {
+        match DatabaseWorker::start(WorkerKind::CopyBuilder, database.id, &[]) {
+            Ok(worker) => return worker.wait(),
+            // Another copy's worker will be free when its builds end, however long they take.
+            Err(_) if WorkerKind::CopyBuilder.is_at_work() => {
+                deadline = Instant::now() + settings::timeout()
+            }
+            Err(_) if Instant::now() < deadline => {}
+            Err(reason) => {
+                return pgrx::warning!(
+                    "any indexes of \"{name}\" will be built later, because {reason}"
+                );
+            }
+        }
+        transaction::pause(WORKER_POLL_INTERVAL);
     }
 }
 
@@ -50,14 +64,13 @@ pub fn build_copies() {
         worker::in_transaction(|| announcements::amend_row(row.table, |_, _| ()));
     }
     for row in rows {
-        if !rebuild(row.table, TABLE_LOCK_TIMEOUT) {
-            return;
-        }
+        rebuild(row.table, None);
     }
 }
 
-/// Returns whether the worker can go on to another table.
-fn rebuild(id: TableId, writer_timeout: Duration) -> bool {
+/// With no `writer_timeout`, no wait has a limit.
+fn rebuild(id: TableId, writer_timeout: Option<Duration>) {
+    let limit = |timeout| writer_timeout.map_or(Duration::ZERO, |_| timeout);
     // A restored table has no triggers. If the build added them, writers would wait for its end.
     let heaps = worker::in_transaction(|| {
         let is_ready =
@@ -73,15 +86,17 @@ fn rebuild(id: TableId, writer_timeout: Duration) -> bool {
             table.filter(|_| catalogue::find(id).is_some()).inspect(triggers::install);
         }
     };
-    if !heaps.into_iter().all(|it| in_brief_transaction(TRIGGER_LOCK_TIMEOUT, || add_triggers(it)))
+    if !heaps
+        .into_iter()
+        .all(|it| in_brief_transaction(limit(TRIGGER_LOCK_TIMEOUT), || add_triggers(it)))
     {
         pgrx::warning!("cannot rebuild an index yet, because its table {} is locked", id.0);
-        return false;
+        return;
     }
     worker::in_transaction(|| {
-        worker::set_lock_timeout(TABLE_LOCK_TIMEOUT);
+        worker::set_lock_timeout(limit(TABLE_LOCK_TIMEOUT));
         let Some(_table) = Table::open(id, LockMode::ShareUpdateExclusive) else { return };
-        worker::set_lock_timeout(writer_timeout);
+        worker::set_lock_timeout(writer_timeout.unwrap_or_default());
         // Somebody may have rebuilt or dropped the index meanwhile.
         let Some(row) = catalogue::find(id) else { return };
         if let Some(step) = restores::awaited_step(&row) {
@@ -95,5 +110,4 @@ fn rebuild(id: TableId, writer_timeout: Duration) -> bool {
             indexes::rebuild(&id.qualified_name(), None);
         }
     });
-    true
 }

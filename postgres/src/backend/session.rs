@@ -101,6 +101,9 @@ impl BackendSession {
 
     /// The generations that need the changes to `table`, which the caller has locked.
     pub fn captures(&mut self, table: TableId) -> Result<Rc<[CaptureTarget]>> {
+        if super::leftover_triggers::can_do_without_relay(table) {
+            return Ok(Rc::default());
+        }
         // The index of a table that has changed may be stale, and so may want no more changes.
         if let Some(invalidated) = InvalidatedTables::take() {
             self.captures.retain(|&cached, captures| {

@@ -27,6 +27,26 @@ pub enum WorkerKind {
     CopyBuilder,
 }
 
+impl WorkerKind {
+    fn name(self) -> &'static str {
+        match self {
+            WorkerKind::CatalogueReader => "snapdex catalogue reader",
+            WorkerKind::TriggerInstaller => "snapdex trigger installer",
+            WorkerKind::Rebuilder => "snapdex rebuilder",
+            WorkerKind::CopyBuilder => "snapdex copy builder",
+        }
+    }
+
+    /// Whether such a worker is connected to any database.
+    pub fn is_at_work(self) -> bool {
+        let databases = Database::list(&Snapshot::latest()).into_iter().map(|it| it.id);
+        // SAFETY: it returns null or a string.
+        let kind = |pid| unsafe { super::string(pg_sys::GetBackgroundWorkerTypeByPid(pid)) };
+        let processes = super::processes(&databases.collect());
+        processes.iter().any(|it| kind(it.backend.pid).as_deref() == Some(self.name()))
+    }
+}
+
 pub struct DatabaseWorker {
     handle: DynamicBackgroundWorker,
     pub database: DatabaseId,
@@ -41,12 +61,7 @@ impl DatabaseWorker {
         database: DatabaseId,
         arguments: &[u32],
     ) -> Result<DatabaseWorker, &'static str> {
-        let name = match kind {
-            WorkerKind::CatalogueReader => "snapdex catalogue reader",
-            WorkerKind::TriggerInstaller => "snapdex trigger installer",
-            WorkerKind::Rebuilder => "snapdex rebuilder",
-            WorkerKind::CopyBuilder => "snapdex copy builder",
-        };
+        let name = kind.name();
         let task: Vec<_> = [database.0].iter().chain(arguments).map(u32::to_string).collect();
         let builder = builder(name, &name.replace(' ', "_")).set_extra(&task.join(" "));
         // SAFETY: the handle is allocated in this context, so it outlives the transaction.

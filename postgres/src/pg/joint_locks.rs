@@ -1,6 +1,7 @@
 //! Locking several tables that other transactions lock in any order.
 
 use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
 
 use pgrx::pg_sys;
 
@@ -8,6 +9,8 @@ use super::{LockMode, TableId};
 
 /// After this many attempts the tables are too busy ever to be free together.
 const MAX_ATTEMPTS: usize = 8;
+/// Readers can be made to wait for this long.
+const BRIEF_WAIT: Duration = Duration::from_millis(500);
 
 /// Locks them all until the transaction ends. As far as it can, it holds none while it waits for another,
 /// since that invites a deadlock.
@@ -30,4 +33,19 @@ pub fn lock_each_together(tables: &BTreeSet<TableId>, lock: impl Fn(TableId) -> 
         wait_for(busy);
     }
     tables.iter().for_each(wait_for);
+}
+
+/// Waits, blocking nobody, until only brief transactions use the tables, or `try_lock` succeeds. Every
+/// reader would queue behind a request for an exclusive lock, for as long as the longest one lasts.
+pub fn outwait_long_readers(tables: &[TableId], try_lock: impl Fn() -> bool) {
+    let mut brief = BRIEF_WAIT;
+    while !try_lock() {
+        let began = Instant::now();
+        tables.iter().for_each(|table| table.wait_for_users());
+        if began.elapsed() < brief {
+            return;
+        }
+        // Otherwise long transactions that overlap would keep us waiting for ever.
+        brief *= 4;
+    }
 }

@@ -75,7 +75,7 @@ pub use self::indexes_table::{IndexesRow, IndexesTable, relation_named};
 pub use self::invalidation::{
     InvalidatedTables, has_altered_a_table, have_databases_changed, listen_for_invalidations,
 };
-pub use self::joint_locks::{lock_each_together, lock_together};
+pub use self::joint_locks::{lock_each_together, lock_together, outwait_long_readers};
 pub use self::lock_reserve::try_reserve_locks;
 pub use self::logged_changes::LoggedChange;
 pub use self::partitions::{PartitionIdentity, Partitions};

@@ -167,7 +167,12 @@ impl TableId {
             // SAFETY: any OID can be locked.
             unsafe { pg_sys::LockRelationOid(table.oid(), LockMode::ShareRowExclusive as _) };
         }
-        _ = tables.iter().all(|table| table.try_lock(LockMode::Exclusive));
+        if let Some(busy) = tables.iter().position(|table| !table.try_lock(LockMode::Exclusive)) {
+            for table in &tables[..busy] {
+                // SAFETY: we took that lock just now.
+                unsafe { pg_sys::UnlockRelationOid(table.oid(), LockMode::Exclusive as _) };
+            }
+        }
         for table in &tables {
             // SAFETY: we took that lock just now.
             unsafe { pg_sys::UnlockRelationOid(table.oid(), LockMode::ShareRowExclusive as _) };
@@ -219,6 +224,21 @@ impl TableId {
     pub fn wait_for_writers(self) {
         // SAFETY: it waits in the lock manager, which sees deadlocks and cancellations.
         unsafe { pg_sys::WaitForLockers(self.tag(), pg_sys::ShareLock as _, false) }
+    }
+
+    /// Waits for the transactions that have any lock on it now.
+    pub(super) fn wait_for_users(self) {
+        // SAFETY: it waits in the lock manager, which sees deadlocks and cancellations.
+        unsafe { pg_sys::WaitForLockers(self.tag(), LockMode::Exclusive as _, false) }
+    }
+
+    /// Whether any transaction holds a lock under which it may have built an index that reads it.
+    pub fn may_have_builder(self) -> bool {
+        let lock = LockMode::ShareUpdateExclusive;
+        let mut others = 0;
+        // SAFETY: it only counts them, and allocates their list in the current memory context.
+        unsafe { pg_sys::GetLockConflicts(&self.tag(), lock as _, &mut others) };
+        others > 0 || self.is_locked(lock)
     }
 
     fn tag(self) -> pg_sys::LOCKTAG {

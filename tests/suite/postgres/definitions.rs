@@ -221,3 +221,13 @@ fn a_subscription_brings_no_definitions() -> Result<()> {
     assert!(is_missing(&cluster, "people")?);
     Ok(())
 }
+
+#[test]
+fn an_index_follows_a_wider_type_and_another_key() -> Result<()> {
+    let (cluster, mut sql) = with_people("{}")?;
+    sql.run("ALTER TABLE people ALTER id TYPE bigint; UPDATE people SET id = 5000000000")?;
+    assert_eq!(first_source(&cluster, "people")?["id"], 5_000_000_000_u64);
+    sql.run("ALTER TABLE people DROP CONSTRAINT people_pkey, ADD PRIMARY KEY (name, id)")?;
+    assert_eq!(sql.search("people", "{}")?["hits"]["hits"][0]["_id"], r#"["Ann","5000000000"]"#);
+    Ok(())
+}

@@ -35,6 +35,7 @@ mod tokens;
 mod vacuum;
 mod versions;
 pub(crate) mod views;
+mod waits;
 mod wal;
 pub(crate) mod wraparound;
 

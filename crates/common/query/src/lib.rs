@@ -42,7 +42,7 @@ pub use body::{Body, PointInTime, parse_duration};
 pub use calendar::{CalendarUnit, DateBucketing, DateInterval};
 pub use definition::{
     InferredBody, check_definition, index_name_setting, infer_mapping, mapping_json,
-    parse_definition, rename_column,
+    parse_definition, rename_column, widen_fields,
 };
 pub use explanation::{Explanation, ScoreEvidence, TermEvidence, explain};
 pub use format::{Format, iso_8601};

@@ -10,6 +10,7 @@ mod renaming;
 mod similarity;
 mod templates;
 mod vectors;
+mod widening;
 
 use serde_json::{Map, Value, json};
 use snapdex_schema::{
@@ -19,6 +20,7 @@ use snapdex_schema::{
 pub use self::inference::{InferredBody, infer_mapping};
 pub use self::mapping_json::mapping_json;
 pub use self::renaming::rename_column;
+pub use self::widening::widen_fields;
 use crate::json::read_object;
 use crate::limits::{MAX_FIELDS, MAX_KEYS, MAX_SHARDS};
 use crate::options::{JsonOptions, count, descending, fits, flag, object, text};
