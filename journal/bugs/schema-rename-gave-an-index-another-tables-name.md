@@ -9,7 +9,7 @@ State: fixed
 
 **Cause.** The former name was compared with the candidates by its text alone.
 
-**Fix.** A name of the form `SCHEMA.TABLE` keeps that form when only the schema changes.
+**Fix.** A name of the form `SCHEMA.TABLE` keeps that form when its schema is renamed.
 
 **Test.** `a_renamed_schema_does_not_give_an_index_the_name_that_another_had`.
 

@@ -8,7 +8,7 @@ use super::with_session;
 use crate::catalogue;
 use crate::error::{OrRaise, refuse};
 use crate::index_name::in_database;
-use crate::pg::{LockMode, Snapshot, Table, TableId, transaction};
+use crate::pg::{self, LockMode, Snapshot, Table, TableId, transaction};
 use crate::wire::Call;
 
 /// The first name that no other index has, even as an alias, of the two that the table and the body
@@ -48,8 +48,9 @@ pub fn choose(table: &Table, body: &str) -> IndexName {
             in_database(name, &database)
         );
     };
-    // The plain name's clients would get another table's rows.
+    // Unless the table itself has been put in another's place, the plain name's clients must not get its rows.
     if second.naming == Naming::SchemaAndTable
+        && !pg::is_setting_a_schema()
         && former.as_ref().is_some_and(|it| it.naming == second.naming && is_of_table(it, table))
     {
         holder(&second).inspect(|place| refuse(&second, place));

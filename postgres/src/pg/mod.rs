@@ -91,7 +91,7 @@ pub use self::row_counts::ChangedRowCounts;
 pub use self::running_commands::{
     command_depth, created_table, detached_tables, dropped_columns, dropped_table_name,
     is_altering_an_enum, is_altering_or_truncating, is_detaching, is_moving_rows,
-    is_nested_in_alteration, is_reindexing, renamed_column,
+    is_nested_in_alteration, is_reindexing, is_setting_a_schema, renamed_column,
 };
 pub use self::snapshot::{
     CommandId, ImportError, Snapshot, SnapshotGuard, current_backend, import_snapshot, is_running,

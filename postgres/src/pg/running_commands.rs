@@ -65,6 +65,11 @@ pub fn is_altering_an_enum() -> bool {
     with_innermost(|it| it.kind == NodeTag::T_AlterEnumStmt) == Some(true)
 }
 
+/// Whether the innermost command is a `SET SCHEMA`.
+pub fn is_setting_a_schema() -> bool {
+    with_innermost(|it| it.kind == NodeTag::T_AlterObjectSchemaStmt) == Some(true)
+}
+
 /// Whether the innermost command is a `REINDEX`.
 pub fn is_reindexing() -> bool {
     with_innermost(|it| it.kind == NodeTag::T_ReindexStmt) == Some(true)

@@ -231,3 +231,13 @@ fn an_index_follows_a_wider_type_and_another_key() -> Result<()> {
     assert_eq!(sql.search("people", "{}")?["hits"]["hits"][0]["_id"], r#"["Ann","5000000000"]"#);
     Ok(())
 }
+
+#[test]
+fn a_table_that_is_moved_into_place_gets_the_plain_name() -> Result<()> {
+    let (cluster, mut sql) = with_people("{}")?;
+    sql.run(&format!("CREATE SCHEMA staging; SET LOCAL search_path = staging; {PEOPLE}"))?;
+    sql.run("SELECT snapdex.create_index('staging.people')")?;
+    sql.run("DROP TABLE people; ALTER TABLE staging.people SET SCHEMA public")?;
+    assert_eq!(total_over_http(&cluster, "people")?, 1);
+    Ok(())
+}
