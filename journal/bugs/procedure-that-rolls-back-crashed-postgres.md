@@ -14,4 +14,7 @@ The hooks and the code that reads catalogues, rows and expression trees were the
 
 **Test.** `a_procedure_with_a_bound_parameter_may_roll_back`.
 
+PostgreSQL 15 was also built once with `CLOBBER_FREED_MEMORY`, `RELCACHE_FORCE_RELEASE` and `CATCACHE_FORCE_RELEASE`. Its 221 regression tests and nine of PL/pgSQL's, with those of procedures and transactions,
+passed both with the library loaded and without it. They use only the simple protocol. On that build 51 of our tests of views, plans, redefinitions and policies passed, and one could not run for lack of ICU.
+
 **Cost.** Each search of a view copies the view's query a few times. That was not measured.
