@@ -16,3 +16,5 @@ In ten minutes each, `request` ran 2.0 million inputs, `query-string` 0.4, `toke
 - A leaf's printed hit could make the response invalid JSON. The root splices hits in without parsing them, and a member could as well send wrong rows. So the check was wrong, and now applies only to clients' input.
 
 It then ran 0.4 million inputs in ten minutes with no failure.
+
+An input also fails if it overruns its deadline by 5 s, parsing included, or if the process takes a gigabyte. With those limits `request` ran 1.7 million inputs in ten minutes with no failure. Its inputs are at most a few kilobytes, so it would hardly have found [the slow patterns](bugs/small-regexps-stopped-a-node.md).

@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 use snapdex_query::{Body, Request, infer_mapping, parse_definition};
 use snapdex_schema::{Column, ColumnType, IndexDefinition, Key, Mapping, Result, Row, Value};
 use snapdex_search::{
-    CacheLimits, IndexCacheHandle, ResponseMetadata, SearchCaches, SearchResult, restrict,
-    search_locally,
+    CacheLimits, IndexCacheHandle, ResponseMetadata, SearchCaches, SearchResult, YieldCheck,
+    restrict, search_locally,
 };
 use snapdex_segment::{Part, Tail, View, write};
 
@@ -89,10 +89,11 @@ pub fn with_cache<T>(work: impl FnOnce(IndexCacheHandle) -> T) -> T {
 
 /// It panics unless the response is JSON.
 pub fn search(body: &Body, views: &[View], now_micros: i64) -> Result<String> {
-    let request = Request::parse(body, &MAPPING, now_micros)?;
+    let deadline = deadline();
+    let request = Request::parse_checked(body, &MAPPING, now_micros, &|_| deadline.check())?;
     let json = with_cache(|cache| {
-        let views = restrict(&request, &MAPPING, views.into(), cache, deadline())?;
-        print(&search_locally(&request, &MAPPING, &views, cache, deadline())?, &request)
+        let views = restrict(&request, &MAPPING, views.into(), cache, deadline)?;
+        print(&search_locally(&request, &MAPPING, &views, cache, deadline)?, &request)
     })?;
     assert!(serde_json::from_str::<serde::de::IgnoredAny>(&json).is_ok(), "not JSON: {json}");
     Ok(json)
