@@ -8,7 +8,8 @@ use super::TableProjection;
 use crate::pg::dependencies::{Dependency, DependencyKind};
 use crate::pg::system_catalogue::{dependencies, form, long_value, scan};
 use crate::pg::table_identity::{
-    self, PG_REWRITE, PG_REWRITE_TABLE_INDEX, ViewIdentity, renamed_labels, row_version,
+    self, PG_CONSTRAINT, PG_REWRITE, PG_REWRITE_TABLE_INDEX, ViewIdentity, renamed_labels,
+    row_version,
 };
 use crate::pg::{Snapshot, TableId, TableIdentity};
 
@@ -36,10 +37,7 @@ pub fn view_identity(
     let all = view_dependencies(view, tables, snapshot);
     let types = all.iter().filter(|it| it.kind == DependencyKind::Type);
     let labels = types.flat_map(|it| renamed_labels(it.id.into(), snapshot));
-    // A constraint changes no value, but a row on which a cast to its domain fails could not be deleted.
-    // PostgreSQL checks the domains of columns itself.
-    let computed = Dependency::closure(named_objects(view, tables, snapshot), snapshot);
-    let constraints = computed.iter().flat_map(|it| it.constraints(snapshot));
+    let constraints = checked_constraints(named_objects(view, tables, snapshot), snapshot);
     let checksums = all.iter().filter_map(|it| it.checksum(snapshot));
     let identity = ViewIdentity {
         query: query_version(view, snapshot),
@@ -61,6 +59,9 @@ pub fn view_dependencies(
     snapshot: &Snapshot,
 ) -> BTreeSet<Dependency> {
     let mut used = named_objects(view, tables, snapshot);
+    for constraint in checked_constraints(used.clone(), snapshot) {
+        used.extend(Dependency::of(PG_CONSTRAINT.into(), constraint.into(), snapshot));
+    }
     for table in tables {
         let columns = Vec::from_iter(table.columns.iter().map(|it| it.column_index));
         used.extend(Dependency::of_columns(table.table, &columns, snapshot));
@@ -68,7 +69,13 @@ pub fn view_dependencies(
     Dependency::closure(used, snapshot)
 }
 
-/// Those that its expressions name. The functions and types of unmapped columns are left out.
+/// The constraints of the domains that a view may cast to. They change no value, but a row on which such
+/// a cast fails could not be deleted. PostgreSQL checks the domains of columns itself.
+fn checked_constraints(named: Vec<Dependency>, snapshot: &Snapshot) -> Vec<u32> {
+    Dependency::closure(named, snapshot).iter().flat_map(|it| it.constraints(snapshot)).collect()
+}
+
+/// The objects that a view's expressions name. The functions and types of unmapped columns are left out.
 fn named_objects(
     view: TableId,
     tables: &[&TableProjection],

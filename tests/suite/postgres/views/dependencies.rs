@@ -55,6 +55,25 @@ fn functions_that_are_called_through_others_or_without_their_names_are_followed(
             (&function("by_operator(varchar)", "RETURN 'an overload'"), false),
             (&function("log.upper(int)", "RETURN ''"), false),
             ("DROP FUNCTION log.upper; CREATE EXTENSION citext", false),
+            ("CREATE TYPE box2 AS (it text); CREATE TABLE moods (it mood)", false),
+            (&function("spare(box2)", "RETURN ''"), false),
+            ("CREATE CAST (box2 AS text) WITH FUNCTION spare", false),
+            ("CREATE OPERATOR %%% (RIGHTARG = box2, FUNCTION = spare)", false),
+            (&function("spare(box2)", "RETURN $1.it"), false),
+        ],
+    )
+}
+
+#[test]
+fn the_constraints_of_domains_and_their_functions_are_followed() -> Result<()> {
+    let domain = "CREATE DOMAIN checked AS text CONSTRAINT valid CHECK (by_check(VALUE) <> '?')";
+    expect_followed(
+        &(function("by_check(text)", "RETURN $1") + domain),
+        "SELECT id, title::checked FROM listings",
+        &[
+            (&function("by_check(text)", "RETURN upper($1)"), true),
+            ("ALTER DOMAIN checked DROP CONSTRAINT valid", true),
+            (&function("by_check(text)", "RETURN '?'"), false),
         ],
     )
 }
