@@ -35,8 +35,7 @@ pub struct Folder {
 pub enum Attachment {
     /// It calls nobody, and takes writes with all its indexes stale.
     Detached,
-    /// As a standby it has asked to be enrolled, and has not heard that it was. It claims the epoch,
-    /// and detaches if the map does not know it.
+    /// As a standby it has asked to be enrolled, and has not heard that it was. It claims the epoch.
     Applied,
     /// It claims the epoch.
     Attached,

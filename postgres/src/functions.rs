@@ -34,6 +34,7 @@ pub extern "C-unwind" fn _PG_init() {
         backend::uncaptured_write_check::without_triggers,
     );
     pg::install_planner_hook();
+    pg::after_commit::install();
     pg::listen_for_invalidations();
     pg::install_hooks(Hooks {
         ending: backend::ending,

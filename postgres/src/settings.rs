@@ -17,6 +17,7 @@ static STORE: StringSetting = StringSetting::new(None);
 static LISTEN: StringSetting = StringSetting::new(None);
 static TIMEOUT_MS: GucSetting<i32> = GucSetting::<i32>::new(15_000);
 static TAKEOVER_WAIT_MS: GucSetting<i32> = GucSetting::<i32>::new(-1);
+static ONLY_PRIMARY: GucSetting<bool> = GucSetting::<bool>::new(false);
 static RELAY_MEMORY_MIB: GucSetting<i32> = GucSetting::<i32>::new(0);
 
 /// Why this server cannot take part in a cluster.
@@ -63,14 +64,22 @@ pub fn define() {
         GucContext::Sighup,
         GucFlags::UNIT_MB,
     );
-    // Setting this lets a promoted standby take writes although the cluster's map cannot be reached.
-    // It is off because the old primary, if it lives, then goes on answering searches without those
-    // writes. Set it where the failover manager fences the old primary, and writes matter more than
-    // searches. See journal/postgres-epochs.md.
+    GucRegistry::define_bool_guc(
+        c"snapdex.only_primary",
+        c"States that every other primary is stopped or fenced.",
+        c"Only takeover_wait, start_over and suspend_index act on it.",
+        &ONLY_PRIMARY,
+        GucContext::Suset,
+        GucFlags::default(),
+    );
+    // With `only_primary`, this lets a promoted standby take writes although the cluster's map cannot
+    // be reached. It is off because it costs a rebuild of every index. Set both where the failover
+    // manager fences the old primary, and writes matter more than searches. See
+    // journal/one-primary.md.
     GucRegistry::define_int_guc(
         c"snapdex.takeover_wait",
         c"How long a promoted standby waits for the cluster before it takes writes without it.",
-        c"-1 means for ever.",
+        c"-1 means for ever. It needs snapdex.only_primary.",
         &TAKEOVER_WAIT_MS,
         -1,
         i32::MAX,
@@ -92,6 +101,10 @@ pub fn listen() -> Option<String> {
 pub fn address() -> String {
     let store = members("snapdex.store", &STORE).ok().and_then(|mut stores| stores.pop());
     store.map_or(String::new(), |store| store.address)
+}
+
+pub fn is_only_primary() -> bool {
+    ONLY_PRIMARY.get()
 }
 
 pub fn takeover_wait() -> Option<Duration> {

@@ -15,6 +15,7 @@ use crate::catalogue::{CatalogueRow, FeedId};
 use crate::index_projection::IndexProjection;
 use crate::pg::transaction::RoleId;
 use crate::pg::{BackendTransaction, DatabaseId, TableId};
+use crate::waiver::Waiver;
 use crate::xid::{PgSnapshot, Xid};
 
 /// The socket is in a folder that base backups leave out.
@@ -107,7 +108,11 @@ pub enum Call {
     /// Which other database has an index that is called so over HTTP: `Option<String>`.
     DatabaseWithIndex(String),
     /// Makes a table's index stale until it has been rebuilt, and fails its builds: `()`.
-    Suspend(TableId),
+    Suspend(TableId, Option<Waiver>),
+    /// Fails if the map has replaced this server, and waits while it cannot say: `()`.
+    ConfirmEpoch,
+    /// Whether a table that has no capture target may be indexed all the same: `bool`.
+    MayHaveStaleIndex,
 }
 
 /// A generation that needs a table's changes, and the columns that it reads.

@@ -34,14 +34,23 @@ fn loses_its_index(cluster: Cluster) -> Result<()> {
     expect_error(cluster.http(0).get("/shop/_search")?, 503, "needs a rebuild")?;
     expect_state(sql.search("shop", "{}"), "57014")?;
 
-    // The mark is durable, so the next incarnation needs no node to commit, and rebuilds too.
+    // The mark is durable, so the next incarnation needs no node to know of it, and rebuilds too.
     let store = &cluster.stores()[0].name;
     ["node-1", store].iter().try_for_each(|name| cluster.kill(name))?;
     drop(hold);
     cluster.restart(store)?;
-    reprice(&cluster, 2)?;
+    let mut sql = cluster.sql()?;
+    let refusal = format!("{:?}", sql.search("shop", "{}").expect_err("the index is stale"));
+    ensure!(refusal.contains("rebuil"), "{refusal}");
+
+    // Only the map can say that the database has not been replaced, unless an operator does.
+    expect_state(sql.run("UPDATE shop SET price = 0"), "57014")?;
+    if cluster.is_postgres() {
+        sql.run("SELECT snapdex.suspend_index('shop')")?;
+        sql.run("UPDATE shop SET price = id + 2")?;
+    }
     cluster.restart("node-1")?;
-    expect_recovery(&cluster, 2)
+    expect_recovery(&cluster, if cluster.is_postgres() { 2 } else { 1 })
 }
 
 /// `dev` writes `cluster.json` only once health is green, so no operator could start this rebuild.

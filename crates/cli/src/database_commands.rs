@@ -33,14 +33,18 @@ pub struct AdoptArguments {
 /// Let a PostgreSQL server that cannot get the epoch take writes without its indexes
 ///
 /// A server without the epoch refuses writes to indexed tables. This command marks its indexes as
-/// stale, so that it takes them. Searches over HTTP do not see those writes: they are refused, or are
-/// answered from the server that holds the epoch. `snapdex adopt` undoes it, and the indexes are then
-/// rebuilt.
+/// stale, so that it takes them. A deposed primary or a copy then leaves the cluster until `snapdex
+/// adopt`, and no search sees its writes. A server that is still waiting for the map goes on claiming
+/// the epoch, and its indexes are rebuilt once it has that.
 #[derive(Args)]
 pub struct DetachArguments {
     /// Where members reach it: its address in snapdex.store
     #[arg(value_name = "ADDRESS")]
     address: String,
+    /// State that every other primary is stopped or fenced. A server that cannot reach the map needs
+    /// this if any other is enrolled. IF IT IS UNTRUE, COMMITS ARE LOST
+    #[arg(long)]
+    only_primary: bool,
     #[command(flatten)]
     location: ClusterLocation,
 }
@@ -56,8 +60,11 @@ pub async fn adopt(
     Ok(())
 }
 
-pub async fn detach(DetachArguments { address, location }: DetachArguments) -> Result<()> {
-    location.client()?.post("/_database/detach", &json!({"address": address})).await?;
+pub async fn detach(
+    DetachArguments { address, only_primary, location }: DetachArguments,
+) -> Result<()> {
+    let body = json!({"address": address, "only_primary": only_primary});
+    location.client()?.post("/_database/detach", &body).await?;
     say(format_args!("The database at {address} takes writes, and its indexes are stale."));
     Ok(())
 }

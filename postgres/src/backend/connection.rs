@@ -20,7 +20,7 @@ use crate::epoch_obstacle::EpochObstacle;
 use crate::error::refuse;
 use crate::pg::shared_memory::{self, RelaySharedCounters};
 use crate::pg::transaction::{self, waiting};
-use crate::pg::{DatabaseId, worker};
+use crate::pg::{DatabaseId, after_commit, worker};
 use crate::settings;
 use crate::wire::{self, Call, MAX_FRAME_BYTES, Request};
 
@@ -83,7 +83,12 @@ pub fn lost() -> Error {
 impl Connection {
     /// Connects, waiting for a relay that is starting.
     pub fn open() -> Result<Connection> {
-        await_unless_refused(|shared| shared.incarnation().and_then(Connection::to))
+        Connection::open_by(relay_deadline())
+    }
+
+    /// The same, for a backend that is known to have a relay. It raises no error.
+    pub fn open_by(deadline: Instant) -> Result<Connection> {
+        await_unless_refused(deadline, |shared| shared.incarnation().and_then(Connection::to))
     }
 
     /// Connects to the worker of a standby, waiting for one that is starting.
@@ -245,7 +250,7 @@ impl Connection {
         use io::ErrorKind::{Interrupted, WouldBlock};
         match outcome.map_err(|error| error.kind()) {
             Ok(1..) => Ok(()),
-            Err(Interrupted | WouldBlock) if Instant::now() < deadline => {
+            Err(Interrupted | WouldBlock) if !is_over(deadline) => {
                 transaction::pause(Duration::ZERO);
                 Ok(())
             }
@@ -262,7 +267,7 @@ impl Connection {
 /// take the cluster over, if this server has the address of the one that holds it.
 pub fn await_epoch() -> Result<()> {
     let mut request = None;
-    await_relay(|shared| {
+    await_relay(relay_deadline(), |shared| {
         if shared.serves_with_epoch() {
             return Some(Ok(()));
         }
@@ -284,15 +289,16 @@ pub fn await_deposition() -> Result<()> {
     if shared_memory::get().is_none_or(is_over) || transaction::is_standby() {
         return Ok(());
     }
-    await_unless_refused(|shared| is_over(shared).then_some(()))
+    await_unless_refused(relay_deadline(), |shared| is_over(shared).then_some(()))
 }
 
 /// As [`await_relay`], but it gives up soon if the relay waits for an operator.
 fn await_unless_refused<T>(
+    deadline: Instant,
     mut attempt: impl FnMut(&RelaySharedCounters) -> Option<T>,
 ) -> Result<T> {
     let began = Instant::now();
-    await_relay(|shared| {
+    await_relay(deadline, |shared| {
         let outcome = attempt(shared);
         // An operator may just have removed the obstacle.
         let is_final = |it: &EpochObstacle| it.needs_operator() && began.elapsed() >= WAKE_INTERVAL;
@@ -302,20 +308,35 @@ fn await_unless_refused<T>(
 
 /// Waits for a relay that has not been serving so far.
 pub fn await_next_relay(last: Incarnation) -> Result<()> {
-    await_relay(|shared| shared.incarnation().filter(|&it| it > last).map(|_| Ok(())))
+    await_relay(relay_deadline(), |shared| {
+        shared.incarnation().filter(|&it| it > last).map(|_| Ok(()))
+    })
 }
 
-/// Repeats `attempt` until it has an outcome, or `snapdex.timeout` has passed.
-fn await_relay<T>(mut attempt: impl FnMut(&RelaySharedCounters) -> Option<Result<T>>) -> Result<T> {
-    let shared = shared();
-    let deadline = Instant::now() + settings::timeout();
-    let mut woken = Instant::now();
+/// When to give up a wait for the relay that begins now. It fails at once if none will ever answer.
+fn relay_deadline() -> Instant {
+    shared();
     expect_relay();
+    Instant::now() + settings::timeout()
+}
+
+/// Whether a wait must end. One that cannot be interrupted must not hold up a shutdown.
+pub fn is_over(deadline: Instant) -> bool {
+    Instant::now() >= deadline || after_commit::is_terminating()
+}
+
+/// Repeats `attempt` until it has an outcome, or `deadline` has passed.
+fn await_relay<T>(
+    deadline: Instant,
+    mut attempt: impl FnMut(&RelaySharedCounters) -> Option<Result<T>>,
+) -> Result<T> {
+    let shared = shared();
+    let mut woken = Instant::now();
     loop {
         if let Some(outcome) = attempt(shared) {
             return outcome;
         }
-        if Instant::now() >= deadline {
+        if is_over(deadline) {
             let not_running = || {
                 ErrorKind::Unavailable
                     .because("the Snapdex relay is not running; PostgreSQL's log says why")

@@ -20,8 +20,8 @@ use super::index_changes::IndexChanges;
 use super::partitions::{self, Followed};
 use super::redefinitions::follow_enums;
 use super::{
-    announcements, expect_named, naming, record_catalogue_change, record_replaced, record_write,
-    refuse_change, restores, view_tables, with_session,
+    announcements, epoch_confirmation, expect_named, naming, record_catalogue_change,
+    record_replaced, record_write, refuse_change, restores, view_tables, with_session,
 };
 use crate::catalogue::{self, CatalogueRow, IndexDescriptor};
 use crate::collation;
@@ -33,6 +33,7 @@ use crate::pg::{
     self, ChangedRowCounts, LockMode, Snapshot, Table, TableId, TableIdentity, transaction, wal,
 };
 use crate::projection::{Projection, infer_mapping};
+use crate::waiver::Waiver;
 use crate::wal_record::WalRecord;
 use crate::wire::Call;
 
@@ -145,7 +146,9 @@ pub fn suspend(name: &str) {
     if catalogue::find(id).is_none() {
         raise(no_index(name));
     }
-    with_session(|session| session.connection()?.call::<()>(Call::Suspend(id))).or_raise();
+    connection::expect_relay();
+    let waiver = epoch_confirmation::waiver_for_command().or_raise();
+    with_session(|session| session.connection()?.call::<()>(Call::Suspend(id, waiver))).or_raise();
 }
 
 /// Makes every index stale, and begins a new feed that the cluster accepts regardless of earlier
@@ -155,6 +158,10 @@ pub fn start_over() {
         refuse!(NO_PRIVILEGE, "only a superuser may call snapdex.start_over");
     }
     connection::expect_relay();
+    let waiver = epoch_confirmation::waiver_for_starting_over().or_raise();
+    if let Err(error) = Waiver::save(waiver.max(Waiver::read())) {
+        refuse!(IO_ERROR, "{error}");
+    }
     let last = connection::shared().last_incarnation();
     // The relay exits when it reads this, even if it is waiting for the epoch.
     wal::flush(wal::write(&WalRecord::StartOver));

@@ -20,6 +20,7 @@ mod concurrent_overwrites;
 mod connection;
 pub mod definitions;
 pub mod earlier_writers;
+mod epoch_confirmation;
 mod heap;
 mod index_changes;
 pub mod indexes;

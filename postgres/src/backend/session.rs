@@ -7,13 +7,17 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
+use serde::de::DeserializeOwned;
 use snapdex_link::Token;
 use snapdex_mvcc::{Command, Commit, Generation, Incarnation};
 use snapdex_schema::{Result, joins};
 
 use super::command_numbering::CommandNumbering;
 use super::concurrent_overwrites::ConcurrentOverwrites;
-use super::connection::{Connection, StreamOffset, commit_timeout, lost, shared, short_timeout};
+use super::connection::{
+    Connection, StreamOffset, commit_timeout, is_over, lost, shared, short_timeout,
+};
+use super::epoch_confirmation::{WrittenTables, confirm_after_commit};
 use super::index_changes::IndexChanges;
 use super::uncaptured_rows::CapturedRowTotals;
 use super::view_rows::ViewRows;
@@ -44,6 +48,7 @@ pub struct BackendSession {
 #[derive(Default)]
 pub struct TransactionState {
     stage: WriterState,
+    pub written: WrittenTables,
     pub commands: CommandNumbering,
     pub index_changes: IndexChanges,
     /// Its open tokens, each with the first command that it does not see.
@@ -99,11 +104,41 @@ impl BackendSession {
         self.connection.as_mut().ok_or_else(lost)
     }
 
-    /// The generations that need the changes to `table`, which the caller has locked.
+    /// Makes a call that does not depend on the session, and so goes to the next relay if this one ends.
+    /// It raises no error.
+    pub fn call_any_relay<T: DeserializeOwned>(
+        &mut self,
+        call: impl Fn() -> Call,
+        deadline: Instant,
+    ) -> Result<T> {
+        let mut other = None;
+        loop {
+            let known = other.as_mut().or(self.connection.as_mut());
+            let Some(connection) = known.filter(|it| it.is_usable()) else {
+                other = Some(Connection::open_by(deadline)?);
+                continue;
+            };
+            let left = deadline.saturating_duration_since(Instant::now());
+            match connection.call_within(call(), left) {
+                Err(_) if !connection.is_usable() && !is_over(deadline) => {}
+                outcome => return outcome,
+            }
+        }
+    }
+
+    /// The generations that need the changes to `table`, which the caller has locked to change it.
     pub fn captures(&mut self, table: TableId) -> Result<Rc<[CaptureTarget]>> {
         if super::leftover_triggers::can_do_without_relay(table) {
             return Ok(Rc::default());
         }
+        let captures = self.look_up_captures(table)?;
+        let written =
+            if captures.is_empty() { WrittenTables::WithTriggers } else { WrittenTables::Indexed };
+        self.transaction.written = self.transaction.written.max(written);
+        Ok(captures)
+    }
+
+    fn look_up_captures(&mut self, table: TableId) -> Result<Rc<[CaptureTarget]>> {
         // The index of a table that has changed may be stale, and so may want no more changes.
         if let Some(invalidated) = InvalidatedTables::take() {
             self.captures.retain(|&cached, captures| {
@@ -216,16 +251,25 @@ impl BackendSession {
         if let Some((_, guard)) = self.transaction.token_guard.take() {
             guard.release();
         }
+        let mut commit: Option<Commit> = None;
+        if matches!(self.transaction.stage, WriterState::Writing { .. }) {
+            let rolled_back = self.transaction.commands.rolled_back();
+            rolled_back.expect_short()?;
+            let left = timeout.saturating_sub(began.elapsed());
+            commit = self.connection()?.call_within(Call::Prepare(rolled_back), left)?;
+        }
+        if commit.is_some() || self.confirm_if_indexed(began + timeout)? {
+            match ending {
+                // A writer has a spool, which has `COMMIT PREPARED` confirm the epoch.
+                TransactionEvent::BeforePrepare => _ = self.begin_writing()?,
+                _ => confirm_after_commit(),
+            }
+        }
         let WriterState::Writing { xid, .. } = self.transaction.stage else {
             self.transaction.stage = WriterState::Committing;
             return Ok(None);
         };
-        let rolled_back = self.transaction.commands.rolled_back();
-        rolled_back.expect_short()?;
-        let connection = self.connection()?;
-        let commit: Option<Commit> = connection
-            .call_within(Call::Prepare(rolled_back), timeout.saturating_sub(began.elapsed()))?;
-        let incarnation = connection.incarnation();
+        let incarnation = self.connection()?.incarnation();
         if let WriterState::Writing { spool: Some(spool), .. } =
             std::mem::replace(&mut self.transaction.stage, WriterState::Committing)
             && ending == TransactionEvent::BeforePrepare
@@ -243,6 +287,7 @@ impl BackendSession {
         NonBlockingOutput::make_room();
         let connection = self.connection()?;
         connection.call::<()>(Call::Resume(xid))?;
+        confirm_after_commit();
         shared().fence(connection.incarnation(), xid).ok_or_else(lost)
     }
 

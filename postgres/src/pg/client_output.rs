@@ -5,10 +5,13 @@
 
 use std::cell::Cell;
 use std::ffi::{c_char, c_int};
+use std::net::Shutdown;
+use std::os::fd::BorrowedFd;
 use std::ptr::null;
 
 use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
 use pgrx::{pg_guard, pg_sys};
+use socket2::SockRef;
 
 /// Notices beyond this are left out. The buffer cannot grow past 1 GiB, and the error that says so
 /// would be a `PANIC` after the commit record.
@@ -77,6 +80,33 @@ impl Drop for NonBlockingOutput {
                 pg_guard_ffi_boundary(|| ((*PqCommMethods).flush)());
             }
         }
+    }
+}
+
+/// Tells the client that the outcome of its commit is unknown, and ends the session as soon as the commit
+/// is over. PostgreSQL's own `FATAL` would try to abort the transaction, which is a `PANIC` by now.
+pub fn end_session_in_doubt(message: &str) {
+    pgrx::log!("{message}");
+    let fields = format!("SFATAL\0VFATAL\0C08007\0M{message}\0\0");
+    // SAFETY: a backend whose output is remote has a `Port`, whose first field is its socket. The flags
+    // are those that `SIGTERM` sets.
+    unsafe {
+        if pg_sys::whereToSendOutput == pg_sys::CommandDest::DestRemote {
+            pg_guard_ffi_boundary(|| {
+                ((*PqCommMethods).putmessage_noblock)(
+                    b'E' as _,
+                    fields.as_ptr().cast(),
+                    fields.len(),
+                );
+                ((*PqCommMethods).flush_if_writable)()
+            });
+            // The running command has chosen its destination already, and would report success.
+            let socket = BorrowedFd::borrow_raw(*pg_sys::MyProcPort.cast::<c_int>());
+            _ = SockRef::from(&socket).shutdown(Shutdown::Write);
+        }
+        pg_sys::whereToSendOutput = pg_sys::CommandDest::DestNone;
+        (&raw mut pg_sys::ProcDiePending).write_volatile(1);
+        (&raw mut pg_sys::InterruptPending).write_volatile(1);
     }
 }
 

@@ -11,6 +11,7 @@
 //!
 //! What differs between versions of PostgreSQL is in [`version`] and nowhere else.
 
+pub mod after_commit;
 mod all_triggers;
 mod client_output;
 mod collation;
@@ -65,7 +66,7 @@ use pgrx::pg_sys;
 pub use snapdex_relay::backend::{BackendProcess, BackendTransaction};
 pub use snapdex_relay::table::{Attribute, MappedColumn};
 
-pub use self::client_output::NonBlockingOutput;
+pub use self::client_output::{NonBlockingOutput, end_session_in_doubt};
 pub use self::database::{Database, DatabaseId, ServerTable};
 pub use self::dependencies::Dependency;
 pub use self::function_call::{FunctionCall, rewritten_table};

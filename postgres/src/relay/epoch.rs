@@ -28,6 +28,7 @@ use crate::folder::{Attachment, Folder};
 use crate::pg::shared_memory::RelaySharedCounters;
 use crate::pg::{wal, worker};
 use crate::settings;
+use crate::waiver::{Waiver, names_rival};
 use crate::wal_record::WalRecord;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -41,7 +42,7 @@ const LAST_FLOOR_TIMEOUT: Duration = Duration::from_millis(500);
 enum LogRequest {
     Mark(oneshot::Sender<Floor>),
     Contains(Floor, oneshot::Sender<bool>),
-    Detach(oneshot::Sender<io::Result<()>>),
+    Detach { is_only_primary: bool, reply: oneshot::Sender<io::Result<()>> },
 }
 
 /// This server, as the claimant's threads see it.
@@ -119,11 +120,13 @@ impl EpochKeeper {
                 }
             } else if is_successor
                 && !obstacle.needs_operator()
+                && settings::is_only_primary()
                 && settings::takeover_wait().is_some_and(|wait| began.elapsed() >= wait)
             {
                 pgrx::warning!(
                     "snapdex.takeover_wait has passed, so writes go on without the cluster"
                 );
+                Waiver::save(Some(Waiver::Unconditional))?;
                 start_over();
             }
             std::thread::sleep(POLL_INTERVAL);
@@ -175,10 +178,6 @@ impl EpochKeeper {
         };
         if outcome.is_ok() && self.folder.attachment != Attachment::Attached {
             self.folder.update(|it| it.attachment = Attachment::Attached)?;
-        } else if standing == Standing::NotEnrolled && self.folder.attachment == Attachment::Applied
-        {
-            self.detach()?;
-            pgrx::error!("the Snapdex relay starts again, detached, since it was never enrolled");
         }
         self.shared.last_nonce.store(log.floor.lock().map_or(0, |floor| floor.nonce), SeqCst);
         self.shared.set_epoch(outcome.ok());
@@ -201,20 +200,38 @@ impl EpochKeeper {
                 _ = reply.send(floor);
             }
             LogRequest::Contains(floor, reply) => _ = reply.send(log.contains(floor)),
-            LogRequest::Detach(reply) => {
-                _ = reply.send(self.detach());
-                std::thread::sleep(REPLY_DELAY);
-                pgrx::error!("the Snapdex relay starts again, having been told to detach");
+            LogRequest::Detach { is_only_primary, reply } => {
+                let outcome = self.detach(is_only_primary);
+                let is_detached = outcome.is_ok();
+                _ = reply.send(outcome);
+                if is_detached {
+                    std::thread::sleep(REPLY_DELAY);
+                    pgrx::error!("the Snapdex relay starts again, having been told to detach");
+                }
             }
         }
         Ok(())
     }
 
-    /// Gives the feed up, and calls nobody from now on. The caller then ends the relay.
-    fn detach(&mut self) -> io::Result<()> {
-        start_over();
-        self.folder.update(|it| it.attachment = Attachment::Detached)?;
-        self.claimant.set_role(Role::Detached);
+    /// Gives the feed up. The caller then ends the relay. A server that the map has refused calls nobody
+    /// from now on. Any other goes on claiming, since only its grant ends the old primary's epoch.
+    fn detach(&mut self, is_only_primary: bool) -> io::Result<()> {
+        if EpochObstacle::of(self.claimant.standing()).is_some_and(EpochObstacle::needs_operator) {
+            start_over();
+            self.folder.update(|it| it.attachment = Attachment::Detached)?;
+            self.claimant.set_role(Role::Detached);
+        } else {
+            let has_rival =
+                names_rival(&self.claimant.discovery().saved.get(), &settings::address());
+            let Some(waiver) = Waiver::of_command(is_only_primary, has_rival) else {
+                return Err(io::Error::other(
+                    "this server cannot reach the search cluster's map, so another may be the \
+                     primary. Stop or fence every other one, and then add --only-primary",
+                ));
+            };
+            Waiver::save(Some(waiver))?;
+            start_over();
+        }
         self.shared.set_incarnation(None);
         self.shared.set_epoch(None);
         self.shared.set_obstacle(None);
@@ -240,8 +257,8 @@ impl EpochKeeper {
     }
 }
 
-/// Whether tables can be written without the epoch. Stale indexes need no node, so a restarted server
-/// that has no others goes on until the map refuses it.
+/// Whether backends can be served without the epoch, because no shard needs their changes. Each commit
+/// must still be confirmed, or be covered by a [`Waiver`].
 fn can_serve_despite(obstacle: EpochObstacle, feed: &WalReplayState) -> bool {
     feed.ownership != ClusterOwnership::Adopted
         || (obstacle == EpochObstacle::Claiming && feed.capturing.is_empty())
@@ -282,8 +299,8 @@ impl Server for PrimaryServer {
         Incarnation::new(self.last_incarnation.load(SeqCst), 0)
     }
 
-    async fn detach(&self) -> snapdex_schema::Result<()> {
-        let detached = self.ask(LogRequest::Detach).await;
+    async fn detach(&self, is_only_primary: bool) -> snapdex_schema::Result<()> {
+        let detached = self.ask(|reply| LogRequest::Detach { is_only_primary, reply }).await;
         let detached = detached.unwrap_or_else(|| Err(io::Error::other("the relay has stopped")));
         detached.map_err(|error| ErrorKind::Unavailable.because(error.to_string()))
     }

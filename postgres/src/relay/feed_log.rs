@@ -106,8 +106,8 @@ impl DurableFeedLog {
         checkpoint_file::invalidate()?;
         let is_successor = folder.was_standby && folder.attachment != Attachment::Detached;
         let ownership = match is_new {
+            _ if is_successor => ClusterOwnership::Adopted,
             true => ClusterOwnership::New,
-            false if is_successor => ClusterOwnership::Adopted,
             false => ClusterOwnership::PossibleCopy,
         };
         let feed = Arc::new(CommitFeed::default());

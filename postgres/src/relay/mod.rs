@@ -14,6 +14,7 @@ mod catalogues;
 pub mod checkpoint_file;
 mod database;
 mod epoch;
+mod epoch_confirmation;
 mod feed_log;
 pub mod feed_replay;
 pub mod frame_reader;
@@ -49,7 +50,7 @@ use snapdex_runtime::priority::Priority;
 use snapdex_schema::ErrorKind;
 use tokio::net::{UnixListener, UnixStream};
 use tokio::runtime::Handle;
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 
 use self::epoch::EpochKeeper;
 use self::feed_log::DurableFeedLog;
@@ -60,6 +61,7 @@ use crate::folder::Folder;
 use crate::membership::{self, Membership, start_runtime};
 use crate::pg::shared_memory::{self, RelaySharedCounters};
 use crate::pg::{DatabaseId, Snapshot, transaction, worker};
+use crate::waiver::Waiver;
 use crate::xid::Xid;
 use crate::{disk_space, run_marker, settings, spool, wire};
 
@@ -87,6 +89,7 @@ pub struct Relay {
     leases: HorizonLeases,
     /// There is one if this server was a standby.
     promotion: Mutex<Option<Promotion>>,
+    waiver: watch::Sender<Option<Waiver>>,
     unsent_replies: MemoryBudget,
     /// There is one only if the incarnation has the epoch.
     link: OnceLock<Link>,
@@ -246,6 +249,7 @@ fn serve(cluster: &Cluster) -> Result<std::convert::Infallible, Box<dyn Error>> 
         network: member.network.clone(),
         link: OnceLock::new(),
         promotion: Mutex::default(),
+        waiver: watch::Sender::new(Waiver::read()),
         committing: Mutex::default(),
         resuming: Default::default(),
         creating: Default::default(),
@@ -258,6 +262,7 @@ fn serve(cluster: &Cluster) -> Result<std::convert::Infallible, Box<dyn Error>> 
     let main_thread = MainThread::new(relay.clone(), log, recovery_check, epoch);
     *relay.promotion.lock() = Promotion::read();
     runtime.spawn(promotion::count_lost_commits(relay.clone()));
+    runtime.spawn(relay.clone().end_waivers());
     let serving = relay.clone();
     runtime.spawn(essential(accept(backends, move |it| session::serve(serving.clone(), it))));
     shared.set_incarnation(Some(relay.incarnation()));

@@ -27,6 +27,7 @@ use crate::catalogue::FeedId;
 use crate::index_projection::IndexProjection;
 use crate::pg::transaction::RoleId;
 use crate::pg::{BackendTransaction, DatabaseId, ServerTable, TableId};
+use crate::waiver::Waiver;
 use crate::wal_record::{Capture, WalRecord};
 use crate::wire::{self, Call, Request, SearchTarget, StatementSnapshot};
 use crate::xid::{PgSnapshot, Xid};
@@ -195,7 +196,13 @@ impl RelaySession {
                 };
                 frame(number, self.relay.ask(complete).await)
             }
-            Call::Suspend(table) => frame(number, self.suspend(table).await),
+            Call::Suspend(table, waiver) => frame(number, self.suspend(table, waiver).await),
+            Call::ConfirmEpoch => frame(number, self.relay.confirm_epoch().await),
+            Call::MayHaveStaleIndex => {
+                let asking =
+                    self.relay.ask_after_readers(move |it| it.may_have_stale_index(database));
+                frame(number, Ok(asking.await))
+            }
             Call::DatabaseWithIndex(name) => {
                 let find = move |main_thread: &mut MainThread| {
                     let other = main_thread
@@ -209,7 +216,7 @@ impl RelaySession {
         }
     }
 
-    async fn suspend(&self, table: TableId) -> Result<()> {
+    async fn suspend(&self, table: TableId, waiver: Option<Waiver>) -> Result<()> {
         // A server that has been deposed must go on refusing writes.
         if let Some(refusal) = self.relay.link.get().and_then(Link::refusal) {
             return Err(refusal);
@@ -220,7 +227,12 @@ impl RelaySession {
             self.relay.fail_build(capture.generation).await;
             self.relay.mark_stale(capture.generation).await;
         }
-        Ok(())
+        let waive = move |it: &mut MainThread| {
+            let earlier = *it.relay.waiver.borrow();
+            it.set_waiver(waiver.max(earlier))
+        };
+        let saved = self.relay.ask(waive).await;
+        saved.map_err(|error| ErrorKind::Unavailable.because(error.to_string()))
     }
 
     fn check(&self) -> Result<()> {

@@ -66,8 +66,7 @@ impl Writer {
         relay: &Relay,
         rolled_back: RolledBackCommands,
     ) -> Result<Option<Commit>> {
-        let (commit, ()) = tokio::try_join!(self.transaction.prepare(), self.link.confirm_epoch())?;
-        let Some(commit) = commit else { return Ok(None) };
+        let Some(commit) = self.link.prepare(&self.transaction).await? else { return Ok(None) };
         relay.committing.lock().insert(self.xid, self.transaction);
         Ok(Some(Commit { rolled_back, ..commit }))
     }
@@ -76,9 +75,7 @@ impl Writer {
 /// Sends a prepared transaction's changes again, if they were sent in an earlier incarnation. That
 /// runs to its end even if nobody waits for it, or they could be sent twice.
 pub async fn resume(relay: &Arc<Relay>, xid: Xid) -> Result<()> {
-    if let Some(link) = relay.link.get() {
-        link.confirm_epoch().await?;
-    }
+    relay.confirm_epoch().await?;
     let resumed = tokio::spawn(send_again(relay.clone(), xid)).await;
     resumed.map_err(|error| ErrorKind::Unavailable.because(error.to_string()))?
 }

@@ -35,6 +35,7 @@ use crate::pg::{ReplicationSlot, replication, shared_memory, transaction, worker
 use crate::relay::feed_replay::FeedReplay;
 use crate::relay::promotion::Promotion;
 use crate::relay::recovery_check::RecoveryCheck;
+use crate::waiver::Waiver;
 use crate::wal_record::WalRecord;
 use crate::{settings, spool};
 
@@ -98,6 +99,7 @@ fn serve() -> Result<(), Box<dyn Error>> {
     let mut streamed: Option<Instant> = None;
     let mut role = Role::Follower;
     Promotion::forget();
+    Waiver::save(None)?;
     let mut follower = FeedFollower::open(runtime.clone(), claimant.clone())?;
     let mut feedback = FeedbackSender::new(runtime.clone(), claimant.clone());
     let mut searches = StandbySearches::listen(claimant.clone())?;
@@ -214,7 +216,7 @@ impl Server for StandbyServer {
         Incarnation::default()
     }
 
-    async fn detach(&self) -> snapdex_schema::Result<()> {
+    async fn detach(&self, _: bool) -> snapdex_schema::Result<()> {
         Err(ErrorKind::Invalid.because("this server is a standby; promote it, and then detach it"))
     }
 }

@@ -2,13 +2,15 @@
 //! voters that move, restart and lose their disks.
 //!
 //! No step is ever forced, so any member may be silent towards any other for any time. A server's
-//! requests and its handling of each reply are separate steps.
+//! requests and its handling of each reply are separate steps. It does not matter which voter passes a
+//! request to the leader, or which voters call the server back.
 //!
 //! Raft is abstracted, since `rejoin` models it. An election and the commit of one entry are one step,
 //! and a later round outranks an earlier one, even one that a rollback has hidden. The stand-in's
 //! stores, the shards, founding and vouching are left out.
 
 mod actions;
+mod commits;
 mod conformance;
 mod record;
 mod searches;
@@ -28,6 +30,7 @@ use self::voters::{Entry, FIRST_ENTRY, NODES, NodeSet, Stage, Voter, members};
 
 const FRESH: &str = "no search confirms a deposed holder";
 const ONE_HOLDER: &str = "no two servers use an epoch of the same number";
+const ONE_PRIMARY: &str = "no deposed holder acknowledges a commit";
 const NO_LOSS: &str = "nothing below a floor is lost silently";
 
 /// The conditions that a test may remove.
@@ -64,6 +67,10 @@ enum Safeguard {
     SilentUntilRejoined,
     NoStampInMove,
     VotersSince,
+    /// A commit confirms the epoch even if its server knows of no other.
+    ConfirmsWhenAlone,
+    /// It confirms again once it is durable.
+    ConfirmsAfterCommit,
 }
 
 struct Scope {
@@ -175,6 +182,9 @@ impl Model for Scope {
             Property::always(ONE_HOLDER, |_, it: &Cluster| {
                 let [primary, standby, copy] = it.servers.map(|server| server.served);
                 primary & standby == 0 && (primary | standby) & copy == 0
+            }),
+            Property::always(ONE_PRIMARY, |scope, it: &Cluster| {
+                !it.deposed_holder_acknowledges(scope)
             }),
             Property::always(NO_LOSS, |_, it: &Cluster| !it.has_lost_silently),
             Property::sometimes("a restarted primary serves", |scope, it: &Cluster| {

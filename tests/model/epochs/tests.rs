@@ -1,7 +1,7 @@
 //! The scopes that are explored, a violation for each safeguard, and the limits of the fault model.
 
 use super::voters::NodeSet;
-use super::{Budget, FRESH, NO_LOSS, ONE_HOLDER, Safeguard, Scope};
+use super::{Budget, FRESH, NO_LOSS, ONE_HOLDER, ONE_PRIMARY, Safeguard, Scope};
 use crate::{breaks, holds};
 
 const ONE: &[NodeSet] = &[0b1];
@@ -169,6 +169,12 @@ fn each_safeguard_of_a_search_is_needed() {
     let moving = || failover(TWO_REPLACED, 1).with(|it| it.losses = 0);
     breaks(moving().without(Safeguard::NoStampInMove), FRESH);
     breaks(moving().without(Safeguard::VotersSince), FRESH);
+}
+
+#[test]
+fn each_safeguard_of_a_commit_is_needed() {
+    breaks(adoption(THREE, 1).without(Safeguard::ConfirmsWhenAlone), ONE_PRIMARY);
+    breaks(failover(THREE, 1).without(Safeguard::ConfirmsAfterCommit), ONE_PRIMARY);
 }
 
 /// The product gives these wrong answers too. `docs/epochs.md` lists them.

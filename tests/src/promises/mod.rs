@@ -35,7 +35,7 @@ use history::FaultEvent;
 
 pub use checker::{Promise, Violation, judge};
 pub use history::RunHistory;
-pub use run::{Fault, FaultSchedule, RunPlan, copy_folder, scripted};
+pub use run::{Fault, FaultSchedule, ProxyNetwork, RunPlan, copy_folder, scripted};
 pub use statistics::RunStatistics;
 pub use timeline::timeline;
 

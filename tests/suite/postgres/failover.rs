@@ -16,6 +16,11 @@ const PROMOTE: &str = "SELECT pg_promote(wait_seconds => 120)";
 /// `items` has an index and 100 rows, which every standby has replayed.
 pub(super) fn with_standbys(standbys: usize) -> Result<(Cluster, Sql)> {
     let cluster = Cluster::options().postgres().standbys(standbys).start()?;
+    let sql = fill(&cluster, standbys)?;
+    Ok((cluster, sql))
+}
+
+pub(super) fn fill(cluster: &Cluster, standbys: usize) -> Result<Sql> {
     let mut sql = cluster.sql_on("store-1")?;
     sql.run(
         "CREATE TABLE items (id bigint PRIMARY KEY, name text, price bigint);
@@ -26,8 +31,8 @@ pub(super) fn with_standbys(standbys: usize) -> Result<(Cluster, Sql)> {
     let end = sql.value("SELECT pg_current_wal_lsn()")?;
     let replayed = format!("FROM pg_stat_replication WHERE replay_lsn >= '{end}'");
     wait_until(&mut sql, &format!("SELECT count(*) = {standbys} {replayed}"))?;
-    wait_for_standbys(&cluster, standbys)?;
-    Ok((cluster, sql))
+    wait_for_standbys(cluster, standbys)?;
+    Ok(sql)
 }
 
 /// Waits until this many standbys could take over without a rebuild.
@@ -47,7 +52,7 @@ pub(super) fn promote(cluster: &Cluster, name: &str) -> Result<Sql> {
     Ok(sql)
 }
 
-fn address(cluster: &Cluster, name: &str) -> Result<String> {
+pub(super) fn address(cluster: &Cluster, name: &str) -> Result<String> {
     Ok(format!("127.0.0.1:{}", cluster.process(name)?.peer_port()?))
 }
 
@@ -72,7 +77,7 @@ fn wait_for_record(cluster: &Cluster, holder: &str, standbys: &[&str]) -> Result
 }
 
 /// Starts a base backup of `store-1` beside it, with `settings`. Its `snapdex.store` is `address`.
-fn start_backup(
+pub(super) fn start_backup(
     cluster: &mut Cluster,
     address: &str,
     flags: &[&str],
@@ -94,7 +99,7 @@ fn start_backup(
     wait_for("the backup to start", || Sql::connect(&login))
 }
 
-fn twin_address(cluster: &Cluster) -> Result<String> {
+pub(super) fn twin_address(cluster: &Cluster) -> Result<String> {
     Ok(format!("127.0.0.1:{}", cluster.process("store-1")?.peer_port()? + TWIN_PORTS))
 }
 
@@ -187,6 +192,7 @@ fn a_promoted_standby_waits_for_the_map_unless_it_is_told_not_to() -> Result<()>
     }
     new.run("SET snapdex.timeout = '100s'")?;
 
+    new.run("ALTER SYSTEM SET snapdex.only_primary = on")?;
     new.run("ALTER SYSTEM SET snapdex.takeover_wait = '1s'")?;
     new.run("SELECT pg_reload_conf()")?;
     new.run("COMMIT PREPARED 'doubt'")?;

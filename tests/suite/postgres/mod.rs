@@ -15,6 +15,7 @@ mod floors;
 mod health;
 mod hot_standby;
 mod newer_tables;
+mod one_primary;
 mod other_extensions;
 mod parallel_build;
 mod partitions;

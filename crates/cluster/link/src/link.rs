@@ -1,11 +1,13 @@
 //! The link of one incarnation: its generations, and their background maintenance.
 
 use std::collections::{BTreeMap, HashMap};
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::{Either, select};
 use parking_lot::Mutex;
-use snapdex_mvcc::{Generation, Incarnation, Serial, ShardId, Snapshot, Writer};
+use snapdex_mvcc::{Commit, Generation, Incarnation, Serial, ShardId, Snapshot, Writer};
 use snapdex_protocol::map::{ClusterMap, ReplicaGroup};
 use snapdex_protocol::record::Epoch;
 use snapdex_protocol::status::{BackfillProgress, NodeReport, RebuildStatus, ReplicaReport};
@@ -125,19 +127,28 @@ impl Link {
         self.0.held_epoch().err()
     }
 
-    /// Fails if a standby had been granted the epoch before this was called. A database that has
-    /// standbys awaits it at each commit, beside [`Transaction::prepare`].
+    /// Fails if another server had been granted the epoch before this was called. It waits while the
+    /// map's voters cannot say. A database acknowledges a commit to an indexed table only if this has
+    /// succeeded since the commit became durable.
     pub async fn confirm_epoch(&self) -> Result<()> {
-        // No standby can claim the epoch until this server has saved a map that names it.
-        let record = &self.0.claimant.discovery().saved.get().record;
-        if record.standbys.is_empty() && Some(record.epoch) == self.0.epoch {
-            return Ok(());
-        }
+        self.0.held_epoch()?;
         match self.0.stopped.run_until_cancelled(self.0.epoch_confirmation.confirm()).await {
             Some(true) => Ok(()),
             Some(false) | None => Err(ErrorKind::Unavailable.because(
                 "this server no longer holds the search cluster's epoch, and may have been deposed",
             )),
+        }
+    }
+
+    /// As [`Transaction::prepare`], and confirms the epoch meanwhile if there is anything to commit. So
+    /// a server that has been replaced aborts, where it would otherwise leave the commit in doubt.
+    pub async fn prepare(&self, transaction: &Transaction) -> Result<Option<Commit>> {
+        let preparing = pin!(transaction.prepare());
+        match select(preparing, pin!(self.confirm_epoch())).await {
+            Either::Left((Ok(Some(commit)), confirming)) => confirming.await.map(|()| Some(commit)),
+            Either::Left((outcome, _)) => outcome,
+            Either::Right((Ok(()), preparing)) => preparing.await,
+            Either::Right((Err(refusal), _)) => Err(refusal),
         }
     }
 

@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use snapdex_mvcc::Generation;
 use snapdex_protocol::discovery::NodeDiscovery;
 use snapdex_protocol::map::{ClusterMap, IndexRouting, ReplicaGroup};
+use snapdex_protocol::record::Forward;
 use snapdex_protocol::to_node::{ChangeMap, NotLeader, Ping, SearchAtSnapshot};
 use snapdex_protocol::{CachedMap, Channel, LeaderLookup, Member, MemberId, Network, Request};
 use snapdex_schema::{ErrorKind, Result};
@@ -21,6 +22,7 @@ pub const PROGRESS_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// How long a node may be silent before another is asked as well.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(150);
+const FORWARD_AFTER: Duration = Duration::from_millis(300);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 const PING_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -68,6 +70,22 @@ impl NodeClient {
         R: Request<Reply = Result<T, NotLeader>>,
     {
         self.map_leader.call(self, request).await
+    }
+
+    /// The same, but if the leader is silent, the other voters are asked to forward the request too.
+    pub async fn call_map_by_any_route<R, T>(&self, request: &R) -> T
+    where
+        R: Request<Reply = Result<T, NotLeader>> + Clone,
+        Forward<R>: Request<Reply = Result<T, NotLeader>>,
+    {
+        let forwarded = async {
+            sleep(FORWARD_AFTER).await;
+            LeaderClient::of(ReplicaGroup::Map).call(self, &Forward(request.clone())).await
+        };
+        tokio::select! {
+            reply = self.call_map(request) => reply,
+            reply = forwarded => reply,
+        }
     }
 
     /// Asks the leader of the cluster map to make a change. Returns a map that includes the change.

@@ -5,14 +5,20 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::future::join_all;
 use parking_lot::Mutex;
 use snapdex_protocol::map::ClusterMap;
-use snapdex_protocol::record::{EnrolledServer, Standing, Testify};
+use snapdex_protocol::record::{EnrolledServer, Seat, Standing, Testify, testimony_at};
 use snapdex_protocol::status::{ClusterProblem, DatabaseStatus, Health, NodeReport, ProblemKind};
 use snapdex_protocol::{Member, Network};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
+
+use crate::map::forwarding::testimonies_through;
 
 const TIMEOUT: Duration = Duration::from_secs(1);
+/// A standby that has not answered in this time is asked through the voters.
+const DIRECT_TIMEOUT: Duration = Duration::from_millis(200);
 /// A server that is not enrolled reports every second, so one that has not for this long has stopped.
 const STRANDED_FOR: Duration = Duration::from_secs(4);
 const MAX_STRANDED: usize = 16;
@@ -89,6 +95,49 @@ pub async fn epoch_problem(
     };
     let members = claimant.map_or(&stores[..], std::slice::from_ref).iter();
     Some(problem(members.map(|store| store.name.clone()).collect(), Health::Red, message))
+}
+
+/// Names an enrolled standby that has been promoted, and waits for the epoch. The holder may be serving
+/// meanwhile, so nothing else shows that its commits are about to be lost.
+pub async fn waiting_claim(
+    network: &Network,
+    map: &ClusterMap,
+    stranded: &StrandedServers,
+) -> Option<ClusterProblem> {
+    let enrolled = map.record.standbys.iter().filter(|standby| standby.floor.is_some());
+    let seats = enrolled.flat_map(|standby| &standby.seats);
+    let standings = join_all(seats.clone().map(|seat| standing_at(network, map, seat))).await;
+    // One that no node can call tells them itself that it has been refused.
+    let refused = stranded.addresses();
+    let standings =
+        standings.into_iter().zip(seats).filter_map(|(standing, Seat { member, .. })| {
+            standing.or(refused
+                .contains(&member.address)
+                .then(|| (member.clone(), Standing::Unreached)))
+        });
+    let is_waiting = |it: &(_, Standing)| matches!(it.1, Standing::Claiming | Standing::Unreached);
+    let (member, standing) = standings.into_iter().find(is_waiting)?;
+    let message = format!(
+        "A standby has been promoted, and the cluster does not follow it yet: {}.",
+        standing.advice(&member.address)?
+    );
+    Some(problem(vec![member.name], Health::Red, message))
+}
+
+async fn standing_at(
+    network: &Network,
+    map: &ClusterMap,
+    seat: &Seat,
+) -> Option<(Member, Standing)> {
+    let direct = testimony_at(network.cluster(), &seat.member.address);
+    let testimony = match timeout(DIRECT_TIMEOUT, direct).await {
+        Ok(Ok(testimony)) => testimony,
+        Ok(Err(_)) | Err(_) => {
+            let mut indirect = testimonies_through(network, &map.map_voters, seat);
+            timeout(TIMEOUT - DIRECT_TIMEOUT, indirect.next()).await.ok()??
+        }
+    };
+    Some((testimony.process.member, testimony.standing)).filter(|(it, _)| *it == seat.member)
 }
 
 /// Says which servers the map waits for, if it has no leader.

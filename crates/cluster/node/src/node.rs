@@ -24,7 +24,7 @@ use crate::cleanup_rounds::CleanupRound;
 use crate::coalesced_poll::CoalescedPoll;
 use crate::diagnosis::{SearchMonitor, SearchOrigin};
 use crate::executor::{MAX_SMALL_BODY_BYTES, RequestExecutor, offload_if};
-use crate::map::{ChangeRoster, EpochCheck, KeyRing, MapVoter};
+use crate::map::{ChangeRoster, EpochCheck, KeyRing, MapVoter, forwarding};
 use crate::metrics::Metrics;
 use crate::search::{Coordinator, Deadline, now_micros, out_of_memory};
 use crate::shards::LocalReplicas;
@@ -58,6 +58,7 @@ impl Node {
     pub fn routes(self: &Arc<Self>, router: Router) -> Router {
         let shards = self.shards.clone();
         let voter = &self.map_voter;
+        let router = forwarding::routes(voter, router);
         self.coordinator
             .routes(KeyRing::routes(voter, EpochCheck::routes(voter, router)))
             .request_with(voter, async |it, ask: AskTerms| it.member()?.terms(&ask).await)

@@ -35,8 +35,9 @@ pub async fn gather(
 ) -> ClusterStatus {
     let members: Vec<_> = discovery.cluster().members().cloned().collect();
     let map = discovery.map.get();
-    let (epoch_problem, mut status, links) = tokio::join!(
+    let (epoch_problem, waiting_claim, mut status, links) = tokio::join!(
         database_status::epoch_problem(&discovery.network, &map, stranded),
+        database_status::waiting_claim(&discovery.network, &map, stranded),
         gather_groups(discovery, me),
         discovery.network.call_all(&members, &GetPeerHealth, TIMEOUT)
     );
@@ -45,7 +46,7 @@ pub async fn gather(
     let is_explained = of_members
         .iter()
         .any(|problem| problem.kind == ProblemKind::History && problem.health == Health::Red);
-    status.problems.splice(..0, epoch_problem.filter(|_| !is_explained));
+    status.problems.splice(..0, waiting_claim.or(epoch_problem.filter(|_| !is_explained)));
     status.problems.extend(of_members);
     status.health =
         status.problems.iter().map(|problem| problem.health).fold(status.health, Ord::min);

@@ -14,7 +14,7 @@ pub use crate::map::record::{
 };
 use crate::map::{BootId, ClusterMap, MapId};
 use crate::to_node::NotLeader;
-use crate::{Cluster, ClusterId, Member, Network, requests};
+use crate::{Cluster, ClusterId, Member, Network, Request, requests};
 
 requests! {
     // To the map's leader.
@@ -25,12 +25,18 @@ requests! {
     Adopt = 84 => Result<Result<Epoch>, NotLeader>;
     // To any node.
     ReportStranded = 85 => ();
+    CallServer = 91 => Option<Testimony>;
+    // To any voter.
+    Forward<AskTerms> = 92 => <AskTerms as Request>::Reply;
+    Forward<ClaimEpoch> = 93 => <ClaimEpoch as Request>::Reply;
+    Forward<RaiseFloors> = 94 => <RaiseFloors as Request>::Reply;
     // To a server.
     Testify = 86 => Testimony;
     ApplyForEnrolment = 87 => ();
     JoinCluster = 88 => ();
     Detach = 89 => Result<()>;
     ShareGrant = 90 => Option<Epoch>;
+    DetachOnlyPrimary = 95 => Result<()>;
 }
 
 /// Where a server's process stands with the cluster.
@@ -111,7 +117,7 @@ pub struct AskTerms {
 
 /// Asks for the next epoch. It is granted if the terms still hold, and then the reply's epoch has
 /// this `nonce`.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct ClaimEpoch {
     /// Who claims it.
     pub claimant: AskTerms,
@@ -130,7 +136,7 @@ pub struct ClaimEpoch {
 }
 
 /// Raises floors, and always commits an entry of the map's log. The reply is the epoch as of that.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct RaiseFloors {
     /// The caller's epoch.
     pub epoch: Epoch,
@@ -163,6 +169,14 @@ pub struct Adopt {
 /// Tells a node that a server which is not enrolled runs at this address, so that the status can say so.
 #[derive(Serialize, Deserialize)]
 pub struct ReportStranded(pub String);
+
+/// Has a voter pass a step of a claim to the map's leader, which the claimant may not reach.
+#[derive(Serialize, Deserialize)]
+pub struct Forward<R>(pub R);
+
+/// Has a node question whatever answers at a seat, which the caller may not reach.
+#[derive(Serialize, Deserialize)]
+pub struct CallServer(pub Seat);
 
 /// Asks whichever server is at an address who it is, and what it knows of the map.
 #[derive(Serialize, Deserialize)]
@@ -203,6 +217,10 @@ pub struct JoinCluster(pub BootId, pub ClusterId);
 /// An operator's decision that this process gives up its indexes, and takes writes without them.
 #[derive(Serialize, Deserialize)]
 pub struct Detach(pub BootId);
+
+/// The same, with the operator's word that every other primary is fenced.
+#[derive(Serialize, Deserialize)]
+pub struct DetachOnlyPrimary(pub BootId);
 
 /// Asks another store of the same server for the grant that it has in memory.
 #[derive(Serialize, Deserialize)]

@@ -37,7 +37,7 @@ use super::table::{self, RowPartition};
 use crate::{Cluster, FaultShim, TIMEOUT, wait_for};
 use client::{Client, HeldToken, SharedRunState};
 use faults::FaultInjector;
-use network::ProxyNetwork;
+pub use network::ProxyNetwork;
 use writer::WriterProfile;
 
 pub use faults::copy_folder;

@@ -32,6 +32,7 @@ pub struct LinkImpairment {
     pub loss: f64,
 }
 
+/// The proxies between the processes of one cluster.
 #[derive(Default)]
 pub struct ProxyNetwork {
     switch: Arc<SharedNetworkState>,
@@ -83,10 +84,12 @@ impl ProxyNetwork {
         self.switch.changed.notify_all();
     }
 
+    /// Holds back the bytes on these links.
     pub fn cut(&self, ways: impl IntoIterator<Item = DirectedLink>) {
         self.switch.state().cut.extend(ways);
     }
 
+    /// Heals every cut. The bytes that were held arrive, or their connections are reset.
     pub fn heal(&self, reset_held: bool) {
         self.heal_all_but(&[], reset_held);
     }

@@ -86,7 +86,7 @@ impl Claimant {
         let folder = until_known(|| server.folder()).await;
         let claimant = AskTerms { process: self.0.process.clone(), folder };
         let held = nodes.map.get().id();
-        let (terms, map) = nodes.call_map(&claimant).await?;
+        let (terms, map) = nodes.call_map_by_any_route(&claimant).await?;
         nodes.map.offer_confirmed(&map, held, &nodes.network);
         // An only voter that the others outnumber has no say in what this server lacks.
         if nodes.map.get().conflicts_with(&map) {
@@ -112,7 +112,7 @@ impl Claimant {
         let nonce = getrandom::u64().map_err(|_| Standing::Claiming)?;
         let held = nodes.map.get().id();
         let claim = ClaimEpoch { claimant, terms, members, floor, has_lost_commits, above, nonce };
-        let map = nodes.call_map(&claim).await;
+        let map = nodes.call_map_by_any_route(&claim).await;
         nodes.map.offer_confirmed(&map, held, &nodes.network);
         let epoch = map.record.epoch;
         if epoch.nonce != nonce {
@@ -125,7 +125,7 @@ impl Claimant {
             );
         }
         self.witness(&map).await;
-        let current = nodes.call_map(&RaiseFloors { epoch, floors: Vec::new() }).await;
+        let current = nodes.call_map_by_any_route(&RaiseFloors { epoch, floors: Vec::new() }).await;
         if current == epoch { Ok(epoch) } else { Err(Standing::Claiming) }
     }
 

@@ -27,14 +27,15 @@ use snapdex_mvcc::Incarnation;
 use snapdex_protocol::discovery::{NodeDiscovery, SaveMap};
 use snapdex_protocol::map::{BootId, ClusterMap};
 use snapdex_protocol::record::{
-    ApplyForEnrolment, Detach, Epoch, Floor, FolderId, JoinCluster, Process, ShareGrant, Standing,
-    Testify, Testimony,
+    ApplyForEnrolment, Detach, DetachOnlyPrimary, Epoch, Floor, FolderId, JoinCluster, Process,
+    ShareGrant, Standing, Testify, Testimony,
 };
 use snapdex_protocol::{Cluster, ClusterId, Member, Router};
 use snapdex_schema::{ErrorKind, Result};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
+use crate::epoch_confirmation::ask_voters;
 use crate::node_client::NodeClient;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
@@ -58,8 +59,9 @@ pub trait Server: Send + Sync + 'static {
     /// The last incarnation that the database has begun. The next epoch comes after it.
     fn last_incarnation(&self) -> Incarnation;
 
-    /// Marks the indexes as stale, so that their tables can be written without the epoch.
-    async fn detach(&self) -> Result<()> {
+    /// Marks the indexes as stale, so that their tables can be written without the epoch. The operator
+    /// may have said that every other primary is fenced.
+    async fn detach(&self, _is_only_primary: bool) -> Result<()> {
         Err(ErrorKind::Invalid.because("only PostgreSQL can be detached"))
     }
 }
@@ -132,7 +134,10 @@ impl Claimant {
             .request_with(self, async |claimant, ShareGrant| *claimant.0.grant.lock())
             .request_with(self, async |claimant, application| claimant.consider(application).await)
             .request_with(self, async |claimant, JoinCluster(boot, id)| claimant.join(boot, id))
-            .request_with(self, async |claimant, Detach(boot)| claimant.detach(boot).await)
+            .request_with(self, async |claimant, Detach(boot)| claimant.detach(boot, false).await)
+            .request_with(self, async |claimant, DetachOnlyPrimary(boot)| {
+                claimant.detach(boot, true).await
+            })
     }
 
     /// Does what this process's role asks for. It never returns.
@@ -211,6 +216,17 @@ impl Claimant {
         enrolled.flat_map(|standby| &standby.seats).map(|seat| seat.member.clone()).collect()
     }
 
+    /// Whether the map still had this server as its holder when this was called, although the server
+    /// lacks its floor. It waits while the voters cannot say.
+    pub async fn is_unreplaced_without_floor(&self) -> bool {
+        let map = self.0.discovery.map.get();
+        let holder = map.record.holder_in(self.cluster().identity.id());
+        // That standing shows that the map has this folder, and has reached this process.
+        self.standing() == Standing::LacksFloor
+            && holder.is_some_and(|holder| holder.has(&self.0.process.member))
+            && ask_voters(map.record.epoch, &self.0.nodes, None).await.1
+    }
+
     /// The epoch under which this process may supply fresh snapshots and the feed.
     pub(crate) fn serving_epoch(&self) -> Option<Epoch> {
         let standing = self.0.standing.borrow();
@@ -228,7 +244,8 @@ impl Claimant {
         self.set_role(Role::Primary);
     }
 
-    pub(crate) fn discovery(&self) -> &NodeDiscovery {
+    /// This process's knowledge of the cluster.
+    pub fn discovery(&self) -> &NodeDiscovery {
         &self.0.discovery
     }
 
@@ -301,9 +318,9 @@ impl Claimant {
         }
     }
 
-    async fn detach(&self, boot: BootId) -> Result<()> {
+    async fn detach(&self, boot: BootId, is_only_primary: bool) -> Result<()> {
         match self.0.server.get().filter(|_| boot == self.0.process.boot) {
-            Some(server) => server.detach().await,
+            Some(server) => server.detach(is_only_primary).await,
             None => Err(ErrorKind::Unavailable.because("the database is starting; try again")),
         }
     }

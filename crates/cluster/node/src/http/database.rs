@@ -6,7 +6,7 @@ use std::time::Duration;
 use axum::extract::State;
 use serde::Deserialize;
 use serde_json::json;
-use snapdex_protocol::record::{Adopt, Detach, Epoch, testimony_at};
+use snapdex_protocol::record::{Adopt, Detach, DetachOnlyPrimary, Epoch, testimony_at};
 use snapdex_protocol::{Cluster, Network};
 use snapdex_schema::{ErrorKind, Result};
 use tokio::time::timeout;
@@ -23,6 +23,8 @@ struct ServerBody {
     address: String,
     #[serde(default)]
     accept_loss: bool,
+    #[serde(default)]
+    only_primary: bool,
 }
 
 fn read_body(call: &HttpRequest) -> Result<ServerBody> {
@@ -33,7 +35,7 @@ fn read_body(call: &HttpRequest) -> Result<ServerBody> {
 }
 
 pub async fn adopt(State(node): State<Arc<Node>>, call: HttpRequest) -> HandlerResult {
-    let ServerBody { address, accept_loss } = read_body(&call)?;
+    let ServerBody { address, accept_loss, .. } = read_body(&call)?;
     let epoch = adopt_server(&node, address, accept_loss).await?;
     call.reply(json!({"epoch": epoch.number}).to_string())
 }
@@ -48,7 +50,7 @@ pub async fn adopt_server(node: &Node, address: String, accepts_loss: bool) -> R
 
 /// It does not need the map, since a server is detached when the map cannot grant it the epoch.
 pub async fn detach(State(node): State<Arc<Node>>, call: HttpRequest) -> HandlerResult {
-    let ServerBody { address, .. } = read_body(&call)?;
+    let ServerBody { address, only_primary, .. } = read_body(&call)?;
     let cluster = node.discovery.network.cluster();
     let silent = |error: String| {
         ErrorKind::Invalid.because(format!("no database answers at {address}: {error}"))
@@ -65,7 +67,11 @@ pub async fn detach(State(node): State<Arc<Node>>, call: HttpRequest) -> Handler
     member.address.clone_from(&address);
     let (identity, nodes, stores) = (Default::default(), Vec::new(), vec![member.clone()]);
     let client = Network::new(&Cluster { identity, nodes, stores, ..cluster.clone() });
-    let reply = timeout(TIMEOUT, client.call(member.id(), &Detach(testimony.process.boot))).await;
+    let boot = testimony.process.boot;
+    let reply = match only_primary {
+        true => timeout(TIMEOUT, client.call(member.id(), &DetachOnlyPrimary(boot))).await,
+        false => timeout(TIMEOUT, client.call(member.id(), &Detach(boot))).await,
+    };
     reply.map_err(|it| silent(it.to_string()))?.map_err(|it| silent(it.to_string()))??;
     call.reply(json!({"detached": address}).to_string())
 }

@@ -1,8 +1,8 @@
 //! The map's leader as the judge of which database the cluster follows: it grants epochs, enrols
 //! standbys, raises floors and records the moves of stores.
 //!
-//! A process may take any address for its own. So the leader believes it only after it has dialled that
-//! address, and has reached that very process.
+//! A process may take any address for its own. So the leader believes it only after that address has
+//! been dialled, and that very process has answered.
 
 use std::sync::Arc;
 
@@ -54,10 +54,6 @@ impl MapGroupMember {
             return None;
         }
         Some(if *told == process.member { Standing::Unreached } else { Standing::NotEnrolled })
-    }
-
-    pub(super) async fn reaches(&self, seat: &Seat, process: &Process) -> bool {
-        reach(&self.network, seat).await.is_some_and(|(_, it)| it.process == *process)
     }
 
     /// Grants the next epoch, if the claim's terms still hold. Returns the map either way.

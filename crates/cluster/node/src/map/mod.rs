@@ -17,6 +17,7 @@ mod applier;
 mod bootstrap;
 mod changes;
 mod epoch_check;
+pub mod forwarding;
 mod grants;
 mod joining;
 mod keys;

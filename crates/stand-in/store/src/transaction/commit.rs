@@ -12,12 +12,16 @@
 //! Until the commit is queued, any failure aborts the transaction. After that, the log decides.
 //! Either we see the commit applied, or we end the incarnation and report that the outcome is
 //! unknown.
+//!
+//! A commit to an indexed table also has the map confirm the epoch, while the shards prepare and again
+//! before it is acknowledged. So a database that `adopt` has replaced acknowledges none.
 
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt};
+use futures::future::{BoxFuture, Shared};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use snapdex_link::BatchInFlightGuard;
 use snapdex_mvcc::Commit;
@@ -28,7 +32,7 @@ use tokio::task::block_in_place;
 use tokio::time::timeout;
 
 use super::change_forwarder::{CatchUp, ChangeForwarder};
-use crate::index_descriptor::expect_rebuildable;
+use crate::index_descriptor::{catalogue_entry, expect_rebuildable};
 use crate::leader::{ApplyNotifier, Leader, LeadershipLost};
 use crate::replica::{LogOperation, Spacing};
 use crate::table_budget::TableMemoryBudget;
@@ -49,6 +53,11 @@ const MAX_CHANGES_AWAITED: usize = 20_000;
 
 /// After this time, a waiting session checks whether its commit has been queued.
 const CHECK_AFTER: Duration = Duration::from_millis(100);
+
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Whether the epoch was confirmed, or did not have to be.
+type Confirmation = Shared<BoxFuture<'static, bool>>;
 
 /// Passes a commit from its session to the link's thread. The side that takes `unqueued` owns the
 /// commit: the link's thread queues it, and the session retries or aborts it.
@@ -88,11 +97,15 @@ pub async fn commit(
     let last_piece = pieces.pop().unwrap_or_default();
     let writer = forwarder.writer();
     let is_staged = !pieces.is_empty();
+    let is_indexed = writes_indexed_table(&transaction);
 
     let stage = |piece| leader.queue.push(LogOperation::Stage { writer, piece });
     let staged = futures::stream::iter(pieces).map(stage).buffered(PIECES_IN_FLIGHT);
     let outcome = match staged.try_collect().await {
-        Ok(()) => prepare_and_log(leader, forwarder, &transaction, last_piece).await,
+        Ok(()) => {
+            let confirmation = confirm_epoch(leader, is_indexed);
+            prepare_and_log(leader, forwarder, &transaction, last_piece, confirmation).await
+        }
         Err(LeadershipLost) => Err(LeadershipLost.into()),
     };
     // The commit has been applied or has failed, so the locks can be released.
@@ -107,6 +120,12 @@ pub async fn commit(
         leader.sweep_generations(None);
     }
     outcome?;
+    if !confirm_epoch(leader, is_indexed).await {
+        return Err(SqlState::TRANSACTION_RESOLUTION_UNKNOWN.because(
+            "the stores have this commit, but the search cluster has not confirmed that they are \
+             still its database; connect again to see whether it took effect",
+        ));
+    }
     // Otherwise the session's next statements would scan the tables that it has just indexed.
     for table in newly_indexed {
         leader.has_filled_indexes(&table).await;
@@ -114,11 +133,32 @@ pub async fn commit(
     Ok(())
 }
 
+fn writes_indexed_table(transaction: &Transaction) -> bool {
+    let mut written = transaction.written_tables();
+    written.any(|it| {
+        transaction.table(&it.schema().name).is_some_and(|it| catalogue_entry(&it).is_some())
+    })
+}
+
+/// Begins to confirm the epoch, if that `is_needed`.
+fn confirm_epoch(leader: &Leader, is_needed: bool) -> Confirmation {
+    let link = leader.link.clone();
+    let confirming = async move {
+        !is_needed
+            || matches!(timeout(CONFIRMATION_TIMEOUT, link.confirm_epoch()).await, Ok(Ok(())))
+    };
+    let confirmation = confirming.boxed().shared();
+    // The first poll asks for a round.
+    _ = confirmation.clone().now_or_never();
+    confirmation
+}
+
 async fn prepare_and_log(
     leader: &Arc<Leader>,
     mut forwarder: ChangeForwarder,
     transaction: &Transaction,
     last_piece: Bytes,
+    confirmation: Confirmation,
 ) -> Result<()> {
     let writer = forwarder.writer();
     let spacing = spacing_before(transaction);
@@ -139,7 +179,17 @@ async fn prepare_and_log(
             Arc::new(Mutex::new(CommitHandoff { unqueued: Some(unqueued), queued: None }));
         let queuing_leader = leader.clone();
         let shared = Arc::downgrade(&handoff);
-        preparation.start(move |for_feed| queue(&queuing_leader, &shared, starts, for_feed));
+        let confirming = confirmation.clone();
+        preparation.start(move |for_feed| {
+            let mut queuing = Box::pin(async move {
+                if confirming.await {
+                    queue(&queuing_leader, &shared, starts, for_feed);
+                }
+            });
+            if queuing.as_mut().now_or_never().is_none() {
+                tokio::spawn(queuing);
+            }
+        });
         let early = timeout(CHECK_AFTER, &mut applied).await;
 
         let CommitHandoff { unqueued, queued } = std::mem::take(&mut *handoff.lock());
@@ -154,6 +204,16 @@ async fn prepare_and_log(
         forwarder.durable().await?;
         if leader.has_ended() {
             return Err(LeadershipLost.into());
+        }
+        if !confirmation.clone().await {
+            return Err(if leader.has_ended() {
+                LeadershipLost.into()
+            } else {
+                SqlState("57014").because(
+                "the search cluster's map has not confirmed that this is still its database; run \
+                 `snapdex status`",
+            )
+            });
         }
     };
     // A large commit is durable now, but becomes visible only when it is published.

@@ -1,0 +1,90 @@
+//! The relay's part in the rule that a server which has been replaced acknowledges no indexed commit.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use snapdex_link::Database;
+use snapdex_protocol::record::Standing;
+use snapdex_schema::Result;
+use tokio::time::sleep;
+
+use super::Relay;
+use super::main_thread::MainThread;
+use super::wal_state::ClusterOwnership;
+use crate::epoch_obstacle::EpochObstacle;
+use crate::pg::DatabaseId;
+use crate::waiver::{Waiver, names_rival};
+
+const RETRY_PAUSE: Duration = Duration::from_millis(20);
+const WAIVER_INTERVAL: Duration = Duration::from_millis(200);
+
+impl Relay {
+    /// Succeeds if the map had not replaced this server when it was called, or if that is waived.
+    pub(super) async fn confirm_epoch(&self) -> Result<()> {
+        let mut waiver = self.waiver.subscribe();
+        tokio::select! {
+            biased;
+            _ = async { waiver.wait_for(|&it| self.is_waived_by(it)).await.is_ok() } => Ok(()),
+            outcome = self.ask_map() => outcome,
+        }
+    }
+
+    fn is_waived_by(&self, waiver: Option<Waiver>) -> bool {
+        let address = &self.network.cluster().stores[0].address;
+        waiver.is_some_and(|waiver| {
+            waiver == Waiver::Unconditional
+                || !names_rival(&self.claimant.discovery().saved.get(), address)
+        })
+    }
+
+    async fn ask_map(&self) -> Result<()> {
+        if let Some(link) = self.link.get() {
+            return link.confirm_epoch().await;
+        }
+        // The cluster has never had an index of this server.
+        if self.ask(|it| it.log.wal_state.ownership == ClusterOwnership::New).await {
+            return Ok(());
+        }
+        // A grant ends this relay, and the backend then asks the next.
+        loop {
+            match self.claimant.standing() {
+                Standing::Detached => return Ok(()),
+                Standing::NotEnrolled => return Err(EpochObstacle::NotEnrolled.error()),
+                _ if self.claimant.is_unreplaced_without_floor().await => return Ok(()),
+                _ => sleep(RETRY_PAUSE).await,
+            }
+        }
+    }
+
+    /// Ends each waiver once the outage is over, since it says nothing of later failovers.
+    pub(super) async fn end_waivers(self: Arc<Self>) -> Option<()> {
+        let link = self.link()?;
+        loop {
+            self.waiver.subscribe().wait_for(Option::is_some).await.ok()?;
+            link.confirm_epoch().await.ok()?;
+            let end = |it: &mut MainThread| {
+                // The nodes may come and go before an index that was given up has been rebuilt.
+                let is_rebuilding = it.awaits_readers() || !it.generations.to_rebuild().is_empty();
+                it.set_waiver(is_rebuilding.then_some(Waiver::WhileAlone))
+            };
+            self.ask(end).await.unwrap_or_else(|error| tracing::warn!("{error}"));
+            sleep(WAIVER_INTERVAL).await;
+        }
+    }
+}
+
+impl MainThread {
+    /// It takes effect in this relay even if it cannot be saved.
+    pub(super) fn set_waiver(&self, waiver: Option<Waiver>) -> io::Result<()> {
+        self.relay.waiver.send_replace(waiver);
+        Waiver::save(waiver)
+    }
+
+    /// Whether a table of `database` may have an index although no generation captures its changes.
+    pub(super) fn may_have_stale_index(&self, database: DatabaseId) -> bool {
+        let served = self.generations.served().filter(|&(it, _)| it == database).count();
+        let rows = self.catalogues.get(database).and_then(|copy| copy.rows.as_ref());
+        rows.is_none_or(|rows| rows.len() > served)
+    }
+}

@@ -1,0 +1,196 @@
+//! Only one server acknowledges indexed commits, however the network is cut.
+
+use std::thread;
+
+use anyhow::{Context, Result, ensure};
+use snapdex_tests::promises::ProxyNetwork;
+use snapdex_tests::{Cluster, FaultShim, Sql, wait_for};
+
+use super::failover::{
+    address, expect_only_count, fill, promote, start_backup, twin_address, wait_for_standbys,
+    with_standbys,
+};
+use super::{assert_fails, wait_until};
+use crate::command_line::printed;
+
+const NODES: [&str; 3] = ["node-1", "node-2", "node-3"];
+/// Nothing listens here.
+const CLOSED_PORT: u16 = 1;
+
+/// As [`with_standbys`], with the links between the servers and the nodes going through proxies.
+fn with_proxies(standbys: usize) -> Result<(Cluster, Sql, ProxyNetwork, FaultShim)> {
+    let machines = FaultShim::new()?;
+    let cluster = machines.host(Cluster::options().postgres().standbys(standbys)).start()?;
+    let network = ProxyNetwork::between(cluster.processes(), &machines)?;
+    // Only new connections are diverted.
+    NODES.iter().try_for_each(|node| cluster.kill(node))?;
+    NODES.iter().try_for_each(|node| cluster.restart(node))?;
+    cluster.wait_for_green()?;
+    let sql = fill(&cluster, standbys)?;
+    Ok((cluster, sql, network, machines))
+}
+
+fn cut(network: &ProxyNetwork, server: &str, nodes: &[&str]) {
+    network.cut(nodes.iter().map(|&node| (server.into(), node.into())));
+}
+
+fn map_leader(cluster: &Cluster) -> Result<String> {
+    wait_for("a leader of the map", || {
+        let status = cluster.status()?;
+        let mut nodes = status["nodes"].as_array().into_iter().flatten();
+        let leader = nodes.find(|it| it["group"]["leading"] == true);
+        Ok(leader.and_then(|it| it["name"].as_str()).context("none leads")?.into())
+    })
+}
+
+#[test]
+fn a_promoted_standby_takes_over_although_it_is_cut_off_from_the_maps_leader() -> Result<()> {
+    let (cluster, mut old, network, _machines) = with_proxies(1)?;
+    cut(&network, "store-2", &[&map_leader(&cluster)?]);
+    let mut new = promote(&cluster, "store-2")?;
+    wait_for("a commit", || new.run("DELETE FROM items WHERE id <= 40"))?;
+    assert_fails(old.run("DELETE FROM items WHERE id = 99"), "57014", "");
+    expect_only_count(&cluster, 60)
+}
+
+#[test]
+fn a_promoted_standby_takes_over_once_most_voters_can_call_it_and_is_named_until_then() -> Result<()>
+{
+    let (cluster, _, _network, machines) = with_proxies(1)?;
+    let port = cluster.process("store-2")?.peer_port()?;
+    NODES.iter().try_for_each(|node| machines.divert(node, port, CLOSED_PORT))?;
+    let mut new = promote(&cluster, "store-2")?;
+    wait_for("health to show the claim", || {
+        let status = cluster.http(0).get("/_status")?.ok()?;
+        let is_named = status["problems"].to_string().contains("has been promoted");
+        ensure!(is_named && status["health"] == "red", "{}", status["problems"]);
+        Ok(())
+    })?;
+
+    let leader = map_leader(&cluster)?;
+    let mut followers = NODES.iter().filter(|&&node| node != leader);
+    followers.try_for_each(|node| machines.divert(node, port, port))?;
+    wait_for("a commit", || new.run("DELETE FROM items WHERE id <= 40"))?;
+    expect_only_count(&cluster, 60)
+}
+
+#[test]
+fn a_deposed_primary_that_is_cut_off_takes_no_write_to_a_stale_index() -> Result<()> {
+    let (cluster, mut old, network, _machines) = with_proxies(1)?;
+    // The lock puts off the automatic rebuild.
+    let mut maintenance = cluster.sql_on("store-1")?;
+    maintenance.run("BEGIN; LOCK items IN SHARE UPDATE EXCLUSIVE MODE")?;
+    old.run("SELECT snapdex.suspend_index('items')")?;
+    cluster.kill("store-2")?;
+    old.run("BEGIN; DELETE FROM items WHERE id = 98; PREPARE TRANSACTION 'late'")?;
+    cut(&network, "store-1", &NODES);
+    cluster.restart("store-2")?;
+    promote(&cluster, "store-2")?.run("DELETE FROM items WHERE id <= 40")?;
+
+    old.run("SET snapdex.timeout = '500ms'")?;
+    for command in ["SELECT snapdex.suspend_index('items')", "SELECT snapdex.start_over()"] {
+        assert_fails(old.run(command), "57014", "snapdex.only_primary");
+    }
+    assert_fails(old.run("DELETE FROM items WHERE id = 99"), "57014", "");
+    assert_fails(old.run("COMMIT PREPARED 'late'"), "57014", "");
+    old.run("ROLLBACK PREPARED 'late'")?;
+    maintenance.run("ROLLBACK")?;
+    assert_fails(old.run("SELECT snapdex.drop_index('items')"), "57014", "");
+    Ok(())
+}
+
+#[test]
+fn a_server_that_adopt_has_replaced_acknowledges_no_commit() -> Result<()> {
+    let (mut cluster, mut old, network, machines) = with_proxies(0)?;
+    let own = twin_address(&cluster)?;
+    let _new = start_backup(&mut cluster, &own, &[], "")?;
+    old.run("BEGIN; DELETE FROM items WHERE id = 100")?;
+    // The shards have the change once this is answered.
+    old.search("items", "{}")?;
+    cut(&network, "store-1", &NODES);
+    // The two servers share a machine, so the old one must open no connection while the new one can.
+    cluster.pause("store-1")?;
+    for node in cluster.nodes() {
+        machines.divert("store-1", node.peer_port()?, node.peer_port()?)?;
+    }
+    wait_for("the adoption", || printed(cluster.command(&["adopt", &own, "--accept-loss"])?))?;
+    NODES.iter().try_for_each(|node| cluster.pause(node))?;
+    cluster.resume("store-1")?;
+
+    old.run("SET snapdex.timeout = '500ms'")?;
+    assert_fails(old.run("COMMIT"), "57014", "");
+    old.run("SET snapdex.timeout = '500ms'")?;
+    assert_fails(old.run("UPDATE items SET price = price"), "57014", "");
+    Ok(())
+}
+
+#[test]
+fn a_commit_that_was_in_flight_at_a_failover_is_in_doubt() -> Result<()> {
+    let (cluster, mut old) = with_standbys(1)?;
+    old.run("ALTER SYSTEM SET synchronous_standby_names = 'absent'")?;
+    cluster.kill("store-1").and_then(|()| cluster.restart("store-1"))?;
+    expect_only_count(&cluster, 100)?;
+    let mut old = cluster.sql_on("store-1")?;
+    let mut writer = cluster.sql_on("store-1")?;
+    let commit = thread::spawn(move || writer.run("DELETE FROM items WHERE id = 100"));
+    let waiting = "FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
+    wait_until(&mut old, &format!("SELECT count(*) = 1 {waiting}"))?;
+
+    promote(&cluster, "store-2")?.run("DELETE FROM items WHERE id <= 40")?;
+    old.run("ALTER SYSTEM RESET synchronous_standby_names")?;
+    old.run("SELECT pg_reload_conf()")?;
+    assert_fails(commit.join().expect("it does not panic"), "08007", "");
+    assert_eq!(old.value("SELECT count(*) FROM items")?, "99");
+    Ok(())
+}
+
+#[test]
+fn a_promoted_standby_is_detached_only_on_an_operators_word_and_then_ends_the_old_epoch()
+-> Result<()> {
+    let (cluster, mut old, _network, machines) = with_proxies(1)?;
+    let ports = NODES.map(|node| cluster.process(node)?.peer_port());
+    let ports = ports.into_iter().collect::<Result<Vec<_>>>()?;
+    ports.iter().try_for_each(|&port| machines.divert("store-2", port, CLOSED_PORT))?;
+    let mut new = promote(&cluster, "store-2")?;
+    new.run("ALTER SYSTEM SET snapdex.takeover_wait = 0")?;
+    new.run("SELECT pg_reload_conf()")?;
+    let own = address(&cluster, "store-2")?;
+    wait_for("a refusal that says what to do", || {
+        let output = cluster.command(&["detach", &own])?;
+        assert!(!output.status.success());
+        ensure!(String::from_utf8(output.stderr)?.contains("--only-primary"));
+        Ok(())
+    })?;
+    new.run("SET snapdex.timeout = '500ms'")?;
+    assert_fails(new.run("SELECT snapdex.start_over()"), "57014", "snapdex.only_primary");
+    assert_fails(new.run("DELETE FROM items WHERE id <= 40"), "57014", "");
+
+    printed(cluster.command(&["detach", &own, "--only-primary"])?)?;
+    new.run("SET snapdex.timeout = '100s'")?;
+    new.run("DELETE FROM items WHERE id <= 40")?;
+    ports.iter().try_for_each(|&port| machines.divert("store-2", port, port))?;
+    wait_for("the old epoch to end", || {
+        ensure!(cluster.status()?["database"]["holder"][0] == *own);
+        Ok(())
+    })?;
+    assert_fails(old.run("DELETE FROM items WHERE id = 99"), "57014", "");
+    expect_only_count(&cluster, 60)
+}
+
+#[test]
+fn an_operators_word_lasts_through_a_restart_and_ends_with_the_outage() -> Result<()> {
+    let (cluster, mut sql, network, _machines) = with_proxies(1)?;
+    cut(&network, "store-1", &NODES);
+    sql.run("SET snapdex.only_primary = on; SELECT snapdex.suspend_index('items')")?;
+    cluster.kill("store-1").and_then(|()| cluster.restart("store-1"))?;
+    let mut sql = cluster.sql_on("store-1")?;
+    sql.run("SET snapdex.timeout = '100s'; DELETE FROM items WHERE id <= 40")?;
+
+    network.heal(true);
+    expect_only_count(&cluster, 60)?;
+    wait_for_standbys(&cluster, 1)?;
+    cut(&network, "store-1", &NODES);
+    sql.run("SET snapdex.timeout = '500ms'")?;
+    assert_fails(sql.run("UPDATE items SET price = price"), "57014", "");
+    Ok(())
+}
