@@ -58,7 +58,12 @@ pub fn lock_inputs(table: &Table, projection: impl FnOnce() -> IndexProjection) 
         // Other writers would compute the former values until the commit. A reader could do so even
         // afterwards, since only a new lock makes it refresh its caches and plans.
         let all = id.with_partitions().into_iter().chain(base_tables.clone()).collect();
-        let mode = |it| if it == id { LockMode::Exclusive } else { LockMode::ShareRowExclusive };
+        // Readers that wait for one of the view's tables have locked the view, and will get a new lock.
+        let may_have_readers = !base_tables.iter().any(|it| it.is_locked(LockMode::Exclusive));
+        let mode = |it| match it == id && may_have_readers {
+            true => LockMode::Exclusive,
+            false => LockMode::ShareRowExclusive,
+        };
         pg::lock_each_together(&all, mode);
         all.into_iter().for_each(TableId::keep_locks);
     }

@@ -87,12 +87,18 @@ pub(super) unsafe fn note_table(
     info: &pg_sys::RelOptInfo,
 ) {
     use pg_sys::ConstraintExclusionType::{CONSTRAINT_EXCLUSION_OFF, CONSTRAINT_EXCLUSION_ON};
-    // SAFETY: the planner has locked the table. Its directory has each table with a partitioning scheme.
+    // SAFETY: the planner has locked the table. Its directory has each table with a partitioning scheme,
+    // and its arrays have the parent of each member of an append relation.
     unsafe {
         let may_exclude = match pg_sys::constraint_exclusion as u32 {
             CONSTRAINT_EXCLUSION_OFF => false,
             CONSTRAINT_EXCLUSION_ON => true,
-            _ => info.reloptkind == pg_sys::RelOptKind::RELOPT_OTHER_MEMBER_REL,
+            _ if info.reloptkind != pg_sys::RelOptKind::RELOPT_OTHER_MEMBER_REL => false,
+            // A partition is about to get its parent's conditions, and only those can exclude it.
+            _ => {
+                let parent = (**planner.append_rel_array.add(info.relid as usize)).parent_relid;
+                !(**planner.simple_rel_array.add(parent as usize)).baserestrictinfo.is_null()
+            }
         };
         let is_partitioned = !info.part_scheme.is_null();
         let table = (may_exclude || is_partitioned).then(|| Table::open(id, LockMode::Held));

@@ -80,6 +80,9 @@ fn a_search_is_refused_if_its_statement_relies_on_a_constraint_that_its_snapshot
     report.run("COMMIT; BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")?;
     sql.run("DELETE FROM items WHERE id < 3; ALTER TABLE first ADD CHECK (id >= 3)")?;
     assert_eq!(report.value(TOTAL)?, "15");
+    assert_eq!(report.value(&both_totals())?, "15 15");
+    let nested = "SELECT count(*) FROM (TABLE items UNION ALL SELECT * FROM (TABLE first UNION ALL TABLE items) a) b";
+    assert_eq!(report.value(nested)?, "40");
     let outcome = report.value(&format!("{} WHERE id < 3", both_totals()));
     assert_fails(outcome, "42P01", "or constraints");
     Ok(())

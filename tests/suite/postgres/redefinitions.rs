@@ -126,6 +126,17 @@ fn a_build_after_an_uncommitted_redefinition_gets_no_former_values() -> Result<(
 }
 
 #[test]
+fn a_function_may_be_replaced_while_a_reader_waits_for_the_same_migration() -> Result<()> {
+    let (cluster, mut sql) = with_grades()?;
+    sql.run("SELECT snapdex.create_index('v')")?;
+    sql.run("BEGIN; ALTER TABLE items ADD note text")?;
+    let reader = start(&cluster, "SELECT min(shown) FROM v")?;
+    sql.run(&format!("{}; COMMIT", function("initcap")))?;
+    assert_eq!(reader.join().unwrap()?, "Oak Desk");
+    expect_same_rows(&mut sql, "v")
+}
+
+#[test]
 fn a_label_that_is_renamed_while_a_build_waits_is_followed() -> Result<()> {
     redefine_while_a_build_waits("items", RENAME)
 }

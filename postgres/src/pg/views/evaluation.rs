@@ -5,7 +5,7 @@
 //! security-restricted operation, with a fixed search path. The settings by which values are printed
 //! are fixed too.
 
-use std::ffi::c_int;
+use std::ffi::{CStr, c_int};
 use std::panic::AssertUnwindSafe;
 use std::ptr::null_mut;
 
@@ -24,6 +24,11 @@ unsafe extern "C" {
 }
 
 const BYTEA_OUTPUT_HEX: c_int = 1;
+
+/// The settings for a user's code. [`FormerSettings`] alone would not do, since the end of a function with
+/// a `SET` clause puts back the value that PostgreSQL knows of.
+const FIXED_SETTINGS: [(&CStr, &CStr); 2] =
+    [(c"search_path", c"pg_catalog, pg_temp"), (c"timezone", c"GMT")];
 
 pub const CAST_AROUND_SUBQUERY: &str =
     "casts the result of a subquery; cast within the subquery instead";
@@ -165,28 +170,31 @@ impl RowEvaluator {
         if memory.is_null() {
             return work();
         }
-        // SAFETY: after an error, the abort puts the role and the search path back.
+        // SAFETY: after an error, the abort puts the role and the settings back.
         unsafe {
-            let _former = FormerSettings::replace(memory);
             let (mut role, mut restrictions) = (Oid::INVALID, 0);
             pg_sys::GetUserIdAndSecContext(&mut role, &mut restrictions);
             let restricted = restrictions | pg_sys::SECURITY_RESTRICTED_OPERATION as c_int;
             pg_sys::SetUserIdAndSecContext(table.class().relowner, restricted);
             let level = self.runs_user_code.then(|| {
                 let level = pg_sys::NewGUCNestLevel();
-                pg_sys::set_config_option(
-                    c"search_path".as_ptr(),
-                    c"pg_catalog, pg_temp".as_ptr(),
-                    pg_sys::GucContext::PGC_USERSET,
-                    pg_sys::GucSource::PGC_S_SESSION,
-                    pg_sys::GucAction::GUC_ACTION_SAVE,
-                    true,
-                    0,
-                    false,
-                );
+                for (name, value) in FIXED_SETTINGS {
+                    pg_sys::set_config_option(
+                        name.as_ptr(),
+                        value.as_ptr(),
+                        pg_sys::GucContext::PGC_USERSET,
+                        pg_sys::GucSource::PGC_S_SESSION,
+                        pg_sys::GucAction::GUC_ACTION_SAVE,
+                        true,
+                        0,
+                        false,
+                    );
+                }
                 level
             });
+            let former = FormerSettings::replace(memory);
             let outcome = with_errors_explained(table, work);
+            drop(former);
             level.inspect(|&level| pg_sys::AtEOXact_GUC(false, level));
             pg_sys::SetUserIdAndSecContext(role, restrictions);
             outcome

@@ -224,7 +224,14 @@ impl TableProjection {
 
 impl TableRowReader {
     pub fn new(table: &Table, projection: &TableProjection) -> TableRowReader {
-        let runs_user_code = !projection.functions.is_empty() || !projection.types.is_empty();
+        use ColumnType::{Citext, Enum, Unsupported, Vector};
+        // An added type may have a cast to `json`.
+        let may_be_added = |it: &MappedColumn| {
+            matches!(it.kind.element, Citext | Enum | Unsupported | Vector { .. })
+        };
+        let runs_user_code = !projection.functions.is_empty()
+            || !projection.types.is_empty()
+            || projection.columns.iter().any(may_be_added);
         let evaluator = RowEvaluator::new(table, &projection.expressions, runs_user_code);
         TableRowReader { projection: projection.clone(), evaluator }
     }

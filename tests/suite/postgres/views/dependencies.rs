@@ -171,6 +171,26 @@ fn a_writers_settings_change_no_value() -> Result<()> {
 }
 
 #[test]
+fn a_function_with_its_own_settings_lets_in_none_of_the_writers() -> Result<()> {
+    let (cluster, mut sql) = with_shop()?;
+    sql.run(&function(
+        "f(text)",
+        "SET timezone = 'Asia/Tokyo' SET extra_float_digits = 0 RETURN $1",
+    ))?;
+    sql.run("SET timezone = 'UTC'; ALTER TABLE tags ADD at timestamptz DEFAULT now()")?;
+    let query = "SELECT id, jsonb_build_array(f(name), at, id / 7::float8) FROM tags";
+    create_indexed_view(&mut sql, "v", query, SHARDS)?;
+    let mut writer = cluster.sql()?;
+    writer.run("SET timezone = 'America/New_York'; SET extra_float_digits = -9")?;
+    writer.run("INSERT INTO tags VALUES (9, 'lamp')")?;
+    assert_eq!(
+        writer.value("SELECT concat(to_timestamp(0), ' ', pi())")?,
+        "1969-12-31 19:00:00-05 3.14159"
+    );
+    expect_same_rows(&mut sql, "v")
+}
+
+#[test]
 fn what_cannot_be_followed_is_refused_by_name() -> Result<()> {
     let (_cluster, mut sql) = with_shop()?;
     sql.run(&function("quoted(text)", "LANGUAGE sql AS 'SELECT $1'"))?;
