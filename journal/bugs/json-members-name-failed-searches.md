@@ -13,3 +13,5 @@ Found by: an independent tester of the clients (a model)
 **Test.** `a_json_members_name_means_nothing_to_any_endpoint` in `tests/suite/search_answers.rs`, and `no_name_of_a_member_hides_the_others` in `schema/src/document.rs`.
 
 **Cost.** A row with such a name that an earlier release indexed still lacks those values until it is written again or its index is rebuilt.
+
+**Afterwards.** A tester of the fix (a model) found that a filter could now uncover a member that a later one of the same name overrides. Only the last is looked at (`an_overridden_member_is_no_child`).

@@ -13,3 +13,5 @@ Found by: an independent tester of the clients (a model)
 **Test.** `a_filter_with_a_clause_that_has_no_condition_opens_no_row` in `tests/suite/access/scoped_keys.rs`.
 
 **Cost.** A search with a filtered key parses the filter once more. A key that used `*` or an empty `prefix` on purpose must be issued again with `match_all` or `exists`.
+
+**Afterwards.** A tester of the fix (a model) found that it refused `must_not` of the wildcard `*`, which does hide rows. Negated clauses are no longer judged. The `regexp` `.*`, the query string `field:*` and a `range` above the empty text still pass.

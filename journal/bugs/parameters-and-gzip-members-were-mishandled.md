@@ -13,3 +13,5 @@ Found by: two independent testers of the clients (models)
 **Test.** Both tests of `tests/suite/request_options.rs`.
 
 **Cost.** An unknown `Content-Encoding` is now a 400 with a reason, and not a bare 415.
+
+**Afterwards.** A tester of the fix (a model) found that the header with no body had become a 400. It is accepted again.

@@ -41,6 +41,7 @@ fn every_member_of_a_gzip_body_is_read() -> Result<()> {
         b"\x1f\x8b\x08\0\0\0\0\0\x02\x03\xab\xae\xe5\xaa\xae\xe5\x02\0\xaf\xf1\x38\x9c\x06\0\0\0";
     let cluster = Cluster::options().nodes(1).stores(1).start()?;
     sample_table::create(&cluster, 0)?;
+    cluster.http(0).with_headers(&[("content-encoding", "gzip")]).get("/shop/_count")?.ok()?;
     let mut stream = TcpStream::connect(&cluster.nodes()[0].address)?;
     let body = MEMBER.repeat(3);
     write!(

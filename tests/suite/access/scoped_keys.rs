@@ -260,6 +260,8 @@ fn a_filter_with_a_clause_that_has_no_condition_opens_no_row() -> Result<()> {
         let issuing = admin.request("PUT", "/_keys/late", &scope(filter).to_string())?;
         expect_error(issuing, 400, "would hide no row")?;
     }
+    let unowned = json!({"bool": {"must_not": {"wildcard": {"tenant": "*"}}}});
+    assert_eq!(issue(&admin, "unowned", scope(&unowned))?.get("/notes/_count")?.ok()?["count"], 0);
     let meant = json!({"bool": {"filter": {"match_all": {}}, "must_not": tenant}});
     assert_eq!(issue(&admin, "late", scope(&meant))?.get("/notes/_count")?.ok()?["count"], 30);
     Ok(())

@@ -45,9 +45,15 @@ pub fn member<'a>(json: &'a str, name: &str) -> Option<&'a str> {
     members(json).find(|it| scalar_text(it.0).as_deref() == Some(name)).map(|it| it.1)
 }
 
-/// The [`members`] of an object, or the [`items`] of an array, which have no names.
+/// The [`members`] of an object, or the [`items`] of an array, which have no names. Of several members
+/// with one name only the last is given, or a filter that dropped it would uncover an earlier one.
 pub fn children(json: &str) -> impl Iterator<Item = (Option<&str>, &str)> {
-    members(json).map(|(name, value)| (Some(name), value)).chain(items(json).map(|it| (None, it)))
+    let last = object(json);
+    let counts = move |&(name, value): &(&str, &str)| {
+        scalar_text(name).is_none_or(|name| std::ptr::eq(last[&*name], value))
+    };
+    let members = members(json).filter(counts).map(|(name, value)| (Some(name), value));
+    members.chain(items(json).map(|it| (None, it)))
 }
 
 /// The members of an object, by name.
@@ -83,4 +89,10 @@ pub fn scalar_text(element: &str) -> Option<Cow<'_, str>> {
         b'{' | b'n' => None,
         _ => Some(Cow::Borrowed(element)),
     }
+}
+
+#[test]
+fn an_overridden_member_is_no_child() {
+    let found = Vec::from_iter(children(r#"{"a": 1, "b": 2, "a": 3}"#));
+    assert_eq!(found, [(Some(r#""b""#), "2"), (Some(r#""a""#), "3")]);
 }

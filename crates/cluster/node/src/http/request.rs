@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use async_compression::tokio::bufread::GzipDecoder;
 use axum::RequestExt;
-use axum::body::Body;
+use axum::body::{Body, HttpBody};
 use axum::extract::{FromRequest, Query, RawPathParams, Request};
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
@@ -233,6 +233,8 @@ fn decoded(request: Request) -> Result<Body> {
     let (head, body) = request.into_parts();
     match head.headers.get(header::CONTENT_ENCODING).map(HeaderValue::as_bytes) {
         None | Some(b"identity") => Ok(body),
+        // Some clients send the header with every request.
+        Some(b"gzip") if body.is_end_stream() => Ok(body),
         Some(b"gzip") => {
             let compressed = StreamReader::new(body.into_data_stream().map_err(io::Error::other));
             let mut decoder = GzipDecoder::new(compressed);

@@ -29,6 +29,8 @@ pub struct ParseContext<'a> {
     pub check: &'a dyn Fn(ParseStep) -> Result<()>,
     /// Whether this is the [filter of a key](super::key_filter).
     pub is_of_key: bool,
+    /// Whether an odd number of `must_not` are above this place.
+    pub is_negated: Cell<bool>,
     pub clauses: RequestItemLimit,
     pub aggregations: RequestItemLimit,
     /// A `multi_match` copies or analyses its text for each of its fields.
@@ -105,6 +107,7 @@ impl<'a> ParseContext<'a> {
             typed_keys,
             check,
             is_of_key: false,
+            is_negated: Cell::new(false),
             takes_min_score: Cell::new(false),
             scope: Cell::new(None),
             inner_hits: RefCell::default(),
@@ -154,6 +157,14 @@ impl<'a> ParseContext<'a> {
         let shown = self.inner_hits.take();
         let parsed = parse();
         self.inner_hits.replace(shown);
+        parsed
+    }
+
+    /// Parses the queries of a `must_not`.
+    pub fn negated<T>(&self, parse: impl FnOnce() -> T) -> T {
+        let outer = self.is_negated.replace(!self.is_negated.get());
+        let parsed = self.without_inner_hits(parse);
+        self.is_negated.set(outer);
         parsed
     }
 

@@ -22,7 +22,8 @@ pub fn parse(context: &ParseContext, query: &Value, boost: f32) -> Result<Query>
     context.clauses.spend(1)?;
     let (kind, body) = single("query", query)?;
     let parsed = of_kind(context, kind, body, boost)?;
-    if context.is_of_key {
+    // Where it is negated, a clause with no condition hides more rows, and not fewer.
+    if context.is_of_key && !context.is_negated.get() {
         key_filter::expect_condition(kind, body, &parsed)?;
     }
     Ok(parsed)
@@ -107,7 +108,7 @@ fn boolean(context: &ParseContext, body: &Value, boost: f32) -> Result<Query> {
         must: scored("must")?,
         filter: unscored("filter")?,
         should: scored("should")?,
-        must_not: context.without_inner_hits(|| unscored("must_not"))?,
+        must_not: context.negated(|| unscored("must_not"))?,
         minimum_should_match: 0,
     };
     if clauses.must.is_empty() && clauses.filter.is_empty() && clauses.should.is_empty() {
