@@ -182,3 +182,34 @@ fn a_builds_end_is_recorded_even_if_its_idle_sessions_are_closed() -> Result<()>
     large.run("ROLLBACK")?;
     sql.run("SET statement_timeout = '50s'; SELECT snapdex.wait_for_index('items')").map(drop)
 }
+
+#[test]
+fn an_archived_table_does_not_rejoin_an_alias_that_another_has_taken() -> Result<()> {
+    let (cluster, mut sql) = with_items(7)?;
+    let aliased = json!({"aliases": {"shop": {}}});
+    rebuild(&mut sql, &aliased)?;
+    let archive = cluster.dir().join("archive").display().to_string();
+    shell(&cluster, &format!(r#"pg_dump -Fc -t items "$DB" -f '{archive}'"#))?;
+    sql.run(&format!(
+        "DROP TABLE items; CREATE TABLE next (id int PRIMARY KEY); SELECT snapdex.create_index('next', '{aliased}')"
+    ))?;
+    sql.run("SELECT snapdex.wait_for_index('next')")?;
+    shell(&cluster, &format!(r#"pg_restore -d "$DB" '{archive}'"#))?;
+    let is_decided =
+        "SELECT bool_and(dropped IS NULL AND snapdex.schema_and_table(relation) IS NOT NULL)
+        FROM snapdex.definitions LEFT JOIN snapdex.indexes USING (id)";
+    wait_until(&mut sql, is_decided)?;
+    assert_eq!(count(&cluster, "shop", &json!({}))?, 0);
+    Ok(())
+}
+
+#[test]
+fn a_stale_index_gets_its_new_body_once_a_row_is_mended() -> Result<()> {
+    let (cluster, mut sql) = with_items(1)?;
+    let body = json!({"mappings": {"properties": {"pay": {"type": "scaled_float", "scaling_factor": 10}}}});
+    sql.run("ALTER TABLE items DROP price, ADD pay numeric DEFAULT 0.001")?;
+    assert_fails(rebuild(&mut sql, &body), "22023", "0.001");
+    sql.run("UPDATE items SET pay = 0.5")?;
+    assert_eq!(first_source(&cluster, "items")?, json!({"pay": 0.5}));
+    Ok(())
+}

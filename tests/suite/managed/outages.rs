@@ -82,7 +82,7 @@ fn edits_that_an_outage_kept_from_the_shards_are_sent_again() -> Result<()> {
     // Sending waits for a shard only once its queue is full.
     sql.run("BEGIN; UPDATE items SET name = repeat('x', 20000)")?;
     wait_for("the edits to be refused", || {
-        sql.run("UPDATE items SET price = price + 1; SAVEPOINT s")?;
+        sql.run("UPDATE items SET price = price + 1; SELECT snapdex.snapshot(); SAVEPOINT s")?;
         let outcome = sql.search("items", r#"{"timeout": "500ms"}"#);
         sql.run("ROLLBACK TO s")?;
         let refusal = format!("{:?}", outcome.expect_err("most nodes are down"));

@@ -41,6 +41,11 @@ fn a_schema_cannot_be_swapped_under_the_connectors_ddl() -> Result<()> {
     }
     assert_fails(swap, "55P03", "");
     tenant.run("SELECT snapdex.wait_for_index('a.t'), snapdex.wait_for_index('a.u')")?;
+    // A rebuild that alters nothing leaves the schema to others.
+    let mut rebuilder = log_in(&cluster, "tenant")?;
+    rebuilder.run("BEGIN; SELECT snapdex.rebuild_index('a.u')")?;
+    tenant.run("SET lock_timeout = '50s'; SELECT snapdex.rebuild_index('a.t')")?;
+    rebuilder.run("COMMIT")?;
     tenant.run("SELECT snapdex.drop_index('a.t'); ALTER SCHEMA a RENAME TO c").map(drop)
 }
 

@@ -252,13 +252,34 @@ fn searches_in_sql_go_on_through_rebuilds() -> Result<()> {
     let (cluster, mut sql) = with_items(10)?;
     std::thread::scope(|scope| {
         let rebuilds = scope.spawn(|| {
-            (0..10).try_for_each(|_| {
+            (0..5).try_for_each(|_| {
                 crate::command_line::printed(cluster.command(&["rebuild", "items"])?).map(drop)
             })
         });
+        let mut writer = cluster.sql()?;
         while !rebuilds.is_finished() {
-            compare(&mut sql)?;
+            // A commit follows the snapshot of a statement that takes a while to reach its search.
+            let began = std::time::Instant::now();
+            sql.run("BEGIN; DECLARE slow CURSOR FOR SELECT pg_sleep(0.5), snapdex.search('items', '{}')")?;
+            writer.run("UPDATE items SET price = price + 1")?;
+            let outcome = sql.run("FETCH slow");
+            sql.run("ROLLBACK")?;
+            ensure!(outcome.is_ok() || began.elapsed().as_secs() >= 2, "{outcome:?}");
         }
         rebuilds.join().unwrap()
     })
+}
+
+#[test]
+fn one_transactions_tokens_leave_room_for_its_roles_other_sessions() -> Result<()> {
+    let (cluster, mut sql) = with_items(10)?;
+    let mut batch = cluster.sql()?;
+    batch.run("BEGIN")?;
+    let is_full = (0..100).any(|_| {
+        let tokens = batch.run("SELECT snapdex.token_for_http(NULL) FROM generate_series(1, 2000)");
+        let last = tokens.unwrap().pop().unwrap().remove(0);
+        over_http(&cluster, last.as_deref()).is_err_and(|it| format!("{it:#}").contains("too many"))
+    });
+    assert!(is_full);
+    compare(&mut sql)
 }

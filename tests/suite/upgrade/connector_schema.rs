@@ -78,3 +78,23 @@ fn an_old_dump_exposes_no_column_and_no_table_that_was_not_indexed() -> Result<(
     })?;
     cluster.sql()?.run("SELECT snapdex.create_index('private')").map(drop)
 }
+
+#[test]
+fn an_upgrade_defines_a_restored_index_and_accepts_no_body_that_has_failed() -> Result<()> {
+    let mut cluster = released()?;
+    dump(&cluster)?;
+    restore(&cluster)?;
+    let mut sql = cluster.sql()?;
+    sql.run("SELECT snapdex.wait_for_index('users'), snapdex.wait_for_index('people')")?;
+    sql.run(r#"SELECT snapdex.rebuild_index('users', '{"mappings": {"properties": {"id": {"type": "lnog"}}}}')"#)?;
+    ensure!(sql.run("SELECT snapdex.wait_for_index('users')").is_err());
+    cluster.signal_dev(Signal::SIGTERM)?;
+    cluster.upgrade()?;
+
+    let mut sql = cluster.sql()?;
+    wait_for("the former generation to answer", || sql.search("users", "{}"))?;
+    assert_eq!(sql.value("SELECT count(*) FROM snapdex.definitions WHERE body ~ 'lnog'")?, "0");
+    sql.run("ALTER TABLE people RENAME name TO surname")?;
+    assert_eq!(first_source(&cluster, "people")?, json!({"surname": "private"}));
+    Ok(())
+}

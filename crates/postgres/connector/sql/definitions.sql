@@ -34,8 +34,17 @@ CREATE OR REPLACE FUNCTION snapdex.schema_and_table(root oid) RETURNS name[] LAN
     SELECT ARRAY[nspname, relname] FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = root
 $$;
 
+-- The other indexes that have one of these names or aliases.
+CREATE OR REPLACE FUNCTION snapdex.namesakes(own uuid, names text[]) RETURNS uuid[] LANGUAGE sql STABLE AS $$
+    SELECT ARRAY(
+        SELECT id FROM snapdex.indexes JOIN pg_class c ON c.oid = relation
+        WHERE id <> own AND (aliases || coalesce(name, relname::text COLLATE "default")) && names COLLATE "default" ORDER BY id)
+$$;
+
 -- Records the names of the tables and their columns. The index of a dropped table is put aside, and comes
 -- back if a table of that name appears with our triggers, as it does in `pg_restore --clean`.
+-- That creates the table again at once. An archive that is loaded later, or after another index has taken
+-- its name or an alias, must not rejoin the live ones.
 CREATE OR REPLACE FUNCTION snapdex.follow_tables() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
     UPDATE snapdex.definitions d SET present_columns = names, schema_and_table = place
@@ -43,15 +52,23 @@ BEGIN
     WHERE i.id = d.id AND place IS NOT NULL AND CASE
         WHEN (d.present_columns, d.schema_and_table) IS DISTINCT FROM (names, place) THEN d.origin = snapdex.origin(i.relation) END;
 
+    UPDATE snapdex.definitions d SET namesakes = sharing FROM snapdex.indexes i, snapdex.namesakes(i.id, i.aliases) sharing
+    WHERE i.id = d.id AND i.aliases <> '{}' AND d.namesakes IS DISTINCT FROM sharing AND snapdex.schema_and_table(i.relation) IS NOT NULL;
+
     WITH gone AS (
         DELETE FROM snapdex.indexes i WHERE relation IN (
             SELECT relation FROM snapdex.indexes WHERE snapdex.schema_and_table(relation) IS NULL FOR UPDATE SKIP LOCKED)
-        RETURNING id, to_jsonb(i) AS request
+        RETURNING id, to_jsonb(i) || jsonb_build_object('dropped_at', now()) AS request
     )
     UPDATE snapdex.definitions d SET dropped = gone.request FROM gone WHERE d.id = gone.id;
 
-    DELETE FROM snapdex.definitions WHERE dropped IS NOT NULL
-        AND schema_and_table IN (SELECT snapdex.schema_and_table(relation) FROM snapdex.current_indexes());
+    DELETE FROM snapdex.definitions d WHERE dropped IS NOT NULL AND (
+        schema_and_table IN (SELECT snapdex.schema_and_table(relation) FROM snapdex.current_indexes())
+        OR (dropped ->> 'dropped_at')::timestamptz < now() - interval '1 minute' AND NOT EXISTS (
+            SELECT FROM pg_class WHERE relname = d.schema_and_table[2] AND snapdex.schema_and_table(oid) = d.schema_and_table)
+        OR NOT coalesce(namesakes, '{}') @> (
+            SELECT snapdex.namesakes(d.id, aliases || coalesce(name, d.schema_and_table[2]::text))
+            FROM jsonb_populate_record(NULL::snapdex.indexes, dropped)));
     WITH restored AS (
         INSERT INTO snapdex.indexes
         SELECT request.* FROM snapdex.definitions d

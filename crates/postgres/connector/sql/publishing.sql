@@ -10,7 +10,7 @@
 CREATE OR REPLACE FUNCTION snapdex.hold_schema(held regnamespace) RETURNS void
 LANGUAGE plpgsql SET client_min_messages = error AS $$
 BEGIN
-    FOR attempt IN 1..10 LOOP
+    FOR attempt IN 1..1000 LOOP
         IF EXISTS (
             SELECT FROM pg_namespace n, pg_database d WHERE n.oid = held AND datname = current_database() AND (
                 pg_has_role(CASE nspowner WHEN 'pg_database_owner'::regrole THEN datdba ELSE nspowner END, current_user, 'USAGE')
@@ -29,8 +29,7 @@ BEGIN
     RAISE object_in_use USING MESSAGE = format('the schema %s has just been renamed or altered; try again', held);
 END $$;
 
--- Locks a table, and returns a name that means just that table until the transaction ends.
-CREATE OR REPLACE FUNCTION snapdex.held_name(held regclass, lock_mode text) RETURNS text LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION snapdex.lock_table(held regclass, lock_mode text) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
     -- This may lock another table, but runs nobody's code.
     EXECUTE format('LOCK TABLE %s IN %s MODE', held, lock_mode);
@@ -40,6 +39,12 @@ BEGIN
     ) THEN
         RAISE object_in_use USING MESSAGE = format('%s has just been renamed or dropped; try again', held);
     END IF;
+END $$;
+
+-- Locks a table, and returns a name that means just that table until the transaction ends.
+CREATE OR REPLACE FUNCTION snapdex.held_name(held regclass, lock_mode text) RETURNS text LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM snapdex.lock_table(held, lock_mode);
     -- An old snapshot may see the table in a schema that it has left.
     IF snapdex.has_committed((
         SELECT xmax FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = held AND refclassid = 'pg_namespace'::regclass
@@ -115,7 +120,6 @@ $$;
 -- its earlier writes, so unless a new leaf is empty, the build also waits for all open writers.
 CREATE OR REPLACE FUNCTION snapdex.prepare(root regclass) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
-    root_name text;
     leaf record;
     leaf_name text;
     has_earlier_rows boolean := false;
@@ -124,7 +128,7 @@ DECLARE
 BEGIN
     PERFORM snapdex.expect_indexable(root);
     -- An empty partition that has joined an indexed table concerns none of that one's readers.
-    root_name := snapdex.held_name(root, CASE WHEN EXISTS (
+    PERFORM snapdex.lock_table(root, CASE WHEN EXISTS (
         SELECT FROM snapdex.members(root) WHERE class_kind = 'r' AND replica_identity <> 'f'
             AND (member = root OR NOT snapdex.is_marked(root) OR pg_relation_size(member) > 0)
     ) THEN 'ACCESS EXCLUSIVE' ELSE 'SHARE ROW EXCLUSIVE' END);
@@ -164,7 +168,8 @@ BEGIN
         EXECUTE format(
             'CREATE OR REPLACE TRIGGER snapdex_%1$s AFTER %1$s ON %2$s FOR EACH ROW
                  WHEN (snapdex.note(%4$L::regclass, %3$s)) EXECUTE FUNCTION snapdex.never_called();
-             ALTER TABLE %2$s ENABLE ALWAYS TRIGGER snapdex_%1$s', event, root_name, key, root::oid);
+             ALTER TABLE %2$s ENABLE ALWAYS TRIGGER snapdex_%1$s',
+            event, snapdex.held_name(root, 'SHARE ROW EXCLUSIVE'), key, root::oid);
     END LOOP;
     UPDATE snapdex.indexes
     SET prepared = (SELECT md5(string_agg(membership, ',' ORDER BY member)) FROM snapdex.members(root)),

@@ -1,11 +1,12 @@
 -- The standbys that could be promoted. `standbys.rs` says why they matter.
 
 -- The server's physical standbys, connected or not, and how far each connected one has flushed the WAL.
--- One is known by its slot, or else by its application_name. Those that share a name are numbered,
--- the furthest first. Without a slot, only a member of pg_read_all_stats is shown the position.
+-- One is known by its slot, or else by its application_name and address. Those that share a name are numbered,
+-- the furthest first. Without a slot, both columns are NULL for a role that lacks pg_read_all_stats.
 CREATE OR REPLACE FUNCTION snapdex.present_standbys() RETURNS TABLE (name text, flushed pg_lsn) LANGUAGE sql AS $$
     WITH senders AS (
-        SELECT pid, r.application_name, r.state, flush_lsn
+        SELECT pid, r.application_name, r.state, flush_lsn,
+            CASE WHEN r.state IS NOT NULL THEN concat(r.application_name, ' at ', host(r.client_addr)) END AS identity
         FROM pg_stat_replication r JOIN pg_stat_activity a USING (pid) WHERE a.datid IS NULL
     ), slots AS (
         SELECT slot_name, active_pid, restart_lsn FROM pg_replication_slots
@@ -13,7 +14,7 @@ CREATE OR REPLACE FUNCTION snapdex.present_standbys() RETURNS TABLE (name text, 
         WHERE slot_type = 'physical' AND NOT temporary AND (active OR wal_status IS NOT NULL)
     ), standbys (name, flushed) AS (
         -- A slot that no sender serves may have been advanced by hand.
-        SELECT coalesce('slot ' || slot_name, application_name), CASE WHEN pid IS NOT NULL THEN coalesce(flush_lsn, restart_lsn) END
+        SELECT coalesce('slot ' || slot_name, identity), CASE WHEN pid IS NOT NULL THEN coalesce(flush_lsn, restart_lsn) END
         FROM senders FULL JOIN slots ON active_pid = pid
         WHERE CASE
             WHEN pid IS NULL THEN slot_name NOT IN (SELECT unnest(archive_slots) FROM snapdex.installation)
@@ -23,6 +24,10 @@ CREATE OR REPLACE FUNCTION snapdex.present_standbys() RETURNS TABLE (name text, 
         END
     )
     SELECT name || ' #' || row_number() OVER (PARTITION BY name ORDER BY flushed DESC NULLS LAST), flushed FROM standbys
+$$;
+
+CREATE OR REPLACE FUNCTION snapdex.standbys() RETURNS integer LANGUAGE sql AS $$
+    SELECT count(*) FROM snapdex.present_standbys()
 $$;
 
 -- How far all of these standbys are known to have flushed the WAL.
@@ -37,7 +42,9 @@ CREATE OR REPLACE FUNCTION snapdex.record_standbys() RETURNS void LANGUAGE sql A
     WHERE application_name = 'pg_receivewal' AND slot_name <> ALL (archive_slots);
     UPDATE snapdex.installation SET (standby_names, standbys) = (
         SELECT array_agg(DISTINCT name), greatest(count(DISTINCT name), standbys) FROM unnest(standby_names || present) name)
-    FROM (SELECT array_agg(name) FROM snapdex.present_standbys()) found (present) WHERE NOT present <@ standby_names
+    FROM (SELECT array_agg(name) FROM snapdex.present_standbys() WHERE name IS NOT NULL) found (present)
+    WHERE NOT present <@ standby_names;
+    UPDATE snapdex.installation SET standbys = present FROM snapdex.standbys() present WHERE standbys < present
 $$;
 
 -- What its primary would call this server if it were a standby. Only a member of pg_read_all_settings
@@ -45,7 +52,7 @@ $$;
 CREATE OR REPLACE FUNCTION snapdex.own_standby_name() RETURNS text LANGUAGE sql AS $$
     SELECT coalesce('slot ' || nullif(current_setting('primary_slot_name'), ''), (
         SELECT coalesce(btrim(substring(setting FROM 'application_name *= *(''[^'']*''|[^ &]+)'), ''''),
-            nullif(current_setting('cluster_name'), ''), 'walreceiver')
+            nullif(current_setting('cluster_name'), ''), 'walreceiver') || ' at ' || host(inet_server_addr())
         FROM pg_settings WHERE name = 'primary_conninfo' AND setting <> ''))
 $$;
 
@@ -68,5 +75,3 @@ LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
     UPDATE snapdex.installation SET standby_names = '{}', standbys = 0;
     SELECT snapdex.record_standbys()
 $$;
-
-DROP FUNCTION IF EXISTS snapdex.standbys();

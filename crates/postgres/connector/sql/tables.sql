@@ -62,6 +62,7 @@ ALTER TABLE snapdex.indexes
 -- for those that the index does not read. `present_columns` follows the table, for the sake of dumps.
 -- `mapping` is a digest of the mapping. `refused` is a later request that failed, and `refusal` says why.
 -- `dropped` is the row of snapdex.indexes once the table has been dropped, since a restore may bring that back.
+-- `namesakes` are the other indexes with which it last shared an alias.
 CREATE TABLE IF NOT EXISTS snapdex.definitions (
     id uuid PRIMARY KEY,
     request uuid NOT NULL,
@@ -73,7 +74,8 @@ CREATE TABLE IF NOT EXISTS snapdex.definitions (
     mapping bigint NOT NULL,
     refused uuid,
     refusal text,
-    dropped jsonb
+    dropped jsonb,
+    namesakes uuid[]
 );
 
 -- How each table's last build ended.

@@ -85,8 +85,11 @@ pub async fn build(tenure: &Arc<Tenure>, mut row: CatalogueRow) -> Result<()> {
     // A build that is overtaken by a change to its table is followed by another at once.
     let outcome = attempt(tenure, &mut row).await;
     if let Err(error) = &outcome {
+        let serving = tenure.state.lock().generations.serving.get(&table).cloned();
+        let is_stale = serving.is_none_or(|it| !row.matches(&it.capture.layout.fingerprint));
         // If this fails too, the next attempt records its own outcome.
-        let record = async { record_failure(&tenure.server.connect().await?, &row, error).await };
+        let record =
+            async { record_failure(&tenure.server.connect().await?, &row, error, is_stale).await };
         _ = record.await.inspect_err(|it| tracing::warn!("cannot record a failed build: {it:#}"));
     }
 

@@ -52,8 +52,8 @@ impl Catalogue {
 }
 
 impl Fingerprint {
-    pub fn reads(&self, column_index: u16) -> bool {
-        self.columns.iter().any(|(index, _)| *index == column_index)
+    pub fn column_indexes(&self) -> impl Iterator<Item = usize> {
+        self.columns.iter().map(|&(index, _)| index.into())
     }
 }
 

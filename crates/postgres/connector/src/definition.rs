@@ -11,7 +11,7 @@ use anyhow::Result;
 use snapdex_protocol::stable_hash;
 use snapdex_schema::{ErrorKind, IndexDefinition};
 
-use crate::backfill::UnreadableValue;
+use crate::backfill::{RowsError, UnreadableValue};
 use crate::catalogue::{CatalogueRow, TableId};
 use crate::generations::Capture;
 use crate::login::Session;
@@ -92,36 +92,45 @@ impl Definition {
     }
 }
 
-/// Gives a definition to a generation of a release that stored only the request.
+/// Gives a definition to a generation of a release that stored only the request, unless a later request
+/// has replaced its body.
 pub async fn migrate(session: &Session, table: TableId, capture: &Capture) -> Result<()> {
     let undefined = format!(
-        "{REQUESTED} AND origin = snapdex.origin($1) AND id NOT IN (SELECT id FROM snapdex.definitions)"
+        "{REQUESTED} AND request::text = $2 AND id NOT IN (SELECT id FROM snapdex.definitions)"
     );
-    let Some(row) = session.query_opt(&undefined, &[&table]).await? else { return Ok(()) };
-    // The index may have been dropped and created again since.
-    let present = CatalogueRow::read(session, table).await?;
-    if !present
-        .is_some_and(|it| it.request == capture.request || it.matches(&capture.layout.fingerprint))
-    {
+    let Some(row) = session.query_opt(&undefined, &[&table, &capture.request]).await? else {
         return Ok(());
+    };
+    let asked = Definition::of(&row);
+    let present =
+        session.query_one("SELECT snapdex.origin($1), snapdex.column_names($1)", &[&table]).await?;
+    let origin: String = present.get(0);
+    let present_columns: Vec<String> = present.get(1);
+    let mut columns = vec![None; present_columns.len()];
+    for (index, built) in capture.layout.fingerprint.column_indexes().zip(&capture.layout.columns) {
+        let Some(column) = columns.get_mut(index) else { return Ok(()) };
+        // In a restored table, that release read the body by the names that it found.
+        *column = match asked.origin == origin {
+            true => asked.columns.get(index).cloned().flatten(),
+            false => Some(built.name.clone()),
+        };
     }
-    let mut definition = Definition::of(&row);
-    for (index, name) in (0..).zip(&mut definition.columns) {
-        name.take_if(|_| !capture.layout.fingerprint.reads(index));
-    }
-    definition.accept(session, table, capture).await
+    Definition { origin, columns, present_columns, ..asked }.accept(session, table, capture).await
 }
 
 /// Tells `wait_for_index` of a failure. If a new body is to blame, the index goes back to the definition
-/// that it had. Otherwise the request stands, and is tried again.
+/// that it had. Otherwise the request stands, and is tried again. So it does if a row is to blame and the
+/// index `is_stale`, since its former definition may no longer fit the table.
 pub async fn record_failure(
     session: &Session,
     row: &CatalogueRow,
     error: &anyhow::Error,
+    is_stale: bool,
 ) -> Result<()> {
     let kind = error.downcast_ref::<snapdex_schema::Error>().map(|it| it.kind);
-    let is_refused = matches!(kind, Some(ErrorKind::Invalid | ErrorKind::Overloaded))
+    let is_lasting = matches!(kind, Some(ErrorKind::Invalid | ErrorKind::Overloaded))
         || error.is::<UnreadableValue>();
+    let is_refused = is_lasting && !(is_stale && error.is::<RowsError>());
     let text = format!("{error:#}").replace('\0', "\\0");
     session.execute(RECORD_FAILURE, &[&row.table, &row.request, &text, &is_refused]).await?;
     Ok(())

@@ -146,12 +146,13 @@ impl Generations {
         is_single_use: bool,
     ) -> IndexCatalogueEntry {
         let name = seen.name.clone();
-        if latest.get(seen.table).is_none() {
+        let Some(present) = latest.get(seen.table) else {
             return IndexCatalogueEntry::dropped(name, seen.aliases.clone());
-        }
+        };
         let answering = self.answering(seen, latest);
         let is_covered = answering.and_then(|it| it.1).is_none_or(|it| snapshot.covers(it));
-        let remapped = answering.filter(|(it, _)| !is_single_use && !it.has_mapping_of(seen));
+        let remapped =
+            answering.filter(|(it, _)| !is_single_use && !it.has_mapping_of(seen, present));
         let refusal = remapped.map(|(it, _)| match self.is_serving(it.generation) {
             true => ErrorKind::NoIndex.because(format!(
                 "index [{name}] was built with another mapping after this snapshot was taken"
@@ -175,8 +176,13 @@ impl Generations {
 }
 
 impl Capture {
-    fn has_mapping_of(&self, seen: &CatalogueRow) -> bool {
-        self.request == *seen.accepted_request.as_ref().unwrap_or(&seen.request)
+    fn has_mapping_of(&self, seen: &CatalogueRow, latest: &CatalogueRow) -> bool {
+        // One from an earlier release has no definition if that had a later request, and serves until that is built.
+        let is_inherited = seen.accepted_request.is_none()
+            && latest.accepted_request.is_none()
+            && self.request != latest.request;
+        is_inherited
+            || self.request == *seen.accepted_request.as_ref().unwrap_or(&seen.request)
             || seen.accepted_mapping == Some(mapping_digest(&self.definition))
     }
 }

@@ -80,10 +80,15 @@ impl Installation {
         let version = format!("Snapdex connector {:x}", stable_hash(SCRIPT.as_bytes()));
         let comment = "SELECT obj_description(to_regnamespace('snapdex'), 'pg_namespace')";
         if session.query_one(comment, &[]).await?.get::<_, Option<&str>>(0) != Some(&version) {
+            // The application's calls queue behind a lock that we wait for.
             let script = format!(
-                "CREATE SCHEMA IF NOT EXISTS snapdex; {SCRIPT} COMMENT ON SCHEMA snapdex IS '{version}'"
+                "SET LOCAL lock_timeout = '1s'; CREATE SCHEMA IF NOT EXISTS snapdex;
+                 {SCRIPT} COMMENT ON SCHEMA snapdex IS '{version}'"
             );
-            session.batch_execute(&script).await.context("cannot install the schema snapdex")?;
+            session.batch_execute(&script).await.context(
+                "cannot install or update the schema snapdex yet, which waits for every open \
+                 transaction that has searched or dumped it",
+            )?;
         }
         let update = "INSERT INTO snapdex.installation (cluster, search_address) VALUES ($1, $2)
             ON CONFLICT (cluster) DO UPDATE SET search_address = $2";

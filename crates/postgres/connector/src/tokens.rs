@@ -24,6 +24,8 @@ use crate::probe::{Probe, read_snapshot};
 
 /// The text of all open transactions' edits together.
 const MAX_EDIT_BYTES: usize = 512 << 20;
+/// So many tokens of each lock are opened even if another transaction has used up its role's share.
+const GUARANTEED_TOKENS: usize = 16;
 
 /// What `snapdex.issue_token` emits.
 #[derive(Deserialize)]
@@ -102,7 +104,9 @@ impl Tokens {
         latest: &Probe,
     ) -> Result<Sight> {
         let TokenMessage { pid, role, searched, catalogue, rewritten, edits, bytes, .. } = message;
-        self.holds.expect_room(role)?;
+        if self.issued.get(&lock).is_some_and(|it| it.len() >= GUARANTEED_TOKENS) {
+            self.holds.expect_room(role)?;
+        }
         let pg_snapshot = read_snapshot(&message.snapshot, message.own);
         let pg_snapshot = pg_snapshot.ok_or_else(Token::not_open_error)?;
         let feed_snapshot = order.to_feed_snapshot(&pg_snapshot, &latest.snapshot)?;

@@ -112,6 +112,11 @@ pub async fn watch_server(tenure: &Tenure, slot: &str, token_key: TokenKey) -> R
                  that is down; beyond max_slot_wal_keep_size ({limit}) every index is rebuilt"
             )
         });
+        let unseen = "SELECT FROM snapdex.present_standbys() WHERE name IS NULL";
+        let lacks_rights = !tenure.is_old_primary_fenced && session.execute(unseen, &[]).await? > 0;
+        let advice = "searches need a token, because a standby has no slot and the connector's role \
+            lacks pg_monitor";
+        let warning = warning.or(lacks_rights.then(|| advice.into()));
         let due = {
             let mut state = tenure.state.lock();
             state.warning = warning;
