@@ -18,7 +18,10 @@ pub enum Waiver {
     /// It counts only while the map that this server has saved names no other. No standby can take
     /// over before that map names it.
     WhileAlone,
-    Unconditional,
+    /// It counts until the map says that it follows another server.
+    UntilRefused,
+    /// The map had refused this server already, and it is to run apart from the cluster.
+    Apart,
 }
 
 impl Waiver {
@@ -36,7 +39,7 @@ impl Waiver {
     /// command alone is not enough.
     pub fn of_command(is_only_primary: bool, has_rival: bool) -> Option<Waiver> {
         match (is_only_primary, has_rival) {
-            (true, _) => Some(Waiver::Unconditional),
+            (true, _) => Some(Waiver::UntilRefused),
             (false, false) => Some(Waiver::WhileAlone),
             (false, true) => None,
         }

@@ -41,6 +41,7 @@ impl BackendSession {
     pub fn confirm_if_indexed(&mut self, deadline: Instant) -> Result<bool> {
         let is_indexed = match self.transaction.written {
             _ if !transaction::has_xid() => false,
+            _ if self.transaction.index_changes.change_rows() => true,
             // Dropping an index is a way out of an outage, as suspending it is.
             _ if self.transaction.index_changes.has_any() && !has_rival() => false,
             _ if self.transaction.index_changes.has_any() => true,
@@ -99,7 +100,7 @@ pub fn waiver_for_starting_over() -> Result<Option<Waiver>> {
     let is_refused = || shared().obstacle().is_some_and(|it| it.needs_operator());
     match (!is_refused()).then(waiver_for_command) {
         Some(outcome) if !is_refused() => outcome,
-        _ => Ok(Some(Waiver::Unconditional)),
+        _ => Ok(Some(Waiver::Apart)),
     }
 }
 

@@ -201,6 +201,11 @@ impl IndexChanges {
         self.other.is_some() || !self.index_changes.is_empty() || self.partitions.has_any()
     }
 
+    /// Whether any of them gives an index other rows, as a truncation or a detach does.
+    pub fn change_rows(&self) -> bool {
+        self.index_changes.iter().any(|it| it.built.is_some()) || self.partitions.has_any()
+    }
+
     /// Forgets what a subtransaction did, and returns the generations that it made.
     pub fn roll_back(&mut self, subtransaction: Subtransaction) -> Vec<Generation> {
         self.replacements.retain(|it| it.subtransaction < subtransaction);

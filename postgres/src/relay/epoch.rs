@@ -126,7 +126,7 @@ impl EpochKeeper {
                 pgrx::warning!(
                     "snapdex.takeover_wait has passed, so writes go on without the cluster"
                 );
-                Waiver::save(Some(Waiver::Unconditional))?;
+                Waiver::save(Some(Waiver::UntilRefused))?;
                 start_over();
             }
             std::thread::sleep(POLL_INTERVAL);

@@ -32,9 +32,10 @@ impl Relay {
 
     fn is_waived_by(&self, waiver: Option<Waiver>) -> bool {
         let address = &self.network.cluster().stores[0].address;
-        waiver.is_some_and(|waiver| {
-            waiver == Waiver::Unconditional
-                || !names_rival(&self.claimant.discovery().saved.get(), address)
+        waiver.is_some_and(|waiver| match waiver {
+            Waiver::WhileAlone => !names_rival(&self.claimant.discovery().saved.get(), address),
+            Waiver::UntilRefused => self.claimant.standing() != Standing::NotEnrolled,
+            Waiver::Apart => true,
         })
     }
 
@@ -49,6 +50,7 @@ impl Relay {
         // A grant ends this relay, and the backend then asks the next.
         loop {
             match self.claimant.standing() {
+                _ if self.began_detached => return Ok(()),
                 Standing::Detached => return Ok(()),
                 Standing::NotEnrolled => return Err(EpochObstacle::NotEnrolled.error()),
                 _ if self.claimant.is_unreplaced_without_floor().await => return Ok(()),

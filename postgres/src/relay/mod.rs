@@ -90,6 +90,8 @@ pub struct Relay {
     /// There is one if this server was a standby.
     promotion: Mutex<Option<Promotion>>,
     waiver: watch::Sender<Option<Waiver>>,
+    /// The claimant learns of this only once the server's address is bound, which may be never.
+    began_detached: bool,
     unsent_replies: MemoryBudget,
     /// There is one only if the incarnation has the epoch.
     link: OnceLock<Link>,
@@ -250,6 +252,7 @@ fn serve(cluster: &Cluster) -> Result<std::convert::Infallible, Box<dyn Error>> 
         link: OnceLock::new(),
         promotion: Mutex::default(),
         waiver: watch::Sender::new(Waiver::read()),
+        began_detached: keeper.role() == snapdex_link::Role::Detached,
         committing: Mutex::default(),
         resuming: Default::default(),
         creating: Default::default(),

@@ -1,6 +1,6 @@
 //! Searches that cleanup might overtake.
 //!
-//! An index has two shards, each on one node, and the third node coordinates. Pausing the node with
+//! An index has two shards, each on one node, and a third node coordinates. Pausing the node with
 //! the empty shard holds a search in its first round for as long as a test likes, while the one row
 //! goes on changing. The inner aggregation needs a second round, which then asks for that row as it
 //! used to be. A search of one round would already have the row, and could rightly answer with it.
@@ -26,7 +26,8 @@ struct StalledSearchFixture {
 
 impl StalledSearchFixture {
     fn set() -> Result<StalledSearchFixture> {
-        let cluster = Cluster::options().stores(1).start()?;
+        // Commits need most of the nodes, and a test may pause two.
+        let cluster = Cluster::options().stores(1).nodes(5).start()?;
         let mut sql = cluster.sql()?;
         sql.run("CREATE TABLE t (id bigint PRIMARY KEY, title text, n bigint)")?;
         sql.run("INSERT INTO t VALUES (1, 'boots', 0)")?;

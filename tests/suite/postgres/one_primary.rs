@@ -101,10 +101,19 @@ fn a_deposed_primary_that_is_cut_off_takes_no_write_to_a_stale_index() -> Result
 
 #[test]
 fn a_server_that_adopt_has_replaced_acknowledges_no_commit() -> Result<()> {
+    expect_refusal_after_adopt("DELETE FROM items WHERE id = 100")
+}
+
+#[test]
+fn nor_does_it_acknowledge_a_truncation() -> Result<()> {
+    expect_refusal_after_adopt("TRUNCATE items")
+}
+
+fn expect_refusal_after_adopt(change: &str) -> Result<()> {
     let (mut cluster, mut old, network, machines) = with_proxies(0)?;
     let own = twin_address(&cluster)?;
     let _new = start_backup(&mut cluster, &own, &[], "")?;
-    old.run("BEGIN; DELETE FROM items WHERE id = 100")?;
+    old.run(&format!("BEGIN; {change}"))?;
     // The shards have the change once this is answered.
     old.search("items", "{}")?;
     cut(&network, "store-1", &NODES);
@@ -139,7 +148,11 @@ fn a_commit_that_was_in_flight_at_a_failover_is_in_doubt() -> Result<()> {
     promote(&cluster, "store-2")?.run("DELETE FROM items WHERE id <= 40")?;
     old.run("ALTER SYSTEM RESET synchronous_standby_names")?;
     old.run("SELECT pg_reload_conf()")?;
-    assert_fails(commit.join().expect("it does not panic"), "08007", "");
+    // The error is fatal, and the driver may notice the end of the connection first.
+    let error = commit.join().expect("it does not panic").expect_err("it is not acknowledged");
+    if !error.downcast_ref().is_some_and(postgres::Error::is_closed) {
+        assert_fails::<()>(Err(error), "08007", "");
+    }
     assert_eq!(old.value("SELECT count(*) FROM items")?, "99");
     Ok(())
 }
@@ -192,5 +205,26 @@ fn an_operators_word_lasts_through_a_restart_and_ends_with_the_outage() -> Resul
     cut(&network, "store-1", &NODES);
     sql.run("SET snapdex.timeout = '500ms'")?;
     assert_fails(sql.run("UPDATE items SET price = price"), "57014", "");
+    Ok(())
+}
+
+#[test]
+fn an_operators_word_does_not_outlast_the_maps_refusal() -> Result<()> {
+    let (cluster, mut old, network, _machines) = with_proxies(1)?;
+    cut(&network, "store-1", &NODES);
+    old.run("SET snapdex.only_primary = on; SELECT snapdex.start_over()")?;
+    old.run("UPDATE items SET price = 0")?;
+    let mut new = promote(&cluster, "store-2")?;
+    wait_for("a commit", || new.run("DELETE FROM items WHERE id <= 40"))?;
+
+    network.heal(true);
+    let refusal = wait_for("a refusal", || {
+        let error = old.run("UPDATE items SET price = 0").err().context("it commits")?;
+        // The relay's restart fails commits too.
+        ensure!(format!("{:?}", error.root_cause()).contains("adopt"), error);
+        Ok(error)
+    })?;
+    assert_fails::<()>(Err(refusal), "57014", "adopt");
+    assert!(old.run("UPDATE items SET price = 0").is_err());
     Ok(())
 }
