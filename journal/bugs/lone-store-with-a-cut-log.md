@@ -1,0 +1,13 @@
+# A lone store whose log is cut loses commits silently
+
+Harm: loss
+State: open
+Found by: an independent tester of the operator's tools (a model)
+
+**How it showed.** Ten acknowledged commits were gone, under green health.
+
+**Cause.** A log that lacks its last two seconds looks like one that a crash has cut short.
+
+**Fix.** None yet.
+
+**Test.** `a_lone_store_whose_log_is_cut_loses_commits_silently` in `tests/known-issues` is expected to fail.

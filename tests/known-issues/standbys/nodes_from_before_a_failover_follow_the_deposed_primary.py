@@ -1,0 +1,43 @@
+"""If every node's folder goes back to before a failover, searches follow the deposed primary, although its successor is up and reachable.
+
+The old map names that server as a standby, but voters that hear from all their peers ask no witness.
+Expected: searches count the new primary's 60 rows, or are refused. The manual says that no rule can notice this.
+Got: they count 100, and both servers commit.
+CONTROL=1 restarts the nodes with their present folders.
+"""
+import time
+
+from harness import copy_folder, replace_folder, wait_for
+from known_support import CONTROL, commits, eventually, fresh_count, health
+from standbys_support import (
+    crash,
+    create_table,
+    promote,
+    run_with_standbys,
+    start,
+    wait_until_ready,
+)
+
+
+def check(c):
+    old, new = c.stores
+    create_table(c, old)
+    wait_until_ready(c, new)
+    time.sleep(1)
+    with c.stopped(*c.nodes):
+        for node in c.nodes:
+            copy_folder(node["dir"], f"{node['dir']}-old")
+    c.wait_green()
+    crash(c, old)
+    promote(c, new)
+    wait_for("a commit", lambda: commits(c, new, "DELETE FROM t WHERE id <= 40"))
+    with c.stopped(*c.nodes):
+        for node in [] if CONTROL else c.nodes:
+            replace_folder(node, f"{node['dir']}-old")
+        start(c, old)
+    assert not eventually(lambda: fresh_count(c) == 100, 15), (
+        f"the new primary has 60 rows, and a search counts 100; the deposed one commits: {commits(c, old, 'INSERT INTO t VALUES (1000, 0)')}; "
+        f"the new one commits: {commits(c, new, 'INSERT INTO t VALUES (2000, 0)')}; health is {health(c)}")
+
+
+run_with_standbys(check, 1)
