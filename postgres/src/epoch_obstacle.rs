@@ -41,6 +41,11 @@ impl EpochObstacle {
 
     /// It says what to do.
     pub fn error(self) -> Error {
+        self.error_at(&settings::address())
+    }
+
+    /// The same for any thread, since only the main one may read a setting.
+    pub fn error_at(self, address: &str) -> Error {
         let standing = match self {
             NoPort => {
                 return ErrorKind::Unavailable.because(
@@ -55,7 +60,7 @@ impl EpochObstacle {
             LacksFloor => Standing::LacksFloor,
             Detached => Standing::Detached,
         };
-        let mut advice = standing.advice(&settings::address()).expect("each of these has a remedy");
+        let mut advice = standing.advice(address).expect("each of these has a remedy");
         if self == LacksFloor {
             advice += ", or with a superuser's snapdex.rebuild_index";
         }
@@ -63,8 +68,8 @@ impl EpochObstacle {
             Detached => advice,
             _ => format!(
                 "{advice}. To write this server's tables without the cluster, with their indexes \
-                 stale, run `snapdex detach {}`, or call snapdex.start_over(), which needs no node",
-                settings::address()
+                 stale, run `snapdex detach {address}`, or call snapdex.start_over(), which needs \
+                 no node"
             ),
         })
     }

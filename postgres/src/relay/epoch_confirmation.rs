@@ -52,11 +52,20 @@ impl Relay {
             match self.claimant.standing() {
                 _ if self.began_detached => return Ok(()),
                 Standing::Detached => return Ok(()),
-                Standing::NotEnrolled => return Err(EpochObstacle::NotEnrolled.error()),
+                Standing::NotEnrolled if self.is_holder_with_new_folder().await => return Ok(()),
+                Standing::NotEnrolled => {
+                    let address = &self.network.cluster().stores[0].address;
+                    return Err(EpochObstacle::NotEnrolled.error_at(address));
+                }
                 _ if self.claimant.is_unreplaced_without_floor().await => return Ok(()),
                 _ => sleep(RETRY_PAUSE).await,
             }
         }
+    }
+
+    /// The map does not know a server that has lost its folder, though nothing has replaced it.
+    async fn is_holder_with_new_folder(&self) -> bool {
+        self.incarnation().epoch() == 0 && self.claimant.has_holders_address().await
     }
 
     /// Ends each waiver once the outage is over, since it says nothing of later failovers.

@@ -227,6 +227,16 @@ impl Claimant {
             && ask_voters(map.record.epoch, &self.0.nodes, None).await.1
     }
 
+    /// Whether the map's holder had this server's address when this was called. It waits while the
+    /// voters cannot say.
+    pub async fn has_holders_address(&self) -> bool {
+        let map = self.0.discovery.map.get();
+        let holder = map.record.holder_in(self.cluster().identity.id());
+        let address = &self.0.process.member.address;
+        let is_there = holder.is_some_and(|holder| holder.member.address == *address);
+        is_there && ask_voters(map.record.epoch, &self.0.nodes, None).await.1
+    }
+
     /// The epoch under which this process may supply fresh snapshots and the feed.
     pub(crate) fn serving_epoch(&self) -> Option<Epoch> {
         let standing = self.0.standing.borrow();
