@@ -233,7 +233,10 @@ impl Claimant {
         let map = self.0.discovery.map.get();
         let holder = map.record.holder_in(self.cluster().identity.id());
         let address = &self.0.process.member.address;
-        let is_there = holder.is_some_and(|holder| holder.member.address == *address);
+        let is_there = holder
+            .into_iter()
+            .flat_map(|holder| &holder.seats)
+            .any(|seat| seat.member.address == *address);
         is_there && ask_voters(map.record.epoch, &self.0.nodes, None).await.1
     }
 
