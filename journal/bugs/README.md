@@ -28,6 +28,17 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [`snapdex store --postgres` deleted and took over files in a folder that was not its own](postgres-store-takes-any-folder.md)
 - [A node that survived SIGTERM saved no more bookmarks, and one that ended could spoil an emptied folder](sigterm-left-a-node-without-bookmarks.md)
 - [The upgrade threw away the nodes' bookmarks, so a rollback at that moment went unnoticed](upgrade-dropped-the-nodes-bookmarks.md)
+- [A failed rebuild replaced the connector's body, and renamed the index](connector-failed-rebuild-changed-the-index.md)
+- [Restoring one table dropped the connector's index](connector-partial-restore-dropped-the-index.md)
+- [A copy that lacked a reload, a truncation or a drop took over without `--accept-loss`](copy-that-lacked-a-reload-took-over.md)
+- [A deposed primary acknowledged writes to a stale index](deposed-primary-writes-to-a-stale-index.md)
+- [An `adopt` that had reported failure ran later, and deposed a promoted standby](failed-adopt-ran-later.md)
+- [A lone store whose log is cut loses commits silently](lone-store-with-a-cut-log.md) **(open)**
+- [A server that `adopt` had replaced acknowledged a `TRUNCATE`](replaced-server-acknowledged-a-truncation.md)
+- [A restore on new hosts lost every scoped key](restore-lost-the-scoped-keys.md) (partly fixed)
+- [Searches omitted a detached standby's commits](searches-omit-a-detached-standbys-commits.md)
+- [A server that `adopt` had replaced acknowledged a commit](server-replaced-by-adopt-acknowledges-a-commit.md)
+- [An operator's word outlived the map's refusal](waiver-outlived-the-maps-refusal.md)
 
 ## Wrong answers
 
@@ -76,12 +87,65 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [The stand-in's COPY took a file whose lines end in carriage returns for one line](copy-took-a-file-of-carriage-returns-for-one-line.md)
 - [A build lost its locks when the cursor that had run it failed](postgres-build-lost-its-locks.md)
 - [The stand-in's COPY dropped an escaped carriage return at the end of a line](copy-dropped-an-escaped-carriage-return.md)
+- [Aliases vanished while a catalogue could not be read](aliases-vanished-while-a-catalogue-was-unread.md)
+- [A `real[]` as a `double` had other values](array-of-reals-as-double-had-other-values.md)
+- [A box of geohashes missed rows](box-of-geohashes-missed-rows.md)
+- [The connector does not notice the promotion of a cascading standby](cascading-standby-promoted-unnoticed.md) **(open)**
+- [A collapsed row was an inner hit of other groups](collapsed-row-was-in-several-groups.md)
+- [Paging a composite never passed a far date](composite-never-passed-a-far-date.md)
+- [Under the connector, a pin answered differently after a rebuild](connector-answered-a-pin-by-a-new-mapping.md)
+- [Under the connector, a cursor's search lacked a partition that its transaction had attached](connector-cursor-missed-its-own-attach.md)
+- [The connector's stored definitions and held names caused regressions](connector-fixes-caused-regressions.md) (partly fixed)
+- [A failover made the connector forget the other standby](connector-forgot-standbys-at-a-failover.md)
+- [Under the connector, an open writer's rows kept a renamed label](connector-kept-an-open-writers-old-label.md)
+- [Under the connector, a token's pattern passed over a dropped index](connector-left-a-dropped-index-out-of-a-token.md)
+- [The connector missed the writes of a cursor that had failed](connector-missed-a-writer-without-a-lock.md)
+- [Own edits within `REFRESH MATERIALIZED VIEW` were missed](connector-missed-edits-within-a-refresh.md)
+- [Under the connector, a moved alias had both indexes](connector-moved-an-alias-in-two-steps.md)
+- [Under the connector, another table's name took over an alias](connector-name-took-over-an-alias.md)
+- [Under the connector, a token disagreed with its SQL after a swap of names or a rewrite](connector-token-outlived-a-swap-or-a-rewrite.md)
+- [The connector took a commit's return for proof that no standby was promoted](connector-took-a-commits-return-for-proof.md)
+- [The console rounds long decimals](console-rounds-decimals.md) **(open)**
+- [An index's name with date math silently found nothing](date-math-in-a-name-found-nothing.md)
+- [A left join's default that did not fit its field was left out](default-of-a-view-was-not-checked.md)
+- [A vouch that was long over let one empty disk revive a deposed primary](earlier-vouch-covered-a-later-disk.md)
+- [A function with `SET timezone` let the writer's zone into a view's index](function-with-set-timezone-let-the-writers-zone-in.md)
+- [The rows of groups lacked a `nested` query's inner hits](grouped-rows-lacked-their-children.md)
+- [One JSON member's name changed its value, and failed other rows' searches](json-members-name-failed-searches.md)
+- [Nodes took time zones from their hosts](nodes-took-time-zones-from-their-hosts.md)
+- [A search lacked a partition that its snapshot kept during `DETACH CONCURRENTLY`](old-snapshot-kept-a-detached-partition.md)
+- [Paging a collapse repeated or skipped groups](paging-a-collapse-repeated-groups.md)
+- [Paging by an average of reals skipped or repeated rows](paging-by-an-average-of-reals-skipped-rows.md)
+- [`search_after` and `knn` are wrong if a snapshot sees a key twice](paging-past-a-key-seen-twice.md) **(open)**
+- [Paging several indexes skipped rows](paging-several-indexes-skipped-rows.md)
+- [`routing` was refused, while `expand_wildcards` and part of a gzip body were ignored](parameters-and-gzip-members-were-mishandled.md)
+- [A pattern passed over a restored index](pattern-passed-over-a-restored-index.md)
+- [A row that `pg_surgery` removes stays in the index](pg-surgery-goes-unnoticed.md) **(open)**
+- [At a pin or a token, an alias or a pattern silently lost an index](pin-lost-a-member-of-its-alias.md)
+- [A pin or scroll of a pattern saw half a transaction](pin-of-a-pattern-saw-half-a-transaction.md)
+- [A range filter highlighted every word](range-filter-highlighted-every-word.md)
+- [A label or a function that changed during a first build was missed](redefinition-during-a-build-was-missed.md)
+- [A removed voter and one old disk revive the server that `adopt` replaced](removed-voter-revives-a-replaced-server.md) **(open)**
+- [After a restore, a staging copy took the live index's name](restored-copy-took-the-live-name.md)
+- [A retried scroll ended early, or skipped a page](retried-scroll-lost-a-page.md)
+- [Rounding up to a day lost an hour that was repeated](rounding-up-lost-a-repeated-hour.md)
+- [A second change of a view or of an enum's label in one transaction was missed](second-change-in-a-transaction-was-missed.md)
+- [A second connector gave the cluster to a restored copy](second-connector-took-over-for-a-restored-copy.md)
+- [The connector cannot tell apart standbys that have no slot](slotless-standbys-are-not-told-apart.md) **(open)**
+- [A statement's SQL and its search had different partitions](statement-and-search-had-other-partitions.md)
+- [What a function's quoted body used could not be followed](string-bodies-could-not-be-followed.md)
+- [After a swap of names, a token searched one table and its SQL read another](token-and-sql-read-different-tables-after-a-swap.md)
+- [A view's index missed changes to composite types, casts to `json` and text search objects](types-casts-and-dictionaries-were-not-followed.md)
+- [Vectors, `cidr` and `bpchar` in a view's subqueries gave other values than SQL](unusual-types-in-a-views-subqueries.md)
+- [Nodes whose disks are all from before a failover follow the deposed primary](whole-map-went-back.md) **(open)**
+- [Writers beside an uncommitted redefinition sent the old values to the new generation](writers-beside-a-redefinition-sent-old-values.md)
+- [A writer's settings changed the values in a view's index](writers-settings-changed-a-views-values.md)
 
 ## Open doors
 
 - [The HTTP port and the stand-in's SQL port served anybody](clients-needed-no-credentials.md)
 - [Any local user could read the rows in a member's folder](data-folders-were-readable-by-all.md)
-- [A table's owner had its functions run as the connector's role](owners-code-ran-as-the-connector.md) (a race is open)
+- [A table's owner had its functions run as the connector's role](owners-code-ran-as-the-connector.md)
 - [`dev --postgres` let any local user run commands as the developer](dev-postgres-was-open-to-local-users.md)
 - [A stranger could pass a member's handshake on, and read the connection or take it over](handshake-was-passed-on.md)
 - [Anybody who could connect to a peer port had full control of the cluster](peer-ports-trusted-anybody.md)
@@ -89,6 +153,26 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [A role with a grant on `snapdex.indexes` could truncate it](postgres-truncate-of-the-catalogue.md)
 - [Commands printed terminal escapes from a table's name](terminal-escapes-in-names.md)
 - [Any web page could use a cluster on its visitor's machine](web-pages-reached-a-dev-cluster.md)
+- [The connector's dump forgot a renamed column](connector-dump-forgot-a-rename.md)
+- [A schema's owner had its function run as the connector's role](connector-ran-ddl-on-a-swapped-name.md)
+- [Under the connector, a restore exposed columns that were added later](connector-restore-exposed-later-columns.md)
+- [A restored dump indexed a table that nobody had asked for](connector-restore-indexed-another-table.md)
+- [A data-only dump brought an old mapping back](data-only-dump-brought-an-old-mapping-back.md)
+- [Default privileges opened the connector's tables](default-privileges-opened-the-connectors-tables.md)
+- [Health quoted a row's value to anybody](health-quoted-a-row.md)
+- [A `snapdex rebuild` that was interrupted took over anyway](interrupted-rebuild-took-over.md)
+- [A key whose filter had no condition read every row](key-with-no-condition-read-every-row.md)
+- [A key without the right `pin` extended a pin](key-without-the-pin-right-extended-a-pin.md)
+- [A pin read rows that were removed before its key could read the table](pin-read-rows-from-before-a-table-was-published.md)
+- [A policy showed hidden rows through a field that loses values](policy-on-a-field-that-loses-values.md)
+- [A renamed column escaped `_source.excludes`](renamed-column-escaped-source-excludes.md)
+- [A restore served a table before its row-level security was on](restore-served-a-table-before-its-row-security.md)
+- [A revoked key read rows that were written afterwards](revoked-key-read-later-rows.md)
+- [A search of a view needed no `EXECUTE` on a function that another one calls](search-needed-no-execute-on-inner-functions.md)
+- [A subscription brought a dropped index back](subscription-brought-a-dropped-index-back.md)
+- [A token ignored the row-level security that its transaction had turned on](token-ignored-its-own-row-security.md)
+- [A token showed uncommitted rows to other readers of the WAL](tokens-showed-rows-to-other-wal-readers.md)
+- [An unbuilt index did not follow its columns, and showed another](unbuilt-index-did-not-follow-its-columns.md)
 
 ## Crashes
 
@@ -122,10 +206,19 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [One transaction's tokens were copied by every replica of every index](tokens-filled-the-horizon.md)
 - [An index with 64 or more replicas made every node exit, at every start](too-many-copies.md)
 - [A backend that had just committed panicked when the postmaster was killed](postgres-panic-when-the-postmaster-died.md)
+- [A view with `array_agg(to_jsonb(t))` let a write crash PostgreSQL](array-of-jsonb-rows-crashed-postgres.md)
+- [Building a view whose documents share a large row took the nodes past their memory](build-of-a-view-exhausted-the-nodes.md)
+- [Repeated columns of `_cat/indices` passed the memory limit](cat-indices-passed-the-memory-limit.md)
+- [The connector panicked when it lost its replication connection](connector-panicked-on-a-lost-connection.md)
+- [Nested `boosting` took gigabytes](nested-boosting-took-gigabytes.md)
+- [A procedure that rolled back crashed PostgreSQL](procedure-that-rolls-back-crashed-postgres.md)
+- [A value that each gathered element repeats took every node past its memory](repeated-value-of-a-view-exhausted-the-nodes.md)
+- [One update of a row that many documents share took every node past its memory](shared-row-of-a-view-exhausted-the-nodes.md)
+- [One update of a view's shared row fills every disk](view-assembly-fills-every-disk.md) **(open)**
 
 ## Hangs
 
-- [A promoted standby that cannot reach the map's leader never gets the epoch](promoted-standby-cannot-reach-the-maps-leader.md) **(open)**
+- [A promoted standby that could not reach the map's leader never got the epoch](promoted-standby-cannot-reach-the-maps-leader.md)
 - [A member that is out of date does not find stores that have moved](members-do-not-pass-on-the-stores-addresses.md)
 - [A node that has joined does not follow a move while half of its seeds are dead](joined-node-waits-for-dead-seeds.md)
 - [A node that had joined forgot the primary of a failover that was undone](joined-node-forgets-an-undone-failover.md)
@@ -224,6 +317,29 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [`snapdex vouch` was refused while a group waited, if every process answered](vouch-refused-while-a-group-waits.md)
 - [The procedure for restoring PostgreSQL brought back a list of nodes that were gone](postgres-restore-brought-back-old-settings.md)
 - [A drain was accepted just before its shards got another copy, and never ended](drain-accepted-before-a-copy-was-added.md)
+- [Any role could take the connector's lock](any-role-could-take-the-connectors-lock.md)
+- [`snapdex cleanup` never ends beside a full disk](cleanup-never-ends-beside-a-full-disk.md) **(open)**
+- [The status did not say that a new slot waited for a transaction](connector-did-not-say-what-its-slot-waited-for.md)
+- [Dropping an index whose shard was down did not free the others](connector-ignored-a-drop-behind-a-dead-shard.md)
+- [`wait_for_index` never returned if an idle session had been closed](connector-lost-the-end-of-a-build.md)
+- [WAL that could not be decoded stopped every index for good](connector-retried-undecodable-wal-for-ever.md)
+- [The connector took a WAL archiver for a standby](connector-took-an-archiver-for-a-standby.md)
+- [One transaction's searches get its role's other sessions refused, under the connector](connectors-tokens-crowd-out-a-role.md) **(open)**
+- [A long `filter_path` hung a node](long-filter-path-hung-a-node.md)
+- [A restart with a new list of nodes needs an operator](new-list-of-nodes-needs-adopt.md) **(open)**
+- [One transaction's tokens refused its role's other sessions](one-transactions-tokens-refused-its-role.md)
+- [An uncommitted bulk edit kept the connector's index stale](open-bulk-edit-cost-the-connectors-index.md)
+- [A writer's searches of a view stall every other search](overlay-stalls-other-searches.md) **(open)**
+- [Readers queued behind `drop_index` during a report](readers-queued-behind-drop-index.md)
+- [Replacing a dead node filled the others' disks, and the index stayed down](replacement-filled-the-survivors-disks.md)
+- [A report kept the connector's index down after an empty partition was attached](report-kept-the-connectors-index-down.md)
+- [A rolled-back build left its table's writes dependent on the nodes](rolled-back-build-left-a-table-dependent-on-the-nodes.md)
+- [One seller's searches filled `--change-memory`](searches-of-own-edits-filled-the-change-memory.md)
+- [Small `regexp` searches stopped a node](small-regexps-stopped-a-node.md)
+- [A search in SQL waited for ever for a frozen connector](sql-search-waited-for-a-frozen-connector.md) (partly fixed)
+- [One node whose disk hung stopped every move in the cluster](stalled-disk-stopped-every-move.md)
+- [After a restart, a view replayed a burst of commits one at a time](view-replayed-a-burst-commit-by-commit.md)
+- [A new virtual column stopped the application's updates](virtual-column-stopped-updates.md)
 
 ## Other broken promises
 
@@ -284,6 +400,36 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [A build called a table corrupt that a failed cursor had rewritten](postgres-build-refused-after-a-failed-rewrite.md)
 - [One old disk can cost a rebuild if a deposed leader attests](attested-entry-was-overwritten.md) **(open)**
 - [The death of a node can make a new cluster's leading store hand over](needless-handover-in-a-new-cluster.md) **(open)**
+- [Changing the keys of 12,000 rows passed the limit of 20,000 rows](changed-keys-counted-twice.md)
+- [`rebuild` and `verify` failed under the database's settings](commands-obeyed-the-databases-settings.md)
+- [The connector's cleanup overtook an imported snapshot](connector-cleanup-overtook-an-imported-snapshot.md)
+- [Under the connector, searches in SQL failed as a rebuild took over](connector-rebuild-failed-searches-in-sql.md)
+- [Asking for a rebuild refused an open transaction's own edits](connector-rebuild-refused-own-edits.md)
+- [The connector refused a deferred trigger's search of its own write](connector-refused-a-deferred-triggers-search.md)
+- [A transaction's search of its edits still failed after an outage](connector-remembered-an-outage-for-own-edits.md)
+- [Copies of a template came without their indexes](copies-came-without-their-indexes.md)
+- [`keys create` made a key that it never showed, and `keys revoke` denied one that it had revoked](keys-command-was-sent-twice.md)
+- [A table that was moved into place did not get the plain name](moved-table-did-not-get-the-plain-name.md)
+- [A new `CHECK` constraint refused running reports on a partitioned table](new-check-refused-reports-on-partitions.md) (partly fixed)
+- [An index with a collation, dumped on 86db9f1a, was never built](old-dump-with-a-collation-was-never-built.md)
+- [One escaped NUL failed the connector's `snapdex.hits`](one-nul-failed-the-connectors-hits.md)
+- [A policy with over 1,024 dates failed every search](policy-with-many-dates-failed.md)
+- [A prepared search failed if it had waited for a migration](prepared-search-failed-behind-a-migration.md) (partly fixed)
+- [After a rename on a stale index, later DDL was refused](rename-on-a-stale-index-refused-later-ddl.md)
+- [A partial `--clean` restore that was run twice dropped a definition](repeated-partial-restore-dropped-a-definition.md)
+- [A migration that altered a table and replaced a view's function deadlocked with readers](replacing-a-function-deadlocked-with-readers.md)
+- [Restoring only a view with `--clean` dropped its definition](restore-of-a-view-dropped-its-definition.md)
+- [Row-level security on a view's unmapped table was ignored over HTTP](row-security-of-an-unmapped-table-was-ignored.md)
+- [A `--schema-only --clean` restore dropped every definition](schema-only-restore-dropped-every-definition.md)
+- [Renaming a schema gave an index another table's name](schema-rename-gave-an-index-another-tables-name.md)
+- [A scroll failed after its table had been renamed twice](scroll-failed-after-two-renames.md)
+- [One client's scrolls used up everybody's](scrolls-counted-as-one-clients.md)
+- [A second connector cancelled its own healthy searches](successor-cancelled-healthy-searches.md)
+- [Text beyond ASCII counted twice against a view's limits](text-of-a-view-counted-twice.md)
+- [A token outlived a rollback to an earlier savepoint](token-outlived-its-savepoint.md)
+- [An unbuilt index did not follow its table's name](unbuilt-index-did-not-follow-its-tables-name.md)
+- [`verify` and `rebuild` fail through PgBouncer](verify-through-pgbouncer.md) **(open)**
+- [`integer` to `bigint`, or a key with other columns, was refused](wider-type-or-new-key-was-refused.md)
 
 ## Faults of tests
 
