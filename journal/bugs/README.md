@@ -324,7 +324,6 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [`wait_for_index` never returned if an idle session had been closed](connector-lost-the-end-of-a-build.md)
 - [WAL that could not be decoded stopped every index for good](connector-retried-undecodable-wal-for-ever.md)
 - [The connector took a WAL archiver for a standby](connector-took-an-archiver-for-a-standby.md)
-- [One transaction's searches get its role's other sessions refused, under the connector](connectors-tokens-crowd-out-a-role.md) **(open)**
 - [A long `filter_path` hung a node](long-filter-path-hung-a-node.md)
 - [A restart with a new list of nodes needs an operator](new-list-of-nodes-needs-adopt.md) **(open)**
 - [One transaction's tokens refused its role's other sessions](one-transactions-tokens-refused-its-role.md)
@@ -340,6 +339,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [One node whose disk hung stopped every move in the cluster](stalled-disk-stopped-every-move.md)
 - [After a restart, a view replayed a burst of commits one at a time](view-replayed-a-burst-commit-by-commit.md)
 - [A new virtual column stopped the application's updates](virtual-column-stopped-updates.md)
+- [A server that lost its folder took no indexed commit](lost-folder-stopped-indexed-commits.md)
 
 ## Other broken promises
 
