@@ -14,7 +14,7 @@ from contextlib import suppress
 
 import psycopg
 
-from core_support import IS_CONTROL, create_index, give_small_disk, health
+from core_support import IS_CONTROL, create_index, give_small_disk
 from harness import run
 
 TEXT = "(SELECT string_agg(md5(id || '.' || j), '') FROM generate_series(1, 20) j)"
@@ -34,12 +34,12 @@ def check(c):
 
     if not IS_CONTROL:
         c.cli("rebuild", "t")
-    with suppress(TimeoutError):
+    with suppress(TimeoutError, ConnectionError):  # The nodes may be down.
         c.wait_green(30)
     try:
         db.execute("INSERT INTO t VALUES (0, '')")
     except psycopg.Error as error:
-        raise AssertionError(f"30 s after the rebuild failed, so does a commit: {error}; {health(c)['reasons']}")
+        raise AssertionError(f"30 s after the rebuild failed, so does a commit: {error}")
 
 
 run(check, "--postgres", env={"SNAPDEX_MEMORY": "512"})
