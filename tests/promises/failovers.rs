@@ -35,6 +35,25 @@ fn they_hold_under_patroni() {
     assert_eq!(tally.get("failovers"), 2);
 }
 
+#[test]
+fn they_hold_when_patronis_primary_is_cut_off() {
+    let schedule = FaultSchedule::Listed(vec![PatroniCutOff]);
+    let tally = RunStatistics::of(&super::run(RunPlan { seed: 7, schedule, postgres: true }));
+    assert_eq!(tally.get("failovers"), 1);
+}
+
+#[test]
+fn a_node_may_answer_from_the_successor_once_it_may_have_been_promoted_and_no_sooner() {
+    let promoted = RECORD.restores[0].at;
+    let noticed = RECORD.recoveries.last().unwrap().until;
+    let mut record = RECORD.clone();
+    record.restores[0].at = noticed;
+    record.restores[0].promoted_after = Some(promoted);
+    expect_of(&blameless(record), Promise::Fresh, "in history 0", |record| {
+        record.restores[0].promoted_after = Some(noticed)
+    });
+}
+
 /// The deposed database's last commit, which it made just before its successor's first.
 fn lost_commit(record: &mut RunHistory) -> &mut Transaction {
     record.transactions.iter_mut().rfind(|it| RECORD.deposed.contains_key(&it.stamp)).unwrap()

@@ -123,6 +123,10 @@ pub struct Restore {
     /// Whether the old database may have run on.
     #[serde(default)]
     pub is_failover: bool,
+    /// When the successor was last seen in recovery, if the harness only noticed its promotion. The nodes
+    /// may have turned to it at any moment since.
+    #[serde(default)]
+    pub promoted_after: Option<Micros>,
 }
 
 /// A statement that was sent to a copy of the database.
@@ -449,6 +453,11 @@ impl RunHistory {
     /// The number of the history that the database was in at `moment`.
     pub fn history_at(&self, moment: Micros) -> usize {
         self.restores.partition_point(|restore| restore.at < moment)
+    }
+
+    /// The number of the latest history that the nodes may have been following at `moment`.
+    pub fn latest_history_of_nodes_at(&self, moment: Micros) -> usize {
+        self.restores.partition_point(|it| it.promoted_after.unwrap_or(it.at) < moment)
     }
 
     /// The number of the history that `transaction` ran in.

@@ -16,8 +16,8 @@ use super::commit_chains::CommitChains;
 use super::model::ReferenceModel;
 use super::{CheckResult, Promise, commit_order, failovers};
 use crate::promises::history::{
-    Micros, ReadAnswer, RecordedRead, RunHistory, TimeSpan, Transaction, TransactionNumber,
-    TransactionOutcome,
+    Micros, ReadAnswer, ReadChannel, RecordedRead, RunHistory, TimeSpan, Transaction,
+    TransactionNumber, TransactionOutcome,
 };
 use crate::promises::table::{LANES, Row};
 
@@ -118,7 +118,12 @@ fn homes_of_answers(
     }));
     let home = |(read, answer): (&RecordedRead, &ReadAnswer)| {
         let taken = read.snapshot.taken;
-        let last = record.history_at(taken.until);
+        let is_taken_by_node = matches!(read.via, ReadChannel::Http(_))
+            && (read.token.is_none() || record.is_pinned(read));
+        let last = match is_taken_by_node {
+            true => record.latest_history_of_nodes_at(taken.until),
+            false => record.history_at(taken.until),
+        };
         if let Some(&deposed) = record.deposed.get(&read.snapshot.number) {
             return deposed.min(last);
         }

@@ -72,7 +72,12 @@ pub fn with_restores() -> RunHistory {
     for (backup, rows) in [backup, (None, set_up)] {
         script.play(ROUNDS / 4);
         let at = script.tick();
-        script.record.restores.push(Restore { backup, at, is_failover: false });
+        script.record.restores.push(Restore {
+            backup,
+            at,
+            is_failover: false,
+            promoted_after: None,
+        });
         script.rows = rows;
     }
     script.play(ROUNDS / 4);
@@ -87,12 +92,13 @@ pub fn with_failover() -> RunHistory {
     let (backup, rows) = (Some(script.span()), script.rows.clone());
     script.commit_to_each_lane();
     let at = script.tick();
-    script.record.restores.push(Restore { backup, at, is_failover: true });
+    script.record.restores.push(Restore { backup, at, is_failover: true, promoted_after: None });
     let straggler = script.put(&[0], 1..=4);
     script.record.deposed.insert(straggler.transaction.stamp, 0);
     script.end(straggler, Acknowledged);
     script.read_fresh(ReadChannel::Http(0));
     script.rows = rows;
+    script.read_fresh(ReadChannel::Http(1));
     let until = script.tick();
     script.record.recoveries.push(TimeSpan { from: at - 1, until });
     script.play(ROUNDS / 2);

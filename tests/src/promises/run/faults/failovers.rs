@@ -118,7 +118,7 @@ impl<'a> FaultInjector<'a> {
             true => self.promote(fate, old[0], new[0])?,
             false => self.copy_for_a_move(fate, old, new)?,
         };
-        self.turn_to(new, copied);
+        self.turn_to(new, copied, None);
         if fate == Fate::Restarted && self.rng.random() {
             self.start_stopped(old)?;
         }
@@ -144,11 +144,21 @@ impl<'a> FaultInjector<'a> {
     }
 
     /// Has clients turn to a successor, which was `copied` from the old database.
-    pub(super) fn turn_to(&self, new: &[&Process], copied: TimeSpan) {
+    pub(super) fn turn_to(
+        &self,
+        new: &[&Process],
+        copied: TimeSpan,
+        promoted_after: Option<Micros>,
+    ) {
         // Clients read both under this lock.
         let mut record = self.shared.record();
         let at = self.shared.now();
-        record.restores.push(Restore { backup: Some(copied), at, is_failover: true });
+        record.restores.push(Restore {
+            backup: Some(copied),
+            at,
+            is_failover: true,
+            promoted_after,
+        });
         self.cluster.choose_stores(new);
     }
 

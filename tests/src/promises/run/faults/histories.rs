@@ -128,6 +128,7 @@ impl FaultInjector<'_> {
             backup: Some(backup.made),
             at: shared.now(),
             is_failover: false,
+            promoted_after: None,
         });
         stopped.shuffle(&mut self.rng);
         let recovered = self.restart_slowly(&stopped).and_then(|()| {
@@ -164,6 +165,7 @@ impl FaultInjector<'_> {
             backup: None,
             at: shared.now(),
             is_failover: false,
+            promoted_after: None,
         });
         let loaded = self.restart_slowly(&all).and_then(|()| self.load());
         let span = shared.since(from);

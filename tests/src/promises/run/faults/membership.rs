@@ -150,8 +150,10 @@ impl<'a> FaultInjector<'a> {
         });
         let (rebuilt, until) = rebuilt.unwrap_or_else(|failure| (Err(failure), shared.now()));
         let commit = TimeSpan { from: first_commit.min(until), until };
-        shared.record().takeovers.push(Takeover { built, commit, changes_mapping });
-        shared.record().mappings.push((commit, maps_note));
+        if first_commit != Micros::MAX {
+            shared.record().takeovers.push(Takeover { built, commit, changes_mapping });
+            shared.record().mappings.push((commit, maps_note));
+        }
         rebuilt
     }
 

@@ -9,7 +9,7 @@ use serde_json::json;
 
 use super::postgres::ending_the_relay;
 use super::{FaultInjector, names, ways, without};
-use crate::promises::history::ProcessFaultState;
+use crate::promises::history::{Micros, ProcessFaultState};
 use crate::promises::run::{Fault, HASTY, patroni};
 use crate::{Process, wait_for};
 
@@ -59,8 +59,9 @@ impl<'a> FaultInjector<'a> {
                 self.cut([ways(&side, &rest), ways(&rest, &side)].concat());
             }
         }
+        let promoted_after = self.wait_for_promotion(&standbys, from)?;
         let new = self.wait_for_primary(&standbys)?;
-        self.turn_to(&[new], self.shared.since(from));
+        self.turn_to(&[new], self.shared.since(from), Some(promoted_after));
         // This node dies during the repair.
         let is_node_killed = self.rng.random() && fault != Fault::PatroniCutOff;
         if is_node_killed {
@@ -112,14 +113,29 @@ impl<'a> FaultInjector<'a> {
         })
     }
 
+    /// Returns the last moment by which none of `standbys` had been promoted. `before` is one.
+    fn wait_for_promotion(&self, standbys: &[&Process], mut before: Micros) -> Result<Micros> {
+        wait_for("Patroni to promote a standby", || {
+            let asked = self.shared.now();
+            let states = Vec::from_iter(standbys.iter().map(|it| self.is_in_recovery(it).ok()));
+            if states.iter().all(|it| *it == Some(true)) {
+                before = asked;
+            }
+            ensure!(states.contains(&Some(false)), "none has ended its recovery");
+            Ok(before)
+        })
+    }
+
+    fn is_in_recovery(&self, server: &Process) -> Result<bool> {
+        Ok(self.cluster.sql_on(&server.name)?.value("SELECT pg_is_in_recovery()")? == "t")
+    }
+
     fn wait_for_primary(&self, candidates: &[&'a Process]) -> Result<&'a Process> {
         wait_for("Patroni to promote a server", || {
             // Patroni may say so before PostgreSQL has ended its recovery.
             let is_primary = |it: &&Process| {
-                let recovery =
-                    || self.cluster.sql_on(&it.name)?.value("SELECT pg_is_in_recovery()");
                 patroni::ask(it, "GET", "/leader", "").is_ok()
-                    && recovery().is_ok_and(|it| it == "f")
+                    && matches!(self.is_in_recovery(it), Ok(false))
             };
             candidates.iter().copied().find(is_primary).context("none is the primary")
         })
