@@ -99,7 +99,8 @@ fn health_is_not_green_until_a_store_has_replaced_its_checkpoint() -> Result<()>
     let checkpoint = cluster.process(follower)?.dir.join("checkpoint");
     wait_for("a checkpoint", || {
         settle(&cluster)?;
-        ensure!(checkpoint.metadata()?.len() > NOTES * NOTE_BYTES);
+        // A store keeps a checkpoint if the log since then is less than a sixteenth of its size.
+        ensure!(checkpoint.metadata()?.len() > NOTES * NOTE_BYTES * 16 / 17);
         Ok(())
     })?;
     // The log is cut only after the checkpoint has been written.
