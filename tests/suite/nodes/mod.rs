@@ -2,6 +2,7 @@
 
 pub mod bank;
 mod random_membership;
+mod reachability;
 mod room;
 mod stalled_disk;
 

@@ -12,7 +12,7 @@ use snapdex_mvcc::Generation;
 use snapdex_protocol::discovery::NodeDiscovery;
 use snapdex_protocol::map::{ClusterMap, IndexRouting, ReplicaGroup};
 use snapdex_protocol::record::Forward;
-use snapdex_protocol::to_node::{ChangeMap, NotLeader, Ping, SearchAtSnapshot};
+use snapdex_protocol::to_node::{ChangeMap, NotLeader, Ping, ReachesMostNodes, SearchAtSnapshot};
 use snapdex_protocol::{CachedMap, Channel, LeaderLookup, Member, MemberId, Network, Request};
 use snapdex_schema::{ErrorKind, Result};
 use tokio::time::{Instant, sleep, timeout};
@@ -40,6 +40,13 @@ pub struct NodeClient {
 pub struct LeaderClient {
     subject: ReplicaGroup,
     guess: Mutex<Option<MemberId>>,
+}
+
+/// Why the node that coordinates a search may never answer it.
+#[derive(PartialEq)]
+enum CoordinatorTrouble {
+    Silent,
+    InMinority,
 }
 
 impl NodeClient {
@@ -113,15 +120,19 @@ impl NodeClient {
         timeout(PING_TIMEOUT, pings.take(members.len() / 2 + 1).count()).await.is_ok()
     }
 
-    /// Asks the next node that is up to coordinate a search. If that node stops responding, a
-    /// second node is asked as well.
+    /// Asks the next node that is up to coordinate a search. If that node stops responding, or is
+    /// cut off from most of the others, another node is asked as well.
     pub async fn search(&self, search: &SearchAtSnapshot) -> Result<String> {
         let deadline = Instant::now() + PROGRESS_TIMEOUT;
         let ask = |node| async move { (node, self.searches.call(node, search).await) };
         let mut asked = Vec::new();
         let mut calls = FuturesUnordered::new();
+        // A silent node may only be overloaded, so asking more than one other would make that worse.
+        let mut max_calls = 2;
         loop {
-            if let Some(node) = self.next_coordinator(&asked) {
+            if asked.len() < max_calls
+                && let Some(node) = self.next_coordinator(&asked)
+            {
                 asked.push(node);
                 calls.push(ask(node));
             }
@@ -130,7 +141,10 @@ impl NodeClient {
             };
             let (node, reply) = tokio::select! {
                 Some(ended) = calls.next() => ended,
-                () = self.falls_silent(latest) => continue,
+                trouble = self.watch_coordinator(latest) => {
+                    max_calls += usize::from(trouble == CoordinatorTrouble::InMinority);
+                    continue;
+                }
             };
             asked.retain(|&other| other != node);
             match reply {
@@ -145,8 +159,7 @@ impl NodeClient {
         }
     }
 
-    /// The next node in round-robin order, preferring nodes that are up. At most two nodes are
-    /// asked at once.
+    /// The next node in round-robin order, preferring nodes that are up.
     fn next_coordinator(&self, asked: &[MemberId]) -> Option<MemberId> {
         let mut nodes: Vec<_> = self.map.get().roster.keys().copied().collect();
         if nodes.is_empty() {
@@ -154,14 +167,18 @@ impl NodeClient {
         }
         let first = self.next_coordinator.fetch_add(1, Relaxed);
         let in_turn = (0..nodes.len()).map(|n| nodes[(first + n) % nodes.len()]);
-        let free = in_turn.filter(|node| asked.len() < 2 && !asked.contains(node));
+        let free = in_turn.filter(|node| !asked.contains(node));
         free.min_by_key(|&node| self.searches.is_down(node))
     }
 
-    async fn falls_silent(&self, node: MemberId) {
-        sleep(SILENCE_TIMEOUT).await;
-        while timeout(SILENCE_TIMEOUT, self.network.call(node, &Ping)).await.is_ok() {
+    async fn watch_coordinator(&self, node: MemberId) -> CoordinatorTrouble {
+        loop {
             sleep(SILENCE_TIMEOUT).await;
+            match timeout(SILENCE_TIMEOUT, self.network.call(node, &ReachesMostNodes)).await {
+                Err(_) => return CoordinatorTrouble::Silent,
+                Ok(Ok(false)) => return CoordinatorTrouble::InMinority,
+                Ok(_) => {}
+            }
         }
     }
 }

@@ -23,6 +23,7 @@ requests! {
     WatchMap = 22 => Option<MapOffer>;
     GetNodeReport = 23 => NodeReport;
     SearchAtSnapshot = 24 => Result<String>, MAX_SEARCH_SCALAR_BYTES;
+    ReachesMostNodes = 25 => bool;
     Ping = 39 => ();
 }
 
@@ -154,3 +155,7 @@ pub struct SearchAtSnapshot {
 /// Checks that a node is alive, to distinguish a long request from a paused or partitioned node.
 #[derive(Serialize, Deserialize)]
 pub struct Ping;
+
+/// Asks whether a node reaches most of the nodes, counting itself.
+#[derive(Serialize, Deserialize)]
+pub struct ReachesMostNodes;

@@ -9,6 +9,7 @@ use prometheus_client::metrics::counter::Counter;
 use snapdex_mvcc::{Generation, Snapshot};
 use snapdex_protocol::map::{ClusterMap, IndexRouting};
 use snapdex_protocol::to_database::SearchSnapshot;
+use snapdex_protocol::to_node::ReachesMostNodes;
 use snapdex_protocol::{Channel, MemberId, Network, Router};
 use snapdex_query::{Body, PointInTime};
 use snapdex_runtime::memory::MemoryBudget;
@@ -102,6 +103,7 @@ impl Coordinator {
             })
             .cancellable::<RemoteLeafRequest>()
             .request_with(self, async |this, IsAttemptRunning(id)| this.leaves.local.is_running(id))
+            .request_with(self, async |this, ReachesMostNodes| this.leaves.reaches_most_nodes())
             .message(move |BusyNotice { node, report }| listening.leaves.loads.record(node, report))
     }
 

@@ -129,7 +129,13 @@ impl LeafClient {
     pub fn is_cut_off(&self) -> bool {
         let others = self.others();
         let stores = self.network.stores().into_iter().map(|store| store.id());
-        others.len() > 1 && stores.chain(others).all(|member| self.network.is_down(member))
+        others.len() > 1 && stores.chain(others).all(|member| self.network.is_unreachable(member))
+    }
+
+    /// Whether this node and those that it reaches are most of the nodes.
+    pub fn reaches_most_nodes(&self) -> bool {
+        let others = self.others();
+        2 * others.iter().filter(|&&node| self.network.is_down(node)).count() <= others.len()
     }
 
     fn others(&self) -> Vec<MemberId> {

@@ -359,6 +359,11 @@ impl Network {
         self.cluster.identity.id().map(Sighting::Member) == Some(self.sighting(id))
     }
 
+    /// Whether `id` is down, and not merely waiting for one of the two to learn the cluster's id.
+    pub fn is_unreachable(&self, id: MemberId) -> bool {
+        self.is_down(id) && (self.sighting(id) == Sighting::Unreachable || self.is_foreign(id))
+    }
+
     /// Whether the last attempt to reach `id` failed, on this channel or on the control channel,
     /// which is in use more steadily. It is a hint for choosing among peers.
     pub fn is_down(&self, id: MemberId) -> bool {
