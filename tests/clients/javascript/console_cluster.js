@@ -72,6 +72,17 @@ try {
   await page.locator(".problem.yellow", { hasText: "node-3" }).first().waitFor();
   await expectTexts("#shards .red", ["away", "away"]);
   await expectToFitTheWindow();
+
+  sql(`CREATE TABLE accounts (id bigint PRIMARY KEY, amount numeric(38, 18), size jsonb, note text);
+    INSERT INTO accounts VALUES (1, 1.123456789012345678, '{"length": 0}', 'paid')`);
+  sql(`SELECT snapdex.create_index('accounts', '{"mappings": {"properties": {
+    "amount": {"type": "scaled_float", "scaling_factor": 1e18}, "size": {"properties": {"length": {"type": "long"}}}, "note": {"type": "text"}}}}')`);
+  await page.getByRole("link", { name: "Search" }).click();
+  await page.reload();
+  await expectTexts("#results dd", ["1.123456789012345678", '{"length":0}']);
+  sql(`SELECT snapdex.rebuild_index('accounts', '{"mappings": {"_source": {"enabled": false}, "properties": {"note": {"type": "text"}}}}')`);
+  await page.reload();
+  await expectTexts("#results .total, #results dd", ["1 result"]);
   assert.deepEqual(errors, []);
 } finally {
   await browser.close();

@@ -55,20 +55,27 @@ export function send(method, path, body) {
  */
 export async function request(method, path, body) {
   const response = await send(method, path, JSON.stringify(body));
-  const reply = JSON.parse(await response.text(), keepLongIntegers);
+  const reply = JSON.parse(await response.text(), keepLongNumbers);
   if (!response.ok) throw new HttpError(response.status, reply.error?.reason ?? response.statusText);
   return reply;
 }
 
 /**
- * Keeps the digits of a `bigint` that a JavaScript number would round, as a string.
+ * Keeps the digits of a `bigint` or a `numeric` that a JavaScript number would round, as a string.
  * @param {string} _key
  * @param {unknown} value
  * @param {{source?: string}} [context]
  */
-function keepLongIntegers(_key, value, context) {
+function keepLongNumbers(_key, value, context) {
   const source = context?.source ?? "";
-  return /^-?\d+$/.test(source) && !Number.isSafeInteger(value) ? source : value;
+  if (typeof value !== "number" || !source) return value;
+  const isExact = /^-?\d+$/.test(source) ? Number.isSafeInteger(value) : significantDigits(source) === significantDigits(String(value));
+  return isExact ? value : source;
+}
+
+/** @param {string} number */
+function significantDigits(number) {
+  return number.replace(/e.*|\D/gi, "").replace(/^0+|0+$/g, "");
 }
 
 /**

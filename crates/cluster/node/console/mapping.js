@@ -22,10 +22,11 @@ const TEXT_TYPES = ["text", "match_only_text", "search_as_you_type"];
 export async function searchFormOf(index) {
   /** @type {Record<string, {mappings: Mapping}>} */
   const reply = await request("GET", `${encodeURIComponent(index)}/_mapping`);
-  const fields = fieldsOf(Object.values(reply)[0].mappings, "").filter((field) => field.index !== false);
+  const { mappings } = Object.values(reply)[0];
+  const fields = fieldsOf(mappings, "").filter((field) => field.index !== false);
   const searched = [TEXT_TYPES, ["keyword"]].flatMap((types) => fields.filter(({ type }) => types.includes(type)));
   const names = searched.slice(0, MAX_SEARCHED_FIELDS).map(({ name }) => name);
-  return { index, fields: names.length ? names : ["*"], facets: await facetsOf(index, fields) };
+  return { index, fields: names.length ? names : ["*"], facets: await facetsOf(index, fields), lacksSource: mappings._source?.enabled === false };
 }
 
 /**

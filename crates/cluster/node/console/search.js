@@ -16,6 +16,7 @@ const MARK_END = "\uE001";
  * @property {string} index
  * @property {string[]} fields Those in which to look for words, each with any boost.
  * @property {Facet[]} facets
+ * @property {boolean} [lacksSource] Whether the index has no `_source`, and so nothing to highlight.
  */
 
 /**
@@ -43,7 +44,7 @@ export async function searchBody(form, text, token) {
     query: await wordsQuery(form, text, pit),
     post_filter: ticked(),
     aggs: Object.fromEntries(aggs),
-    highlight: { pre_tags: [MARK_START], post_tags: [MARK_END], number_of_fragments: 1, fields: { "*": {} } },
+    highlight: form.lacksSource ? undefined : { pre_tags: [MARK_START], post_tags: [MARK_END], number_of_fragments: 1, fields: { "*": {} } },
   };
 }
 

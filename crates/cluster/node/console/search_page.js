@@ -67,11 +67,16 @@ async function results() {
   ];
 }
 
+/** @param {unknown} value */
+function isEmpty(value) {
+  return value === "" || (Array.isArray(value) && value.length === 0);
+}
+
 /** @param {Hit} hit */
 function renderHit(hit) {
   const source = hit._source ?? {};
   const heading = form?.fields.find((name) => source[name]);
-  const others = Object.keys(source).filter((name) => name !== heading && source[name] !== null && source[name].length !== 0);
+  const others = Object.keys(source).filter((name) => name !== heading && source[name] !== null && !isEmpty(source[name]));
   const pairs = others.map((name) => element("div", "", element("dt", "", name), element("dd", "", ...highlighted(hit, name))));
   const title = element("h3", "", ...(heading ? highlighted(hit, heading) : []));
   return element("li", "hit", title, element("span", "muted", `_id ${hit._id}`), element("dl", "", ...pairs));

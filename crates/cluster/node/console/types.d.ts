@@ -58,6 +58,7 @@ export interface Snapshot {
 }
 
 export interface Mapping {
+  _source?: { enabled?: boolean };
   type?: string;
   index?: boolean;
   doc_values?: boolean;
