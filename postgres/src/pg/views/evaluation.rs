@@ -15,8 +15,8 @@ use pgrx::{PgLogLevel, PgTryBuilder};
 use serde::{Deserialize, Serialize};
 use snapdex_schema::{ErrorKind, Result, Value};
 
-use super::ViewResult;
 use super::node::Node;
+use super::{ViewResult, zone_abbreviations};
 use crate::pg::{MappedColumn, SqlType, StoredType, Table, Tuple, c_string, string};
 
 unsafe extern "C" {
@@ -176,9 +176,11 @@ impl RowEvaluator {
             pg_sys::GetUserIdAndSecContext(&mut role, &mut restrictions);
             let restricted = restrictions | pg_sys::SECURITY_RESTRICTED_OPERATION as c_int;
             pg_sys::SetUserIdAndSecContext(table.class().relowner, restricted);
-            let level = self.runs_user_code.then(|| {
+            let abbreviations =
+                (!zone_abbreviations::are_default()).then_some(zone_abbreviations::DEFAULT_SETTING);
+            let level = (self.runs_user_code || abbreviations.is_some()).then(|| {
                 let level = pg_sys::NewGUCNestLevel();
-                for (name, value) in FIXED_SETTINGS {
+                for (name, value) in FIXED_SETTINGS.into_iter().chain(abbreviations) {
                     pg_sys::set_config_option(
                         name.as_ptr(),
                         value.as_ptr(),

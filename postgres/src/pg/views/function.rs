@@ -14,6 +14,9 @@ const COMPILED_LANGUAGES: [u32; 2] = [12, 13];
 pub struct AddedFunction {
     pub is_compiled: bool,
     pub is_aggregate: bool,
+    /// Whether it is one of `citext`'s. Before PostgreSQL 18 their bodies are strings, but those name
+    /// nothing outside `pg_catalog`.
+    pub is_of_citext: bool,
     /// The tree of its `RETURN` or `BEGIN ATOMIC`. A body that is a string has none.
     pub body: Option<Node>,
     /// The list of its arguments' defaults.
@@ -36,9 +39,13 @@ impl AddedFunction {
                 Node::new(pg_sys::stringToNode(text.as_ptr()))
             };
             let row = form::<pg_sys::FormData_pg_proc>(tuple);
+            let citext = pg_sys::get_extension_oid(c"citext".as_ptr(), true);
             Some(AddedFunction {
                 is_compiled: COMPILED_LANGUAGES.contains(&(*row).prolang.to_u32()),
                 is_aggregate: (*row).prokind as u8 == pg_sys::PROKIND_AGGREGATE,
+                is_of_citext: citext != Oid::INVALID
+                    && pg_sys::getExtensionOfObject(catalogue, id) == citext
+                    && pg_sys::superuser_arg((*row).proowner),
                 body: tree(pg_sys::Anum_pg_proc_prosqlbody),
                 defaults: tree(pg_sys::Anum_pg_proc_proargdefaults),
                 runs_as: (*row).prosecdef.then_some((*row).proowner),

@@ -16,7 +16,7 @@ use snapdex_schema::ColumnType;
 
 use super::function::AddedFunction;
 use super::node::Node;
-use super::{ViewResult, relations_of};
+use super::{ViewResult, relations_of, zone_abbreviations};
 use crate::pg::dependencies::cast_to_json;
 use crate::pg::{SqlType, StoredType, string, version};
 
@@ -98,6 +98,7 @@ impl ImmutabilityCheck {
                  each one, as in CASE WHEN ... THEN 'english'::regconfig END"
             ));
         }
+        zone_abbreviations::expect_no_other_meaning(function, &arguments)?;
         if JSON_BUILDERS.contains(&function.to_u32()) {
             return Err(not_immutable(&name));
         }
@@ -123,7 +124,7 @@ impl ImmutabilityCheck {
         if function.is_aggregate {
             return Err(format!("calls {name}(), which is not one of PostgreSQL's own aggregates"));
         }
-        if function.body.is_none() && !function.is_compiled {
+        if function.body.is_none() && !function.is_compiled && !function.is_of_citext {
             return Err(format!(
                 "calls {name}(), whose body is a string, so PostgreSQL does not record what it uses; \
                  write it as LANGUAGE sql IMMUTABLE RETURN expression, without quotes"

@@ -16,6 +16,7 @@ mod node;
 mod privileges;
 mod reader;
 mod table_projection;
+mod zone_abbreviations;
 
 use std::collections::BTreeSet;
 

@@ -171,6 +171,37 @@ fn a_writers_settings_change_no_value() -> Result<()> {
 }
 
 #[test]
+fn a_zones_abbreviation_has_one_meaning() -> Result<()> {
+    let (cluster, mut sql) = with_shop()?;
+    let query = |zone| {
+        format!(
+            "SELECT id, extract(hour FROM to_timestamp(id) AT TIME ZONE '{zone}')::int AS at FROM tags"
+        )
+    };
+    create_indexed_view(&mut sql, "v", &query("IST"), SHARDS)?;
+    let mut in_india = cluster.sql()?;
+    in_india.run("SET timezone_abbreviations = 'India'; INSERT INTO tags VALUES (9, 'lamp')")?;
+    expect_same_rows(&mut sql, "v")?;
+
+    assert_eq!(in_india.value("SELECT at FROM v WHERE id = 9")?, "5");
+    let refused = create_indexed_view(&mut in_india, "w", &query("IST"), SHARDS);
+    assert_fails(refused, "0A000", "name the zone in full");
+    create_indexed_view(&mut in_india, "x", &query("Asia/Kolkata"), SHARDS)
+}
+
+#[test]
+fn the_functions_of_citext_can_be_used() -> Result<()> {
+    let (cluster, mut sql) = with_shop()?;
+    sql.run("CREATE EXTENSION citext")?;
+    let query =
+        "SELECT id, split_part(name::citext, 'A', 2), replace(name::citext, 'L', 'd') FROM tags";
+    create_indexed_view(&mut sql, "v", query, SHARDS)?;
+    cluster.sql()?.run("INSERT INTO tags VALUES (9, 'lamp')")?;
+    assert_eq!(sql.value("SELECT split_part || replace FROM v WHERE id = 9")?, "mpdamp");
+    expect_same_rows(&mut sql, "v")
+}
+
+#[test]
 fn a_function_with_its_own_settings_lets_in_none_of_the_writers() -> Result<()> {
     let (cluster, mut sql) = with_shop()?;
     sql.run(&function(
