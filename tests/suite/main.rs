@@ -55,5 +55,6 @@ mod status;
 mod stops;
 mod store_histories;
 mod third_party_clients;
+mod tied_rows;
 mod upgrade;
 mod wrong_bytes;

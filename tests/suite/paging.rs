@@ -127,10 +127,18 @@ fn expect_each_hit_once(
         if let Some(words) = excuse.filter(|_| response.status != 200) {
             return expect_error(response, 400, words);
         }
-        let page = items(&response.ok()?["hits"]["hits"]);
+        let mut page = items(&response.ok()?["hits"]["hits"]);
+        let after = page.last().map(|last| through_doubles(&last["sort"]));
+        // A tie between indexes adds the index's name to the sort values.
+        for (hit, expected) in page.iter_mut().zip(rest) {
+            let marked = [items(&expected["sort"]), vec![expected["_index"].clone()]].concat();
+            if hit["sort"] == json!(marked) {
+                hit["sort"] = expected["sort"].clone();
+            }
+        }
         ensure!(rest.starts_with(&page) && page.is_empty() == rest.is_empty(), "{index}: {body}");
-        let Some(last) = page.last() else { return Ok(()) };
-        body["search_after"] = through_doubles(&last["sort"]);
+        let Some(after) = after else { return Ok(()) };
+        body["search_after"] = after;
         rest = &rest[page.len()..];
     }
 }

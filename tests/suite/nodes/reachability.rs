@@ -11,9 +11,9 @@ const CLOSED_PORT: u16 = 1;
 #[test]
 fn a_node_that_is_still_joining_does_not_call_itself_cut_off() -> Result<()> {
     let mut cluster = Cluster::options().stores(1).start()?;
-    let spare = cluster.spare_node(None)?;
     sample_table::create(&cluster, 2)?;
     cluster.wait_for_green()?;
+    let spare = cluster.spare_node(None)?;
     // The new node waits a while for this one before it takes the cluster's id. Until then, the
     // others greet it, but take none of its calls.
     cluster.pause("node-3")?;

@@ -48,7 +48,21 @@ impl Body {
         Ok(body)
     }
 
-    /// The search for the row that `search_after` goes on from, whose `_id` is at this place in it.
+    /// The same search with `_index` at the end of its sort, if `search_after` has a name after the
+    /// values of the sort's own keys.
+    pub fn sorted_by_index_of_last_hit(&self) -> Option<Body> {
+        let (name, values) = self.get("search_after")?.as_array()?.split_last()?;
+        let keys = list(self.get("sort")?);
+        let key_count: usize = keys.iter().map(|it| it.as_object().map_or(1, |it| it.len())).sum();
+        (name.is_string() && values.len() == key_count && key_count > 0).then(|| {
+            let mut body = self.clone();
+            body.members.insert("sort".into(), [keys, &["_index".into()]].concat().into());
+            body
+        })
+    }
+
+    /// The search for the row that `search_after` goes on from, whose `_id` is at this place in it, and
+    /// for any second row with that key.
     pub fn for_last_hit(&self, place_of_id: usize) -> Body {
         let id = self.get("search_after").map(|values| &values[place_of_id]);
         let of_id = json!({"ids": {"values": [id]}});
@@ -57,7 +71,7 @@ impl Body {
         body.members.extend([
             ("post_filter".into(), json!({"bool": {"filter": filters}})),
             ("search_after".into(), Value::Null),
-            ("size".into(), 1.into()),
+            ("size".into(), 2.into()),
         ]);
         body
     }

@@ -134,7 +134,7 @@ pub fn scan(
     let mut request = request.rewritten(&|it| {
         neighbours.rewrite(it).unwrap_or_else(|| expansion::rewrite(it, &vocabulary, request))
     });
-    request.set_index_name(index_name);
+    request.set_index_name(index_name)?;
     let request = &request;
 
     let scored = request.nested_hits.iter().map(|it| &it.request.query).chain([&request.query]);

@@ -53,7 +53,7 @@ pub async fn begin(
     let has_own_sort = body.prepare_to_scroll()?;
     let pin = open_pin(node, call, indexes, keep_alive, deadline).await?;
     let Some(NewPin { token, routings }) = pin else {
-        return Ok(Response::merge(&body, &[], deadline)?.json);
+        return Ok(Response::merge(&body, &[], false, deadline)?.json);
     };
     let mut scroll = ScrollId {
         token: token.clone(),

@@ -117,10 +117,13 @@ async fn respond(
     deadline: Deadline,
 ) -> Result<Response> {
     let search = |at| async move {
-        let generations = indexes.generations(&at)?.into_iter();
-        let searches: Vec<_> = generations.map(|(_, generation)| (generation, body)).collect();
+        let generations = Vec::from_iter(indexes.generations(&at)?.into_iter().map(|it| it.1));
+        let by_index =
+            (generations.len() > 1).then(|| body.sorted_by_index_of_last_hit()).flatten();
+        let body = by_index.as_ref().unwrap_or(body);
+        let searches = Vec::from_iter(generations.into_iter().map(|it| (it, body)));
         if searches.is_empty() {
-            return Response::merge(body, &[], deadline);
+            return Response::merge(body, &[], false, deadline);
         }
         let coordinator = &node.coordinator;
         let now = now_micros();

@@ -259,6 +259,12 @@ impl Coordinator {
             deadline,
             caches,
         )?);
+        if snapshot.own.is_some() && body.has_search_after() {
+            let sort = &request.parsed.sort;
+            let check = self
+                .expect_no_tied_versions(generation, body, sort, &snapshot, now_micros, deadline);
+            Box::pin(check).await?;
+        }
         let snapshot = Arc::new(snapshot);
         loop {
             let plan = SearchPlan::new(&self.leaves, &routing, body, &request, snapshot.clone());

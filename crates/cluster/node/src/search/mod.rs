@@ -39,7 +39,7 @@ mod run_queue;
 mod scheduler;
 mod several_indexes;
 mod shard_pruning;
-mod tied_indexes;
+mod tied_rows;
 
 pub use coordinator::{Coordinator, NamedRouting, now_micros, shards_of};
 pub use deadline::Deadline;

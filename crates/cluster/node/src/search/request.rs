@@ -74,7 +74,7 @@ impl ParsedIndexRequest {
         deadline: Deadline,
         caches: Arc<SearchCaches>,
     ) -> Result<ParsedIndexRequest> {
-        parsed.set_index_name(new_name.as_ref().unwrap_or(&routing.definition.name));
+        parsed.set_index_name(new_name.as_ref().unwrap_or(&routing.definition.name))?;
         let pit_id = body.pit()?.map(|pit| pit.id);
         Ok(ParsedIndexRequest { parsed, now_micros, deadline, new_name, routing, pit_id, caches })
     }

@@ -19,7 +19,7 @@ use tokio::time::timeout_at;
 use super::coordinator::Coordinator;
 use super::plan::SearchPlan;
 use super::request::{ParsedIndexRequest, Response};
-use super::{Deadline, IndexSelector, joint_root};
+use super::{Deadline, IndexSelector, joint_root, tied_rows};
 use crate::executor::offload_if;
 
 /// The indexes of one search.
@@ -135,7 +135,9 @@ impl Coordinator {
         };
         let pages = stream::iter(0..searches.len()).map(page).buffered(MAX_CONCURRENT_INDEXES);
         let pages: Vec<_> = pages.try_collect().await?;
-        let mut response = Response::merge(body, &pages, deadline)?;
+        let marks_ties =
+            at.pinned_index.is_none() && tied_rows::lacks_only_index(&requests[0].1.parsed.sort);
+        let mut response = Response::merge(body, &pages, marks_ties, deadline)?;
         if !requests[0].1.parsed.aggregations.is_empty() {
             let aggregations = self.aggregate_jointly(body, &requests, at, deadline).await?;
             response.json.pop();
@@ -198,8 +200,14 @@ impl ComparedTypes {
 }
 
 impl Response {
-    /// The response to `body`, from the pages of its indexes, of which there may be none.
-    pub fn merge(body: &Body, responses: &[Response], deadline: Deadline) -> Result<Response> {
+    /// The response to `body`, from the pages of its indexes, of which there may be none. With
+    /// `marks_ties`, a last hit that ties with the next row has its index among its sort values.
+    pub fn merge(
+        body: &Body,
+        responses: &[Response],
+        marks_ties: bool,
+        deadline: Deadline,
+    ) -> Result<Response> {
         let mut hits = Vec::new();
         // That is what OpenSearch says of no index.
         let mut max_score = responses.is_empty().then_some(0.0);
@@ -211,7 +219,16 @@ impl Response {
         // The sort is stable, so rows with the same key stay in the order of their indexes.
         hits.sort_by_key(|&(rank, _)| rank);
         let (from, size) = body.window()?;
-        let page = Vec::from_iter(hits.iter().skip(from).take(size).map(|&(_, hit)| hit));
+        let mut page = Vec::from_iter(hits.iter().skip(from).take(size).map(|&(_, hit)| hit));
+        let marked_hit;
+        if marks_ties
+            && let Some(last) = page.last_mut()
+            && let Some(&(next_rank, _)) = hits.get(from + size)
+            && next_rank == hits[from + size - 1].0
+        {
+            marked_hit = tied_rows::with_index_in_sort(last)?;
+            *last = &marked_hit;
+        }
         if page.iter().map(|hit| hit.len()).sum::<usize>() > MAX_RESPONSE_BYTES {
             return Err(response_too_large());
         }

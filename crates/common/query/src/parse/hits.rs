@@ -135,6 +135,10 @@ fn search_after(
     if keys.is_empty() || values.len() != keys.len() {
         refuse!("[search_after] needs a [sort], and one value for each of its {} keys", keys.len());
     }
+    let is_by_index_first = matches!(
+        keys.iter().map(|it| &it.0.by).find(|it| matches!(it, SortBy::Index(_) | SortBy::Id)),
+        Some(SortBy::Index(_))
+    );
     let read = |((key, field), value): (&(SortKey, Option<ResolvedField>), &Value)| {
         if let Some(field) = field {
             let mode = match &key.by {
@@ -174,7 +178,8 @@ fn search_after(
             }
             _ => primary.parse(given).map(|key| Scalar::Text(key.to_string())),
         };
-        if scalar.is_none() {
+        // Another index's key may have another type, and is never compared with this one's.
+        if scalar.is_none() && !(is_by_index_first && matches!(key.by, SortBy::Id)) {
             refuse!(
                 "[search_after] needs a number for a score or a distance, or this index's _id, not [{given}]"
             );

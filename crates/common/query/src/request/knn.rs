@@ -27,17 +27,30 @@ pub struct VectorQuery {
 }
 
 impl VectorQuery {
-    /// The query that matches only these neighbours, which come with their distances, nearest first.
+    /// The query that matches only these neighbours, which are sorted by distance and then by key.
     pub fn of_neighbours(&self, neighbours: &[(f64, Key)]) -> Query {
         let Some(&(max_distance, _)) = neighbours.last() else { return Query::None };
-        let mut keys = Vec::from_iter(neighbours.iter().map(|(_, key)| key.clone()));
-        keys.sort_unstable();
-        keys.dedup();
-        // A snapshot can see a key twice, so the keys alone are not enough.
-        let filter = Query::Bool(Bool {
-            filter: vec![Query::Ids(keys), self.filter.clone()],
+        let (nearer, furthest) =
+            neighbours.split_at(neighbours.partition_point(|it| it.0 < max_distance));
+        // A snapshot can see a key twice, so the keys alone are not enough. A nearer row's twin may even
+        // be just as far as the furthest neighbour.
+        let mut twins = keys_of(nearer);
+        twins.retain(|key| furthest.binary_search_by_key(&key, |it| &it.1).is_err());
+        let twins = Query::Ids(twins);
+        let too_far = Bool {
+            filter: vec![twins.clone()],
+            must_not: vec![self.within(max_distance.next_down(), twins)],
             ..Bool::default()
-        });
+        };
+        let filter = Bool {
+            filter: vec![Query::Ids(keys_of(neighbours)), self.filter.clone()],
+            must_not: vec![Query::Bool(too_far)],
+            ..Bool::default()
+        };
+        self.within(max_distance, Query::Bool(filter))
+    }
+
+    fn within(&self, max_distance: f64, filter: Query) -> Query {
         Query::Vector(Box::new(VectorQuery {
             filter,
             max_distance,
@@ -45,6 +58,13 @@ impl VectorQuery {
             ..*self
         }))
     }
+}
+
+fn keys_of(neighbours: &[(f64, Key)]) -> Vec<Key> {
+    let mut keys = Vec::from_iter(neighbours.iter().map(|(_, key)| key.clone()));
+    keys.sort_unstable();
+    keys.dedup();
+    keys
 }
 
 /// Hashes what decides the matches, apart from the filter.

@@ -98,12 +98,23 @@ impl Request {
     }
 
     /// Gives a sort by `_index` its value.
-    pub fn set_index_name(&mut self, name: &str) {
+    pub fn set_index_name(&mut self, name: &str) -> snapdex_schema::Result<()> {
         for key in &mut self.sort {
             if let SortBy::Index(own) = &mut key.by {
                 name.clone_into(own);
             }
         }
+        // The parser has let any `_id` pass that follows an `_index`, since it might be another index's.
+        for (key, after) in self.sort.iter().zip(self.search_after.iter().flatten()) {
+            match (&key.by, after) {
+                (SortBy::Index(_), Some(Scalar::Text(other))) if other != name => break,
+                (SortBy::Id, None) => {
+                    refuse!("[search_after] needs an _id that [{name}] could have")
+                }
+                _ => {}
+            }
+        }
+        Ok(())
     }
 
     pub(crate) fn set_highlight(&mut self, mapping: &Mapping, fields: Vec<HighlightedField>) {

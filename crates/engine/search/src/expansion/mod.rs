@@ -19,7 +19,7 @@ mod neighbours;
 mod rewrite;
 
 use snapdex_query::{Expansion, Request, VectorQuery};
-use snapdex_schema::Result;
+use snapdex_schema::{ErrorKind, Result};
 use snapdex_segment::View;
 
 pub(crate) use self::lookup::{SoughtTerms, TermLookup};
@@ -93,6 +93,12 @@ impl TermFindings {
                 lookup.merge(all, more);
             }
             statistics.push(leaf.statistics);
+        }
+        if knn_queries.iter().zip(&neighbours).any(|(&(_, k), nearest)| nearest.len() > k) {
+            return Err(ErrorKind::Invalid.because(
+                "this transaction sees two rows with one _id at the same distance, and [k] has room for \
+                 only one of them; raise it by one, or commit first",
+            ));
         }
         let statistics = ScoredTerms::of(request).add_up(statistics.into_iter())?;
         Ok(TermFindings { terms, statistics, neighbours })

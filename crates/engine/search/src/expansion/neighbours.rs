@@ -45,7 +45,9 @@ pub(super) fn find(
     Ok(nearest)
 }
 
+/// Keeps the `k` nearest, and one more if a snapshot sees the last one's key twice, at one distance.
 pub(super) fn keep_nearest(neighbours: &mut Vec<(f64, Key)>, k: usize) {
     neighbours.sort_by(|a, b| a.0.total_cmp(&b.0).then_with(|| a.1.cmp(&b.1)));
-    neighbours.truncate(k);
+    let is_tied = neighbours.get(k).is_some_and(|next| neighbours[..k].last() == Some(next));
+    neighbours.truncate(k + usize::from(is_tied));
 }
