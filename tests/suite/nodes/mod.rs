@@ -5,6 +5,7 @@ mod random_membership;
 mod reachability;
 mod room;
 mod stalled_disk;
+mod stalled_searches;
 
 use std::cell::Cell;
 use std::collections::BTreeSet;

@@ -1,26 +1,28 @@
 //! Searches are answered although some nodes do not reach others.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use snapdex_tests::{Cluster, FaultShim, wait_for};
 
-use crate::sample_table::{self, ROWS, reprice, total};
+use crate::sample_table::{self, ROWS, expect_error, reprice, total};
 
 /// Nothing listens here.
 const CLOSED_PORT: u16 = 1;
 
 #[test]
 fn a_node_that_is_still_joining_does_not_call_itself_cut_off() -> Result<()> {
-    let mut cluster = Cluster::options().stores(1).start()?;
-    sample_table::create(&cluster, 2)?;
-    cluster.wait_for_green()?;
-    let spare = cluster.spare_node(None)?;
-    // The new node waits a while for this one before it takes the cluster's id. Until then, the
-    // others greet it, but take none of its calls.
-    cluster.pause("node-3")?;
-    cluster.restart(&spare)?;
-    let first_reply = wait_for("it to listen", || cluster.http(3).post("/shop/_search", "{}"))?;
-    assert_eq!(total(&first_reply.ok()?), ROWS);
-    Ok(())
+    let cluster = Cluster::options().stores(1).start()?;
+    ["store-1", "node-2", "node-3"].iter().try_for_each(|name| cluster.kill(name))?;
+    cluster.wipe("node-3")?;
+    cluster.restart("node-3")?;
+    // One peer's word is too little for it to take the cluster's id. Until it has that, the peer
+    // greets it, but takes none of its calls.
+    wait_for("it to listen", || cluster.http(2).get("/"))?;
+    let response = cluster.http(2).post("/shop/_search?timeout=3s", "{}")?;
+    ensure!(response.status == 503 && !response.text.contains("reaches neither"), "{response:?}");
+
+    cluster.kill("node-1")?;
+    let response = cluster.http(2).post("/shop/_search?timeout=1m", "{}")?;
+    expect_error(response, 503, "reaches neither")
 }
 
 #[test]

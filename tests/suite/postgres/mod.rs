@@ -29,6 +29,7 @@ mod relay_start;
 mod renames;
 mod repair;
 mod row_security;
+mod searches_during_failover;
 mod standbys_and_copies;
 mod subscriber;
 mod switchover;

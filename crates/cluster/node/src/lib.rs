@@ -47,7 +47,8 @@ use snapdex_protocol::maintenance::VouchForSurvivors;
 use snapdex_protocol::map::{NodeInfo, ReplicaGroup};
 use snapdex_protocol::record::ReportStranded;
 use snapdex_protocol::{
-    Cluster, ClusterIdentity, DataFolder, Network, Router, ServerCertificate, Shutdown, bind,
+    Channel, Cluster, ClusterIdentity, DataFolder, Network, Router, ServerCertificate, Shutdown,
+    bind,
 };
 use snapdex_runtime::priority::Priority;
 use tokio::net::TcpListener;
@@ -196,7 +197,13 @@ async fn serve(
     let map_voter =
         MapVoter::new(folder.path(), me, disk.clone(), consensus.clone(), discovery.clone());
     let map_voter = Arc::new(map_voter);
-    let (epochs, _rounds) = EpochCheck::start(map_voter.clone(), cores, requests);
+    let (epochs, _rounds) = EpochCheck::start(map_voter.clone(), cores, requests, Channel::Search);
+    let (commit_epochs, _commit_rounds) = EpochCheck::start(
+        map_voter.clone(),
+        cores,
+        &tokio::runtime::Handle::current(),
+        Channel::Control,
+    );
     let database = DatabaseClient::new(me, network.clone(), epochs, requests);
     let witness = witness::Witness::start(database.clone(), network.clone());
 
@@ -234,6 +241,7 @@ async fn serve(
         name,
         discovery: discovery.clone(),
         map_voter,
+        commit_epochs,
         shards: shards.clone(),
         coordinator,
         executor: executor.clone(),

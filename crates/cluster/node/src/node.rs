@@ -38,6 +38,8 @@ pub struct Node {
     pub name: String,
     pub discovery: NodeDiscovery,
     pub map_voter: Arc<MapVoter>,
+    /// Commits have rounds of their own, so that no search can hold them up.
+    pub commit_epochs: EpochCheck,
     pub keys: KeyRing,
     pub shards: Arc<LocalReplicas>,
     pub coordinator: Arc<Coordinator>,
@@ -77,8 +79,8 @@ impl Node {
             .request_with(self, Node::report)
             .request_with(self, Node::clean_up)
             .request_with(self, Node::lost_commits)
-            .request_with(&self.coordinator, async |it, ConfirmEpoch(epoch)| {
-                it.database.check_epoch().confirms(epoch).await
+            .request_with(&self.commit_epochs, async |it, ConfirmEpoch(epoch)| {
+                it.begin().confirms(epoch).await
             })
             .message(move |CommitNotice { shard, logged }| {
                 shards.get(shard).inspect(|handle| handle.committed(logged));

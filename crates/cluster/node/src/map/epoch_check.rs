@@ -126,18 +126,19 @@ impl Drop for Worker<'_> {
 }
 
 impl EpochCheck {
-    /// Its rounds run on `requests`, as the searches that wait for them do.
-    /// They keep the log open until the handle is dropped.
+    /// Its rounds use the runtime and the channel of those who wait for them, of whom `cores` can work
+    /// at once. They keep the log open until the handle is dropped.
     pub fn start(
         voter: Arc<MapVoter>,
         cores: usize,
-        requests: &Handle,
+        runtime: &Handle,
+        channel: Channel,
     ) -> (EpochCheck, AbortOnDropHandle<()>) {
         let rounds = Arc::new(Rounds { cores, ..Rounds::default() });
-        let network = voter.discovery.network.on(Channel::Search);
+        let network = voter.discovery.network.on(channel);
         let mut poll = VoterPoll { voter, network, quickest: Vec::new() };
         let shared = rounds.clone();
-        let task = requests.spawn(essential(async move {
+        let task = runtime.spawn(essential(async move {
             loop {
                 shared.is_wanted.notified().await;
                 let has_idle_core = shared.has_idle_core.notified();

@@ -8,6 +8,7 @@ use std::time::{Duration, SystemTime};
 use prometheus_client::metrics::counter::Counter;
 use snapdex_mvcc::{Generation, Snapshot};
 use snapdex_protocol::map::{ClusterMap, IndexRouting};
+use snapdex_protocol::record::Epoch;
 use snapdex_protocol::to_database::SearchSnapshot;
 use snapdex_protocol::to_node::ReachesMostNodes;
 use snapdex_protocol::{Channel, MemberId, Network, Router};
@@ -39,6 +40,8 @@ const MAX_REBUILD_RETRIES: usize = 8;
 /// How long a leaf waits for its map to learn of a generation, before the root is told to try
 /// another node.
 const MAP_TIMEOUT: Duration = Duration::from_millis(200);
+/// How long a refusal is held back, in case a failover explains it.
+const EPOCH_TIMEOUT: Duration = Duration::from_secs(1);
 /// How often a search that waits for the database checks whether this node is partitioned.
 const CUT_OFF_INTERVAL: Duration = Duration::from_millis(200);
 /// A search whose snapshot was of another epoch gives this node time to hear of the new holder.
@@ -206,9 +209,23 @@ impl Coordinator {
             }
             match outcome {
                 Err(error) if error.kind == ErrorKind::SnapshotClosed => _ = self.restarts.inc(),
+                // The shards refuse a snapshot with commits that a failover has lost.
+                Err(error)
+                    if error.kind == ErrorKind::Unavailable
+                        && self.has_ended(epoch, deadline).await =>
+                {
+                    self.restarts.inc();
+                }
                 outcome => return outcome,
             }
         }
+    }
+
+    /// Whether the map promptly says that another epoch has followed this one.
+    async fn has_ended(&self, epoch: Epoch, deadline: Deadline) -> bool {
+        let until = deadline.instant().min(Instant::now() + EPOCH_TIMEOUT);
+        !deadline.has_passed()
+            && timeout_at(until, self.database.check_epoch().confirms(epoch)).await == Ok(false)
     }
 
     /// Waits for the database's snapshot. If this node is partitioned it fails early, so that the
