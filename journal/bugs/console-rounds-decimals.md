@@ -1,13 +1,13 @@
-# The console rounds long decimals
+# The console rounded long decimals
 
 Harm: wrong answer
-State: open
+State: fixed
 Found by: an independent tester of the operator's tools (a model)
 
-**How it showed.** 1.123456789012345678 was shown rounded. The console also cannot search an index of text that has no `_source`.
+**How it showed.** 1.123456789012345678 was shown rounded. The console also could not search an index of text that has no `_source`, and hid a JSON column that had `"length": 0`.
 
-**Cause.** `api.js` keeps only the digits of integers, and `search.js` always asks for highlights.
+**Cause.** `api.js` kept only the digits of integers, `search.js` always asked for highlights, and anything with a `length` of 0 counted as empty.
 
-**Fix.** None yet.
+**Fix.** Any number whose digits a double would change is kept as text. Highlights are asked for only if there is a `_source`.
 
-**Test.** `the_console_rounds_a_decimal` in `tests/known-issues` is expected to fail.
+**Test.** `it_shows_and_searches_any_cluster_over_tls` in `tests/suite/console.rs`.

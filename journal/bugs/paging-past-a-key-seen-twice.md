@@ -1,13 +1,15 @@
-# `search_after` and `knn` are wrong if a snapshot sees a key twice
+# A key that was seen twice made `search_after` skip a row, and `knn` add one
 
 Harm: wrong answer
-State: open
-Found by: an independent tester of the clients and the connector (a model)
+State: fixed
+Found by: an independent tester of clients (a model)
 
-**How it showed.** In a REPEATABLE READ writer's snapshot, paging skipped one of two rows with the same key, and `knn` gave two hits for `k` = 1 (`knn_gives_more_than_k_hits_if_a_key_is_seen_twice`).
+**How it showed.** A REPEATABLE READ writer inserted a key that had been deleted after its snapshot. Paging by `_id` gave three of its four rows, and `knn` gave two hits for a `k` of 1.
 
-**Cause.** The key is the last tie-break.
+**Cause.** The key is the last tie-break, and `knn` is rewritten into its neighbours' keys and the greatest of their distances.
 
-**Fix.** None yet. A refusal was built and dropped, since it aborted the writer's transaction even when no row would have been lost.
+**Fix.** Nothing that a client sees tells the two rows apart, so a writer's `search_after` is refused if two rows have its values. `knn` now leaves out a nearer row's twin that is just as far as the last neighbour, and is refused if `k` falls between two rows with one key and one distance.
 
-**Test.** `paging_skips_a_row_whose_key_the_snapshot_sees_twice` in `tests/known-issues` is expected to fail.
+**Test.** `tests/suite/tied_rows.rs`.
+
+**Cost.** A writer's page with `search_after` and `_id` takes a second, small search.
