@@ -42,6 +42,7 @@ fn loses_its_index(cluster: Cluster) -> Result<()> {
     let mut sql = cluster.sql()?;
     let refusal = format!("{:?}", sql.search("shop", "{}").expect_err("the index is stale"));
     ensure!(refusal.contains("rebuil"), "{refusal}");
+    expect_state(sql.search("shop", "{}"), "57014")?;
 
     // Only the map can say that the database has not been replaced, unless an operator does.
     expect_state(sql.run("UPDATE shop SET price = 0"), "57014")?;
@@ -49,8 +50,12 @@ fn loses_its_index(cluster: Cluster) -> Result<()> {
         sql.run("SELECT snapdex.suspend_index('shop')")?;
         sql.run("UPDATE shop SET price = id + 2")?;
     }
+    let hold = hold_rebuilds(&cluster, "shop")?;
     cluster.restart("node-1")?;
-    expect_recovery(&cluster, if cluster.is_postgres() { 2 } else { 1 })
+    reprice(&cluster, 3)?;
+    expect_stale(&cluster, &["shop"])?;
+    drop(hold);
+    expect_recovery(&cluster, 3)
 }
 
 /// `dev` writes `cluster.json` only once health is green, so no operator could start this rebuild.
