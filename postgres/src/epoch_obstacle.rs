@@ -15,13 +15,15 @@ pub enum EpochObstacle {
     NotEnrolled,
     LacksFloor,
     Detached,
+    /// It has heard that another server has taken over from it.
+    Replaced,
 }
 
 use EpochObstacle::*;
 
 impl EpochObstacle {
-    pub const ALL: [EpochObstacle; 6] =
-        [NoPort, Claiming, Unreached, NotEnrolled, LacksFloor, Detached];
+    pub const ALL: [EpochObstacle; 7] =
+        [NoPort, Claiming, Unreached, NotEnrolled, LacksFloor, Detached, Replaced];
 
     pub fn of(standing: Standing) -> Option<EpochObstacle> {
         match standing {
@@ -36,7 +38,7 @@ impl EpochObstacle {
 
     /// Whether waiting will not help.
     pub fn needs_operator(self) -> bool {
-        matches!(self, NotEnrolled | LacksFloor | Detached)
+        matches!(self, NotEnrolled | LacksFloor | Detached | Replaced)
     }
 
     /// It says what to do.
@@ -53,6 +55,13 @@ impl EpochObstacle {
                      cluster; give this server that address, or change snapdex.store or \
                      snapdex.listen and restart",
                 );
+            }
+            Replaced => {
+                return ErrorKind::Unavailable.because(format!(
+                    "the database at {address} has been deposed, and the search cluster follows \
+                     another. Use that one, and make this one its standby. `snapdex adopt {address} \
+                     --accept-loss` would GIVE UP all that the other has committed since"
+                ));
             }
             Claiming => Standing::Claiming,
             Unreached => Standing::Unreached,

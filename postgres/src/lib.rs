@@ -35,6 +35,7 @@ mod run_marker;
 mod settings;
 mod spool;
 mod standby;
+mod succession;
 mod waiver;
 mod wal_record;
 mod wire;

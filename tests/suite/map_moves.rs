@@ -64,9 +64,7 @@ fn an_only_voters_old_disk_and_the_peer_that_it_removed_do_not_revive_a_deposed_
     cluster.resume("store-1")?;
     wait_for("the drain", || operate(&cluster, &["drain", "node-2"]))?;
     cluster.kill("node-2")?;
-    wait_for_map(&cluster, "node-1", |map| {
-        map.record.standbys.iter().any(|it| it.floor.is_some())
-    })?;
+    wait_for_map(&cluster, "node-1", |map| map.record.standbys.iter().any(|it| it.may_claim()))?;
 
     // A paused primary would find the news of its successor in its socket.
     cluster.kill("store-1")?;

@@ -1,4 +1,4 @@
-//! `snapdex adopt` and `detach`: how an operator says which database the cluster follows.
+//! `snapdex adopt`, `detach` and `forget`: how an operator says which database the cluster follows.
 
 use anyhow::Result;
 use clap::Args;
@@ -33,20 +33,41 @@ pub struct AdoptArguments {
 /// Let a PostgreSQL server that cannot get the epoch take writes without its indexes
 ///
 /// A server without the epoch refuses writes to indexed tables. This command marks its indexes as
-/// stale, so that it takes them. A deposed primary or a copy then leaves the cluster until `snapdex
-/// adopt`, and no search sees its writes. A server that is still waiting for the map goes on claiming
-/// the epoch, and its indexes are rebuilt once it has that.
+/// stale, so that it takes them. A server that is still waiting for the map goes on claiming the
+/// epoch, and its indexes are rebuilt once it has that. One that the map has refused, such as a copy,
+/// runs apart until `snapdex adopt`, and no search sees its writes. A primary that knows that it has
+/// been replaced cannot be detached.
 #[derive(Args)]
 pub struct DetachArguments {
     /// Where members reach it: its address in snapdex.store
     #[arg(value_name = "ADDRESS")]
     address: String,
-    /// State that every other primary is stopped or fenced. A server that cannot reach the map needs
-    /// this if any other is enrolled. IF IT IS UNTRUE, COMMITS ARE LOST
+    /// State that every other primary is stopped or fenced. This is needed unless the server is the
+    /// only one that is enrolled. IF IT IS UNTRUE, COMMITS ARE LOST
     #[arg(long)]
     only_primary: bool,
     #[command(flatten)]
     location: ClusterLocation,
+}
+
+/// End the enrolment of a standby or a second connector that is gone for good
+///
+/// A standby stays enrolled however long it is away, so its promotion would replace the primary. Run
+/// this before you put one to another use. One that still follows the primary enrols again.
+#[derive(Args)]
+pub struct ForgetArguments {
+    /// Its address in snapdex.store, as `snapdex status` lists it
+    #[arg(value_name = "ADDRESS")]
+    address: String,
+    #[command(flatten)]
+    location: ClusterLocation,
+}
+
+pub async fn forget(ForgetArguments { address, location }: ForgetArguments) -> Result<()> {
+    let body = json!({"address": address}).to_string();
+    location.client()?.send_once(LEADER_PROBE, Method::POST, "/_database/forget", &body).await?;
+    say(format_args!("The standby at {address} is no longer enrolled."));
+    Ok(())
 }
 
 pub async fn adopt(

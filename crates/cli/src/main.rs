@@ -79,6 +79,7 @@ enum Command {
     AcceptLoss(maintenance::AcceptLossArguments),
     Adopt(database_commands::AdoptArguments),
     Detach(database_commands::DetachArguments),
+    Forget(database_commands::ForgetArguments),
     /// Print the script that completes these commands in a shell
     Completions {
         shell: clap_complete::Shell,
@@ -162,6 +163,7 @@ fn run(command: Command) -> Result<ExitCode> {
             Command::Vouch(arguments) => maintenance::vouch(arguments).await.map(done),
             Command::AcceptLoss(arguments) => maintenance::accept_loss(arguments).await.map(done),
             Command::Adopt(arguments) => database_commands::adopt(arguments).await.map(done),
+            Command::Forget(arguments) => database_commands::forget(arguments).await.map(done),
             Command::Detach(arguments) => database_commands::detach(arguments).await.map(done),
             Command::Completions { shell } => print_completions(shell).map(done),
         }

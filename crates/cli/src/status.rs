@@ -65,13 +65,19 @@ fn describe(status: &ClusterStatus) -> String {
 }
 
 fn database(status: &DatabaseStatus) -> Option<String> {
-    let DatabaseStatus { epoch, holder, has_lost_commits, standbys } = status;
+    let DatabaseStatus { epoch, holder, has_lost_commits, standbys, absent_standbys } = status;
     let mut text = format!("Epoch {epoch} was granted to the database at {}.", holder.join(", "));
     if *has_lost_commits {
         text += " Its log ended before its predecessor's, so that one's last commits may be lost.";
     }
     if !standbys.is_empty() {
         text += &format!(" Enrolled standbys: {}.", standbys.join(", "));
+    }
+    if !absent_standbys.is_empty() {
+        text += &format!(
+            " Absent standbys: {}. If one is gone for good, run `snapdex forget ADDRESS`.",
+            absent_standbys.join(", ")
+        );
     }
     (!holder.is_empty()).then_some(text)
 }

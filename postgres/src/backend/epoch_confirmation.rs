@@ -17,8 +17,10 @@ use snapdex_schema::Result;
 use super::connection::{await_deposition, shared};
 use super::session::BackendSession;
 use super::with_session;
+use crate::epoch_obstacle::EpochObstacle;
 use crate::pg::{self, after_commit, shared_memory, transaction};
-use crate::waiver::{Waiver, names_rival};
+use crate::relay::promotion::Promotion;
+use crate::waiver::{Waiver, may_have_rival, word_needed};
 use crate::wire::Call;
 use crate::{folder, settings};
 
@@ -83,29 +85,38 @@ pub fn waiver_for_command() -> Result<Option<Waiver>> {
     if waiver.is_none() {
         let confirm =
             |()| with_session(|it| it.confirm_epoch(Instant::now() + settings::timeout()));
-        await_deposition().and_then(confirm).map_err(|error| {
-            error.kind.because(format!(
-                "another server may be the primary: {}. If every other one is stopped or fenced, a \
-                 superuser can SET snapdex.only_primary = on, and try again",
-                error.reason
-            ))
-        })?;
+        await_deposition().and_then(confirm).map_err(|error| word_needed(&error.reason))?;
     }
     Ok(waiver)
 }
 
-/// The same for a superuser who gives the whole feed up. On a server that the map has refused, that
-/// is the decision to run it apart from the cluster.
+/// The same for a superuser who gives the whole feed up.
 pub fn waiver_for_starting_over() -> Result<Option<Waiver>> {
-    let is_refused = || shared().obstacle().is_some_and(|it| it.needs_operator());
-    match (!is_refused()).then(waiver_for_command) {
-        Some(outcome) if !is_refused() => outcome,
-        _ => Ok(Some(Waiver::Apart)),
+    let refusal = || shared().obstacle().filter(|it| it.needs_operator());
+    let if_refused =
+        || refusal().map(|it| Waiver::after_refusal(it, settings::is_only_primary()).map(Some));
+    // The refusal may come while the map is being asked.
+    if_refused()
+        .unwrap_or_else(|| waiver_for_command().or_else(|it| if_refused().unwrap_or(Err(it))))
+}
+
+/// Confirms a `COMMIT PREPARED` on a promoted standby that is not enrolled. That may lack the transaction's
+/// spool, and so cannot tell whether it has written an indexed table.
+pub fn confirm_if_promoted() -> Result<()> {
+    await_deposition()?;
+    let obstacle = shared_memory::get().and_then(|it| it.obstacle());
+    if obstacle == Some(EpochObstacle::NotEnrolled) && Promotion::read().is_some() {
+        with_session(|it| it.confirm_epoch(Instant::now() + settings::timeout()))?;
     }
+    Ok(())
 }
 
 fn has_rival() -> bool {
-    shared_memory::get().is_some()
-        && names_rival(&NodeDiscovery::known_map(Path::new(folder::DIR)), &settings::address())
-        && !matches!(settings::cluster(), Err(settings::SettingsError::Invalid(_)))
+    let map = NodeDiscovery::known_map(Path::new(folder::DIR));
+    let is_member = || match settings::cluster() {
+        Ok(_) => true,
+        Err(settings::SettingsError::SecretFile(_)) => !map.is_placeholder(),
+        Err(settings::SettingsError::Invalid(_)) => false,
+    };
+    shared_memory::get().is_some() && is_member() && may_have_rival(&map, &settings::address())
 }

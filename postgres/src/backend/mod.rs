@@ -152,9 +152,8 @@ pub fn rolled_back(subtransaction: Subtransaction) {
 
 /// Makes sure that the shards have the transaction's changes, and keep them until it has committed.
 pub fn committing_prepared(name: &str) {
-    // A standby has no spool, so it cannot tell which transactions have written indexed tables.
     if pg::has_extension() {
-        connection::await_deposition().or_raise();
+        epoch_confirmation::confirm_if_promoted().or_raise();
     }
     // PostgreSQL refuses it in a subtransaction, whose abort would not release the fence.
     if transaction::can_prepare()

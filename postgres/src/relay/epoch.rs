@@ -14,7 +14,7 @@ use async_trait::async_trait;
 use parking_lot::Mutex;
 use snapdex_link::{Claimant, Role, Server};
 use snapdex_mvcc::Incarnation;
-use snapdex_protocol::record::{Epoch, Floor, FolderId, Standing};
+use snapdex_protocol::record::{Epoch, Floor, FolderId, Standing, Succession};
 use snapdex_schema::ErrorKind;
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
@@ -28,7 +28,8 @@ use crate::folder::{Attachment, Folder};
 use crate::pg::shared_memory::RelaySharedCounters;
 use crate::pg::{wal, worker};
 use crate::settings;
-use crate::waiver::{Waiver, names_rival};
+use crate::succession::SuccessionFile;
+use crate::waiver::{Waiver, may_have_rival, word_needed};
 use crate::wal_record::WalRecord;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -42,12 +43,13 @@ const LAST_FLOOR_TIMEOUT: Duration = Duration::from_millis(500);
 enum LogRequest {
     Mark(oneshot::Sender<Floor>),
     Contains(Floor, oneshot::Sender<bool>),
-    Detach { is_only_primary: bool, reply: oneshot::Sender<io::Result<()>> },
+    Detach { is_only_primary: bool, reply: oneshot::Sender<snapdex_schema::Result<()>> },
 }
 
 /// This server, as the claimant's threads see it.
 pub struct PrimaryServer {
     folder: FolderId,
+    succession: SuccessionFile,
     floor: Arc<Mutex<Option<Floor>>>,
     last_incarnation: AtomicU64,
     requests: mpsc::Sender<LogRequest>,
@@ -78,6 +80,7 @@ impl EpochKeeper {
         let (sender, requests) = mpsc::channel();
         let server = Arc::new(PrimaryServer {
             folder: folder.id,
+            succession: SuccessionFile::open(folder.id),
             floor: log.floor.clone(),
             last_incarnation: log.wal_state.incarnation_start.incarnation.number().into(),
             requests: sender,
@@ -99,8 +102,11 @@ impl EpochKeeper {
         recovery_check: Option<&RecoveryCheck>,
     ) -> io::Result<Option<Epoch>> {
         let began = Instant::now();
-        let is_successor = log.wal_state.ownership == ClusterOwnership::Adopted
-            && (!log.wal_state.has_begun() || Promotion::pending().is_some());
+        let is_promoted = Promotion::pending().is_some();
+        let is_successor = match log.wal_state.ownership {
+            ClusterOwnership::Adopted => is_promoted || !log.wal_state.has_begun(),
+            _ => is_promoted && Waiver::read().is_none(),
+        };
         self.shared.must_depose_primary.store(is_successor, SeqCst);
         let epoch = loop {
             worker::handle_signals();
@@ -111,7 +117,8 @@ impl EpochKeeper {
                 Err(obstacle) => obstacle,
             };
             // Backends give up when they see an obstacle, unless they can connect.
-            let can_serve = !is_successor && can_serve_despite(obstacle, &log.wal_state);
+            let can_serve = (!is_successor || obstacle.needs_operator())
+                && can_serve_despite(obstacle, &log.wal_state);
             self.shared.set_obstacle((!can_serve).then_some(obstacle));
             if can_serve {
                 if obstacle != EpochObstacle::Claiming || began.elapsed() >= OPTIONAL_GRANT_TIMEOUT
@@ -171,8 +178,15 @@ impl EpochKeeper {
             self.serve(request, log)?;
         }
         let standing = self.claimant.standing();
+        let succession = &self.server.succession;
+        if let Some(epoch) = standing.epoch() {
+            succession.set(Succession::After(self.folder.id, epoch))?;
+        } else if succession.is_replaced_in(&self.claimant.discovery().map.get().record) {
+            succession.set(Succession::Replaced)?;
+        }
         let outcome = match standing {
             Standing::Holds(epoch) => Ok(epoch),
+            _ if succession.get() == Succession::Replaced => Err(EpochObstacle::Replaced),
             _ if self.server.lacks_port.load(SeqCst) => Err(EpochObstacle::NoPort),
             _ => Err(EpochObstacle::of(standing).expect("it does not hold the epoch")),
         };
@@ -213,25 +227,17 @@ impl EpochKeeper {
         Ok(())
     }
 
-    /// Gives the feed up. The caller then ends the relay. A server that the map has refused calls nobody
-    /// from now on. Any other goes on claiming, since only its grant ends the old primary's epoch.
-    fn detach(&mut self, is_only_primary: bool) -> io::Result<()> {
-        if EpochObstacle::of(self.claimant.standing()).is_some_and(EpochObstacle::needs_operator) {
-            start_over();
-            self.folder.update(|it| it.attachment = Attachment::Detached)?;
-            self.claimant.set_role(Role::Detached);
-        } else {
-            let has_rival =
-                names_rival(&self.claimant.discovery().saved.get(), &settings::address());
-            let Some(waiver) = Waiver::of_command(is_only_primary, has_rival) else {
-                return Err(io::Error::other(
-                    "this server cannot reach the search cluster's map, so another may be the \
-                     primary. Stop or fence every other one, and then add --only-primary",
-                ));
-            };
-            Waiver::save(Some(waiver))?;
-            start_over();
-        }
+    /// Gives the feed up. The caller then ends the relay. The server goes on claiming, since only its
+    /// grant ends the old primary's epoch.
+    fn detach(&mut self, is_only_primary: bool) -> snapdex_schema::Result<()> {
+        let map = self.claimant.discovery().saved.get();
+        let waiver = match self.shared.obstacle().filter(|it| it.needs_operator()) {
+            Some(refusal) => Waiver::after_refusal(refusal, is_only_primary)?,
+            None => Waiver::of_command(is_only_primary, may_have_rival(&map, &settings::address()))
+                .ok_or_else(|| word_needed("this one cannot reach the search cluster's map"))?,
+        };
+        Waiver::save(Some(waiver)).map_err(|it| ErrorKind::Unavailable.because(it.to_string()))?;
+        start_over();
         self.shared.set_incarnation(None);
         self.shared.set_epoch(None);
         self.shared.set_obstacle(None);
@@ -260,8 +266,11 @@ impl EpochKeeper {
 /// Whether backends can be served without the epoch, because no shard needs their changes. Each commit
 /// must still be confirmed, or be covered by a [`Waiver`].
 fn can_serve_despite(obstacle: EpochObstacle, feed: &WalReplayState) -> bool {
-    feed.ownership != ClusterOwnership::Adopted
-        || (obstacle == EpochObstacle::Claiming && feed.capturing.is_empty())
+    match obstacle {
+        EpochObstacle::Replaced => false,
+        EpochObstacle::Claiming if feed.capturing.is_empty() => true,
+        _ => feed.ownership != ClusterOwnership::Adopted,
+    }
 }
 
 /// Ends the feed. The relay exits when it reads this, and in the next one every index is stale.
@@ -299,9 +308,12 @@ impl Server for PrimaryServer {
         Incarnation::new(self.last_incarnation.load(SeqCst), 0)
     }
 
+    fn succession(&self) -> Succession {
+        self.succession.get()
+    }
+
     async fn detach(&self, is_only_primary: bool) -> snapdex_schema::Result<()> {
         let detached = self.ask(|reply| LogRequest::Detach { is_only_primary, reply }).await;
-        let detached = detached.unwrap_or_else(|| Err(io::Error::other("the relay has stopped")));
-        detached.map_err(|error| ErrorKind::Unavailable.because(error.to_string()))
+        detached.unwrap_or_else(|| Err(ErrorKind::Unavailable.because("the relay has stopped")))
     }
 }

@@ -14,7 +14,7 @@ use super::main_thread::MainThread;
 use super::wal_state::ClusterOwnership;
 use crate::epoch_obstacle::EpochObstacle;
 use crate::pg::DatabaseId;
-use crate::waiver::{Waiver, names_rival};
+use crate::waiver::{Waiver, may_have_rival};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 const WAIVER_INTERVAL: Duration = Duration::from_millis(200);
@@ -33,7 +33,7 @@ impl Relay {
     fn is_waived_by(&self, waiver: Option<Waiver>) -> bool {
         let address = &self.network.cluster().stores[0].address;
         waiver.is_some_and(|waiver| match waiver {
-            Waiver::WhileAlone => !names_rival(&self.claimant.discovery().saved.get(), address),
+            Waiver::WhileAlone => !may_have_rival(&self.claimant.discovery().saved.get(), address),
             Waiver::UntilRefused => self.claimant.standing() != Standing::NotEnrolled,
             Waiver::Apart => true,
         })
@@ -63,9 +63,11 @@ impl Relay {
         }
     }
 
-    /// The map does not know a server that has lost its folder, though nothing has replaced it.
+    /// The map does not know a server that has lost its folder, though nothing has replaced it, nor a
+    /// standby that was made in its primary's place.
     async fn is_holder_with_new_folder(&self) -> bool {
-        self.incarnation().epoch() == 0 && self.claimant.has_holders_address().await
+        let is_new = self.incarnation().epoch() == 0 || self.promotion.lock().is_some();
+        is_new && self.claimant.is_in_holders_place().await
     }
 
     /// Ends each waiver once the outage is over, since it says nothing of later failovers.

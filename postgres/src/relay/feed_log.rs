@@ -104,8 +104,7 @@ impl DurableFeedLog {
             .map_or(used, |it| it.checkpoint.wal_state.incarnation_start.incarnation.max(used));
         // The old checkpoint must not be found beside the new slot.
         checkpoint_file::invalidate()?;
-        let is_successor = folder.was_standby && folder.attachment != Attachment::Detached;
-        let ownership = match is_new {
+        let ownership = match is_new && !folder.was_standby {
             _ if is_successor => ClusterOwnership::Adopted,
             true => ClusterOwnership::New,
             false => ClusterOwnership::PossibleCopy,
@@ -123,7 +122,12 @@ impl DurableFeedLog {
             log.history.record_nonce(nonce, wal::end().0);
         }
         checkpoint_file::write(&log.begin_checkpoint()?)?;
-        folder.update(|it| it.was_standby = false)?;
+        folder.update(|it| {
+            // Its primary may live on, so it must ask the map even if it has never been enrolled.
+            if std::mem::take(&mut it.was_standby) && it.attachment == Attachment::Detached {
+                it.attachment = Attachment::Applied;
+            }
+        })?;
         Ok(log)
     }
 

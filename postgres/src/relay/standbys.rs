@@ -41,9 +41,11 @@ impl Relay {
         .await
     }
 
-    /// The addresses of the standbys that would get the epoch if they were promoted.
+    /// The addresses of the standbys that are enrolled, and not absent.
     pub(super) fn enrolled(&self) -> Vec<String> {
-        self.claimant.standbys().into_iter().map(|member| member.address).collect()
+        let map = self.claimant.discovery().map.get();
+        let seats = map.record.standbys.iter().filter(|it| it.may_claim()).flat_map(|it| &it.seats);
+        seats.map(|seat| seat.member.address.clone()).collect()
     }
 
     /// Waits briefly until the standbys that are running need nothing before `position`.
@@ -69,11 +71,12 @@ impl MainThread {
     }
 
     /// Names each standby that streams from this server or from an enrolled standby, and is not enrolled
-    /// itself. Its promotion would not depose this server, so searches could go on without its commits.
+    /// itself. Its promotion would not depose this server, so it would take no indexed write.
     pub fn unenrolled_standbys(&self) -> Vec<String> {
         let enrolled = self.relay.enrolled();
         let reports = self.standbys.live(Instant::now());
-        let reports: Vec<_> = reports.filter(|it| enrolled.contains(&it.address)).collect();
+        let reports: Vec<_> =
+            reports.filter(|it| it.is_enrolled && enrolled.contains(&it.address)).collect();
         let own =
             replication::streaming_standbys().into_iter().map(|StreamingStandby { pid, host }| {
                 let host = host.map_or("this machine".into(), |host| host.to_string());

@@ -29,7 +29,7 @@ impl FeedbackSender {
     }
 
     /// Sends a report if one is due. It does not wait.
-    pub fn send_if_due(&mut self, feed: impl FnOnce() -> Option<StandbyFeed>) {
+    pub fn send_if_due(&mut self, is_enrolled: bool, feed: impl FnOnce() -> Option<StandbyFeed>) {
         if let Some(sent) = self.sending.take_if(|it| it.is_finished()) {
             self.first_end = self.first_end.or(self.runtime.block_on(sent).ok().flatten().map(Lsn));
         }
@@ -38,6 +38,7 @@ impl FeedbackSender {
         }
         let feedback = StandbyFeedback {
             address: settings::address(),
+            is_enrolled,
             replayed: wal::recovery_end().unwrap_or_default().0,
             feed: feed(),
             upstream: replication::upstream_sender(),

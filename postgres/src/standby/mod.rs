@@ -20,7 +20,7 @@ use async_trait::async_trait;
 use parking_lot::Mutex;
 use snapdex_link::{Role, Server};
 use snapdex_mvcc::Incarnation;
-use snapdex_protocol::record::{Floor, FolderId, Standing};
+use snapdex_protocol::record::{Floor, FolderId, Standing, Succession};
 use snapdex_protocol::{Cluster, Router, essential};
 use snapdex_relay::standbys::StandbyFeed;
 use snapdex_schema::ErrorKind;
@@ -35,6 +35,7 @@ use crate::pg::{ReplicationSlot, replication, shared_memory, transaction, worker
 use crate::relay::feed_replay::FeedReplay;
 use crate::relay::promotion::Promotion;
 use crate::relay::recovery_check::RecoveryCheck;
+use crate::succession::SuccessionFile;
 use crate::waiver::Waiver;
 use crate::wal_record::WalRecord;
 use crate::{settings, spool};
@@ -76,7 +77,8 @@ fn serve() -> Result<(), Box<dyn Error>> {
 
     let mut folder = Folder::open(&cluster.stores[0].address)?;
     let shared = shared_memory::get().expect("the library was preloaded");
-    shared.must_depose_primary.store(folder.attachment != Attachment::Detached, SeqCst);
+    shared.must_depose_primary.store(true, SeqCst);
+    let succession = SuccessionFile::open(folder.id);
     let server = Arc::new(StandbyServer { folder: folder.id, floor: Mutex::new(None) });
     let member = membership::open(&cluster, runtime.clone(), None);
     let claimant = member.claimant.clone();
@@ -108,7 +110,13 @@ fn serve() -> Result<(), Box<dyn Error>> {
         // A follower that lacks a checkpoint will skip the WAL before the one that it gets.
         let may_skip = follower.feed().is_none();
         searches.follow(&mut follower)?;
-        feedback.send_if_due(|| follower.feed().map(|it| report(it, &mut searches)));
+        let is_enrolled = claimant.standing() == Standing::Standby { is_enrolled: true };
+        let record = &map.get().record;
+        if let Some(holder) = record.holder.as_ref().filter(|_| transaction::is_standby()) {
+            succession.set(Succession::After(holder.folder, record.epoch))?;
+        }
+        let is_ready = is_enrolled && folder.attachment == Attachment::Attached;
+        feedback.send_if_due(is_ready, || follower.feed().map(|it| report(it, &mut searches)));
         if follower.feed().is_some() && feedback.has_caught_up() {
             RecoveryCheck::waive(shared);
         }
@@ -132,15 +140,14 @@ fn serve() -> Result<(), Box<dyn Error>> {
         let floor = floor.or(ended_run.filter(|&(_, end)| end == reader.position()).map(|it| it.0));
         // It applies as soon as it shows a floor, and may be promoted before it hears the outcome.
         let floor = floor.filter(|_| !map.get().is_placeholder());
-        let attachment = match (claimant.standing(), folder.attachment) {
-            (Standing::Standby { is_enrolled: true }, _) => Attachment::Attached,
-            (_, Attachment::Detached) if floor.is_some() => Attachment::Applied,
-            (_, unchanged) => unchanged,
+        let attachment = match folder.attachment {
+            _ if is_enrolled => Attachment::Attached,
+            Attachment::Detached if floor.is_some() => Attachment::Applied,
+            unchanged => unchanged,
         };
         if history != folder.history || attachment != folder.attachment {
             folder.update(|it| (it.history, it.attachment) = (history, attachment))?;
         }
-        shared.must_depose_primary.store(attachment != Attachment::Detached, SeqCst);
         *server.floor.lock() = floor;
         streamed = replication::is_streaming().then(Instant::now).or(streamed);
         let applies = streamed.is_some_and(|at| at.elapsed() < STREAMING_GRACE);

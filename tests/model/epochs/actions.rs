@@ -19,8 +19,9 @@ pub struct Budget {
     /// Maps that a server saves without having asked for them.
     pub hints: u8,
     pub raises: u8,
-    /// The standby is enrolled or dropped.
+    /// The standby is enrolled or forgotten.
     pub enrolments: u8,
+    pub absences: u8,
     pub adoptions: u8,
     pub copies: u8,
     /// The copy takes the primary's address, and the primary lives on.
@@ -53,7 +54,8 @@ impl Budget {
             }
             Action::Restart { .. } => &mut self.losses,
             Action::Log(Request::RaiseFloor(_), _) => &mut self.raises,
-            Action::Log(Request::Enrol | Request::DropStandby, _) => &mut self.enrolments,
+            Action::Log(Request::Enrol | Request::ForgetStandby, _) => &mut self.enrolments,
+            Action::Log(Request::MarkAbsent, _) => &mut self.absences,
             Action::Log(Request::Adopt { .. }, _) => &mut self.adoptions,
             Action::Log(..)
             | Action::SaveReply(_)
@@ -69,7 +71,11 @@ impl Cluster {
         let mut requests = vec![
             Request::Enrol,
             Request::RaiseStandbysFloor,
-            Request::DropStandby,
+            Request::ForgetStandby,
+            Request::MarkAbsent,
+            Request::BeginReturn,
+            Request::EndReturn { by_holder: false },
+            Request::EndReturn { by_holder: true },
             Request::BringIntoForce,
             Request::AbandonAdoption,
         ];

@@ -1,12 +1,10 @@
 //! Holds the model's record to the product's, which is too costly to be in millions of states.
 
 use snapdex_protocol::Member;
-use snapdex_protocol::record::{self as product, EnrolledServer, Floor, FolderId, Seat};
+use snapdex_protocol::record::{self as product, EnrolledServer, Enrolment, Floor, FolderId, Seat};
 
 use super::record::{Address, Adoption, Epoch, Record, SERVERS, ServerLog};
 use super::voters::{members, subsets};
-
-const FOLDER: FolderId = FolderId(1);
 
 fn member(address: Address) -> Member {
     Member { name: "store".into(), address: address.to_string() }
@@ -19,14 +17,22 @@ fn floor(log: ServerLog) -> Option<Floor> {
 fn server(address: Address, log: ServerLog) -> EnrolledServer {
     EnrolledServer {
         seats: vec![Seat::unconfigured(member(address))],
-        folder: FOLDER,
-        floor: floor(log),
+        folder: FolderId(address as u64),
+        enrolment: floor(log).map_or(Enrolment::Pending, Enrolment::Complete),
     }
 }
 
 fn in_product(record: Record) -> product::DatabaseRecord {
     let holder = Address::from(record.holder);
-    let enrolled = |address| server(address, record.floors[address]);
+    let enrolled = |address| {
+        let present = server(address, record.floors[address]);
+        let enrolment = match present.floor() {
+            Some(floor) if record.absent >> address & 1 == 1 => Enrolment::Absent(floor),
+            Some(floor) if record.returning >> address & 1 == 1 => Enrolment::Returning(floor),
+            _ => present.enrolment,
+        };
+        EnrolledServer { enrolment, ..present }
+    };
     let adoption = |Adoption { address, accepts_loss, is_in_force }| product::Adoption {
         seats: enrolled(address.into()).seats,
         accepts_loss,
@@ -44,7 +50,7 @@ fn in_product(record: Record) -> product::DatabaseRecord {
     }
 }
 
-/// Each holder, with each set of standbys that have a floor or lack one, and with each adoption.
+/// Each holder, with each set of standbys at each stage of enrolment, and with each adoption.
 fn records() -> Vec<Record> {
     let mut adoptions = vec![None];
     for address in 0..SERVERS as u8 {
@@ -60,8 +66,21 @@ fn records() -> Vec<Record> {
             let floors = std::array::from_fn(|address| with_floor & 1 << address);
             for holder in members(with_floor).map(|address| address as u8) {
                 let epoch = Epoch { number: 1, nonce: 1 };
-                let record = |&adoption| Record { epoch, holder, enrolled, floors, adoption };
-                records.extend(adoptions.iter().map(record));
+                for away in subsets(with_floor & !(1 << holder)) {
+                    for absent in subsets(away) {
+                        let returning = away & !absent;
+                        let record = |&adoption| Record {
+                            epoch,
+                            holder,
+                            enrolled,
+                            absent,
+                            returning,
+                            floors,
+                            adoption,
+                        };
+                        records.extend(adoptions.iter().map(record));
+                    }
+                }
             }
         }
     }
@@ -73,14 +92,15 @@ fn the_models_record_has_the_products_witnesses_terms_and_grants() {
     for record in records() {
         let real = in_product(record);
         for address in 0..SERVERS {
-            let is_witness = real.servers_in(None).any(|seats| seats[0].member == member(address));
+            let is_witness =
+                real.witnesses_in(None).any(|seats| seats[0].member == member(address));
             assert_eq!(record.names() >> address & 1 == 1, is_witness, "{record:?}");
 
             let terms = record.terms(address);
-            let real_terms = real.terms(None, &member(address), FOLDER);
+            let real_terms = real.terms(None, &member(address), FolderId(address as u64));
             assert_eq!(
-                terms.map(|it| (floor(it.floor), it.is_holder)),
-                real_terms.as_ref().map(|it| (it.floor, it.is_holder)),
+                terms.map(|it| (floor(it.floor), it.is_enrolled)),
+                real_terms.as_ref().map(|it| (it.floor, it.is_enrolled)),
                 "{record:?} at {address}"
             );
             let Some((terms, real_terms)) = terms.zip(real_terms) else { continue };

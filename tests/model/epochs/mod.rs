@@ -31,6 +31,7 @@ use self::voters::{Entry, FIRST_ENTRY, NODES, NodeSet, Stage, Voter, members};
 const FRESH: &str = "no search confirms a deposed holder";
 const ONE_HOLDER: &str = "no two servers use an epoch of the same number";
 const ONE_PRIMARY: &str = "no deposed holder acknowledges a commit";
+const IN_TURN: &str = "no standby deposes a server that took over after its promotion";
 const NO_LOSS: &str = "nothing below a floor is lost silently";
 
 /// The conditions that a test may remove.
@@ -45,6 +46,10 @@ enum Safeguard {
     /// A standby gets its first floor only once the holder has saved a map that names it.
     FloorAfterSaving,
     AllSaveAdoption,
+    /// An absent standby claims only once the holder, or every voter, has saved a map that names it.
+    ReturnIsSaved,
+    /// A promoted standby succeeds only the last holder that it knew of as a standby.
+    SucceedsOnlyPredecessor,
     /// A voter that restarts waits for the rejoin rule.
     Rejoin,
     StandbysTestify,
@@ -78,6 +83,8 @@ struct Scope {
     nodes: NodeSet,
     /// Whether the standby is enrolled at first.
     has_standby: bool,
+    /// Whether the third server is an enrolled standby, and no copy.
+    has_second_standby: bool,
     budget: Budget,
     without: Option<Safeguard>,
 }
@@ -98,6 +105,7 @@ struct Cluster {
     /// By address, whether an operator has waived that.
     is_loss_accepted: [bool; SERVERS],
     has_lost_silently: bool,
+    has_late_successor: bool,
     has_used_witnesses: bool,
 }
 
@@ -105,7 +113,8 @@ impl Scope {
     /// The map's voters are each of `memberships` in turn.
     fn new(memberships: &[NodeSet], has_standby: bool, budget: Budget) -> Scope {
         let nodes = memberships.iter().fold(0, |all, voters| all | voters);
-        Scope { stages: Stage::plan(memberships), nodes, has_standby, budget, without: None }
+        let stages = Stage::plan(memberships);
+        Scope { stages, nodes, has_standby, has_second_standby: false, budget, without: None }
     }
 
     fn has(&self, safeguard: Safeguard) -> bool {
@@ -133,24 +142,28 @@ impl Model for Scope {
     fn init_states(&self) -> Vec<Cluster> {
         let standby = u8::from(self.has_standby);
         let epoch = Epoch { number: 1, nonce: 1 };
-        let enrolled = 1 << PRIMARY | standby << STANDBY;
-        let record = Record { epoch, enrolled, floors: [1, standby, 0], ..Record::default() };
+        let second = u8::from(self.has_second_standby);
+        let enrolled = 1 << PRIMARY | standby << STANDBY | second << COPY;
+        let record = Record { epoch, enrolled, floors: [1, standby, second], ..Record::default() };
         let first = Entry { past: 1 << FIRST_ENTRY, version: FIRST_ENTRY, stage: 0, record };
         let mut voters = [Voter::default(); NODES];
         members(self.stages[0].voters).for_each(|at| voters[at].log = FIRST_ENTRY);
         let server = Server { log: 1, map: FIRST_ENTRY, ..Server::default() };
         let primary = Server { phase: Phase::Holds(epoch), served: 1 << epoch.number, ..server };
+        let streaming = Server { phase: Phase::Streaming, ..server };
+        let third = if self.has_second_standby { streaming } else { Server::default() };
         vec![Cluster {
             entries: vec![Entry::default(), first],
             committed: first.past,
             voters,
-            servers: [primary, Server { phase: Phase::Streaming, ..server }, Server::default()],
+            servers: [primary, streaming, third],
             is_primary_displaced: false,
             nonces: 0,
             budget: self.budget,
             promised: [1; SERVERS],
             is_loss_accepted: [false; SERVERS],
             has_lost_silently: false,
+            has_late_successor: false,
             has_used_witnesses: false,
         }]
     }
@@ -186,7 +199,11 @@ impl Model for Scope {
             Property::always(ONE_PRIMARY, |scope, it: &Cluster| {
                 !it.deposed_holder_acknowledges(scope)
             }),
-            Property::always(NO_LOSS, |_, it: &Cluster| !it.has_lost_silently),
+            // A standby's loss is reported.
+            Property::always(NO_LOSS, |scope: &Scope, it: &Cluster| {
+                !it.has_lost_silently || scope.has_second_standby
+            }),
+            Property::always(IN_TURN, |_, it: &Cluster| !it.has_late_successor),
             Property::sometimes("a restarted primary serves", |scope, it: &Cluster| {
                 it.has_recovered(scope, PRIMARY)
             }),
@@ -198,11 +215,17 @@ impl Model for Scope {
                 |scope: &Scope, it: &Cluster| {
                     let stage = it.entry(it.best_log(scope.nodes)).stage;
                     usize::from(stage) + 1 == scope.stages.len()
-                        && it.budget.losses + it.budget.restarts == 0
+                        && it.budget.losses + it.budget.restarts + it.budget.absences == 0
                         && it.voters.iter().all(|voter| !voter.is_recovering)
                         && it.has_recovered(scope, STANDBY)
                 },
             ));
+        }
+        if self.has_second_standby {
+            properties
+                .push(Property::sometimes("both standbys serve in turn", |_, it: &Cluster| {
+                    it.servers.iter().all(|server| server.served != 0)
+                }));
         }
         if copies > 0 {
             properties.push(Property::sometimes("a copy serves", |scope, it: &Cluster| {

@@ -33,6 +33,10 @@ pub struct Record {
     pub holder: u8,
     /// The addresses of the holder and its standbys, one bit each.
     pub enrolled: u8,
+    /// The standbys that are no witnesses.
+    pub absent: u8,
+    /// Those that were absent, and are witnesses again, but may not claim yet.
+    pub returning: u8,
     /// By address. It is 0 for a standby that has no floor yet.
     pub floors: [ServerLog; SERVERS],
     pub adoption: Option<Adoption>,
@@ -43,7 +47,7 @@ pub struct Terms {
     pub succeeds: Epoch,
     /// It is 0 if a loss has been accepted.
     pub floor: ServerLog,
-    pub is_holder: bool,
+    pub is_enrolled: bool,
 }
 
 impl Record {
@@ -53,22 +57,32 @@ impl Record {
 
     /// The addresses of its witnesses, one bit each.
     pub fn names(&self) -> u8 {
-        self.enrolled | self.adoption.map_or(0, |it| 1 << it.address)
+        self.enrolled & !self.absent | self.adoption.map_or(0, |it| 1 << it.address)
     }
 
     pub fn terms(&self, address: Address) -> Option<Terms> {
-        let terms = |floor, is_holder| Terms { succeeds: self.epoch, floor, is_holder };
+        let terms = |floor, is_enrolled| Terms { succeeds: self.epoch, floor, is_enrolled };
         let holder = Address::from(self.holder);
         match self.adoption.filter(|it| it.is_in_force && Address::from(it.address) == address) {
             Some(Adoption { accepts_loss: true, .. }) => Some(terms(0, false)),
             Some(_) => Some(terms(self.floors[holder], false)),
             None if self.floors[address] == 0 => None,
-            None => Some(terms(self.floors[address], address == holder)),
+            None if (self.absent | self.returning) >> address & 1 == 1 => None,
+            None => Some(terms(self.floors[address], true)),
         }
     }
 
+    pub fn forget(&mut self, address: Address) {
+        for set in [&mut self.enrolled, &mut self.absent, &mut self.returning] {
+            *set &= !(1 << address);
+        }
+        self.floors[address] = 0;
+    }
+
     pub fn grant(&mut self, terms: Terms, address: Address, nonce: u8, floor: ServerLog) {
-        if !terms.is_holder {
+        if terms.is_enrolled {
+            self.forget(self.holder.into());
+        } else {
             *self = Record { epoch: self.epoch, ..Record::default() };
         }
         self.epoch = Epoch { number: self.epoch.number + 1, nonce };

@@ -14,6 +14,10 @@ pub struct Server {
     pub phase: Phase,
     /// The numbers of the epochs that it has served under, one bit each.
     pub served: u8,
+    /// The last holder that it knew of before its promotion, or itself once it has served.
+    pub predecessor: u8,
+    /// Whether another server has taken over since its promotion.
+    pub is_overtaken: bool,
 }
 
 /// What a process has in memory. A claim goes through these in order.
@@ -46,7 +50,13 @@ pub enum Request {
     Enrol,
     /// The standby catches up, and the holder raises its floor.
     RaiseStandbysFloor,
-    DropStandby,
+    ForgetStandby,
+    MarkAbsent,
+    BeginReturn,
+    /// The holder saves the map that names the standby, or else every voter does.
+    EndReturn {
+        by_holder: bool,
+    },
     Adopt {
         server: usize,
         accepts_loss: bool,
@@ -86,6 +96,12 @@ impl Cluster {
     pub fn ask_terms(&mut self, scope: &Scope, at: usize, log: EntryId) -> Option<()> {
         let entry = *self.entry(log);
         let terms = entry.record.terms(self.address(at)).filter(|_| self.is_reached(at))?;
+        if self.servers[at].phase == Phase::Streaming {
+            self.servers[at].predecessor = self.entry(self.servers[at].map).record.holder;
+        }
+        let expected = [self.servers[at].predecessor, self.address(at) as u8];
+        let is_in_turn = !terms.is_enrolled || expected.contains(&entry.record.holder);
+        (is_in_turn || !scope.has(Safeguard::SucceedsOnlyPredecessor)).then_some(())?;
         let server = &mut self.servers[at];
         let has_floor = contains(server.log, terms.floor) || !scope.has(Safeguard::CheckFloor);
         server.phase = Phase::HasTerms(terms, entry.version);
@@ -127,6 +143,7 @@ impl Cluster {
         };
         let primary = self.servers[PRIMARY];
         let is_streaming = holds(&primary) && self.servers[STANDBY].phase == Phase::Streaming;
+        let is_standby = record.is_enrolled(STANDBY) && Address::from(record.holder) != STANDBY;
         match request {
             Request::BeginTerm => _ = self.edit(round, |_| ()),
             Request::Claim(at) => self.claim(scope, at, round)?,
@@ -154,11 +171,22 @@ impl Cluster {
                 entry.record.floors[STANDBY] = primary.log;
                 self.append(round, entry, record.floors[STANDBY] == 0);
             }
-            Request::DropStandby if holds(&primary) && record.is_enrolled(STANDBY) => {
-                self.edit(round, |record| {
-                    record.enrolled &= !(1 << STANDBY);
-                    record.floors[STANDBY] = 0;
-                });
+            Request::ForgetStandby if is_standby => {
+                self.edit(round, |record| record.forget(STANDBY));
+            }
+            Request::MarkAbsent if is_standby && record.floors[STANDBY] != 0 => {
+                self.edit(round, |it| (it.absent, it.returning) = (1 << STANDBY, 0));
+            }
+            Request::BeginReturn if record.absent != 0 => {
+                self.edit(round, |it| (it.absent, it.returning) = (0, it.absent));
+            }
+            Request::EndReturn { by_holder } if record.returning != 0 => {
+                match by_holder {
+                    _ if !scope.has(Safeguard::ReturnIsSaved) => {}
+                    true => self.servers[self.answering(record.holder.into())].map = entry.version,
+                    false => self.save_on_every_voter(scope, round.log),
+                }
+                self.edit(round, |record| record.returning = 0);
             }
             Request::Adopt { server, accepts_loss } => {
                 let it = self.servers[server];
@@ -172,8 +200,7 @@ impl Cluster {
             Request::BringIntoForce => {
                 let adoption = record.adoption.filter(|it| !it.is_in_force)?;
                 if adoption.address != record.holder && scope.has(Safeguard::AllSaveAdoption) {
-                    let listed = self.stage(scope, round.log).listed;
-                    members(listed).for_each(|at| self.voters[at].saved = entry.version);
+                    self.save_on_every_voter(scope, round.log);
                 }
                 let in_force = Adoption { is_in_force: true, ..adoption };
                 self.edit(round, |record| record.adoption = Some(in_force));
@@ -185,6 +212,11 @@ impl Cluster {
             _ => return None,
         }
         Some(())
+    }
+
+    fn save_on_every_voter(&mut self, scope: &Scope, log: EntryId) {
+        let version = self.entry(log).version;
+        members(self.stage(scope, log).listed).for_each(|at| self.voters[at].saved = version);
     }
 
     /// Step 2. A claim is repeated until it is answered, so it may find its own grant.
@@ -199,6 +231,13 @@ impl Cluster {
         } else {
             let now = entry.record.terms(address).filter(|_| self.is_reached(at))?;
             (now == terms || !scope.has(Safeguard::CompareAndSwap)).then_some(())?;
+            if scope.has_second_standby && round.commits && address as u8 != entry.record.holder {
+                self.has_late_successor |=
+                    self.servers[at].is_overtaken && Address::from(entry.record.holder) != PRIMARY;
+                for server in &mut self.servers {
+                    server.is_overtaken = server.phase != Phase::Streaming;
+                }
+            }
             self.edit(round, |record| record.grant(now, address, nonce, log))
         };
         if let Some(map) = reply {
@@ -217,6 +256,7 @@ impl Cluster {
         let server = &mut self.servers[at];
         server.phase = Phase::Holds(epoch);
         server.served |= 1 << epoch.number;
+        server.predecessor = address as u8;
         self.has_lost_silently |=
             !contains(server.log, self.promised[address]) && !self.is_loss_accepted[address];
         self.rely_on(at);

@@ -1,7 +1,7 @@
 //! The scopes that are explored, a violation for each safeguard, and the limits of the fault model.
 
 use super::voters::NodeSet;
-use super::{Budget, FRESH, NO_LOSS, ONE_HOLDER, ONE_PRIMARY, Safeguard, Scope};
+use super::{Budget, FRESH, IN_TURN, NO_LOSS, ONE_HOLDER, ONE_PRIMARY, Safeguard, Scope};
 use crate::{breaks, holds};
 
 const ONE: &[NodeSet] = &[0b1];
@@ -21,7 +21,7 @@ fn failover(memberships: &[NodeSet], claims: u8) -> Scope {
     Scope::new(memberships, true, Budget { claims, losses: 1, ..Budget::default() })
 }
 
-/// The same, but the standby has yet to be enrolled, and may be dropped again.
+/// The same, but the standby has yet to be enrolled, and may be forgotten again.
 fn enrolment(memberships: &[NodeSet], claims: u8) -> Scope {
     let budget = Budget { claims, losses: 1, enrolments: 2, hints: 1, ..Budget::default() };
     Scope::new(memberships, false, budget)
@@ -37,6 +37,16 @@ fn adoption(memberships: &[NodeSet], claims: u8) -> Scope {
 fn displacement(memberships: &[NodeSet], claims: u8) -> Scope {
     let budget = Budget { claims, raises: 1, copies: 1, displacements: 1, ..Budget::default() };
     Scope::new(memberships, true, budget)
+}
+
+/// There are two standbys, and each may be promoted at any time.
+fn two_standbys(memberships: &[NodeSet], claims: u8) -> Scope {
+    Scope { has_second_standby: true, ..failover(memberships, claims) }.with(|it| it.hints = 1)
+}
+
+/// The standby may be marked as absent, and may return.
+fn absence(memberships: &[NodeSet], claims: u8) -> Scope {
+    failover(memberships, claims).with(|it| it.absences = 1)
 }
 
 impl Scope {
@@ -73,6 +83,23 @@ fn five_voters_follow_one_server() {
 }
 
 #[test]
+fn a_standby_stays_enrolled_through_a_failover() {
+    holds(two_standbys(ONE, 2));
+    holds(two_standbys(THREE, 2));
+    let retrying = || two_standbys(THREE, 3).with(|it| it.losses = 0);
+    holds(retrying());
+    breaks(retrying().without(Safeguard::SucceedsOnlyPredecessor), IN_TURN);
+}
+
+#[test]
+fn a_standby_stays_enrolled_through_an_absence() {
+    holds(absence(THREE, 2));
+    holds(absence(THREE, 1).with(|it| it.uncommitted = 1));
+    holds(absence(FIVE, 1).with(|it| it.hints = 1));
+    breaks(absence(THREE, 1).with(|it| it.hints = 1).without(Safeguard::ReturnIsSaved), FRESH);
+}
+
+#[test]
 fn an_adoption_outlasts_an_old_disk() {
     holds(adoption(THREE, 2));
 }
@@ -104,6 +131,7 @@ fn voters_that_shrink_to_one_follow_one_server() {
 #[ignore = "takes minutes"]
 fn wider_scopes_follow_one_server() {
     holds(failover(THREE, 2).with_crashes().with(|it| it.hints = 1));
+    holds(absence(THREE, 1).with_crashes().with(|it| it.hints = 1));
     holds(enrolment(ONE, 2).with_crashes());
     holds(enrolment(THREE, 2).with_crashes());
     holds(failover(FIVE, 2).with_crashes());
@@ -184,4 +212,6 @@ fn the_limits_of_the_fault_model_revive_a_deposed_server() {
     breaks(enrolment(THREE, 1).with(|it| (it.copies, it.displacements) = (1, 1)), FRESH);
     // The whole map goes back to before an adoption.
     breaks(adoption(ONE, 1), FRESH);
+    // It goes back to when the successor was absent.
+    breaks(absence(ONE, 1).with(|it| it.hints = 1), FRESH);
 }

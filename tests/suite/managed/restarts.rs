@@ -119,6 +119,22 @@ fn a_second_connector_that_was_down_does_not_take_over_for_a_restored_server() -
 }
 
 #[test]
+fn a_connector_that_returns_takes_over_from_its_dead_successor() -> Result<()> {
+    let (cluster, mut sql) = with_items(100)?;
+    let ports = Ports::reserve()?;
+    let second = start_second_connector(&cluster, &ports)?;
+    wait_until_enrolled(&cluster, ports.first())?;
+    cluster.kill(CONNECTOR)?;
+    sql.run(EDIT)?;
+    wait_until_exact(&cluster, &mut sql)?;
+
+    nix::sys::signal::kill(nix::unistd::Pid::from_raw(second.pid()?), nix::sys::signal::SIGKILL)?;
+    cluster.restart(CONNECTOR)?;
+    sql.run(EDIT)?;
+    wait_until_exact(&cluster, &mut sql)
+}
+
+#[test]
 fn a_second_connector_takes_over_from_one_that_dies_or_hangs() -> Result<()> {
     let (cluster, mut sql) = with_items(100)?;
     let ports = Ports::reserve()?;

@@ -65,7 +65,7 @@ pub(super) fn expect_only_count(cluster: &Cluster, rows: u64) -> Result<()> {
     })
 }
 
-fn wait_for_record(cluster: &Cluster, holder: &str, standbys: &[&str]) -> Result<()> {
+pub(super) fn wait_for_record(cluster: &Cluster, holder: &str, standbys: &[&str]) -> Result<()> {
     wait_for("the record", || {
         let record = &cluster.status()?["database"];
         ensure!(
@@ -89,8 +89,14 @@ pub(super) fn start_backup(
     copy.args(["--checkpoint=fast", "--no-sync", "--dbname", &cluster.connection_string()]);
     printed(copy.args(flags).arg("--pgdata").arg(dir.join("data")).output()?)?;
     fs::copy(primary.dir.join("store.conf"), dir.join("store.conf"))?;
+    start_twin(cluster, address, settings)
+}
+
+/// The same for a copy that has been made already.
+pub(super) fn start_twin(cluster: &mut Cluster, address: &str, settings: &str) -> Result<Sql> {
+    let primary = cluster.process("store-1")?.clone();
     // It would first sync its files one by one, which can take minutes on a busy disk.
-    let file = dir.join("data/postgresql.auto.conf");
+    let file = cluster.dir().join("twin-store-1/data/postgresql.auto.conf");
     fs::write(&file, format!("{}fsync = off\n{settings}\n", fs::read_to_string(&file)?))?;
     let store = format!("store-1={address}");
     let sql = cluster.start_twin("store-1", primary.flag("--nodes")?, &store)?;
@@ -123,9 +129,12 @@ fn a_promotion_deposes_a_primary_that_lives_on() -> Result<()> {
     old.run("INSERT INTO other VALUES (1)")?;
     assert_eq!(old.value("SELECT count(*) FROM items")?, "100");
 
-    // Once it is detached it takes writes, and still gives the cluster none of them.
-    printed(cluster.command(&["detach", &address(&cluster, "store-1")?])?)?;
-    old.run("DELETE FROM items WHERE id > 10")?;
+    // Nobody's word lets it write again.
+    let detach = ["detach", &address(&cluster, "store-1")?, "--only-primary"];
+    ensure!(printed(cluster.command(&detach)?).unwrap_err().to_string().contains("deposed"));
+    let start_over = "SET snapdex.only_primary = on; SELECT snapdex.start_over()";
+    assert_fails(old.run(start_over), "57014", "deposed");
+    assert_fails(old.run("DELETE FROM items WHERE id > 10"), "57014", "deposed");
     new.run("DELETE FROM items WHERE id = 41")?;
     expect_only_count(&cluster, 59)?;
     assert_eq!(new.checked_search("items", "{}")?["hits"]["total"]["value"], 59);
@@ -304,6 +313,9 @@ fn a_standby_that_is_not_enrolled_is_named_and_needs_adopting_after_its_promotio
     assert_eq!(standby.value(PROMOTE)?, "t");
     fs::hard_link(secret.with_file_name("secret"), secret)?;
     standby.run("SET snapdex.timeout = '100s'")?;
+    assert_fails(standby.run("DELETE FROM items WHERE id <= 40"), "57014", "not enrolled");
+    assert_fails(standby.run("SELECT snapdex.start_over()"), "57014", "snapdex.only_primary");
+    standby.run("SET snapdex.only_primary = on; SELECT snapdex.start_over()")?;
     standby.run("DELETE FROM items WHERE id <= 40")?;
     assert_ne!(cluster.http(0).get("/items/_count?timeout=1s")?.status, 200);
     printed(cluster.command(&["adopt", &own, "--accept-loss"])?)?;

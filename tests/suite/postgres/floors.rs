@@ -27,7 +27,7 @@ fn a_copy_that_lacks_a_change_of_the_catalogue_cannot_take_over() -> Result<()> 
             let change = serde_json::json!({"replace_after_seconds": seconds.next()});
             cluster.http(0).request("PUT", "/_placement", &change.to_string())?.ok()?;
             let holder = NodeDiscovery::known_map(&cluster.nodes()[0].dir).record.holder;
-            let floor = holder.and_then(|it| it.floor);
+            let floor = holder.and_then(|it| it.floor());
             ensure!(floor.is_some_and(|it| it.position > before), "it is below {statement}");
             Ok(())
         })?;

@@ -10,6 +10,7 @@ pub(crate) mod databases;
 mod definitions;
 mod dev;
 pub(crate) mod dumps;
+mod enrolment;
 mod failover;
 mod floors;
 mod health;

@@ -1,24 +1,25 @@
 //! Only one server acknowledges indexed commits, however the network is cut.
 
-use std::thread;
+use std::{fs, thread};
 
 use anyhow::{Context, Result, ensure};
 use snapdex_tests::promises::ProxyNetwork;
-use snapdex_tests::{Cluster, FaultShim, Sql, wait_for};
+use snapdex_tests::{Cluster, FaultShim, Sql, postgres_command, wait_for};
 
 use super::failover::{
-    address, expect_only_count, fill, promote, start_backup, twin_address, wait_for_standbys,
-    with_standbys,
+    address, expect_only_count, fill, promote, start_backup, start_twin, twin_address,
+    wait_for_standbys, with_standbys,
 };
 use super::{assert_fails, wait_until};
 use crate::command_line::printed;
+use crate::map_histories::{copy, restart};
 
-const NODES: [&str; 3] = ["node-1", "node-2", "node-3"];
+pub(super) const NODES: [&str; 3] = ["node-1", "node-2", "node-3"];
 /// Nothing listens here.
-const CLOSED_PORT: u16 = 1;
+pub(super) const CLOSED_PORT: u16 = 1;
 
 /// As [`with_standbys`], with the links between the servers and the nodes going through proxies.
-fn with_proxies(standbys: usize) -> Result<(Cluster, Sql, ProxyNetwork, FaultShim)> {
+pub(super) fn with_proxies(standbys: usize) -> Result<(Cluster, Sql, ProxyNetwork, FaultShim)> {
     let machines = FaultShim::new()?;
     let cluster = machines.host(Cluster::options().postgres().standbys(standbys)).start()?;
     let network = ProxyNetwork::between(cluster.processes(), &machines)?;
@@ -30,7 +31,7 @@ fn with_proxies(standbys: usize) -> Result<(Cluster, Sql, ProxyNetwork, FaultShi
     Ok((cluster, sql, network, machines))
 }
 
-fn cut(network: &ProxyNetwork, server: &str, nodes: &[&str]) {
+pub(super) fn cut(network: &ProxyNetwork, server: &str, nodes: &[&str]) {
     network.cut(nodes.iter().map(|&node| (server.into(), node.into())));
 }
 
@@ -140,19 +141,26 @@ fn a_commit_that_was_in_flight_at_a_failover_is_in_doubt() -> Result<()> {
     cluster.kill("store-1").and_then(|()| cluster.restart("store-1"))?;
     expect_only_count(&cluster, 100)?;
     let mut old = cluster.sql_on("store-1")?;
-    let mut writer = cluster.sql_on("store-1")?;
-    let commit = thread::spawn(move || writer.run("DELETE FROM items WHERE id = 100"));
+    // Our driver may notice the end of the connection before the fatal error, which libpq does not.
+    let mut writer = postgres_command("psql");
+    let login = format!("{} target_session_attrs=primary", cluster.connection_string());
+    writer.args([
+        "-X",
+        "--set=VERBOSITY=verbose",
+        &login,
+        "-c",
+        "DELETE FROM items WHERE id = 100",
+    ]);
+    let commit = thread::spawn(move || writer.output());
     let waiting = "FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
     wait_until(&mut old, &format!("SELECT count(*) = 1 {waiting}"))?;
 
     promote(&cluster, "store-2")?.run("DELETE FROM items WHERE id <= 40")?;
     old.run("ALTER SYSTEM RESET synchronous_standby_names")?;
     old.run("SELECT pg_reload_conf()")?;
-    // The error is fatal, and the driver may notice the end of the connection first.
-    let error = commit.join().expect("it does not panic").expect_err("it is not acknowledged");
-    if !error.downcast_ref().is_some_and(postgres::Error::is_closed) {
-        assert_fails::<()>(Err(error), "08007", "");
-    }
+    let output = commit.join().expect("it does not panic")?;
+    let is_in_doubt = String::from_utf8_lossy(&output.stderr).contains("FATAL:  08007");
+    assert!(is_in_doubt && output.stdout.is_empty(), "{output:?}");
     assert_eq!(old.value("SELECT count(*) FROM items")?, "99");
     Ok(())
 }
@@ -227,4 +235,44 @@ fn an_operators_word_does_not_outlast_the_maps_refusal() -> Result<()> {
     assert_fails::<()>(Err(refusal), "57014", "adopt");
     assert!(old.run("UPDATE items SET price = 0").is_err());
     Ok(())
+}
+
+#[test]
+fn a_promoted_standby_that_was_never_enrolled_takes_no_write() -> Result<()> {
+    let (cluster, mut old) = with_standbys(1)?;
+    old.run("BEGIN; DELETE FROM items WHERE id = 98; PREPARE TRANSACTION 'early'")?;
+    ["store-2"].iter().chain(&NODES).try_for_each(|name| cluster.kill(name))?;
+    cluster.wipe("store-2").and_then(|()| cluster.restart("store-2"))?;
+    let mut new = promote(&cluster, "store-2")?;
+    wait_until(&mut new, "SELECT count(*) = 1 FROM pg_replication_slots WHERE active")?;
+    let statements = [
+        "DELETE FROM items WHERE id = 1",
+        "COMMIT PREPARED 'early'",
+        "SELECT snapdex.start_over()",
+    ];
+    new.run("SET snapdex.timeout = '1s'")?;
+    statements.iter().for_each(|it| assert_fails(new.run(it), "57014", ""));
+
+    NODES.iter().try_for_each(|node| cluster.restart(node))?;
+    new.run("SET snapdex.timeout = '100s'")?;
+    statements.iter().for_each(|it| assert_fails(new.run(it), "57014", ""));
+    expect_only_count(&cluster, 100)
+}
+
+#[test]
+fn a_server_that_has_lost_its_folder_takes_no_write_while_another_answers_at_its_address()
+-> Result<()> {
+    let (mut cluster, _) = with_standbys(0)?;
+    let store = cluster.process("store-1")?.clone();
+    let twin = cluster.dir().join("twin-store-1");
+    restart(&cluster, &["store-1"], |_| copy(&store.dir, &twin))?;
+    // This file names the original's shared memory.
+    _ = fs::remove_file(twin.join("data/postmaster.pid"));
+    fs::remove_dir_all(twin.join("data/snapdex"))?;
+    let listen = format!("snapdex.listen = '{}'", twin_address(&cluster)?);
+    let shared_address = address(&cluster, "store-1")?;
+    let mut displaced = start_twin(&mut cluster, &shared_address, &listen)?;
+    displaced.run("SET snapdex.timeout = '100s'")?;
+    assert_fails(displaced.run("DELETE FROM items"), "57014", "not enrolled");
+    expect_only_count(&cluster, 100)
 }

@@ -55,7 +55,8 @@ fn a_standby_refuses_until_it_is_promoted_and_the_index_is_built_again() -> Resu
 }
 
 #[test]
-fn a_promoted_standby_that_lacks_its_primarys_address_takes_writes() -> Result<()> {
+fn a_promoted_standby_that_lacks_its_primarys_address_takes_writes_on_an_operators_word()
+-> Result<()> {
     let (cluster, mut sql) = with_items(10)?;
     create_index(&mut sql)?;
     // No machine has this address, which is reserved for documentation.
@@ -64,6 +65,8 @@ fn a_promoted_standby_that_lacks_its_primarys_address_takes_writes() -> Result<(
 
     let mut sql = cluster.sql()?;
     assert_eq!(sql.value("SELECT pg_promote()")?, "t");
+    assert_fails(sql.run("SET LOCAL snapdex.timeout = '1s'; DELETE FROM items"), "57014", "");
+    sql.run("SET snapdex.only_primary = on; SELECT snapdex.start_over()")?;
     sql.run("DELETE FROM items WHERE id IN (2, 3)")?;
     assert_fails(sql.search("items", "{}"), "57014", "rebuild_index");
     assert_fails(sql.run("SELECT snapdex.rebuild_index('items')"), "57014", "snapdex.listen");

@@ -47,12 +47,13 @@ pub fn describe(map: &ClusterMap) -> DatabaseStatus {
     let addresses = |server: &EnrolledServer| {
         server.seats.iter().map(|seat| seat.member.address.clone()).collect::<Vec<_>>()
     };
-    let standbys = map.record.standbys.iter().filter(|standby| standby.floor.is_some());
+    let enrolled = map.record.standbys.iter().filter(|standby| standby.floor().is_some());
     DatabaseStatus {
         epoch: map.record.epoch.number,
         holder: map.record.holder.iter().flat_map(addresses).collect(),
         has_lost_commits: map.record.has_lost_commits,
-        standbys: standbys.flat_map(addresses).collect(),
+        standbys: enrolled.clone().filter(|it| it.may_claim()).flat_map(addresses).collect(),
+        absent_standbys: enrolled.filter(|it| !it.may_claim()).flat_map(addresses).collect(),
     }
 }
 
@@ -87,8 +88,7 @@ pub async fn epoch_problem(
             (None, standbys) if standbys.is_empty() => return None,
             (None, standbys) => format!(
                 "The database that the cluster follows does not answer. Start it, or promote an \
-                 enrolled standby: {}. If one has been promoted and detached, run `snapdex adopt` \
-                 with its address.",
+                 enrolled standby: {}.",
                 standbys.join(", ")
             ),
         },
@@ -104,7 +104,7 @@ pub async fn waiting_claim(
     map: &ClusterMap,
     stranded: &StrandedServers,
 ) -> Option<ClusterProblem> {
-    let enrolled = map.record.standbys.iter().filter(|standby| standby.floor.is_some());
+    let enrolled = map.record.standbys.iter().filter(|standby| standby.is_witness());
     let seats = enrolled.flat_map(|standby| &standby.seats);
     let standings = join_all(seats.clone().map(|seat| standing_at(network, map, seat))).await;
     // One that no node can call tells them itself that it has been refused.

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use snapdex_schema::Result;
 
 pub use crate::map::record::{
-    Adoption, DatabaseRecord, EnrolledServer, Epoch, Floor, FolderId, Seat, Terms,
+    Adoption, DatabaseRecord, EnrolledServer, Enrolment, Epoch, Floor, FolderId, Seat, Terms,
 };
 use crate::map::{BootId, ClusterMap, MapId};
 use crate::to_node::NotLeader;
@@ -113,6 +113,34 @@ pub struct AskTerms {
     pub process: Process,
     /// Its folder.
     pub folder: FolderId,
+    /// Which holder it may succeed, unless it is adopted.
+    pub succession: Succession,
+}
+
+/// Which holder an enrolled server may succeed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Succession {
+    /// Whichever the map has. That is for servers which share one log.
+    #[default]
+    Any,
+    /// Only itself, or the one with this folder, which held this epoch. A standby that was promoted
+    /// before some other took over has been passed over, and lacks all that the other has committed.
+    After(FolderId, Epoch),
+    /// None, since it has heard that it was replaced. A map that says otherwise has gone back.
+    Replaced,
+}
+
+impl AskTerms {
+    /// Whether it is this server's turn to succeed the holder of `record`.
+    pub fn is_in_turn(&self, record: &DatabaseRecord) -> bool {
+        match self.succession {
+            Succession::Any => true,
+            Succession::After(folder, _) => {
+                record.holder.iter().any(|it| [folder, self.folder].contains(&it.folder))
+            }
+            Succession::Replaced => false,
+        }
+    }
 }
 
 /// Asks for the next epoch. It is granted if the terms still hold, and then the reply's epoch has
@@ -149,8 +177,10 @@ pub struct RaiseFloors {
 pub enum ChangeEnrolment {
     /// The holder of this epoch enrols a standby, in place of any at the same address.
     AddStandby(Epoch, Process, FolderId),
-    /// It drops one.
-    DropStandby(Epoch, Member),
+    /// It has long heard nothing from one.
+    MarkAbsent(Epoch, Member),
+    /// An operator drops the standby at this address.
+    Forget(String),
     /// A store of the holder is at a new address, and was configured with these other stores.
     Move(Process, Vec<Member>),
 }

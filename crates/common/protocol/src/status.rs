@@ -97,6 +97,8 @@ pub struct DatabaseStatus {
     pub has_lost_commits: bool,
     /// The addresses of the standbys that get the next epoch if they are promoted.
     pub standbys: Vec<String>,
+    /// Those of the standbys that have long been silent. They get it only if every voter is up.
+    pub absent_standbys: Vec<String>,
 }
 
 /// The health of the cluster or of a shard.

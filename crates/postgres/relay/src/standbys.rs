@@ -28,6 +28,8 @@ requests! {
 pub struct StandbyFeedback {
     /// Its address in the cluster.
     pub address: String,
+    /// Whether it has saved that it is enrolled. The map may have an earlier folder at its address.
+    pub is_enrolled: bool,
     /// How far it has replayed the WAL.
     pub replayed: u64,
     /// Its part in the feed, if it follows that.
@@ -128,9 +130,11 @@ impl Standbys {
         let status = |address: &String| {
             let report = self.reports.get(address);
             let feed = report.and_then(|report| report.feedback.feed.as_ref());
+            let is_enrolled =
+                enrolled.contains(address) && report.is_some_and(|it| it.feedback.is_enrolled);
             let obstacle = match feed {
                 _ if report.is_none_or(|it| now - it.at >= SILENCE) => Some("it is silent"),
-                _ if !enrolled.contains(address) => Some("it is not enrolled"),
+                _ if !is_enrolled => Some("it is not enrolled"),
                 None => Some("its WAL does not yet show that it follows this primary"),
                 Some(feed) if feed.cursor.position < horizon.position() => {
                     Some("it is so far behind that cleanup has removed rows which it has")
@@ -179,8 +183,13 @@ mod tests {
 
         let cursor = FeedCursor::default().at(Position(5));
         let feed = Some(StandbyFeed { cursor, needs: Horizon::new(Position(5), []) });
-        let stuck =
-            StandbyFeedback { address: "s".into(), replayed: 100, feed, ..Default::default() };
+        let stuck = StandbyFeedback {
+            address: "s".into(),
+            is_enrolled: true,
+            replayed: 100,
+            feed,
+            ..Default::default()
+        };
         for second in 0..2 * MAX_LAG.as_secs() {
             let now = began + Duration::from_secs(second);
             standbys.record(stuck.clone(), 150, now);

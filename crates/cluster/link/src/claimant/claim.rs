@@ -17,7 +17,7 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use snapdex_protocol::record::{
-    Adopt, AskTerms, ClaimEpoch, Epoch, RaiseFloors, ReportStranded, Standing, Testify,
+    Adopt, ClaimEpoch, Epoch, RaiseFloors, ReportStranded, Standing, Testify,
 };
 use snapdex_protocol::{Cluster, Member, Network};
 use snapdex_schema::{ErrorKind, Result};
@@ -44,7 +44,7 @@ impl Claimant {
         let epoch = (*self.0.grant.lock())?;
         let map = self.0.discovery.map.get();
         let holder = map.record.holder_in(self.cluster().identity.id())?;
-        let floor = holder.floor.filter(|_| map.record.epoch == epoch)?;
+        let floor = holder.floor().filter(|_| map.record.epoch == epoch)?;
         if !holder.has(&self.0.process.member) || !until_known(|| server.contains(floor)).await {
             return None;
         }
@@ -84,7 +84,7 @@ impl Claimant {
     async fn try_to_claim(&self, tenure: Tenure, server: &dyn Server) -> Result<Epoch, Standing> {
         let nodes = &self.0.nodes;
         let folder = until_known(|| server.folder()).await;
-        let claimant = AskTerms { process: self.0.process.clone(), folder };
+        let claimant = self.ask_terms(server, folder);
         let held = nodes.map.get().id();
         let (terms, map) = nodes.call_map_by_any_route(&claimant).await?;
         nodes.map.offer_confirmed(&map, held, &nodes.network);
@@ -100,7 +100,7 @@ impl Claimant {
         self.stand(tenure, Standing::Claiming);
         self.witness(&map).await;
 
-        let has_lost_commits = match map.record.holder.as_ref().and_then(|holder| holder.floor) {
+        let has_lost_commits = match map.record.holder.as_ref().and_then(|holder| holder.floor()) {
             Some(floor) if terms.floor != Some(floor) => {
                 !until_known(|| server.contains(floor)).await
             }

@@ -1,5 +1,5 @@
-//! What the holder of the epoch does in the background: it raises the floors, and enrols and drops
-//! standbys. No commit and no search waits for any of it.
+//! What the holder of the epoch does in the background: it raises the floors, enrols standbys and
+//! reports their absence. No commit and no search waits for any of it.
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -7,7 +7,7 @@ use std::time::Duration;
 use snapdex_protocol::Member;
 use snapdex_protocol::map::ClusterMap;
 use snapdex_protocol::record::{
-    ApplyForEnrolment, AskTerms, ChangeEnrolment, Epoch, Floor, FolderId, RaiseFloors, Standing,
+    ApplyForEnrolment, ChangeEnrolment, Epoch, Floor, FolderId, RaiseFloors, Standing,
 };
 use snapdex_schema::{ErrorKind, Result};
 use tokio::time::{Instant, sleep, timeout};
@@ -54,7 +54,7 @@ impl Claimant {
     /// Whether the log has the floor that the map has now. Most of the stores may have been rolled back
     /// while another kept the grant.
     async fn has_floor(&self, server: &dyn Server, epoch: Epoch, folder: FolderId) -> bool {
-        let ask = AskTerms { process: self.0.process.clone(), folder };
+        let ask = self.ask_terms(server, folder);
         let (terms, map) = loop {
             match self.0.nodes.call_map(&ask).await {
                 Ok(answer) => break answer,
@@ -107,7 +107,7 @@ impl Claimant {
     fn own_floors(&self, folder: FolderId, floor: Floor) -> Vec<(Member, FolderId, Floor)> {
         let map = self.0.discovery.map.get();
         let sharing =
-            map.record.standbys.iter().filter(|it| it.folder == folder && it.floor.is_some());
+            map.record.standbys.iter().filter(|it| it.folder == folder && it.floor().is_some());
         let members = sharing.flat_map(|it| &it.seats).map(|seat| &seat.member);
         members.chain([&self.0.process.member]).map(|it| (it.clone(), folder, floor)).collect()
     }
@@ -136,14 +136,14 @@ impl Claimant {
         }
     }
 
-    /// Enrols the standbys that apply, and drops those that are silent. It never returns.
+    /// Enrols the standbys that apply, and has those that are silent marked as absent. It never returns.
     async fn keep_standbys(&self, epoch: Epoch) {
-        let start = Instant::now();
         self.0.applications.lock().clear();
+        let mut witnesses = HashMap::new();
         let mut refusals = HashMap::new();
         loop {
             sleep(ENROLMENT_INTERVAL).await;
-            for (address, change) in self.enrolment_changes(epoch, start) {
+            for (address, change) in self.enrolment_changes(epoch, &mut witnesses) {
                 match self.0.nodes.call_map(&change).await {
                     Ok(map) => _ = self.0.discovery.map.offer_hint(map),
                     Err(error) if refusals.get(&address) == Some(&error) => {}
@@ -156,24 +156,34 @@ impl Claimant {
         }
     }
 
-    fn enrolment_changes(&self, epoch: Epoch, start: Instant) -> Vec<(String, ChangeEnrolment)> {
+    /// `witnesses` says since when each standby has been one, by address.
+    fn enrolment_changes(
+        &self,
+        epoch: Epoch,
+        witnesses: &mut HashMap<String, Instant>,
+    ) -> Vec<(String, ChangeEnrolment)> {
         let map = self.0.discovery.map.get();
-        let standbys = &map.record.standbys;
         let limit =
             Duration::from_secs(map.settings.replace_after_seconds).max(APPLICATION_TIMEOUT);
         let mut applications = self.0.applications.lock();
-        let is_silent = |member: &&Member| {
-            applications.get(&member.address).map_or(start, |&(_, at)| at).elapsed() >= limit
-        };
-        let members = standbys.iter().flat_map(|standby| &standby.seats).map(|seat| &seat.member);
-        let drop =
-            |it: &Member| (it.address.clone(), ChangeEnrolment::DropStandby(epoch, it.clone()));
-        let mut changes: Vec<_> = members.filter(is_silent).map(drop).collect();
+        let standbys = map.record.standbys.iter().filter(|it| it.is_witness());
+        witnesses.retain(|address, _| standbys.clone().any(|it| it.is_at(address)));
+        let mut changes = Vec::new();
+        for member in standbys.flat_map(|standby| &standby.seats).map(|seat| &seat.member) {
+            let since = *witnesses.entry(member.address.clone()).or_insert_with(Instant::now);
+            let heard = applications.get(&member.address).map_or(since, |&(_, at)| at.max(since));
+            if heard.elapsed() >= limit {
+                let change = ChangeEnrolment::MarkAbsent(epoch, member.clone());
+                changes.push((member.address.clone(), change));
+            }
+        }
 
         applications.retain(|_, (_, at)| at.elapsed() < limit);
         for (address, (ApplyForEnrolment { process, folder, .. }, at)) in &*applications {
-            let is_enrolled =
-                standbys.iter().any(|it| it.has(&process.member) && it.folder == *folder);
+            let is_enrolled = map
+                .record
+                .standby(&process.member, *folder)
+                .is_some_and(|it| it.may_claim() || it.floor().is_none());
             if !is_enrolled && at.elapsed() < APPLICATION_TIMEOUT {
                 let add = ChangeEnrolment::AddStandby(epoch, process.clone(), *folder);
                 changes.push((address.clone(), add));

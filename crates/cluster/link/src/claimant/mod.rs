@@ -5,7 +5,7 @@
 //!
 //! ```text
 //!   Primary    claim.rs     asks for the terms, checks its floor, logs a nonce, claims the epoch
-//!              holder.rs    raises the floors, and enrols and drops standbys
+//!              holder.rs    raises the floors, and enrols standbys
 //!   Standby    peers.rs     applies to the holder
 //!   Follower   peers.rs     keeps the grant, so that an election need not wait for the map
 //! ```
@@ -15,6 +15,7 @@ mod holder;
 mod peers;
 
 use std::collections::HashMap;
+use std::future::ready;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -27,18 +28,19 @@ use snapdex_mvcc::Incarnation;
 use snapdex_protocol::discovery::{NodeDiscovery, SaveMap};
 use snapdex_protocol::map::{BootId, ClusterMap};
 use snapdex_protocol::record::{
-    ApplyForEnrolment, Detach, DetachOnlyPrimary, Epoch, Floor, FolderId, JoinCluster, Process,
-    ShareGrant, Standing, Testify, Testimony,
+    ApplyForEnrolment, AskTerms, CallServer, Detach, DetachOnlyPrimary, Epoch, Floor, FolderId,
+    JoinCluster, Process, ShareGrant, Standing, Succession, Testify, Testimony,
 };
 use snapdex_protocol::{Cluster, ClusterId, Member, Router};
 use snapdex_schema::{ErrorKind, Result};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::epoch_confirmation::ask_voters;
 use crate::node_client::NodeClient;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
+const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// What the claimant needs to know of a database's log. `None` means that this process cannot say just
 /// now, and it is asked again.
@@ -58,6 +60,11 @@ pub trait Server: Send + Sync + 'static {
 
     /// The last incarnation that the database has begun. The next epoch comes after it.
     fn last_incarnation(&self) -> Incarnation;
+
+    /// Which holder this server may succeed.
+    fn succession(&self) -> Succession {
+        Succession::Any
+    }
 
     /// Marks the indexes as stale, so that their tables can be written without the epoch. The operator
     /// may have said that every other primary is fenced.
@@ -94,6 +101,8 @@ struct SharedClaimant {
     grant: Mutex<Option<Epoch>>,
     /// The epoch for which this process has checked the map's present floor, in this tenure.
     checked: watch::Sender<Option<Epoch>>,
+    /// The last epoch at whose holder's address the nodes have reached this process.
+    reached_in: Mutex<Option<Epoch>>,
     /// The highest epoch that a shard is known to have heard from.
     highest_in_shards: AtomicU64,
     /// The standbys that have applied, by address, and when each last did.
@@ -121,6 +130,7 @@ impl Claimant {
             standing: watch::Sender::new(Standing::Idle),
             grant: Mutex::new(kept),
             checked: watch::Sender::default(),
+            reached_in: Mutex::default(),
             highest_in_shards: AtomicU64::new(0),
             applications: Mutex::default(),
         }))
@@ -209,11 +219,8 @@ impl Claimant {
         self.standing().advice(&self.0.process.member.address)
     }
 
-    /// The standbys that would get the epoch if they were promoted.
-    pub fn standbys(&self) -> Vec<Member> {
-        let map = self.0.discovery.map.get();
-        let enrolled = map.record.standbys.iter().filter(|standby| standby.floor.is_some());
-        enrolled.flat_map(|standby| &standby.seats).map(|seat| seat.member.clone()).collect()
+    fn ask_terms(&self, server: &dyn Server, folder: FolderId) -> AskTerms {
+        AskTerms { process: self.0.process.clone(), folder, succession: server.succession() }
     }
 
     /// Whether the map still had this server as its holder when this was called, although the server
@@ -227,17 +234,32 @@ impl Claimant {
             && ask_voters(map.record.epoch, &self.0.nodes, None).await.1
     }
 
-    /// Whether the map's holder had this server's address when this was called. It waits while the
-    /// voters cannot say.
-    pub async fn has_holders_address(&self) -> bool {
-        let map = self.0.discovery.map.get();
+    /// Whether this process had taken the place of the map's holder when this was called: the nodes reach
+    /// it at that server's address. It waits while the voters cannot say.
+    pub async fn is_in_holders_place(&self) -> bool {
+        let copy = &self.0.discovery.map;
+        _ = timeout(CALL_TIMEOUT, copy.wait_for(|map, _| !map.is_placeholder())).await;
+        let map = copy.get();
+        let epoch = map.record.epoch;
         let holder = map.record.holder_in(self.cluster().identity.id());
-        let address = &self.0.process.member.address;
-        let is_there = holder
-            .into_iter()
-            .flat_map(|holder| &holder.seats)
-            .any(|seat| seat.member.address == *address);
-        is_there && ask_voters(map.record.epoch, &self.0.nodes, None).await.1
+        let mut seats = holder.into_iter().flat_map(|holder| &holder.seats);
+        let Some(seat) = seats.find(|it| it.member.address == self.0.process.member.address) else {
+            return false;
+        };
+        if *self.0.reached_in.lock() != Some(epoch) {
+            let request = &CallServer(seat.clone());
+            let ask = |&voter| timeout(CALL_TIMEOUT, self.0.discovery.network.call(voter, request));
+            let answers: FuturesUnordered<_> = map.map_voters.iter().map(ask).collect();
+            let reached = answers.filter(|answer| {
+                ready(matches!(answer, Ok(Ok(Some(it))) if it.process == self.0.process))
+            });
+            let majority = map.map_voters.len() / 2 + 1;
+            if reached.take(majority).count().await < majority {
+                return false;
+            }
+            *self.0.reached_in.lock() = Some(epoch);
+        }
+        ask_voters(epoch, &self.0.nodes, None).await.1
     }
 
     /// The epoch under which this process may supply fresh snapshots and the feed.

@@ -43,9 +43,8 @@ impl Claimant {
         loop {
             let map = self.0.discovery.map.get();
             let folder = server.folder().await;
-            let mut enrolled = map.record.standbys.iter().filter(|it| it.floor.is_some());
-            let is_enrolled =
-                enrolled.any(|it| it.has(&process.member) && Some(it.folder) == folder);
+            let enrolled = folder.and_then(|folder| map.record.standby(&process.member, folder));
+            let is_enrolled = enrolled.is_some_and(|it| it.may_claim());
             self.stand(tenure, Standing::Standby { is_enrolled });
             if let Some((folder, floor)) = folder.zip(server.floor().await) {
                 let application = ApplyForEnrolment { process: process.clone(), folder, floor };
@@ -83,7 +82,7 @@ impl Claimant {
         loop {
             let map = self.0.discovery.map.get();
             let id = self.cluster().identity.id();
-            let is_seated = map.record.servers_in(id).flatten().any(|seat| seat.member == *me);
+            let is_seated = map.record.witnesses_in(id).flatten().any(|seat| seat.member == *me);
             let is_one_of_several = map.record.holder_in(id).is_some_and(|it| it.seats.len() > 1);
             if !is_seated && is_one_of_several && self.cluster().stores.len() > 1 {
                 let change = ChangeEnrolment::Move(self.0.process.clone(), self.told_peers().await);

@@ -12,7 +12,9 @@ use snapdex_mvcc::{
 use snapdex_protocol::discovery::NodeDiscovery;
 use snapdex_protocol::maintenance::CleanupProgress;
 use snapdex_protocol::map::{ClusterMap, IndexRouting};
-use snapdex_protocol::record::{DatabaseRecord, EnrolledServer, Epoch, Floor, FolderId, Seat};
+use snapdex_protocol::record::{
+    DatabaseRecord, EnrolledServer, Enrolment, Epoch, Floor, FolderId, Seat,
+};
 use snapdex_protocol::status::{PinStatus, StoreReport};
 use snapdex_protocol::to_database::{
     DatabaseError, HorizonLease, LeaseReply, PinSnapshot, SearchSnapshot, SpendFirstScrollId,
@@ -282,7 +284,11 @@ fn store() -> Member {
 /// The record in which the test's database holds [`EPOCH`].
 pub fn record() -> DatabaseRecord {
     let seats = vec![Seat { member: store(), moved_from: None }];
-    let holder = EnrolledServer { seats, folder: FolderId(1), floor: Some(Floor::default()) };
+    let holder = EnrolledServer {
+        seats,
+        folder: FolderId(1),
+        enrolment: Enrolment::Complete(Floor::default()),
+    };
     DatabaseRecord { epoch: EPOCH, holder: Some(holder), ..DatabaseRecord::default() }
 }
 

@@ -6,9 +6,11 @@ use std::time::Duration;
 use axum::extract::State;
 use serde::Deserialize;
 use serde_json::json;
-use snapdex_protocol::record::{Adopt, Detach, DetachOnlyPrimary, Epoch, testimony_at};
+use snapdex_protocol::record::{
+    Adopt, ChangeEnrolment, Detach, DetachOnlyPrimary, Epoch, testimony_at,
+};
 use snapdex_protocol::{Cluster, Network};
-use snapdex_schema::{ErrorKind, Result};
+use snapdex_schema::{Error, ErrorKind, Result};
 use tokio::time::timeout;
 
 use super::request::{HandlerResult, HttpRequest};
@@ -42,10 +44,20 @@ pub async fn adopt(State(node): State<Arc<Node>>, call: HttpRequest) -> HandlerR
 
 pub async fn adopt_server(node: &Node, address: String, accepts_loss: bool) -> Result<Epoch> {
     let adopt = Adopt { address, accepts_loss, asked_by: None };
-    timeout(TIMEOUT, call_leader(&node.discovery, &adopt)).await.map_err(|_| {
-        ErrorKind::Unavailable
-            .because("the cluster's map has no leader; `snapdex status` says what it waits for")
-    })?
+    timeout(TIMEOUT, call_leader(&node.discovery, &adopt)).await.map_err(|_| leaderless())?
+}
+
+pub async fn forget(State(node): State<Arc<Node>>, call: HttpRequest) -> HandlerResult {
+    let ServerBody { address, .. } = read_body(&call)?;
+    let forget = ChangeEnrolment::Forget(address.clone());
+    let forgetting = timeout(TIMEOUT, call_leader(&node.discovery, &forget));
+    node.discovery.map.offer_hint(forgetting.await.map_err(|_| leaderless())??);
+    call.reply(json!({"forgotten": address}).to_string())
+}
+
+fn leaderless() -> Error {
+    ErrorKind::Unavailable
+        .because("the cluster's map has no leader; `snapdex status` says what it waits for")
 }
 
 /// It does not need the map, since a server is detached when the map cannot grant it the epoch.

@@ -95,6 +95,7 @@ pub async fn serve(
         .route("/_accept_loss", operation(post(maintenance::accept_loss)))
         .route("/_database/adopt", operation(post(database::adopt)))
         .route("/_database/detach", operation(post(database::detach)))
+        .route("/_database/forget", operation(post(database::forget)))
         .route("/", get(cluster::welcome))
         .route("/{index}", get(indexes::index).head(indexes::exists))
         .route("/{index}/_mapping", get(indexes::mapping))

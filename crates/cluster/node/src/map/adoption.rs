@@ -5,16 +5,17 @@
 //! it before it comes into force: any majority then has one that names the server. A voter that an operator
 //! has removed is excused, since it cannot leave the group until there is a holder again.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use snapdex_protocol::Network;
 use snapdex_protocol::discovery::SaveMap;
 use snapdex_protocol::map::{ClusterMap, DesiredNodeState, ReplicaGroup};
 use snapdex_protocol::record::{
     Adopt, Adoption, Epoch, JoinCluster, Process, Seat, Standing, Testimony, testimony_at,
 };
 use snapdex_protocol::to_node::NotLeader;
+use snapdex_protocol::{Member, Network};
 use snapdex_schema::{Error, ErrorKind, Result};
 use tokio::time::{Instant, sleep};
 
@@ -60,24 +61,30 @@ impl MapGroupMember {
         let adoption = Adoption { seats, accepts_loss: adopt.accepts_loss, is_in_force: false };
         let ((), enrolled) = self.edit(|map| map.record.adoption = Some(adoption.clone())).await?;
 
-        let voters = enrolled.member_nodes(ReplicaGroup::Map);
-        let voters: Vec<_> = voters
-            .iter()
-            .filter_map(|voter| enrolled.roster.get(voter))
-            .filter(|voter| !is_witness && voter.desired_state != DesiredNodeState::Removing)
-            .map(|voter| voter.info.member.clone())
-            .collect();
-        let saved = self.network.call_all(&voters, &SaveMap(enrolled.clone()), SAVE_TIMEOUT).await;
-        let outcome = match voters.iter().find(|voter| saved.get(&voter.id()) != Some(&true)) {
-            Some(silent) => Err(refusal(format!(
+        let saved = if is_witness { Ok(()) } else { self.save_on_every_voter(&enrolled).await };
+        let outcome = match saved {
+            Err(silent) => Err(refusal(format!(
                 "every voter of the map must store an adoption, and {0} does not answer. Start it, or \
                  run `snapdex remove {0} --no-wait` if it is gone for good",
                 silent.name
             ))),
-            None => self.bring_into_force(&adopt, &adoption, &candidates).await?,
+            Ok(()) => self.bring_into_force(&adopt, &adoption, &candidates).await?,
         };
         self.edit(|map| map.record.adoption = None).await?;
         Ok(outcome)
+    }
+
+    /// Has every voter that has not been removed save `map`. The error is one that has not done so.
+    pub(super) async fn save_on_every_voter(&self, map: &Arc<ClusterMap>) -> Result<(), Member> {
+        let voters = map.member_nodes(ReplicaGroup::Map);
+        let voters: Vec<_> = voters
+            .iter()
+            .filter_map(|voter| map.roster.get(voter))
+            .filter(|voter| voter.desired_state != DesiredNodeState::Removing)
+            .map(|voter| voter.info.member.clone())
+            .collect();
+        let saved = self.network.call_all(&voters, &SaveMap(map.clone()), SAVE_TIMEOUT).await;
+        voters.into_iter().find(|voter| saved.get(&voter.id()) != Some(&true)).map_or(Ok(()), Err)
     }
 
     /// The server's processes that answer, and the seats of all of them.

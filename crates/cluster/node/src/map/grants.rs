@@ -1,5 +1,5 @@
-//! The map's leader as the judge of which database the cluster follows: it grants epochs, enrols
-//! standbys, raises floors and records the moves of stores.
+//! The map's leader as the judge of which database the cluster follows: it grants epochs,
+//! raises floors and records the moves of stores.
 //!
 //! A process may take any address for its own. So the leader believes it only after that address has
 //! been dialled, and that very process has answered.
@@ -10,26 +10,33 @@ use futures::future::join_all;
 use snapdex_protocol::Member;
 use snapdex_protocol::map::ClusterMap;
 use snapdex_protocol::record::{
-    AskTerms, ChangeEnrolment, ClaimEpoch, DatabaseRecord, EnrolledServer, Epoch, Process,
-    RaiseFloors, Seat, Standing, Terms, Testimony, testimony_at,
+    AskTerms, ChangeEnrolment, ClaimEpoch, EnrolledServer, Enrolment, Epoch, Process, RaiseFloors,
+    Seat, Standing, Terms, Testimony, testimony_at,
 };
 use snapdex_protocol::to_node::NotLeader;
 use snapdex_schema::{ErrorKind, Result};
 
 use super::MapGroupMember;
+use super::standbys::{forget, mark_absent};
 use super::witnesses::reach;
-
-/// Every standby is a witness, and is asked whenever the map needs one.
-const MAX_STANDBYS: usize = 64;
 
 impl MapGroupMember {
     /// The terms on which a process can have the next epoch, or else why it cannot.
     pub async fn terms(
         &self,
-        AskTerms { process, folder }: &AskTerms,
+        ask: &AskTerms,
     ) -> Result<Result<(Terms, Arc<ClusterMap>), Standing>, NotLeader> {
-        let map = self.confirm().await?;
-        let Some(terms) = map.record.terms(self.cluster, &process.member, *folder) else {
+        let AskTerms { process, folder, .. } = ask;
+        let mut map = self.confirm().await?;
+        let terms_in = |map: &ClusterMap| map.record.terms(self.cluster, &process.member, *folder);
+        if terms_in(&map).is_none() && ask.is_in_turn(&map.record) {
+            map = match self.readmit(map, process, *folder).await? {
+                Ok(map) => map,
+                Err(standing) => return Ok(Err(standing)),
+            };
+        }
+        let is_in_turn = ask.is_in_turn(&map.record);
+        let Some(terms) = terms_in(&map).filter(|it| is_in_turn || !it.is_enrolled) else {
             return Ok(Err(Standing::NotEnrolled));
         };
         let refusal = match terms.seats.iter().find(|seat| seat.member == process.member) {
@@ -66,8 +73,8 @@ impl MapGroupMember {
             true => join_all(members.into_iter().map(|member| self.first_seat(member))).await,
             false => terms.seats.clone(),
         };
-        let AskTerms { process: Process { member, .. }, folder } = claimant;
-        let holder = EnrolledServer { seats, folder, floor: Some(floor) };
+        let AskTerms { process: Process { member, .. }, folder, .. } = claimant;
+        let holder = EnrolledServer { seats, folder, enrolment: Enrolment::Complete(floor) };
         let cluster = self.cluster;
         let granting = self.edit(|ClusterMap { record, .. }| {
             let is_granted = holder.has(&member)
@@ -107,7 +114,7 @@ impl MapGroupMember {
         let map = self.log_floors(RaiseFloors { epoch, floors: floors.clone() }).await?;
         // Every member must hear that a standby is enrolled, so its first floor makes a new version.
         let is_first = |standby: &EnrolledServer| {
-            standby.floor.is_none() && floors.iter().any(|(member, ..)| standby.has(member))
+            standby.floor().is_none() && floors.iter().any(|(member, ..)| standby.has(member))
         };
         if map.record.standbys.iter().any(is_first) {
             self.edit(|map| map.record.give_first_floors(epoch, &floors)).await?;
@@ -115,7 +122,7 @@ impl MapGroupMember {
         Ok(map.record.epoch)
     }
 
-    /// Enrols or drops a standby, or records the move of a store.
+    /// Changes the enrolment of a standby, or records the move of a store.
     pub async fn change_enrolment(
         &self,
         change: ChangeEnrolment,
@@ -123,22 +130,13 @@ impl MapGroupMember {
         let before = self.confirm().await?;
         let (outcome, map) = match change {
             ChangeEnrolment::AddStandby(epoch, process, folder) => {
-                let seat = Seat::unconfigured(process.member.clone());
-                if !self.reaches(&seat, &process).await {
-                    return Ok(Err(refusal(
-                        "the nodes do not reach it at that address; give it one of its own".into(),
-                    )));
-                }
-                let standby = EnrolledServer { seats: vec![seat], folder, floor: None };
-                self.edit(|map| add_standby(&mut map.record, epoch, standby)).await?
+                return self.enrol(before, epoch, &process, folder).await;
             }
-            ChangeEnrolment::DropStandby(epoch, member) => {
-                let drop = |ClusterMap { record, .. }: &mut ClusterMap| {
-                    let is_current = record.epoch == epoch;
-                    record.standbys.retain(|standby| !(is_current && standby.has(&member)));
-                    Ok(())
-                };
-                self.edit(drop).await?
+            ChangeEnrolment::MarkAbsent(epoch, member) => {
+                (Ok(()), self.edit(|map| mark_absent(&mut map.record, epoch, &member)).await?.1)
+            }
+            ChangeEnrolment::Forget(address) => {
+                self.edit(|map| forget(&mut map.record, &address)).await?
             }
             ChangeEnrolment::Move(process, peers) => {
                 let Some(holder) = before.record.holder_in(self.cluster) else {
@@ -211,26 +209,6 @@ impl MapGroupMember {
         }
         Ok(seats)
     }
-}
-
-fn add_standby(record: &mut DatabaseRecord, epoch: Epoch, standby: EnrolledServer) -> Result<()> {
-    let address = &standby.seats[0].member.address;
-    let is_there = |it: &EnrolledServer| it.seats.iter().any(|it| it.member.address == *address);
-    if record.epoch != epoch {
-        return Err(refusal("its primary does not hold the epoch".into()));
-    }
-    if record.holder.iter().any(is_there) {
-        return Err(refusal("it has its primary's address; give it one of its own".into()));
-    }
-    if record.standbys.iter().any(|it| it.seats == standby.seats && it.folder == standby.folder) {
-        return Ok(());
-    }
-    if record.standbys.iter().filter(|it| !is_there(it)).count() >= MAX_STANDBYS {
-        return Err(refusal(format!("{MAX_STANDBYS} standbys are enrolled already")));
-    }
-    record.standbys.retain(|other| !is_there(other));
-    record.standbys.push(standby);
-    Ok(())
 }
 
 pub(super) fn refusal(reason: String) -> snapdex_schema::Error {

@@ -25,6 +25,7 @@ mod pending_proposal;
 mod protocol_version;
 mod refounding;
 mod stalled_copies;
+mod standbys;
 mod voter_moves;
 mod witnesses;
 

@@ -2,7 +2,7 @@
 //!
 //! Two members agree on a version for each connection. But a log entry is also read by members that
 //! were down when it was written, so what is new in one must wait for the map's version. That rises only
-//! when every node and every enrolled server has answered with a later one.
+//! when every node and every witness has answered with a later one.
 
 use std::time::Duration;
 
@@ -50,7 +50,7 @@ async fn spoken_by_all<F: Future<Output = Option<u16>>>(
 }
 
 fn members(map: &ClusterMap) -> Vec<Member> {
-    let seats = map.record.servers_in(map.record.cluster).flatten();
+    let seats = map.record.witnesses_in(map.record.cluster).flatten();
     map.nodes().into_iter().chain(seats.map(|seat| seat.member.clone())).collect()
 }
 
@@ -58,7 +58,7 @@ fn members(map: &ClusterMap) -> Vec<Member> {
 mod tests {
     use std::future::ready;
 
-    use snapdex_protocol::record::{EnrolledServer, Seat};
+    use snapdex_protocol::record::{EnrolledServer, Enrolment, Seat};
 
     use super::*;
 
@@ -67,7 +67,7 @@ mod tests {
         let server = |address: &str| EnrolledServer {
             seats: vec![Seat::unconfigured(Member { name: "db".into(), address: address.into() })],
             folder: Default::default(),
-            floor: None,
+            enrolment: Enrolment::Pending,
         };
         let answers =
             |standby| move |it: Member| ready(if it.address == "b:1" { standby } else { Some(21) });

@@ -38,9 +38,11 @@ fn moves_only_voter(map: &ClusterMap) -> bool {
 impl MapGroupMember {
     /// Whether `map` lists no move of its voters, or most of its holder's processes have saved it.
     pub(super) async fn is_move_witnessed(&self, map: Arc<ClusterMap>) -> bool {
-        if map.stage(ReplicaGroup::Map).is_none() {
-            return true;
-        }
+        map.stage(ReplicaGroup::Map).is_none() || self.save_on_holder(&map).await
+    }
+
+    /// Whether most of the processes of its holder have saved `map` in time.
+    pub(super) async fn save_on_holder(&self, map: &Arc<ClusterMap>) -> bool {
         let holder = map.record.holder_in(self.cluster);
         // A vacant record goes to the database that this node was configured with.
         let stores = match holder {

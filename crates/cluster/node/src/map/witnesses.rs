@@ -141,7 +141,8 @@ impl Witnesses {
         let id = cluster.identity.id();
         // An earlier epoch's record may name servers that are long gone.
         let named = |record: &DatabaseRecord| {
-            let servers = record.servers_in(id).filter(|_| record.epoch.number >= own.epoch.number);
+            let servers =
+                record.witnesses_in(id).filter(|_| record.epoch.number >= own.epoch.number);
             servers.map(|seats| (seats.to_vec(), true)).collect::<Vec<_>>()
         };
         let told = cluster.stores.iter().map(|it| Seat { member: it.clone(), moved_from: None });

@@ -16,6 +16,8 @@ pub struct Evidence {
     pub stores: Vec<Sighting>,
     /// Some of the other nodes.
     pub nodes: Vec<Sighting>,
+    /// The ids of those nodes whose maps list this member, under its name and at its address.
+    pub listed_in: Vec<ClusterId>,
 }
 
 impl Evidence {
@@ -32,6 +34,7 @@ impl Evidence {
             || self.previous.is_some_and(|previous| id.continues(previous))
             || self.most_stores_have(id)
             || self.most_nodes_have(id)
+            || self.listed_in.contains(&id)
             || is_founders;
         (is_ahead && is_believed).then_some(id)
     }
@@ -134,6 +137,7 @@ mod tests {
         assert_eq!(node("XYX", "Y?").first_id(), None);
         assert_eq!(node("XYX", "X?").first_id(), Some(X));
         assert_eq!(node("???", "XX").first_id(), Some(X));
+        assert_eq!(Evidence { listed_in: vec![X], ..node("?", "-X") }.first_id(), Some(X));
     }
 
     #[test]

@@ -23,6 +23,7 @@ use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep, timeout};
 
 use self::choice::Evidence;
+use crate::discovery::{NodeDiscovery, describe_at};
 use crate::record::{DatabaseRecord, Seat};
 use crate::secret::random_bytes;
 use crate::{Cluster, Member, Network, stable_hash, state_file};
@@ -131,9 +132,12 @@ struct Location {
 }
 
 impl Location {
-    /// Whether the folder may be a copy, whose original still runs at `earlier`.
-    fn has_moved_from(&self, earlier: &Location) -> bool {
-        let is_known = |contact| earlier.contacts.contains(contact);
+    /// Whether the folder may be a copy, whose original still runs at `earlier`. `roster` has the nodes
+    /// of its saved map.
+    fn has_moved_from(&self, earlier: &Location, roster: &[Member]) -> bool {
+        let is_known = |contact: &String| {
+            earlier.contacts.contains(contact) || roster.iter().any(|it| it.address == *contact)
+        };
         self.address != earlier.address
             || !(self.contacts.is_empty() || self.contacts.iter().any(is_known))
     }
@@ -158,7 +162,7 @@ impl Allegiance {
         let has = |seats: &[Seat], side: Affiliation| {
             seats.iter().any(|it| seat_of(&it.member) == side.seat)
         };
-        let servers = || self.record.servers_in(self.id);
+        let servers = || self.record.witnesses_in(self.id);
         match (ours.role, theirs.role) {
             (Role::Node, Role::Store) if is_calling => {
                 self.record.holder_in(self.id).is_none_or(|holder| has(&holder.seats, theirs))
@@ -182,7 +186,9 @@ impl ClusterIdentity {
         let path = dir.join(FILE);
         let saved = state_file::read::<SavedIdentity>(&path);
         let saved = saved.inspect_err(|error| tracing::warn!("{error}")).ok().flatten();
-        let id = saved.as_ref().filter(|it| !location.has_moved_from(&it.location)).map(|it| it.id);
+        let roster = NodeDiscovery::known_map(dir).nodes();
+        let unmoved = saved.as_ref().filter(|it| !location.has_moved_from(&it.location, &roster));
+        let id = unmoved.map(|it| it.id);
         ClusterIdentity(Some(Arc::new(MemberIdentity {
             me: me.clone(),
             is_store,
@@ -235,7 +241,7 @@ impl ClusterIdentity {
         if !member.is_store {
             return record.holder_in(*id).map(|holder| holder.seats.clone());
         }
-        let mut servers = record.servers_in(*id);
+        let mut servers = record.witnesses_in(*id);
         servers.find(|seats| seats.iter().any(|it| it.member == member.me)).map(Vec::from)
     }
 
@@ -362,7 +368,11 @@ impl MemberIdentity {
         if let Some(refusal) = self.copy_refusal.get() {
             return Err(refusal.clone());
         }
-        let evidence = self.evidence(cluster).await;
+        let mut evidence = self.evidence(cluster).await;
+        // After a failover the configured store is gone, and one node may be all that is left to ask.
+        if evidence.first_id().is_none() && !self.is_store {
+            evidence.listed_in = self.listings(cluster, &evidence.nodes).await;
+        }
         let should_found =
             self.may_found.load(Relaxed) && evidence.should_found(start.elapsed() >= STORE_TIMEOUT);
         let id =
@@ -400,7 +410,17 @@ impl MemberIdentity {
         let store_rank = stores.iter().position(|store| store.name == self.me.name);
         let (stores, nodes) =
             tokio::join!(sight(&stores, usize::MAX), sight(&cluster.nodes, MAX_NODES_ASKED));
-        Evidence { previous: self.saved.as_ref().map(|saved| saved.id), store_rank, stores, nodes }
+        let previous = self.saved.as_ref().map(|saved| saved.id);
+        Evidence { previous, store_rank, stores, nodes, listed_in: Vec::new() }
+    }
+
+    /// Finds [`Evidence::listed_in`], given [`Evidence::nodes`].
+    async fn listings(&self, cluster: &Cluster, sightings: &[Sighting]) -> Vec<ClusterId> {
+        let others = cluster.nodes.iter().filter(|it| it.name != self.me.name).zip(sightings);
+        let members = others.filter(|(_, sighting)| matches!(sighting, Sighting::Member(_)));
+        let described = join_all(members.map(|(it, _)| describe_at(cluster, &it.address))).await;
+        let with_maps = described.into_iter().flatten().filter(|it| it.removed.is_some());
+        with_maps.filter(|it| it.nodes.contains(&self.me)).filter_map(|it| it.id).collect()
     }
 }
 

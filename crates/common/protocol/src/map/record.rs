@@ -3,7 +3,8 @@
 //! **Only the server that holds the map's current epoch may change an index or supply a fresh
 //! snapshot.** A *server* is one PostgreSQL, or all the stores of a stand-in. The map grants the next
 //! epoch to a server that is *enrolled*, that answers at its recorded address with its recorded folder,
-//! and whose log contains its *floor*. Anything else needs an operator to adopt it.
+//! and whose log contains its *floor*. Anything else needs an operator to adopt it. A standby stays
+//! enrolled until an operator forgets it or adopts another server, or another takes its address.
 
 use std::fmt;
 
@@ -44,16 +45,30 @@ pub struct Seat {
     pub moved_from: Option<String>,
 }
 
-/// A server that may be granted an epoch, and is a witness of the map.
+/// The holder or one of its standbys.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EnrolledServer {
     /// Its processes.
     pub seats: Vec<Seat>,
     /// Its folder.
     pub folder: FolderId,
-    /// What its log must contain. A standby has none, and can be granted nothing, until the holder
-    /// has saved a map that names it.
-    pub floor: Option<Floor>,
+    /// Whether it may claim the epoch, and what its log must contain.
+    pub enrolment: Enrolment,
+}
+
+/// A voter whose disk has gone back must find every server that may have been granted an epoch. So a
+/// standby first becomes a witness, and may claim only once the map that says so has been saved by the
+/// holder, or by every voter.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Enrolment {
+    /// It is new, and waits for that.
+    Pending,
+    /// It may claim the epoch.
+    Complete(Floor),
+    /// It has long been silent. It is no witness, so that no voter waits for it.
+    Absent(Floor),
+    /// It was absent, and waits as a new one does.
+    Returning(Floor),
 }
 
 /// An operator's decision that the next epoch goes to the server with these seats.
@@ -93,8 +108,8 @@ pub struct Terms {
     pub floor: Option<Floor>,
     /// Its seats. There are none if the record is vacant.
     pub seats: Vec<Seat>,
-    /// Whether it is the holder, so that its standbys stay enrolled.
-    pub is_holder: bool,
+    /// Whether it is the holder or a standby, so that the standbys stay enrolled.
+    pub is_enrolled: bool,
 }
 
 impl Seat {
@@ -104,10 +119,45 @@ impl Seat {
     }
 }
 
+impl Enrolment {
+    fn replace_floor(&mut self, new: Floor) {
+        if let Enrolment::Complete(floor) | Enrolment::Absent(floor) | Enrolment::Returning(floor) =
+            self
+        {
+            *floor = new;
+        }
+    }
+}
+
 impl EnrolledServer {
     /// Whether one of its processes is `member`, at that very address.
     pub fn has(&self, member: &Member) -> bool {
         has_seat(&self.seats, member)
+    }
+
+    /// Whether one of its processes has this address.
+    pub fn is_at(&self, address: &str) -> bool {
+        self.seats.iter().any(|seat| seat.member.address == address)
+    }
+
+    /// What its log must contain, unless it is new.
+    pub fn floor(&self) -> Option<Floor> {
+        match self.enrolment {
+            Enrolment::Pending => None,
+            Enrolment::Complete(floor) | Enrolment::Absent(floor) | Enrolment::Returning(floor) => {
+                Some(floor)
+            }
+        }
+    }
+
+    /// Whether it may claim the epoch.
+    pub fn may_claim(&self) -> bool {
+        matches!(self.enrolment, Enrolment::Complete(_))
+    }
+
+    /// Whether a voter that needs witnesses must hear from it.
+    pub fn is_witness(&self) -> bool {
+        !matches!(self.enrolment, Enrolment::Absent(_))
     }
 }
 
@@ -122,9 +172,14 @@ impl DatabaseRecord {
         self.holder.as_ref().filter(|_| self.cluster == cluster)
     }
 
-    /// The seats of the holder, of each standby, and of a server that is being adopted.
-    pub fn servers_in(&self, cluster: Option<ClusterId>) -> impl Iterator<Item = &[Seat]> {
-        let enrolled = self.holder.iter().chain(&self.standbys);
+    /// The standby that is this process with this folder.
+    pub fn standby(&self, member: &Member, folder: FolderId) -> Option<&EnrolledServer> {
+        self.standbys.iter().find(|it| it.has(member) && it.folder == folder)
+    }
+
+    /// The seats of the holder, of each standby that is not absent, and of a server that is being adopted.
+    pub fn witnesses_in(&self, cluster: Option<ClusterId>) -> impl Iterator<Item = &[Seat]> {
+        let enrolled = self.holder.iter().chain(&self.standbys).filter(|it| it.is_witness());
         let enrolled = enrolled.filter(move |_| self.cluster == cluster).map(|it| &it.seats[..]);
         enrolled.chain(self.adoption.iter().map(|it| &it.seats[..]))
     }
@@ -136,10 +191,10 @@ impl DatabaseRecord {
         member: &Member,
         folder: FolderId,
     ) -> Option<Terms> {
-        let terms = |floor, seats: &[Seat], is_holder| {
-            Some(Terms { succeeds: self.epoch, floor, seats: seats.into(), is_holder })
+        let terms = |floor, seats: &[Seat], is_enrolled| {
+            Some(Terms { succeeds: self.epoch, floor, seats: seats.into(), is_enrolled })
         };
-        let holders_floor = self.holder.as_ref().and_then(|holder| holder.floor);
+        let holders_floor = self.holder.as_ref().and_then(EnrolledServer::floor);
         if let Some(Adoption { seats, accepts_loss, is_in_force: true }) = &self.adoption
             && has_seat(seats, member)
         {
@@ -148,11 +203,11 @@ impl DatabaseRecord {
         let Some(holder) = self.holder_in(cluster) else { return terms(holders_floor, &[], false) };
         let mut enrolled = [holder].into_iter().chain(&self.standbys);
         let server = enrolled.find(|it| it.has(member) && it.folder == folder)?;
-        terms(Some(server.floor?), &server.seats, server == holder)
+        terms(server.floor(), &server.seats, true).filter(|_| server.may_claim())
     }
 
-    /// Makes `holder` the holder of `epoch`. A failover drops every other server, since their logs may
-    /// have gone further than the new holder's.
+    /// Makes `holder` the holder of `epoch`. A deposed server is dropped, since it would claim the epoch
+    /// again. One that shares the new holder's log, as a connector does, stays as an absent standby.
     pub fn grant(
         &mut self,
         cluster: Option<ClusterId>,
@@ -162,8 +217,17 @@ impl DatabaseRecord {
         has_lost_commits: bool,
     ) {
         assert_eq!(terms.succeeds, self.epoch, "an epoch is granted by compare-and-swap");
-        assert!(epoch.number > self.epoch.number && holder.floor.is_some());
-        let standbys = if terms.is_holder { std::mem::take(&mut self.standbys) } else { vec![] };
+        assert!(epoch.number > self.epoch.number && holder.may_claim());
+        let floor = holder.floor().expect("it may claim");
+        let mut standbys = std::mem::take(&mut self.standbys);
+        let deposed = self.holder.take().filter(|it| it.folder == holder.folder);
+        standbys
+            .extend(deposed.map(|it| EnrolledServer { enrolment: Enrolment::Absent(floor), ..it }));
+        standbys.retain(|it| terms.is_enrolled && it.seats != holder.seats);
+        // Another connector must not claim the epoch for the server that the database has just left.
+        for sharing in standbys.iter_mut().filter(|it| it.folder == holder.folder) {
+            sharing.enrolment.replace_floor(floor);
+        }
         *self = DatabaseRecord {
             cluster,
             epoch,
@@ -177,30 +241,35 @@ impl DatabaseRecord {
     /// Raises the floors of the servers that have these members, if `epoch` is the current one. It gives
     /// no standby its first floor, because only the map's voters hear of this.
     pub fn raise_floors(&mut self, epoch: Epoch, floors: &[(Member, FolderId, Floor)]) {
-        self.set_floors(epoch, floors, |old, new| {
-            old.is_some_and(|old| new.position >= old.position)
+        self.set_floors(epoch, floors, |server, new| {
+            if server.floor().is_some_and(|old| new.position >= old.position) {
+                server.enrolment.replace_floor(new);
+            }
         });
     }
 
     /// Gives these floors to the standbys that have none, which completes their enrolment.
     pub fn give_first_floors(&mut self, epoch: Epoch, floors: &[(Member, FolderId, Floor)]) {
-        self.set_floors(epoch, floors, |old, _| old.is_none());
+        self.set_floors(epoch, floors, |server, first| {
+            if server.enrolment == Enrolment::Pending {
+                server.enrolment = Enrolment::Complete(first);
+            }
+        });
     }
 
     fn set_floors(
         &mut self,
         epoch: Epoch,
         floors: &[(Member, FolderId, Floor)],
-        replaces: impl Fn(Option<Floor>, Floor) -> bool,
+        set: impl Fn(&mut EnrolledServer, Floor),
     ) {
         if epoch != self.epoch {
             return;
         }
         for server in self.holder.iter_mut().chain(&mut self.standbys) {
             for (member, folder, floor) in floors {
-                if server.has(member) && server.folder == *folder && replaces(server.floor, *floor)
-                {
-                    server.floor = Some(*floor);
+                if server.has(member) && server.folder == *folder {
+                    set(server, *floor);
                 }
             }
         }
@@ -229,7 +298,8 @@ mod tests {
 
     fn server(address: &str, folder: u64, floor: Option<Floor>) -> EnrolledServer {
         let seats = vec![Seat::unconfigured(member(address))];
-        EnrolledServer { seats, folder: FolderId(folder), floor }
+        let enrolment = floor.map_or(Enrolment::Pending, Enrolment::Complete);
+        EnrolledServer { seats, folder: FolderId(folder), enrolment }
     }
 
     fn record() -> DatabaseRecord {
@@ -259,13 +329,22 @@ mod tests {
     }
 
     #[test]
-    fn a_restart_keeps_the_standbys_and_a_failover_drops_every_other_server() {
+    fn a_grant_keeps_the_standbys_and_drops_a_deposed_server() {
         let mut record = record();
         grant(&mut record, "primary", 1);
         assert_eq!(record.standbys.len(), 2);
         grant(&mut record, "standby", 2);
-        assert!(record.standbys.is_empty());
+        assert_eq!(record.standbys, [server("new", 3, None)]);
         assert_eq!(record.terms(CLUSTER, &member("primary"), FolderId(1)), None);
+    }
+
+    #[test]
+    fn an_optional_floor_of_earlier_formats_reads_as_an_enrolment() {
+        for old in [None, Some(floor(300))] {
+            let read: Enrolment =
+                postcard::from_bytes(&postcard::to_stdvec(&old).unwrap()).unwrap();
+            assert_eq!(read, old.map_or(Enrolment::Pending, Enrolment::Complete));
+        }
     }
 
     #[test]
@@ -292,9 +371,9 @@ mod tests {
         let mut record = record();
         let floors = [(member("new"), FolderId(3), floor(9))];
         record.raise_floors(record.epoch, &floors);
-        assert_eq!(record.standbys[1].floor, None);
+        assert_eq!(record.standbys[1].floor(), None);
         record.give_first_floors(record.epoch, &floors);
-        assert_eq!(record.standbys[1].floor, Some(floor(9)));
+        assert_eq!(record.standbys[1].floor(), Some(floor(9)));
     }
 
     #[test]
@@ -304,6 +383,6 @@ mod tests {
         record.raise_floors(record.epoch, &raise(12));
         record.raise_floors(record.epoch, &raise(11));
         record.raise_floors(Epoch { number: 1, nonce: 8 }, &raise(13));
-        assert_eq!(record.holder.unwrap().floor, Some(floor(12)));
+        assert_eq!(record.holder.unwrap().floor(), Some(floor(12)));
     }
 }
