@@ -74,6 +74,7 @@ pub fn rebuild(name: &str, body: Option<&str>) {
 
 /// The body for a build that is given none. It must still mean the columns that it did.
 fn checked_body(table: &Table, saved: SavedIndex) -> String {
+    restores::expect_known_columns(table.id());
     saved.definition.expect_no_new_columns(&describe(table, &saved.body).0).or_raise();
     saved.body
 }

@@ -2,28 +2,25 @@
 //!
 //! `--clean` drops a table's primary key, drops the table, and then creates it again. In between, the
 //! index's row *awaits* a table of that name, so a restore that is interrupted loses nothing. A dump of
-//! the whole database also drops and creates the extension, and the session carries the rows over that.
+//! the whole database also drops and creates the extension, and a [`database_note`] carries the rows over.
 //! They are then *provisional*: if the dump turns out to have the data of `snapdex.indexes`, its rows
 //! replace them. In every case the row names no generation, and the relay has the index built once the
 //! table has its key.
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 
 use pgrx::Spi;
-use snapdex_relay::definition::Naming;
+use snapdex_relay::column_places::doubtful_columns;
+use snapdex_relay::definition::{Naming, doubtful_column_error};
 
 use super::announcements;
 use crate::catalogue::{self, CatalogueRow, StoredRow};
-use crate::pg::{self, IndexesTable, LockMode, Snapshot, Table, TableId, transaction};
-
-/// The rows of a `snapdex.indexes` that a restore is dropping, with their bodies.
-struct CarriedRows {
-    catalogue: TableId,
-    rows: Vec<(StoredRow, String)>,
-}
+use crate::error::raise;
+use crate::pg::{
+    self, IndexesTable, LockMode, Snapshot, Table, TableId, database_note, transaction,
+};
 
 thread_local! {
-    static CARRIED: RefCell<Option<CarriedRows>> = const { RefCell::new(None) };
     /// Whether a restore has written `snapdex.indexes` in this transaction.
     static HAS_LOADED_ROWS: Cell<bool> = const { Cell::new(false) };
 }
@@ -43,32 +40,34 @@ pub fn suspend(table: TableId) {
 /// Keeps the definition of a table that has just been dropped, if a restore did that.
 pub fn keep_dropped(table: TableId) {
     if transaction::is_restoring_a_dump()
-        && let Some(name) = pg::dropped_table_name(table)
+        && let Some((name, columns)) = pg::dropped_table(table)
         && let Some((mut row, body)) = catalogue::stored(table)
     {
         catalogue::take_awaiting(|it| it.awaited_table.as_ref() == Some(&name));
         row.header.awaited_table = Some(name);
+        if row.header.doubtful_column.is_none() {
+            row.header.awaited_columns = columns;
+        }
         catalogue::add_awaiting(&row.unbuilt(), &body);
     }
 }
 
-/// A command is about to drop some extensions, and ours may be among them.
+/// A command is about to drop some extensions, and ours may be among them. If not, the rows come back
+/// at its end.
 pub fn before_dropping_extensions() {
-    if transaction::is_restoring_a_dump()
-        && let Some(catalogue) = IndexesTable::find()
-    {
-        CARRIED.set(Some(CarriedRows { catalogue, rows: catalogue::awaiting() }));
+    if transaction::is_restoring_a_dump() && IndexesTable::find().is_some() {
+        take_back_carried_rows();
+        let rows = catalogue::take_awaiting(|_| true);
+        if !rows.is_empty() {
+            let note = serde_json::to_string(&rows).expect("plain data always encodes");
+            database_note::write(Some(&note));
+        }
     }
 }
 
 /// Gives a table that the restore has just created the index of the one that it replaces.
 pub fn follow_new_table() {
-    if let Some(carried) = CARRIED.take().filter(|it| Some(it.catalogue) != IndexesTable::find()) {
-        for (mut row, body) in carried.rows {
-            row.header.is_provisional = true;
-            catalogue::add_awaiting(&row, &body);
-        }
-    }
+    take_back_carried_rows();
     let Some(table) = pg::created_table().filter(|it| it.is_locked(LockMode::Exclusive)) else {
         return;
     };
@@ -77,7 +76,43 @@ pub fn follow_new_table() {
     let awaiting = catalogue::take_awaiting(|it| it.awaited_table.as_ref() == Some(&name)).pop();
     if let Some((mut row, body)) = awaiting.filter(|_| transaction::is_restoring_a_dump()) {
         row.header.awaited_table = None;
+        compare_columns(table, &mut row);
         announcements::write_row(table, Some((&row, &body)));
+    }
+}
+
+/// Moves the rows that have outlived the extension into the new `snapdex.indexes`.
+fn take_back_carried_rows() {
+    if database_note::read().is_none() || IndexesTable::find().is_none() {
+        return;
+    }
+    // Another session may be doing the same.
+    IndexesTable::lock_row(TableId(0));
+    let Some(note) = database_note::read() else { return };
+    database_note::write(None);
+    for (mut row, body) in
+        serde_json::from_str::<Vec<(StoredRow, String)>>(&note).unwrap_or_default()
+    {
+        row.header.is_provisional = true;
+        catalogue::add_awaiting(&row, &body);
+    }
+}
+
+/// Records whether a name that the index reads may mean another column in the restored table.
+fn compare_columns(table: TableId, StoredRow { header, .. }: &mut StoredRow) {
+    let columns = Table::open(table, LockMode::Held).map(|it| it.attributes()).unwrap_or_default();
+    let names = Vec::from_iter(columns.iter().map(|it| it.column.name.as_str()));
+    let mut doubtful = doubtful_columns(&header.awaited_columns, &names).into_iter();
+    header.doubtful_column = doubtful.find(|it| header.definition.reads(it)).map(Into::into);
+    if header.doubtful_column.is_none() {
+        header.awaited_columns.clear();
+    }
+}
+
+/// Fails if the index's stored body may name a column that it never read.
+pub fn expect_known_columns(table: TableId) {
+    if let Some(column) = catalogue::stored(table).and_then(|it| it.0.header.doubtful_column) {
+        raise(doubtful_column_error(&column));
     }
 }
 

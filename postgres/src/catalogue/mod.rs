@@ -241,12 +241,7 @@ pub fn loaded(table: TableId) -> Option<(StoredRow, String)> {
     rows.into_iter().min_by_key(|it| precedence(&it.0))
 }
 
-/// The rows that await their tables, with their bodies.
-pub fn awaiting() -> Vec<(StoredRow, String)> {
-    with_bodies(None, |row| row.is_own)
-}
-
-/// Deletes some of those, and returns them.
+/// Deletes some of the rows that await their tables, and returns them with their bodies.
 pub fn take_awaiting(is_wanted: impl Fn(&RowHeader) -> bool) -> Vec<(StoredRow, String)> {
     let is_wanted = |row: &IndexesRow| row.is_own && is_wanted(&StoredRow::decode(row).header);
     let rows = with_bodies(None, is_wanted);

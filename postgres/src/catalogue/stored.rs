@@ -29,12 +29,16 @@ pub struct RowHeader {
     pub built_in: Option<String>,
     /// The qualified name of a table that a restore has dropped, and has yet to create again.
     pub awaited_table: Option<String>,
+    /// The columns of the table that a restore dropped, until one has come back whose columns fit.
+    pub awaited_columns: Vec<String>,
+    /// A column whose name may mean another in the restored table.
+    pub doubtful_column: Option<String>,
     /// Whether it has been kept through a restore of the extension, whose dump may bring other rows.
     pub is_provisional: bool,
 }
 
 /// A row without its body.
-#[derive(Clone, PartialEq)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct StoredRow {
     pub header: RowHeader,
     descriptor: Vec<u8>,
@@ -125,6 +129,8 @@ impl RowHeader {
             database,
             built_in: None,
             awaited_table: None,
+            awaited_columns: Vec::new(),
+            doubtful_column: None,
             is_provisional: false,
         }
     }

@@ -17,6 +17,7 @@ mod client_output;
 mod collation;
 mod control_file;
 mod database;
+pub mod database_note;
 pub mod database_worker;
 mod dependencies;
 mod dependency_locks;
@@ -90,7 +91,7 @@ pub use self::progress::BuildProgress;
 pub use self::replication_slot::ReplicationSlot;
 pub use self::row_counts::ChangedRowCounts;
 pub use self::running_commands::{
-    command_depth, created_table, detached_tables, dropped_columns, dropped_table_name,
+    command_depth, created_table, detached_tables, dropped_columns, dropped_table,
     is_altering_an_enum, is_altering_or_truncating, is_detaching, is_moving_rows,
     is_nested_in_alteration, is_reindexing, is_setting_a_schema, renamed_column,
 };

@@ -39,7 +39,8 @@ pub(super) struct RunningUtilityCommand {
 
 /// What a relation or one of its columns was called until it was dropped.
 pub(super) enum DroppedName {
-    Relation(TableId, String),
+    /// It has the names of all its columns, even dropped ones.
+    Relation(TableId, String, Vec<String>),
     Column(TableId, String),
 }
 
@@ -108,19 +109,24 @@ pub(super) fn record_drop(table: TableId, column: i16) {
     if with_innermost(|_| ()).is_none() {
         return;
     }
+    // SAFETY: it returns null or a string.
+    let column_name = |column| unsafe { string(pg_sys::get_attname(table.oid(), column, true)) };
     let name = match column {
-        0 => Some(DroppedName::Relation(table, table.qualified_name())),
-        // SAFETY: it returns null or a string.
-        _ => unsafe { string(pg_sys::get_attname(table.oid(), column, true)) }
-            .map(|name| DroppedName::Column(table, name)),
+        0 => {
+            let columns = (1..).map_while(column_name).collect();
+            Some(DroppedName::Relation(table, table.qualified_name(), columns))
+        }
+        _ => column_name(column).map(|name| DroppedName::Column(table, name)),
     };
     with_innermost(|it| it.dropped.extend(name));
 }
 
-/// The qualified name of a table that the innermost command has dropped.
-pub fn dropped_table_name(table: TableId) -> Option<String> {
+/// The qualified name of a table that the innermost command has dropped, and its columns' names.
+pub fn dropped_table(table: TableId) -> Option<(String, Vec<String>)> {
     let name = |dropped: &DroppedName| match dropped {
-        DroppedName::Relation(id, name) if *id == table => Some(name.clone()),
+        DroppedName::Relation(id, name, columns) if *id == table => {
+            Some((name.clone(), columns.clone()))
+        }
         _ => None,
     };
     with_innermost(|it| it.dropped.iter().find_map(name))?

@@ -75,6 +75,8 @@ fn a_clean_restore_keeps_a_definition_that_its_dump_lacks() -> Result<()> {
     for (options, interruption) in [
         ("--schema-only", None),
         ("--schema-only", Some("^DROP EXTENSION")),
+        ("--schema-only", Some("^CREATE EXTENSION")),
+        ("--schema-only", Some("^COMMENT ON EXTENSION")),
         ("-t people", Some("^COPY ")),
         ("-t people", Some("^CREATE TABLE")),
     ] {
@@ -85,6 +87,29 @@ fn a_clean_restore_keeps_a_definition_that_its_dump_lacks() -> Result<()> {
         sql.run("INSERT INTO people VALUES (1, 'Ann', 'secret') ON CONFLICT DO NOTHING")?;
         assert_eq!(first_source(&cluster, "people")?, json!({"name": "Ann"}));
     }
+    Ok(())
+}
+
+#[test]
+fn a_table_from_before_a_swap_of_names_does_not_show_the_other_column() -> Result<()> {
+    let (cluster, mut sql) = with_people(ONLY_NAME)?;
+    let folder = cluster.dir().display();
+    let dump =
+        |name| shell(&cluster, &format!(r#"pg_dump -c -t people "$DB" -f '{folder}/{name}'"#));
+    let restore = |name| shell(&cluster, &format!(r#"{PSQL} "$DB" -f '{folder}/{name}'"#));
+    dump("before")?;
+    sql.run(
+        "ALTER TABLE people RENAME name TO spare; ALTER TABLE people RENAME email TO name;
+         ALTER TABLE people RENAME spare TO email",
+    )?;
+    dump("after")?;
+    for _ in 0..2 {
+        restore("before")?;
+        let rebuilt = sql.run("SELECT snapdex.rebuild_index('people')");
+        assert_fails(rebuilt, "22023", "which column was [email]");
+    }
+    restore("after")?;
+    assert_eq!(first_source(&cluster, "people")?, json!({"email": "Ann"}));
     Ok(())
 }
 
