@@ -11,7 +11,6 @@ Found by: an independent tester of the fixes (a model)
 | An index that had once been restored was lost at a rename after the upgrade. | The migration skipped it. | It takes the columns from the generation. | the same |
 | After a migration, mending a row did not bring the index back. | It fell back on a body that no longer fitted. | A row's fault refuses a body only while the index serves. | `a_stale_index_gets_its_new_body_once_a_row_is_mended` |
 | Rebuilds in one schema waited for each other, and failed. | Each held the schema's name. | Only DDL holds it. | `a_schema_cannot_be_swapped_under_the_connectors_ddl` |
-| An open report held up the upgrade, and every `snapdex.snapshot()` behind it. | `ALTER TABLE` waited without limit. | It waits 1 s at a time, and the connector logs and reports why. Searches are still refused until the report ends. | none |
+| An open report held up the upgrade, and every `snapdex.snapshot()` behind it. | `ALTER TABLE` waited without limit. | [No released table is altered.](connector-upgrade-altered-released-objects.md) | `an_upgrade_waits_for_no_open_transaction` |
 
-Two refusals stay. An earlier release's dump needs its body again if a column before a mapped one was replaced under its own name, since that looks just like a swap of their names, which would expose the wrong one.
-And such a dump cannot be restored with `--clean --single-transaction` until the schema `snapdex` has been dropped.
+One refusal stays. An earlier release's dump needs its body again if a column before a mapped one was replaced under its own name, since that looks just like a swap of their names, which would expose the wrong one.

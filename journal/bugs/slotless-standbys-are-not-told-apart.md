@@ -1,13 +1,15 @@
-# The connector cannot tell apart standbys that have no slot
+# The connector could not tell apart standbys that have no slot
 
 Harm: wrong answer, hang
-State: open
+State: fixed
 Found by: an independent tester of the clients and the connector (a model)
 
 **How it showed.** A replacement with the same name and address passed for the promoted standby, so a search found a deleted row. A standby that reconnected before its old connection had timed out was counted twice, and searches without a token were refused.
 
-**Cause.** Without a slot, a standby is known only by its name and address.
+**Cause.** A standby was known only by what its primary could see.
 
-**Fix.** None yet. Standbys with slots are now known by those.
+**Fix.** The connector [asks every standby itself](../connector-roll-call.md), and knows it by a mark that no base backup has. Each receiver process explains one connection.
 
-**Test.** `a_replacement_standby_passes_for_the_one_that_was_promoted` in `tests/known-issues` is expected to fail.
+**Test.** `managed::standbys::a_standby_may_restart_but_a_new_one_at_its_address_does_not_pass_for_it` and `a_standby_that_reconnects_beside_its_old_connection_counts_once`.
+
+**Cost.** One unused slot on each standby. A standby that is cloned again needs `snapdex.forget_standbys()`.

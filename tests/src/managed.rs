@@ -35,7 +35,7 @@ impl Cluster {
             primary.run("SELECT pg_current_xact_id(), pg_log_standby_snapshot()")?;
             standby.value("SELECT 1 FROM pg_replication_slots WHERE synced AND NOT temporary")
         })?;
-        // The standby and its slot counted as two until it used that.
+        // Each of those settings made the standby connect again, perhaps too briefly to be recognised.
         primary.run("SELECT snapdex.forget_standbys()").map(drop)
     }
 }

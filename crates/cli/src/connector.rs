@@ -13,7 +13,7 @@ use crate::tls::Trust;
 
 /// Follow a PostgreSQL that cannot load the extension, such as a managed one
 ///
-/// It reads one replication slot, and installs only SQL, in the schema snapdex. To the nodes it is the
+/// It reads one replication slot, and installs only SQL, in two schemas of its own. To the nodes it is the
 /// cluster's one store. A second connector for the same database stands by, and takes over when the
 /// first dies. It may be killed at any moment. See docs/managed.md.
 #[derive(Args)]
@@ -35,7 +35,8 @@ pub struct ConnectorArguments {
     dblink_listen: Option<String>,
     /// Trust that the service stops a primary before it promotes a standby, so that searches without a
     /// token need no word from the standbys
-    // This saves such a search a replicated commit, or lets it be answered at all. It is off because it
+    // This saves such a search a round trip to each standby, and lets it be answered while one is
+    // silent. It is off because it
     // would miss a new primary's commits if the old one lived on. Turn it on if the service promises
     // that, or if no standby is ever promoted. See journal/connector.md.
     #[arg(long)]

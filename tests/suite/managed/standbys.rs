@@ -12,12 +12,12 @@ fn with_standby() -> Result<(Cluster, Sql)> {
 }
 
 #[test]
-fn a_standby_gives_no_token_and_its_primary_demands_one_unless_it_waits_for_it() -> Result<()> {
+fn a_standby_gives_no_token_and_its_primary_answers_nothing_once_it_is_promoted() -> Result<()> {
     let (cluster, mut sql) = with_standby()?;
     let mut standby = cluster.sql_on("store-2")?;
     wait_until(&mut standby, "SELECT to_regclass('items') IS NOT NULL")?;
     assert_fails(standby.run("SELECT snapdex.snapshot()"), "0A000", "only the primary");
-    assert_refused(over_http(&cluster, None), 503, "needs a token");
+    wait_until_exact(&cluster, &mut sql)?;
     cluster.verify("items")?;
     compare(&mut sql)?;
 
@@ -123,6 +123,7 @@ fn a_failover_forgets_only_the_standby_that_was_promoted() -> Result<()> {
     cluster.configure("store-1", "synchronous_standby_names", "walreceiver")?;
     sql.run("DELETE FROM items WHERE id = 1")?;
     wait_until(&mut cluster.sql_on("store-2")?, "SELECT count(*) = 9 FROM items")?;
+    cluster.kill("store-3")?;
     cluster.kill("store-1")?;
     cluster.administrator("store-2")?.run("SELECT pg_promote()")?;
     let mut sql = cluster.sql_on("store-2")?;
@@ -154,7 +155,7 @@ fn a_wal_archiver_is_no_standby() -> Result<()> {
         $receive "$DB" --directory . --no-loop 2>/dev/null || true"#;
     std::thread::scope(|scope| {
         let archiver = scope.spawn(|| crate::postgres::dumps::shell(&cluster, archive));
-        let is_seen = "SELECT to_jsonb(it)::text ~ '\"archive\"' OR standbys > 0 FROM snapdex.installation it";
+        let is_seen = "SELECT bool_or(is_explained) FROM snapdex_v2.roster WHERE name = 'archive'";
         let seen = wait_until(&mut sql, is_seen);
         wait_until(
             &mut sql,
@@ -162,7 +163,115 @@ fn a_wal_archiver_is_no_standby() -> Result<()> {
         )?;
         archiver.join().unwrap().and(seen)
     })?;
-    sql.run("SELECT snapdex.forget_standbys()")?;
     assert_eq!(over_http(&cluster, None)?, in_sql(&mut sql)?);
     Ok(())
+}
+
+/// Has `store-3` stream from `store-2`.
+fn cascade(cluster: &Cluster) -> Result<()> {
+    let (host, port) = cluster.process("store-2")?.address.split_once(':').unwrap();
+    let connection = cluster.administrator("store-3")?.value("SHOW primary_conninfo")?;
+    let connection = format!("{connection} host={host} port={port} target_session_attrs=any");
+    cluster.configure("store-3", "primary_conninfo", &connection)?;
+    wait_until(
+        &mut cluster.sql_on("store-2")?,
+        "SELECT bool_or(state = 'streaming') FROM pg_stat_replication",
+    )
+}
+
+/// Starts the connector again, with only these servers as its hosts.
+fn restart_with_hosts(cluster: &mut Cluster, servers: &[&str]) -> Result<()> {
+    cluster.kill(CONNECTOR)?;
+    let addresses =
+        servers.iter().filter_map(|it| cluster.process(it).ok()?.address.split_once(':'));
+    let (hosts, ports): (Vec<_>, Vec<_>) = addresses.unzip();
+    let database = format!("host={} port={} user=postgres", hosts.join(","), ports.join(","));
+    let connector = cluster.processes_mut().iter_mut().find(|it| it.name == CONNECTOR).unwrap();
+    connector.set_flag("--database", &database)?;
+    cluster.restart(CONNECTOR)
+}
+
+#[test]
+fn the_promotion_of_a_cascading_standby_is_noticed() -> Result<()> {
+    let cluster = Cluster::options().nodes(1).managed().standbys(2).start()?;
+    let mut sql = add_items(&cluster, 10)?;
+    cascade(&cluster)?;
+    sql.run("SELECT snapdex.forget_standbys()")?;
+    cluster.configure("store-1", "synchronous_standby_names", "walreceiver")?;
+    wait_until_exact(&cluster, &mut sql)?;
+    cluster.administrator("store-3")?.run("SELECT pg_promote()")?;
+    assert_refused(over_http(&cluster, None), 503, "may have been promoted");
+    Ok(())
+}
+
+#[test]
+fn a_standby_that_is_not_among_the_hosts_is_remembered_after_it_has_gone() -> Result<()> {
+    let mut cluster = Cluster::options().nodes(1).managed().standbys(2).start()?;
+    let mut sql = add_items(&cluster, 10)?;
+    cascade(&cluster)?;
+    cluster.configure("store-1", "synchronous_standby_names", "walreceiver")?;
+    // The one in the middle is found through its own standby.
+    restart_with_hosts(&mut cluster, &["store-1", "store-3"])?;
+    sql.run("SELECT snapdex.forget_standbys()")?;
+    wait_until_exact(&cluster, &mut sql)?;
+
+    restart_with_hosts(&mut cluster, &["store-1", "store-2"])?;
+    sql.run("SELECT snapdex.forget_standbys()")?;
+    wait_for_status(&cluster, "searches need a token")?;
+    let is_seen = "SELECT count(*) = 2 AND bool_or(is_explained) FROM snapdex_v2.roster WHERE kind = 'sender'";
+    wait_until(&mut sql, is_seen)?;
+    cluster.administrator("store-3")?.run("SELECT pg_promote()")?;
+    cluster.kill(CONNECTOR).and_then(|()| cluster.restart(CONNECTOR))?;
+    assert_refused(over_http(&cluster, None), 503, "may have been promoted");
+    sql.run("SELECT snapdex.forget_standbys()")?;
+    wait_until_exact(&cluster, &mut sql)
+}
+
+#[test]
+fn a_standby_may_restart_but_a_new_one_at_its_address_does_not_pass_for_it() -> Result<()> {
+    let (cluster, mut sql) = with_standby()?;
+    cluster.configure("store-1", "synchronous_standby_names", "walreceiver")?;
+    cluster.kill("store-2").and_then(|()| cluster.restart("store-2"))?;
+    wait_until_exact(&cluster, &mut sql)?;
+
+    // For all that the connector can see, the former folder has been promoted elsewhere.
+    cluster.kill("store-2")?;
+    cluster.wipe("store-2").and_then(|()| cluster.restart("store-2"))?;
+    sql.run("DELETE FROM items WHERE id = 1")?;
+    wait_for("the new standby", || cluster.sql_on("store-2"))?;
+    assert_refused(over_http(&cluster, None), 503, "forget_standbys");
+    sql.run("SELECT snapdex.forget_standbys()")?;
+    wait_until_exact(&cluster, &mut sql)
+}
+
+#[test]
+fn a_standby_that_reconnects_beside_its_old_connection_counts_once() -> Result<()> {
+    use nix::sys::signal::{SIGCONT, SIGSTOP, kill};
+
+    let (cluster, mut sql) = with_standby()?;
+    cluster.configure("store-1", "synchronous_standby_names", "ANY 1 (walreceiver)")?;
+    wait_until_exact(&cluster, &mut sql)?;
+    let senders = "FROM pg_stat_replication WHERE application_name = 'walreceiver'";
+    let pid = sql.value(&format!("SELECT pid {senders}"))?;
+    let sender = nix::unistd::Pid::from_raw(pid.parse()?);
+    // It must hold no lock while it is stopped.
+    wait_for("the sender to be idle", || {
+        kill(sender, SIGSTOP)?;
+        let event = sql
+            .value(&format!("SELECT concat(wait_event) FROM pg_stat_activity WHERE pid = {pid}"));
+        ensure!(event.is_ok_and(|it| it == "WalSenderMain") || kill(sender, SIGCONT).is_err());
+        Ok(())
+    })?;
+    let mut reconnect = || {
+        let receiver = cluster.sql_on("store-2")?.value("SELECT pid FROM pg_stat_wal_receiver")?;
+        kill(nix::unistd::Pid::from_raw(receiver.parse()?), nix::sys::signal::SIGTERM)?;
+        wait_until(&mut sql, &format!("SELECT count(*) = 2 {senders} AND state = 'streaming'"))?;
+        cluster.kill(CONNECTOR).and_then(|()| cluster.restart(CONNECTOR))?;
+        wait_until_exact(&cluster, &mut sql)
+    };
+    let outcome = reconnect();
+    kill(sender, SIGCONT)?;
+    outcome?;
+    wait_until(&mut sql, &format!("SELECT count(*) = 1 {senders}"))?;
+    wait_until_exact(&cluster, &mut sql)
 }

@@ -4,7 +4,8 @@ use anyhow::{Result, ensure};
 use serde_json::json;
 use snapdex_tests::{Cluster, Release, Signal, wait_for};
 
-use crate::managed::definitions::{dump, first_source, restore};
+use crate::managed::definitions::{dump, first_source, follow_restored, restore};
+use crate::postgres::dumps::shell;
 
 /// The index `users` has an inferred mapping, and `people` follows a renamed column.
 fn released() -> Result<Cluster> {
@@ -38,7 +39,7 @@ fn an_upgrade_closes_the_schema_and_gives_each_index_its_definition() -> Result<
     cluster.upgrade()?;
     expect_users(&cluster)?;
     let mut sql = cluster.sql()?;
-    let follows = "SELECT bool_or('nickname' = ANY (present_columns)) FROM snapdex.definitions";
+    let follows = "SELECT bool_or('nickname' = ANY (present_columns)) FROM snapdex_v2.definitions";
     crate::postgres::wait_until(&mut sql, follows)?;
     sql.run("SELECT snapdex.wait_for_index('people'); BEGIN; INSERT INTO people VALUES (2)")?;
     assert_eq!(sql.search("people", "{}")?["hits"]["total"]["value"], 2);
@@ -93,8 +94,49 @@ fn an_upgrade_defines_a_restored_index_and_accepts_no_body_that_has_failed() -> 
 
     let mut sql = cluster.sql()?;
     wait_for("the former generation to answer", || sql.search("users", "{}"))?;
-    assert_eq!(sql.value("SELECT count(*) FROM snapdex.definitions WHERE body ~ 'lnog'")?, "0");
+    assert_eq!(sql.value("SELECT count(*) FROM snapdex_v2.definitions WHERE body ~ 'lnog'")?, "0");
     sql.run("ALTER TABLE people RENAME name TO surname")?;
     assert_eq!(first_source(&cluster, "people")?, json!({"surname": "private"}));
     Ok(())
+}
+
+/// Restarts the connector and the node with this release, while the database runs on.
+fn upgrade_members(cluster: &mut Cluster) -> Result<()> {
+    let members = ["connector-1", "node-1"];
+    members.iter().try_for_each(|name| cluster.terminate(name))?;
+    for member in cluster.processes_mut().iter_mut().filter(|it| members.contains(&&*it.name)) {
+        member.command[0] = snapdex_tests::binary().display().to_string();
+    }
+    members.iter().try_for_each(|name| cluster.restart(name))
+}
+
+#[test]
+fn an_upgrade_waits_for_no_open_transaction() -> Result<()> {
+    let mut cluster = released()?;
+    let mut report = cluster.sql()?;
+    report.run("BEGIN ISOLATION LEVEL REPEATABLE READ; INSERT INTO users VALUES (2)")?;
+    assert_eq!(report.search("users", "{}")?["hits"]["total"]["value"], 2);
+    upgrade_members(&mut cluster)?;
+    expect_users(&cluster)?;
+    cluster.sql()?.search("users", "{}")?;
+    report.run("COMMIT")?;
+    assert_eq!(report.search("users", "{}")?["hits"]["total"]["value"], 2);
+    Ok(())
+}
+
+#[test]
+fn an_old_dump_is_restored_over_the_upgraded_database_in_one_transaction() -> Result<()> {
+    let mut cluster = released()?;
+    let dump = cluster.dir().join("dump").display().to_string();
+    shell(&cluster, &format!(r#"pg_dump -Fc "$DB" -f '{dump}'"#))?;
+    upgrade_members(&mut cluster)?;
+    expect_users(&cluster)?;
+    let mut sql = cluster.sql()?;
+    sql.run("SELECT snapdex.rebuild_index('users', '{}')")?;
+    sql.run("SELECT snapdex.wait_for_index('users')")?;
+    cluster.kill("connector-1")?;
+    let restore = r#"pg_restore --single-transaction --clean -d "$DB user=administrator""#;
+    shell(&cluster, &format!("{restore} '{dump}'"))?;
+    follow_restored(&cluster)?;
+    expect_users(&cluster)
 }

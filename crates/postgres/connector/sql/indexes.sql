@@ -25,34 +25,34 @@ END $$;
 
 CREATE OR REPLACE FUNCTION snapdex.expect_index(root regclass) RETURNS void LANGUAGE plpgsql STABLE AS $$
 BEGIN
-    IF NOT EXISTS (SELECT FROM snapdex.current_indexes() WHERE relation = root) THEN
+    IF NOT EXISTS (SELECT FROM snapdex_v2.current_indexes() WHERE relation = root) THEN
         RAISE undefined_table USING MESSAGE = format('no such index [%s]; create it with snapdex.create_index', root);
     END IF;
 END $$;
 
 -- Notes that the transaction wants these names and aliases for an index, and returns whether it thereby moves
 -- one to or from another index. Two builds do not end together, so both then get their names at its commit.
-CREATE OR REPLACE FUNCTION snapdex.moves_names(root regclass, wanted text[]) RETURNS boolean LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION snapdex_v2.moves_names(root regclass, wanted text[]) RETURNS boolean LANGUAGE plpgsql AS $$
 DECLARE
     present text[] := (
-        SELECT aliases || coalesce(name, (snapdex.schema_and_table(root))[2]) FROM snapdex.current_indexes() WHERE relation = root);
+        SELECT aliases || coalesce(name, (snapdex_v2.schema_and_table(root))[2]) FROM snapdex_v2.current_indexes() WHERE relation = root);
     changed text[] := ARRAY(
         SELECT it FROM unnest(present || wanted) it WHERE (it = ANY (present) AND it = ANY (wanted)) IS NOT TRUE);
     earlier jsonb := coalesce(nullif(current_setting('snapdex_edits.names', true), ''), '{}');
 BEGIN
     PERFORM set_config('snapdex_edits.names', (earlier || jsonb_build_object(root::oid, changed))::text, true);
     -- Any role can change the setting, so it counts only for rows that this transaction has written.
-    UPDATE snapdex.indexes SET former_aliases = NULL WHERE relation <> root
-        AND CASE WHEN earlier -> relation::oid::text ?| changed THEN snapdex.status_of(xmin) = 'in progress' END;
+    UPDATE snapdex_v2.request_details r SET former_aliases = NULL FROM snapdex.indexes i WHERE i.request = r.request AND relation <> root
+        AND CASE WHEN earlier -> relation::oid::text ?| changed THEN snapdex_v2.status_of(i.xmin) = 'in progress' END;
     RETURN EXISTS (SELECT FROM jsonb_each(earlier - root::oid::text) WHERE value ?| changed);
 END $$;
 
 -- A name that is new to an index must not be an alias either, whose clients would get another table's rows.
-CREATE OR REPLACE FUNCTION snapdex.expect_free_name(root regclass, wanted text, is_new boolean) RETURNS void
+CREATE OR REPLACE FUNCTION snapdex_v2.expect_free_name(root regclass, wanted text, is_new boolean) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
     IF EXISTS (
-        SELECT FROM snapdex.current_indexes() present JOIN snapdex.indexes asked USING (relation) JOIN pg_class c ON c.oid = relation,
+        SELECT FROM snapdex_v2.current_indexes() present JOIN snapdex.indexes asked USING (relation) JOIN pg_class c ON c.oid = relation,
             LATERAL (
                 SELECT present.name, present.aliases UNION ALL
                 SELECT asked.name, asked.aliases WHERE asked.request = present.request
@@ -70,9 +70,9 @@ DECLARE
     settings json;
     new_name text;
     new_aliases text[];
-    table_name text := (snapdex.schema_and_table(root))[2];
+    table_name text := (snapdex_v2.schema_and_table(root))[2];
     present record;
-    writers xid[];
+    details snapdex_v2.request_details;
 BEGIN
     PERFORM snapdex.expect_owner(root);
     IF NOT is_new THEN
@@ -85,26 +85,34 @@ BEGIN
         RAISE invalid_parameter_value USING MESSAGE = 'the body is not valid JSON';
     END;
     new_name := coalesce(settings ->> 'index_name', settings ->> 'index.index_name', settings #>> '{index,index_name}');
-    SELECT * INTO present FROM snapdex.current_indexes() WHERE relation = root;
+    PERFORM FROM snapdex.indexes WHERE relation = root FOR UPDATE;
+    SELECT * INTO present FROM snapdex_v2.current_indexes() WHERE relation = root;
     IF FOUND AND is_new THEN
         RAISE duplicate_table USING MESSAGE = format('%s already has an index', root);
-    ELSIF new_body IS NULL AND present.is_accepted THEN
-        UPDATE snapdex.indexes
-        SET request = DEFAULT, has_new_body = false, name = present.name, aliases = present.aliases, former_aliases = NULL
-        WHERE relation = root;
+    END IF;
+    DELETE FROM snapdex_v2.request_details WHERE request = (SELECT request FROM snapdex.indexes WHERE relation = root)
+    RETURNING * INTO details;
+    details.request := gen_random_uuid();
+    details.id := coalesce(present.id, details.request);
+    details.has_new_body := new_body IS NOT NULL OR NOT present.is_accepted;
+    IF NOT details.has_new_body THEN
+        UPDATE snapdex.indexes SET request = details.request, name = present.name, aliases = present.aliases WHERE relation = root;
+        details.former_aliases := NULL;
     ELSIF new_body IS NULL THEN
-        UPDATE snapdex.indexes SET request = DEFAULT WHERE relation = root;
+        UPDATE snapdex.indexes SET request = details.request WHERE relation = root;
     ELSE
-        IF snapdex.moves_names(root, new_aliases || coalesce(new_name, table_name)) THEN
+        IF snapdex_v2.moves_names(root, new_aliases || coalesce(new_name, table_name)) THEN
             present.aliases := NULL;
         END IF;
-        PERFORM snapdex.expect_free_name(root, coalesce(new_name, table_name),
+        PERFORM snapdex_v2.expect_free_name(root, coalesce(new_name, table_name),
             is_new OR coalesce(new_name, table_name) <> coalesce(present.name, table_name));
-        DELETE FROM snapdex.indexes WHERE relation = root RETURNING earlier_writers INTO writers;
-        INSERT INTO snapdex.indexes (relation, id, body, name, aliases, former_name, former_aliases, columns, origin, earlier_writers)
-        VALUES (root, coalesce(present.id, gen_random_uuid()), new_body, new_name, new_aliases, present.name, present.aliases,
-            snapdex.column_names(root), snapdex.origin(root), writers);
+        DELETE FROM snapdex.indexes WHERE relation = root;
+        INSERT INTO snapdex.indexes
+        VALUES (root, new_body, new_name, new_aliases, snapdex_v2.column_names(root), snapdex.origin(root), details.request);
+        details.former_name := present.name;
+        details.former_aliases := present.aliases;
     END IF;
+    INSERT INTO snapdex_v2.request_details VALUES (details.*);
     PERFORM snapdex.prepare(root);
 END $$;
 
@@ -115,9 +123,10 @@ BEGIN
     EXECUTE format(
         'DROP TRIGGER IF EXISTS snapdex_insert ON %1$s;
          DROP TRIGGER IF EXISTS snapdex_update ON %1$s;
-         DROP TRIGGER IF EXISTS snapdex_delete ON %1$s', snapdex.held_name(root, 'ACCESS EXCLUSIVE'));
-    PERFORM snapdex.moves_names(root, '{}');
-    DELETE FROM snapdex.indexes WHERE relation = root;
+         DROP TRIGGER IF EXISTS snapdex_delete ON %1$s', snapdex_v2.held_name(root, 'ACCESS EXCLUSIVE'));
+    PERFORM snapdex_v2.moves_names(root, '{}');
+    WITH gone AS (DELETE FROM snapdex.indexes WHERE relation = root RETURNING request)
+    DELETE FROM snapdex_v2.request_details WHERE request IN (TABLE gone);
     PERFORM snapdex.tidy();
 END $$;
 
@@ -133,7 +142,7 @@ BEGIN
     END IF;
     LOOP
         PERFORM snapdex.expect_index(root);
-        SELECT refusal INTO failure FROM snapdex.indexes i JOIN snapdex.definitions d
+        SELECT refusal INTO failure FROM snapdex_v2.requests() i JOIN snapdex_v2.definitions d
             ON d.id = i.id AND d.refused = i.request WHERE i.relation = root;
         EXIT WHEN FOUND;
         SELECT b.error INTO failure FROM snapdex.indexes i JOIN snapdex.builds b

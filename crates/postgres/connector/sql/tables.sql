@@ -1,9 +1,11 @@
--- The connector's tables. A column that some released schema lacks is added by ALTER TABLE.
+-- The connector's tables.
+--
+-- A released table is never altered, which would wait for every open transaction that has searched. A released
+-- schema gains no object, since a restore of an earlier dump drops the objects that it knows, and then the schema.
+-- So whatever the first release lacked is in snapdex_v2, and none of that may depend on an object in snapdex.
 
 -- One row. `secret` marks the messages that only the connector's own functions can have written.
--- `standbys` counts those that could be promoted, and `standby_names` says which they are.
--- `archive_slots` are those that pg_receivewal has used, which stand for no standby while they are idle.
--- The last two columns tell the primary that the standbys follow from a successor.
+-- `standbys` counts those that could be promoted.
 CREATE TABLE IF NOT EXISTS snapdex.installation (
     cluster text PRIMARY KEY,
     id bigint NOT NULL DEFAULT hashtextextended(gen_random_uuid()::text, 0),
@@ -11,16 +13,24 @@ CREATE TABLE IF NOT EXISTS snapdex.installation (
     search_address text,
     standbys integer NOT NULL DEFAULT 0
 );
-ALTER TABLE snapdex.installation
-    ADD IF NOT EXISTS standby_names text[] NOT NULL DEFAULT '{}',
-    ADD IF NOT EXISTS archive_slots name[] NOT NULL DEFAULT '{}',
-    ADD IF NOT EXISTS primary_address text,
-    ADD IF NOT EXISTS primary_timeline bigint;
+
+-- The traces of standbys, which `standbys/roster.rs` describes.
+CREATE TABLE IF NOT EXISTS snapdex_v2.roster (
+    kind text,
+    name text,
+    description text NOT NULL,
+    is_explained boolean NOT NULL,
+    PRIMARY KEY (kind, name)
+);
 
 -- The key of the tokens' messages. No publication can have a materialized view, and a refresh is not decoded.
-CREATE MATERIALIZED VIEW IF NOT EXISTS snapdex.token_key AS
+CREATE MATERIALIZED VIEW IF NOT EXISTS snapdex_v2.token_key AS
     SELECT uuid_send(gen_random_uuid()) || uuid_send(gen_random_uuid()) AS key WITH NO DATA;
-REFRESH MATERIALIZED VIEW snapdex.token_key;
+DO $$ BEGIN
+    IF NOT (SELECT relispopulated FROM pg_class WHERE oid = 'snapdex_v2.token_key'::regclass) THEN
+        REFRESH MATERIALIZED VIEW snapdex_v2.token_key;
+    END IF;
+END $$;
 
 -- The feed and the connector's state. `head` is the feed's position after the entry.
 CREATE TABLE IF NOT EXISTS snapdex.log (
@@ -42,18 +52,22 @@ CREATE TABLE IF NOT EXISTS snapdex.indexes (
     request uuid NOT NULL DEFAULT gen_random_uuid(),
     prepared text
 );
+
+-- The rest of each of those requests. One that the first release took has no row.
 -- `id` lasts from create_index to drop_index.
 -- `has_new_body` is false if the request is for the definition that has been accepted.
 -- Until the request's build succeeds, the index keeps the former name and aliases, unless those aliases are NULL.
 -- No open transaction has written to the table with other labels in its enums than `labels`.
 -- Only `earlier_writers` can have written to it before it was published.
-ALTER TABLE snapdex.indexes
-    ADD IF NOT EXISTS id uuid NOT NULL DEFAULT gen_random_uuid(),
-    ADD IF NOT EXISTS has_new_body boolean NOT NULL DEFAULT true,
-    ADD IF NOT EXISTS former_name text,
-    ADD IF NOT EXISTS former_aliases text[],
-    ADD IF NOT EXISTS labels text,
-    ADD IF NOT EXISTS earlier_writers xid[];
+CREATE TABLE IF NOT EXISTS snapdex_v2.request_details (
+    request uuid PRIMARY KEY,
+    id uuid NOT NULL,
+    has_new_body boolean NOT NULL DEFAULT true,
+    former_name text,
+    former_aliases text[],
+    labels text,
+    earlier_writers xid[]
+);
 
 -- What each index was last built from. It is written with the log, which must never wait for the
 -- application, so only the connector's own sessions may write it.
@@ -63,7 +77,7 @@ ALTER TABLE snapdex.indexes
 -- `mapping` is a digest of the mapping. `refused` is a later request that failed, and `refusal` says why.
 -- `dropped` is the row of snapdex.indexes once the table has been dropped, since a restore may bring that back.
 -- `namesakes` are the other indexes with which it last shared an alias.
-CREATE TABLE IF NOT EXISTS snapdex.definitions (
+CREATE TABLE IF NOT EXISTS snapdex_v2.definitions (
     id uuid PRIMARY KEY,
     request uuid NOT NULL,
     body text NOT NULL,
@@ -78,6 +92,5 @@ CREATE TABLE IF NOT EXISTS snapdex.definitions (
     namesakes uuid[]
 );
 
--- How each table's last build ended.
-CREATE TABLE IF NOT EXISTS snapdex.builds (relation oid PRIMARY KEY, request text NOT NULL, error text);
-ALTER TABLE snapdex.builds DROP IF EXISTS columns;
+-- How each table's last build ended. Only the first release's dumps fill `columns`.
+CREATE TABLE IF NOT EXISTS snapdex.builds (relation oid PRIMARY KEY, request text NOT NULL, error text, columns text[]);

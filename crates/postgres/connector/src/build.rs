@@ -222,6 +222,6 @@ async fn fill(
 async fn has_locked_only(session: &Session, leaves: &[u32]) -> Result<bool> {
     let query = "SELECT locked @> $1 AND locked <@ $1 FROM (SELECT ARRAY(
         SELECT relation FROM pg_locks JOIN pg_class ON oid = relation WHERE pid = pg_backend_pid()
-            AND relkind = 'r' AND oid >= 16384 AND relnamespace <> 'snapdex'::regnamespace)) it (locked)";
+            AND relkind = 'r' AND oid >= 16384 AND relnamespace <> ALL (snapdex_v2.schemas()))) it (locked)";
     Ok(session.query_one(query, &[&leaves]).await?.get(0))
 }

@@ -66,24 +66,25 @@ const ESSENTIAL: [Check; 10] = [
         "grant $role EXECUTE on both functions called pg_logical_emit_message",
     ),
     (
-        "the schema and the publication called snapdex are the role's own, if they exist",
+        "the schemas snapdex and snapdex_v2 and the publication snapdex are the role's own, if they exist",
         "NOT EXISTS (
-            SELECT FROM pg_namespace WHERE nspname = 'snapdex' AND pg_get_userbyid(nspowner) <> current_user
+            SELECT FROM pg_namespace WHERE nspname IN ('snapdex', 'snapdex_v2') AND pg_get_userbyid(nspowner) <> current_user
             UNION ALL SELECT FROM pg_extension WHERE extname = 'snapdex'
             UNION ALL SELECT FROM pg_publication
                 WHERE pubname = 'snapdex' AND (puballtables OR pg_get_userbyid(pubowner) <> current_user))",
         "log in as their owner, or drop them. A database with the extension needs no connector",
     ),
     (
-        "no other role has put anything in the schema snapdex",
+        "no other role has put anything in those schemas",
         "NOT EXISTS (SELECT FROM (
             SELECT pronamespace, proowner FROM pg_proc
             UNION ALL SELECT relnamespace, relowner FROM pg_class
             UNION ALL SELECT relnamespace, proowner
                 FROM pg_trigger JOIN pg_class c ON c.oid = tgrelid JOIN pg_proc p ON p.oid = tgfoid
         ) objects (schema, owner)
-        WHERE schema = to_regnamespace('snapdex') AND NOT pg_has_role(owner, current_user, 'MEMBER'))",
-        "drop other roles' functions and tables from it, and their triggers from its tables, since \
+        WHERE schema IN (to_regnamespace('snapdex'), to_regnamespace('snapdex_v2'))
+            AND NOT pg_has_role(owner, current_user, 'MEMBER'))",
+        "drop other roles' functions and tables from them, and their triggers from our tables, since \
          those could run with the rights of $role",
     ),
 ];
@@ -95,20 +96,17 @@ const OPTIONAL: [Check; 4] = [
         "for snapdex.search and snapdex.hits, have an administrator run CREATE EXTENSION dblink",
     ),
     (
-        "no standby is promoted unnoticed",
-        "NOT EXISTS (SELECT FROM pg_stat_replication JOIN pg_stat_activity USING (pid) WHERE datid IS NULL)
-            OR concat(current_setting('synchronous_standby_names'),
-                current_setting('synchronized_standby_slots', true)) <> ''",
-        "searches will need a token, unless the server waits for every standby, in \
-         synchronized_standby_slots or synchronous_standby_names, or you give --old-primary-is-fenced",
+        "every standby can be asked whether it has been promoted",
+        "(SELECT count(*) FROM pg_stat_replication JOIN pg_stat_activity USING (pid) WHERE datid IS NULL) < $hosts",
+        "searches will need a token, unless you name every server as a host in --database, or give \
+         --old-primary-is-fenced",
     ),
     (
-        "the role can see how far the standbys have got",
-        "pg_has_role('pg_monitor', 'USAGE') OR NOT EXISTS (
-            SELECT FROM pg_stat_replication JOIN pg_stat_activity USING (pid) WHERE datid IS NULL
-                AND NOT EXISTS (SELECT FROM pg_replication_slots WHERE active_pid = pid AND NOT temporary))",
-        "searches will need a token, unless you run GRANT pg_monitor TO $role, give every standby a \
-         slot, or give --old-primary-is-fenced",
+        "the role can see which standby streams from which server",
+        "pg_has_role('pg_read_all_stats', 'USAGE')
+            OR NOT EXISTS (SELECT FROM pg_stat_replication JOIN pg_stat_activity USING (pid) WHERE datid IS NULL)",
+        "searches will need a token, unless you run GRANT pg_monitor TO $role, or give \
+         --old-primary-is-fenced",
     ),
     (
         "the slot survives a failover",
@@ -122,10 +120,14 @@ const OPTIONAL: [Check; 4] = [
 /// Checks the database's primary, and changes nothing.
 pub async fn check(login: &Login) -> Result<Vec<Finding>> {
     let (server, session) = login.find_primary().await?;
-    findings(&server, &session).await
+    findings(login, &server, &session).await
 }
 
-pub(crate) async fn findings(server: &Server, session: &Session) -> Result<Vec<Finding>> {
+pub(crate) async fn findings(
+    login: &Login,
+    server: &Server,
+    session: &Session,
+) -> Result<Vec<Finding>> {
     let names = "SELECT quote_ident(current_user), quote_ident(current_database())";
     let names = session.query_one(names, &[]).await?;
     let role: &str = names.get(0);
@@ -142,6 +144,7 @@ pub(crate) async fn findings(server: &Server, session: &Session) -> Result<Vec<F
     }];
     for (checks, is_essential) in [(&ESSENTIAL[..], true), (&OPTIONAL, false)] {
         for &(requirement, condition, remedy) in checks {
+            let condition = condition.replace("$hosts", &login.servers().len().to_string());
             let query = format!("SELECT {}", condition.replace("$slot", SLOT_NAME));
             let holds: bool = session.query_one(&query, &[]).await?.try_get(0)?;
             let remedy = remedy.replace("$role", role).replace("$database", names.get(1));

@@ -223,7 +223,11 @@ impl Database for Connector {
                 .first_attempts(&latest.catalogue)
                 .chain(tenure.link.rebuilds())
                 .collect(),
-            warnings: generations.waits(&latest.catalogue).chain(state.warning.clone()).collect(),
+            warnings: generations
+                .waits(&latest.catalogue)
+                .chain(state.warning.clone())
+                .chain(tenure.roll_calls.warning.lock().clone())
+                .collect(),
             ..lone_store_report(self.me, Some(standing.last_incarnation))
         }
     }

@@ -1,6 +1,6 @@
 //! The definition that an index is built from, and the record of a build's end.
 //!
-//! `snapdex.indexes` has what was last asked for, and `snapdex.definitions` what was last built. A
+//! `snapdex.indexes` has what was last asked for, and `snapdex_v2.definitions` what was last built. A
 //! definition is *accepted* in the same commit as the entry of the log that makes its generation serve.
 //! So a rebuild that fails changes nothing, and each snapshot sees which mapping the index had for it.
 //!
@@ -18,31 +18,34 @@ use crate::login::Session;
 
 const ACCEPTED: &str = "
     SELECT id::text, body, origin, columns, present_columns, true
-    FROM snapdex.definitions
-    WHERE id = (SELECT id FROM snapdex.current_indexes() WHERE relation = $1::oid AND is_accepted)";
+    FROM snapdex_v2.definitions
+    WHERE id = (SELECT id FROM snapdex_v2.current_indexes() WHERE relation = $1::oid AND is_accepted)";
 
 const REQUESTED: &str = "
     SELECT id::text, body, origin, columns, columns, false
-    FROM snapdex.indexes WHERE relation = $1::oid";
+    FROM snapdex_v2.requests() WHERE relation = $1::oid";
 
-/// It also deletes the definitions of dropped indexes. Upkeep must not, since a restore fills this table
+/// It also deletes the definitions of dropped indexes. Upkeep must not, since a restore may fill them
 /// before `snapdex.indexes`.
 const ACCEPT: &str = "
     WITH unwanted AS (
-        DELETE FROM snapdex.definitions
-        WHERE dropped IS NULL AND id <> $3::text::uuid AND id NOT IN (SELECT id FROM snapdex.indexes)
+        DELETE FROM snapdex_v2.definitions
+        WHERE dropped IS NULL AND id <> $3::text::uuid AND id NOT IN (SELECT id FROM snapdex_v2.requests())
+    ), unwanted_details AS (
+        DELETE FROM snapdex_v2.request_details WHERE request NOT IN (SELECT request FROM snapdex.indexes)
+            AND id NOT IN (SELECT id FROM snapdex_v2.definitions)
     ), built AS (
         INSERT INTO snapdex.builds VALUES ($1::oid, $2::text)
         ON CONFLICT (relation) DO UPDATE SET request = $2, error = NULL
     )
-    INSERT INTO snapdex.definitions
-    VALUES ($3::uuid, $2::uuid, $4, $5, $6, $7, snapdex.schema_and_table($1), $8)
+    INSERT INTO snapdex_v2.definitions
+    VALUES ($3::uuid, $2::uuid, $4, $5, $6, $7, snapdex_v2.schema_and_table($1), $8)
     ON CONFLICT (id) DO UPDATE SET request = excluded.request, body = $4, origin = $5, columns = $6,
         present_columns = $7, schema_and_table = excluded.schema_and_table, mapping = $8";
 
 const RECORD_FAILURE: &str = "
     WITH refusal AS (
-        UPDATE snapdex.definitions d SET refused = i.request, refusal = $3 FROM snapdex.current_indexes() i
+        UPDATE snapdex_v2.definitions d SET refused = i.request, refusal = $3 FROM snapdex_v2.current_indexes() i
         WHERE $4 AND d.id = i.id AND i.relation = $1::oid AND i.request::text = $2 AND NOT is_accepted
     )
     INSERT INTO snapdex.builds VALUES ($1, $2, $3) ON CONFLICT (relation) DO UPDATE SET request = $2, error = $3";
@@ -96,14 +99,15 @@ impl Definition {
 /// has replaced its body.
 pub async fn migrate(session: &Session, table: TableId, capture: &Capture) -> Result<()> {
     let undefined = format!(
-        "{REQUESTED} AND request::text = $2 AND id NOT IN (SELECT id FROM snapdex.definitions)"
+        "{REQUESTED} AND request::text = $2 AND id NOT IN (SELECT id FROM snapdex_v2.definitions)"
     );
     let Some(row) = session.query_opt(&undefined, &[&table, &capture.request]).await? else {
         return Ok(());
     };
     let asked = Definition::of(&row);
-    let present =
-        session.query_one("SELECT snapdex.origin($1), snapdex.column_names($1)", &[&table]).await?;
+    let present = session
+        .query_one("SELECT snapdex.origin($1), snapdex_v2.column_names($1)", &[&table])
+        .await?;
     let origin: String = present.get(0);
     let present_columns: Vec<String> = present.get(1);
     let mut columns = vec![None; present_columns.len()];

@@ -1,4 +1,4 @@
-//! The schema `snapdex`, the connector's lock and its replication slot.
+//! The connector's schemas, its lock and its replication slot.
 
 use std::time::Duration;
 
@@ -70,7 +70,7 @@ pub fn is_locked(class: i32, key: impl std::fmt::Display) -> String {
 }
 
 impl Installation {
-    /// Installs or updates the schema. `search_address` is how `dblink` reaches this connector.
+    /// Installs or updates the schemas. `search_address` is how `dblink` reaches this connector.
     pub async fn install(
         session: &Session,
         cluster: &str,
@@ -78,23 +78,27 @@ impl Installation {
     ) -> Result<Installation> {
         Installation::read(session, cluster).await?;
         let version = format!("Snapdex connector {:x}", stable_hash(SCRIPT.as_bytes()));
-        let comment = "SELECT obj_description(to_regnamespace('snapdex'), 'pg_namespace')";
-        if session.query_one(comment, &[]).await?.get::<_, Option<&str>>(0) != Some(&version) {
-            // The application's calls queue behind a lock that we wait for.
+        let current = "SELECT FROM pg_namespace
+            WHERE nspname IN ('snapdex', 'snapdex_v2') AND obj_description(oid, 'pg_namespace') = $1";
+        if session.execute(current, &[&version]).await? < 2 {
             let script = format!(
-                "SET LOCAL lock_timeout = '1s'; CREATE SCHEMA IF NOT EXISTS snapdex;
-                 {SCRIPT} COMMENT ON SCHEMA snapdex IS '{version}'"
+                "SET LOCAL lock_timeout = '1s';
+                 CREATE SCHEMA IF NOT EXISTS snapdex; CREATE SCHEMA IF NOT EXISTS snapdex_v2; {SCRIPT}
+                 COMMENT ON SCHEMA snapdex IS '{version}'; COMMENT ON SCHEMA snapdex_v2 IS '{version}'"
             );
-            session.batch_execute(&script).await.context(
-                "cannot install or update the schema snapdex yet, which waits for every open \
-                 transaction that has searched or dumped it",
-            )?;
+            session
+                .batch_execute(&script)
+                .await
+                .context("cannot install the connector's schemas")?;
         }
+        let begin_anew =
+            "DELETE FROM snapdex_v2.roster WHERE NOT EXISTS (TABLE snapdex.installation)";
+        session.batch_execute(begin_anew).await?;
         let update = "INSERT INTO snapdex.installation (cluster, search_address) VALUES ($1, $2)
             ON CONFLICT (cluster) DO UPDATE SET search_address = $2";
         session.execute(update, &[&cluster, &search_address]).await?;
         session
-            .batch_execute("SELECT snapdex.revoke_excess(), snapdex.prepare_publication()")
+            .batch_execute("SELECT snapdex_v2.revoke_excess(), snapdex.prepare_publication()")
             .await?;
         Installation::read(session, cluster).await?.context("snapdex.installation is empty")
     }
@@ -142,6 +146,10 @@ impl LockedServer {
             return Ok(None);
         }
         Ok(Some(LockedServer { server: server.clone(), mark }))
+    }
+
+    pub fn host(&self) -> &Server {
+        &self.server
     }
 
     pub async fn connect(&self) -> Result<Session> {

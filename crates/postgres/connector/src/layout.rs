@@ -18,7 +18,7 @@ use crate::pgoutput::RelationColumn;
 use crate::restored_columns::Restored;
 
 const INDEX: &str = "
-    SELECT snapdex.obstacle(relation), snapdex.origin(relation), snapdex.column_names(relation),
+    SELECT snapdex.obstacle(relation), snapdex.origin(relation), snapdex_v2.column_names(relation),
         (SELECT conkey FROM pg_constraint WHERE conrelid = relation AND contype = 'p'),
         ARRAY(SELECT member FROM snapdex.members(relation) WHERE class_kind = 'r')
     FROM snapdex.indexes WHERE relation = $1::oid";

@@ -69,19 +69,15 @@ impl Login {
         ensure!(config.get_hostaddrs().is_empty(), "give host in place of hostaddr");
         ensure!(!config.get_hosts().is_empty(), "the connection string names no host");
         config.application_name("snapdex connector");
+        if config.get_ssl_mode() == SslMode::Prefer && is_tls_expected {
+            config.ssl_mode(SslMode::Require);
+        }
         let tls = MakeRustlsConnect::new(tls);
         let ports = config.get_ports();
         let server = |(at, host): (usize, &Host)| {
             let Host::Tcp(host) = host else { bail!("the database must be reached by TCP") };
-            let mut config = config.clone();
-            if config.get_ssl_mode() == SslMode::Prefer {
-                let is_local =
-                    host == "localhost" || host.parse().is_ok_and(|it: IpAddr| it.is_loopback());
-                let is_plain = is_local && !is_tls_expected;
-                config.ssl_mode(if is_plain { SslMode::Disable } else { SslMode::Require });
-            }
             Ok(Server {
-                config,
+                config: config.clone(),
                 password_file: password_file.clone(),
                 host: host.clone(),
                 port: *ports.get(at).or(ports.first()).unwrap_or(&DEFAULT_PORT),
@@ -104,10 +100,14 @@ impl Login {
             };
             match attempt.await {
                 Ok(session) => return Ok((server.clone(), session)),
-                Err(error) => failures.push(format!("{}:{}: {error:#}", server.host, server.port)),
+                Err(error) => failures.push(format!("{}: {error:#}", server.address())),
             }
         }
         bail!("cannot reach the database's primary: {}", failures.join("; "))
+    }
+
+    pub(crate) fn servers(&self) -> &[Server] {
+        &self.servers
     }
 
     /// Has the next search for the primary begin with another host.
@@ -117,6 +117,21 @@ impl Login {
 }
 
 impl Server {
+    pub fn address(&self) -> String {
+        format!("{}:{}", self.host, self.port)
+    }
+
+    /// The server that this one knows by that host and port.
+    pub fn neighbour(&self, host: &str, port: u16) -> Server {
+        let mut neighbour = Server { port, ..self.clone() };
+        let is_on_its_machine =
+            host.starts_with(['/', '@']) || (is_loopback(host) && !is_loopback(&self.host));
+        if !is_on_its_machine {
+            neighbour.host = host.into();
+        }
+        neighbour
+    }
+
     pub async fn connect(&self) -> Result<Session> {
         let connecting = async {
             let (client, connection) =
@@ -131,6 +146,13 @@ impl Server {
     /// The password is read each time, since it may be rotated.
     pub fn config(&self) -> Result<Config> {
         let mut config = self.config.clone();
+        if config.get_ssl_mode() == SslMode::Prefer {
+            config.ssl_mode(if is_loopback(&self.host) {
+                SslMode::Disable
+            } else {
+                SslMode::Require
+            });
+        }
         if let Some(path) = &self.password_file {
             let text = std::fs::read_to_string(path)
                 .with_context(|| format!("cannot read {}", path.display()))?;
@@ -153,6 +175,10 @@ impl Server {
     pub fn tls(&self) -> Result<<MakeRustlsConnect as MakeTlsConnect<TcpStream>>::TlsConnect> {
         Ok(MakeTlsConnect::<TcpStream>::make_tls_connect(&mut self.tls.clone(), &self.host)?)
     }
+}
+
+fn is_loopback(host: &str) -> bool {
+    host == "localhost" || host.parse().is_ok_and(|it: IpAddr| it.is_loopback())
 }
 
 impl Deref for Session {

@@ -21,7 +21,6 @@ use crate::catalogue::Catalogue;
 use crate::installation::{TOKEN_LOCKS, is_locked};
 use crate::login::{SERVER_TIMEOUT, Session};
 use crate::replication::Lsn;
-use crate::standbys::Standbys;
 
 pub const MAX_WAITING: usize = 4096;
 
@@ -33,9 +32,6 @@ pub struct Probe {
     pub catalogue: Arc<Catalogue>,
     pub inserted: Lsn,
     pub flushed: Lsn,
-    pub standbys: Standbys,
-    /// How far every standby that could be promoted is known to have the WAL.
-    pub flushed_by_standbys: Lsn,
     /// Those of the tokens' locks that were asked about and are held.
     pub held_locks: Vec<i32>,
 }
@@ -58,11 +54,9 @@ impl Prober {
         let query = format!(
             "SELECT pg_current_snapshot()::text, pg_current_wal_insert_lsn(), snapdex.catalogue()::text,
                 pg_current_wal_flush_lsn(), ARRAY(SELECT key FROM unnest($1::integer[]) key WHERE {}),
-                standbys, {}, CASE WHEN standbys BETWEEN 1 AND cardinality(standby_names)
-                    THEN snapdex.flushed_by(standby_names) ELSE '0/0' END
+                current_setting('synchronous_standby_names')
              FROM snapdex.installation",
             is_locked(TOKEN_LOCKS, "key"),
-            Standbys::SETTINGS,
         );
         let statement = session.prepare(&query).await?;
         Ok(Prober { session, statement, number: 0, catalogue: Default::default() })
@@ -76,7 +70,7 @@ impl Prober {
             self.catalogue = (text.into(), serde_json::from_str(text)?);
         }
         // As a synchronous standby it would hold up every commit, its own included.
-        ensure!(!row.get::<_, &str>(6).contains('*'), "synchronous_standby_names has become *");
+        ensure!(!row.get::<_, &str>(5).contains('*'), "synchronous_standby_names has become *");
         self.number += 1;
         Ok(Arc::new(Probe {
             number: self.number,
@@ -85,8 +79,6 @@ impl Prober {
             inserted: Lsn::of(&row, 1)?,
             flushed: Lsn::of(&row, 3)?,
             held_locks: row.get(4),
-            standbys: Standbys::new(row.get(5), row.get(6), row.get(7)),
-            flushed_by_standbys: Lsn::of(&row, 8)?,
         }))
     }
 

@@ -32,8 +32,8 @@ pub struct Grant {
 impl Tenure {
     /// Waits until the latest snapshot has every commit that was acknowledged before this call.
     pub async fn refresh(&self) -> Result<(), DatabaseError> {
-        let standbys = self.catch_up(Vec::new()).await?.standbys;
-        self.confirm_primary(standbys).await?;
+        let catching_up = async { Ok(self.catch_up(Vec::new()).await?) };
+        tokio::try_join!(catching_up, self.roll_calls.confirm_primary())?;
         self.await_placement(None).await;
         Ok(())
     }

@@ -25,6 +25,7 @@ use crate::log::{self, Log};
 use crate::login::{Login, Server, Session};
 use crate::probe::{self, MAX_WAITING, Probe, Prober};
 use crate::replication::ServerError;
+use crate::standbys::{RollCalls, call_rolls};
 use crate::stuck_slot::DecodingFailures;
 use crate::tenure::{Ended, State, Tenure};
 use crate::token_cipher::TokenKey;
@@ -79,7 +80,7 @@ impl Supervisor {
         failures: &mut DecodingFailures,
     ) -> Result<std::convert::Infallible> {
         let (server, session) = self.login.find_primary().await?;
-        for finding in check::findings(&server, &session).await? {
+        for finding in check::findings(&self.login, &server, &session).await? {
             if let Some(remedy) = finding.remedy.filter(|_| finding.is_essential) {
                 bail!("the connector requires that {}: {remedy}", finding.requirement);
             }
@@ -176,8 +177,6 @@ impl Supervisor {
             definition::migrate(&log.session, table, &built.capture).await?;
         }
         log.state.serving.retain(|_, it| it.capture.definition.mapping.is_current());
-        let timeline = i64::from(slot.server.1);
-        log.session.execute("SELECT snapdex.record_primary($1)", &[&timeline]).await?;
 
         let incarnation = {
             let last = &mut self.connector.standing.lock().last_incarnation;
@@ -229,6 +228,7 @@ impl Supervisor {
         let (decoded, decoded_queue) = mpsc::channel(MAX_STEPS);
         let (probes, probe_queue) = mpsc::channel(MAX_WAITING);
         let (barriers, barrier_queue) = mpsc::channel(MAX_WAITING);
+        let (roll_calls, roll_call_queue) = mpsc::channel(MAX_WAITING);
         let incarnation = log.state.incarnation_start.incarnation;
         let indexes =
             state.generations.captures().map(|(_, it)| (it.generation, it.definition.clone()));
@@ -242,7 +242,7 @@ impl Supervisor {
             captures_version: Default::default(),
             builds_wanted: Default::default(),
             backfills: Semaphore::new(build::MAX_BUILDS),
-            is_old_primary_fenced: self.is_old_primary_fenced,
+            roll_calls: RollCalls::new(roll_calls, self.is_old_primary_fenced),
             received: Default::default(),
             applied: Default::default(),
             horizon_rounds: Default::default(),
@@ -272,6 +272,10 @@ impl Supervisor {
         spawn!(|it| upkeep::advance_horizons(&it));
         spawn!(|it| upkeep::watch_server(&it, &slot_name, token_key));
         spawn!(|it| upkeep::unblock_stream(&it));
+        if !self.is_old_primary_fenced {
+            let login = self.login.clone();
+            spawn!(|it| call_rolls(&it, login, roll_call_queue));
+        }
         tasks.spawn(prober.run(probe_queue));
         tasks.spawn(probe::run_barriers(barrier_session, barrier_queue));
         {

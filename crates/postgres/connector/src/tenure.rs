@@ -25,6 +25,7 @@ use crate::installation::LockedServer;
 use crate::log::{Echo, LogHistory};
 use crate::probe::{BarrierRequest, Probe, ProbeRequest};
 use crate::replication::Lsn;
+use crate::standbys::RollCalls;
 use crate::tokens::{TokenMessage, Tokens};
 
 /// A barrier follows if decoding has not reached flushed WAL within this time.
@@ -41,7 +42,7 @@ pub struct Tenure {
     /// Tells the builder that the catalogue or the generations have changed.
     pub builds_wanted: Notify,
     pub backfills: Semaphore,
-    pub is_old_primary_fenced: bool,
+    pub roll_calls: RollCalls,
     /// How far the server has decoded the WAL.
     pub received: watch::Sender<Lsn>,
     /// How far it has taken effect in `state` and the feed.

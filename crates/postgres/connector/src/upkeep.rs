@@ -93,17 +93,17 @@ pub async fn unblock_stream(tenure: &Tenure) -> Result<()> {
     }
 }
 
-/// Records the standbys and the tables' names, watches the slot and trims the log.
+/// Records the tables' names, watches the slot and trims the log.
 pub async fn watch_server(tenure: &Tenure, slot: &str, token_key: TokenKey) -> Result<()> {
     let session = tenure.server.connect().await?;
     let mut trimmed = Default::default();
     loop {
-        session.batch_execute("SELECT snapdex.record_standbys(), snapdex.follow_tables()").await?;
-        session.batch_execute("SELECT snapdex.unblock_updates()").await?;
+        session.batch_execute("SELECT snapdex_v2.follow_tables()").await?;
+        session.batch_execute("SELECT snapdex_v2.unblock_updates()").await?;
         session.execute(CANCEL_STRANDED_SEARCHES, &[&CALLED_ADDRESSES.cast_unsigned()]).await?;
         ensure!(
             TokenKey::read(&session).await? == token_key,
-            "snapdex.token_key has been refreshed"
+            "snapdex_v2.token_key has been refreshed"
         );
         let warning = session.query_opt(SLOT_LAG, &[&slot]).await?.map(|row| {
             let [held, limit]: [&str; 2] = [row.get(0), row.get(1)];
@@ -112,11 +112,6 @@ pub async fn watch_server(tenure: &Tenure, slot: &str, token_key: TokenKey) -> R
                  that is down; beyond max_slot_wal_keep_size ({limit}) every index is rebuilt"
             )
         });
-        let unseen = "SELECT FROM snapdex.present_standbys() WHERE name IS NULL";
-        let lacks_rights = !tenure.is_old_primary_fenced && session.execute(unseen, &[]).await? > 0;
-        let advice = "searches need a token, because a standby has no slot and the connector's role \
-            lacks pg_monitor";
-        let warning = warning.or(lacks_rights.then(|| advice.into()));
         let due = {
             let mut state = tenure.state.lock();
             state.warning = warning;
