@@ -12,4 +12,4 @@ Found by: an independent tester of everyday use (a model)
 
 **Test.** `a_node_ignores_its_hosts_time_zones` in `tests/suite/search_answers.rs`. Two older tests had relied on the host's or the JDK's rules for Havana, which the bundled ones change from November 2026. One now reads the bundled rules, and the random requests use the Azores, whose clocks change at midnight in the same way.
 
-**Cost.** A change of a zone's law now needs a new release, and not only a patched host.
+**Cost.** It made searches [differ from the database](built-in-time-zones-differ-from-the-databases.md), whose rules the nodes now use.

@@ -22,6 +22,7 @@ pub extern "C-unwind" fn _PG_init() {
     if pg::is_preloading() {
         settings::define();
         pg::shared_memory::reserve();
+        pg::time_zones::locate();
         pg::worker::register_relay();
         pg::worker::register_standby();
         if let Err(error) = Folder::note_start() {

@@ -56,5 +56,6 @@ mod stops;
 mod store_histories;
 mod third_party_clients;
 mod tied_rows;
+mod time_zones;
 mod upgrade;
 mod wrong_bytes;

@@ -50,6 +50,7 @@ mod system_catalogue;
 mod table;
 mod table_file;
 mod table_identity;
+pub mod time_zones;
 mod toast_index;
 pub mod transaction;
 mod trigger_fast_path;

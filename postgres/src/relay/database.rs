@@ -181,6 +181,13 @@ impl Database for Relay {
         }
     }
 
+    async fn time_zone(&self, name: &str) -> Result<Option<Vec<u8>>, DatabaseError> {
+        crate::pg::time_zones::read(name).map_err(|error| {
+            let reason = format!("the database cannot read the time zone {name}: {error}");
+            snapdex_schema::ErrorKind::Unavailable.because(reason).into()
+        })
+    }
+
     async fn describe(&self) -> StoreReport {
         let incarnation = self.incarnation.get().copied().filter(|_| self.is_leading());
         let waiting = lone_store_report(self.network.cluster().stores[0].id(), incarnation);

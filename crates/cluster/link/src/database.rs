@@ -12,9 +12,9 @@ use snapdex_protocol::record::Epoch;
 use snapdex_protocol::status::{PinStatus, StoreReport};
 use snapdex_protocol::to_database::{
     AdvanceHorizon, DatabaseError, ExchangeBookmark, FeedBookmark, FeedReply, GetFreshSnapshot,
-    GetLoggedSnapshot, GetStoreReport, HorizonLease, LeaseReply, ListPins, PinSnapshot, ReadFeed,
-    ReleasePin, ReliedOn, ResolveToken, SearchSnapshot, SetCleanup, SpendFirstScrollId,
-    UnpinSnapshots, VoidAcknowledgements,
+    GetLoggedSnapshot, GetStoreReport, GetTimeZone, HorizonLease, LeaseReply, ListPins,
+    PinSnapshot, ReadFeed, ReleasePin, ReliedOn, ResolveToken, SearchSnapshot, SetCleanup,
+    SpendFirstScrollId, UnpinSnapshots, VoidAcknowledgements,
 };
 use snapdex_protocol::to_node::LONG_POLL;
 
@@ -86,6 +86,11 @@ pub trait Database: Send + Sync + 'static {
         _: ExchangeBookmark,
     ) -> Result<Option<FeedBookmark>, DatabaseError> {
         tokio::time::sleep(LONG_POLL).await;
+        Ok(None)
+    }
+
+    /// The rules by which SQL converts times in a zone: see [`GetTimeZone`].
+    async fn time_zone(&self, _name: &str) -> Result<Option<Vec<u8>>, DatabaseError> {
         Ok(None)
     }
 
@@ -164,6 +169,7 @@ pub fn routes(router: Router, database: Arc<dyn Database>, claimant: &Claimant) 
             Ok(it.serve(it.0.spend_first_scroll_id(request)).await?.1)
         })
         .request_with(&database, async |db, UnpinSnapshots { tokens }| db.unpin(&tokens).await)
+        .request_with(&database, async |db, GetTimeZone(name)| db.time_zone(&name).await)
         .request_with(&database, async |db, ListPins| db.list_pins().await)
         .request_with(&database, async |db, ReleasePin { id }| db.release_pin(id).await)
         .request_with(&holder, async |it, lease| Ok(it.serve(it.0.renew(lease)).await?.1))

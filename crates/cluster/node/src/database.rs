@@ -21,8 +21,8 @@ use snapdex_protocol::record::Epoch;
 use snapdex_protocol::status::PinStatus;
 use snapdex_protocol::to_database::{
     AdvanceHorizon, DatabaseError, ExchangeBookmark, FeedBookmark, FeedReply, GetFreshSnapshot,
-    GetLoggedSnapshot, HorizonLease, LEASE, LeaseReply, ListPins, PinSnapshot, ReadFeed,
-    ReleasePin, ReliedOn, ResolveToken, SearchSnapshot, SetCleanup, SpendFirstScrollId,
+    GetLoggedSnapshot, GetTimeZone, HorizonLease, LEASE, LeaseReply, ListPins, PinSnapshot,
+    ReadFeed, ReleasePin, ReliedOn, ResolveToken, SearchSnapshot, SetCleanup, SpendFirstScrollId,
     TOKEN_BYTES, UnpinSnapshots, VoidAcknowledgements, token_is_not_open,
 };
 use snapdex_protocol::to_node::{LONG_POLL, NotLeader};
@@ -115,6 +115,7 @@ impl DatabaseClient {
         let router = self.relay::<SpendFirstScrollId, _>(router, Channel::Search, RELAY_TIMEOUT);
         let router = self.relay::<ListPins, _>(router, Channel::Search, RELAY_TIMEOUT);
         let router = self.relay::<ReleasePin, _>(router, Channel::Search, RELAY_TIMEOUT);
+        let router = self.relay::<GetTimeZone, _>(router, Channel::Search, RELAY_TIMEOUT);
         let router = self.relay::<AdvanceHorizon, _>(router, Channel::Control, RELAY_TIMEOUT);
         let router = self.relay::<SetCleanup, _>(router, Channel::Control, RELAY_TIMEOUT);
         let router = self.relay::<VoidAcknowledgements, _>(router, Channel::Control, RELAY_TIMEOUT);
@@ -233,6 +234,11 @@ impl DatabaseClient {
         let was_open = self.list_pins().await?.iter().any(|pin| pin.id == id);
         self.stores.call_for_client(&ReleasePin { id }).await?;
         Ok(was_open)
+    }
+
+    /// The database's rules for a zone, as a TZif file, if it has any of its own.
+    pub async fn time_zone(&self, name: &str) -> Result<Option<Vec<u8>>> {
+        self.stores.call_for_client(&GetTimeZone(name.into())).await
     }
 
     /// Renews this node's lease.

@@ -35,6 +35,7 @@ requests! {
     SetCleanup = 12 => Result<(), DatabaseError>;
     ListPins = 13 => Result<Vec<PinStatus>, DatabaseError>;
     ReleasePin = 14 => Result<(), DatabaseError>;
+    GetTimeZone = 26 => Result<Option<Vec<u8>>, DatabaseError>;
     SpendFirstScrollId = 19 => Result<bool, DatabaseError>;
 }
 
@@ -42,6 +43,11 @@ requests! {
 /// reply is that only if its epoch is still the current one, which the caller must ask the map.
 #[derive(Serialize, Deserialize)]
 pub struct GetFreshSnapshot;
+
+/// Asks for the rules of the zone with this IANA name, as a TZif file. There is none if the database
+/// lacks that zone, or uses the rules that are built into the nodes.
+#[derive(Serialize, Deserialize)]
+pub struct GetTimeZone(pub String);
 
 /// Asks for a snapshot that includes every commit that the feed has had. A connector's feed may be
 /// behind its database, so this is not for searches. Its epoch must be confirmed in the same way.

@@ -94,14 +94,7 @@ impl Body {
     /// The members of all the objects within `aggs`.
     fn members_of_aggregations(&self) -> impl Iterator<Item = (&String, &Value)> {
         let cached = self.known.as_ref().map(|known| &known.tree);
-        let mut unread = Vec::from_iter(cached.or(self.get("aggs")).or(self.get("aggregations")));
-        let values = std::iter::from_fn(move || {
-            let value = unread.pop()?;
-            unread.extend(value.as_array().into_iter().flatten());
-            unread.extend(value.as_object().into_iter().flat_map(|members| members.values()));
-            Some(value)
-        });
-        values.filter_map(Value::as_object).flatten()
+        nested_members(cached.or(self.get("aggs")).or(self.get("aggregations")))
     }
 
     /// The search for all the hits up to the end of the page.
@@ -118,4 +111,18 @@ impl Body {
         }
         Ok(())
     }
+}
+
+/// The members of all the objects within these trees.
+pub(crate) fn nested_members<'a>(
+    trees: impl IntoIterator<Item = &'a Value>,
+) -> impl Iterator<Item = (&'a String, &'a Value)> {
+    let mut unread = Vec::from_iter(trees);
+    let values = std::iter::from_fn(move || {
+        let value = unread.pop()?;
+        unread.extend(value.as_array().into_iter().flatten());
+        unread.extend(value.as_object().into_iter().flat_map(|members| members.values()));
+        Some(value)
+    });
+    values.filter_map(Value::as_object).flatten()
 }

@@ -36,6 +36,7 @@ mod row_condition;
 mod scroll_id;
 mod source;
 mod suggest;
+mod zone_rules;
 
 pub use analyze::analyze;
 pub use body::{Body, PointInTime, parse_duration};
@@ -56,3 +57,4 @@ pub use row_condition::{ColumnTest, RowCondition};
 pub use scroll_id::{ScrollId, ScrollIdKind};
 pub use source::{SourceColumn, array_value, real_json};
 pub use suggest::{CountAnswer, CountQuestion, Suggest, SuggestProgress, TermCounts};
+pub use zone_rules::ZoneRules;

@@ -40,6 +40,7 @@ mod stuck_slot;
 mod supervisor;
 mod tenure;
 mod text_row;
+mod time_zones;
 mod token_cipher;
 mod tokens;
 mod upkeep;

@@ -60,6 +60,7 @@ pub struct Coordinator {
     /// For the bodies of requests, the replies that are gathered for them, and their responses.
     pub request_memory: MemoryBudget,
     pub(super) leaves: LeafClient,
+    pub(super) zones: super::time_zones::ZoneCache,
     restarts: Counter,
 }
 
@@ -92,6 +93,7 @@ impl Coordinator {
             admission: AdmissionControl::new(resources.cores),
             request_memory: MemoryBudget::new(resources.memory.request_bytes / 2),
             leaves,
+            zones: Default::default(),
             restarts: metrics.restarts.clone(),
         })
     }
@@ -263,6 +265,8 @@ impl Coordinator {
         now_micros: i64,
         deadline: Deadline,
     ) -> Result<Response> {
+        let with_rules = self.with_zone_rules(body, deadline).await?;
+        let body = with_rules.as_ref().unwrap_or(body);
         let mut routing = self.routing(generation, deadline).await?;
         note_index(index.unwrap_or(&routing.definition.name), generation);
         let caches = self.leaves.local.shared.caches.clone();

@@ -40,6 +40,7 @@ mod scheduler;
 mod several_indexes;
 mod shard_pruning;
 mod tied_rows;
+mod time_zones;
 
 pub use coordinator::{Coordinator, NamedRouting, now_micros, shards_of};
 pub use deadline::Deadline;

@@ -92,12 +92,15 @@ impl Coordinator {
         now_micros: i64,
         deadline: Deadline,
     ) -> Result<Response> {
-        let body = searches[0].1;
+        let with_rules = self.with_zone_rules(searches[0].1, deadline).await?;
+        let body = with_rules.as_ref().unwrap_or(searches[0].1);
         body.expect_to_suit_several_indexes()?;
         let aggregated = body.aggregated_fields();
         let mut types = ComparedTypes::default();
         let mut requests = Vec::new();
         for &(generation, body) in searches {
+            let with_rules = self.with_zone_rules(body, deadline).await?;
+            let body = with_rules.as_ref().unwrap_or(body);
             let routing = self.routing(generation, deadline).await?;
             let index = &routing.definition;
             let in_index =

@@ -8,7 +8,7 @@ use snapdex_schema::analysis::Analyzer;
 use snapdex_schema::{ColumnType, FieldId, FieldType, Mapping, NestedId, Result, Scope};
 
 use crate::decimal::FlooredDecimal;
-use crate::format::{DateFormat, FormatKind, NumberFormat, Rounding, time_zone};
+use crate::format::{DateFormat, FormatKind, NumberFormat, Rounding};
 use crate::limits::{
     MAX_AGGREGATIONS, MAX_ANALYSED_BYTES, MAX_BODY_BYTES, MAX_CLAUSES, MAX_REQUEST_AUTOMATON_BYTES,
     MAX_TERMS,
@@ -45,6 +45,8 @@ pub struct ParseContext<'a> {
     /// Whether the next `function_score` may have a `min_score`.
     pub takes_min_score: Cell<bool>,
     pub now_micros: i64,
+    /// The body's [rules of time zones](crate::zone_rules).
+    pub zone_rules: Option<&'a Value>,
     /// Whose fields can be named here.
     pub scope: Cell<Scope>,
     /// The path, the query and the `inner_hits` of each `nested` query so far that has those.
@@ -109,6 +111,7 @@ impl<'a> ParseContext<'a> {
             is_of_key: false,
             is_negated: Cell::new(false),
             takes_min_score: Cell::new(false),
+            zone_rules: None,
             scope: Cell::new(None),
             inner_hits: RefCell::default(),
             clauses: count_limit("clauses", MAX_CLAUSES),
@@ -190,7 +193,8 @@ impl<'a> ParseContext<'a> {
 
     /// The field with this name, in the `format` and `time_zone` of these options.
     pub fn formatted(&self, name: &str, options: JsonOptions) -> Result<ResolvedField<'a>> {
-        let zone = options.read("time_zone", text)?.map(time_zone).transpose()?;
+        let zone = options.read("time_zone", text)?;
+        let zone = zone.map(|it| crate::zone_rules::find(it, self.zone_rules)).transpose()?;
         self.find(name, options.read("format", text)?, zone.unwrap_or(TimeZone::UTC))
     }
 

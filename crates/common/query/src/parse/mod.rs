@@ -31,7 +31,7 @@ use snapdex_schema::{Mapping, Result};
 
 use self::field::ParseContext;
 use crate::options::{JsonOptions, finite, flag};
-use crate::{Body, Query, Request, SortBy};
+use crate::{Body, Query, Request, SortBy, zone_rules};
 
 const MEMBERS: &str = "query post_filter size from sort search_after _source aggs aggregations \
     track_scores typed_keys pit timeout track_total_hits allow_partial_search_results \
@@ -60,13 +60,20 @@ impl Request {
         now_micros: i64,
         check: &dyn Fn(ParseStep) -> Result<()>,
     ) -> Result<Request> {
-        let options =
-            JsonOptions::checked("_search", &body.members, &[MEMBERS, hit_members::OPTIONS])?;
+        let options = JsonOptions::checked(
+            "_search",
+            &body.members,
+            &[MEMBERS, hit_members::OPTIONS, zone_rules::MEMBER],
+        )?;
         body.wants_profile()?;
         body.pit()?;
         body.timeout()?;
         let typed_keys = options.flag("typed_keys")?;
-        let new_context = || ParseContext::new(mapping, now_micros, typed_keys, check);
+        let new_context = || {
+            let mut context = ParseContext::new(mapping, now_micros, typed_keys, check);
+            context.zone_rules = body.get(zone_rules::MEMBER);
+            context
+        };
         let context = &new_context();
 
         let (from, size) = body.window()?;

@@ -1,0 +1,59 @@
+//! A search uses the database's edition of the rules of time zones.
+
+use anyhow::Result;
+use serde_json::{Value, json};
+use snapdex_tests::{Cluster, Options};
+
+/// Recent editions, or the ways in which they are built, differ in all but the last two.
+const ZONES: [&str; 6] = [
+    "America/Vancouver",
+    "america/havana",
+    "Africa/Casablanca",
+    "Europe/Amsterdam",
+    "Australia/Sydney",
+    "Asia/Tokyo",
+];
+
+fn expect_the_local_times_of_sql(options: Options) -> Result<()> {
+    let cluster = options.nodes(2).start()?;
+    let mut sql = cluster.sql()?;
+    for table in ["a", "b"] {
+        sql.run(&format!(
+            "CREATE TABLE {table} (id serial PRIMARY KEY, at timestamptz);
+             INSERT INTO {table} (at) SELECT make_timestamptz(year, month, 5, 7, 30, 0, 'UTC')
+             FROM unnest(ARRAY[1930, 2020, 2027, 2500]) year, generate_series(1, 12) month"
+        ))?;
+        let body = json!({"settings": {"number_of_shards": 2, "number_of_replicas": 0}});
+        sql.run(&format!("SELECT snapdex.create_index('{table}', '{body}')"))?;
+        if cluster.connector().is_some() {
+            sql.run(&format!("SELECT snapdex.wait_for_index('{table}')"))?;
+        }
+    }
+    let local_times = |answer: Value| {
+        let buckets = answer["aggregations"]["at"]["buckets"].as_array().into_iter().flatten();
+        Vec::from_iter(buckets.filter_map(|it| it["key_as_string"].as_str())).join(",")
+    };
+    for zone in ZONES {
+        let expected = sql.value(&format!(
+            "SELECT string_agg((at AT TIME ZONE '{zone}')::text, ',' ORDER BY at) FROM a"
+        ))?;
+        let terms =
+            json!({"field": "at", "size": 99, "time_zone": zone, "format": "yyyy-MM-dd HH:mm:ss"});
+        let body = json!({"aggs": {"at": {"terms": terms}}}).to_string();
+        assert_eq!(local_times(sql.search("a", &body)?), expected, "{zone}");
+        for indexes in ["a", "a", "a", "a,b"] {
+            assert_eq!(local_times(cluster.http(0).search(indexes, &body)?), expected, "{zone}");
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn local_times_are_those_of_sql_with_the_extension() -> Result<()> {
+    expect_the_local_times_of_sql(Cluster::options().postgres())
+}
+
+#[test]
+fn local_times_are_those_of_sql_with_the_connector() -> Result<()> {
+    expect_the_local_times_of_sql(Cluster::options().managed())
+}
