@@ -28,7 +28,7 @@ refreshes its caches and plans only when it takes a new lock. One that held its 
 The search of source text had grown rules for operators, casts and domains. It still missed collations, recreated types, better overloads and PL/pgSQL's cached plans.
 Its comment said that finding too much cost only a rebuild, which was wrong: any role could make another's index stale by creating and dropping a namesake.
 
-So only parsed bodies are taken, and `pg_depend` is followed. Three things that it lacks are read directly: casts to `json`, the types of attributes, and the pinned configuration `simple`.
+So only parsed bodies are taken, and `pg_depend` is followed. Three things that it lacks are read directly: casts to `json` and `text`, the types of attributes, and the pinned configuration `simple`.
 The other option was to declare string bodies outside the promise, as PostgreSQL does for its own indexes. That leaves a wrong answer as the default.
 
 A parsed body is checked like the view itself, since `IMMUTABLE` is often declared falsely just to get past such a check. The usual reason is `unaccent`,

@@ -13,4 +13,4 @@ State: fixed
 
 **Test.** `a_table_whose_build_was_rolled_back_needs_no_nodes`.
 
-**Cost.** The triggers stay until `drop_index`. A write still waits while a `VACUUM` or DDL has such a lock.
+**Cost.** The triggers stay until `drop_index`.

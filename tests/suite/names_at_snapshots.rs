@@ -5,7 +5,7 @@ use serde_json::json;
 use snapdex_protocol::Credential;
 use snapdex_tests::{Cluster, Http, Sql, secret, wait_for};
 
-use crate::postgres::restart_relay;
+use crate::postgres::{assert_fails, restart_relay};
 
 const IN_SALES: &str = r#"{"aliases": {"sales": {}}}"#;
 
@@ -159,5 +159,56 @@ fn a_token_refuses_a_name_that_its_sql_takes_for_another_table() -> Result<()> {
     for token in [before, report.value("SELECT snapdex.snapshot()")?] {
         assert_eq!(count(&cluster.http(0), "live", &token)?, Err(404));
     }
+    Ok(())
+}
+
+#[test]
+fn a_token_answers_to_no_name_that_its_table_has_lost() -> Result<()> {
+    let cluster = Cluster::options().nodes(1).postgres().start()?;
+    let mut sql = cluster.sql()?;
+    let http = cluster.http(0);
+    add_member(&mut sql, "live", 1)?;
+    let counts = |token: &str| {
+        ["live", "live,sales", "former", "sales"]
+            .iter()
+            .map(|name| count(&http, name, token))
+            .collect::<Result<Vec<_>>>()
+    };
+    let expected = [Err(404), Err(404), Ok(1), Ok(1)];
+    let mut report = cluster.sql()?;
+    report.run("BEGIN ISOLATION LEVEL REPEATABLE READ")?;
+    let token = report.value("SELECT snapdex.snapshot()")?;
+    sql.run("BEGIN; ALTER TABLE live RENAME TO former; CREATE TABLE live ()")?;
+    assert_eq!(counts(&sql.value("SELECT snapdex.snapshot()")?)?, expected);
+    assert_eq!(count(&http, "live", &token)?, Ok(1));
+    sql.run("COMMIT")?;
+    assert_eq!(counts(&token)?, expected);
+    let hits = http.search("former", &json!({"pit": {"id": token}}).to_string())?;
+    assert_eq!(hits["hits"]["total"]["value"], 1);
+    Ok(())
+}
+
+#[test]
+fn a_new_relay_gives_no_token_whose_names_it_cannot_tell() -> Result<()> {
+    let cluster = Cluster::options().nodes(1).postgres().start()?;
+    let mut sql = cluster.sql()?;
+    add_member(&mut sql, "first", 1)?;
+    add_member(&mut sql, "second", 2)?;
+    let begin = || -> Result<Sql> {
+        let mut report = cluster.sql()?;
+        report.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")?;
+        Ok(report)
+    };
+    let mut earlier = begin()?;
+    sql.run("SELECT snapdex.drop_index('first')")?;
+    let mut later = begin()?;
+    sql.run("CREATE TABLE unrelated ()")?;
+    restart_relay(&mut sql)?;
+    wait_for("a search", || cluster.http(0).search("sales", "{}"))?;
+    assert_fails(earlier.value("SELECT snapdex.snapshot()"), "72000", "an index has changed");
+    assert_eq!(
+        count(&cluster.http(0), "sales", &later.value("SELECT snapdex.snapshot()")?)?,
+        Ok(2)
+    );
     Ok(())
 }

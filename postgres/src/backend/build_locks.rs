@@ -4,7 +4,7 @@ use super::indexes::{expect_owned, is_replaced, with_parts};
 use super::{expect_named, trigger_installer, view_tables, with_session};
 use crate::error::{OrRaise, refuse};
 use crate::index_projection::IndexProjection;
-use crate::pg::{self, Dependency, LockMode, Table, TableId, triggers};
+use crate::pg::{self, Dependency, Lock, LockMode, Table, TableId, triggers};
 
 /// Locks the table for a build, with its triggers in place. It must pass `check` before anything is
 /// done to it, and again once it is locked.
@@ -67,6 +67,7 @@ pub fn lock_inputs(table: &Table, projection: impl FnOnce() -> IndexProjection) 
         pg::lock_each_together(&all, mode);
         all.into_iter().for_each(TableId::keep_locks);
     }
+    base_tables.iter().chain([&id]).for_each(|&it| Lock::of_builder(it).acquire());
     view_tables::prepare(&base_tables);
 }
 

@@ -21,7 +21,8 @@ use super::partitions::{self, Followed};
 use super::redefinitions::follow_enums;
 use super::{
     announcements, epoch_confirmation, expect_named, naming, record_catalogue_change,
-    record_replaced, record_write, refuse_change, restores, view_tables, with_session,
+    record_replaced, record_write, refuse_change, restores, stale_indexes, view_tables,
+    with_session,
 };
 use crate::catalogue::{self, CatalogueRow, IndexDescriptor};
 use crate::collation;
@@ -241,6 +242,7 @@ pub fn altered() {
         } else if entry.descriptor.as_ref().is_some_and(has_locked_partitions) {
             follow_partitions(entry.table);
         }
+        stale_indexes::follow_partitions(&entry);
     }
     pg::detached_tables().into_iter().for_each(partitions::after_detach);
 }

@@ -8,7 +8,7 @@ use snapdex_mvcc::Incarnation;
 
 use super::view_tables;
 use crate::catalogue;
-use crate::pg::{IndexesTable, LockMode, TableId, shared_memory};
+use crate::pg::{IndexesTable, Lock, LockMode, TableId, shared_memory};
 
 thread_local! {
     /// The tables that were found to have no index, each with the last relay before that. Only a later
@@ -29,7 +29,7 @@ pub fn can_do_without_relay(table: TableId) -> bool {
     }
     // A builder whose commit waits for a standby has a row that we cannot see. It keeps its lock until we
     // can, so the lock is looked at first.
-    let has_no_index = !table.may_have_builder()
+    let has_no_index = !Lock::of_builder(table.root()).has_other_holder()
         && is_catalogue_sound()
         && catalogue::find(table.root()).is_none()
         && view_tables::views_of(table).is_empty();

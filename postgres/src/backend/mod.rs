@@ -36,6 +36,7 @@ pub mod restores;
 mod row_security;
 pub mod searches;
 mod session;
+mod stale_indexes;
 mod standby_searches;
 pub mod trigger_installer;
 mod uncaptured_rows;

@@ -16,8 +16,6 @@
 //! it is if the nodes could not hold that many changes. If a command goes unnoticed, the partitions
 //! no longer have the identities that the index recorded, and it is stale.
 
-use std::rc::Rc;
-
 use snapdex_link::RewindAllowance;
 use snapdex_mvcc::Generation;
 use snapdex_schema::Result;
@@ -121,8 +119,12 @@ pub fn before_drop(tables: &[TableId]) {
 
 /// Removes a partition that is locked, and whose rows are about to go, with its own partitions.
 pub fn remove_with_partitions(partition: TableId) {
-    let index = catalogue::descriptor_at(partition.root(), &Snapshot::latest());
-    let Some(index) = index.filter(is_live) else { return };
+    let Some(entry) = catalogue::find(partition.root()) else { return };
+    // Even without a descriptor, the commit must be confirmed.
+    if entry.descriptor.is_none() && triggers::are_in_catalogue(entry.table) {
+        with_session(|session| session.captures(entry.table)).or_raise();
+    }
+    let Some(index) = entry.descriptor.filter(is_live) else { return };
     let expected = expected(&index);
     for (&id, identity) in
         partition.with_partitions().iter().filter_map(|id| expected.get_key_value(id))
@@ -181,8 +183,8 @@ fn expect_supported(index: &IndexDescriptor, id: TableId, is_indexed: bool) {
 /// Whether the index is not stale. The relay is asked afresh, so that it checks the partitions
 /// first. Every difference that is left is then this transaction's own work.
 fn is_live(index: &IndexDescriptor) -> bool {
-    let captures: Rc<[CaptureTarget]> =
-        with_session(|session| session.connection()?.call(Call::Captures(index.table))).or_raise();
+    with_session(BackendSession::forget_captures);
+    let captures = with_session(|session| session.captures(index.table)).or_raise();
     captures.iter().any(|capture| capture.generation == index.generation)
 }
 

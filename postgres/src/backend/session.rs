@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use serde::de::DeserializeOwned;
 use snapdex_link::Token;
 use snapdex_mvcc::{Command, Commit, Generation, Incarnation};
+use snapdex_protocol::to_database::NO_GENERATION;
 use snapdex_schema::{Result, joins};
 
 use super::command_numbering::CommandNumbering;
@@ -155,10 +156,12 @@ impl BackendSession {
             return Ok(captures.clone());
         }
         let captures: Rc<[CaptureTarget]> = match self.indexed_table(table) {
-            None => Rc::default(),
             Some(root) if root == table => self.connection()?.call(Call::Captures(table))?,
-            Some(root) => {
+            holder => {
+                let root = holder.unwrap_or_else(|| table.root());
                 let translate = |it: &CaptureTarget| match &it.projection {
+                    // A stale index lists no new partition, and still checks its rows.
+                    _ if holder.is_none() && it.generation != NO_GENERATION => None,
                     IndexProjection::Table(projection) => Some(CaptureTarget {
                         generation: it.generation,
                         projection: IndexProjection::Table(projection.for_heap(root, table)),

@@ -8,14 +8,13 @@ use std::collections::BTreeSet;
 
 use pgrx::pg_sys::{self, HeapTuple, Oid};
 
-use super::system_catalogue::{dependencies, form, long_value, scan};
+use super::hidden_casts::HiddenCast;
+use super::system_catalogue::{datum, dependencies, form, long_value, scan};
 use super::table_identity::{self, PG_CONSTRAINT, PG_CONSTRAINT_TYPE_INDEX};
 use super::version::CONRELID_COLUMN;
 use super::{Snapshot, TableId, version};
 
 // PostgreSQL has fixed these OIDs, but pgrx has no names for them.
-pub(super) const PG_CAST: u32 = 2605;
-pub(super) const PG_CAST_SOURCE_INDEX: u32 = 2661;
 pub(super) const PG_TS_CONFIG_MAP: u32 = 3603;
 pub(super) const PG_TS_CONFIG_MAP_INDEX: u32 = 3609;
 
@@ -79,7 +78,8 @@ impl Dependency {
         let mut found = BTreeSet::new();
         while let Some(next) = pending.pop() {
             let can_be_altered = next.id >= pg_sys::FirstNormalObjectId
-                || matches!(next.kind, TextSearchConfiguration | Dictionary);
+                || matches!(next.kind, TextSearchConfiguration | Dictionary)
+                || next == DependencyKind::Type.object(pg_sys::TEXTOID);
             if can_be_altered && found.insert(next) {
                 pending.extend(Dependency::of(next.kind.catalogue().0, next.id.into(), snapshot));
                 pending.extend(next.unrecorded_dependencies(snapshot));
@@ -105,8 +105,7 @@ impl Dependency {
             DependencyKind::Type => {
                 let relation = TableId(self.type_row(snapshot)?.typrelid.into());
                 let attributes = table_identity::all_columns(relation, snapshot);
-                let cast = cast_to_json(self.id.into(), snapshot.0).map(Oid::to_u32);
-                Some(checksum(&(attributes, cast)))
+                Some(checksum(&(attributes, HiddenCast::all_of(self.id.into(), snapshot.0))))
             }
             DependencyKind::TextSearchConfiguration => Some(checksum(&self.mappings(snapshot))),
             DependencyKind::Dictionary => {
@@ -132,6 +131,20 @@ impl Dependency {
         all
     }
 
+    /// Whether it is a thesaurus. That names another dictionary only in its options, and each session
+    /// looks the name up for itself.
+    pub(super) fn is_thesaurus(self, snapshot: &Snapshot) -> bool {
+        const TEMPLATE_COLUMN: u32 = 5;
+        const THESAURUS_TEMPLATE: usize = 3742;
+        // SAFETY: the tuple is a row of the catalogue that is being scanned.
+        let template = |tuple| unsafe { datum(self.kind.catalogue().0, tuple, TEMPLATE_COLUMN) };
+        self.kind == DependencyKind::Dictionary
+            && self
+                .read(snapshot, template)
+                .flatten()
+                .is_some_and(|it| it.value() == THESAURUS_TEMPLATE)
+    }
+
     /// Whether this transaction has written the object's row, so that no other sees that yet.
     pub(super) fn has_own_row(self, snapshot: &Snapshot) -> bool {
         // SAFETY: the tuple's page is pinned.
@@ -150,8 +163,9 @@ impl Dependency {
                 let attributes =
                     table_identity::all_columns(TableId(row.typrelid.into()), snapshot);
                 let types = attributes.iter().map(|it| it.type_oid).chain([row.typelem.into()]);
-                let cast = cast_to_json(self.id.into(), snapshot.0).map(|it| Function.object(it));
-                types.map(|it| Type.object(it)).chain(cast).collect()
+                let casts = HiddenCast::all_of(self.id.into(), snapshot.0);
+                let functions = casts.iter().map(|it| Function.object(it.function));
+                types.map(|it| Type.object(it)).chain(functions).collect()
             }
             TextSearchConfiguration => {
                 self.mappings(snapshot).iter().map(|&[.., it]| Dictionary.object(it)).collect()
@@ -185,16 +199,6 @@ impl Dependency {
         let (catalogue, index) = self.kind.catalogue();
         scan(catalogue, index, 1, self.id.into(), snapshot.0, |tuple| Some(read(tuple))).pop()
     }
-}
-
-/// The function of a type's cast to `json`, which `to_jsonb` and the like call without naming it.
-pub(super) fn cast_to_json(source: Oid, snapshot: pg_sys::Snapshot) -> Option<Oid> {
-    let read = |tuple| {
-        // SAFETY: a row of `pg_cast` begins with these.
-        let [_, _, target, function] = unsafe { *form::<[Oid; 4]>(tuple) };
-        (target == pg_sys::JSONOID && function != Oid::INVALID).then_some(function)
-    };
-    scan(PG_CAST.into(), PG_CAST_SOURCE_INDEX, 2, source, snapshot, read).pop()
 }
 
 /// A printed tree without its nodes' places in the SQL text, so that a script which defines a function

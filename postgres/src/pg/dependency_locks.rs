@@ -18,17 +18,14 @@ use std::ptr::null_mut;
 use pgrx::pg_sys::ObjectAccessType::{self, OAT_DROP, OAT_POST_ALTER, OAT_POST_CREATE};
 use pgrx::pg_sys::{self, NodeTag, Oid};
 
-use super::dependencies::{Dependency, DependencyKind, PG_CAST};
+use super::dependencies::{Dependency, DependencyKind};
+use super::hidden_casts::{HiddenCast, PG_CAST};
 use super::running_commands::with_innermost;
-use super::system_catalogue::{datum, form, has_dependents, scan};
+use super::system_catalogue::{datum, has_dependents, scan};
 use super::table_identity::PG_CONSTRAINT;
-use super::{LockMode, Snapshot, version};
+use super::{Lock, LockMode, Snapshot, version};
 
-const PG_CAST_OID_INDEX: u32 = 2660;
 const PG_CONSTRAINT_OID_INDEX: u32 = 2667;
-
-/// PostgreSQL's own locks on objects have the `objsubid` 0, so they never conflict with ours.
-const LOCK_SUBID: u16 = 1;
 
 impl Dependency {
     /// Keeps other transactions from redefining the objects that `find` returns, and returns those.
@@ -40,15 +37,14 @@ impl Dependency {
             if found.is_subset(&locked) {
                 return found;
             }
-            found.difference(&locked).for_each(|it| it.lock(LockMode::Share));
+            found.difference(&locked).for_each(|it| it.lock(LockMode::Share).acquire());
             locked.extend(found);
         }
     }
 
     /// Whether this transaction has created or redefined it, so that others see it differently.
     pub fn is_uncommitted(self) -> bool {
-        version::holds_lock(&self.tag(), LockMode::Write as _)
-            || self.has_own_row(&Snapshot::latest())
+        self.lock(LockMode::Write).is_held() || self.has_own_row(&Snapshot::latest())
     }
 
     /// The object that is being redefined, given the arguments of PostgreSQL's `object_access_hook`.
@@ -84,44 +80,17 @@ impl Dependency {
         is_redefined.then(|| kind.object(object))
     }
 
-    /// The lock lasts as long as the current subtransaction's work, even if a cursor takes it and fails.
-    pub(super) fn lock(self, mode: LockMode) {
-        // SAFETY: any tag can be locked. An abort resets the current owner. As after any new lock, the
-        // caches must be brought up to date.
-        unsafe {
-            let owner = pg_sys::CurrentResourceOwner;
-            pg_sys::CurrentResourceOwner = pg_sys::CurTransactionResourceOwner;
-            pg_sys::LockAcquire(&self.tag(), mode as _, false, false);
-            pg_sys::CurrentResourceOwner = owner;
-            pg_sys::AcceptInvalidationMessages();
-        }
-    }
-
-    fn tag(self) -> pg_sys::LOCKTAG {
-        pg_sys::LOCKTAG {
-            locktag_field1: super::DatabaseId::current().0,
-            locktag_field2: self.kind.catalogue().0.to_u32(),
-            locktag_field3: self.id,
-            locktag_field4: LOCK_SUBID,
-            locktag_type: pg_sys::LockTagType::LOCKTAG_OBJECT as u8,
-            locktag_lockmethodid: pg_sys::DEFAULT_LOCKMETHOD as u8,
-        }
+    pub fn lock(self, mode: LockMode) -> Lock {
+        Lock::on_object(self.kind.catalogue().0, self.id, mode)
     }
 }
 
-/// The type of which this is an attribute, a constraint or the cast to `json`.
+/// The type of which this is an attribute, a constraint or a [`HiddenCast`].
 fn owning_type(class: Oid, object: Oid, column: c_int) -> Option<Oid> {
     // Unlike any other snapshot, this sees the row that the running command has just added.
     let own = &raw mut pg_sys::SnapshotSelfData;
     match class.to_u32() {
-        PG_CAST => {
-            let read = |tuple| {
-                // SAFETY: a row of `pg_cast` begins with these.
-                let [_, source, target] = unsafe { *form::<[Oid; 3]>(tuple) };
-                (target == pg_sys::JSONOID).then_some(source)
-            };
-            scan(class, PG_CAST_OID_INDEX, 1, object, own, read).pop()
-        }
+        PG_CAST => HiddenCast::find(object, own).map(HiddenCast::owner),
         PG_CONSTRAINT => {
             // SAFETY: the tuple is a row of the catalogue that is being scanned.
             let contypid = |tuple| unsafe { datum(class, tuple, version::CONRELID_COLUMN + 1) };

@@ -195,7 +195,7 @@ unsafe extern "C-unwind" fn on_access(
         }
     }
     if let Some(redefined) = Dependency::redefined_by(access, class, object, part) {
-        redefined.lock(LockMode::Write);
+        redefined.lock(LockMode::Write).acquire();
         (installed().hooks.redefining)();
     }
     // SAFETY: it only reads the catalogues.

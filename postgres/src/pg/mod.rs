@@ -24,10 +24,12 @@ mod dependency_locks;
 mod function_call;
 mod future_changes;
 pub mod heap_page;
+mod hidden_casts;
 mod hooks;
 mod indexes_table;
 mod invalidation;
 mod joint_locks;
+mod lock;
 mod lock_reserve;
 mod logged_changes;
 mod managed_tables;
@@ -79,6 +81,7 @@ pub use self::invalidation::{
     InvalidatedTables, has_altered_a_table, have_databases_changed, listen_for_invalidations,
 };
 pub use self::joint_locks::{lock_each_together, lock_together, outwait_long_readers};
+pub use self::lock::Lock;
 pub use self::lock_reserve::try_reserve_locks;
 pub use self::logged_changes::LoggedChange;
 pub use self::partitions::{PartitionIdentity, Partitions};
@@ -93,8 +96,8 @@ pub use self::replication_slot::ReplicationSlot;
 pub use self::row_counts::ChangedRowCounts;
 pub use self::running_commands::{
     command_depth, created_table, detached_tables, dropped_columns, dropped_table,
-    is_altering_an_enum, is_altering_or_truncating, is_detaching, is_moving_rows,
-    is_nested_in_alteration, is_reindexing, is_setting_a_schema, renamed_column,
+    has_reparented_tables, is_altering_an_enum, is_altering_or_truncating, is_detaching,
+    is_moving_rows, is_nested_in_alteration, is_reindexing, is_setting_a_schema, renamed_column,
 };
 pub use self::snapshot::{
     CommandId, ImportError, Snapshot, SnapshotGuard, current_backend, import_snapshot, is_running,

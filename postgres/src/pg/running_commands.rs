@@ -82,6 +82,11 @@ pub fn is_nested_in_alteration() -> bool {
         .with_borrow(|all| all.iter().rev().skip(1).any(|it| it.kind == NodeTag::T_AlterTableStmt))
 }
 
+/// Whether the innermost command has given a table a parent, or taken that away.
+pub fn has_reparented_tables() -> bool {
+    with_innermost(|it| !it.reparented.is_empty()) == Some(true)
+}
+
 /// The tables that the innermost command has detached from their parents.
 pub fn detached_tables() -> Vec<TableId> {
     let tables = with_innermost(|it| it.reparented.clone()).unwrap_or_default();

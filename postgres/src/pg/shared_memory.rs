@@ -24,6 +24,8 @@ pub struct RelaySharedCounters {
     starts: AtomicU32,
     /// Raised whenever a generation starts or stops capturing, or may be about to.
     captures: AtomicU64,
+    /// The highest id of any transaction that has announced a change to a catalogue.
+    highest_editor: AtomicU64,
     /// The highest `xmin` of any pin so far, open or not.
     newest_pin: AtomicU64,
     /// Whether a relay has durably noted the recovery with which this memory began, or that needs no check.
@@ -148,8 +150,13 @@ impl RelaySharedCounters {
 
     pub fn edit(&self, xid: Xid) -> CatalogueEditGuard {
         own_slot().edit.store(xid.0, SeqCst);
+        self.highest_editor.fetch_max(xid.0, SeqCst);
         self.captures_changed();
         CatalogueEditGuard(&own_slot().edit)
+    }
+
+    pub fn highest_editor(&self) -> Xid {
+        Xid(self.highest_editor.load(SeqCst))
     }
 
     pub fn record_pin(&self, xmin: Xid) {

@@ -13,7 +13,9 @@ use super::managed_tables::{is_hypertable, is_managed_by_extension};
 use super::sql_type::{SqlType, StoredType};
 use super::transaction::RoleId;
 use super::tuple::{Tid, Tuple};
-use super::{CommandId, Snapshot, TableStorage, c_string, elements, string, triggers, version};
+use super::{
+    CommandId, Lock, Snapshot, TableStorage, c_string, elements, string, triggers, version,
+};
 
 unsafe extern "C-unwind" {
     fn has_superclass(table: Oid) -> bool;
@@ -38,6 +40,8 @@ pub enum LockMode {
     Share = pg_sys::ShareLock,
     /// Keeps out writers too.
     ShareRowExclusive = pg_sys::ShareRowExclusiveLock,
+    /// SQL's `EXCLUSIVE`, which keeps out all but plain readers.
+    ReadersOnly = pg_sys::ExclusiveLock,
     Exclusive = pg_sys::AccessExclusiveLock,
 }
 
@@ -131,17 +135,15 @@ impl TableId {
     /// Makes the locks that keep others from changing it last as long as the current subtransaction.
     /// Those of a cursor would go if a later fetch failed, although the work of this one stays.
     pub fn keep_locks(self) {
-        let modes = LockMode::ShareUpdateExclusive as u32..=LockMode::Exclusive as u32;
-        // SAFETY: taking a lock that is held only adds an owner. An abort resets the current owner.
-        unsafe {
-            let owner = pg_sys::CurrentResourceOwner;
-            pg_sys::CurrentResourceOwner = pg_sys::CurTransactionResourceOwner;
-            for mode in modes.filter(|&mode| self.holds(mode)) {
-                let (is_for_session, does_not_wait) = (false, false);
-                pg_sys::LockAcquire(&self.tag(), mode as _, is_for_session, does_not_wait);
-            }
-            pg_sys::CurrentResourceOwner = owner;
-        }
+        use LockMode::{Exclusive, Share, ShareRowExclusive, ShareUpdateExclusive};
+        let modes =
+            [ShareUpdateExclusive, Share, ShareRowExclusive, LockMode::ReadersOnly, Exclusive];
+        // Taking a lock that is held only adds an owner.
+        modes
+            .map(|it| Lock::on_table(self, it))
+            .iter()
+            .filter(|it| it.is_held())
+            .for_each(Lock::acquire);
     }
 
     fn holds(self, mode: u32) -> bool {
@@ -232,16 +234,7 @@ impl TableId {
         unsafe { pg_sys::WaitForLockers(self.tag(), LockMode::Exclusive as _, false) }
     }
 
-    /// Whether any transaction holds a lock under which it may have built an index that reads it.
-    pub fn may_have_builder(self) -> bool {
-        let lock = LockMode::ShareUpdateExclusive;
-        let mut others = 0;
-        // SAFETY: it only counts them, and allocates their list in the current memory context.
-        unsafe { pg_sys::GetLockConflicts(&self.tag(), lock as _, &mut others) };
-        others > 0 || self.is_locked(lock)
-    }
-
-    fn tag(self) -> pg_sys::LOCKTAG {
+    pub(super) fn tag(self) -> pg_sys::LOCKTAG {
         pg_sys::LOCKTAG {
             // SAFETY: it is set when the session begins.
             locktag_field1: unsafe { pg_sys::MyDatabaseId }.to_u32(),

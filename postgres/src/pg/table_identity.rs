@@ -12,9 +12,8 @@ use std::collections::BTreeMap;
 use pgrx::pg_sys::{self, HeapTuple, Oid};
 use serde::{Deserialize, Serialize};
 
-use super::dependencies::{
-    PG_CAST, PG_CAST_SOURCE_INDEX, PG_TS_CONFIG_MAP, PG_TS_CONFIG_MAP_INDEX, checksum,
-};
+use super::dependencies::{PG_TS_CONFIG_MAP, PG_TS_CONFIG_MAP_INDEX, checksum};
+use super::hidden_casts::{PG_CAST, PG_CAST_SOURCE_INDEX};
 use super::managed_tables::is_managed_by_extension;
 use super::sql_type::bytes;
 use super::system_catalogue::{form, scan};

@@ -15,7 +15,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use super::listings::{ListingHistory, Moment};
+use super::listings::{EarlierChanges, ListingHistory, Moment};
 use crate::catalogue::{CatalogueChange, CatalogueRow};
 use crate::pg::database_worker::{DatabaseWorker, WorkerKind};
 use crate::pg::wal::DecodedRecord;
@@ -42,6 +42,7 @@ pub struct Announcements {
 pub struct Catalogues {
     copies: BTreeMap<DatabaseId, CatalogueCopy>,
     pub listings: ListingHistory,
+    pub earlier_changes: EarlierChanges,
     /// The databases whose copies have changed or gone since [`Catalogues::take_changed`].
     changed: BTreeSet<DatabaseId>,
     /// The databases that are to be read.
@@ -105,6 +106,7 @@ impl Catalogues {
         Catalogues {
             copies: BTreeMap::new(),
             listings: ListingHistory::default(),
+            earlier_changes: EarlierChanges::find(),
             changed: BTreeSet::new(),
             unread: BTreeMap::new(),
             unheard: BTreeSet::new(),

@@ -9,10 +9,11 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use snapdex_relay::definition::{IndexName, Naming};
+use snapdex_schema::{ErrorKind, Result};
 
 use super::catalogues::CatalogueCopy;
 use crate::catalogue::CatalogueRow;
-use crate::pg::{DatabaseId, TableId};
+use crate::pg::{DatabaseId, Snapshot, TableId, shared_memory, worker};
 use crate::xid::{PgSnapshot, Xid};
 
 pub type Listings = BTreeMap<DatabaseId, DatabaseListing>;
@@ -48,6 +49,15 @@ pub struct ListingHistory {
     present: Listings,
     /// In the order of the changes.
     undo_log: Vec<(Moment, DatabaseId, Undo)>,
+}
+
+/// The changes from before this relay, which its history lacks. No snapshot is older than the shared
+/// memory, so that is enough to bound them.
+pub struct EarlierChanges {
+    at_start: PgSnapshot,
+    highest: Xid,
+    /// Those that were still at their commits.
+    committing: Vec<Xid>,
 }
 
 /// What a change to a database's listing has replaced.
@@ -124,6 +134,33 @@ impl ListingHistory {
             Moment::Commit(xid) => xid >= xmin,
             Moment::Noticed(instant) => instant >= opened,
         });
+    }
+}
+
+impl EarlierChanges {
+    /// Call it once the relay reads the WAL.
+    pub fn find() -> EarlierChanges {
+        let highest = shared_memory::get().map(|it| it.highest_editor()).unwrap_or_default();
+        // A transaction leaves this list only once it is visible, so the list is read first.
+        let committing = shared_memory::catalogue_editors();
+        let at_start = worker::in_transaction(|| Snapshot::executing().to_pg_snapshot());
+        EarlierChanges { at_start, highest, committing }
+    }
+
+    /// Fails unless the snapshot includes all of them that `latest` does, so that its names can be told.
+    pub fn expect_seen(&self, snapshot: &PgSnapshot, latest: &PgSnapshot) -> Result<()> {
+        let later = (snapshot.xmax.0..=self.highest.0).map(Xid);
+        let is_missed = |xid: Xid| {
+            (xid <= self.highest && self.at_start.includes(xid))
+                || (self.committing.contains(&xid) && latest.includes(xid))
+        };
+        if snapshot.running.iter().copied().chain(later).any(is_missed) {
+            return Err(ErrorKind::SnapshotClosed.because(
+                "this snapshot is too old for a token: it is from before the Snapdex relay started, \
+                 and an index has changed since; begin the transaction again",
+            ));
+        }
+        Ok(())
     }
 }
 

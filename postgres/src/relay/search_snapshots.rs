@@ -54,6 +54,7 @@ impl MainThread {
                     .filter(|it| seen.has_changed_hands(&it.name))
                     .for_each(refuse_as_ambiguous);
                 add_own_changes(indexes, own_indexes, own_drops);
+                note_lost_names(&mut at, own_indexes);
             }
         }
         Ok(at)
@@ -110,6 +111,20 @@ fn add_own_changes(
         true
     });
     indexes.splice(..0, built.into_iter().cloned());
+}
+
+/// Keeps a token from answering to the former name of a table that has been renamed, by anybody. Its
+/// transaction's SQL may take that name for a table without an index, of which the relay knows nothing.
+fn note_lost_names(at: &mut SearchSnapshot, own: &[IndexCatalogueEntry]) {
+    for renamed in own {
+        if let Some(former) = at.name_of(renamed.generation).filter(|&it| it != renamed.name) {
+            at.later_names.insert(renamed.name.clone(), former.into());
+        }
+    }
+    let is_own = |name: &str| {
+        own.iter().any(|it| it.name == name && at.name_of(it.generation) == Some(name))
+    };
+    at.lost_names = at.later_names.values().filter(|it| !is_own(it)).cloned().collect();
 }
 
 fn refuse_as_ambiguous(index: &mut IndexCatalogueEntry) {

@@ -335,6 +335,10 @@ impl RelaySession {
                 main_thread.holds.expect_room(role)?;
             }
             let feed_snapshot = locate(main_thread)?;
+            main_thread
+                .catalogues
+                .earlier_changes
+                .expect_seen(&view.pg_snapshot, &main_thread.latest)?;
             main_thread.holds.add(token, view.pg_snapshot, feed_snapshot, holder);
             Ok(token)
         };

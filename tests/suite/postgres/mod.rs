@@ -31,6 +31,7 @@ mod renames;
 mod repair;
 mod row_security;
 mod searches_during_failover;
+mod stale_tables;
 mod standbys_and_copies;
 mod subscriber;
 mod switchover;

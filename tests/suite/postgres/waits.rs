@@ -39,6 +39,10 @@ fn a_table_whose_build_was_rolled_back_needs_no_nodes() -> Result<()> {
     let mut sql = cluster.sql()?;
     sql.run("INSERT INTO items VALUES (1), (2)")?;
     assert_eq!(sql.value("DELETE FROM items WHERE id = 2 RETURNING id")?, "2");
+    sql.run("BEGIN; ANALYZE items")?;
+    cluster.sql()?.run("INSERT INTO items VALUES (3)")?;
+    sql.run("COMMIT")?;
+    cluster.sql()?.run("TRUNCATE items; INSERT INTO items VALUES (1)")?;
     Ok(())
 }
 

@@ -21,6 +21,9 @@ pub struct SearchSnapshot {
     pub pinned_index: Option<String>,
     /// The present name of each index that has been renamed since, with its name in `indexes`.
     pub later_names: BTreeMap<String, String>,
+    /// The names in `indexes` that a request may not give, because the SQL of the token's transaction
+    /// no longer takes them for those tables.
+    pub lost_names: Vec<String>,
     /// A database whose catalogue cannot be read, so that `indexes` may lack some names and aliases.
     pub unread_database: Option<String>,
 }
@@ -82,8 +85,25 @@ impl IndexCatalogueEntry {
 impl SearchSnapshot {
     /// A snapshot that is no pin, with all its indexes.
     pub fn new(snapshot: Snapshot, indexes: Arc<Vec<IndexCatalogueEntry>>) -> SearchSnapshot {
-        let later_names = BTreeMap::new();
-        SearchSnapshot { snapshot, indexes, pinned_index: None, later_names, unread_database: None }
+        SearchSnapshot {
+            snapshot,
+            indexes,
+            pinned_index: None,
+            later_names: BTreeMap::new(),
+            lost_names: Vec::new(),
+            unread_database: None,
+        }
+    }
+
+    /// Fails if a request may not give this name.
+    pub fn expect_not_lost(&self, name: &str) -> Result<()> {
+        if self.lost_names.iter().all(|it| it != name) {
+            return Ok(());
+        }
+        Err(ErrorKind::NoIndex.because(format!(
+            "index [{name}] has been renamed since this snapshot was taken; give its present name, \
+             or begin again"
+        )))
     }
 
     /// Fails if an index may have a name or an alias that is not listed.

@@ -27,8 +27,8 @@ const BYTEA_OUTPUT_HEX: c_int = 1;
 
 /// The settings for a user's code. [`FormerSettings`] alone would not do, since the end of a function with
 /// a `SET` clause puts back the value that PostgreSQL knows of.
-const FIXED_SETTINGS: [(&CStr, &CStr); 2] =
-    [(c"search_path", c"pg_catalog, pg_temp"), (c"timezone", c"GMT")];
+const FIXED_SETTINGS: [(&CStr, &CStr); 3] =
+    [(c"search_path", c"pg_catalog, pg_temp"), (c"timezone", c"GMT"), (c"datestyle", c"ISO, MDY")];
 
 pub const CAST_AROUND_SUBQUERY: &str =
     "casts the result of a subquery; cast within the subquery instead";
@@ -64,7 +64,18 @@ pub struct EvaluatedRow<'a> {
 }
 
 /// The settings that no abort would put back.
-struct FormerSettings(*mut pg_sys::pg_tz, c_int, c_int, pg_sys::MemoryContext, bool);
+struct Settings {
+    zone: *mut pg_sys::pg_tz,
+    date_style: c_int,
+    interval_style: c_int,
+    float_digits: c_int,
+    bytea_output: c_int,
+    quotes_all: bool,
+    memory: pg_sys::MemoryContext,
+}
+
+/// Puts them back when it is dropped.
+struct FormerSettings(Settings);
 
 impl RowExpression {
     /// `node` is immutable, and names only the ordinary columns of one table. It fails unless the node's
@@ -258,32 +269,42 @@ fn with_errors_explained<T>(table: &Table, work: impl FnOnce() -> T) -> T {
     PgTryBuilder::new(AssertUnwindSafe(work)).catch_others(explain).execute()
 }
 
+impl Settings {
+    /// Exchanges them with the session's.
+    fn swap(&mut self) {
+        // SAFETY: they are this process's own variables.
+        unsafe {
+            (&raw mut pg_sys::session_timezone).swap(&mut self.zone);
+            (&raw mut pg_sys::DateStyle).swap(&mut self.date_style);
+            (&raw mut pg_sys::IntervalStyle).swap(&mut self.interval_style);
+            (&raw mut pg_sys::extra_float_digits).swap(&mut self.float_digits);
+            (&raw mut bytea_output).swap(&mut self.bytea_output);
+            (&raw mut pg_sys::quote_all_identifiers).swap(&mut self.quotes_all);
+            (&raw mut pg_sys::CurrentMemoryContext).swap(&mut self.memory);
+        }
+    }
+}
+
 impl FormerSettings {
     /// Fixes how values are printed, and allocates in `memory`, until the result is dropped.
     unsafe fn replace(memory: pg_sys::MemoryContext) -> FormerSettings {
-        // SAFETY: they are this process's own variables, and a time zone is never freed.
-        unsafe {
-            let utc = pg_sys::pg_tzset(c"GMT".as_ptr());
-            FormerSettings(
-                (&raw mut pg_sys::session_timezone).replace(utc),
-                (&raw mut pg_sys::extra_float_digits).replace(1),
-                (&raw mut bytea_output).replace(BYTEA_OUTPUT_HEX),
-                (&raw mut pg_sys::CurrentMemoryContext).replace(memory),
-                (&raw mut pg_sys::quote_all_identifiers).replace(false),
-            )
-        }
+        let mut settings = Settings {
+            // SAFETY: a time zone is never freed.
+            zone: unsafe { pg_sys::pg_tzset(c"GMT".as_ptr()) },
+            date_style: pg_sys::USE_ISO_DATES as _,
+            interval_style: pg_sys::INTSTYLE_POSTGRES as _,
+            float_digits: 1,
+            bytea_output: BYTEA_OUTPUT_HEX,
+            quotes_all: false,
+            memory,
+        };
+        settings.swap();
+        FormerSettings(settings)
     }
 }
 
 impl Drop for FormerSettings {
     fn drop(&mut self) {
-        // SAFETY: they are this process's own variables.
-        unsafe {
-            pg_sys::session_timezone = self.0;
-            pg_sys::extra_float_digits = self.1;
-            bytea_output = self.2;
-            pg_sys::CurrentMemoryContext = self.3;
-            pg_sys::quote_all_identifiers = self.4;
-        }
+        self.0.swap();
     }
 }

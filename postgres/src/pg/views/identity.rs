@@ -84,7 +84,10 @@ fn named_objects(
     use DependencyKind::{Function, TextSearchConfiguration, Type};
     let mut named = Dependency::of(PG_REWRITE.into(), rule_id(view, snapshot), snapshot);
     named.retain(|it| !matches!(it.kind, Function | Type));
-    named.push(TextSearchConfiguration.object(SIMPLE_CONFIGURATION));
+    named.extend([
+        TextSearchConfiguration.object(SIMPLE_CONFIGURATION),
+        Type.object(pg_sys::TEXTOID),
+    ]);
     for table in tables {
         named.extend(table.functions.iter().map(|&it| Function.object(it)));
         named.extend(table.types.iter().map(|&it| Type.object(it)));

@@ -9,7 +9,6 @@
 //! `timestamptz` is taken too, and is printed in UTC.
 
 use std::collections::BTreeSet;
-use std::ptr::null_mut;
 
 use pgrx::pg_sys::{self, NodeTag, Oid};
 use snapdex_schema::ColumnType;
@@ -17,8 +16,9 @@ use snapdex_schema::ColumnType;
 use super::function::AddedFunction;
 use super::node::Node;
 use super::{ViewResult, relations_of, zone_abbreviations};
-use crate::pg::dependencies::cast_to_json;
-use crate::pg::{SqlType, StoredType, string, version};
+use crate::pg::dependencies::{Dependency, DependencyKind};
+use crate::pg::hidden_casts::HiddenCast;
+use crate::pg::{Snapshot, SqlType, StoredType, TableId, string, table_identity, version};
 
 const JSON_BUILDERS: [u32; 16] = [
     pg_sys::F_JSON_AGG,
@@ -81,6 +81,12 @@ impl ImmutabilityCheck {
             if calls(node, &JSON_BUILDERS) || version::is_json_constructor(node.tag()) {
                 arguments(node).iter().try_for_each(|it| self.cast_to_json(it.type_id()))?;
             }
+            if calls(node, &[pg_sys::F_TEXTANYCAT, pg_sys::F_ANYTEXTCAT]) {
+                arguments(node)
+                    .iter()
+                    .try_for_each(|it| self.hidden_cast(it.type_id(), pg_sys::TEXTOID))?;
+            }
+            node.cast().map_or(Ok(()), expect_no_thesaurus)?;
             if !prints_alike(node, within) {
                 node.functions().into_iter().try_for_each(|it| self.call(node, it))?;
             }
@@ -99,6 +105,15 @@ impl ImmutabilityCheck {
             ));
         }
         zone_abbreviations::expect_no_other_meaning(function, &arguments)?;
+        // Such a function may print its argument's fields, as `hstore(record)` does.
+        if AddedFunction::read(function).is_some_and(|it| it.is_compiled)
+            && arguments.iter().any(|&it| has_unprintable_field(it))
+        {
+            return Err(format!(
+                "gives {name}() a row with a field such as money or regclass, whose text depends on \
+                 a locale or a name; pass only the fields that it needs"
+            ));
+        }
         if JSON_BUILDERS.contains(&function.to_u32()) {
             return Err(not_immutable(&name));
         }
@@ -136,13 +151,19 @@ impl ImmutabilityCheck {
             .map_err(|problem| format!("calls {name}(), which {problem}"))
     }
 
+    fn hidden_cast(&mut self, source: Oid, target: Oid) -> ViewResult<()> {
+        // SAFETY: it only reads the catalogues.
+        let base = unsafe { pg_sys::getBaseType(source) };
+        HiddenCast::function_between(base, target).map_or(Ok(()), |it| self.function(it))
+    }
+
     fn cast_to_json(&mut self, type_id: Oid) -> ViewResult<()> {
         // SAFETY: it only reads the catalogues.
         let base = unsafe { pg_sys::getBaseType(type_id) };
         // SAFETY: as above.
         match unsafe { pg_sys::get_element_type(base) } {
             _ if base.to_u32() < pg_sys::FirstNormalObjectId => Ok(()),
-            Oid::INVALID => cast_to_json(base, null_mut()).map_or(Ok(()), |it| self.function(it)),
+            Oid::INVALID => self.hidden_cast(base, pg_sys::JSONOID),
             element => self.cast_to_json(element),
         }
     }
@@ -231,6 +252,55 @@ fn is_literal_choice(node: Node) -> bool {
             .filter(|&it| is_text_search_object(it))
             .all(is_literal_choice),
         _ => false,
+    }
+}
+
+fn expect_no_thesaurus(literal: &pg_sys::Const) -> ViewResult<()> {
+    let kind = match literal.consttype {
+        pg_sys::REGCONFIGOID => DependencyKind::TextSearchConfiguration,
+        pg_sys::REGDICTIONARYOID => DependencyKind::Dictionary,
+        _ => return Ok(()),
+    };
+    let snapshot = Snapshot::latest();
+    let used = Dependency::closure(vec![kind.object(literal.constvalue.value() as u32)], &snapshot);
+    match used.iter().any(|it| it.is_thesaurus(&snapshot)) {
+        true => {
+            Err("uses a thesaurus, whose own dictionary PostgreSQL does not record; store the \
+                     result in a column"
+                .into())
+        }
+        false => Ok(()),
+    }
+}
+
+/// Whether it is a row with a field whose text can change in a way that no evaluation fixes.
+fn has_unprintable_field(node: Node) -> bool {
+    // SAFETY: it only reads the catalogues.
+    let is_row = unsafe { pg_sys::type_is_rowtype(node.type_id()) };
+    match node.tag() {
+        NodeTag::T_RowExpr => !node.children().iter().all(|it| is_printable(it.type_id())),
+        _ => is_row && !is_printable(node.type_id()),
+    }
+}
+
+/// Whether the type's text depends on no setting, apart from those that an evaluation fixes.
+fn is_printable(id: Oid) -> bool {
+    // SAFETY: these only read the catalogues.
+    let (base, element, relation) = unsafe {
+        let base = pg_sys::getBaseType(id);
+        (base, pg_sys::get_element_type(base), pg_sys::get_typ_typrelid(base))
+    };
+    if relation != Oid::INVALID {
+        let fields = table_identity::all_columns(TableId(relation.into()), &Snapshot::latest());
+        return fields.iter().all(|it| it.type_oid == 0 || is_printable(it.type_oid.into()));
+    }
+    // SAFETY: as above.
+    match [element, unsafe { pg_sys::get_range_subtype(base) }]
+        .into_iter()
+        .find(|&it| it != Oid::INVALID)
+    {
+        Some(inner) => is_printable(inner),
+        None => base == pg_sys::INTERVALOID || has_fixed_json(base),
     }
 }
 

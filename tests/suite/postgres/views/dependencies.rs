@@ -139,6 +139,24 @@ fn casts_to_json_are_followed() -> Result<()> {
 }
 
 #[test]
+fn the_casts_behind_a_concatenation_are_followed() -> Result<()> {
+    let label = |kind, text| function(&format!("label({kind})"), &format!("RETURN '{text}'"));
+    expect_followed(
+        &(label("grade", "good")
+            + &label("uuid", "unique")
+            + "ALTER TABLE listings ADD code uuid DEFAULT gen_random_uuid()"),
+        "SELECT id, title || grade AS a, code || title AS b FROM listings",
+        &[
+            ("CREATE CAST (grade AS text) WITH FUNCTION label(grade)", true),
+            (&label("grade", "fair"), true),
+            ("DROP CAST (grade AS text)", true),
+            ("CREATE CAST (uuid AS text) WITH FUNCTION label(uuid)", true),
+            (&label("uuid", "rare"), true),
+        ],
+    )
+}
+
+#[test]
 fn a_domain_gets_no_constraint_that_a_views_cast_would_break() -> Result<()> {
     let (_cluster, mut sql) = with_shop()?;
     sql.run("CREATE DOMAIN amount AS int; UPDATE variants SET stock = NULL WHERE id = 1")?;
@@ -168,6 +186,47 @@ fn a_writers_settings_change_no_value() -> Result<()> {
     create_indexed_view(&mut sql, "v", query, SHARDS)?;
     cluster.sql()?.run("SET quote_all_identifiers = on; INSERT INTO tags VALUES (9, 'lamp')")?;
     expect_same_rows(&mut sql, "v")
+}
+
+#[test]
+fn nor_do_they_change_how_a_compiled_function_prints_a_row() -> Result<()> {
+    let (cluster, mut sql) = with_shop()?;
+    sql.run("CREATE EXTENSION hstore; CREATE TYPE offer AS (ends date, lasts interval[]); ALTER TABLE tags ADD offer offer")?;
+    sql.run(&function("f(text)", "SET datestyle = SQL RETURN $1"))?;
+    create_indexed_view(
+        &mut sql,
+        "v",
+        "SELECT id, f(name), hstore(offer)::text FROM tags",
+        SHARDS,
+    )?;
+    cluster.sql()?.run(
+        "SET datestyle = German; SET intervalstyle = iso_8601;
+         INSERT INTO tags VALUES (9, 'lamp', ROW('2020-01-02', '{1 day}'))",
+    )?;
+    expect_same_rows(&mut sql, "v")?;
+    assert_fails(
+        sql.run("ALTER TYPE offer ADD ATTRIBUTE price money"),
+        "0A000",
+        "depends on a locale",
+    );
+    Ok(())
+}
+
+#[test]
+fn a_thesaurus_is_refused() -> Result<()> {
+    let (_cluster, mut sql) = with_shop()?;
+    sql.run(
+        "CREATE TEXT SEARCH CONFIGURATION words (COPY = simple);
+         CREATE TEXT SEARCH DICTIONARY phrases
+             (TEMPLATE = thesaurus, dictfile = thesaurus_sample, dictionary = english_stem)",
+    )?;
+    let query = "SELECT id, tsvector_to_array(to_tsvector('words', title)) FROM listings";
+    create_indexed_view(&mut sql, "v", query, SHARDS)?;
+    let alter = "ALTER TEXT SEARCH CONFIGURATION words ALTER MAPPING FOR asciiword WITH phrases";
+    assert_fails(sql.run(alter), "0A000", "uses a thesaurus");
+    let query = "SELECT id, ts_lexize('phrases', title) FROM listings";
+    assert_fails(create_indexed_view(&mut sql, "w", query, SHARDS), "0A000", "uses a thesaurus");
+    Ok(())
 }
 
 #[test]

@@ -91,6 +91,7 @@ impl<'a> IndexSelector<'a> {
         // A table's name may have any character.
         if let Some(entry) = at.indexes.iter().find(|entry| Some(entry.name.as_str()) == names) {
             self.expect_to_open(at, &entry.name)?;
+            self.names.map_or(Ok(()), |given| at.expect_not_lost(given))?;
             return Ok(vec![&entry.name]);
         }
         let names = names.unwrap_or("*");
@@ -119,6 +120,7 @@ impl<'a> IndexSelector<'a> {
                 }
                 None => {
                     self.expect_to_open(at, name)?;
+                    at.expect_not_lost(name)?;
                     if named(at, name).next().is_none() && !self.ignores_missing {
                         return Err(no_such_index(name));
                     }

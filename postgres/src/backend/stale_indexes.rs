@@ -1,0 +1,53 @@
+//! What a table keeps doing while its index is stale.
+//!
+//! No generation takes its changes. But a deposed primary must still acknowledge none of them, and a row
+//! that the index could not hold must still be refused, or the rebuild would fail. Both rest on the
+//! triggers, and on asking [`BackendSession::captures`] about each change.
+
+use super::indexes::live_generation;
+use super::session::BackendSession;
+use super::with_session;
+use crate::catalogue::CatalogueRow;
+use crate::error::OrRaise;
+use crate::index_projection::IndexProjection;
+use crate::pg::{self, LockMode, Snapshot, Table, TableId, triggers};
+use crate::projection::HeapProjection;
+
+/// Follows a command that may have made partitions come or go. The index's own list of them is no guide,
+/// since it is no longer kept up.
+pub fn follow_partitions(entry: &CatalogueRow) {
+    let root = entry.table;
+    if !(pg::has_reparented_tables() && root.is_partitioned() && triggers::are_in_catalogue(root)) {
+        return;
+    }
+    let mut locked = root.with_partitions();
+    locked.retain(|it| it.is_locked(LockMode::ShareUpdateExclusive));
+    if locked.is_empty() || live_generation(entry).is_some() {
+        return;
+    }
+    // Without a descriptor, the relay has not been asked yet.
+    with_session(|session| session.captures(root)).or_raise();
+    let is_new =
+        |&id: &TableId| id.is_locked(LockMode::Exclusive) && !triggers::are_in_catalogue(id);
+    for partition in
+        locked.into_iter().filter(is_new).filter_map(|id| Table::open(id, LockMode::Held))
+    {
+        if !partition.id().is_partitioned() && partition.unsupported_storage_reason().is_none() {
+            triggers::install(&partition);
+            with_session(|session| check_rows(session, &partition)).or_raise();
+        }
+    }
+}
+
+fn check_rows(session: &mut BackendSession, partition: &Table) -> snapdex_schema::Result<()> {
+    session.forget_captures();
+    for capture in session.captures(partition.id())?.iter() {
+        let IndexProjection::Table(projection) = &capture.projection else { continue };
+        let snapshot = Snapshot::latest();
+        let mut scan = partition.scan(&snapshot);
+        while let Some(tuple) = scan.next() {
+            projection.check(&tuple)?;
+        }
+    }
+    Ok(())
+}
