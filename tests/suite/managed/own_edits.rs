@@ -244,3 +244,48 @@ fn a_deferred_trigger_can_search_its_edits_at_the_extended_protocols_commit() ->
     driver.execute("INSERT INTO orders VALUES ($1)", &[&1])?;
     Ok(())
 }
+
+#[test]
+fn a_functions_writes_cost_no_more_beside_many_deferred_triggers() -> Result<()> {
+    let (_cluster, mut sql) = with_items(1)?;
+    // It stands for one that a cancelled write has left.
+    sql.run(r#"PREPARE "probe of Snapdex" AS SELECT"#)?;
+    sql.run("CREATE TABLE orders (item bigint REFERENCES items DEFERRABLE INITIALLY DEFERRED)")?;
+    let statistics = format!("/proc/{}/stat", sql.value("SELECT pg_backend_pid()")?);
+    let user_ticks = || -> Result<u64> {
+        Ok(std::fs::read_to_string(&statistics)?.split(' ').nth(13).unwrap_or_default().parse()?)
+    };
+    let mut ticks = Vec::new();
+    for deferred in [0, 500_000] {
+        sql.run(&format!(
+            "BEGIN; INSERT INTO orders SELECT 1 FROM generate_series(1, {deferred})"
+        ))?;
+        let before = user_ticks()?;
+        sql.run("DO $$ BEGIN FOR n IN 2..2000 LOOP INSERT INTO items (id, price) VALUES (n, n); END LOOP; END $$")?;
+        ticks.push(user_ticks()? - before);
+        assert_eq!(sql.search("items", "{}")?["hits"]["total"]["value"], 2000);
+        sql.run("ROLLBACK")?;
+    }
+    assert!(ticks[1] < 4 * ticks[0] + 30, "{ticks:?}");
+    assert_eq!(sql.value("SELECT count(*) FROM pg_prepared_statements WHERE from_sql")?, "0");
+    Ok(())
+}
+
+#[test]
+fn a_writer_that_began_while_a_replaced_column_was_being_indexed_finds_its_edits() -> Result<()> {
+    let (cluster, mut sql) = with_items(1)?;
+    let mut writer = cluster.sql()?;
+    let connector = &cluster.connector().expect("it is managed").name;
+    sql.run("ALTER TABLE items ADD cents bigint")?;
+    let body = sql.value("SELECT body FROM snapdex.indexes")?;
+    cluster.kill(connector)?;
+    sql.run(&format!(
+        "ALTER TABLE items DROP price; ALTER TABLE items RENAME cents TO price;
+         SELECT snapdex.rebuild_index('items', '{body}')"
+    ))?;
+    writer.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")?;
+    cluster.restart(connector)?;
+    sql.run("SELECT snapdex.wait_for_index('items')")?;
+    writer.run("UPDATE items SET price = 5")?;
+    compare(&mut writer)
+}

@@ -41,7 +41,10 @@ fn a_search_whose_snapshot_has_a_lost_commit_starts_again() -> Result<()> {
     let before = snapshots_taken()?;
     thread::scope(|scope| {
         let search = scope.spawn(|| http.get("/lone/_count?timeout=100s")?.ok());
-        wait_for("the search to have its snapshot", || Ok(ensure!(snapshots_taken()? != before)))?;
+        wait_for("the search to have its snapshot", || {
+            ensure!(snapshots_taken()? != before);
+            Ok(())
+        })?;
         cluster.kill("store-1")?;
         promote(&cluster, "store-2")?.run("INSERT INTO items VALUES (101)")?;
         cluster.resume(host)?;

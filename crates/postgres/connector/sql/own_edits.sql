@@ -3,13 +3,17 @@
 -- Advisory locks of the class 1936613476 mark a transaction that has noted keys.
 
 -- Whether this is within REFRESH MATERIALIZED VIEW or the like, after which PostgreSQL undoes all settings.
--- Nothing says so but the refusal of some commands.
+-- Nothing says so but the refusal of some commands. They must succeed otherwise, since each rollback walks
+-- all the transaction's deferred triggers.
 CREATE OR REPLACE FUNCTION snapdex_v2.is_security_restricted() RETURNS boolean LANGUAGE plpgsql AS $$
 BEGIN
-    EXECUTE 'CLOSE "no cursor of Snapdex"';
+    EXECUTE 'PREPARE "probe of Snapdex" AS SELECT; DEALLOCATE "probe of Snapdex"';
     RETURN false;
 EXCEPTION
-    WHEN invalid_cursor_name THEN RETURN false;
+    -- An earlier call was cancelled between the two.
+    WHEN duplicate_prepared_statement THEN
+        DEALLOCATE "probe of Snapdex";
+        RETURN false;
     WHEN insufficient_privilege THEN RETURN true;
 END $$;
 
@@ -93,7 +97,8 @@ BEGIN
     SELECT array_agg(attname ORDER BY attnum) AS names,
         string_agg(format('CASE WHEN num_nulls(t.%1$I) = 0 THEN concat(t.%1$I) COLLATE "C" END', attname), ', ' ORDER BY attnum) AS texts
     INTO every FROM pg_attribute WHERE attrelid = root AND attnum > 0 AND NOT attisdropped AND atttypid <> 'bytea'::regtype
-        AND (wanted IS NULL OR wanted[attnum] IS NOT NULL OR attname = ANY (key.names));
+        -- A rebuild since the snapshot may have given a mapped name to another column.
+        AND (wanted IS NULL OR wanted[attnum] IS NOT NULL OR attname = ANY (wanted) OR attname = ANY (key.names));
     -- A plain join would stop at a key's first row, but a REPEATABLE READ snapshot can see two.
     EXECUTE format(
         'WITH keys AS (SELECT %s FROM unnest($1) k)

@@ -36,6 +36,12 @@ const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(10);
 const DAMAGED: &str =
     "snapdex.log is damaged, or of a later release; TRUNCATE it to have every index rebuilt";
 
+/// Entries have consecutive numbers, so any before a gap are trimmed ones that a dump has put back.
+const ENTRIES: &str = "
+    SELECT * FROM snapdex.log WHERE sequence >= (
+        SELECT max(sequence) FROM snapdex.log it WHERE NOT EXISTS (SELECT FROM snapdex.log WHERE sequence = it.sequence - 1))
+    ORDER BY sequence";
+
 const APPEND: &str = "
     WITH entry AS (INSERT INTO snapdex.log VALUES ($1, $2, $3, $4))
     SELECT pg_logical_emit_message(true, $5, $6::bytea)";
@@ -129,8 +135,7 @@ impl Log {
             feed.trim(FeedTrim { through: position, ..FeedTrim::default() });
         };
         begin_feed(log.state.end());
-        let all = "SELECT * FROM snapdex.log ORDER BY sequence";
-        let mut rows = std::pin::pin!(log.session.query_raw(all, [0; 0]).await?);
+        let mut rows = std::pin::pin!(log.session.query_raw(ENTRIES, [0; 0]).await?);
         while let Some(row) = rows.try_next().await? {
             let [sequence, head] = [0, 1].map(|column| row.get::<_, i64>(column) as u64);
             let entry = Entry::decode(row.get(2))?;
