@@ -89,6 +89,12 @@ pub extern "C-unwind" fn snapdex_catalogue_reader(_argument: pg_sys::Datum) {
 
 #[pg_guard]
 #[unsafe(no_mangle)]
+pub extern "C-unwind" fn snapdex_key_writer(_argument: pg_sys::Datum) {
+    backend::key_writer::run();
+}
+
+#[pg_guard]
+#[unsafe(no_mangle)]
 pub extern "C-unwind" fn snapdex_standby(_argument: pg_sys::Datum) {
     standby::run();
 }

@@ -9,6 +9,7 @@ use snapdex_link::{BackfillChunk, Token};
 use snapdex_mvcc::{Command, Generation, Incarnation, RolledBackCommands, Snapshot};
 use snapdex_protocol::status::BackfillProgress;
 use snapdex_protocol::to_database::IndexCatalogueEntry;
+use snapdex_relay::key_table::KeyRow;
 use snapdex_schema::{IndexDefinition, Key, Row, Value};
 
 use crate::catalogue::{CatalogueRow, FeedId};
@@ -105,6 +106,10 @@ pub enum Call {
         /// The transactions that may have announced a change before it was taken, and not ended.
         committing: Vec<Xid>,
     },
+    /// Passes on all the rows of `snapdex.keys`: `KeyTableEdit`.
+    MergeKeys(Vec<KeyRow>),
+    /// Says that that edit has committed, or that there is no such table: `()`.
+    CompleteKeys { has_table: bool },
     /// Which other database has an index that is called so over HTTP: `Option<String>`.
     DatabaseWithIndex(String),
     /// Makes a table's index stale until it has been rebuilt, and fails its builds: `()`.

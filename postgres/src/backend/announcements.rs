@@ -55,7 +55,7 @@ pub fn has_redefinition() -> bool {
     NOTES.with_borrow(|notes| notes.has_redefinition)
 }
 
-/// Notes that a superuser drops the extension, or writes `snapdex.indexes` or a system catalogue in SQL.
+/// Notes that a superuser drops the extension, or writes its tables or a system catalogue in SQL.
 pub fn note_unknown_change() {
     NOTES.with_borrow_mut(|notes| notes.has_unknown_change = true);
 }

@@ -50,17 +50,21 @@ pub fn before_writing(id: TableId) {
     });
 }
 
-/// Fails if the table is `snapdex.indexes`, and the role that is about to change it is no superuser.
+/// Fails if the table is the extension's, and the role that is about to change it is no superuser.
 /// A forged row could give one table another's index, and `pg_write_all_data` needs no grant.
 pub(super) fn guard_catalogue(table: &Table) {
     if pg::is_source_of_identity(table.id()) && transaction::is_superuser() {
         announcements::note_unknown_change();
     }
-    if !IndexesTable::is(table) {
+    let is_keys = pg::keys_table::is(table);
+    if !is_keys && !IndexesTable::is(table) {
         return;
     }
     if !transaction::is_superuser() {
-        refuse!(NO_PRIVILEGE, "only a superuser may write snapdex.indexes");
+        refuse!(NO_PRIVILEGE, "only a superuser may write snapdex.{}", table.name());
+    }
+    if is_keys {
+        return announcements::note_unknown_change();
     }
     // Deleting or changing a row drops its index, which a deposed primary must not go on serving.
     await_deposition().or_raise();

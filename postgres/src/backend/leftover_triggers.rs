@@ -8,7 +8,7 @@ use snapdex_mvcc::Incarnation;
 
 use super::view_tables;
 use crate::catalogue;
-use crate::pg::{IndexesTable, Lock, LockMode, TableId, shared_memory};
+use crate::pg::{IndexesTable, Lock, TableId, shared_memory};
 
 thread_local! {
     /// The tables that were found to have no index, each with the last relay before that. Only a later
@@ -43,7 +43,5 @@ pub fn can_do_without_relay(table: TableId) -> bool {
 /// or deleted rows in this transaction, and can undo either.
 fn is_catalogue_sound() -> bool {
     // A write must not queue for that table, whose lock may be held long after the next relay has started.
-    IndexesTable::try_lock()
-        && IndexesTable::with(|_| ()).is_some()
-        && IndexesTable::find().is_some_and(|it| !it.is_locked(LockMode::Write))
+    IndexesTable::try_lock() && IndexesTable::with(|_| ()).is_some() && !IndexesTable::is_written()
 }

@@ -24,6 +24,7 @@ mod epoch_confirmation;
 mod heap;
 mod index_changes;
 pub mod indexes;
+pub mod key_writer;
 mod leftover_triggers;
 mod naming;
 mod own_indexes;

@@ -25,6 +25,7 @@ pub enum WorkerKind {
     TriggerInstaller,
     Rebuilder,
     CopyBuilder,
+    KeyWriter,
 }
 
 impl WorkerKind {
@@ -34,6 +35,7 @@ impl WorkerKind {
             WorkerKind::TriggerInstaller => "snapdex trigger installer",
             WorkerKind::Rebuilder => "snapdex rebuilder",
             WorkerKind::CopyBuilder => "snapdex copy builder",
+            WorkerKind::KeyWriter => "snapdex key writer",
         }
     }
 

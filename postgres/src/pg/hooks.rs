@@ -16,7 +16,7 @@ use super::transaction::{self, Subtransaction};
 use super::triggers::{self, TriggerState};
 use super::{
     ChangedRowCounts, Dependency, LockMode, Table, TableId, TableStorage, all_triggers, elements,
-    indexes_table, planner, snapshot, string, toast_index, version,
+    own_tables, planner, snapshot, string, toast_index, version,
 };
 
 /// The backend's callbacks.
@@ -400,7 +400,7 @@ unsafe extern "C-unwind" fn on_utility(
     unsafe {
         before_command((*planned).utilityStmt);
         let planned = import_token(planned);
-        let planned = indexes_table::without_forced_truncation(planned);
+        let planned = own_tables::without_forced_truncation(planned);
         let planned = all_triggers::sparing_ours(planned);
         let depth = begin_command((*planned).utilityStmt);
         let imports = snapshot_argument((*planned).utilityStmt).is_some();

@@ -45,6 +45,8 @@ pub struct Catalogues {
     pub earlier_changes: EarlierChanges,
     /// The databases whose copies have changed or gone since [`Catalogues::take_changed`].
     changed: BTreeSet<DatabaseId>,
+    /// The databases that have been read, and whose `snapdex.keys` has yet to be looked at.
+    pub newly_read: BTreeSet<DatabaseId>,
     /// The databases that are to be read.
     unread: BTreeMap<DatabaseId, UnreadDatabase>,
     /// Transactions that may have announced a change before this relay began to read the WAL. A
@@ -108,6 +110,7 @@ impl Catalogues {
             listings: ListingHistory::default(),
             earlier_changes: EarlierChanges::find(),
             changed: BTreeSet::new(),
+            newly_read: BTreeSet::new(),
             unread: BTreeMap::new(),
             unheard: BTreeSet::new(),
             first_heard: transaction::next_xid(),
@@ -204,6 +207,7 @@ impl Catalogues {
         let Some(copy) = self.copies.get_mut(&database) else { return };
         let Some(unread) = self.unread.remove(&database) else { return };
         copy.rows = Some(rows);
+        self.newly_read.insert(database);
         // Of several changes, the reader shows only the outcome. A snapshot between them cannot be told
         // its indexes.
         let last_read = unread.changes.iter().rfind(|it| snapshot.includes(it.0));

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use async_trait::async_trait;
 use snapdex_link::{CommitFeed, Database, FeedTrim, Link, Token};
 use snapdex_mvcc::{Generation, Position};
+use snapdex_protocol::discovery::NodeDiscovery;
 use snapdex_protocol::maintenance::CleanupProgress;
 use snapdex_protocol::status::{PinStatus, StoreReport};
 use snapdex_protocol::to_database::{
@@ -13,8 +14,8 @@ use snapdex_protocol::to_database::{
 };
 use snapdex_relay::report::{lone_store_report, oldest_snapshots};
 
-use super::Relay;
 use super::main_thread::MainThread;
+use super::{Relay, key_tables};
 use crate::pg::database_worker::{DatabaseWorker, WorkerKind};
 use crate::pg::wal;
 use crate::wal_record::WalRecord;
@@ -93,6 +94,11 @@ impl Database for Relay {
     async fn list_pins(&self) -> Result<Vec<PinStatus>, DatabaseError> {
         self.confirm_leadership().await?;
         Ok(self.ask(|main_thread| main_thread.holds.pins()).await)
+    }
+
+    async fn pin_tokens(&self) -> Result<Vec<Token>, DatabaseError> {
+        self.confirm_leadership().await?;
+        Ok(self.ask(|main_thread| main_thread.holds.pin_tokens()).await)
     }
 
     async fn release_pin(&self, id: u64) -> Result<(), DatabaseError> {
@@ -186,6 +192,10 @@ impl Database for Relay {
             let reason = format!("the database cannot read the time zone {name}: {error}");
             snapdex_schema::ErrorKind::Unavailable.because(reason).into()
         })
+    }
+
+    async fn sync_key_tables(&self, member: &NodeDiscovery) -> Result<(), String> {
+        key_tables::sync(self, member).await
     }
 
     async fn describe(&self) -> StoreReport {

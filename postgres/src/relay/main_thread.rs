@@ -35,6 +35,7 @@ use super::epoch::EpochKeeper;
 use super::feed_log::DurableFeedLog;
 use super::generations::GenerationRegistry;
 use super::index_names::IndexNames;
+use super::key_tables::KeyTables;
 use super::memory::MemoryWatchdog;
 use super::recovery_check::RecoveryCheck;
 use super::search_snapshots::SeenIndexes;
@@ -69,6 +70,7 @@ pub struct MainThread {
     pub held_by: Option<OpenSnapshot>,
     pub latest: PgSnapshot,
     pub catalogues: Catalogues,
+    pub key_tables: KeyTables,
     /// The generations that have captured, and that the link has not been told to drop.
     linked: BTreeSet<Generation>,
     /// Whether `pg_database` may have changed since it was last read.
@@ -121,6 +123,7 @@ impl MainThread {
             held_by: None,
             latest,
             catalogues: Catalogues::new(),
+            key_tables: KeyTables::default(),
             must_list_databases: true,
             has_lock_reserve: false,
             rebuilder: None,

@@ -21,6 +21,7 @@ pub mod frame_reader;
 mod generations;
 mod horizons;
 mod index_names;
+mod key_tables;
 mod listings;
 mod main_thread;
 mod memory;

@@ -10,6 +10,7 @@ use serde::Serialize;
 use snapdex_link::{Database, Index, Link, RewindAllowance, Token};
 use snapdex_mvcc::{Command, Commit, Generation, RolledBackCommands, Snapshot};
 use snapdex_relay::held_snapshots::{HeldSnapshot, SnapshotOwner};
+use snapdex_relay::key_table::merge_rows;
 use snapdex_schema::{Error, ErrorKind, IndexDefinition, Result};
 use tokio::io::AsyncWriteExt;
 use tokio::net::UnixStream;
@@ -202,6 +203,13 @@ impl RelaySession {
                 let asking =
                     self.relay.ask_after_readers(move |it| it.may_have_stale_index(database));
                 frame(number, Ok(asking.await))
+            }
+            Call::MergeKeys(rows) => {
+                frame(number, Ok(merge_rows(&rows, self.relay.claimant.discovery())))
+            }
+            Call::CompleteKeys { has_table } => {
+                self.relay.ask(move |it| it.key_tables.complete(database, has_table)).await;
+                frame(number, Ok(()))
             }
             Call::DatabaseWithIndex(name) => {
                 let find = move |main_thread: &mut MainThread| {

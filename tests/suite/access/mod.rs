@@ -1,6 +1,8 @@
 //! Who may do what: strangers, clients with a credential, and other users of the machine.
 
 mod clients;
+mod key_copies;
+mod locked_tables;
 mod machine;
 mod members;
 mod restored_keys;

@@ -280,7 +280,7 @@ fn row_level_security_keeps_a_key_out_unless_it_may_bypass_that() -> Result<()> 
 }
 
 /// The first answer that says whether the key is good.
-fn verdict(client: &Http) -> Result<u16> {
+pub(super) fn verdict(client: &Http) -> Result<u16> {
     wait_for("a verdict", || {
         let answer = client.get("/shop/_count")?;
         ensure!(matches!(answer.status, 200 | 401), "{answer:?}");

@@ -5,6 +5,7 @@ mod connector_schema;
 mod definitions;
 mod from_format_7;
 mod from_format_8;
+mod keys;
 mod stores_of_format_6;
 mod views_of_format_8;
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use snapdex_mvcc::{Generation, Position};
 use snapdex_protocol::Router;
+use snapdex_protocol::discovery::NodeDiscovery;
 use snapdex_protocol::latency::{CommitLatencies, ReadLatencies};
 use snapdex_protocol::maintenance::{CleanUp, CleanupProgress};
 use snapdex_protocol::record::Epoch;
@@ -14,11 +15,12 @@ use snapdex_protocol::to_database::{
     AdvanceHorizon, DatabaseError, ExchangeBookmark, FeedBookmark, FeedReply, GetFreshSnapshot,
     GetLoggedSnapshot, GetStoreReport, GetTimeZone, HorizonLease, LeaseReply, ListPins,
     PinSnapshot, ReadFeed, ReleasePin, ReliedOn, ResolveToken, SearchSnapshot, SetCleanup,
-    SpendFirstScrollId, UnpinSnapshots, VoidAcknowledgements,
+    SpendFirstScrollId, SyncKeys, UnpinSnapshots, VoidAcknowledgements,
 };
 use snapdex_protocol::to_node::LONG_POLL;
 
-use crate::{Claimant, CommitFeed, FeedTrim, Link};
+use crate::key_sync::KeySync;
+use crate::{Claimant, CommitFeed, FeedTrim, Link, Token};
 
 /// One process of a database, leader or not. A process that is not the leader answers
 /// [`DatabaseError::NotLeading`].
@@ -73,6 +75,9 @@ pub trait Database: Send + Sync + 'static {
     /// The open pins, oldest first.
     async fn list_pins(&self) -> Result<Vec<PinStatus>, DatabaseError>;
 
+    /// The tokens of the open pins.
+    async fn pin_tokens(&self) -> Result<Vec<Token>, DatabaseError>;
+
     /// Durably releases the pin with this id, if it is open.
     async fn release_pin(&self, id: u64) -> Result<(), DatabaseError>;
 
@@ -122,6 +127,13 @@ pub trait Database: Send + Sync + 'static {
     /// could not. It must not wait long for another transaction's lock on the index.
     async fn rebuild(&self, index: &str) -> Result<(), String>;
 
+    /// Merges this member's scoped keys with those in the database's tables, in both directions, or says
+    /// why it cannot. It is called every second, never twice at once. A database that is backed up only
+    /// by its folders needs no table.
+    async fn sync_key_tables(&self, _: &NodeDiscovery) -> Result<(), String> {
+        Ok(())
+    }
+
     /// The status of this process.
     async fn describe(&self) -> StoreReport;
 }
@@ -152,7 +164,11 @@ impl Holder {
 /// the feed are refused unless `claimant` holds the epoch.
 pub fn routes(router: Router, database: Arc<dyn Database>, claimant: &Claimant) -> Router {
     let holder = Holder(database.clone(), claimant.clone());
+    let keys = (holder.clone(), KeySync::new(database.clone(), claimant.discovery().clone()));
     router
+        .request_with(&keys, async |(it, keys), SyncKeys(live)| {
+            Ok(it.serve(keys.answer(live)).await?.1)
+        })
         .request_with(&holder, async |it, GetFreshSnapshot| it.serve(it.0.fresh()).await)
         .request_with(&holder, async |it, GetLoggedSnapshot| it.serve(it.0.logged()).await)
         .request_with(&holder, async |it, ResolveToken { token, keep_alive }| {

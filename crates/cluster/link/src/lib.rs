@@ -42,6 +42,7 @@ mod fixtures;
 mod generation_number;
 mod group_commit;
 mod index;
+mod key_sync;
 mod latch;
 mod leases;
 mod link;

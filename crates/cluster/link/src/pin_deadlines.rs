@@ -8,7 +8,7 @@ use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use snapdex_protocol::to_database::{MAX_PINS, SpendFirstScrollId};
+use snapdex_protocol::to_database::{MAX_PINS, PinSnapshot, SpendFirstScrollId};
 use snapdex_schema::{ErrorKind, Result};
 
 use crate::Token;
@@ -49,9 +49,11 @@ impl OpenPin {
 impl PinDeadlines {
     /// Generates a token for a new pin, and reserves its place until [`PinDeadlines::start`]. A
     /// client may take only a share of the pins that the others leave, so it cannot use them up.
-    pub fn reserve(&self, client: Option<IpAddr>, keep_alive: Duration) -> Result<Token> {
+    pub fn reserve(&self, request: &PinSnapshot) -> Result<Token> {
+        let &PinSnapshot { client, key, keep_alive, .. } = request;
         check(keep_alive)?;
         let token = Token::random()?;
+        let token = key.map_or(token, |key| token.tagged(key));
         let mut deadlines = self.0.lock();
         let held = deadlines.values().filter(|pin| pin.client == client).count();
         if held >= MAX_HELD_PER_FREE * MAX_PINS.saturating_sub(deadlines.len()) {
@@ -113,6 +115,11 @@ impl PinDeadlines {
         self.0.lock().get(&token)?.deadline.checked_duration_since(Instant::now())
     }
 
+    /// The tokens of all the pins.
+    pub fn tokens(&self) -> Vec<Token> {
+        self.0.lock().keys().copied().collect()
+    }
+
     /// Forgets a pin.
     pub fn release(&self, token: Token) {
         self.0.lock().remove(&token);
@@ -137,6 +144,10 @@ fn check(keep_alive: Duration) -> Result<()> {
 mod tests {
     use super::*;
 
+    fn request(client: Option<IpAddr>) -> PinSnapshot {
+        PinSnapshot { index: "t".into(), client, key: None, keep_alive: MAX_KEEP_ALIVE }
+    }
+
     #[test]
     fn a_first_id_serves_one_request_and_none_if_its_past_is_unknown() {
         let deadlines = PinDeadlines::default();
@@ -144,7 +155,7 @@ mod tests {
             let request = SpendFirstScrollId { token: token.to_string(), nonce };
             deadlines.spend_first_scroll_id(request).unwrap()
         };
-        let own = deadlines.reserve(None, MAX_KEEP_ALIVE).unwrap();
+        let own = deadlines.reserve(&request(None)).unwrap();
         assert_eq!([7, 7, 8, 7].map(|nonce| spend(own, nonce)), [true, true, false, true]);
 
         let inherited = Token::random().unwrap();
@@ -156,7 +167,7 @@ mod tests {
     fn one_client_cannot_use_up_anothers_pins_and_all_share_one_limit() {
         let deadlines = PinDeadlines::default();
         let pin = |last: u8| {
-            let token = deadlines.reserve(Some([127, 0, 0, last].into()), MAX_KEEP_ALIVE);
+            let token = deadlines.reserve(&request(Some([127, 0, 0, last].into())));
             token.map(|token| deadlines.start(token, MAX_KEEP_ALIVE)).is_ok()
         };
         let held = Vec::from_iter((1..=6).map(|last| (0..).take_while(|_| pin(last)).count()));

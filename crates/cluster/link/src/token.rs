@@ -3,10 +3,16 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
+use snapdex_protocol::map::KeyHash;
 use snapdex_protocol::to_database::{TOKEN_BYTES, token_is_not_open};
 use snapdex_schema::{Error, ErrorKind, Result};
 
-/// 128 random bits that name an open snapshot. They carry no data, so they cannot be forged.
+const TAG_MASK: u128 = (1 << 48) - 1;
+
+/// 128 random bits that name an open snapshot. They say nothing of it, so they cannot be forged.
+///
+/// In the pin of a scoped key, 48 of them are the key's tag instead. Wherever the pin is kept or
+/// inherited, it can then be found when that key is revoked.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Token(u128);
 
@@ -18,6 +24,18 @@ impl Token {
             ErrorKind::Unavailable.because(format!("the system has no random numbers: {error}"))
         })?;
         Ok(Token(u128::from_le_bytes(bytes)))
+    }
+
+    pub(crate) fn tagged(self, key: KeyHash) -> Token {
+        Token(self.0 & !TAG_MASK | Token::tag_of(key))
+    }
+
+    pub(crate) fn tag(self) -> u128 {
+        self.0 & TAG_MASK
+    }
+
+    pub(crate) fn tag_of(key: KeyHash) -> u128 {
+        u128::from_le_bytes(*key.0.first_chunk().expect("a hash has 32 bytes")) & TAG_MASK
     }
 
     /// The token that is written exactly as `text`.

@@ -17,13 +17,15 @@ use std::time::Duration;
 use futures::future::join_all;
 use rand::seq::IteratorRandom;
 use snapdex_mvcc::{FeedCursor, Position, ShardId};
+use snapdex_protocol::known_keys::KeyReport;
+use snapdex_protocol::map::MapId;
 use snapdex_protocol::record::Epoch;
 use snapdex_protocol::status::PinStatus;
 use snapdex_protocol::to_database::{
     AdvanceHorizon, DatabaseError, ExchangeBookmark, FeedBookmark, FeedReply, GetFreshSnapshot,
     GetLoggedSnapshot, GetTimeZone, HorizonLease, LEASE, LeaseReply, ListPins, PinSnapshot,
     ReadFeed, ReleasePin, ReliedOn, ResolveToken, SearchSnapshot, SetCleanup, SpendFirstScrollId,
-    TOKEN_BYTES, UnpinSnapshots, VoidAcknowledgements, token_is_not_open,
+    SyncKeys, TOKEN_BYTES, UnpinSnapshots, VoidAcknowledgements, token_is_not_open,
 };
 use snapdex_protocol::to_node::{LONG_POLL, NotLeader};
 use snapdex_protocol::{
@@ -117,6 +119,7 @@ impl DatabaseClient {
         let router = self.relay::<ReleasePin, _>(router, Channel::Search, RELAY_TIMEOUT);
         let router = self.relay::<GetTimeZone, _>(router, Channel::Search, RELAY_TIMEOUT);
         let router = self.relay::<AdvanceHorizon, _>(router, Channel::Control, RELAY_TIMEOUT);
+        let router = self.relay::<SyncKeys, _>(router, Channel::Control, RELAY_TIMEOUT);
         let router = self.relay::<SetCleanup, _>(router, Channel::Control, RELAY_TIMEOUT);
         let router = self.relay::<VoidAcknowledgements, _>(router, Channel::Control, RELAY_TIMEOUT);
         let router =
@@ -261,6 +264,11 @@ impl DatabaseClient {
     /// Turns cleanup on or off, for the whole cluster.
     pub async fn set_cleanup(&self, automatic: bool) -> Result<()> {
         self.stores.call(&SetCleanup { automatic }, HEDGE_AFTER).await
+    }
+
+    /// Has the database store the keys of the `live` map, and say which that lacks.
+    pub async fn sync_keys(&self, live: MapId) -> Result<KeyReport> {
+        self.stores.call(&SyncKeys(live), HEDGE_AFTER).await
     }
 
     /// Voids what `shard` has acknowledged, and returns what commits rely on nevertheless.

@@ -236,8 +236,9 @@ async fn serve(
     });
     let polled = network.clone();
     let store_metrics = CoalescedPoll::start(move || metrics::fetch_from_stores(polled.clone()));
+    let key_gatherer = map::KeyGatherer::new(map_voter.clone(), database.clone());
     let node = Arc::new(Node {
-        keys: map::KeyRing::new(discovery.clone()),
+        keys: map::KeyRing::new(discovery.clone(), database.clone()),
         name,
         discovery: discovery.clone(),
         map_voter,
@@ -265,6 +266,8 @@ async fn serve(
             witnesses.vouch();
         })
         .request_with(&stranded, async |stranded, ReportStranded(address)| stranded.note(address));
+    let router = key_gatherer.routes(router);
+    parts.spawn(key_gatherer.run().map(Ok));
     let router = disk.routes(router).with_search_runtime(requests.clone());
     let detector = FailureDetector::new(me, discovery.clone());
     let router = detector.routes(router, || false);

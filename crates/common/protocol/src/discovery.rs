@@ -20,6 +20,7 @@ use tokio::task::block_in_place;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::known_keys::{ExchangeKeys, KnownKeys};
 use crate::map::{ClusterMap, NodeInfo, format7};
 use crate::{
     CachedMap, Cluster, ClusterId, Member, MemberId, Message, Network, Router, essential, requests,
@@ -105,6 +106,8 @@ pub struct NodeDiscovery {
     /// The same, once it is saved on disk. Replicas are opened and deleted according to this one, so
     /// that after a restart they can be opened again although the map has no leader.
     pub saved: CachedMap,
+    /// The scoped keys of every live map that it has had.
+    pub keys: KnownKeys,
     path: PathBuf,
     /// The last address that each node of the roster has announced, if that is not the roster's.
     moved_nodes: Arc<Mutex<BTreeMap<MemberId, Member>>>,
@@ -125,6 +128,7 @@ impl NodeDiscovery {
         let _identity_task = Arc::new(AbortOnDropHandle::new(tokio::spawn(essential(keeping))));
         NodeDiscovery {
             network,
+            keys: KnownKeys::open(dir, map.clone()),
             map,
             saved,
             path: dir.join(FILE),
@@ -161,6 +165,7 @@ impl NodeDiscovery {
             .request_with(self, async |discovery, SaveMap(map)| {
                 timeout(SAVE_TIMEOUT, discovery.save(map)).await.is_ok()
             })
+            .request_with(&self.keys, async |keys, ExchangeKeys(live)| keys.exchange(live).await)
             .message(move |announcement| listener.hear(announcement))
     }
 

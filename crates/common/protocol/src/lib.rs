@@ -16,6 +16,7 @@ pub mod failover;
 pub mod failure_detector;
 pub mod fitness;
 mod identity;
+pub mod known_keys;
 pub mod latency;
 mod leader_lookup;
 pub mod maintenance;

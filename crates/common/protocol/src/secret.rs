@@ -88,6 +88,12 @@ impl Secret {
         self.values.borrow().iter().map(|it| it.credentials[credential as usize].clone()).collect()
     }
 
+    /// The keys of the cipher for the database's table of scoped keys, the newest first.
+    pub fn sealing_keys(&self) -> Vec<[u8; 32]> {
+        let derive = |value: &SecretValue| value.mac("key table").finalize().into_bytes().into();
+        self.values.borrow().iter().map(derive).collect()
+    }
+
     /// Which credential `text` is, if any. It compares in constant time.
     pub fn recognise(&self, text: &[u8]) -> Option<Credential> {
         let values = self.values.borrow();

@@ -12,6 +12,8 @@ use snapdex_mvcc::{
 };
 use snapdex_schema::{Error, ErrorKind, Result};
 
+use crate::known_keys::KeyReport;
+use crate::map::{KeyHash, MapId};
 use crate::record::Epoch;
 pub use crate::search_snapshot::{IndexCatalogueEntry, NO_GENERATION, SearchSnapshot};
 use crate::status::{CleanupStatus, PinStatus, StoreReport};
@@ -37,7 +39,13 @@ requests! {
     ReleasePin = 14 => Result<(), DatabaseError>;
     GetTimeZone = 26 => Result<Option<Vec<u8>>, DatabaseError>;
     SpendFirstScrollId = 19 => Result<bool, DatabaseError>;
+    SyncKeys = 181 => Result<KeyReport, DatabaseError>;
 }
+
+/// As [`ExchangeKeys`](crate::known_keys::ExchangeKeys), for the holder of the epoch. It includes the
+/// keys in the database's tables, and releases the pins of those that have been revoked.
+#[derive(Serialize, Deserialize)]
+pub struct SyncKeys(pub MapId);
 
 /// Asks for a snapshot that includes every commit that any client could have seen before now. The
 /// reply is that only if its epoch is still the current one, which the caller must ask the map.
@@ -83,6 +91,8 @@ pub struct PinSnapshot {
     pub index: String,
     /// The address of the client that asks, if it is known. Each has its own share of the pins.
     pub client: Option<IpAddr>,
+    /// The scoped key with which it asks, if any. Revoking that releases the pin.
+    pub key: Option<KeyHash>,
     /// How long the pin lasts, unless it is extended or released.
     pub keep_alive: Duration,
 }

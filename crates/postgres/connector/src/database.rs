@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use snapdex_link::{CommitFeed, Database, FeedTrim, Link, Server, Token};
 use snapdex_mvcc::{Generation, Incarnation, Position};
 use snapdex_protocol::MemberId;
+use snapdex_protocol::discovery::NodeDiscovery;
 use snapdex_protocol::maintenance::CleanupProgress;
 use snapdex_protocol::record::{Floor, FolderId};
 use snapdex_protocol::status::{IndexedTable, PinStatus, StoreReport};
@@ -127,6 +128,10 @@ impl Database for Connector {
         Ok(self.tenure()?.state.lock().tokens.holds.pins())
     }
 
+    async fn pin_tokens(&self) -> Result<Vec<Token>, DatabaseError> {
+        Ok(self.tenure()?.state.lock().tokens.holds.pin_tokens())
+    }
+
     async fn release_pin(&self, id: u64) -> Result<(), DatabaseError> {
         self.tenure()?.state.lock().tokens.holds.unpin(|_, pin| pin == id);
         Ok(())
@@ -203,6 +208,12 @@ impl Database for Connector {
             build::build(&tenure, row).await.map_err(|error| backfill::without_rows(&error))?;
         }
         Ok(())
+    }
+
+    async fn sync_key_tables(&self, member: &NodeDiscovery) -> Result<(), String> {
+        let tenure = self.tenure().map_err(|ended| ended.to_string())?;
+        let synced = tenure.key_table.sync(&tenure.server, member).await;
+        synced.map_err(|error| format!("cannot use snapdex_v2.keys: {error:#}"))
     }
 
     async fn describe(&self) -> StoreReport {

@@ -25,6 +25,7 @@ mod definition;
 mod earlier_writers;
 mod generations;
 mod installation;
+mod key_table;
 mod layout;
 mod log;
 mod login;

@@ -237,6 +237,7 @@ impl Supervisor {
             server,
             link: Link::start(incarnation, self.connector.clone(), &self.claimant, indexes),
             feed: self.connector.feed.clone(),
+            key_table: Default::default(),
             leases: HorizonLeases::inherit(&self.network.nodes(), horizon, Instant::now()),
             state: state.into(),
             captures_version: Default::default(),

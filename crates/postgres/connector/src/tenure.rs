@@ -22,6 +22,7 @@ use crate::catalogue::TableId;
 use crate::definition::Definition;
 use crate::generations::{BuiltGeneration, Generations};
 use crate::installation::LockedServer;
+use crate::key_table::KeyTable;
 use crate::log::{Echo, LogHistory};
 use crate::probe::{BarrierRequest, Probe, ProbeRequest};
 use crate::replication::Lsn;
@@ -36,6 +37,7 @@ pub struct Tenure {
     pub link: Link,
     pub feed: Arc<CommitFeed>,
     pub leases: HorizonLeases,
+    pub key_table: KeyTable,
     pub state: Mutex<State>,
     /// It is raised after each change to the generations' captures.
     pub captures_version: AtomicU64,

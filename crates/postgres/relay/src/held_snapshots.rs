@@ -131,9 +131,10 @@ impl HeldSnapshots {
         &mut self,
         pg_snapshot: PgSnapshot,
         feed_snapshot: Snapshot,
-        PinSnapshot { index, client, keep_alive }: PinSnapshot,
+        request: PinSnapshot,
     ) -> Result<Token> {
-        let token = self.deadlines.reserve(client, keep_alive)?;
+        let token = self.deadlines.reserve(&request)?;
+        let PinSnapshot { index, keep_alive, .. } = request;
         self.deadlines.start(token, keep_alive);
         self.last_pin += 1;
         self.add(
@@ -232,6 +233,11 @@ impl HeldSnapshots {
         self.holds.values()
     }
 
+    /// The tokens of the pins.
+    pub fn pin_tokens(&self) -> Vec<Token> {
+        self.deadlines.tokens()
+    }
+
     /// The open pins, oldest first.
     pub fn pins(&self) -> Vec<PinStatus> {
         let describe = |(token, hold): (&Token, &HeldSnapshot)| {
@@ -295,7 +301,8 @@ mod tests {
         let mut holds = HeldSnapshots::new(|_| true);
         let hour = Duration::from_secs(3600);
         let tokens = ["dropped", "dropped,rebuilt", "dropped,kept", "a,b"].map(|index| {
-            let request = PinSnapshot { index: index.into(), client: None, keep_alive: hour };
+            let request =
+                PinSnapshot { index: index.into(), client: None, key: None, keep_alive: hour };
             let pin = holds.pin(PgSnapshot::default(), Snapshot::at(Position(5)), request);
             pin.unwrap().to_string()
         });

@@ -13,6 +13,7 @@ pub mod column_places;
 pub mod commit_order;
 pub mod definition;
 pub mod held_snapshots;
+pub mod key_table;
 pub mod membership;
 pub mod projection;
 pub mod report;

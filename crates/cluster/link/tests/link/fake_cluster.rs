@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
-use snapdex_link::{Claimant, CommitFeed, Database, Index, Link, Role, Server, Transaction};
+use snapdex_link::{Claimant, CommitFeed, Database, Index, Link, Role, Server, Token, Transaction};
 use snapdex_mvcc::{
     ChangeBatch, Command, FeedCursor, Generation, Incarnation, Position, Serial, Snapshot,
 };
@@ -227,6 +227,10 @@ impl Database for IdleDatabase {
     }
 
     async fn list_pins(&self) -> Result<Vec<PinStatus>, DatabaseError> {
+        Err(DatabaseError::NotLeading)
+    }
+
+    async fn pin_tokens(&self) -> Result<Vec<Token>, DatabaseError> {
         Err(DatabaseError::NotLeading)
     }
 

@@ -149,6 +149,9 @@ impl AccessControl {
             _ => return Err(Refusal::MissingRight(needed)),
         }
         request.extensions_mut().insert(caller);
+        if let Some(hash) = hash {
+            request.extensions_mut().insert(hash);
+        }
         Ok(Admission(hash))
     }
 
@@ -244,7 +247,7 @@ impl IntoResponse for Refusal {
             ),
             Refusal::ExpiredKey => (StatusCode::UNAUTHORIZED, "the key has expired".into()),
             Refusal::UncheckedKey => {
-                let reason = "this node cannot check the key, because it does not reach the map's leader; try another";
+                let reason = "this node cannot check the key, because it does not reach the map's leader, or that has yet to hear from the database; try another";
                 return HttpError::from(ErrorKind::Unavailable.because(reason)).into_response();
             }
             Refusal::MissingRight(Right::Scoped(right)) => {

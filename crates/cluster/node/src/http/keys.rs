@@ -13,6 +13,7 @@ use snapdex_schema::{ErrorKind, Result};
 use tokio::time::timeout_at;
 
 use super::request::{HandlerResult, HttpRequest, error_json, invalid};
+use crate::map::KeyRing;
 use crate::node::Node;
 use crate::search::{Deadline, IndexSelector, now_micros};
 
@@ -45,6 +46,12 @@ pub async fn issue(State(node): State<Arc<Node>>, mut call: HttpRequest) -> Hand
     check_filter(&node, IndexSelector { key: Some(&key), ..call.selector() }, deadline).await?;
     let mut reply = describe(&key);
     reply["key"] = within(deadline, node.keys.issue(key.into(), now_micros())).await??.into();
+    node.keys.store(deadline.instant()).await.map_err(|obstacle| {
+        ErrorKind::Unavailable.because(format!(
+            "the key is not shown, because the database has not stored it: {obstacle}. Revoke it, \
+             and try again once `snapdex status` shows that the database is up"
+        ))
+    })?;
     tracing::info!("issued the key {}", reply["name"]);
     call.reply(reply.to_string())
 }
@@ -58,7 +65,21 @@ pub async fn list(State(node): State<Arc<Node>>, mut call: HttpRequest) -> Handl
 
 pub async fn revoke(State(node): State<Arc<Node>>, mut call: HttpRequest) -> HandlerResult {
     let name = call.name.take().unwrap_or_default();
-    if !within(take_deadline(&mut call)?, node.keys.revoke(&name)).await?? {
+    let deadline = take_deadline(&mut call)?;
+    let existed = within(deadline, node.keys.revoke(&name)).await??;
+    // It waits even if there was no such key, since an earlier attempt may have been cut short.
+    let (outlasted, stored) = tokio::join!(
+        within(deadline, KeyRing::outlast_leases()),
+        node.keys.store(deadline.instant())
+    );
+    outlasted?;
+    stored.map_err(|obstacle| {
+        ErrorKind::Unavailable.because(format!(
+            "no node accepts a key called [{name}] now, but the database has yet to store that: \
+             {obstacle}. Repeat this once it is up"
+        ))
+    })?;
+    if !existed {
         let reason = format!("no key is called [{name}]; `snapdex keys list` lists them");
         let error = error_json("resource_not_found_exception", &reason, 404);
         return call.reply_with(StatusCode::NOT_FOUND, error);
@@ -131,8 +152,8 @@ fn take_deadline(call: &mut HttpRequest) -> Result<Deadline> {
 async fn within<T>(deadline: Deadline, work: impl Future<Output = T>) -> Result<T> {
     timeout_at(deadline.instant(), work).await.map_err(|_| {
         ErrorKind::Unavailable.because(
-            "the map's leader or the database did not answer in time, and a change may or may not \
-             have been made; run `snapdex status` to see what is down",
+            "the map's leader did not answer in time, and a change may or may not have been \
+             made; run `snapdex status` to see what is down",
         )
     })
 }

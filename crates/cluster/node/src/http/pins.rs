@@ -78,7 +78,12 @@ pub async fn open_pin(
             _ => return Err(too_many_indexes()),
         }
         let names: Vec<_> = routings.iter().map(|(name, _)| name.as_str()).collect();
-        let request = PinSnapshot { index: names.join(","), client: call.client, keep_alive };
+        let request = PinSnapshot {
+            index: names.join(","),
+            client: call.client,
+            key: call.key_hash,
+            keep_alive,
+        };
         let token = deadline.database(node.coordinator.database.pin(request)).await?;
         let pin = NewPin { token, routings };
         let agrees = pin.has_selected_indexes(node, indexes, deadline).await;

@@ -14,7 +14,7 @@ use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, TryStreamExt};
 use serde::de::DeserializeOwned;
 use serde_json::json;
-use snapdex_protocol::map::{KeyRight, ScopedKey};
+use snapdex_protocol::map::{KeyHash, KeyRight, ScopedKey};
 use snapdex_query::limits::MAX_BODY_BYTES;
 use snapdex_query::parse_duration;
 use snapdex_schema::{Error, ErrorKind, Result};
@@ -41,6 +41,8 @@ pub struct HttpRequest {
     pub body: String,
     /// The address that it came from.
     pub client: Option<IpAddr>,
+    /// That of the caller's key, if it has a scope.
+    pub key_hash: Option<KeyHash>,
     caller: Caller,
     shape: Shape,
 }
@@ -88,6 +90,7 @@ impl HttpRequest {
         let caller =
             request.extensions().get::<Caller>().expect("every request is admitted first").clone();
         let client = request.extensions().get().copied();
+        let key_hash = request.extensions().get().copied();
         let body = timeout(TRANSFER_TIMEOUT, read(decoded(request)?)).await.map_err(|_| {
             invalid(format!("the body did not arrive within {TRANSFER_TIMEOUT:?}"))
         })??;
@@ -104,6 +107,7 @@ impl HttpRequest {
             parameters,
             body,
             client,
+            key_hash,
             caller,
             shape: Shape { is_pretty, filter_path, deadline: None },
         })

@@ -6,7 +6,11 @@
 //! only when every earlier lease has run out, so no node admits a request with the key after that.
 //!
 //! Requests renew the lease in the background. A node that sees no scoped key never asks.
+//!
+//! The map itself may have gone back, so its leader gives no lease until it has gathered the other
+//! copies of the keys (`key_gathering.rs`).
 
+use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,14 +18,17 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 use snapdex_protocol::discovery::{NodeDiscovery, SaveMap};
-use snapdex_protocol::map::{KeyHash, MapId, ScopedKey, ScopedKeys};
+use snapdex_protocol::known_keys::ExchangeKeys;
+use snapdex_protocol::map::{ClusterMap, KeyHash, MapId, ScopedKey, ScopedKeys};
 use snapdex_protocol::to_node::NotLeader;
 use snapdex_protocol::{Member, Router, requests};
 use snapdex_schema::{ErrorKind, Result};
 use tokio::sync::{Notify, watch};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use super::key_gathering::GetKeyLease;
 use super::{MapVoter, call_leader};
+use crate::database::DatabaseClient;
 
 /// It is long enough to outlast an election.
 const LEASE: Duration = Duration::from_secs(3);
@@ -33,6 +40,9 @@ const RENEWAL_PAUSE: Duration = Duration::from_millis(20);
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
 /// Every member is sent the whole map at each change.
 const MAX_TOTAL_BYTES: usize = 1 << 20;
+/// The most keys that expire, and the most that do not, with their tombstones. One of those takes
+/// about 60 bytes.
+const MAX_ENTRIES: usize = 50_000;
 
 /// Asks the map's leader for the live map's id, which it confirms with a majority.
 #[derive(Serialize, Deserialize)]
@@ -41,13 +51,13 @@ pub(super) struct GetLiveMapId;
 /// Changes the keys. It may be repeated.
 #[derive(Serialize, Deserialize)]
 enum ChangeKeys {
-    /// It also drops the tombstones, and the keys that have expired by then.
+    /// It also drops the keys and tombstones that have expired by then.
     Add {
         hash: KeyHash,
         key: Arc<ScopedKey>,
         now_micros: i64,
     },
-    Remove(KeyHash),
+    Revoke(Vec<KeyHash>),
 }
 
 requests! {
@@ -58,14 +68,20 @@ requests! {
 /// A node's access to the scoped keys. Its methods wait for as long as the map has no leader.
 pub struct KeyRing {
     discovery: NodeDiscovery,
+    database: DatabaseClient,
     /// When the present lease began.
     lease: watch::Sender<Option<Instant>>,
     wants_renewal: Notify,
 }
 
 impl KeyRing {
-    pub fn new(discovery: NodeDiscovery) -> KeyRing {
-        KeyRing { discovery, lease: watch::Sender::default(), wants_renewal: Notify::new() }
+    pub fn new(discovery: NodeDiscovery, database: DatabaseClient) -> KeyRing {
+        KeyRing {
+            discovery,
+            database,
+            lease: watch::Sender::default(),
+            wants_renewal: Notify::new(),
+        }
     }
 
     /// Adds the answers of the map's leader.
@@ -85,7 +101,7 @@ impl KeyRing {
             self.wants_renewal.notified().await;
             let asked = Instant::now();
             let catch_up = async {
-                let live = call_leader(&self.discovery, &GetLiveMapId).await;
+                let live = call_leader(&self.discovery, &GetKeyLease).await;
                 self.discovery.map.wait_for(|map, _| map.descends_from(live)).await
             };
             match timeout(ATTEMPT_TIMEOUT, catch_up).await {
@@ -98,6 +114,9 @@ impl KeyRing {
 
     /// The key, unless it was never issued or has been revoked.
     pub async fn find(&self, hash: KeyHash) -> Option<Arc<ScopedKey>> {
+        if self.discovery.keys.is_revoked(hash) {
+            return None;
+        }
         let age = self.lease.borrow().map_or(LEASE, |began| began.elapsed());
         if age >= RENEW_AFTER {
             self.wants_renewal.notify_one();
@@ -109,14 +128,26 @@ impl KeyRing {
         }
     }
 
-    /// The keys, with every change that was committed before the call.
+    /// The keys, with every change that was committed before the call. It does not wait long for a new
+    /// leader to hear from the database, since a key must be revocable while that is down.
     pub async fn current(&self) -> ScopedKeys {
-        let mut keys = ScopedKeys::clone(&*self.catch_up().await);
+        let _ = timeout(ATTEMPT_TIMEOUT, self.catch_up()).await;
+        let mut keys = ScopedKeys::clone(&self.live_map().await.keys);
         keys.retain(|_, key| !key.is_tombstone());
         keys
     }
 
-    /// The same, with the tombstones.
+    async fn live_map(&self) -> Arc<ClusterMap> {
+        loop {
+            let live = call_leader(&self.discovery, &GetLiveMapId).await;
+            let reaching = self.discovery.map.wait_for(|map, _| map.descends_from(live));
+            if let Ok((map, _)) = timeout(ATTEMPT_TIMEOUT, reaching).await {
+                return map;
+            }
+        }
+    }
+
+    /// The keys and the tombstones, under a lease that began after the call.
     async fn catch_up(&self) -> Arc<ScopedKeys> {
         let now = Some(Instant::now());
         self.wants_renewal.notify_one();
@@ -129,35 +160,61 @@ impl KeyRing {
         let (text, hash) =
             KeyHash::draw().map_err(|error| ErrorKind::Unavailable.because(error.to_string()))?;
         call_leader(&self.discovery, &ChangeKeys::Add { hash, key, now_micros }).await?;
-        self.save_at_stores().await;
         Ok(text)
     }
 
-    /// Returns whether there was such a key. It waits even if there was none, since an earlier attempt
-    /// may have been cut short.
+    /// Revokes every key of that name, and returns whether there was any. Nodes may go on admitting
+    /// it [for a while](KeyRing::outlast_leases).
     pub async fn revoke(&self, name: &str) -> Result<bool> {
-        let hash = self.current().await.iter().find(|(_, key)| key.name == name).map(|it| *it.0);
-        if let Some(hash) = hash {
-            call_leader(&self.discovery, &ChangeKeys::Remove(hash)).await?;
+        let named = self.current().await.into_iter().filter(|(_, key)| key.name == name);
+        let hashes: Vec<_> = named.map(|(hash, _)| hash).collect();
+        if hashes.is_empty() {
+            return Ok(false);
         }
-        tokio::join!(sleep(LEASE + CLOCK_DRIFT), self.save_at_stores());
-        Ok(hash.is_some())
+        call_leader(&self.discovery, &ChangeKeys::Revoke(hashes)).await.map(|()| true)
     }
 
-    /// Waits until most stores have the live map on disk. If every node loses its folder, the next
-    /// first map takes its keys from them.
-    async fn save_at_stores(&self) {
-        self.catch_up().await;
-        let network = &self.discovery.network;
-        let save = &SaveMap(self.discovery.map.get());
-        let save_at = |store| async move {
-            while !matches!(network.call(store, save).await, Ok(true)) {
-                sleep(RENEW_AFTER).await;
+    /// Waits until every lease that began before the call has run out.
+    pub async fn outlast_leases() {
+        sleep(LEASE + CLOCK_DRIFT).await;
+    }
+
+    /// Waits until any backup of the database would have the live map's keys: they are in the folders of
+    /// most stores, and in the tables. If that takes until `deadline`, it says why.
+    pub async fn store(&self, deadline: Instant) -> Result<(), String> {
+        let mut obstacle = "it does not answer".to_owned();
+        loop {
+            let attempt = async {
+                let map = self.live_map().await;
+                self.save_at_stores(&map).await;
+                self.database.sync_keys(map.id()).await
+            };
+            let Ok(report) = timeout_at(deadline, attempt).await else { return Err(obstacle) };
+            match report.map_or_else(|error| Some(error.reason), |report| report.obstacle) {
+                Some(latest) => obstacle = latest,
+                None => return Ok(()),
             }
+            sleep(RENEW_AFTER).await;
+        }
+    }
+
+    async fn save_at_stores(&self, map: &Arc<ClusterMap>) {
+        let network = &self.discovery.network;
+        let save_at = |store| async move {
+            let _ = network.call(store, &SaveMap(map.clone())).await;
+            network.call(store, &ExchangeKeys(map.id())).await.is_ok_and(|it| it.obstacle.is_none())
         };
-        let stores = network.stores();
-        let saves: FuturesUnordered<_> = stores.iter().map(Member::id).map(save_at).collect();
-        saves.take(stores.len() / 2 + 1).count().await;
+        loop {
+            // A failover may change them.
+            let stores = network.stores();
+            let majority = stores.len() / 2 + 1;
+            let saves: FuturesUnordered<_> = stores.iter().map(Member::id).map(save_at).collect();
+            let saved = saves.filter(|&is_saved| ready(is_saved)).take(majority).count();
+            if timeout(ATTEMPT_TIMEOUT, saved).await == Ok(majority) {
+                return;
+            }
+            sleep(RENEW_AFTER).await;
+        }
     }
 }
 
@@ -165,22 +222,23 @@ impl ChangeKeys {
     fn apply(self, keys: &mut Arc<ScopedKeys>) -> Result<()> {
         let mut changed = ScopedKeys::clone(keys);
         match self {
-            ChangeKeys::Remove(hash) => _ = changed.insert(hash, ScopedKey::tombstone().into()),
+            ChangeKeys::Revoke(hashes) => {
+                for hash in hashes {
+                    changed.entry(hash).and_modify(|key| *key = key.tombstone().into());
+                }
+            }
+            ChangeKeys::Add { hash, .. } if changed.contains_key(&hash) => {}
             ChangeKeys::Add { hash, key, now_micros } => {
-                changed.retain(|&other, it| other != hash && !it.has_expired(now_micros));
+                changed.retain(|_, it| !it.has_expired(now_micros));
                 if changed.values().any(|other| other.name == key.name) {
                     return Err(ErrorKind::Invalid.because(format!(
                         "there is a key called [{}] already; revoke it, or choose another name",
                         key.name
                     )));
                 }
+                let expires = key.expires_at_micros.is_some();
                 changed.insert(hash, key);
-                if postcard::to_stdvec(&changed).is_ok_and(|it| it.len() > MAX_TOTAL_BYTES) {
-                    return Err(ErrorKind::Invalid.because(format!(
-                        "the keys would be over the limit of {MAX_TOTAL_BYTES} bytes together; \
-                         revoke some"
-                    )));
-                }
+                check_limits(&changed, expires)?;
             }
         }
         *keys = changed.into();
@@ -188,8 +246,29 @@ impl ChangeKeys {
     }
 }
 
+/// Checks the keys after one has been added, which `expires` or not.
+fn check_limits(keys: &ScopedKeys, expires: bool) -> Result<()> {
+    let good = Vec::from_iter(keys.iter().filter(|(_, key)| !key.is_tombstone()));
+    let alike = keys.values().filter(|key| key.expires_at_micros.is_some() == expires);
+    let reason = if postcard::to_stdvec(&good).is_ok_and(|it| it.len() > MAX_TOTAL_BYTES) {
+        format!("the keys would be over the limit of {MAX_TOTAL_BYTES} bytes together; revoke some")
+    } else if alike.count() <= MAX_ENTRIES {
+        return Ok(());
+    } else if expires {
+        format!("{MAX_ENTRIES} keys have yet to expire, counting those that were revoked")
+    } else {
+        format!(
+            "{MAX_ENTRIES} keys never expire, counting those that were revoked; give this one \
+             [expires_in]"
+        )
+    };
+    Err(ErrorKind::Invalid.because(reason))
+}
+
 #[cfg(test)]
 mod tests {
+    use snapdex_protocol::map::KeyRight;
+
     use super::*;
 
     #[test]
@@ -199,7 +278,7 @@ mod tests {
             let key = ScopedKey {
                 name: name.into(),
                 indexes: Vec::new(),
-                rights: [].into(),
+                rights: [KeyRight::Search].into(),
                 filter: Some(" ".repeat(MAX_TOTAL_BYTES / 3)),
                 expires_at_micros: Some(now_micros + 10),
                 signing_secret: [0; 16],

@@ -3,7 +3,7 @@
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use prometheus_client::metrics::counter::Counter;
 use snapdex_mvcc::{Generation, Snapshot};
@@ -368,11 +368,6 @@ impl Coordinator {
             _ => Err(deadline.missed("this node could not learn where the index lives")),
         }
     }
-}
-
-/// What `now` is in a request that arrives at this moment.
-pub fn now_micros() -> i64 {
-    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |now| now.as_micros() as i64)
 }
 
 /// How many shards some indexes have together.

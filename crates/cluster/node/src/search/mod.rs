@@ -42,7 +42,7 @@ mod shard_pruning;
 mod tied_rows;
 mod time_zones;
 
-pub use coordinator::{Coordinator, NamedRouting, now_micros, shards_of};
+pub use coordinator::{Coordinator, NamedRouting, shards_of};
 pub use deadline::Deadline;
 pub use index_selector::IndexSelector;
 pub use leaf::SearchResources;
@@ -50,6 +50,7 @@ pub use leaf::SearchResources;
 pub use replica_selection::tests::{LoadSpread, spread};
 pub use request::{Response, malformed_page};
 pub use several_indexes::{MAX_INDEXES, all_shards, too_many_indexes};
+pub use snapdex_protocol::known_keys::now_micros;
 
 /// The error for a request that a memory budget has refused.
 pub fn out_of_memory(refusal: snapdex_runtime::memory::BudgetExceeded) -> snapdex_schema::Error {

@@ -20,7 +20,7 @@ use snapdex_mvcc::{FeedCursor, Generation, ShardId};
 use snapdex_schema::IndexDefinition;
 
 pub use self::history::{MapId, MapTerm};
-pub use self::keys::{KeyHash, KeyRight, ScopedKey, ScopedKeys};
+pub use self::keys::{KeyHash, KeyRight, ScopedKey, ScopedKeys, merge_keys, missing_keys};
 pub use self::moves::{MoveStage, ReplicaGroup, ReplicaMove};
 use self::record::DatabaseRecord;
 pub use self::roster::{DesiredNodeState, NodeInfo, PlacementSettings, RosterEntry};
@@ -62,7 +62,7 @@ pub struct ClusterMap {
     pub record: DatabaseRecord,
     /// The version of the protocol that the last rolling upgrade reached, or 0. It never falls.
     pub raised_protocol_version: u16,
-    /// The keys that operators have issued. Those that were revoked stay until another is issued.
+    /// The keys that operators have issued.
     pub keys: Arc<ScopedKeys>,
 }
 
@@ -99,7 +99,7 @@ impl ClusterMap {
     }
 
     /// Takes from a database's copy of another map what operators have made, and nothing can compute
-    /// again. A map that has ever had a key keeps its own, so that no revocation is undone.
+    /// again. Its keys are not merged with any others, since a map of folder format 8 has no tombstones.
     pub fn inherit(&mut self, other: &ClusterMap) {
         if self.keys.is_empty() {
             self.keys = other.keys.clone();

@@ -40,8 +40,8 @@ pub fn restart_clocks(state: &ReplicatedState) -> PinDeadlines {
 impl PinManager<'_> {
     /// Pins a snapshot at the last commit.
     pub async fn pin(&self, request: PinSnapshot) -> Result<Token, DatabaseError> {
-        let PinSnapshot { index, client, keep_alive } = request;
-        let token = self.deadlines.reserve(client, keep_alive)?;
+        let token = self.deadlines.reserve(&request)?;
+        let PinSnapshot { index, keep_alive, .. } = request;
         let created = SystemTime::now();
         self.queue.push(LogOperation::Pin { token, index, keep_alive, created }).await?;
         self.deadlines.start(token, keep_alive);

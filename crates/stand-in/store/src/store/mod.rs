@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use snapdex_consensus::Status;
-use snapdex_link::{Claimant, CommitFeed, FeedTrim};
+use snapdex_link::{Claimant, CommitFeed, FeedTrim, Token};
 use snapdex_mvcc::{Generation, Position};
 use snapdex_protocol::discovery::NodeDiscovery;
 use snapdex_protocol::maintenance::CleanupProgress;
@@ -198,6 +198,10 @@ impl snapdex_link::Database for Store {
         let leader = self.leader()?;
         leader.confirm().await?;
         Ok(leader.pins().list())
+    }
+
+    async fn pin_tokens(&self) -> Result<Vec<Token>, DatabaseError> {
+        Ok(self.leader()?.pins().deadlines.tokens())
     }
 
     async fn release_pin(&self, id: u64) -> Result<(), DatabaseError> {

@@ -56,8 +56,12 @@ async fn a_leader_without_a_majority_neither_reads_nor_acknowledges() {
 async fn an_emptied_store_copies_a_checkpoint_and_pins_outlive_everything() {
     let (mut rig, session) = TestCluster::with_rows().await;
     session.run(INDEX).await;
-    let pin =
-        PinSnapshot { index: "t".into(), client: None, keep_alive: Duration::from_secs(3600) };
+    let pin = PinSnapshot {
+        index: "t".into(),
+        client: None,
+        key: None,
+        keep_alive: Duration::from_secs(3600),
+    };
     let (_, token) = rig.ask(pin).await.unwrap();
     let emptied = (rig.leader().await.0 + 1) % STORES;
     rig.stores[emptied] = None;

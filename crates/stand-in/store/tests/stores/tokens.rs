@@ -43,8 +43,12 @@ async fn an_importer_gets_the_snapshot_without_its_makers_writes() {
 #[tokio::test]
 async fn a_pin_expires() {
     let (rig, session) = TestCluster::with_rows().await;
-    let pin =
-        || PinSnapshot { index: "t".into(), client: None, keep_alive: Duration::from_millis(100) };
+    let pin = || PinSnapshot {
+        index: "t".into(),
+        client: None,
+        key: None,
+        keep_alive: Duration::from_millis(100),
+    };
     session.run(INDEX).await;
     let (_, token) = rig.ask(pin()).await.unwrap();
     eventually("expiry", async || (!is_open(&rig, &token).await).then_some(())).await;
