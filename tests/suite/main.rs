@@ -33,6 +33,7 @@ mod map_histories;
 mod map_moves;
 mod memory;
 mod names_at_snapshots;
+mod node_budget;
 mod nodes;
 mod overload;
 mod packaging;

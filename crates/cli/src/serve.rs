@@ -9,6 +9,7 @@ use clap::Args;
 use snapdex_disk::ProcessRestart;
 use snapdex_node::BookmarkKeeper;
 use snapdex_protocol::{Cluster, Member, ServerCertificate, Shutdown};
+use snapdex_runtime::open_files::OpenFileShares;
 
 use crate::config::{Config, MemberConfigEntry};
 use crate::credentials::SecretFileArgument;
@@ -182,10 +183,9 @@ impl NodeArguments {
     }
 }
 
-/// Clients may take half of the limit on open files. The rest is for the log, segments and peers.
 fn max_connections() -> usize {
-    const MAX_CONNECTIONS: u64 = 16 << 10;
-    (raise_open_file_limit() / 2).min(MAX_CONNECTIONS) as usize
+    const MAX_CONNECTIONS: usize = 16 << 10;
+    OpenFileShares::current().clients.min(MAX_CONNECTIONS)
 }
 
 pub async fn node(
@@ -193,6 +193,7 @@ pub async fn node(
     bookmark: BookmarkKeeper,
     shutdown: Shutdown,
 ) -> Result<()> {
+    raise_open_file_limit();
     let cores = arguments.cores();
     let is_default_cores = arguments.cores.is_none();
     let NodeArguments { http, address, join, zone, cors_origin, memory, mut member, .. } =
@@ -355,13 +356,11 @@ impl MemberArguments {
     }
 }
 
-/// Raises the limit on open files, and returns it. Clients and segments soon use up the usual
-/// 1,024.
-pub fn raise_open_file_limit() -> u64 {
-    rlimit::increase_nofile_limit(u64::MAX).unwrap_or_else(|error| {
+/// Raises the limit on open files. Clients and segments soon use up the usual 1,024.
+pub fn raise_open_file_limit() {
+    if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
         tracing::warn!(%error, "cannot raise the limit on open files");
-        1024
-    })
+    }
 }
 
 fn parse_member(text: &str) -> Result<Member> {

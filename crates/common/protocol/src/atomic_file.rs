@@ -6,11 +6,12 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
 use nix::libc::EIO;
+use snapdex_runtime::open_files::wait_for_descriptor;
 
 /// Replaces the file at `path`, so that after a crash it is whole, and either old or new.
 pub fn write_atomically(path: &Path, bytes: &[u8]) -> io::Result<()> {
     let new = path.with_added_extension("new");
-    replace(path, &new, File::create(&new)?, bytes)
+    replace(path, &new, wait_for_descriptor(|| File::create(&new))?, bytes)
 }
 
 /// Like [`write_atomically`], but only the file's owner can ever open it.
@@ -26,7 +27,7 @@ fn replace(path: &Path, new: &Path, mut file: File, bytes: &[u8]) -> io::Result<
     file.sync_all()?;
     fs::rename(new, path)?;
     let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty());
-    File::open(parent.unwrap_or(Path::new(".")))?.sync_all()
+    wait_for_descriptor(|| File::open(parent.unwrap_or(Path::new("."))))?.sync_all()
 }
 
 /// Like [`write_atomically`], with a CRC-32 of `bytes` at the end.
@@ -40,7 +41,7 @@ pub fn write_checksummed_with(
     contents: impl FnOnce(&File) -> io::Result<Vec<u8>>,
 ) -> io::Result<()> {
     let new = path.with_added_extension("new");
-    let file = File::create(&new)?;
+    let file = wait_for_descriptor(|| File::create(&new))?;
     let mut bytes = contents(&file)?;
     bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
     replace(path, &new, file, &bytes)

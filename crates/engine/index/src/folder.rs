@@ -24,6 +24,7 @@ use std::path::{Path, PathBuf};
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use snapdex_runtime::open_files::wait_for_descriptor;
 
 use crate::error::{IndexError, Result};
 
@@ -131,6 +132,10 @@ impl ReplicaFolder {
         Ok(())
     }
 
+    pub fn dir(&self) -> &Path {
+        &self.0
+    }
+
     pub fn path(&self, name: &FileName) -> PathBuf {
         self.0.join(name.to_string())
     }
@@ -150,7 +155,7 @@ impl ReplicaFolder {
             let header = FORMAT.to_le_bytes().to_vec();
             let mut bytes = postcard::to_extend(value, header).map_err(io::Error::other)?;
             bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
-            let mut file = File::create_new(&path)?;
+            let mut file = wait_for_descriptor(|| File::create_new(&path))?;
             file.write_all(&bytes)?;
             file.sync_all()
         };
@@ -160,7 +165,8 @@ impl ReplicaFolder {
     /// Reads what [`write`](Self::write) wrote.
     pub fn read<T: DeserializeOwned>(&self, name: &FileName) -> Result<T> {
         let path = self.path(name);
-        let bytes = fs::read(&path).map_err(|error| IndexError::unreadable(&path, error))?;
+        let bytes = wait_for_descriptor(|| fs::read(&path))
+            .map_err(|error| IndexError::unreadable(&path, error))?;
         let (format, value) = bytes
             .split_last_chunk()
             .filter(|(body, checksum)| crc32fast::hash(body) == u32::from_le_bytes(**checksum))
@@ -216,7 +222,7 @@ pub fn is_segment(path: &Path) -> bool {
 }
 
 fn list(dir: &Path) -> Result<Vec<OsString>> {
-    fs::read_dir(dir)
+    wait_for_descriptor(|| fs::read_dir(dir))
         .and_then(|entries| entries.map(|entry| Ok(entry?.file_name())).collect())
         .map_err(IndexError::io(dir))
 }
@@ -235,7 +241,7 @@ fn remove_folders_before(dir: &Path, newest: u64) -> Result<()> {
 }
 
 fn remove_folder(path: &Path) -> Result<()> {
-    match fs::remove_dir_all(path) {
+    match wait_for_descriptor(|| fs::remove_dir_all(path)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         result => result.map_err(IndexError::io(path)),
     }
@@ -253,5 +259,7 @@ fn create_durably(dir: &Path) -> Result<()> {
 }
 
 fn sync(path: &Path) -> Result<()> {
-    File::open(path).and_then(|file| file.sync_all()).map_err(IndexError::io(path))
+    wait_for_descriptor(|| File::open(path))
+        .and_then(|file| file.sync_all())
+        .map_err(IndexError::io(path))
 }

@@ -89,8 +89,8 @@ impl Replica {
 
     /// Replaces whatever is in `dir` with a peer's checkpoint, whose files are in `fetched`. If
     /// they are damaged or from a failed replica, or there is a crash, `dir` is as it was. After
-    /// success the replica that was open there must be dropped, though its states can still be
-    /// searched.
+    /// success the replica that was open there must be dropped, and a search of its states may find
+    /// that they are no longer intact.
     pub fn install(
         dir: &Path,
         fetched: &Path,
@@ -107,6 +107,7 @@ impl Replica {
             return Err(IndexError::damaged(fetched, format!("its replica had failed: {reason}")));
         }
         let folder = staged.promote(dir)?;
+        state.segments().for_each(|segment| segment.note_moved_to(folder.dir()));
         ReplicaFolder::remove_set_aside(dir)?;
         Ok(Replica::resume(folder, manifest, state, mapping))
     }
@@ -318,7 +319,7 @@ impl Replica {
         self.unsealed_bytes() >= self.state.limits.unsealed_bytes
     }
 
-    /// Frees the tables that compress its text, which take over 128 KiB for each field. The next
+    /// Frees the tables that compress its text, which take 2 KiB for each field. The next
     /// segment trains new ones, as it would after a restart.
     pub fn forget_symbol_tables(&mut self) {
         self.segment_writers = segment_writers(&self.mapping);

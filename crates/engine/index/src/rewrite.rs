@@ -99,6 +99,8 @@ impl SegmentRewrite {
         let current: Vec<_> =
             part_states.extract_if(.., |part_state| is_input(part_state)).collect();
         assert_eq!(current.len(), inputs.len(), "no other job takes the same inputs");
+        // Their files will be deleted, perhaps before the searches that are reading them have ended.
+        current.iter().filter_map(|it| it.part().segment()).for_each(|it| it.keep_open());
 
         // Repeat on the live output what happened to the inputs while the job ran.
         if let (Some(renumbering), Some(output)) = (live, outputs.first_mut()) {

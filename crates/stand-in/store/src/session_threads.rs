@@ -11,10 +11,10 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use nix::sys::resource::{Resource, getrlimit};
 use snapdex_protocol::latency::CommitStage;
 use snapdex_protocol::{Credential, Secret, ServerCertificate, bind};
 use snapdex_runtime::memory::MemoryBudget;
+use snapdex_runtime::open_files::OpenFileShares;
 use snapdex_runtime::priority::Priority;
 use snapdex_sql::{Host, LoginPolicy, MAX_SESSIONS, Password, SharedServerResources};
 use tokio::net::TcpListener;
@@ -109,16 +109,11 @@ impl SessionThreads {
             background: self.runtimes()[1].handle().clone(),
             memory,
             login: listener.login.into(),
-            max_files: max_files(),
+            max_files: OpenFileShares::current().clients,
         };
         self.handle().spawn(sample_queue());
         let _ = self.handle().spawn(snapdex_sql::serve(listener.socket, host, resources)).await;
     }
-}
-
-/// Clients may take half of the limit on open files. The rest is for the log and for peers.
-fn max_files() -> usize {
-    getrlimit(Resource::RLIMIT_NOFILE).map_or(usize::MAX, |(soft, _)| (soft / 2) as usize)
 }
 
 /// Measures how late a timer's task runs. A session whose socket has become readable is woken in the

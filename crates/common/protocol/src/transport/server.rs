@@ -9,9 +9,9 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use nix::sys::resource::{Resource, getrlimit};
 use parking_lot::Mutex;
 use snapdex_runtime::memory::MemoryBudget;
+use snapdex_runtime::open_files::OpenFileShares;
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot::error::TryRecvError;
@@ -40,9 +40,7 @@ const MAX_UNGREETED: usize = 128;
 /// At that limit, the oldest is closed once it has had this long. A member needs one round trip.
 const GREETING_GRACE: Duration = Duration::from_millis(50);
 /// The limit on connections that have completed it. Each other member needs one for each channel.
-const MAX_GREETED: u64 = 4096;
-/// They may also take only one in this many of the process's file descriptors.
-const FILES_PER_GREETED: u64 = 4;
+const MAX_GREETED: usize = 4096;
 /// Refused callers try again and again, so at most one refusal is logged in this time.
 const REFUSAL_LOG_INTERVAL: Duration = Duration::from_secs(10);
 /// Requests that one connection may have in progress.
@@ -216,8 +214,7 @@ impl Router {
         let router = Arc::new(self);
         let cluster = Arc::new(cluster.clone());
         let refusals = Arc::new(RefusalLog::default());
-        let files = getrlimit(Resource::RLIMIT_NOFILE).map_or(u64::MAX, |(soft, _)| soft);
-        let places = Arc::new(Semaphore::new(MAX_GREETED.min(files / FILES_PER_GREETED) as usize));
+        let places = Arc::new(Semaphore::new(MAX_GREETED.min(OpenFileShares::current().members)));
         async move {
             let _reloading =
                 AbortOnDropHandle::new(tokio::spawn(cluster.secret.clone().follow_files()));

@@ -1,15 +1,15 @@
 //! Reads blocks from a file, and verifies them.
 
 use std::cell::Cell;
-use std::fs::File;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
+use std::sync::Arc;
 
 use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 use nix::libc;
 
-use super::BLOCK_BYTES;
+use super::{BLOCK_BYTES, FileHandle};
 use crate::error::ReadError;
 
 /// A file has a CRC-32 for each run of this many bytes.
@@ -38,17 +38,15 @@ pub(super) fn wait_for_disk<T>(wait: impl FnOnce() -> T) -> T {
 
 /// The start of a file, and its checksums.
 pub(crate) struct BlockFile {
-    file: File,
+    file: Arc<FileHandle>,
     len: usize,
     checksums: Box<[u32]>,
 }
 
 impl BlockFile {
     /// The checksums are those of the file's first `len` bytes.
-    pub fn new(file: File, len: usize, checksums: Box<[u32]>) -> BlockFile {
+    pub fn new(file: Arc<FileHandle>, len: usize, checksums: Box<[u32]>) -> BlockFile {
         assert_eq!(checksums.len(), len.div_ceil(CHECKSUM_BLOCK_BYTES), "each has a checksum");
-        // We know better than the kernel what to read ahead.
-        let _ = posix_fadvise(&file, 0, 0, PosixFadviseAdvice::POSIX_FADV_RANDOM);
         BlockFile { file, len, checksums }
     }
 
@@ -65,7 +63,8 @@ impl BlockFile {
     /// disk and gave the right bytes.
     pub(super) fn read_without_waiting(&self, start: usize, buffer: &mut [u8]) -> bool {
         let vector = libc::iovec { iov_base: buffer.as_mut_ptr().cast(), iov_len: buffer.len() };
-        let file = self.file.as_raw_fd();
+        let Ok(open) = self.file.open() else { return false };
+        let file = open.as_raw_fd();
         // SAFETY: the kernel writes only to the buffer, which is borrowed for the call.
         let read = unsafe { libc::preadv2(file, &vector, 1, start as _, libc::RWF_NOWAIT) };
         read == buffer.len() as isize && self.verify(start, buffer)
@@ -73,8 +72,9 @@ impl BlockFile {
 
     /// Fills `buffer` with the verified bytes from `start` on.
     pub(super) fn read(&self, start: usize, buffer: &mut [u8]) -> Result<(), ReadError> {
+        let file = self.file.open().map_err(|_| ReadError)?;
         let mut try_read =
-            || self.file.read_exact_at(buffer, start as u64).is_ok() && self.verify(start, buffer);
+            || file.read_exact_at(buffer, start as u64).is_ok() && self.verify(start, buffer);
         if try_read() {
             return Ok(());
         }
@@ -96,6 +96,8 @@ impl BlockFile {
     }
 
     fn advise(&self, bytes: Range<usize>, advice: PosixFadviseAdvice) {
-        let _ = posix_fadvise(&self.file, bytes.start as _, bytes.len() as _, advice);
+        if let Ok(file) = self.file.open() {
+            let _ = posix_fadvise(&file, bytes.start as _, bytes.len() as _, advice);
+        }
     }
 }

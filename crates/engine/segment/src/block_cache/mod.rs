@@ -23,6 +23,7 @@ mod bytes;
 mod cached_file;
 mod disk;
 mod eviction;
+mod file_handle;
 mod pins;
 mod preloader;
 mod reader;
@@ -43,6 +44,7 @@ pub(crate) use self::cached_file::CachedFile;
 pub use self::disk::set_disk_wait_hook;
 pub(crate) use self::disk::{BlockFile, CHECKSUM_BLOCK_BYTES};
 use self::eviction::Clock;
+pub(crate) use self::file_handle::FileHandle;
 pub(crate) use self::reader::FileReader;
 pub(crate) use self::state::Priority;
 

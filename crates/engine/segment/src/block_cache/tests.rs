@@ -22,10 +22,14 @@ fn file_in(cache: &'static BlockCache, blocks: usize) -> (Arc<CachedFile>, File)
     let words = (0..blocks * BLOCK_BYTES).step_by(8).map(word_at);
     let bytes: Vec<u8> = words.flat_map(u64::to_le_bytes).collect();
     // The usual folder may be in memory, where a read that must not wait is refused.
-    let file = tempfile::tempfile_in(std::env::current_exe().unwrap().parent().unwrap()).unwrap();
+    let program = std::env::current_exe().unwrap();
+    let (file, path) =
+        tempfile::NamedTempFile::new_in(program.parent().unwrap()).unwrap().into_parts();
+    let handle = FileHandle::new(&path);
+    handle.keep_open().unwrap();
     file.write_all_at(&bytes, 0).unwrap();
     let checksums = bytes.chunks(CHECKSUM_BLOCK_BYTES).map(crc32fast::hash).collect();
-    let disk = BlockFile::new(file.try_clone().unwrap(), bytes.len(), checksums);
+    let disk = BlockFile::new(handle, bytes.len(), checksums);
     (CachedFile::open(cache, disk).unwrap(), file)
 }
 

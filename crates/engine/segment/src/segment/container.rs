@@ -19,12 +19,14 @@ use std::io::{self, BufRead, BufReader, ErrorKind, Write};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::Arc;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use snapdex_runtime::open_files::wait_for_descriptor;
 use snapdex_schema::FieldId;
 
-use crate::block_cache::{BlockFile, CHECKSUM_BLOCK_BYTES};
+use crate::block_cache::{BlockFile, CHECKSUM_BLOCK_BYTES, FileHandle};
 use crate::error::SegmentError;
 
 const MAGIC: [u8; 8] = *b"SNAPDEXS";
@@ -69,13 +71,14 @@ pub(crate) struct ContainerWriter {
     entries: Vec<DirectoryEntry>,
 }
 
-/// Reads and verifies the footer of `file`, which is at `path` and has `len` bytes.
+/// Reads and verifies the footer of a file, which is at `path` and has `len` bytes.
 pub(crate) fn open(
     path: &Path,
-    file: File,
+    handle: Arc<FileHandle>,
     len: usize,
 ) -> Result<(BlockFile, Directory<'_>), SegmentError> {
     let damaged = |reason| SegmentError::damaged(path, reason);
+    let file = handle.open().map_err(SegmentError::io(path))?;
     let read = |start: usize, buffer: &mut [u8]| {
         file.read_exact_at(buffer, start as u64).map_err(|error| unreadable(path, error))
     };
@@ -106,14 +109,14 @@ pub(crate) fn open(
     let (checksums, directory) = footer.split_at(checksum_bytes);
     let checksums = checksums.as_chunks().0.iter().map(|&it| u32::from_le_bytes(it)).collect();
     let entries = postcard::from_bytes(directory).map_err(|_| damaged("has a bad directory"))?;
-    Ok((BlockFile::new(file, body_bytes, checksums), Directory { path, entries }))
+    Ok((BlockFile::new(handle, body_bytes, checksums), Directory { path, entries }))
 }
 
 /// Reads all of a file, and verifies its last checksum.
 pub(crate) fn verify(path: &Path) -> Result<(), SegmentError> {
     /// A file that ends with the CRC-32 of the rest has this CRC-32 as a whole.
     const CRC_RESIDUE: u32 = 0x2144_df1c;
-    let file = File::open(path).map_err(SegmentError::io(path))?;
+    let file = wait_for_descriptor(|| File::open(path)).map_err(SegmentError::io(path))?;
     let mut file = BufReader::with_capacity(256 << 10, file);
     let mut checksum = crc32fast::Hasher::new();
     while let bytes @ [_, ..] = file.fill_buf().map_err(|error| unreadable(path, error))? {

@@ -7,7 +7,6 @@
 //!
 //! If the kernel has no watches left, the file's size and modification time are compared instead.
 
-use std::fs::File;
 use std::io;
 use std::os::fd::AsFd;
 use std::path::Path;
@@ -20,6 +19,8 @@ use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use nix::sys::inotify::{AddWatchFlags, InitFlags, Inotify, WatchDescriptor};
 use parking_lot::Mutex;
 
+use crate::block_cache::FileHandle;
+
 static INOTIFY: LazyLock<Option<InotifyQueue>> = LazyLock::new(InotifyQueue::open);
 
 /// Detects that a file has been modified. Once it has, it reports so forever.
@@ -30,7 +31,7 @@ pub(crate) struct FileModificationWatch {
 
 enum WatchMethod {
     Watch(WatchDescriptor),
-    Stamp(File, (u64, SystemTime)),
+    Stamp(Arc<FileHandle>, (u64, SystemTime)),
 }
 
 /// Proof that all the inotify events up to some instant have been processed.
@@ -46,18 +47,18 @@ struct InotifyQueue {
 }
 
 impl FileModificationWatch {
-    /// Starts watching `file`, which is at `path`.
-    pub fn set(path: &Path, file: &File) -> io::Result<FileModificationWatch> {
+    /// Starts watching `file`.
+    pub fn set(file: &Arc<FileHandle>) -> io::Result<FileModificationWatch> {
         let modified = Arc::new(AtomicBool::new(false));
-        match INOTIFY.as_ref().and_then(|reports| reports.watch(path, &modified)) {
+        match INOTIFY.as_ref().and_then(|reports| reports.watch(&file.path(), &modified)) {
             Some(watch) => {
                 Ok(FileModificationWatch { modified, method: WatchMethod::Watch(watch) })
             }
-            None => FileModificationWatch::unwatched(file.try_clone()?),
+            None => FileModificationWatch::unwatched(file.clone()),
         }
     }
 
-    fn unwatched(file: File) -> io::Result<FileModificationWatch> {
+    fn unwatched(file: Arc<FileHandle>) -> io::Result<FileModificationWatch> {
         let first = stamp(&file)?;
         Ok(FileModificationWatch {
             modified: Arc::default(),
@@ -141,13 +142,14 @@ impl InotifyQueue {
     }
 }
 
-fn stamp(file: &File) -> io::Result<(u64, SystemTime)> {
-    let metadata = file.metadata()?;
+fn stamp(file: &FileHandle) -> io::Result<(u64, SystemTime)> {
+    let metadata = file.open()?.metadata()?;
     Ok((metadata.len(), metadata.modified()?))
 }
 
 #[cfg(test)]
 mod tests {
+    use std::fs::File;
     use std::os::unix::fs::FileExt;
 
     use super::*;
@@ -164,11 +166,11 @@ mod tests {
             let open = || File::open(&path).unwrap();
             open().set_modified(SystemTime::UNIX_EPOCH).unwrap();
             let flags = [
-                FileModificationWatch::set(&path, &open()),
-                FileModificationWatch::unwatched(open()),
+                FileModificationWatch::set(&FileHandle::new(&path)),
+                FileModificationWatch::unwatched(FileHandle::new(&path)),
             ];
             let flags = flags.map(Result::unwrap);
-            drop(FileModificationWatch::set(&path, &open()));
+            drop(FileModificationWatch::set(&FileHandle::new(&path)));
 
             std::fs::rename(&path, &moved).unwrap();
             assert!(flags.iter().all(|flag| flag.is_unmodified(InotifyDrainedProof::now())));

@@ -12,9 +12,8 @@ pub(crate) mod key_table;
 pub(crate) mod layout;
 mod reader;
 
-use std::fs::File;
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::{Arc, OnceLock};
 
 use snapdex_schema::{Mapping, Scope};
@@ -22,17 +21,17 @@ use snapdex_schema::{Mapping, Scope};
 use self::file_watch::{FileModificationWatch, InotifyDrainedProof};
 use self::layout::{SegmentInfo, SegmentLayout};
 pub(crate) use self::reader::SegmentReader;
-use crate::block_cache::{BlockCache, CachedFile, Priority};
+use crate::block_cache::{BlockCache, CachedFile, FileHandle, Priority};
 use crate::error::{ReadError, SegmentError};
 use crate::terms::{LazyTermTrie, TermHashTable};
 
-/// One immutable, checksummed file. It can still be read once its name is removed.
+/// One immutable, checksummed file.
 pub struct Segment {
     file: Arc<CachedFile>,
     size_bytes: u64,
     layout: SegmentLayout,
     mapping: Arc<Mapping>,
-    path: PathBuf,
+    handle: Arc<FileHandle>,
     file_watch: FileModificationWatch,
     /// For each field.
     tables: OnceLock<Vec<Option<TermHashTable>>>,
@@ -43,13 +42,13 @@ impl Segment {
     /// Opens the file, and verifies its footer and that it was written for `mapping`. The rest is
     /// verified as it is read.
     pub fn open(path: &Path, mapping: Arc<Mapping>) -> Result<Segment, SegmentError> {
+        let handle = FileHandle::new(path);
         let open = || {
-            let file = File::open(path)?;
-            let file_watch = FileModificationWatch::set(path, &file)?;
-            Ok::<_, io::Error>((file.metadata()?.len(), file, file_watch))
+            let file_watch = FileModificationWatch::set(&handle)?;
+            Ok::<_, io::Error>((handle.open()?.metadata()?.len(), file_watch))
         };
-        let (size_bytes, file, file_watch) = open().map_err(SegmentError::io(path))?;
-        let (blocks, mut directory) = container::open(path, file, size_bytes as usize)?;
+        let (size_bytes, file_watch) = open().map_err(SegmentError::io(path))?;
+        let (blocks, mut directory) = container::open(path, handle.clone(), size_bytes as usize)?;
         let info: SegmentInfo = directory.take_required()?;
         if info.mapping != *mapping {
             return Err(SegmentError::damaged(path, "belongs to an index with another mapping"));
@@ -60,15 +59,26 @@ impl Segment {
             size_bytes,
             tries: mapping.iter().map(|_| LazyTermTrie::default()).collect(),
             mapping,
-            path: path.into(),
+            handle,
             file_watch,
             tables: OnceLock::new(),
         })
     }
 
+    /// Records that the file is now in `folder`, under the same name.
+    pub fn note_moved_to(&self, folder: &Path) {
+        self.handle.set_path(folder.join(self.handle.path().file_name().unwrap_or_default()));
+    }
+
+    /// Lets the segment be read even after its file's name is removed.
+    pub fn keep_open(&self) {
+        // If it cannot be opened, whoever reads it next finds that out.
+        let _ = self.handle.keep_open();
+    }
+
     /// Reads all of the file, without keeping any of it, and verifies its last checksum.
     pub fn verify(&self) -> Result<(), SegmentError> {
-        container::verify(&self.path)
+        container::verify(&self.handle.path())
     }
 
     /// Builds the hash tables that speed up term lookups, unless they exist. They take time and
@@ -86,14 +96,18 @@ impl Segment {
 
     /// Loads all of the segment if every segment fits the cache, so that no search has to wait.
     pub(crate) fn preload(&self) -> Result<(), SegmentError> {
-        self.file.preload().map_err(|ReadError| SegmentError::damaged(&self.path, "cannot be read"))
+        self.file
+            .preload()
+            .map_err(|ReadError| SegmentError::damaged(&self.handle.path(), "cannot be read"))
     }
 
     /// Fails unless the segment [is intact](are_intact).
     pub fn expect_intact(&self) -> Result<(), SegmentError> {
         match are_intact([self]) {
             true => Ok(()),
-            false => Err(SegmentError::damaged(&self.path, "has changed or cannot be read")),
+            false => {
+                Err(SegmentError::damaged(&self.handle.path(), "has changed or cannot be read"))
+            }
         }
     }
 

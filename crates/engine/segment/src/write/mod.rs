@@ -27,13 +27,14 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
+use snapdex_runtime::open_files::wait_for_descriptor;
 use snapdex_schema::{FieldId, FieldStorage, Mapping};
 
 use self::children::ChildOrder;
 pub use self::doc_order::DocMap;
 use self::doc_order::DocOrder;
 use self::file_writer::SegmentFileWriter;
-use self::stored::FsstCompressors;
+use self::stored::FsstSymbolTables;
 use crate::error::SegmentError;
 use crate::ids::Doc;
 use crate::part::Part;
@@ -45,14 +46,14 @@ use crate::segment::layout::{NestedLayout, SegmentInfo};
 /// Writes the segments of one shard, and reuses its FSST symbol tables from one to the next.
 pub struct SegmentWriter {
     mapping: Arc<Mapping>,
-    codecs: FsstCompressors,
+    codecs: FsstSymbolTables,
 }
 
 /// The inputs of the segment that is being written, and the new order of their docs.
 #[derive(Clone, Copy)]
 struct SegmentMergeInputs<'a> {
     mapping: &'a Mapping,
-    codecs: &'a FsstCompressors,
+    codecs: &'a FsstSymbolTables,
     parts: &'a [Part],
     /// A reader of each part. They last for the whole merge, so no slice of theirs may be kept.
     inputs: &'a [PartReader<'a>],
@@ -74,7 +75,7 @@ pub fn write(
 impl SegmentWriter {
     /// A writer with no symbol tables yet.
     pub fn new(mapping: Arc<Mapping>) -> Self {
-        SegmentWriter { mapping, codecs: FsstCompressors::default() }
+        SegmentWriter { mapping, codecs: FsstSymbolTables::default() }
     }
 
     /// Writes one segment with the docs that `keep(input number, doc)` accepts, in the order of the
@@ -120,7 +121,8 @@ impl SegmentWriter {
 
 impl<'a> SegmentMergeInputs<'a> {
     fn write(self, path: &Path, hasher: KeyHasher, children: &'a [ChildOrder]) -> io::Result<()> {
-        let out = &mut SegmentFileWriter::new(File::create_new(path)?, self.order);
+        let file = wait_for_descriptor(|| File::create_new(path))?;
+        let out = &mut SegmentFileWriter::new(file, self.order);
         let docs = self.order.docs as u32;
         out.section(None, |_| Ok(SegmentInfo { mapping: self.mapping.clone(), docs }))?;
         if !children.is_empty() {

@@ -5,10 +5,9 @@
 //! as well as a new one would. A merge then copies the codes without recompressing them.
 
 use std::io;
-use std::sync::Arc;
 
 use foldhash::HashMap;
-use fsst::Compressor;
+use fsst::{Compressor, Symbol};
 use itertools::Itertools;
 use parking_lot::Mutex;
 use snapdex_schema::FieldId;
@@ -33,9 +32,29 @@ const TRIAL_DOCS: usize = 1 << 15;
 /// A new table must save one part in this many to replace it.
 const MIN_SAVING_DIVISOR: usize = 64;
 
-/// The table in use for each field.
+/// The table in use for each field. Only its symbols are kept, in about 2 KiB. A compressor takes
+/// 160 KiB, so one exists only while its field is being written.
 #[derive(Default)]
-pub(super) struct FsstCompressors(Mutex<HashMap<FieldId, Arc<Compressor>>>);
+pub(super) struct FsstSymbolTables(Mutex<HashMap<FieldId, SymbolTable>>);
+
+struct SymbolTable {
+    symbols: Vec<Symbol>,
+    lengths: Vec<u8>,
+}
+
+impl SymbolTable {
+    fn of(compressor: &Compressor) -> SymbolTable {
+        let len = compressor.n_symbols();
+        SymbolTable {
+            symbols: compressor.symbol_table()[..len].into(),
+            lengths: compressor.symbol_lengths()[..len].into(),
+        }
+    }
+
+    fn compressor(&self) -> Compressor {
+        Compressor::rebuild_from(&self.symbols, &self.lengths)
+    }
+}
 
 impl<'a> SegmentMergeInputs<'a> {
     pub(super) fn stored(
@@ -45,7 +64,7 @@ impl<'a> SegmentMergeInputs<'a> {
     ) -> io::Result<StoredTextLayout> {
         let columns = self.each(|part| part.stored(field));
         let compressor = self.compressor(field, &columns)?;
-        let symbols = compressor.as_deref().map(FsstSymbol::table_of).unwrap_or_default();
+        let symbols = compressor.as_ref().map(FsstSymbol::table_of).unwrap_or_default();
         let is_ready: Vec<bool> = columns.iter().map(|stored| stored.symbols == symbols).collect();
         let mut texts = out.strings();
         let mut buffer = Vec::new();
@@ -69,8 +88,8 @@ impl<'a> SegmentMergeInputs<'a> {
         self,
         field: FieldId,
         columns: &[StoredText],
-    ) -> Result<Option<Arc<Compressor>>, ReadError> {
-        let known = self.codecs.0.lock().get(&field).cloned();
+    ) -> Result<Option<Compressor>, ReadError> {
+        let known = self.codecs.0.lock().get(&field).map(SymbolTable::compressor);
         if known.is_some() && self.order.docs < TRIAL_DOCS {
             return Ok(known);
         }
@@ -88,8 +107,8 @@ impl<'a> SegmentMergeInputs<'a> {
             return Ok(None);
         }
         let best = known.filter(|known| bytes(known) <= new_bytes + new_bytes / MIN_SAVING_DIVISOR);
-        let best = best.unwrap_or_else(|| Arc::new(new));
-        self.codecs.0.lock().insert(field, best.clone());
+        let best = best.unwrap_or(new);
+        self.codecs.0.lock().insert(field, SymbolTable::of(&best));
         Ok(Some(best))
     }
 

@@ -5,7 +5,7 @@ use std::cell::Cell;
 use std::sync::Arc;
 
 use snapdex_schema::{Mapping, Row, Value};
-use snapdex_segment::{Part, write};
+use snapdex_segment::{Part, SegmentWriter, write};
 
 use crate::model::check;
 use crate::rows::{many_rows, plain_mapping, tail_of};
@@ -74,4 +74,27 @@ fn a_merge_does_not_hold_the_positions_of_a_repeated_word() {
 fn a_merge_does_not_hold_the_elements_of_long_arrays() {
     let peak = peak_bytes_to_merge(100, 1, &Value::Texts(vec![None; 20_000]));
     assert!(peak < MAX_BYTES, "it took {peak} bytes");
+}
+
+/// A node has one writer for each replica, and a writer has a table for each text field.
+#[test]
+fn a_writer_keeps_only_a_few_kib_of_a_field_between_segments() {
+    let mapping = Arc::new(plain_mapping());
+    let mut rows = many_rows(0..1000);
+    for (number, row) in rows.iter_mut().enumerate() {
+        row.values[0] = Value::Text(format!("some words {number} ").repeat(7));
+    }
+    rows.sort_by_key(|row: &Row| row.key.clone());
+    let dir = tempfile::tempdir().unwrap();
+    let writer = SegmentWriter::new(mapping.clone());
+    // The first segment trains the table, and the second uses it again.
+    for name in ["first", "second"] {
+        let inputs = [tail_of(&mapping, &rows)];
+        let (segment, _) = writer.write(&dir.path().join(name), &inputs, |_, _| true).unwrap();
+        check(&Part::Segment(Arc::new(segment)), &rows);
+    }
+    HEAP.set((0, 0));
+    drop(writer);
+    let kept_bytes = -HEAP.get().0;
+    assert!((1..8 << 10).contains(&kept_bytes), "it kept {kept_bytes} bytes");
 }

@@ -1,0 +1,20 @@
+//! A node keeps within its memory and its open files, however many replicas it has.
+
+mod open_files;
+
+use anyhow::Result;
+use serde_json::{Value, json};
+use snapdex_tests::{Cluster, Sql, wait_for};
+
+/// Indexes the table `t`.
+fn create_index(sql: &mut Sql, shards: u16, properties: Value) -> Result<()> {
+    let body =
+        json!({"settings": {"number_of_shards": shards}, "mappings": {"properties": properties}});
+    sql.run(&format!("SELECT snapdex.create_index('t', '{body}')")).map(drop)
+}
+
+/// How many rows of `t` match, once the replicas have caught up.
+fn count(cluster: &Cluster, query: Value) -> Result<Value> {
+    let body = json!({"query": query}).to_string();
+    Ok(wait_for("a count", || cluster.http(0).post("/t/_count", &body)?.ok())?["count"].take())
+}
