@@ -1,10 +1,24 @@
 //! A node keeps within its memory and its open files, however many replicas it has.
 
+mod analysis;
+mod lagging;
 mod open_files;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use serde_json::{Value, json};
 use snapdex_tests::{Cluster, Sql, wait_for};
+
+use crate::hostile::peak_memory_mib;
+
+const MEMORY_MIB: u64 = 256;
+
+/// Fails if the first node has ever passed [`MEMORY_MIB`].
+fn expect_within_memory(cluster: &Cluster) -> Result<()> {
+    let peak_mib = peak_memory_mib(cluster)?;
+    println!("the node took {peak_mib} MiB");
+    ensure!(peak_mib <= MEMORY_MIB, "the node took {peak_mib} MiB");
+    Ok(())
+}
 
 /// Indexes the table `t`.
 fn create_index(sql: &mut Sql, shards: u16, properties: Value) -> Result<()> {

@@ -17,6 +17,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use snapdex_protocol::failure_detector::{HealthObservation, MonitoredProcess};
 use snapdex_protocol::{MemberId, Network, Router, Shutdown};
+use snapdex_runtime::memory::MemoryShare;
 use snapdex_runtime::priority::Priority;
 use tokio::runtime::Handle;
 use tokio::sync::{oneshot, watch};
@@ -54,6 +55,8 @@ struct SharedRaftResources {
     disk: LogStore,
     groups: Mutex<BTreeMap<GroupId, GroupState>>,
     inbox: DriverInbox,
+    deliveries: MemoryShare,
+    unsynced: MemoryShare,
     fetcher: Arc<CheckpointFetcher>,
     exporter: Arc<CheckpointExporter>,
     threads: Vec<JoinHandle<()>>,
@@ -94,6 +97,7 @@ impl Consensus {
         fetcher.throttle.set(options.copy_bytes_per_second);
         exporter.throttle.set(options.copy_bytes_per_second);
         let inbox = DriverInbox::new(options.memory_bytes);
+        let deliveries = MemoryShare::new(options.memory_bytes);
         let (writer, changes) = mpsc::channel();
         let (writing, writer_ended) = mpsc::channel::<()>();
         let context = RaftDriverResources {
@@ -104,6 +108,7 @@ impl Consensus {
             inbox: inbox.clone(),
             disk: disk.clone(),
             cache_bytes: options.memory_bytes,
+            deliveries: deliveries.clone(),
             writer,
         };
         let written = disk.clone();
@@ -135,6 +140,8 @@ impl Consensus {
             disk,
             groups,
             inbox,
+            deliveries,
+            unsynced: MemoryShare::new(options.memory_bytes),
             fetcher,
             exporter,
             threads,
@@ -217,9 +224,15 @@ impl Consensus {
         };
         let member = Member::new(setup, stored, disk.log_reader(group)).map_err(refused)?;
         let (publisher, status) = watch::channel(member.status());
-        let (event_sender, event_receiver) = events::queue();
+        // An urgent group must not wait for the others, so it has shares of its own.
+        let share = |common: &MemoryShare| match group.is_urgent() {
+            true => MemoryShare::new(common.limit_bytes()),
+            false => common.clone(),
+        };
+        let (event_sender, event_receiver) = events::queue(share(&self.0.deliveries));
+        let unsynced = share(&self.0.unsynced).charge(0);
         groups.insert(group, GroupState::Joined);
-        let running = RunningMember::new(join_id, member, event_sender, publisher);
+        let running = RunningMember::new(join_id, member, event_sender, unsynced, publisher);
         let log_changes = running.log_changes.clone();
         inbox.send(DriverInput::Join(Box::new(running)));
         let group = Group {

@@ -16,6 +16,7 @@
 //! For the same reason, while proposals are frequent, a commit notice waits for the next batch to
 //! the same peer. A follower has little use for it until the database has logged the commit too.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed, Ordering::SeqCst};
 use std::sync::mpsc::Sender;
@@ -26,12 +27,13 @@ use serde::{Deserialize, Serialize};
 use snapdex_protocol::failure_detector::HealthObservation;
 use snapdex_protocol::fitness::{LeaderFitness, UnfitReason};
 use snapdex_protocol::{MemberId, Membership, Message, Network};
+use snapdex_runtime::memory::{Charge, MemoryShare};
 use tokio::runtime::Handle;
 use tokio::sync::{oneshot, watch};
 use tokio::task::AbortHandle;
 
 use crate::checkpoint_transfer::{CheckpointExportRequest, CheckpointFetcher, FetchedCheckpoint};
-use crate::events::{CheckpointImport, Event, EventSender};
+use crate::events::{CheckpointImport, Event, EventSender, Room};
 use crate::lending_queue::{Idle, LendingQueue};
 use crate::log_store::{LogChange, LogStore};
 use crate::member::{
@@ -52,6 +54,9 @@ const PAUSE: Duration = Duration::from_micros(250);
 const FREQUENT_PROPOSALS_PER_TICK: usize = 25;
 const MAX_HOLD: Duration = Duration::from_millis(5);
 const BATCH_BYTES: usize = 1 << 20;
+/// Callers that wait get this much in each tick even if there is no memory, since the entries that
+/// have taken it may be for a caller that is stuck.
+const OVERDRAFT_BYTES_PER_TICK: usize = 256 << 10;
 const CACHE_FLUSH_TICKS: u64 = snapdex_runtime::memory::FLUSH_INTERVAL.as_millis() as u64 / TICK_MS;
 const WARNING_TICKS: u64 = 10_000 / TICK_MS;
 
@@ -177,6 +182,11 @@ pub struct RunningMember {
     join_id: GroupJoinId,
     member: Member,
     event_sender: EventSender,
+    /// The entries that wait for the disk, and their size in each write.
+    unsynced: Charge,
+    unsynced_writes: VecDeque<usize>,
+    /// Whether it is in the driver's queue of those that wait for memory to deliver entries.
+    is_starved: bool,
     status: watch::Sender<Status>,
     /// See [`Group::log_changes`](crate::Group::log_changes).
     pub log_changes: Arc<AtomicU64>,
@@ -191,12 +201,16 @@ impl RunningMember {
         join_id: GroupJoinId,
         member: Member,
         event_sender: EventSender,
+        unsynced: Charge,
         status: watch::Sender<Status>,
     ) -> Self {
         RunningMember {
             join_id,
             member,
             event_sender,
+            unsynced,
+            unsynced_writes: VecDeque::new(),
+            is_starved: false,
             status,
             log_changes: Arc::default(),
             fetching: None,
@@ -256,22 +270,19 @@ impl RunningMember {
             }
             RaftGroupCommand::Synced => {
                 self.log_changes.fetch_add(1, SeqCst);
+                let bytes = self.unsynced_writes.pop_front().unwrap_or(0);
+                self.unsynced.set(self.unsynced.bytes() - bytes);
                 self.member.synced();
             }
         }
     }
 
-    /// Delivers one batch of entries, if the caller has room. Returns whether another could follow.
-    fn deliver(&mut self) -> bool {
-        let can_deliver = |running: &RunningMember| {
-            !running.installing
-                && running.member.has_committed()
-                && running.event_sender.has_room_for_entries()
-        };
-        if can_deliver(self) {
-            self.event_sender.push(Event::Committed(self.member.take_committed()));
+    /// Entries are dropped while too many wait for the disk. The leader then sends them again.
+    fn receive(&mut self, from: MemberId, envelope: MessageEnvelope) {
+        let bytes = envelope.entry_bytes();
+        if bytes == 0 || self.unsynced.has_fair_room_for(bytes) {
+            self.member.receive(from, envelope);
         }
-        can_deliver(self)
     }
 
     fn publish_status(&self, me: MemberId) {
@@ -304,8 +315,9 @@ pub struct RaftDriverResources {
     pub fetcher: Arc<CheckpointFetcher>,
     pub inbox: DriverInbox,
     pub disk: LogStore,
-    /// The groups that have entries in memory share this equally.
+    /// The groups that have entries in memory, or to read, share this equally.
     pub cache_bytes: usize,
+    pub deliveries: MemoryShare,
     pub writer: Sender<Vec<(GroupId, LogChange, Option<GroupJoinId>)>>,
 }
 
@@ -319,6 +331,9 @@ struct PeerSendQueue {
 struct RaftDriver {
     groups: HashMap<GroupId, Box<RunningMember>>,
     touched: Vec<GroupId>,
+    /// The groups whose callers wait for entries that there was no memory for, oldest first.
+    starved: VecDeque<GroupId>,
+    overdraft_bytes: usize,
     changes: Vec<(GroupId, LogChange, Option<GroupJoinId>)>,
     outgoing: HashMap<MemberId, PeerSendQueue>,
     /// When the messages that are held in `outgoing` must be sent.
@@ -412,7 +427,7 @@ impl RaftDriver {
                 context.inbox.queued_bytes.fetch_sub(bytes, Relaxed);
                 for (group, envelope) in envelopes {
                     if let Some(running) = self.touch(group) {
-                        running.member.receive(from, envelope);
+                        running.receive(from, envelope);
                     }
                 }
             }
@@ -474,11 +489,11 @@ impl RaftDriver {
     }
 
     fn tick(&mut self, context: &RaftDriverResources) {
-        let caching = self.groups.values().filter(|it| it.member.has_cached_entries()).count();
+        let caching = self.groups.values().filter(|it| it.member.needs_memory()).count();
         let cache_bytes = (context.cache_bytes / caching.max(1)) as u64;
         for group in self.groups.keys().copied().collect::<Vec<_>>() {
             if let Some(running) = self.touch(group) {
-                running.member.limit_cache(cache_bytes);
+                running.member.limit_memory(cache_bytes);
                 if context.disk.failure().is_set() {
                     running.member.abstain(true);
                 }
@@ -491,6 +506,7 @@ impl RaftDriver {
         }
         self.are_proposals_frequent =
             std::mem::take(&mut self.proposals_this_tick) >= FREQUENT_PROPOSALS_PER_TICK;
+        self.overdraft_bytes = OVERDRAFT_BYTES_PER_TICK;
         self.ticks += 1;
         if self.ticks.is_multiple_of(CACHE_FLUSH_TICKS) {
             snapdex_runtime::memory::flush_thread_cache();
@@ -527,8 +543,13 @@ impl RaftDriver {
                 let begin = || PeerSendQueue { since: Instant::now(), envelopes: Vec::new() };
                 self.outgoing.entry(to).or_insert_with(begin).envelopes.push((group, envelope));
             }
-            self.changes
-                .extend(effects.write.map(|w| (group, LogChange::Write(w), Some(running.join_id))));
+            if let Some(write) = effects.write {
+                let bytes: usize =
+                    write.entries.iter().map(|it| size_of_val(it) + it.data.len()).sum();
+                running.unsynced.set(running.unsynced.bytes() + bytes);
+                running.unsynced_writes.push_back(bytes);
+                self.changes.push((group, LogChange::Write(write), Some(running.join_id)));
+            }
             if let Some((successor, unfit_reason)) = effects.demotion {
                 let why = match unfit_reason {
                     UnfitReason::CutOff => "is cut off from those it must serve",
@@ -546,13 +567,41 @@ impl RaftDriver {
         }
         self.write(context);
         self.send(context);
-        for group in touched {
-            if self.groups.get_mut(&group).is_some_and(|running| running.deliver()) {
-                self.touch(group);
-            }
+        while (self.overdraft_bytes > 0 || !context.deliveries.is_full())
+            && let Some(group) = self.starved.pop_front()
+        {
+            self.groups.entry(group).and_modify(|running| running.is_starved = false);
+            self.deliver(group);
         }
+        touched.into_iter().for_each(|group| self.deliver(group));
         if context.disk.take_has_read() {
             self.lends_from = self.ticks + TICKS_AFTER_READ;
+        }
+    }
+
+    /// Delivers one batch of the group's entries, if its caller has room.
+    fn deliver(&mut self, group: GroupId) {
+        let has_entries =
+            |running: &RunningMember| !running.installing && running.member.has_committed();
+        let Some(running) = self.groups.get_mut(&group).filter(|it| has_entries(it)) else {
+            return;
+        };
+        let room = running.event_sender.room_for_entries();
+        if room == Room::Unwanted {
+            return;
+        }
+        if room == Room::OutOfMemory && self.overdraft_bytes == 0 {
+            if !std::mem::replace(&mut running.is_starved, true) {
+                self.starved.push_back(group);
+            }
+            return;
+        }
+        let bytes = running.event_sender.push(Event::Committed(running.member.take_committed()));
+        if room == Room::OutOfMemory {
+            self.overdraft_bytes = self.overdraft_bytes.saturating_sub(bytes);
+        }
+        if has_entries(running) {
+            self.touch(group);
         }
     }
 

@@ -42,8 +42,8 @@ pub struct Options {
     /// Whether the groups have a witness, so that a majority can go on without a silent member. The
     /// caller must then answer [`Status::needs_attestation`]. All members must agree on this.
     pub has_witness: bool,
-    /// The memory for the newest entries of all the logs. Peers' messages are dropped while as much
-    /// again is queued.
+    /// The memory for the newest entries of all the logs. As much again may be taken by each of:
+    /// peers' unread messages, entries that wait for the disk, and entries that wait for their callers.
     pub memory_bytes: usize,
 }
 

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use snapdex_mvcc::Change;
 use snapdex_protocol::shard_of;
 use snapdex_schema::{IndexDefinition, Result, Row, Value};
 
@@ -47,6 +48,13 @@ impl BackfillChunk {
 
     /// Queues it for the index whose definition it was encoded with. It waits if its shard is behind.
     pub async fn send(self, index: &Index) -> Result<()> {
+        if !index.row_limit.admits_any_of(self.encoded.len()) {
+            let mut rest = &self.encoded[..];
+            while let Ok((Change::Backfill(row), after)) = postcard::take_from_bytes(rest) {
+                index.row_limit.admit(&row).await?;
+                rest = after;
+            }
+        }
         let mut changes = EncodedChanges::from_bytes(self.encoded.into(), self.rows);
         index.streams()[self.shard].send_encoded(&mut changes).await
     }

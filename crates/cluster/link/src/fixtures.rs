@@ -72,6 +72,7 @@ pub fn node_report(replica: Option<ReplicaReport>) -> NodeReport {
         disk: Default::default(),
         copied_bytes: 0,
         change_memory_bytes: 0,
+        memory_bytes: 0,
         replicas: Vec::from_iter(replica),
         unusable_shards: Vec::new(),
         map_group_nonce: None,

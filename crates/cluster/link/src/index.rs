@@ -8,6 +8,7 @@ use snapdex_protocol::shard_of;
 use snapdex_protocol::status::BackfillProgress;
 use snapdex_schema::{Document, ErrorKind, IndexDefinition, Key, Result, Row, Value};
 
+use crate::node_memory::{NodeMemory, RowLimit};
 use crate::stream::ChangeStream;
 
 /// The most that the mapped columns of one row may hold.
@@ -26,23 +27,29 @@ pub struct Index {
     /// For each shard, the serial that its backfill does not go beyond, once that is durable.
     backfill_ends: Arc<OnceLock<Vec<Serial>>>,
     progress: Arc<Mutex<BackfillProgress>>,
+    pub(crate) row_limit: RowLimit,
 }
 
 impl Index {
-    pub(crate) fn new(generation: Generation, definition: Arc<IndexDefinition>) -> Self {
+    pub(crate) fn new(
+        generation: Generation,
+        definition: Arc<IndexDefinition>,
+        memory: NodeMemory,
+    ) -> Self {
         let capacity_bytes =
             (WINDOW_BYTES / usize::from(definition.shards)).clamp(256 << 10, 4 << 20);
+        let text_growth = definition.mapping.text_growth();
         let stream = |number| {
-            Arc::new(ChangeStream::new(
-                ShardId { generation, number },
-                &definition.name,
-                capacity_bytes,
-            ))
+            Arc::new(
+                ChangeStream::new(ShardId { generation, number }, &definition.name, capacity_bytes)
+                    .with_text_growth(text_growth),
+            )
         };
         let streams = (0..definition.shards).map(stream).collect();
         Index {
             generation,
             streams,
+            row_limit: RowLimit::new(memory, definition.clone()),
             definition,
             backfill_ends: Arc::default(),
             progress: Arc::default(),

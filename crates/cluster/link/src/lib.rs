@@ -49,6 +49,7 @@ mod link;
 mod loss_detection;
 mod lost_commits;
 mod node_client;
+mod node_memory;
 mod pin_deadlines;
 mod rebuild_schedule;
 mod replica_quota;

@@ -26,6 +26,7 @@ use crate::generation_number::{incarnation_of, number_before_first};
 use crate::group_commit::GroupCommit;
 use crate::loss_detection::{LossDetector, NodePoll};
 use crate::node_client::{NodeClient, PROGRESS_TIMEOUT};
+use crate::node_memory::NodeMemory;
 use crate::rebuild_schedule::RebuildSchedule;
 use crate::replica_quota::ReplicaQuota;
 use crate::retention::FeedRetention;
@@ -50,6 +51,7 @@ struct SharedLinkState {
     group_commit: Arc<GroupCommit>,
     epoch_confirmation: EpochConfirmation,
     change_budget: Arc<ChangeBudget>,
+    node_memory: NodeMemory,
     runtime: Handle,
     stopped: CancellationToken,
     /// The generations that the database wants. Maintenance removes all others from the cluster
@@ -88,6 +90,7 @@ impl Link {
             group_commit: Arc::new(GroupCommit::new()),
             epoch_confirmation: EpochConfirmation::default(),
             change_budget: ChangeBudget::unlimited(),
+            node_memory: NodeMemory::unknown(),
             runtime: Handle::current(),
             stopped: CancellationToken::new(),
             indexes: Mutex::default(),
@@ -218,11 +221,17 @@ impl Link {
         let epoch = self.0.held_epoch()?;
         let mut last = self.0.last_generation.lock().await;
         let nodes = self.0.nodes.map.get().roster.len().max(self.0.nodes.network.nodes().len());
-        let mut quota = ReplicaQuota::new(nodes);
-        for existing in self.0.indexes.lock().values().map(Index::definition) {
-            quota.count(&existing.name, existing.shards, existing.replicas);
+        let admit = || {
+            let mut quota = ReplicaQuota::new(nodes).within_memory(self.0.node_memory.bytes());
+            for existing in self.0.indexes.lock().values().map(Index::definition) {
+                quota.count(&existing.name, existing.shards, existing.replicas);
+            }
+            quota.admit(&definition.name, definition.shards, definition.replicas, owned)
+        };
+        if admit().is_err() {
+            self.0.node_memory.reported().await?;
+            admit()?;
         }
-        quota.admit(&definition.name, definition.shards, definition.replicas, owned)?;
         loop {
             let generation = Generation::new(*last + 1, random_nonce()?);
             if !self.0.may_drop(generation) {
@@ -334,7 +343,7 @@ impl Link {
     }
 
     fn open(&self, generation: Generation, definition: Arc<IndexDefinition>) -> Index {
-        let index = Index::new(generation, definition);
+        let index = Index::new(generation, definition, self.0.node_memory.clone());
         self.0.indexes.lock().insert(generation, index.clone());
         for stream in index.streams() {
             if self.0.stopped.is_cancelled() || self.0.epoch.is_none() {
@@ -402,6 +411,7 @@ impl SharedLinkState {
                 .await;
 
             self.change_budget.follow_nodes(reports.values().map(|it| it.change_memory_bytes));
+            self.node_memory.follow_nodes(reports.values().map(|it| it.memory_bytes));
             // A follower's disk may be from an abandoned history, and is not in the way.
             let replicas = reports.values().flat_map(|report| &report.replicas);
             let leaders = replicas.filter(|replica| replica.group.leading && self.wants(replica));

@@ -7,18 +7,25 @@ use std::collections::BTreeMap;
 
 use snapdex_schema::{ErrorKind, Result};
 
-/// Each replica costs a node about 350 KiB even when it is empty.
 const MAX_REPLICAS_PER_NODE: usize = 4096;
+/// A replica takes up to 350 KiB even when it is empty, and no share covers that.
+const MEMORY_BYTES_PER_REPLICA: usize = 512 << 10;
 
 pub struct ReplicaQuota {
     nodes: usize,
+    per_node: usize,
     /// The number of replicas in each generation of each index, largest first.
     generations: BTreeMap<String, Vec<usize>>,
 }
 
 impl ReplicaQuota {
     pub fn new(nodes: usize) -> ReplicaQuota {
-        ReplicaQuota { nodes, generations: BTreeMap::new() }
+        ReplicaQuota { nodes, per_node: MAX_REPLICAS_PER_NODE, generations: BTreeMap::new() }
+    }
+
+    /// The same for nodes of which the smallest has this much memory.
+    pub fn within_memory(self, bytes: usize) -> ReplicaQuota {
+        ReplicaQuota { per_node: self.per_node.min(bytes / MEMORY_BYTES_PER_REPLICA), ..self }
     }
 
     /// Counts a generation that exists.
@@ -44,11 +51,12 @@ impl ReplicaQuota {
         if replicas == before {
             return Ok(());
         }
-        let nodes = self.nodes;
-        let Some(free) = (nodes * MAX_REPLICAS_PER_NODE).checked_sub(replicas) else {
+        let ReplicaQuota { nodes, per_node, .. } = *self;
+        let Some(free) = (nodes * per_node).checked_sub(replicas) else {
             return Err(ErrorKind::Overloaded.because(format!(
                 "the cluster would have {replicas} replicas of shards, and its {nodes} nodes may hold \
-                 {MAX_REPLICAS_PER_NODE} each; use fewer shards, drop indexes or add nodes"
+                 {per_node} each (two for each MiB of --memory, up to {MAX_REPLICAS_PER_NODE}); use fewer \
+                 shards, drop indexes or add nodes"
             )));
         };
         let Some(owned) = owned else { return Ok(()) };
@@ -84,6 +92,7 @@ mod tests {
         assert_eq!(fill(&mut ReplicaQuota::new(3), 20, 2), 4);
         assert_eq!(fill(&mut ReplicaQuota::new(4), 20, 2), 5);
         assert_eq!(fill(&mut ReplicaQuota::new(3), 20, 0), 12);
+        assert_eq!(fill(&mut ReplicaQuota::new(3).within_memory(1 << 30), 20, 2), 2);
         // A node has at most one copy of a shard.
         assert_eq!(fill(&mut ReplicaQuota::new(1), 20, 9), 4);
     }

@@ -114,6 +114,9 @@ impl Transaction {
         row: Row,
     ) -> Result<()> {
         index.admit(&row)?;
+        if self.replica_memory.may_be_refused {
+            index.row_limit.admit(&row).await?;
+        }
         let stamp = Stamp { writer: self.writer, command };
         self.send(index.routes(routing, &row.key), Change::Version(stamp, row)).await
     }

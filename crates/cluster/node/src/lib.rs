@@ -246,7 +246,7 @@ async fn serve(
         shards: shards.clone(),
         coordinator,
         executor: executor.clone(),
-        change_memory_bytes: memory.change_bytes as u64,
+        memory,
         searches: SearchMonitor::new(metrics.searches.clone(), slow_search, network.clone()),
         shutdown: shutdown.clone(),
         metrics,

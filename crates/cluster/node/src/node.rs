@@ -25,6 +25,7 @@ use crate::coalesced_poll::CoalescedPoll;
 use crate::diagnosis::{SearchMonitor, SearchOrigin};
 use crate::executor::{MAX_SMALL_BODY_BYTES, RequestExecutor, offload_if};
 use crate::map::{ChangeRoster, EpochCheck, KeyRing, MapVoter, forwarding};
+use crate::memory::MemoryShares;
 use crate::metrics::Metrics;
 use crate::search::{Coordinator, Deadline, now_micros, out_of_memory};
 use crate::shards::LocalReplicas;
@@ -45,7 +46,7 @@ pub struct Node {
     pub coordinator: Arc<Coordinator>,
     pub executor: RequestExecutor,
     /// The database keeps the changes of open writers within this.
-    pub change_memory_bytes: u64,
+    pub memory: MemoryShares,
     pub searches: SearchMonitor,
     pub shutdown: Shutdown,
     pub metrics: Metrics,
@@ -137,7 +138,8 @@ impl Node {
             map_version,
             disk: self.shards.disk.state(),
             copied_bytes: self.shards.copied_bytes(),
-            change_memory_bytes: self.change_memory_bytes,
+            change_memory_bytes: self.memory.change_bytes as u64,
+            memory_bytes: self.memory.process_bytes.unwrap_or(usize::MAX) as u64,
             replicas: join_all(replicas).await,
             unusable_shards: self.shards.unusable(),
             map_group_nonce,

@@ -34,6 +34,11 @@ pub struct Horizon {
 }
 
 impl Horizon {
+    /// About how much memory it takes.
+    pub fn size_bytes(&self) -> usize {
+        size_of::<Horizon>() + size_of_val(self.open.as_slice())
+    }
+
     /// Keeps everything from `position` on, and the spans of the `open` snapshots.
     pub fn new(
         mut position: Position,

@@ -272,6 +272,8 @@ pub struct NodeReport {
     pub copied_bytes: u64,
     /// The most that its replicas should have to hold for open writers.
     pub change_memory_bytes: u64,
+    /// The limit on all its memory.
+    pub memory_bytes: u64,
     /// The replicas that it has open.
     pub replicas: Vec<ReplicaReport>,
     /// The shards of which it has the only replica, and found that too damaged to open.

@@ -20,6 +20,7 @@ mod field;
 mod field_analysis;
 pub mod format7;
 mod geo_point;
+mod indexing_cost;
 pub mod joins;
 pub mod json;
 mod key;

@@ -258,7 +258,7 @@ pub(crate) fn run_step<T>(
     result.expect("the runner runs its step")
 }
 
-fn row_of(change: &Change) -> Option<&Row> {
+pub(crate) fn row_of(change: &Change) -> Option<&Row> {
     match change {
         Change::Version(_, row) | Change::Backfill(row) => Some(row),
         _ => None,

@@ -33,7 +33,7 @@ impl CatchUpForecast {
             _ = self.outcomes.truncate(fork.at.position);
             self.nonce = fork.at.nonce;
         }
-        self.outcomes.receive(self.shard, self.nonce, batch, usize::MAX)?;
+        self.outcomes.receive(self.shard, self.nonce, batch)?;
         self.nonce = batch.through.nonce;
         Ok(())
     }

@@ -66,7 +66,11 @@ impl BackgroundJob {
         let JobKind::Merge { plan, disk_bytes, .. } = &self.task else { return None };
         let outputs = plan.outputs.iter().map(|&(id, _)| self.folder.path(&FileName::Segment(id)));
         Some(MergeNeeds {
-            docs: plan.inputs.iter().map(|input| u64::from(input.docs)).sum(),
+            docs: plan
+                .inputs
+                .iter()
+                .map(|input| input.max_field_terms().max(input.docs.into()))
+                .sum(),
             disk_bytes: *disk_bytes,
             inputs: plan.inputs.len(),
             outputs: outputs.collect(),

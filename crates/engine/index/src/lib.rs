@@ -24,6 +24,7 @@
 //! | how an index of a view joins its tables into documents | `assembly` |
 //! | when a replica may answer, and with what | `state` |
 //! | how parts are sealed, merged and cleaned | `replica`, `job`, `rewrite`, `merge_policy`, `term_tables` |
+//! | how a node's replicas share its memory | `replica::memory`, `entry_steps` |
 //! | what is on disk | `checkpoint`, `saved_part_state`, `folder` |
 //!
 //! This crate has no background threads or clocks. The node calls a [`Replica`], publishes its
@@ -35,6 +36,7 @@ mod assembly;
 mod catch_up_forecast;
 mod checkpoint;
 mod commit_replay;
+mod entry_steps;
 mod error;
 mod failover;
 mod folder;
@@ -63,6 +65,6 @@ pub use checkpoint::Checkpoint;
 pub use error::{CatchUpError, FeedGap, IndexError};
 pub use job::{BackgroundJob, FinishedJob};
 pub use merge_policy::{CleanupMode, MergeNeeds, MergeRoom, ReplicaSizeThresholds};
-pub use replica::Replica;
+pub use replica::{Replica, ReplicaMemory};
 pub use state::{ReplicaState, ReplicaStats};
 pub use stream_progress::StreamProgress;

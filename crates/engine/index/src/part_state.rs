@@ -111,6 +111,11 @@ impl PartWithVisibility {
         matches!(self.part(), Part::Tail(_))
     }
 
+    /// If it is a segment, the most terms that one of its fields has.
+    pub fn max_field_terms(&self) -> u64 {
+        self.part().segment().map_or(0, |segment| segment.max_field_terms().into())
+    }
+
     /// Whether it holds neither a version nor a side record.
     pub fn is_empty(&self) -> bool {
         self.docs == 0 && self.unresolved.is_empty()

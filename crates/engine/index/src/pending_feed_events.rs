@@ -4,12 +4,12 @@
 //! the writer's changes. The commit then waits here, and so does every later event. A later commit
 //! may end a version that this one begins, and a later incarnation would discard its changes.
 
-use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use snapdex_mvcc::{
-    FeedBatch, FeedCursor, FeedEvent, Horizon, Incarnation, IncarnationNonce, Position,
+    Command, FeedBatch, FeedCursor, FeedEvent, Horizon, Incarnation, IncarnationNonce, Position,
     RolledBackCommands, Serial, ShardId, Writer,
 };
 use snapdex_planted_bugs::Bug;
@@ -21,10 +21,13 @@ use crate::stream_progress::StreamProgress;
 #[derive(Clone, Serialize, Deserialize)]
 pub struct PendingFeedEventQueue {
     received: Position,
-    queue: VecDeque<(Position, ShardFeedEvent)>,
+    /// Checkpoints copy it, so a copy must share its memory.
+    queue: imbl::Vector<(Position, ShardFeedEvent)>,
     /// The last that was queued, if that is known.
     #[serde(skip)]
     latest_horizon: Option<Arc<Horizon>>,
+    #[serde(skip)]
+    size_bytes: usize,
 }
 
 /// A record of the feed, reduced to what concerns one shard.
@@ -41,32 +44,37 @@ pub enum ShardFeedEvent {
 impl PendingFeedEventQueue {
     /// Nothing at or before `start` concerns the shard.
     pub fn new(start: Position) -> Self {
-        PendingFeedEventQueue { received: start, queue: VecDeque::new(), latest_horizon: None }
+        PendingFeedEventQueue {
+            received: start,
+            queue: imbl::Vector::new(),
+            latest_horizon: None,
+            size_bytes: 0,
+        }
     }
 
-    /// Queues what is new in `batch` and concerns `shard`, unless `limit` outcomes wait already.
+    /// Queues what is new in `batch` and concerns `shard`.
     /// The batch must continue what has been received so far, which ends under `nonce`.
     pub fn receive(
         &mut self,
         shard: ShardId,
         nonce: IncarnationNonce,
         batch: &FeedBatch,
-        limit: usize,
     ) -> Result<(), FeedGap> {
         let is_old = batch.through.position <= self.received;
         let continues = batch.passes_through(FeedCursor { position: self.received, nonce })
             || (batch.after.position > self.received && Bug::LostBatchTakenAsApplied.is_planted());
-        if !(is_old || continues) || self.queue.len() >= limit {
+        if !(is_old || continues) {
             return Err(FeedGap { received: self.received });
         }
         for record in &batch.records {
             if record.position > self.received {
                 self.received = record.position;
-                let outcome = ShardFeedEvent::of(shard, &record.event);
-                if let Some(ShardFeedEvent::Horizon(horizon)) = &outcome {
+                let Some(outcome) = ShardFeedEvent::of(shard, &record.event) else { continue };
+                if let ShardFeedEvent::Horizon(horizon) = &outcome {
                     self.latest_horizon = Some(horizon.clone());
                 }
-                self.queue.extend(outcome.map(|outcome| (record.position, outcome)));
+                self.size_bytes += outcome.size_bytes();
+                self.queue.push_back((record.position, outcome));
             }
         }
         self.received = self.received.max(batch.through.position);
@@ -76,16 +84,18 @@ impl PendingFeedEventQueue {
     /// Forgets what was received after `position`, and returns the writers of the commits among that.
     pub fn truncate(&mut self, position: Position) -> impl Iterator<Item = Writer> + use<> {
         self.received = self.received.min(position);
-        let later = self.queue.split_off(self.queue.partition_point(|(at, _)| *at <= position));
-        self.find_latest_horizon();
+        let later =
+            self.queue.split_off(self.queue.iter().take_while(|it| it.0 <= position).count());
+        self.recount();
         later.into_iter().filter_map(|(_, outcome)| match outcome {
             ShardFeedEvent::Commit { writer, .. } => Some(writer),
             ShardFeedEvent::Incarnation(_) | ShardFeedEvent::Horizon(_) => None,
         })
     }
 
-    /// Looks for the last horizon in the queue, which a checkpoint does not record.
-    pub fn find_latest_horizon(&mut self) {
+    /// Finds the queue's size and its last horizon, which a checkpoint does not record.
+    pub fn recount(&mut self) {
+        self.size_bytes = self.queue.iter().map(|(_, event)| event.size_bytes()).sum();
         self.latest_horizon = self.queue.iter().rev().find_map(|(_, event)| match event {
             ShardFeedEvent::Horizon(horizon) => Some(horizon.clone()),
             ShardFeedEvent::Commit { .. } | ShardFeedEvent::Incarnation(_) => None,
@@ -95,7 +105,18 @@ impl PendingFeedEventQueue {
     /// Takes the first of the [`ready`](Self::ready) events.
     pub fn pop_ready(&mut self, streams: &StreamProgress) -> Option<(Position, ShardFeedEvent)> {
         self.ready(streams).next()?;
-        self.queue.pop_front()
+        let (position, event) = self.queue.pop_front()?;
+        self.size_bytes -= event.size_bytes();
+        if self.queue.is_empty() {
+            // An emptied vector keeps its chunks, of several KiB each.
+            self.queue = imbl::Vector::new();
+        }
+        Some((position, event))
+    }
+
+    /// About how much memory the events take.
+    pub fn size_bytes(&self) -> usize {
+        self.size_bytes
     }
 
     /// The next events, as far as the changes that they refer to have arrived.
@@ -138,6 +159,17 @@ impl PendingFeedEventQueue {
 }
 
 impl ShardFeedEvent {
+    fn size_bytes(&self) -> usize {
+        let heap_bytes = match self {
+            ShardFeedEvent::Commit { rolled_back, .. } => {
+                rolled_back.range_count() * size_of::<Range<Command>>()
+            }
+            ShardFeedEvent::Incarnation(_) => 0,
+            ShardFeedEvent::Horizon(horizon) => horizon.size_bytes(),
+        };
+        size_of::<(Position, ShardFeedEvent)>() + heap_bytes
+    }
+
     fn of(shard: ShardId, event: &FeedEvent) -> Option<ShardFeedEvent> {
         Some(match event {
             FeedEvent::Commit(commit) => ShardFeedEvent::Commit {

@@ -8,6 +8,7 @@
 //! ```
 
 mod jobs;
+mod memory;
 mod slices;
 
 use std::path::{Path, PathBuf};
@@ -17,10 +18,13 @@ use snapdex_mvcc::{ChangeBatch, FeedBatch, FeedCursor, Incarnation, Position, Se
 use snapdex_schema::Mapping;
 use snapdex_segment::{Part, SegmentWriter, Tail, View};
 
+use self::memory::ReplicaCharges;
+pub use self::memory::ReplicaMemory;
 use crate::apply::LongStepRunner;
-use crate::assembly::{Assembler, BackfillQueue};
+use crate::assembly::Assembler;
 use crate::catch_up_forecast::CatchUpForecast;
 use crate::checkpoint::{Checkpoint, Manifest};
+use crate::entry_steps::EntrySteps;
 use crate::error::{FeedGap, IndexError, Result};
 use crate::folder::{FileId, ReplicaFolder, discard};
 use crate::merge_policy::{CleanupMode, MergePolicy, MergeRoom, ReplicaSizeThresholds};
@@ -37,7 +41,8 @@ pub struct Replica {
     /// One for each [`PartSet`].
     segment_writers: Vec<Arc<SegmentWriter>>,
     assembler: Option<Assembler>,
-    backfill_queue: BackfillQueue,
+    steps: EntrySteps,
+    charges: ReplicaCharges,
     policy: MergePolicy,
     state: ReplicaState,
     log_index: u64,
@@ -59,6 +64,7 @@ pub struct Replica {
     /// Segments that were merged away, and that no checkpoint needs any more.
     obsolete_segments: Vec<PathBuf>,
     room: MergeRoom,
+    max_merge_terms: u64,
     run_long: LongStepRunner,
 }
 
@@ -127,7 +133,8 @@ impl Replica {
         let mut replica = Replica {
             segment_writers: segment_writers(&mapping),
             assembler: Assembler::of(&mapping, &mut state),
-            backfill_queue: BackfillQueue::default(),
+            steps: EntrySteps::new(&mapping),
+            charges: ReplicaCharges::unlimited(),
             mapping,
             policy: MergePolicy::default(),
             state,
@@ -143,9 +150,10 @@ impl Replica {
             is_merge_outdated: false,
             obsolete_segments: Vec::new(),
             room: MergeRoom::UNLIMITED,
+            max_merge_terms: u64::MAX,
             run_long: Arc::new(|step| step()),
         };
-        replica.outcomes.find_latest_horizon();
+        replica.outcomes.recount();
         if replica.state.is_ready() {
             make_tables(replica.state.all_parts().map(Arc::as_ref));
         }
@@ -181,8 +189,10 @@ impl Replica {
         self.room = room;
     }
 
-    /// From now on, makes no segment with more than `docs` versions.
+    /// From now on, makes no segment with more than `docs` versions. A term takes about as much of a
+    /// merge's memory as a version, so it also merges no segments with more terms than that.
     pub fn limit_segment_docs(&mut self, docs: u32) {
+        self.max_merge_terms = docs.into();
         self.state.limits.segment_docs = self.state.limits.segment_docs.min(docs);
     }
 
@@ -201,6 +211,11 @@ impl Replica {
     /// The last entry of the Raft log that has been applied.
     pub fn log_index(&self) -> u64 {
         self.log_index
+    }
+
+    /// The last entry that it has been given, which may still wait to be applied.
+    pub fn last_taken_index(&self) -> u64 {
+        self.steps.last_index().unwrap_or(self.log_index)
     }
 
     /// The newest incarnation seen in the log, and its last change. Both are 0 before any.
@@ -252,23 +267,17 @@ impl Replica {
     /// Applies an entry of the Raft log, which need not hold a batch. Changes that were applied
     /// before, that follow a gap, or that come from a superseded incarnation are skipped.
     ///
-    /// A view's backfill may be left for [`continue_assembly`](Self::continue_assembly) to finish.
+    /// If the tails fill up, the rest is left for [`continue_assembly`](Self::continue_assembly).
     pub fn apply(&mut self, log_index: u64, batch: Option<ChangeBatch>) {
-        if log_index <= self.backfill_queue.last_index().unwrap_or(self.log_index) {
+        if log_index <= self.last_taken_index() {
             return;
         }
-        if self.assembler.is_some() && self.backfill_queue.takes(batch.as_ref()) {
-            let begins_now = self.takes_entries();
-            self.backfill_queue.push(log_index, batch);
-            if begins_now {
-                self.continue_backfill();
-            }
-            return;
-        }
-        self.log_index = log_index;
-        if let Some(batch) = batch {
-            self.take_changes(batch);
-            self.resolve();
+        let begins_now = self.steps.is_empty();
+        self.steps.push(log_index, batch, self.step_bytes());
+        if begins_now {
+            self.take_steps();
+        } else {
+            self.settle_charges();
         }
     }
 
@@ -280,43 +289,30 @@ impl Replica {
     }
 
     /// Applies a batch of the feed, which may overlap earlier batches, and may include or omit the
-    /// commits of other shards. The whole batch is rejected if it leaves a gap, if it is of another
-    /// history, or while [`ReplicaSizeThresholds::queued_outcomes`] events are waiting for the log.
+    /// commits of other shards. The whole batch is rejected if it leaves a gap, or is of another
+    /// history.
     ///
     /// If the batch has a promotion that skips the replica's position, the replica first goes back to
     /// the fork, or fails.
     pub fn feed(&mut self, batch: &FeedBatch) -> Result<(), FeedGap> {
         let position = self.received();
         let mut nonce = self.cursor().nonce;
-        let mut limit = self.state.limits.queued_outcomes;
         if let Some(fork) = batch.fork().filter(|fork| position < fork.resumes) {
             if self.state.follow_fork(fork, &mut self.outcomes) {
                 self.is_checkpoint_outdated = self.checkpointing;
                 self.is_merge_outdated = !self.merging.is_empty();
             }
-            // It must take the batch now, so that its position has not moved back.
             if fork.skips(position) {
                 self.assembler.iter_mut().for_each(|it| it.abandon(&mut self.state));
                 nonce = fork.at.nonce;
-                limit = usize::MAX;
             }
         }
-        self.outcomes.receive(self.state.shard, nonce, batch, limit)?;
+        self.outcomes.receive(self.state.shard, nonce, batch)?;
         if self.received() > position {
             self.state.progress.incarnations.follow(batch.through.nonce);
         }
         self.resolve();
         Ok(())
-    }
-
-    /// Whether the node should give it more of the log now.
-    pub fn takes_entries(&self) -> bool {
-        self.backfill_queue.is_empty() && !self.is_backlogged()
-    }
-
-    /// Whether so much is unsealed that the node should apply no more until a checkpoint finishes.
-    pub fn is_backlogged(&self) -> bool {
-        self.unsealed_bytes() >= self.state.limits.unsealed_bytes
     }
 
     /// Frees the tables that compress its text, which take 2 KiB for each field. The next

@@ -41,6 +41,7 @@ use crate::types::Entry;
 const LIVE_FOLLOWER_BYTES: u64 = 1 << 30;
 /// For a silent follower, which is probably restarting, it keeps this many times `slack_bytes`.
 const SILENT_FOLLOWER_SLACKS: u64 = 8;
+const MIN_BATCH_BYTES: u64 = 32 << 10;
 const RETRY_TICKS: u32 = 10;
 /// The log keeps the origins of this many copies, besides those at the index of the caller's state.
 /// At most two wait to be installed at any time, so the older ones have failed or been replaced.
@@ -186,7 +187,7 @@ impl Member {
         }
         let low = self.applied.delivered + 1;
         let high = self.deliverable() + 1;
-        let entries = self.raft.store().read(low, high, BATCH_BYTES);
+        let entries = self.raft.store().read(low, high, self.raft.max_msg_size);
         assert!(
             entries.iter().zip(low..).all(|(entry, index)| entry.index == index && index < high),
             "only committed and synced entries are delivered, in order and without gaps"
@@ -374,13 +375,20 @@ impl Member {
     }
 
     /// Whether it has entries in memory.
-    pub fn has_cached_entries(&self) -> bool {
+    /// Whether it has entries in memory, or has some to read for its caller or a follower.
+    pub fn needs_memory(&self) -> bool {
+        let last = self.raft.raft_log.last_index();
         self.raft.store().has_cached_entries()
+            || self.has_committed()
+            || self.leadership.is_some() && self.raft.prs().iter().any(|(_, it)| it.matched < last)
     }
 
-    /// Sets its part of the process's memory for entries.
-    pub fn limit_cache(&mut self, max_bytes: u64) {
+    /// Sets its part of the process's memory for entries. A follower that is far behind is sent as
+    /// much at a time.
+    pub fn limit_memory(&mut self, max_bytes: u64) {
         self.raft.mut_store().max_cache_bytes = max_bytes.min(super::log::MAX_CACHE_BYTES);
+        let batch_bytes = max_bytes / super::leader::NARROW_WINDOW_MESSAGES as u64;
+        self.raft.max_msg_size = batch_bytes.clamp(MIN_BATCH_BYTES, BATCH_BYTES);
     }
 
     pub(super) fn trim_cache(&mut self) {

@@ -28,8 +28,7 @@ use crate::types::{MemberProgress, NotLeader, ProposeError, ReadIndex};
 /// On a congested network, more rounds would only make each of them slower.
 const MAX_ROUNDS_IN_FLIGHT: usize = 4;
 /// The window is smaller for a follower that is far behind, because its messages are large.
-const NARROW_WINDOW_MESSAGES: usize = 4;
-const NARROW_WINDOW_FROM_BYTES: u64 = 4 << 20;
+pub const NARROW_WINDOW_MESSAGES: usize = 4;
 /// A leader that has this much waiting for a majority or for its own disk steps down.
 const BACKLOG_BYTES: u64 = 1 << 30;
 /// A leader steps down if its own write has taken this long while its followers have gone ahead.
@@ -485,7 +484,8 @@ impl Member {
 /// Sends a follower the entries that it lacks, as far as its window allows.
 fn send_entries(raft: &mut Raft<GroupLog>, to: MemberId) {
     let Some(matched) = raft.prs().get(to.0).map(|progress| progress.matched) else { return };
-    let is_far_behind = raft.store().bytes_after(matched) > NARROW_WINDOW_FROM_BYTES;
+    let narrow_bytes = NARROW_WINDOW_MESSAGES as u64 * raft.max_msg_size;
+    let is_far_behind = raft.store().bytes_after(matched) > narrow_bytes;
     let last = raft.raft_log.last_index();
     let mut previous = 0;
     while let Some(progress) = raft.mut_prs().get_mut(to.0) {

@@ -75,6 +75,9 @@ pub const TICK_MS: u64 = 50;
 const HEARTBEAT_TICKS: u64 = 3;
 /// The most messages that may be in flight to one follower.
 const WINDOW_MESSAGES: usize = 64;
+/// A disk that hangs would otherwise hold an answer to each of the leader's probes. Any message may be
+/// lost, so the oldest are dropped.
+const MAX_HELD_MESSAGES: usize = 2 * WINDOW_MESSAGES;
 /// The most that one message or one delivery holds, unless it is a single entry.
 const BATCH_BYTES: u64 = 1 << 20;
 
@@ -445,7 +448,12 @@ impl Member {
         let Some(session) = self.sessions.get(to) else { return };
         let envelope = session.wrap(self.rejoin.is_recovered(), body);
         match self.unsynced.back_mut() {
-            Some(write) if requires_sync => write.held_messages.push((to, envelope)),
+            Some(write) if requires_sync => {
+                if write.held_messages.len() == MAX_HELD_MESSAGES {
+                    write.held_messages.remove(0);
+                }
+                write.held_messages.push((to, envelope));
+            }
             _ => self.effects.messages.push((to, envelope)),
         }
     }

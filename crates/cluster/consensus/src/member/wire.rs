@@ -308,13 +308,18 @@ impl MessageEnvelope {
 
     /// Roughly its size, in memory or on the wire.
     pub fn size_bytes(&self) -> usize {
+        size_of::<Self>() + self.entry_bytes()
+    }
+
+    /// The part of that which is entries.
+    pub fn entry_bytes(&self) -> usize {
         let entries = match &self.body {
             MessageBody::Raft { message: RaftMessage::Append { entries, .. }, .. } => {
                 entries.as_slice()
             }
             _ => &[],
         };
-        size_of::<Self>() + size_of_val(entries) + entries.iter().map(|e| e.1.len()).sum::<usize>()
+        size_of_val(entries) + entries.iter().map(|e| e.1.len()).sum::<usize>()
     }
 }
 

@@ -148,6 +148,16 @@ impl ChangeStream {
         }
     }
 
+    /// The same for an index whose analysers multiply its texts. A batch is acknowledged once it has
+    /// been indexed, so its batches must be smaller, or a busy shard would seem to be down.
+    pub fn with_text_growth(mut self, growth: usize) -> Self {
+        const MIN_QUEUE_BYTES: usize = 16 << 10;
+        const ORDINARY_GROWTH: usize = 8;
+        let bytes = self.capacity_bytes / QUEUES_PER_WINDOW / growth.div_ceil(ORDINARY_GROWTH);
+        *self.queue.get_mut() = ChangeQueue::new(bytes.max(MIN_QUEUE_BYTES));
+        self
+    }
+
     pub fn shard(&self) -> ShardId {
         self.shard
     }

@@ -9,7 +9,7 @@ use snapdex_mvcc::{Change, Serial};
 
 use super::EncodedChanges;
 
-/// A replica needs several times this much memory to decode a batch, and indexes it in one step.
+/// A replica needs several times this much memory to decode a batch.
 const MAX_BATCH_BYTES: usize = 256 << 10;
 
 /// Numbers changes, and holds them until they are taken.

@@ -53,6 +53,7 @@ async fn gives_up_index(database: IdleDatabase, answer: ClusterMap) -> bool {
             disk: DiskState::Healthy,
             copied_bytes: 0,
             change_memory_bytes: 1 << 30,
+            memory_bytes: 8 << 30,
             replicas: Vec::new(),
             unusable_shards: Vec::new(),
             map_group_nonce: None,

@@ -112,6 +112,7 @@ mod tests {
         let mut stalls = StalledCopies::default();
         let report = |leading, copied_bytes| NodeReport {
             change_memory_bytes: 0,
+            memory_bytes: 0,
             boot: BootId(0),
             map: Some(GroupReport { leading, ..Default::default() }),
             map_version: 1,

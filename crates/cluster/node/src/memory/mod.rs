@@ -48,12 +48,15 @@ pub struct MemoryShares {
     pub request_bytes: usize,
     /// The changes of open writers.
     pub change_bytes: usize,
-    /// The tails, when they are due to be sealed. A backlog may take five times as much.
+    /// The tails, when they are due to be sealed.
     pub tail_bytes: usize,
     /// The merges that are running.
     pub merge_bytes: usize,
-    /// The newest entries of the Raft logs. Raft's unread messages may take as much again.
+    /// Each stage that entries of the Raft logs pass through: unread messages, unsynced writes, the
+    /// cache, deliveries, and the entries that wait for room in the tails.
     pub log_bytes: usize,
+    /// The events of the feed that wait for their changes.
+    pub feed_bytes: usize,
     /// The buffers of HTTP connections.
     pub connection_bytes: usize,
 }
@@ -73,6 +76,7 @@ impl MemoryShares {
             tail_bytes: (limit_bytes / 32).min(256 << 20),
             merge_bytes: limit_bytes / 8,
             log_bytes: (limit_bytes / 32).min(256 << 20),
+            feed_bytes: limit_bytes / 32,
             connection_bytes: limit_bytes / 4,
         }
     }
@@ -80,6 +84,12 @@ impl MemoryShares {
     /// How many cores the node can use and still keep to its limit.
     pub fn max_cores(&self) -> usize {
         self.process_bytes.map_or(usize::MAX, |bytes| (bytes / MIN_BYTES_PER_CORE).max(1))
+    }
+
+    /// The size of all tails at which nothing more is applied. One replica stops by itself at five
+    /// tails, so a bulk load into it does not hold up the others.
+    pub(crate) fn unsealed_bytes(&self) -> usize {
+        6 * self.tail_bytes
     }
 
     pub(crate) fn max_connections(&self) -> usize {

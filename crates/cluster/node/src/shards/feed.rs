@@ -25,6 +25,7 @@
 //! the restored feed, and each replica that is not there asks the database for itself.
 
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
@@ -33,12 +34,15 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 use snapdex_mvcc::{FeedBatch, FeedCursor, FeedEvent, FeedRecord, Position, ShardId};
 use snapdex_protocol::to_database::FeedReply;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Semaphore, mpsc, watch};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::database::DatabaseClient;
 use crate::metrics::{Metrics, Stopwatch};
 
 const INBOX_BATCHES: usize = 1024;
+/// A reply takes up to 8 MiB, so only this many replicas read the feed by themselves at once.
+const MAX_OWN_READS: usize = 4;
 /// A node with more replicas reads the whole feed, since naming them in each request would cost more.
 const MAX_NAMED_SHARDS: usize = 64;
 
@@ -75,6 +79,32 @@ pub struct FeedInbox {
 pub struct EmptyFeedRange {
     since: Arc<AtomicU64>,
     dispatched: watch::Receiver<FeedCursor>,
+}
+
+/// Takes turns among the replicas that read the feed by themselves. Clones refer to the same.
+#[derive(Clone)]
+pub struct OwnFeedReads(Arc<Semaphore>);
+
+impl Default for OwnFeedReads {
+    fn default() -> Self {
+        OwnFeedReads(Arc::new(Semaphore::new(MAX_OWN_READS)))
+    }
+}
+
+impl OwnFeedReads {
+    /// Reads what concerns `shard`. It runs as a task, so that a busy replica holds up no other.
+    pub async fn read(
+        self,
+        database: DatabaseClient,
+        after: FeedCursor,
+        shard: ShardId,
+    ) -> FeedReply {
+        let read = tokio::spawn(async move {
+            let _turn = self.0.acquire().await;
+            database.read_feed(after, Some(vec![shard])).await
+        });
+        AbortOnDropHandle::new(read).await.expect("the read neither panics nor is aborted")
+    }
 }
 
 impl FeedDispatcher {
@@ -211,6 +241,18 @@ impl Drop for Subscriber {
 impl FeedInbox {
     pub fn is_empty(&self) -> bool {
         self.batches.is_empty()
+    }
+
+    /// Throws away whatever comes during `work`, for a replica that will read the feed by itself
+    /// later. Otherwise its inbox would keep the records in memory.
+    pub async fn discard_during<T>(&mut self, work: impl Future<Output = T>) -> T {
+        let mut work = pin!(work);
+        loop {
+            tokio::select! {
+                output = &mut work => return output,
+                Some(_) = self.batches.recv() => {}
+            }
+        }
     }
 
     /// The next batch for a replica that has the feed up to `received`, or `None` if it must read

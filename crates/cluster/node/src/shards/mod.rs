@@ -37,6 +37,7 @@ use tokio_util::sync::CancellationToken;
 
 use self::driver::{ReplicaConfig, ReplicaDependencies, ReplicaDriver, repair};
 pub use self::feed::FeedDispatcher;
+use self::feed::OwnFeedReads;
 use self::idle_checkpoints::IdleCheckpoints;
 use self::input_batching::LatestSearchedPosition;
 use self::jobs::JobPools;
@@ -63,6 +64,7 @@ pub struct LocalReplicas {
     tails: TailMemoryBudget,
     idle_checkpoints: IdleCheckpoints,
     pub feed: FeedDispatcher,
+    feed_reads: OwnFeedReads,
     searched: Arc<LatestSearchedPosition>,
     /// What the database last said of cleanup.
     pub cleanup: watch::Sender<CleanupStatus>,
@@ -82,7 +84,7 @@ pub struct ReplicaResources {
 impl ReplicaResources {
     pub fn new(cores: usize, memory: &MemoryShares, disk: &DiskMonitor) -> Self {
         let job_pools = JobPools::new(cores, memory.merge_bytes, disk.clone());
-        ReplicaResources { job_pools, tails: TailMemoryBudget::new(memory.tail_bytes) }
+        ReplicaResources { job_pools, tails: TailMemoryBudget::new(memory) }
     }
 }
 
@@ -114,6 +116,7 @@ impl LocalReplicas {
             tails,
             idle_checkpoints: IdleCheckpoints::default(),
             feed,
+            feed_reads: OwnFeedReads::default(),
             searched,
             cleanup,
             open,
@@ -246,6 +249,7 @@ impl LocalReplicas {
             tails: self.tails.clone(),
             idle_checkpoints: self.idle_checkpoints.clone(),
             feed_time: self.feed.time.clone(),
+            feed_reads: self.feed_reads.clone(),
             cleanup: self.cleanup.subscribe(),
             searched: self.searched.clone(),
         };

@@ -1,4 +1,4 @@
-//! The allocator, memory budgets for requests, and returning free memory to the system.
+//! The allocator, memory budgets and shares, and returning free memory to the system.
 //!
 //! jemalloc returns free pages to the system by itself. But each thread also has a cache of free
 //! blocks, which shrinks only while that thread allocates. So every long-lived thread must call
@@ -7,6 +7,7 @@
 
 mod allocator;
 mod budget;
+mod share;
 
 use std::io;
 use std::path::Path;
@@ -23,6 +24,7 @@ pub use self::allocator::{
     AllocationMeter, Allocator, charge_received, flush_thread_cache, release_free_pages, uncharged,
 };
 pub use self::budget::{BudgetExceeded, MemoryBudget, Reservation};
+pub use self::share::{Charge, MemoryShare};
 
 /// How often a thread should flush its allocator cache.
 pub const FLUSH_INTERVAL: Duration = Duration::from_secs(2);

@@ -15,7 +15,6 @@
 
 mod affected_roots;
 mod assembler;
-mod backfill_queue;
 mod commit_run;
 mod document_batch;
 mod overlay;
@@ -27,7 +26,6 @@ use snapdex_schema::joins::AmbiguousJoin;
 use snapdex_segment::{Doc, ReadError, View};
 
 pub use self::assembler::Assembler;
-pub use self::backfill_queue::BackfillQueue;
 pub use self::overlay::DocumentOverlays;
 pub use self::oversized::OversizedDocuments;
 use crate::commit_replay::PREFETCHED_KEYS;

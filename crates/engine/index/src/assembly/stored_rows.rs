@@ -17,8 +17,9 @@ pub struct StoredRows<'a> {
     pub joins: &'a Joins,
     /// How many it has read.
     pub rows_read: usize,
-    /// The size of those, and of the documents that it has made.
+    /// The size of those, and of the terms of the documents that it has made.
     total_bytes: usize,
+    text_growth: usize,
     mapping: &'a Mapping,
     views: &'a [View],
     readers: Vec<PartReader<'a>>,
@@ -40,6 +41,7 @@ impl<'a> StoredRows<'a> {
             readers: views.iter().map(|view| view.part().reader()).collect(),
             buffer: Vec::new(),
             total_bytes: 0,
+            text_growth: mapping.text_growth(),
             joined_bytes: 0,
             document_bytes: 0,
         }
@@ -125,7 +127,7 @@ impl RowFinder for StoredRows<'_> {
     }
 
     fn reserve(&mut self, bytes: usize) -> Result<(), AssemblyError> {
-        self.total_bytes += bytes;
+        self.total_bytes += bytes * self.text_growth;
         self.document_bytes += bytes;
         expect_within_limit(self.document_bytes)
     }

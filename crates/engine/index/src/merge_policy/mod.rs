@@ -51,8 +51,6 @@ pub struct ReplicaSizeThresholds {
     pub cached_views: usize,
     /// The most writers whose views of their own changes are cached.
     pub cached_writers: usize,
-    /// With this many outcomes waiting for the stream, the replica takes no more of the feed.
-    pub queued_outcomes: usize,
     /// How many of a view's rows one slice of assembly reads. Large ones count as several.
     pub assembly_slice_rows: usize,
     /// A search is refused if assembling documents for it alone would read more rows than this.
@@ -77,7 +75,6 @@ impl Default for ReplicaSizeThresholds {
             undone_versions: 64,
             cached_views: 64,
             cached_writers: 32,
-            queued_outcomes: 1 << 20,
             assembly_slice_rows: 1024,
             overlay_rows: 2_000_000,
         }

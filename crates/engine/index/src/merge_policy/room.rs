@@ -13,7 +13,7 @@ pub struct MergeRoom {
 
 /// What a merge or a cleanup is estimated to take.
 pub struct MergeNeeds {
-    /// The docs of its inputs. Its memory is in proportion to them.
+    /// The docs of its inputs, or their terms where those are more. Its memory is in proportion.
     pub docs: u64,
     /// The size of its outputs.
     pub disk_bytes: u64,

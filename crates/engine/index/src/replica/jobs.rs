@@ -117,11 +117,16 @@ impl Replica {
         let segments = &parts[..part_states.partition_point(|part_state| !part_state.is_tail())];
         let sizes: Vec<u64> = part_states.iter().map(|part| needed_bytes(part)).collect();
         let needed_bytes = |run: &[usize]| run.iter().map(|&place| sizes[place]).sum();
+        let terms: Vec<u64> = part_states.iter().map(|part| part.max_field_terms()).collect();
+        let fits_memory = |run: &[usize]| {
+            run.len() == 1
+                || run.iter().map(|&place| terms[place]).sum::<u64>() <= self.max_merge_terms
+        };
         let places = self.policy.choose(
             segments,
             self.state.limits.segment_docs,
             self.state.progress.is_building(),
-            |run| self.room.fits(run.len(), needed_bytes(run)),
+            |run| self.room.fits(run.len(), needed_bytes(run)) && fits_memory(run),
         )?;
         let disk_bytes = needed_bytes(&places);
         let inputs: Vec<_> = places.into_iter().map(|place| part_states[place].clone()).collect();
@@ -175,6 +180,7 @@ impl Replica {
             JobResult::Discarded => {}
         }
         self.state.trim_overlays();
+        self.settle_charges();
         Ok(())
     }
 

@@ -44,7 +44,6 @@ pub fn limits() -> ReplicaSizeThresholds {
         undone_versions: 4,
         cached_views: 4,
         cached_writers: 3,
-        queued_outcomes: 16,
         assembly_slice_rows: 8,
         ..ReplicaSizeThresholds::default()
     }

@@ -121,6 +121,12 @@ impl Segment {
         self.size_bytes
     }
 
+    /// How many terms the field with the most has.
+    pub fn max_field_terms(&self) -> u32 {
+        let fields = self.layout.fields.iter().filter_map(|field| field.terms.as_ref());
+        fields.map(|terms| terms.dictionary.len).max().unwrap_or(0)
+    }
+
     /// How many versions it holds.
     pub fn len(&self) -> u32 {
         self.layout.docs

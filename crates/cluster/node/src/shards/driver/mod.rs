@@ -4,6 +4,7 @@
 //! disk work on other threads, and publishes each new state for searches to read without a lock. It
 //! takes all that is queued of both inputs in one *turn*, and then [lingers](super::input_batching).
 
+mod memory_room;
 pub mod repair;
 
 use std::path::{Path, PathBuf};
@@ -30,7 +31,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep};
 use tokio_util::sync::CancellationToken;
 
 use self::repair::RepairBackoff;
-use super::feed::{EmptyFeedRange, FeedInbox};
+use super::feed::{EmptyFeedRange, FeedInbox, OwnFeedReads};
 use super::feed_silence::FeedSilence;
 use super::idle_checkpoints::IdleCheckpoints;
 use super::input_batching::{LatestSearchedPosition, LingerTimer, ReplicaWaker};
@@ -68,6 +69,7 @@ pub struct ReplicaDependencies {
     pub tails: TailMemoryBudget,
     pub idle_checkpoints: IdleCheckpoints,
     pub feed_time: Stopwatch,
+    pub feed_reads: OwnFeedReads,
     pub cleanup: watch::Receiver<CleanupStatus>,
     pub searched: Arc<LatestSearchedPosition>,
 }
@@ -175,6 +177,7 @@ impl ReplicaDriver {
         let mut empty_range = inbox.empty_range.clone();
         let mut linger = LingerTimer::new(self.waker.clone());
         let mut subscription = inbox.empty_range.clone();
+        let mut knows_full = self.follow_memory();
         loop {
             // A repair or a peer's checkpoint may have replaced the replica.
             self.replica.set_long_step_runner(self.run_long.clone());
@@ -184,10 +187,17 @@ impl ReplicaDriver {
             let waits_for_feed = self.waits_for_feed();
             let received = self.replica.cursor();
             let (is_reading, is_awaited) = (reading.is_some(), cleanup_wanted.borrow().is_some());
-            let takes_log = self.replica.takes_entries() && !waits_for_feed;
+            let takes_feed = self.replica.takes_feed();
+            let takes_entries = self.replica.takes_entries();
+            let takes_log = takes_entries && !waits_for_feed;
             let assembles = self.replica.is_assembling() && !self.replica.is_backlogged();
+            let memory_changed = self.memory_changed(!takes_entries && !assembles, knows_full);
             let input = async {
                 linger.over(|| !inbox.is_empty()).await;
+                if !takes_feed {
+                    let log = next_input(takes_log.then_some(&mut *events), None, received);
+                    return inbox.discard_during(log).await;
+                }
                 let inbox = (!is_reading).then_some(&mut *inbox);
                 next_input(takes_log.then_some(&mut *events), inbox, received).await
             };
@@ -198,7 +208,7 @@ impl ReplicaDriver {
                         reading = Some(self.read_feed(Duration::ZERO));
                     }
                 }
-                Some((after, reply)) = OptionFuture::from(reading.as_mut()) => {
+                Some((after, reply)) = OptionFuture::from(reading.as_mut()), if takes_feed => {
                     let is_taken = self.take_reply(after, reply, events).await?;
                     reading = (!is_taken).then(|| self.read_feed(RETRY_PAUSE));
                 }
@@ -225,6 +235,7 @@ impl ReplicaDriver {
                     self.note_scrubbed(found);
                     scrubbing = self.scrub();
                 }
+                () = memory_changed => {}
                 _ = cleanup_wanted.changed() => {}
                 () = empty_range.changed(), if is_awaited => {}
                 () = subscription.changed(), if waits_for_feed => {
@@ -232,15 +243,16 @@ impl ReplicaDriver {
                 }
             }
             if !self.is_intact() {
-                self.repair(events).await?;
+                self.replica.stop_sharing_memory();
+                inbox.discard_during(self.repair(events)).await?;
                 reading = Some(self.read_feed(Duration::ZERO));
             }
+            knows_full = self.follow_memory();
             self.start_wanted_cleanup(&mut empty_range);
             self.advance_cleanup_phase();
             if self.replica.seal_is_due() {
                 self.start_checkpoint();
             }
-            self.node.tails.set_unsealed(self.replica.unsealed_bytes());
             self.publish();
         }
     }
@@ -271,7 +283,8 @@ impl ReplicaDriver {
             let takes_log = bytes < TURN_BYTES && self.replica.takes_entries();
             let events = takes_log.then_some(&mut *events);
             let received = self.replica.cursor();
-            next = next_input(events, inbox.as_deref_mut(), received).now_or_never();
+            let inbox = inbox.as_deref_mut().filter(|_| self.replica.takes_feed());
+            next = next_input(events, inbox, received).now_or_never();
         }
         Ok(true)
     }
@@ -300,6 +313,7 @@ impl ReplicaDriver {
             FeedReply::Trimmed(trimmed) => {
                 self.feed_trimmed = trimmed.position;
                 self.publish();
+                self.replica.stop_sharing_memory();
                 self.copy_from_peer(trimmed.position, events).await?;
                 self.replica.received() >= trimmed.position
             }
@@ -392,7 +406,8 @@ impl ReplicaDriver {
                 }
             }
             Event::Import(import) => {
-                let is_past_it = !import.replaces && import.index <= self.replica.log_index();
+                let is_past_it =
+                    !import.replaces && import.index <= self.replica.last_taken_index();
                 if is_past_it || self.install(&import.dir).await? {
                     import.done();
                 }
@@ -420,6 +435,9 @@ impl ReplicaDriver {
                     break;
                 }
                 event = events.next(), if self.replica.takes_entries() => self.take(event).await?,
+                () = yield_now(), if self.replica.is_assembling() && !self.replica.is_backlogged() => {
+                    self.replica.continue_assembly();
+                }
             }
             self.publish();
         }
@@ -436,6 +454,7 @@ impl ReplicaDriver {
 
     /// Installs a peer's checkpoint, unless it turns out to be damaged.
     async fn install(&mut self, fetched: &Path) -> Result<bool> {
+        self.replica.stop_sharing_memory();
         while let Some(done) = self.jobs.join_next().await {
             self.apply_job_result(done)?;
         }
@@ -459,11 +478,12 @@ impl ReplicaDriver {
         let database = self.node.database.clone();
         let received = self.replica.cursor();
         let shard = self.config.shard;
+        let reads = self.node.feed_reads.clone();
         Box::pin(async move {
             if !pause.is_zero() {
                 sleep(pause).await;
             }
-            (received, database.read_feed(received, Some(vec![shard])).await)
+            (received, reads.read(database, received, shard).await)
         })
     }
 

@@ -67,9 +67,10 @@ impl LoneReplica {
             database: DatabaseClient::new(me, network, Default::default(), &Handle::current()),
             job_pools: JobPools::new(1, 1 << 30, disk.clone()),
             disk,
-            tails: TailMemoryBudget::new(256 << 20),
+            tails: TailMemoryBudget::new(&crate::MemoryShares::of(8 << 30, 1)),
             idle_checkpoints: IdleCheckpoints::default(),
             feed_time: feed.time.clone(),
+            feed_reads: OwnFeedReads::default(),
             cleanup: watch::channel(CleanupStatus::default()).1,
             searched: Arc::default(),
         };

@@ -1,0 +1,97 @@
+//! Refuses the rows and the replicas that the smallest node has no memory for.
+//!
+//! A replica must apply whatever is in its log, and indexes a row in one step. So a row that would
+//! take a node past its limit, and do so again after each restart, can only be refused here.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use snapdex_schema::{Document, ErrorKind, IndexDefinition, Result, Row};
+use tokio::sync::watch;
+use tokio::time::timeout;
+
+/// One row may take one part in this many of a node's memory.
+const ROW_DIVISOR: usize = 3;
+/// No node has less, so this is assumed until one has reported.
+const ASSUMED_BYTES: usize = 256 << 20;
+const REPORT_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The `--memory` of the smallest node. Clones refer to the same.
+#[derive(Clone)]
+pub struct NodeMemory {
+    bytes: Arc<AtomicUsize>,
+    is_reported: watch::Sender<bool>,
+}
+
+/// The limit that this puts on the rows of one index.
+#[derive(Clone)]
+pub struct RowLimit {
+    memory: NodeMemory,
+    definition: Arc<IndexDefinition>,
+    max_bytes_per_byte: usize,
+}
+
+impl NodeMemory {
+    pub fn unknown() -> NodeMemory {
+        NodeMemory { bytes: Arc::new(ASSUMED_BYTES.into()), is_reported: watch::Sender::new(false) }
+    }
+
+    /// Takes the limits of the nodes that have answered a poll, if any have.
+    pub fn follow_nodes(&self, limits_bytes: impl Iterator<Item = u64>) {
+        if let Some(least) = limits_bytes.min() {
+            self.bytes.store(least as usize, Relaxed);
+            self.is_reported.send_replace(true);
+        }
+    }
+
+    /// Waits until a node has reported. Nothing may be refused for lack of memory before that.
+    pub async fn reported(&self) -> Result<()> {
+        match timeout(REPORT_TIMEOUT, self.is_reported.subscribe().wait_for(|it| *it)).await {
+            Ok(_) => Ok(()),
+            Err(_) => Err(ErrorKind::Unavailable
+                .because("no search node answers; run `snapdex status` to see which are down")),
+        }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes.load(Relaxed)
+    }
+}
+
+impl RowLimit {
+    pub fn new(memory: NodeMemory, definition: Arc<IndexDefinition>) -> RowLimit {
+        let max_bytes_per_byte = definition.stream_mapping().max_indexing_bytes_per_byte();
+        RowLimit { memory, definition, max_bytes_per_byte }
+    }
+
+    /// Whether every row of this size is within the limit, whatever it holds.
+    pub fn admits_any_of(&self, size_bytes: usize) -> bool {
+        size_bytes.saturating_mul(self.max_bytes_per_byte) <= self.bytes()
+    }
+
+    pub async fn admit(&self, row: &Row) -> Result<()> {
+        if self.admits_any_of(row.size_bytes()) {
+            return Ok(());
+        }
+        // It is boxed so that the futures of ordinary rows stay small.
+        Box::pin(self.memory.reported()).await?;
+        let mapping = self.definition.stream_mapping();
+        if self.admits_any_of(row.size_bytes())
+            || !Document::new(mapping, row).takes_more_to_index_than(self.bytes())
+        {
+            return Ok(());
+        }
+        Err(ErrorKind::Overloaded.because(format!(
+            "row {} of [{}] would take over {} MiB to index, which is a third of the smallest \
+             search node's memory; give it less text or fewer n-grams, or raise --memory on every node",
+            mapping.key.print(&row.key),
+            self.definition.name,
+            self.bytes() >> 20
+        )))
+    }
+
+    fn bytes(&self) -> usize {
+        self.memory.bytes() / ROW_DIVISOR
+    }
+}
