@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use snapdex_mvcc::Position;
+use snapdex_mvcc::{Position, Snapshot};
 use snapdex_protocol::MemberId;
 use snapdex_protocol::status::CleanupStatus;
 use snapdex_protocol::to_database::HorizonLease;
@@ -78,6 +78,16 @@ impl SearchHorizonLease {
     }
 }
 
+impl LeaseGuard<'_> {
+    /// Covers only the snapshot that the search has got. Each commit after the lease's position must
+    /// have its documents assembled separately in a view, and the search would wait for all of them.
+    pub fn narrow_to(&self, snapshot: &Snapshot) {
+        if let Some((position, _)) = self.search_lease.0.lock().open.get_mut(&self.number) {
+            *position = snapshot.settled().max(*position);
+        }
+    }
+}
+
 impl Drop for LeaseGuard<'_> {
     fn drop(&mut self) {
         self.search_lease.0.lock().open.remove(&self.number);
@@ -100,6 +110,8 @@ mod tests {
         assert_eq!(oldest(), 3);
         drop(first);
         assert_eq!(oldest(), 5);
+        second.narrow_to(&Snapshot::at(Position(7)));
+        assert_eq!(oldest(), 7);
         drop(second);
         assert_eq!(oldest(), 8);
         let _before_a_restore = search_lease.hold();

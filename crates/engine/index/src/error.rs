@@ -41,13 +41,16 @@ pub enum CatchUpError {
     /// In an index of a view, the snapshot sees a document that is too large. This is its `_id`.
     #[error(
         "the view's document [{0}] or its rows have more than {mib} MiB in all, or too many tokens; \
-         delete some of the rows that it gathers, or leave it out of the view, and searches will work again",
+         delete some of the rows that it gathers, or leave it out of the view, since the answer may depend on it",
         mib = Joins::MAX_DOCUMENT_BYTES >> 20
     )]
     OversizedDocument(String),
     /// The caller has added a row whose key an older row, which it still sees, has too.
     #[error("{0}, one of which has been deleted since this snapshot; try the transaction again")]
     AmbiguousJoin(AmbiguousJoin),
+    /// The [`Searcher`](crate::Searcher) did not want to go on.
+    #[error("the search was stopped")]
+    Interrupted,
 }
 
 impl From<ReadError> for CatchUpError {

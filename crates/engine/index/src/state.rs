@@ -31,10 +31,14 @@ use crate::incarnation_chain::IncarnationChain;
 use crate::merge_policy::{ReplicaSizeThresholds, VersionKind};
 use crate::own_changes::OverlayCache;
 use crate::part_state::{PartSet, PartWithVisibility};
+use crate::searcher::{Searcher, SnapshotViews};
 use crate::stream_progress::StreamProgress;
 
 /// The failure reason for a replica whose history differs from the database's.
 pub(crate) const RESTORED: &str = "the database has gone back to an older copy of itself";
+
+/// Overlaying more of a writer's own changes than this can take longer than a search's turn on a core.
+const MAX_QUICK_OWN_CHANGES: usize = 20_000;
 
 /// All that a search needs of a replica. A clone costs a reference count for each part.
 #[derive(Clone)]
@@ -168,31 +172,47 @@ impl ReplicaState {
     /// Exactly the versions that `snapshot` sees, if that can be proved. Parts in which it sees
     /// none are left out.
     pub fn views(&self, snapshot: &Snapshot) -> Result<Vec<View>, CatchUpError> {
-        self.views_within(snapshot, &MemoryBudget::new(usize::MAX))
+        let SnapshotViews { views, oversized } =
+            self.views_within(snapshot, &MemoryBudget::new(usize::MAX))?;
+        oversized.map_or(Ok(views), |it| Err(CatchUpError::OversizedDocument(it.first_id)))
     }
 
-    /// The same, and documents that must be assembled for the snapshot are charged to `budget`.
+    /// The same for a search that shares its node's memory and cores with others.
     pub fn views_within(
         &self,
         snapshot: &Snapshot,
-        budget: &MemoryBudget,
-    ) -> Result<Vec<View>, CatchUpError> {
+        searcher: &dyn Searcher,
+    ) -> Result<SnapshotViews, CatchUpError> {
         self.proves(snapshot)?;
-        let mut views = match &self.document_overlays {
-            Some(overlays) => overlays.views(self, snapshot, budget)?,
-            None => self.streamed_views(snapshot)?,
+        let mut seen = match &self.document_overlays {
+            Some(overlays) => overlays.views(self, snapshot, searcher)?,
+            None => {
+                SnapshotViews { views: self.streamed_views(snapshot, searcher)?, oversized: None }
+            }
         };
-        views.retain(|view| view.count() > 0);
-        Ok(views)
+        seen.views.retain(|view| view.count() > 0);
+        Ok(seen)
     }
 
     /// The versions from the stream that a proved snapshot sees, in each of their parts.
-    pub(crate) fn streamed_views(&self, snapshot: &Snapshot) -> Result<Vec<View>, CatchUpError> {
-        let views = self.committed_views(PartSet::Streamed, snapshot);
-        match self.own(snapshot) {
-            Some((own, _)) => self.overlays.views(&self.part_states, views, own, &self.limits),
-            None => Ok(views),
+    pub(crate) fn streamed_views(
+        &self,
+        snapshot: &Snapshot,
+        searcher: &dyn Searcher,
+    ) -> Result<Vec<View>, CatchUpError> {
+        let mut views = self.committed_views(PartSet::Streamed, snapshot);
+        let Some((own, _)) = self.own(snapshot) else { return Ok(views) };
+        let mut overlay = || {
+            self.overlays.views(&self.part_states, std::mem::take(&mut views), own, &self.limits)
+        };
+        if self.change_count(own.writer) <= MAX_QUICK_OWN_CHANGES {
+            return overlay();
         }
+        let mut result = Err(CatchUpError::Interrupted);
+        if searcher.may_go_on() {
+            searcher.run_aside(&mut || result = overlay());
+        }
+        result
     }
 
     /// The committed versions that a proved snapshot sees, in each part of a set.

@@ -201,13 +201,15 @@ pub fn search_locally(
 /// terms are scored, expanded or suggested, if there is a `global`, or if a `terms` has a bucket
 /// for every value of the index.
 pub fn depends_only_on_matches(request: &Request) -> bool {
-    fn reads_all_rows(aggregation: &Aggregation) -> bool {
-        matches!(&aggregation.kind, AggregationKind::Terms(terms) if terms.min_doc_count == 0)
-            || matches!(aggregation.kind, AggregationKind::Global)
-            || aggregation.subs.iter().any(reads_all_rows)
-    }
     ScoredTerms::of(request).is_empty()
         && request.expansions().is_empty()
         && request.suggest.is_none()
         && !request.aggregations.iter().any(reads_all_rows)
+}
+
+/// Whether it depends on rows that the query does not match.
+pub(crate) fn reads_all_rows(aggregation: &Aggregation) -> bool {
+    matches!(&aggregation.kind, AggregationKind::Terms(terms) if terms.min_doc_count == 0)
+        || matches!(aggregation.kind, AggregationKind::Global)
+        || aggregation.subs.iter().any(reads_all_rows)
 }

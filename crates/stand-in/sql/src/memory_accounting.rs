@@ -2,11 +2,14 @@
 //!
 //! Anything that a client can make large, and that lives while its session waits, owns a
 //! [`MemoryCharge`]: a message, a plan, parameters, a sort's rows, and unread results.
+//! What a session allocates within one time slice is charged as it goes, until the slice ends.
 //! The host limits a transaction's changes separately.
 //!
 //! The budget rejects large reservations long before small ones, and a session's first mebibyte is
 //! not charged to it at all. So hostile sessions cannot make an ordinary statement fail.
 
+use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -27,6 +30,11 @@ tokio::task_local! {
 struct SessionMemoryAccount {
     held_bytes: usize,
     reservation: Reservation,
+    /// Measures the time slice that is running, at whose start the session held `held_before_slice`.
+    slice_meter: AllocationMeter,
+    held_before_slice: usize,
+    /// What it was last found to hold in all, in this time slice.
+    measured_bytes: usize,
 }
 
 /// Memory that is charged to the current session until this is dropped.
@@ -47,8 +55,28 @@ pub(crate) fn charge_to<F: Future>(
     budget: &MemoryBudget,
     session: F,
 ) -> impl Future<Output = F::Output> + use<F> {
-    let account = SessionMemoryAccount { held_bytes: 0, reservation: budget.empty_reservation() };
-    ACCOUNT.scope(Arc::new(Mutex::new(account)), session)
+    let account = Arc::new(Mutex::new(SessionMemoryAccount {
+        held_bytes: 0,
+        reservation: budget.empty_reservation(),
+        slice_meter: AllocationMeter::start(),
+        held_before_slice: 0,
+        measured_bytes: 0,
+    }));
+    ACCOUNT.scope(account.clone(), async move {
+        let mut session = pin!(session);
+        poll_fn(|context| {
+            account.lock().begin_slice();
+            let poll = session.as_mut().poll(context);
+            account.lock().end_slice();
+            poll
+        })
+        .await
+    })
+}
+
+/// Charges the current session, if there is one, for what its time slice has allocated so far.
+pub(crate) fn charge_slice() -> Result<()> {
+    ACCOUNT.try_with(|account| account.lock().measure()).unwrap_or(Ok(()))
 }
 
 /// What the current session holds.
@@ -57,13 +85,35 @@ pub(crate) fn held_bytes() -> usize {
 }
 
 impl SessionMemoryAccount {
+    fn begin_slice(&mut self) {
+        self.slice_meter = AllocationMeter::start();
+        self.held_before_slice = self.held_bytes;
+    }
+
+    fn measure(&mut self) -> Result<()> {
+        let bytes = self.held_before_slice.saturating_add_signed(self.slice_meter.net_bytes());
+        self.reserve(bytes.max(self.held_bytes))?;
+        self.measured_bytes = bytes;
+        Ok(())
+    }
+
+    fn end_slice(&mut self) {
+        if std::mem::take(&mut self.measured_bytes) > 0 {
+            self.reserve(self.held_bytes).expect("a budget always allows shrinking");
+        }
+    }
+
     fn resize(&mut self, bytes: usize) -> Result<()> {
+        self.reserve(bytes.max(self.measured_bytes))?;
+        self.held_bytes = bytes;
+        Ok(())
+    }
+
+    fn reserve(&mut self, bytes: usize) -> Result<()> {
         self.reservation.resize(bytes.saturating_sub(FREE_BYTES_PER_SESSION)).map_err(|error| {
             SqlState::OUT_OF_MEMORY
                 .because(format!("{error}; ask for less at a time, or raise --session-memory"))
-        })?;
-        self.held_bytes = bytes;
-        Ok(())
+        })
     }
 }
 

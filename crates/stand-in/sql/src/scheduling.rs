@@ -31,7 +31,7 @@ use tokio::task::{block_in_place, coop};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::error::{Result, SqlState};
-use crate::interrupts;
+use crate::{interrupts, memory_accounting};
 
 /// The maximum work of one time slice in the foreground. It takes up to about a millisecond.
 pub(crate) const MAX_FOREGROUND_BYTES: usize = 256 << 10;
@@ -142,7 +142,7 @@ pub(crate) async fn move_to_background() {
 }
 
 /// Counts work at a point where the session cannot await. It fails if the time slice would exceed
-/// [`MAX_SLICE_BYTES`], or if the statement has been cancelled.
+/// [`MAX_SLICE_BYTES`] or the session's memory, or if the statement has been cancelled.
 #[inline]
 pub(crate) fn count_work(bytes: usize) -> Result<()> {
     if bytes < MIN_COUNTED_BYTES { Ok(()) } else { count_large_work(bytes) }
@@ -151,6 +151,7 @@ pub(crate) fn count_work(bytes: usize) -> Result<()> {
 fn count_large_work(bytes: usize) -> Result<()> {
     let Some(pool) = POOL.get() else { return Ok(()) };
     interrupts::check_current()?;
+    memory_accounting::charge_slice()?;
     let total = SLICE_BYTES.get().saturating_add(bytes);
     if total > MAX_SLICE_BYTES {
         return Err(SqlState::PROGRAM_LIMIT_EXCEEDED.because(format!(

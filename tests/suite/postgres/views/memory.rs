@@ -1,6 +1,7 @@
 //! Small rows can make very large documents, or very many large ones. No node runs out of memory.
 
 use anyhow::{Result, ensure};
+use serde_json::{Value, json};
 use snapdex_tests::{Cluster, Sql, wait_for};
 
 use super::create_indexed_view;
@@ -63,4 +64,46 @@ fn a_value_that_each_element_repeats_counts_against_the_limit() -> Result<()> {
     assert_fails(sql.search("v", r#"{"size": 0}"#), "22023", "more than 32 MiB");
     set_terms(&mut sql, 10)?;
     expect_documents(&cluster, 1)
+}
+
+#[test]
+fn a_document_that_is_too_large_fails_only_the_searches_that_may_depend_on_it() -> Result<()> {
+    let (_cluster, mut sql) = with_listings(2000)?;
+    sql.run(
+        "ALTER TABLE sellers ADD name text DEFAULT 'large lamp shop';
+         INSERT INTO sellers VALUES (2, NULL, 'small lamp shop of lamp makers'), (3, NULL, 'rugs');
+         INSERT INTO listings VALUES (0, 2)",
+    )?;
+    let query = "SELECT id, name, ARRAY(SELECT id::text FROM listings WHERE seller_id = s.id) AS ids,
+        (SELECT jsonb_agg(jsonb_build_object('terms', s.terms)) FROM listings WHERE seller_id = s.id)
+        AS listings FROM sellers s";
+    let body = r#"{"mappings": {"dynamic": true, "properties":
+        {"name": {"type": "text"}, "ids": {"type": "keyword"}}}}"#;
+    create_indexed_view(&mut sql, "v", query, body)?;
+    let search = |sql: &mut Sql, body: &Value| sql.search("v", &body.to_string());
+    let small_seller = json!({"term": {"id": 2}});
+    let unaffected = [
+        json!({"query": small_seller}),
+        json!({"query": {"match": {"name": "rugs"}}}),
+        // The large document's name counts in the score.
+        json!({"query": {"bool": {"must": {"match": {"name": "lamp"}}, "filter": small_seller}}}),
+        json!({"query": {"bool": {"filter": [small_seller, {"term": {"ids": "0"}}]}}}),
+    ];
+    let before =
+        unaffected.iter().map(|body| search(&mut sql, body)).collect::<Result<Vec<_>>>()?;
+
+    set_terms(&mut sql, 200_000)?;
+    sql.run("UPDATE sellers SET terms = NULL WHERE id > 1")?;
+    for (body, before) in unaffected.iter().zip(before) {
+        assert_eq!(search(&mut sql, body)?["hits"], before["hits"], "{body}");
+    }
+    for body in [
+        json!({"query": {"match": {"name": "lamp"}}}),
+        json!({"query": {"bool": {"filter": {"term": {"ids": "7"}}}}}),
+        json!({"query": {"bool": {"must_not": {"bool": {"must_not": {"exists": {"field": "ids"}}}}}}}),
+        json!({"query": small_seller, "aggs": {"all": {"global": {}}}}),
+    ] {
+        assert_fails(search(&mut sql, &body), "22023", "document [1]");
+    }
+    Ok(())
 }

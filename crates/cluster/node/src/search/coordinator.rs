@@ -188,10 +188,11 @@ impl Coordinator {
         search: impl Fn(SearchSnapshot) -> F,
     ) -> Result<T> {
         loop {
-            let _hold = self.lease.hold();
+            let hold = self.lease.hold();
             let pending = self.database.check_epoch();
             let asking = self.database.unconfirmed_snapshot();
             let (epoch, search_snapshot) = self.wait_for_snapshot(asking, deadline).await?;
+            hold.narrow_to(&search_snapshot.snapshot);
             let outcome = search(search_snapshot).await;
             // A refusal says nothing about the data, but "no such index" does.
             let is_refusal =

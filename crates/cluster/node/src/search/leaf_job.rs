@@ -1,14 +1,15 @@
 //! The part of a leaf request that runs on a search thread: it makes the views of the replicas at the
 //! snapshot, and runs the search engine over them.
 
+use std::cell::Cell;
 use std::sync::Arc;
 
-use snapdex_index::{CatchUpError, ReplicaState};
+use snapdex_index::{CatchUpError, Outlines, ReplicaState, Searcher};
 use snapdex_protocol::map::IndexRouting;
 use snapdex_query::{AggregationParseCache, Request};
 use snapdex_runtime::memory::{MemoryBudget, uncharged};
 use snapdex_schema::{Error, ErrorKind, Result};
-use snapdex_search::{SearchCaches, YieldCheck};
+use snapdex_search::{SearchCaches, YieldCheck, outlines_suffice};
 use snapdex_segment::View;
 use tokio::time::Instant;
 
@@ -81,8 +82,7 @@ impl LeafJob {
             Some(context) => (context.request, context.views, Some(context.saved_matches)),
             None => {
                 let bound = source.bind(&shared, &permit)?;
-                let is_restricted = bound.parsed.restriction.is_some();
-                let views = views_at(&states, &request, is_restricted, &shared.memory)?;
+                let views = views_at(&states, &request, &bound, &permit, &shared.memory)?;
                 let views = bound.restrict(views, permit.clone())?;
                 (bound, views, None)
             }
@@ -133,28 +133,69 @@ impl RequestSource {
     }
 }
 
+/// A search, as the replicas see it while they make its views.
+struct ScheduledSearcher<'a> {
+    permit: &'a CorePermit,
+    memory: &'a MemoryBudget,
+    /// Why it may not go on.
+    refusal: Cell<Option<Error>>,
+}
+
+impl Searcher for ScheduledSearcher<'_> {
+    fn memory(&self) -> &MemoryBudget {
+        self.memory
+    }
+
+    fn may_go_on(&self) -> bool {
+        self.permit.give_way().map_err(|error| self.refusal.set(Some(error))).is_ok()
+    }
+
+    fn run_aside(&self, work: &mut dyn FnMut()) {
+        self.permit.without_core(work);
+    }
+}
+
 fn views_at(
     states: &[ReplicaState],
     request: &LeafRequest,
-    is_restricted: bool,
+    bound: &ParsedIndexRequest,
+    permit: &CorePermit,
     memory: &MemoryBudget,
 ) -> Result<Vec<View>, LeafError> {
+    let searcher = ScheduledSearcher { permit, memory, refusal: Cell::new(None) };
     let mut views = Vec::new();
     for (state, &number) in states.iter().zip(&request.shards) {
         // The replica caches the views that it computes for pins and writers. Charging those to the
         // search would reject the first search of a writer that has made a very large edit.
-        match uncharged(|| state.views_within(&request.snapshot, memory)) {
-            Ok(more) => views.extend(more),
+        let seen = match uncharged(|| state.views_within(&request.snapshot, &searcher)) {
+            Ok(seen) => seen,
             Err(CatchUpError::Behind) => return Err(LeafError::Behind(vec![number])),
-            // The document may be one that the caller is not allowed to see.
-            Err(CatchUpError::OversizedDocument(_)) if is_restricted => {
-                let id = "whose id is in the nodes' logs".into();
-                return Err(proof_error(CatchUpError::OversizedDocument(id)).into());
+            Err(CatchUpError::OversizedDocument(id)) => {
+                return Err(oversized_error(id, bound).into());
             }
-            Err(error) => return Err(proof_error(error).into()),
+            Err(error) => {
+                return Err(searcher.refusal.take().unwrap_or_else(|| proof_error(error)).into());
+            }
+        };
+        views.extend(seen.views);
+        if let Some(Outlines { first_id, view }) = seen.oversized {
+            if !outlines_suffice(&bound.parsed, bound.mapping(), &view, permit.clone())? {
+                return Err(oversized_error(first_id, bound).into());
+            }
+            views.push(view);
+        }
+        if request.snapshot.own.is_some() {
+            permit.give_way()?;
         }
     }
     Ok(views)
+}
+
+fn oversized_error(id: String, bound: &ParsedIndexRequest) -> Error {
+    // The document may be one that the caller is not allowed to see.
+    let is_restricted = bound.parsed.restriction.is_some();
+    let id = if is_restricted { "whose id is in the nodes' logs".into() } else { id };
+    proof_error(CatchUpError::OversizedDocument(id))
 }
 
 pub fn proof_error(error: CatchUpError) -> Error {
@@ -164,9 +205,10 @@ pub fn proof_error(error: CatchUpError) -> Error {
         | CatchUpError::OversizedDocument(_) => ErrorKind::Invalid,
         CatchUpError::TooManyDocuments => ErrorKind::Overloaded,
         CatchUpError::Closed => ErrorKind::SnapshotClosed,
-        CatchUpError::Behind | CatchUpError::Failed(_) | CatchUpError::AmbiguousJoin(_) => {
-            ErrorKind::Unavailable
-        }
+        CatchUpError::Behind
+        | CatchUpError::Interrupted
+        | CatchUpError::Failed(_)
+        | CatchUpError::AmbiguousJoin(_) => ErrorKind::Unavailable,
     };
     kind.because(error.to_string())
 }

@@ -338,6 +338,19 @@ impl YieldCheck for CorePermit {
         let meter = &self.0;
         let held_bytes = meter.allocations.net_bytes().try_into().unwrap_or(0);
         meter.memory.borrow_mut().resize(held_bytes).map_err(out_of_memory)?;
+        self.give_way()
+    }
+}
+
+impl CorePermit {
+    /// Runs `work` while another search has this one's core.
+    pub fn without_core(&self, work: &mut dyn FnMut()) {
+        self.0.without_core(work);
+    }
+
+    /// Like [`YieldCheck::check`], but charges the search for nothing.
+    pub fn give_way(&self) -> Result<()> {
+        let meter = &self.0;
         let is_wanted = || !meter.is_cancelled.load(Relaxed);
         let is_over = meter.slice_began.get().elapsed() >= meter.scheduler.0.slice;
         if is_over && is_wanted() {

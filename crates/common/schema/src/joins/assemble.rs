@@ -41,12 +41,33 @@ impl Joins {
         root: Rc<TableRow>,
         finder: &mut F,
     ) -> Result<Option<Row>, F::Error> {
+        self.assemble_columns(root, finder, |_| true)
+    }
+
+    /// The same row with NULL in each column that [gathers rows](Expression::gathers_rows).
+    pub fn outline<F: RowFinder>(
+        &self,
+        root: Rc<TableRow>,
+        finder: &mut F,
+    ) -> Result<Option<Row>, F::Error> {
+        self.assemble_columns(root, finder, |column| !column.gathers_rows())
+    }
+
+    fn assemble_columns<F: RowFinder>(
+        &self,
+        root: Rc<TableRow>,
+        finder: &mut F,
+        is_wanted: impl Fn(&Expression) -> bool,
+    ) -> Result<Option<Row>, F::Error> {
         let key = root.key.clone();
         let mut tuple = vec![None; self.tables.len()];
         if !self.extend(&mut tuple, TableId::ROOT, Some(root), finder)? {
             return Ok(None);
         }
-        let values = self.columns.iter().map(|column| self.evaluate(column, &tuple, finder));
+        let values = self.columns.iter().map(|column| match is_wanted(column) {
+            true => self.evaluate(column, &tuple, finder),
+            false => Ok(Value::Null),
+        });
         Ok(Some(Row { key, values: values.collect::<Result<_, _>>()? }))
     }
 

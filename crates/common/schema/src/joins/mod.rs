@@ -176,6 +176,17 @@ impl PartialEq for Joins {
     }
 }
 
+impl Expression {
+    /// Whether it has an array of a subquery's rows.
+    pub fn gathers_rows(&self) -> bool {
+        match self {
+            Expression::Value(_) => false,
+            Expression::Object(members) => members.iter().any(|(_, it)| it.gathers_rows()),
+            Expression::Array(_) => true,
+        }
+    }
+}
+
 impl TableRow {
     fn join_key(&self, which: JoinKey) -> Option<&Key> {
         match which {

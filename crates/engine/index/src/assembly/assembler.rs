@@ -163,7 +163,7 @@ impl Assembler {
     fn record_sizes(&self, state: &mut ReplicaState, batch: &DocumentBatch, position: Position) {
         for key in state.progress.oversized.record(batch, position) {
             let error = CatchUpError::OversizedDocument(self.mapping.key.print(key));
-            tracing::warn!("shard {} refuses searches: {error}", state.shard);
+            tracing::warn!("shard {} refuses some searches: {error}", state.shard);
         }
     }
 }

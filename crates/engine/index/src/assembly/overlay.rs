@@ -8,22 +8,30 @@
 //! The same step takes an overlay from one set of rows to the next, so a writer's later searches pay
 //! only for what has changed since. It starts again from a position when its parts have been sealed or
 //! merged, and when those steps have cost as much as the first, which bounds its size.
+//!
+//! A step can take seconds, so it is done in batches, by whichever of the owner's searches are running.
+//! They hold no lock between two batches, and can give way or stop there. A later search goes on with it.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, OnceLock};
 
+use parking_lot::{Mutex, MutexGuard};
 use snapdex_mvcc::{Position, RunningWriters, Snapshot, Writer};
 use snapdex_runtime::memory::{MemoryBudget, Reservation};
-use snapdex_schema::{Key, Mapping};
+use snapdex_schema::{Key, Mapping, Row};
 use snapdex_segment::{Doc, Part, Tail, View};
 
 use super::affected_roots::AffectedRoots;
 use super::document_batch::DocumentBatch;
+use super::stored_rows::StoredRows;
 use super::{AssemblyError, visible_docs};
 use crate::error::CatchUpError;
-use crate::own_changes::lock;
 use crate::part_state::PartSet;
+use crate::searcher::{Outlines, Searcher, SnapshotViews};
 use crate::state::ReplicaState;
+
+/// Outlines are made for each search, so they may take only this much.
+const MAX_OUTLINE_BYTES: usize = 256 << 10;
 
 /// The overlays of a replica's recent searches. All its states share them.
 pub struct DocumentOverlays {
@@ -36,7 +44,6 @@ struct CachedOverlay {
     owner: OverlayOwner,
     size_bytes: usize,
     was_used: bool,
-    /// It is locked while it is built, so that searches which arrive together share the work.
     slot: OverlaySlot,
 }
 
@@ -60,7 +67,24 @@ struct Overlay {
     memory: Reservation,
     /// How many more rows may be read to move it to other rows.
     allowance_rows: usize,
+    /// While there is one, the documents are not yet the join of the rows.
+    step: Option<OverlayStep>,
 }
+
+/// What is left of moving an overlay to the rows that one search sees.
+struct OverlayStep {
+    roots: AffectedRoots,
+    /// The overlay's first allowance, if this is its first step.
+    first_allowance_rows: Option<usize>,
+    /// That search has a clone. The overlay may have moved on by the time that it looks.
+    outcome: StepOutcome,
+}
+
+/// It is `None` if the step cost more than starting again from a position would.
+type StepOutcome = Arc<OnceLock<Option<Result<Documents, CatchUpError>>>>;
+
+/// Some documents, and the keys of those that are missing because they are too large.
+type Documents = (Vec<View>, Vec<Key>);
 
 impl DocumentOverlays {
     pub fn new(mapping: Arc<Mapping>) -> Self {
@@ -72,8 +96,43 @@ impl DocumentOverlays {
         &self,
         state: &ReplicaState,
         snapshot: &Snapshot,
-        budget: &MemoryBudget,
-    ) -> Result<Vec<View>, CatchUpError> {
+        searcher: &dyn Searcher,
+    ) -> Result<SnapshotViews, CatchUpError> {
+        let (views, oversized) = self.documents(state, snapshot, searcher)?;
+        let Some(first) = oversized.first() else {
+            return Ok(SnapshotViews { views, oversized: None });
+        };
+        let first_id = self.mapping.key.print(first);
+        match self.outlines(&state.streamed_views(snapshot, searcher)?, &oversized) {
+            Err(AssemblyError::Oversized) => Err(CatchUpError::OversizedDocument(first_id)),
+            view => {
+                Ok(SnapshotViews { views, oversized: Some(Outlines { first_id, view: view? }) })
+            }
+        }
+    }
+
+    fn outlines(&self, rows: &[View], keys: &[Key]) -> Result<View, AssemblyError> {
+        let mut rows = StoredRows::new(&self.mapping, rows);
+        let mut view = self.empty_tail();
+        let mut bytes = 0;
+        for key in keys {
+            let outlines = rows.outlines(key)?;
+            bytes += outlines.iter().map(Row::size_bytes).sum::<usize>();
+            if bytes > MAX_OUTLINE_BYTES {
+                return Err(AssemblyError::Oversized);
+            }
+            let docs = view.append(&outlines);
+            view.set(docs.map(Doc), true);
+        }
+        Ok(view)
+    }
+
+    fn documents(
+        &self,
+        state: &ReplicaState,
+        snapshot: &Snapshot,
+        searcher: &dyn Searcher,
+    ) -> Result<Documents, CatchUpError> {
         let (nearest, distance) = nearest_position(state, snapshot);
         let nearest = Snapshot::at(nearest);
         let owner = match state.own(snapshot) {
@@ -82,72 +141,78 @@ impl DocumentOverlays {
                 OverlayOwner::Readers(snapshot.position, snapshot.running.clone())
             }
             None => {
-                self.expect_none_oversized(state.progress.oversized.at(nearest.position).next())?;
-                return Ok(state.committed_views(PartSet::Assembled, &nearest));
+                let oversized = state.progress.oversized.at(nearest.position).cloned().collect();
+                return Ok((state.committed_views(PartSet::Assembled, &nearest), oversized));
             }
         };
-        let rows = state.streamed_views(snapshot)?;
+        let rows = state.streamed_views(snapshot, searcher)?;
         let slot = self.slot(owner);
-        let mut cached = lock(&slot);
-        // The overlay is taken out while it changes, so that an error cannot leave half of a change.
-        let moved = match cached.take().filter(|overlay| overlay.is_of(state)) {
-            Some(overlay) => overlay.moved_to(&rows).unwrap_or(None),
-            None => None,
-        };
-        let overlay = moved.map_or_else(|| self.build(state, &nearest, &rows, budget), Ok)?;
-        let views = overlay.stored.iter().chain([&overlay.assembled]).cloned().collect();
-        self.account(&slot, overlay.size_bytes(), state);
-        self.expect_none_oversized(cached.insert(overlay).oversized.first())?;
-        Ok(views)
-    }
-
-    fn expect_none_oversized(&self, first: Option<&Key>) -> Result<(), CatchUpError> {
-        first
-            .map_or(Ok(()), |key| Err(CatchUpError::OversizedDocument(self.mapping.key.print(key))))
+        let mut outcome = StepOutcome::default();
+        let mut must_start_again = false;
+        loop {
+            let mut cached = slot.lock();
+            match outcome.get() {
+                Some(Some(documents)) => return documents.clone(),
+                Some(None) => {
+                    must_start_again = true;
+                    outcome = StepOutcome::default();
+                }
+                None => {}
+            }
+            // The overlay is taken out while it changes, so that an error cannot leave half of a change.
+            let is_usable = |it: &Overlay| it.is_awaited() || !must_start_again && it.is_of(state);
+            let moving = cached.take().filter(is_usable).and_then(|overlay| match overlay.step {
+                Some(_) => Some(overlay),
+                None => overlay.begin_step(&rows, &outcome, false),
+            });
+            let start = || self.start(state, &nearest, searcher.memory());
+            let overlay = moving.or_else(|| start().begin_step(&rows, &outcome, true));
+            *cached = overlay.ok_or(CatchUpError::TooManyDocuments)?.advance();
+            self.account(&slot, cached.as_ref().map_or(0, Overlay::size_bytes), state);
+            MutexGuard::unlock_fair(cached);
+            if outcome.get().is_none() && !searcher.may_go_on() {
+                return Err(CatchUpError::Interrupted);
+            }
+        }
     }
 
     /// Forgets the overlays that no search of `state`, which is the replica's newest, could use.
     pub fn trim(&self, state: &ReplicaState) {
-        lock(&self.cached).retain(|cached| {
+        self.cached.lock().retain(|cached| {
             let is_open = match cached.owner {
                 OverlayOwner::Writer(writer) => state.is_unresolved(writer),
                 OverlayOwner::Readers(at, _) => state.progress.horizon.keeps(&Snapshot::at(at)),
             };
             // An overlay that is in use is left for the next time.
-            let slot = cached.slot.try_lock().ok();
+            let slot = cached.slot.try_lock().filter(|_| Arc::strong_count(&cached.slot) == 1);
             is_open && slot.is_none_or(|it| it.as_ref().is_some_and(|overlay| overlay.is_of(state)))
         });
     }
 
     /// Forgets those that no search has used since the last call, so that an idle writer holds no memory.
     pub fn forget_idle(&self) {
-        lock(&self.cached).retain_mut(|cached| std::mem::take(&mut cached.was_used));
+        self.cached.lock().retain_mut(|cached| std::mem::take(&mut cached.was_used));
     }
 
-    fn build(
-        &self,
-        state: &ReplicaState,
-        from: &Snapshot,
-        rows: &[View],
-        budget: &MemoryBudget,
-    ) -> Result<Overlay, CatchUpError> {
-        let start = Overlay {
+    /// The overlay that changes nothing of a position's documents.
+    fn start(&self, state: &ReplicaState, from: &Snapshot, budget: &MemoryBudget) -> Overlay {
+        Overlay {
             rows: state.committed_views(PartSet::Streamed, from),
             stored: state.committed_views(PartSet::Assembled, from),
-            assembled: View::none(Part::Tail(Arc::new(Tail::new(self.mapping.clone())))),
+            assembled: self.empty_tail(),
             oversized: state.progress.oversized.at(from.position).cloned().collect(),
             memory: budget.empty_reservation(),
             allowance_rows: state.limits.overlay_rows,
-        };
-        let overlay = start.moved_to(rows)?.ok_or(CatchUpError::TooManyDocuments)?;
-        Ok(Overlay {
-            allowance_rows: state.limits.overlay_rows - overlay.allowance_rows,
-            ..overlay
-        })
+            step: None,
+        }
+    }
+
+    fn empty_tail(&self) -> View {
+        View::none(Part::Tail(Arc::new(Tail::new(self.mapping.clone()))))
     }
 
     fn slot(&self, owner: OverlayOwner) -> OverlaySlot {
-        let mut all = lock(&self.cached);
+        let mut all = self.cached.lock();
         if let Some(cached) = all.iter_mut().find(|cached| cached.owner == owner) {
             cached.was_used = true;
             return cached.slot.clone();
@@ -159,7 +224,7 @@ impl DocumentOverlays {
 
     /// Records an overlay's size, and evicts those that are cheapest to rebuild if there are too many.
     fn account(&self, slot: &OverlaySlot, size_bytes: usize, state: &ReplicaState) {
-        let mut all = lock(&self.cached);
+        let mut all = self.cached.lock();
         if let Some(cached) = all.iter_mut().find(|cached| Arc::ptr_eq(&cached.slot, slot)) {
             cached.size_bytes = size_bytes;
         }
@@ -182,8 +247,18 @@ impl Overlay {
         )
     }
 
-    /// The overlay for other rows, unless making it would take more than the allowance.
-    fn moved_to(mut self, rows: &[View]) -> Result<Option<Overlay>, CatchUpError> {
+    /// Whether it is in a step for a search that is still running.
+    fn is_awaited(&self) -> bool {
+        self.step.as_ref().is_some_and(|step| Arc::strong_count(&step.outcome) > 1)
+    }
+
+    /// Starts to move it to other rows, unless more of them differ than the allowance.
+    fn begin_step(
+        mut self,
+        rows: &[View],
+        outcome: &StepOutcome,
+        is_first: bool,
+    ) -> Option<Overlay> {
         let mut rows = rows.to_vec();
         let mut changed = Vec::with_capacity(rows.len());
         for (place, view) in rows.iter_mut().enumerate() {
@@ -195,22 +270,45 @@ impl Overlay {
                 }
                 None => Some(view.docs().collect()),
             };
-            let Some(docs) = docs else { return Ok(None) };
-            changed.push(docs);
+            changed.push(docs?);
         }
         self.rows = rows.clone();
-        let mut roots = AffectedRoots::new(rows, changed);
-        while !roots.is_done() {
-            let batch =
-                roots.next_batch(self.assembled.part().mapping(), self.allowance_rows.max(1))?;
-            let Some(left) = self.allowance_rows.checked_sub(batch.rows_read) else {
-                return Ok(None);
-            };
-            self.allowance_rows = left;
-            self.replace(&batch)?;
-            self.memory.resize(self.size_bytes()).or(Err(CatchUpError::TooManyDocuments))?;
+        self.step = Some(OverlayStep {
+            roots: AffectedRoots::new(rows, changed),
+            first_allowance_rows: is_first.then_some(self.allowance_rows),
+            outcome: outcome.clone(),
+        });
+        Some(self)
+    }
+
+    /// Does one batch of its step. If that fails, there is no overlay any more.
+    fn advance(mut self) -> Option<Overlay> {
+        let mut step = self.step.take().expect("a step has begun");
+        if let Err(error) = self.assemble_batch(&mut step.roots) {
+            let _ = step.outcome.set(step.first_allowance_rows.map(|_| Err(error)));
+            return None;
         }
-        Ok(Some(self))
+        if !step.roots.is_done() {
+            return Some(Overlay { step: Some(step), ..self });
+        }
+        if let Some(first_allowance_rows) = step.first_allowance_rows {
+            self.allowance_rows = first_allowance_rows - self.allowance_rows;
+        }
+        let views = self.stored.iter().chain([&self.assembled]).cloned().collect();
+        let _ = step.outcome.set(Some(Ok((views, self.oversized.clone()))));
+        Some(self)
+    }
+
+    fn assemble_batch(&mut self, roots: &mut AffectedRoots) -> Result<(), CatchUpError> {
+        if roots.is_done() {
+            return Ok(());
+        }
+        let batch =
+            roots.next_batch(self.assembled.part().mapping(), self.allowance_rows.max(1))?;
+        let left = self.allowance_rows.checked_sub(batch.rows_read);
+        self.allowance_rows = left.ok_or(CatchUpError::TooManyDocuments)?;
+        self.replace(&batch)?;
+        self.memory.resize(self.size_bytes()).or(Err(CatchUpError::TooManyDocuments))
     }
 
     fn replace(&mut self, batch: &DocumentBatch) -> Result<(), AssemblyError> {

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use snapdex_schema::joins::{Joins, RowAddress, RowFinder, TableId, TableRow};
-use snapdex_schema::{Document, Mapping, Row};
+use snapdex_schema::{Document, Key, Mapping, Row};
 use snapdex_segment::{BorrowedValue, Doc, PartReader, ReadError, View};
 
 use super::AssemblyError;
@@ -11,6 +11,9 @@ use super::document_batch::DocumentBatch;
 
 /// Reading or making this many bytes counts as the work of one row.
 const BYTES_PER_ROW_OF_WORK: usize = 1024;
+
+/// Analysers that could multiply a text by more than this seldom do.
+const MAX_COUNTED_GROWTH: usize = 512;
 
 /// The rows that some views show. It pins the blocks that it reads, so it is for a few documents.
 pub struct StoredRows<'a> {
@@ -41,7 +44,7 @@ impl<'a> StoredRows<'a> {
             readers: views.iter().map(|view| view.part().reader()).collect(),
             buffer: Vec::new(),
             total_bytes: 0,
-            text_growth: mapping.text_growth(),
+            text_growth: mapping.text_growth().min(MAX_COUNTED_GROWTH),
             joined_bytes: 0,
             document_bytes: 0,
         }
@@ -99,6 +102,13 @@ impl<'a> StoredRows<'a> {
             document => batch.documents.extend(document?),
         }
         Ok(())
+    }
+
+    /// The [outlines](Joins::outline) of the documents with this key.
+    pub fn outlines(&mut self, key: &Key) -> Result<Vec<Row>, AssemblyError> {
+        let roots = self.find(&RowAddress::of_root(key))?;
+        let outline = |root| self.joins.outline(root, self).transpose();
+        roots.into_iter().filter_map(outline).collect()
     }
 
     fn document(&mut self, root: Rc<TableRow>) -> Result<Option<Row>, AssemblyError> {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use snapdex_index::{CatchUpError, Replica, ReplicaSizeThresholds};
+use snapdex_index::{CatchUpError, Replica, ReplicaSizeThresholds, Searcher};
 use snapdex_mvcc::{
     Change, ChangeBatch, Command, Commit, FeedEvent, FeedRecord, Horizon, Incarnation, OwnChanges,
     Position, Serial, Snapshot, Stamp, Writer,
@@ -152,6 +152,50 @@ fn a_writers_next_search_assembles_only_what_has_changed() {
         [LISTING_COUNT + 1]
     );
     assert_eq!(shop.count(&within(own, 1), "retitled"), Ok(1));
+}
+
+/// A search whose time is always up.
+struct Impatient(MemoryBudget);
+
+impl Searcher for Impatient {
+    fn memory(&self) -> &MemoryBudget {
+        &self.0
+    }
+
+    fn may_go_on(&self) -> bool {
+        false
+    }
+}
+
+#[test]
+fn a_writers_search_can_stop_between_batches_and_its_others_go_on_from_there() {
+    let mut shop = Shop::new();
+    let edited = within(shop.write(row(SELLERS, 0, "new"), true), 0);
+    let mut unedited = edited.clone();
+    unedited.own.as_mut().unwrap().command = Command(0);
+    let impatient = Impatient(MemoryBudget::new(usize::MAX));
+    let is_stopped = || {
+        let seen = shop.replica.state().views_within(&edited, &impatient);
+        seen.err() == Some(CatchUpError::Interrupted)
+    };
+    assert!(is_stopped());
+    assert_eq!(shop.count(&unedited, "old"), Ok(LISTING_COUNT));
+    let attempts = (0..100).take_while(|_| is_stopped()).count();
+    assert!((1..100).contains(&attempts), "{attempts}");
+
+    let state = shop.replica.state();
+    std::thread::scope(|scope| {
+        for (snapshot, seller) in [(&edited, "new"), (&unedited, "old")].repeat(3) {
+            let state = &state;
+            scope.spawn(move || {
+                for _ in 0..10 {
+                    let documents = Relation::View.read(state, snapshot).unwrap();
+                    assert_eq!(documents.len() as u64, LISTING_COUNT);
+                    assert!(documents.iter().all(|(_, text)| text.contains(seller)));
+                }
+            });
+        }
+    });
 }
 
 /// Three of these are too much for listing 0.

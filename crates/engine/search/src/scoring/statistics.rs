@@ -70,6 +70,11 @@ impl<'a> ScoredTerms<'a> {
         kind.clauses().for_each(|(clause, _)| self.collect(clause));
     }
 
+    /// The fields whose statistics they need, with repeats.
+    pub fn fields(&self) -> impl Iterator<Item = FieldId> {
+        self.words.iter().map(|it| it.0).chain(self.booleans.iter().map(|it| it.0))
+    }
+
     pub fn len(&self) -> usize {
         self.words.len() + self.booleans.len()
     }

@@ -225,6 +225,17 @@ fn wide_table(columns: usize) -> String {
 }
 
 #[tokio::test]
+async fn what_one_rows_expressions_hold_is_charged_before_the_row_is_done() {
+    let session = server_with_memory(32 << 20).await.session().await;
+    let has_array = |items| {
+        let items = vec!["repeat('a', 1000000 + g)"; items].join(", ");
+        format!("SELECT 1 FROM generate_series(1, 1) g WHERE ARRAY[{items}] IS NOT NULL")
+    };
+    assert_eq!(session.run(&has_array(40)).await, "53200");
+    assert_eq!(session.run(&has_array(10)).await, "1");
+}
+
+#[tokio::test]
 async fn what_aggregates_keep_is_charged() {
     let session = server_with_memory(32 << 20).await.session().await;
     let maxima = "SELECT length(max(repeat('a', 1000000 + g))) FROM generate_series(1, 100) g";
