@@ -55,6 +55,7 @@ impl BackfillChunk {
                 rest = after;
             }
         }
+        index.pace_backfill(self.encoded.len()).await?;
         let mut changes = EncodedChanges::from_bytes(self.encoded.into(), self.rows);
         index.streams()[self.shard].send_encoded(&mut changes).await
     }

@@ -1,5 +1,6 @@
 //! One generation of an index: its change streams, and the routing of rows to them.
 
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
@@ -28,6 +29,8 @@ pub struct Index {
     backfill_ends: Arc<OnceLock<Vec<Serial>>>,
     progress: Arc<Mutex<BackfillProgress>>,
     pub(crate) row_limit: RowLimit,
+    /// How much of the backfill may not be durable yet.
+    backfill_bytes: Arc<AtomicUsize>,
 }
 
 impl Index {
@@ -53,6 +56,7 @@ impl Index {
             definition,
             backfill_ends: Arc::default(),
             progress: Arc::default(),
+ backfill_bytes: Arc::default(),
         }
     }
 
@@ -105,6 +109,19 @@ impl Index {
             stream.durable(serial).await?;
         }
         self.backfill_ends.get_or_init(|| serials);
+        Ok(())
+    }
+
+    /// Waits until the nodes have memory for so much more of the backfill.
+    pub(crate) async fn pace_backfill(&self, bytes: usize) -> Result<()> {
+        if self.backfill_bytes.load(Relaxed) >= self.row_limit.memory.in_flight_bytes() {
+            let serials: Vec<_> = self.streams.iter().map(|stream| stream.flush_all()).collect();
+            for (stream, serial) in self.streams.iter().zip(serials) {
+                stream.durable(serial).await?;
+            }
+            self.backfill_bytes.store(0, Relaxed);
+        }
+        self.backfill_bytes.fetch_add(bytes, Relaxed);
         Ok(())
     }
 

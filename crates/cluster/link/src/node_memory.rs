@@ -13,6 +13,9 @@ use tokio::time::timeout;
 
 /// One row may take one part in this many of a node's memory.
 const ROW_DIVISOR: usize = 3;
+/// A shard's leader holds each batch until it has been applied, and one node may lead every shard. So
+/// one writer or build may have only one part in this many of its memory on the way.
+const IN_FLIGHT_DIVISOR: usize = 16;
 /// No node has less, so this is assumed until one has reported.
 const ASSUMED_BYTES: usize = 256 << 20;
 const REPORT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -27,7 +30,7 @@ pub struct NodeMemory {
 /// The limit that this puts on the rows of one index.
 #[derive(Clone)]
 pub struct RowLimit {
-    memory: NodeMemory,
+    pub memory: NodeMemory,
     definition: Arc<IndexDefinition>,
     max_bytes_per_byte: usize,
 }
@@ -56,6 +59,11 @@ impl NodeMemory {
 
     pub fn bytes(&self) -> usize {
         self.bytes.load(Relaxed)
+    }
+
+    /// Whoever has sent this much must wait until it is durable.
+    pub fn in_flight_bytes(&self) -> usize {
+        self.bytes() / IN_FLIGHT_DIVISOR
     }
 }
 

@@ -39,6 +39,8 @@ pub struct Transaction {
     group_commit: Arc<GroupCommit>,
     replica_memory: ChangeReservation,
     sent_bytes: usize,
+    /// How much of that is known to be durable.
+    durable_bytes: usize,
 }
 
 /// A commit that is waiting for its changes to become durable on the shards.
@@ -95,6 +97,7 @@ impl Transaction {
             group_commit,
             replica_memory,
             sent_bytes: 0,
+ durable_bytes: 0,
         }
     }
 
@@ -116,6 +119,11 @@ impl Transaction {
         index.admit(&row)?;
         if self.replica_memory.may_be_refused {
             index.row_limit.admit(&row).await?;
+            if self.sent_bytes - self.durable_bytes >= index.row_limit.memory.in_flight_bytes() {
+                self.touched.values().for_each(|(stream, serial)| stream.flush(*serial));
+                Box::pin(self.durable()).await?;
+                self.durable_bytes = self.sent_bytes;
+            }
         }
         let stamp = Stamp { writer: self.writer, command };
         self.send(index.routes(routing, &row.key), Change::Version(stamp, row)).await

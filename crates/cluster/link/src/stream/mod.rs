@@ -221,6 +221,13 @@ impl ChangeStream {
         self.update_queue(|queue| queue.push(&change))
     }
 
+    /// Sends all that has been queued without waiting for [`LINGER`], and returns the last serial.
+    pub fn flush_all(&self) -> Serial {
+        let last = self.queue.lock().last();
+        self.flush(last);
+        last
+    }
+
     /// Sends the changes up to `serial` without waiting for [`LINGER`].
     pub fn flush(&self, serial: Serial) {
         self.update_queue(|queue| queue.flush(serial));

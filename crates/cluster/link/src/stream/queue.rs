@@ -78,6 +78,11 @@ impl ChangeQueue {
         self.last
     }
 
+    /// The last serial that was assigned.
+    pub fn last(&self) -> Serial {
+        self.last
+    }
+
     /// Records that a caller waits for the changes up to `serial`.
     pub fn flush(&mut self, serial: Serial) {
         self.wanted = self.wanted.max(serial);

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use snapdex_runtime::memory::{MemoryBudget, release_free_pages, resident_bytes};
+use snapdex_runtime::priority::Priority;
 use snapdex_search::SearchCaches;
 use snapdex_segment::BlockCache;
 
@@ -57,6 +58,7 @@ pub fn start(shares: MemoryShares, parts: ResizableMemory) -> io::Result<()> {
     let governor = Governor::new(shares, limit_bytes);
     governor.adjust(&parts)?;
     let governing = move || {
+        Priority::Urgent.adopt();
         loop {
             let pause = governor.adjust(&parts).unwrap_or_else(|error| {
                 tracing::warn!("cannot measure the node's memory: {error}");

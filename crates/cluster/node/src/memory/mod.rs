@@ -19,6 +19,9 @@ pub mod governor;
 /// The smallest limit that a node can keep to.
 pub const MIN_MEMORY_BYTES: usize = 256 << 20;
 
+/// The program, its threads, the allocator's free pages and the governor's headroom take about this
+/// much in any node. A node that catches up fills all its shares for writes, so those leave it out.
+const BASE_BYTES: usize = 128 << 20;
 /// More cores serve more searches, whose results are worth keeping.
 const CACHE_BYTES_PER_CORE: usize = 512 << 20;
 const CONTEXT_BYTES_PER_CORE: usize = 32 << 20;
@@ -64,6 +67,7 @@ pub struct MemoryShares {
 impl MemoryShares {
     /// The default shares of a node that has its process to itself.
     pub fn of(limit_bytes: usize, cores: usize) -> MemoryShares {
+        let write_bytes = limit_bytes.saturating_sub(BASE_BYTES).max(BASE_BYTES) / 32;
         MemoryShares {
             process_bytes: Some(limit_bytes),
             segment_bytes: limit_bytes,
@@ -73,10 +77,10 @@ impl MemoryShares {
             context_bytes: (limit_bytes / 64).min(CONTEXT_BYTES_PER_CORE * cores),
             request_bytes: (limit_bytes / 7 * 2).min(4 << 30),
             change_bytes: limit_bytes / 7,
-            tail_bytes: (limit_bytes / 32).min(256 << 20),
+            tail_bytes: write_bytes.min(256 << 20),
             merge_bytes: limit_bytes / 8,
-            log_bytes: (limit_bytes / 32).min(256 << 20),
-            feed_bytes: limit_bytes / 32,
+            log_bytes: write_bytes.min(256 << 20),
+            feed_bytes: write_bytes,
             connection_bytes: limit_bytes / 4,
         }
     }
@@ -105,9 +109,12 @@ mod tests {
     fn what_cannot_be_taken_back_fits_the_limit_even_if_it_is_all_full() {
         for limit_bytes in [MIN_MEMORY_BYTES, 1 << 30, 28 << 30] {
             let shares = MemoryShares::of(limit_bytes, 32);
-            let MemoryShares { change_bytes, tail_bytes, merge_bytes, log_bytes, .. } = shares;
-            // A large commit takes three times its changes while it is applied.
-            let writes = 3 * change_bytes + 5 * tail_bytes + merge_bytes + 2 * log_bytes;
+            let MemoryShares { change_bytes, feed_bytes, merge_bytes, log_bytes, .. } = shares;
+            // A large commit takes three times its changes while it is applied. A node that catches up
+            // fills every stage of the log, and its unsynced writes and queued feed can take double.
+            let in_commit = 3 * change_bytes + 5 * shares.tail_bytes + 2 * log_bytes;
+            let in_catch_up = change_bytes + shares.unsealed_bytes() + 6 * log_bytes + 2 * feed_bytes;
+            let writes = in_commit.max(in_catch_up) + merge_bytes;
             let tables = shares.ordinal_bytes + shares.term_table_bytes + shares.context_bytes;
             assert!(writes + tables < limit_bytes / 8 * 7);
         }
