@@ -31,7 +31,10 @@ fn start(nodes: usize, shards: u16) -> Result<Cluster> {
 
 fn update_and_clean_up(cluster: &Cluster) -> Result<()> {
     cluster.sql()?.run("UPDATE t SET v = 1 WHERE id % 4 = 0")?;
-    wait_for("cleanup", || Ok(ensure!(cluster.command(&["cleanup"])?.status.success())))?;
+    wait_for("cleanup", || {
+        ensure!(cluster.command(&["cleanup"])?.status.success());
+        Ok(())
+    })?;
     assert_eq!(count(cluster, json!({"term": {"v": 1}}))?, 1000);
     let log = cluster.log("node-1")?;
     ensure!(!log.contains("Too many open files") && !log.contains("damaged"), "{log}");

@@ -48,14 +48,15 @@ impl BackfillChunk {
 
     /// Queues it for the index whose definition it was encoded with. It waits if its shard is behind.
     pub async fn send(self, index: &Index) -> Result<()> {
-        if !index.row_limit.admits_any_of(self.encoded.len()) {
+        let mut bytes = self.encoded.len();
+        if !index.row_limit.admits_any_of(bytes) {
             let mut rest = &self.encoded[..];
             while let Ok((Change::Backfill(row), after)) = postcard::take_from_bytes(rest) {
-                index.row_limit.admit(&row).await?;
+                bytes += index.row_limit.admit(&row).await?;
                 rest = after;
             }
         }
-        index.pace_backfill(self.encoded.len()).await?;
+        index.pace_backfill(bytes).await?;
         let mut changes = EncodedChanges::from_bytes(self.encoded.into(), self.rows);
         index.streams()[self.shard].send_encoded(&mut changes).await
     }

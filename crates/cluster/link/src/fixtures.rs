@@ -58,6 +58,7 @@ pub fn replica_report() -> ReplicaReport {
         unresolved_versions: 0,
         side_records: 0,
         orphaned_side_records: 0,
+        oversized_documents: 0,
         horizon: Position(0),
         segments: 0,
         disk_bytes: 0,

@@ -56,7 +56,7 @@ impl Index {
             definition,
             backfill_ends: Arc::default(),
             progress: Arc::default(),
- backfill_bytes: Arc::default(),
+            backfill_bytes: Arc::default(),
         }
     }
 

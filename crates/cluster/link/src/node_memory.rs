@@ -16,6 +16,7 @@ const ROW_DIVISOR: usize = 3;
 /// A shard's leader holds each batch until it has been applied, and one node may lead every shard. So
 /// one writer or build may have only one part in this many of its memory on the way.
 const IN_FLIGHT_DIVISOR: usize = 16;
+const ORDINARY_BYTES_PER_BYTE: usize = 8;
 /// No node has less, so this is assumed until one has reported.
 const ASSUMED_BYTES: usize = 256 << 20;
 const REPORT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -78,17 +79,20 @@ impl RowLimit {
         size_bytes.saturating_mul(self.max_bytes_per_byte) <= self.bytes()
     }
 
-    pub async fn admit(&self, row: &Row) -> Result<()> {
+    /// Returns how many bytes of ordinary rows take as long to index, if the row is a large one.
+    pub async fn admit(&self, row: &Row) -> Result<usize> {
         if self.admits_any_of(row.size_bytes()) {
-            return Ok(());
+            return Ok(0);
         }
         // It is boxed so that the futures of ordinary rows stay small.
         Box::pin(self.memory.reported()).await?;
+        if self.admits_any_of(row.size_bytes()) {
+            return Ok(0);
+        }
         let mapping = self.definition.stream_mapping();
-        if self.admits_any_of(row.size_bytes())
-            || !Document::new(mapping, row).takes_more_to_index_than(self.bytes())
-        {
-            return Ok(());
+        let bytes = Document::new(mapping, row).indexing_bytes(self.bytes());
+        if bytes <= self.bytes() {
+            return Ok(bytes / ORDINARY_BYTES_PER_BYTE);
         }
         Err(ErrorKind::Overloaded.because(format!(
             "row {} of [{}] would take over {} MiB to index, which is a third of the smallest \

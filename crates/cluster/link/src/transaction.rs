@@ -39,8 +39,8 @@ pub struct Transaction {
     group_commit: Arc<GroupCommit>,
     replica_memory: ChangeReservation,
     sent_bytes: usize,
-    /// How much of that is known to be durable.
-    durable_bytes: usize,
+    /// What it has sent since it last waited for the shards. A costly row counts as more.
+    in_flight_bytes: usize,
 }
 
 /// A commit that is waiting for its changes to become durable on the shards.
@@ -97,7 +97,7 @@ impl Transaction {
             group_commit,
             replica_memory,
             sent_bytes: 0,
- durable_bytes: 0,
+            in_flight_bytes: 0,
         }
     }
 
@@ -118,12 +118,13 @@ impl Transaction {
     ) -> Result<()> {
         index.admit(&row)?;
         if self.replica_memory.may_be_refused {
-            index.row_limit.admit(&row).await?;
-            if self.sent_bytes - self.durable_bytes >= index.row_limit.memory.in_flight_bytes() {
+            let extra_bytes = index.row_limit.admit(&row).await?;
+            if self.in_flight_bytes >= index.row_limit.memory.in_flight_bytes() {
                 self.touched.values().for_each(|(stream, serial)| stream.flush(*serial));
                 Box::pin(self.durable()).await?;
-                self.durable_bytes = self.sent_bytes;
+                self.in_flight_bytes = 0;
             }
+            self.in_flight_bytes += extra_bytes;
         }
         let stamp = Stamp { writer: self.writer, command };
         self.send(index.routes(routing, &row.key), Change::Version(stamp, row)).await
@@ -173,6 +174,7 @@ impl Transaction {
         self.replica_memory.add(&change)?;
         let (serial, bytes) = stream.send(change, self.is_bulk()).await?;
         self.sent_bytes += bytes;
+        self.in_flight_bytes += bytes;
         let (_, mark) =
             self.touched.entry(stream.shard()).or_insert_with(|| (stream.clone(), serial));
         assert!(serial >= *mark, "a writer's mark must cover all its earlier changes");

@@ -114,6 +114,7 @@ async fn gather_groups(discovery: &NodeDiscovery, me: MemberId) -> ClusterStatus
         |store: &&Member| stores.get(&store.id()).is_some_and(|report| report.awaits_catalogue);
     let locked_out = cluster.stores.iter().filter(awaits_catalogue).map(locked_catalogue);
     let broken = broken_indexes.iter().map(|name| broken_index(name, leader));
+    let broken = broken.chain(Vec::from_iter(indexes.iter().filter_map(large_document)));
     let warnings = cluster.stores.iter().flat_map(|store| {
         let warnings = stores.get(&store.id()).into_iter().flat_map(|report| &report.warnings);
         warnings
@@ -169,6 +170,19 @@ fn locked_catalogue(Member { name, .. }: &Member) -> ClusterProblem {
     );
     let members = vec![name.clone()];
     ClusterProblem { kind: ProblemKind::Catalogue, members, health: Health::Red, message }
+}
+
+fn large_document(IndexStatus { name, shards, .. }: &IndexStatus) -> Option<ClusterProblem> {
+    let mut reports = shards.iter().flat_map(|shard| &shard.replicas).flat_map(|it| &it.report);
+    reports.any(|report| report.ready && report.oversized_documents > 0).then(|| ClusterProblem {
+        kind: ProblemKind::LargeDocument,
+        members: vec![],
+        health: Health::Red,
+        message: format!(
+            "A document of the view {name} is too large, so searches that may depend on it fail. \
+             Their errors and the nodes' logs give its id. Delete some of the rows that it gathers."
+        ),
+    })
 }
 
 /// Says what is being done about an index that cannot answer.

@@ -84,6 +84,8 @@ pub enum ProblemKind {
     Catalogue,
     /// No server holds the epoch, the map waits for a witness, or a standby could not take over.
     Epoch,
+    /// A document of a view is too large to index. It concerns no member.
+    LargeDocument,
 }
 
 /// Which database the cluster follows.
@@ -449,6 +451,9 @@ pub struct ReplicaReport {
     pub side_records: u64,
     /// Side records whose version is gone. Anything but 0 is a bug.
     pub orphaned_side_records: u64,
+    /// The documents of a view that are too large to index.
+    #[serde(default)]
+    pub oversized_documents: u64,
     /// It keeps every snapshot from here on.
     pub horizon: Position,
     /// Its sealed segments.

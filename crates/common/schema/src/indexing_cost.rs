@@ -34,8 +34,8 @@ impl Mapping {
 }
 
 impl Document<'_> {
-    /// Whether indexing the row would take more than `most_bytes`. This analyses it.
-    pub fn takes_more_to_index_than(&self, most_bytes: usize) -> bool {
+    /// What indexing the row would take. This analyses it, but stops beyond `most_bytes`.
+    pub fn indexing_bytes(&self, most_bytes: usize) -> usize {
         let mut bytes = self.row.size_bytes() * COPIES_OF_ROW;
         let hasher = RandomState::new();
         for (id, _) in self.mapping.iter() {
@@ -60,6 +60,6 @@ impl Document<'_> {
             // Each number of a list is a term too.
             bytes += values.numbers().len() * (BYTES_PER_OCCURRENCE + BYTES_PER_TERM);
         }
-        bytes > most_bytes
+        bytes
     }
 }

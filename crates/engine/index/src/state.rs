@@ -283,6 +283,11 @@ impl ReplicaState {
         }
     }
 
+    /// How many of a view's current documents are too large to index.
+    pub fn oversized_documents(&self) -> u64 {
+        self.progress.oversized.at(self.position).count() as u64
+    }
+
     /// Whether the backfill is complete, and the replica has not failed.
     pub fn is_ready(&self) -> bool {
         matches!(self.progress.phase, ReplicaLifecyclePhase::Ready { .. })

@@ -55,6 +55,7 @@ fn assuming(query: &Query, mapping: &Mapping, matches: bool) -> Query {
     let each = |queries: &[Query], matches| -> Vec<Query> {
         queries.iter().map(|query| assuming(query, mapping, matches)).collect()
     };
+    let unknown = if matches { Query::All } else { Query::None };
     match query {
         Query::All | Query::None | Query::Ids(_) => query.clone(),
         Query::Terms { field, .. }
@@ -64,11 +65,10 @@ fn assuming(query: &Query, mapping: &Mapping, matches: bool) -> Query {
         | Query::Word { field, .. }
         | Query::Phrase { field, .. }
         | Query::Spans { field, .. }
-        | Query::Geo { field, .. }
-            if !is_gathered(mapping, *field) =>
-        {
-            query.clone()
-        }
+        | Query::Geo { field, .. } => match is_gathered(mapping, *field) {
+            true => unknown,
+            false => query.clone(),
+        },
         Query::Constant { filter, .. } => assuming(filter, mapping, matches),
         // Its `min_score` can only take matches away.
         Query::FunctionScore(it) if matches => assuming(&it.query, mapping, true),
@@ -80,8 +80,9 @@ fn assuming(query: &Query, mapping: &Mapping, matches: bool) -> Query {
             must_not: each(&it.must_not, !matches),
             minimum_should_match: it.minimum_should_match,
         }),
-        _ if matches => Query::All,
-        _ => Query::None,
+        Query::FunctionScore(_) | Query::Expansion(_) | Query::Nested(_) | Query::Vector(_) => {
+            unknown
+        }
     }
 }
 

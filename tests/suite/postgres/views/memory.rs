@@ -68,15 +68,16 @@ fn a_value_that_each_element_repeats_counts_against_the_limit() -> Result<()> {
 
 #[test]
 fn a_document_that_is_too_large_fails_only_the_searches_that_may_depend_on_it() -> Result<()> {
-    let (_cluster, mut sql) = with_listings(2000)?;
+    let (cluster, mut sql) = with_listings(2000)?;
     sql.run(
         "ALTER TABLE sellers ADD name text DEFAULT 'large lamp shop';
          INSERT INTO sellers VALUES (2, NULL, 'small lamp shop of lamp makers'), (3, NULL, 'rugs');
          INSERT INTO listings VALUES (0, 2)",
     )?;
-    let query = "SELECT id, name, ARRAY(SELECT id::text FROM listings WHERE seller_id = s.id) AS ids,
-        (SELECT jsonb_agg(jsonb_build_object('terms', s.terms)) FROM listings WHERE seller_id = s.id)
-        AS listings FROM sellers s";
+    let query =
+        "SELECT id, name, ARRAY(SELECT id::text FROM listings WHERE seller_id = s.id) AS ids,
+        (SELECT jsonb_agg(jsonb_build_object('id', id, 'terms', s.terms))
+         FROM listings WHERE seller_id = s.id) AS listings FROM sellers s";
     let body = r#"{"mappings": {"dynamic": true, "properties":
         {"name": {"type": "text"}, "ids": {"type": "keyword"}}}}"#;
     create_indexed_view(&mut sql, "v", query, body)?;
@@ -105,5 +106,11 @@ fn a_document_that_is_too_large_fails_only_the_searches_that_may_depend_on_it() 
     ] {
         assert_fails(search(&mut sql, &body), "22023", "document [1]");
     }
-    Ok(())
+    wait_for("red health", || {
+        let health = cluster.http(0).get("/_cluster/health")?;
+        ensure!(health.json()?["status"] == "red" && health.text.contains("view v is too large"));
+        Ok(())
+    })?;
+    set_terms(&mut sql, 1)?;
+    cluster.wait_for_green()
 }

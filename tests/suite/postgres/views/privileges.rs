@@ -114,7 +114,7 @@ fn an_oversized_document_is_named_only_to_those_who_may_see_every_row() -> Resul
     create_indexed_view(&mut sql, "v", query, SHARDS)?;
     sql.run(
         "CREATE ROLE reader IN ROLE pg_read_all_data; ALTER VIEW v SET (security_invoker);
-         ALTER TABLE listings ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON listings USING (id <> 17)",
+         ALTER TABLE listings ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON listings USING (id <> 16)",
     )?;
     sql.run("INSERT INTO variants SELECT n, '', repeat('x', 1 << 20), 0, 17 FROM generate_series(101, 133) n")?;
     let mut reader = cluster.sql()?;
@@ -126,6 +126,10 @@ fn an_oversized_document_is_named_only_to_those_who_may_see_every_row() -> Resul
         })?;
         assert_fails(outcome, "22023", words);
     }
+    // A document that a policy hides makes no difference to the reader at all.
+    sql.run("ALTER POLICY p ON listings USING (id <> 17)")?;
+    let total = wait_for("a search", || reader.search("v", "{}"))?["hits"]["total"]["value"].take();
+    assert_eq!(total.to_string(), reader.value("SELECT count(*) FROM v")?);
     sql.run("DELETE FROM variants WHERE id > 100")?;
     expect_same_rows(&mut sql, "v")
 }

@@ -113,7 +113,8 @@ mod tests {
             // A large commit takes three times its changes while it is applied. A node that catches up
             // fills every stage of the log, and its unsynced writes and queued feed can take double.
             let in_commit = 3 * change_bytes + 5 * shares.tail_bytes + 2 * log_bytes;
-            let in_catch_up = change_bytes + shares.unsealed_bytes() + 6 * log_bytes + 2 * feed_bytes;
+            let in_catch_up =
+                change_bytes + shares.unsealed_bytes() + 6 * log_bytes + 2 * feed_bytes;
             let writes = in_commit.max(in_catch_up) + merge_bytes;
             let tables = shares.ordinal_bytes + shares.term_table_bytes + shares.context_bytes;
             assert!(writes + tables < limit_bytes / 8 * 7);

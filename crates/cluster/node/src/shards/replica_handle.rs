@@ -262,6 +262,7 @@ impl ReplicaHandle {
             unresolved_versions: stats.unresolved_versions,
             side_records: stats.side_records,
             orphaned_side_records: stats.orphaned_side_records,
+            oversized_documents: state.oversized_documents(),
             horizon: stats.horizon,
             segments: stats.segments,
             disk_bytes: stats.disk_bytes,

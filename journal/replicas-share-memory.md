@@ -1,0 +1,43 @@
+# A node's replicas share its memory
+
+## The problem
+
+[The governor](one-memory-budget.md) can take memory back only from caches. What writes hold was bounded for each replica, or by counting rows, so five testers' cases
+took a node with `--memory 256` far past it. The figures are peaks in MiB, from one run of each on a machine with a load of 100 to 200.
+
+| case | before | now |
+|---|---|---|
+| [40 text fields in 60 shards](bugs/compressors-passed-the-memory-limit.md) | 580 | 221 |
+| [60 shards catch up](bugs/catching-up-passed-the-memory-limit.md) | 448 | 224 |
+| [a disk is short of space](bugs/queued-feed-passed-the-memory-limit.md) | 378 | 61 |
+| [a disk hangs](bugs/lagging-node-passed-the-memory-limit.md) | 465 | 78 |
+| [n-grams](bugs/analysis-passed-the-memory-limit.md) | 1,464 | 197 |
+
+The governor fills a node to 213 with segments, so figures near that say only that it had room to work.
+
+## Options
+
+| | why not, or why |
+|---|---|
+| Dividing each constant by the number of replicas | Tails did this already. Each replica still needs a least amount and may pass it by one step, so the sum has no bound. It is kept for the size of Raft's messages. |
+| One pool for all stages | Entries that wait for room in the tails would take that room. Not built. |
+| Refusing an entry that does not fit | Replicas on different nodes would diverge. Not built. |
+| **A share of the node's memory for each stage** | While one is full, its input stays in the log or in the database. Each is freed by the next stage, and the last by seals, which need no share. |
+
+Any room admits one step of any size, so a share is passed by at most one step and no step starves. Only a row is too large for that, and the link refuses it.
+
+Where a user may be stuck for long, as a follower whose commits lack their changes is, every other still gets its equal part.
+A replica that is being replaced gives its charges back, since it will seal nothing.
+
+## Wrong guesses
+
+- **That compressors were all of the first case.** Without them it took 293.
+- **That shares of 1/32 fit a small node.** A node that catches up fills all of them at once, and took 282. About 50 of that were free pages. They are now shares of what lies beyond 128 MiB.
+- **That the link's window was small.** It is 256 KiB for each shard at least, and one row if that is more, and leaders hold all of it. A build of 500 shards took 382. One writer now has at most 1/16 of a node's memory on the way.
+
+## What is left
+
+- A view's document is indexed in one step, and the link never sees it.
+- Nothing bounds the number of segments. That build of 500 shards seals tails of a few KiB, and still took 297.
+- A row of 8 MB is larger than several of a small node's shares. Sixty of them in one statement took 264.
+- The largest transaction that `--change-memory` admits, 36 MiB, grew a node by 60 MiB with its own search and its commit.
