@@ -1,9 +1,12 @@
 //! Why this server does not hold the cluster's epoch, in a form that fits in shared memory.
 
+use std::path::Path;
+
+use snapdex_protocol::discovery::NodeDiscovery;
 use snapdex_protocol::record::Standing;
 use snapdex_schema::{Error, ErrorKind};
 
-use crate::settings;
+use crate::{folder, settings};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 #[repr(u8)]
@@ -57,9 +60,13 @@ impl EpochObstacle {
                 );
             }
             Replaced => {
+                let holder = NodeDiscovery::known_map(Path::new(folder::DIR)).record.holder;
+                let seat = holder.into_iter().flat_map(|it| it.seats).next();
+                let other = seat.map(|it| it.member.address).filter(|it| it != address);
+                let other = other.map_or("another".into(), |it| format!("the one at {it}"));
                 return ErrorKind::Unavailable.because(format!(
                     "the database at {address} has been deposed, and the search cluster follows \
-                     another. Use that one, and make this one its standby. `snapdex adopt {address} \
+                     {other}. Use that one, and make this one its standby. `snapdex adopt {address} \
                      --accept-loss` would GIVE UP all that the other has committed since"
                 ));
             }

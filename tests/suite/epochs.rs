@@ -75,6 +75,18 @@ fn a_voter_that_has_forgotten_an_adoption_does_not_revive_the_deposed_database()
 }
 
 #[test]
+fn an_only_voter_that_has_forgotten_an_adoption_hears_of_it_from_the_holder() -> Result<()> {
+    let mut cluster = Cluster::options().nodes(1).stores(1).start()?;
+    sample_table::create(&cluster, 0)?;
+    expect_service(&cluster, 1)?;
+    let old = back_up(&cluster, "node-1")?;
+    move_and_adopt(&mut cluster)?;
+    expect_service(&cluster, 2)?;
+    restart(&cluster, &["node-1"], |name| restore(&cluster, name, &old))?;
+    wait_for("an answer", || expect_prices(&cluster.http(0), 2))
+}
+
+#[test]
 fn an_only_voter_waits_for_its_database_until_an_operator_vouches() -> Result<()> {
     let mut cluster = Cluster::options().nodes(1).stores(1).start()?.forbidding_rebuilds();
     sample_table::create(&cluster, 0)?;
@@ -270,4 +282,12 @@ fn expect_voters(cluster: &Cluster, wanted: usize) -> Result<()> {
 
 fn peer_address(cluster: &Cluster, name: &str) -> Result<String> {
     Ok(format!("127.0.0.1:{}", cluster.process(name)?.peer_port()?))
+}
+
+pub fn wait_until_nodes_know_a_standby(cluster: &Cluster) -> Result<()> {
+    wait_for("the nodes to save the enrolment", || {
+        let mut maps = cluster.nodes().into_iter().map(|it| NodeDiscovery::known_map(&it.dir));
+        ensure!(maps.all(|map| !map.record.standbys.is_empty()));
+        Ok(())
+    })
 }

@@ -139,6 +139,12 @@ impl ClusterHttpClient {
         self.ask_any(Method::POST, path, &body.to_string()).await
     }
 
+    /// The answers of all the nodes, in the order of [`ClusterHttpClient::nodes`].
+    pub async fn post_to_each(&self, path: &str) -> Vec<Result<Value>> {
+        let ask = async |node: &String| self.ask(node, Method::POST, path, "").await?;
+        futures::future::join_all(self.nodes.iter().map(ask)).await
+    }
+
     pub async fn put(&self, path: &str, body: &Value) -> Result<Value> {
         self.ask_any(Method::PUT, path, &body.to_string()).await
     }

@@ -1,4 +1,4 @@
-//! `snapdex drain`, `remove` and `settings`: changing which nodes hold the replicas.
+//! `snapdex drain`, `remove`, `admit` and `settings`: changing which nodes hold the replicas.
 //!
 //! The cluster does the work, and continues even if the command is interrupted.
 
@@ -54,6 +54,16 @@ pub struct RemoveArguments {
     location: ClusterLocation,
 }
 
+/// Let nodes that have all moved to new addresses form their cluster again
+///
+/// Such nodes cannot be told from copies, so they wait for this. NEVER START THEM AT THEIR OLD ADDRESSES
+/// AGAIN, or each set can follow another database. The command must reach each node directly.
+#[derive(Args)]
+pub struct AdmitArguments {
+    #[command(flatten)]
+    location: ClusterLocation,
+}
+
 /// Show or change when a silent node is replaced, and how fast replicas are copied
 #[derive(Args)]
 pub struct SettingsArguments {
@@ -65,6 +75,20 @@ pub struct SettingsArguments {
     copy_rate: Option<u64>,
     #[command(flatten)]
     location: ClusterLocation,
+}
+
+pub async fn admit(AdmitArguments { location }: AdmitArguments) -> Result<()> {
+    let client = location.client()?;
+    let answers = client.post_to_each("/_admit").await;
+    for (address, answer) in client.nodes.iter().zip(&answers) {
+        match answer.as_ref().map(|it| it["admitted"] == true) {
+            Ok(true) => say(format_args!("The node at {address} is admitted.")),
+            Ok(false) => say(format_args!("The node at {address} is in its cluster already.")),
+            Err(error) => warn(format_args!("the node at {address} was not told: {error:#}")),
+        }
+    }
+    ensure!(answers.iter().any(Result::is_ok), "no node was told; is the cluster running?");
+    Ok(())
 }
 
 pub async fn drain(DrainArguments { node, undo, no_wait, location }: DrainArguments) -> Result<()> {

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
-"""Every node is cloned, and the clones start at other addresses while the originals are down, but the clones' --stores still names the original database. They take its cluster's id
+"""Every node is cloned by a snapshot of its disk, while no standby is enrolled, and the clones start at other addresses while the originals are down, but the clones' --stores still names the original database. They take its cluster's id
 and run a second map. When an original node then restarts, its peers and the database take its clone for it."""
+import os
 import time
 
 from harness import copy_folder, run
@@ -27,7 +28,9 @@ def check(c):
     for node, its_clone in zip(c.nodes, clones):
         c.wait_green()
         with c.stopped(node):
-            copy_folder(node["dir"], its_clone["dir"])
+            # A snapshot keeps the files' birth times, so the original stands for it.
+            os.rename(node["dir"], its_clone["dir"])
+            copy_folder(its_clone["dir"], node["dir"])
     c.execute(f"INSERT INTO t SELECT generate_series(1, {ROWS}) ON CONFLICT DO NOTHING")
     with c.stopped(*c.nodes):
         for its_clone in clones:

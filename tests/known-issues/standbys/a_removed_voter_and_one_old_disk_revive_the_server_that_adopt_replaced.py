@@ -3,7 +3,7 @@
 1. node-3 dies. PostgreSQL moves, so the operator removes that node as the manual says, and runs `adopt`.
 2. The moved server deletes 40 rows of 100.
 3. node-1 goes down, node-2 restarts with a disk from before the move, and node-3 and the old server return.
-   The moved server runs all along, and can reach node-2.
+   The moved server is down by then, and the old one has never heard of it.
 
 Expected: searches count 60 rows, or are refused. The manual counts the removed voter as a second old disk.
 CONTROL=1 restarts node-2 with its present folder.
@@ -34,6 +34,7 @@ def check(c):
     wait_for("adopt", lambda: c.cli("adopt", address(new)).returncode == 0)
     wait_for("a commit", lambda: commits(c, new, "DELETE FROM t WHERE id <= 40"))
     c.kill(first)
+    shut_down(c, new)
     with c.stopped(second):
         if not CONTROL:
             replace_folder(second, c.dir / "old-disk")

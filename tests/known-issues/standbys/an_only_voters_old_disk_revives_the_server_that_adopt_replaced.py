@@ -4,10 +4,10 @@
 2. PostgreSQL moves to another address, as the manual says: stop, copy, start, `snapdex adopt`. Updating the node's `--stores` is left for later, as it allows.
 3. The moved server deletes 40 rows of 100.
 4. The node returns with its old folder, and the old server starts too, as after a reboot of a machine that they share.
-   The moved server runs all along, and can reach the node.
+   The moved server is down by then, and the old one has never heard of it.
 
 Expected: searches count 60 rows or are refused, since one old disk is within the fault model.
-Got: they count 100 under green health. The replaced server acknowledges indexed commits again, and the moved one refuses them.
+Got: they count 100 under green health. The replaced server acknowledges indexed commits again.
 CONTROL=1 restarts the node with its present folder.
 """
 import time
@@ -30,6 +30,7 @@ def check(c):
     wait_for("adopt", lambda: c.cli("adopt", address(new)).returncode == 0)
     wait_for("a commit", lambda: commits(c, new, "DELETE FROM t WHERE id <= 40"))
     wait_for("a search", lambda: fresh_count(c) == 60)
+    shut_down(c, new)
     with c.stopped(node):
         start(c, old)
         if not CONTROL:
@@ -39,7 +40,7 @@ def check(c):
         count = fresh_count(c)
         assert count in (None, 60), (
             f"the adopted server has 60 rows, and a search counts {count}; the replaced server commits: {commits(c, old, 'INSERT INTO t VALUES (1000, 0)')}; "
-            f"the adopted one commits: {commits(c, new, 'INSERT INTO t VALUES (2000, 0)')}; health is {health(c)}")
+            f"health is {health(c)}")
         time.sleep(.2)
 
 

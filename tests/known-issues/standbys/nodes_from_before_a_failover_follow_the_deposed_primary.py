@@ -1,8 +1,8 @@
-"""If every node's folder goes back to before a failover, searches follow the deposed primary, although its successor is up and reachable.
+"""If every node's folder goes back to before a failover, searches follow the deposed primary, if that has not heard of it and its successor is down.
 
-The old map names that server as a standby, but voters that hear from all their peers ask no witness.
+The old map names that server as a standby, but voters that hear from all their peers wait for no witness.
 Expected: searches count the new primary's 60 rows, or are refused. The manual says that no rule can notice this.
-Got: they count 100, and both servers commit.
+Got: they count 100, and the deposed server commits.
 CONTROL=1 restarts the nodes with their present folders.
 """
 import time
@@ -31,13 +31,14 @@ def check(c):
     crash(c, old)
     promote(c, new)
     wait_for("a commit", lambda: commits(c, new, "DELETE FROM t WHERE id <= 40"))
+    crash(c, new)
     with c.stopped(*c.nodes):
         for node in [] if CONTROL else c.nodes:
             replace_folder(node, f"{node['dir']}-old")
         start(c, old)
     assert not eventually(lambda: fresh_count(c) == 100, 15), (
         f"the new primary has 60 rows, and a search counts 100; the deposed one commits: {commits(c, old, 'INSERT INTO t VALUES (1000, 0)')}; "
-        f"the new one commits: {commits(c, new, 'INSERT INTO t VALUES (2000, 0)')}; health is {health(c)}")
+        f"health is {health(c)}")
 
 
 run_with_standbys(check, 1)

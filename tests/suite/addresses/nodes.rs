@@ -4,7 +4,9 @@ use anyhow::Result;
 use snapdex_tests::Cluster;
 
 use super::{join, set_flag, wait_until_listed};
-use crate::map_histories::{expect_service, restart};
+use crate::epochs::{wait_for_problem, wait_until_nodes_know_a_standby};
+use crate::map_histories::{copy, expect_service, restart, restore};
+use crate::nodes::operate;
 use crate::sample_table;
 
 #[test]
@@ -15,6 +17,40 @@ fn nodes_that_move_together_find_each_other() -> Result<()> {
     let nodes = ["node-1", "node-2", "node-3"];
     nodes.iter().try_for_each(|name| cluster.readdress(name))?;
     restart(&cluster, &nodes, |_| Ok(()))?;
+    expect_service(&cluster, 1)
+}
+
+#[test]
+fn copies_of_all_the_nodes_wait_for_an_operator() -> Result<()> {
+    let cluster = Cluster::options().stores(1).start()?;
+    expect_need_of_admission(cluster, |cluster, node| {
+        let image = cluster.dir().join(format!("image-of-{node}"));
+        copy(&cluster.process(node)?.dir, &image)?;
+        restore(cluster, node, &image)
+    })
+}
+
+/// Snapshots of their disks would look the same.
+#[test]
+fn nodes_that_have_all_moved_wait_for_an_operator_if_a_standby_is_enrolled() -> Result<()> {
+    let cluster = Cluster::options().postgres().standbys(1).start()?;
+    wait_until_nodes_know_a_standby(&cluster)?;
+    expect_need_of_admission(cluster, |_, _| Ok(()))
+}
+
+fn expect_need_of_admission(
+    mut cluster: Cluster,
+    prepare: impl Fn(&Cluster, &str) -> Result<()>,
+) -> Result<()> {
+    sample_table::create(&cluster, 2)?;
+    cluster.wait_for_green()?;
+    let nodes = ["node-1", "node-2", "node-3"];
+    nodes.iter().try_for_each(|name| cluster.readdress(name))?;
+    restart(&cluster, &nodes, |node| prepare(&cluster, node))?;
+    (0..3).try_for_each(|node| wait_for_problem(&cluster, node, "snapdex admit").map(drop))?;
+    restart(&cluster, &nodes, |_| Ok(()))?;
+    (0..3).try_for_each(|node| wait_for_problem(&cluster, node, "snapdex admit").map(drop))?;
+    operate(&cluster, &["admit"])?;
     expect_service(&cluster, 1)
 }
 

@@ -16,6 +16,7 @@ mod floors;
 mod health;
 mod hot_standby;
 mod newer_tables;
+mod old_node_disks;
 mod one_primary;
 mod other_extensions;
 mod parallel_build;

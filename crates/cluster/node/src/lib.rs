@@ -259,12 +259,14 @@ async fn serve(
     let mut parts = tokio::task::JoinSet::<Result<()>>::new();
     let router =
         node.routes(consensus.routes(discovery.routes(Router::of(me), Some(info.clone()))));
-    let vouched = (consensus.clone(), node.map_voter.witnesses.clone());
+    let witnesses = node.map_voter.witnesses.clone();
+    let vouched = (consensus.clone(), witnesses.clone());
     let router = router
         .request_with(&vouched, async |(consensus, witnesses), VouchForSurvivors| {
             consensus.vouch();
             witnesses.vouch();
         })
+        .message(move |announcement| witnesses.note_announcement(announcement))
         .request_with(&stranded, async |stranded, ReportStranded(address)| stranded.note(address));
     let router = key_gatherer.routes(router);
     parts.spawn(key_gatherer.run().map(Ok));
@@ -310,10 +312,13 @@ async fn serve(
     parts.spawn(snapdex_protocol::latency::log_stalls().map(Ok));
     parts.spawn(consensus.clone().hand_over_at(shutdown).map(Ok));
     parts.spawn(detector.run(consensus).map(Ok));
+    let dir = folder.path().to_owned();
     parts.spawn(async move {
         tokio::join!(
+            map::admit_if_original(&dir, &discovery),
             map::bootstrap_if_new(&discovery, &refounding.map_voter.witnesses, me),
             refounding.map_voter.witnesses.remember_told_stores(&discovery.saved),
+            refounding.map_voter.keep_looking_for_forgotten_failover(),
             refounding.map_voter.refound_when_stuck(),
             refounding.map_voter.give_way_when_split(),
             map::stay_registered(&discovery, &info),

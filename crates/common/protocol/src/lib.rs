@@ -43,7 +43,7 @@ pub use certificate::{CertificateError, ServerCertificate, crypto_provider, tls_
 pub use cluster::{Cluster, Member, MemberId, stable_hash};
 pub use data_folder::{DataFolder, FolderError};
 pub use essential_task::essential;
-pub use identity::{ClusterId, ClusterIdentity};
+pub use identity::{ADMISSION_ADVICE, ClusterId, ClusterIdentity};
 pub use leader_lookup::LeaderLookup;
 pub use membership::Membership;
 pub use routing::shard_of;

@@ -14,7 +14,7 @@ pub use crate::map::record::{
 };
 use crate::map::{BootId, ClusterMap, MapId};
 use crate::to_node::NotLeader;
-use crate::{Cluster, ClusterId, Member, Network, Request, requests};
+use crate::{Cluster, ClusterId, Member, Message, Network, Request, requests};
 
 requests! {
     // To the map's leader.
@@ -199,6 +199,14 @@ pub struct Adopt {
 /// Tells a node that a server which is not enrolled runs at this address, so that the status can say so.
 #[derive(Serialize, Deserialize)]
 pub struct ReportStranded(pub String);
+
+/// The holder tells a voter where it is, in case that voter's disk is from before it was enrolled.
+#[derive(Serialize, Deserialize)]
+pub struct HolderAnnouncement(pub Vec<Seat>);
+
+impl Message for HolderAnnouncement {
+    const METHOD: u16 = 110;
+}
 
 /// Has a voter pass a step of a claim to the map's leader, which the claimant may not reach.
 #[derive(Serialize, Deserialize)]

@@ -7,7 +7,8 @@ use std::time::Duration;
 use snapdex_protocol::Member;
 use snapdex_protocol::map::ClusterMap;
 use snapdex_protocol::record::{
-    ApplyForEnrolment, ChangeEnrolment, Epoch, Floor, FolderId, RaiseFloors, Standing,
+    ApplyForEnrolment, ChangeEnrolment, Epoch, Floor, FolderId, HolderAnnouncement, RaiseFloors,
+    Standing,
 };
 use snapdex_schema::{ErrorKind, Result};
 use tokio::time::{Instant, sleep, timeout};
@@ -17,6 +18,7 @@ use crate::node_client::PROGRESS_TIMEOUT;
 
 /// A restore to within this long of the last commit may go unnoticed by the map.
 const FLOOR_INTERVAL: Duration = Duration::from_millis(100);
+const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(250);
 const ENROLMENT_INTERVAL: Duration = Duration::from_millis(250);
 /// A standby applies twice a second, so one that has not for this long has stopped.
 const APPLICATION_TIMEOUT: Duration = Duration::from_secs(3);
@@ -42,12 +44,27 @@ impl Claimant {
                 tokio::select! {
                     () = self.keep_raising_floors(server, epoch, folder) => {}
                     () = self.keep_standbys(epoch) => {}
+                    () = self.keep_announcing() => {}
                 }
             }
         };
         tokio::select! {
             _ = self.0.discovery.map.wait_for(is_lost) => {}
             () = working => {}
+        }
+    }
+
+    /// Offers this server to the voters as a witness. It never returns.
+    async fn keep_announcing(&self) {
+        loop {
+            let map = self.0.discovery.map.get();
+            if let Some(holder) = &map.record.holder {
+                let announcement = HolderAnnouncement(holder.seats.clone());
+                for voter in map.map_voters.iter().filter_map(|&it| self.0.nodes.network.peer(it)) {
+                    voter.send(&announcement);
+                }
+            }
+            sleep(ANNOUNCEMENT_INTERVAL).await;
         }
     }
 

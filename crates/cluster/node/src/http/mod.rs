@@ -91,6 +91,7 @@ pub async fn serve(
         .route("/_nodes/{name}", operation(delete(nodes::remove)))
         .route("/_nodes/{name}/drain", operation(put(nodes::drain).delete(nodes::undrain)))
         .route("/_placement", operation(get(nodes::settings).put(nodes::change_settings)))
+        .route("/_admit", operation(post(nodes::admit)))
         .route("/_vouch", operation(post(maintenance::vouch)))
         .route("/_accept_loss", operation(post(maintenance::accept_loss)))
         .route("/_database/adopt", operation(post(database::adopt)))

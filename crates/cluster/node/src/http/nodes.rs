@@ -38,6 +38,15 @@ pub async fn remove(
     assign(&node, name, DesiredNodeState::Removing, call).await
 }
 
+/// It concerns only this node, which can reach no other until it has been admitted.
+pub async fn admit(State(node): State<Arc<Node>>, call: HttpRequest) -> HandlerResult {
+    call.expect_no_more()?;
+    let identity = &node.discovery.network.cluster().identity;
+    let was_outside = identity.id().is_none();
+    identity.admit();
+    call.reply(json!({"node": node.name, "admitted": was_outside}).to_string())
+}
+
 /// Shows the settings.
 pub async fn settings(State(node): State<Arc<Node>>, mut call: HttpRequest) -> HandlerResult {
     if !call.body.trim().is_empty() {

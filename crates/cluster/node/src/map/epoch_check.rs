@@ -76,6 +76,8 @@ impl MapGroupMember {
     /// The stamp of the latest map in this voter's log, if it is known to have forgotten nothing. The log
     /// is read only when it has changed.
     async fn logged_stamp(&self) -> Option<EpochStamp> {
+        let heard_of = self.copy.get().record.epoch.number;
+        let is_latest = |stamp: &EpochStamp| stamp.epoch.number >= heard_of;
         if !self.group.status().borrow().has_rejoined {
             return None;
         }
@@ -83,11 +85,11 @@ impl MapGroupMember {
         if let Some((read_at, stamp)) = *self.logged_stamp.lock()
             && read_at == changes
         {
-            return stamp;
+            return stamp.filter(is_latest);
         }
         let stamp = EpochStamp::of(&*self.logged_maps().await?.pop()?);
         *self.logged_stamp.lock() = Some((changes, stamp));
-        stamp
+        stamp.filter(is_latest)
     }
 }
 

@@ -11,12 +11,14 @@
 //! map, as it does for shards (but see `voter_moves.rs`). The very first map is made outside the group
 //! (`bootstrap.rs`), and so is the first of a group that replaces one which is stuck (`refounding.rs`).
 
+mod admission;
 mod adoption;
 mod allocator;
 mod applier;
 mod bootstrap;
 mod changes;
 mod epoch_check;
+mod forgotten_failover;
 pub mod forwarding;
 mod grants;
 mod joining;
@@ -49,6 +51,7 @@ use tokio::sync::{Mutex, watch};
 use tokio::task::block_in_place;
 use tokio::time::{sleep, timeout};
 
+pub use self::admission::admit_if_original;
 use self::applier::{AppliedMap, MapApplier, MapEntry};
 pub use self::bootstrap::bootstrap_if_new;
 pub use self::changes::ChangeRoster;
@@ -179,6 +182,9 @@ impl MapVoter {
         identity.changed_from(None).await;
         let mut cluster = identity.id();
         self.check_map_if_alone(|group| group == ReplicaGroup::Map).await;
+        if is_mine(&maps.get()) {
+            self.look_for_forgotten_failover().await;
+        }
         let (mut map, _) = maps.wait_for(|map, is_confirmed| is_confirmed || is_mine(map)).await;
         loop {
             if let Some(old) =
@@ -321,6 +327,10 @@ impl MapGroupMember {
         let mut map = unchanged.clone();
         if self.begun_term.load(Relaxed) != term {
             map.begin_term(rand::random());
+        }
+        if let Some(later) = self.forgotten_by(&before) {
+            tracing::warn!("the voters' disks are from before epoch {}", later.record.epoch);
+            map.record = later.record.clone();
         }
         // An adoption lasts only while an operator waits for it. One that an earlier leader left would
         // hand the cluster to whatever came to run at that address.

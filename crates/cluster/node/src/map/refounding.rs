@@ -86,6 +86,9 @@ impl MapVoter {
             return;
         }
         let waiting_for_agreement = async {
+            if saved.get().record.holder.is_some() {
+                self.witnesses.await_announcements().await;
+            }
             while !self.agrees_with_witnesses().await {
                 sleep(RETRY_PAUSE).await;
             }

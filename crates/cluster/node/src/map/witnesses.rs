@@ -7,7 +7,8 @@
 //! covers only the processes that were told, and only until the map has a leader again.
 //!
 //! No witness need know of an adoption, and an only voter has no peer that does. So the addresses in
-//! `--stores` are waited for too, if this folder has not yet had a confirmed map with them.
+//! `--stores` are waited for too, if this folder has not yet had a confirmed map with them. And a server
+//! that announces itself as the holder is asked, although nothing can make a voter wait for it.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -18,16 +19,19 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use snapdex_protocol::discovery::GetMapCopy;
 use snapdex_protocol::map::ClusterMap;
-use snapdex_protocol::record::{DatabaseRecord, Seat, Testimony, testimony_at};
+use snapdex_protocol::record::{DatabaseRecord, HolderAnnouncement, Seat, Testimony, testimony_at};
 use snapdex_protocol::{CachedMap, Member, Network, state_file};
 use tokio::sync::watch;
 use tokio::task::block_in_place;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until};
 
 /// It has the stores that this node was configured with when its map was last confirmed.
 const TOLD_FILE: &str = "told-stores";
 /// The witnesses are asked again at least this often, for as long as they are needed.
 const AWAITED_FOR: Duration = Duration::from_secs(3);
+
+/// A holder that is within reach announces itself several times in this long.
+const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Questions the witnesses. Clones share an operator's declaration, and what is being waited for.
 #[derive(Clone)]
@@ -37,10 +41,15 @@ pub struct Witnesses {
     told_path: PathBuf,
     are_told_stores_new: Arc<AtomicBool>,
     awaited: Arc<Mutex<Option<Awaited>>>,
+    started: Instant,
+    announced: Arc<Mutex<Vec<Announced>>>,
 }
 
 /// When the witnesses were last asked, and the addresses that were silent.
 type Awaited = (Instant, Vec<String>);
+
+/// When a server last said that it was the holder, and its seats.
+type Announced = (Instant, Vec<Seat>);
 
 /// What the witnesses said in one round.
 pub struct Hearing {
@@ -91,9 +100,18 @@ impl Witnesses {
             Ok(told) => told.is_some_and(|told| told != network.cluster().stores),
             Err(_) => false,
         };
-        let (is_vouched, awaited) = Default::default();
+        let started = Instant::now();
+        let (is_vouched, awaited, announced) = Default::default();
         let are_told_stores_new = Arc::new(AtomicBool::new(are_new));
-        Witnesses { network, is_vouched, told_path, are_told_stores_new, awaited }
+        Witnesses {
+            network,
+            is_vouched,
+            told_path,
+            are_told_stores_new,
+            awaited,
+            started,
+            announced,
+        }
     }
 
     /// Saves the stores that this node was configured with, once `saved` has been confirmed.
@@ -104,6 +122,17 @@ impl Witnesses {
         if let Err(error) = block_in_place(|| state_file::write(&self.told_path, told)) {
             tracing::warn!("{error}");
         }
+    }
+
+    pub fn note_announcement(&self, HolderAnnouncement(seats): HolderAnnouncement) {
+        let mut announced = self.announced.lock();
+        announced.retain(|(at, other)| at.elapsed() < AWAITED_FOR && *other != seats);
+        announced.push((Instant::now(), seats));
+    }
+
+    /// Waits until this node has run for long enough to have heard from a holder that is within reach.
+    pub async fn await_announcements(&self) {
+        sleep_until(self.started + ANNOUNCEMENT_TIMEOUT).await;
     }
 
     /// Takes an operator's word that no silent server knows more than those that answer.
@@ -135,8 +164,15 @@ impl Witnesses {
         *self.awaited.lock() = Some((Instant::now(), addresses));
     }
 
-    /// Asks the servers that `own` and `others` name, and those that they name in turn.
+    /// As [`Witnesses::ask`], for a caller that will wait for those that are silent.
     pub async fn question(&self, own: &DatabaseRecord, others: &[DatabaseRecord]) -> Hearing {
+        let hearing = self.ask(own, others).await;
+        self.note_awaited(hearing.awaited());
+        hearing
+    }
+
+    /// Asks the servers that `own` and `others` name, and those that they name in turn.
+    pub async fn ask(&self, own: &DatabaseRecord, others: &[DatabaseRecord]) -> Hearing {
         let cluster = self.network.cluster();
         let id = cluster.identity.id();
         // An earlier epoch's record may name servers that are long gone.
@@ -149,6 +185,8 @@ impl Witnesses {
         let mut unasked: Vec<_> = [own].into_iter().chain(others).flat_map(named).collect();
         let is_awaited = own.holder_in(id).is_none() || self.are_told_stores_new.load(Relaxed);
         unasked.push((told.collect(), is_awaited));
+        let announced = self.announced.lock().clone().into_iter();
+        unasked.extend(announced.filter(|it| it.0.elapsed() < AWAITED_FOR).map(|it| (it.1, false)));
         let mut servers: Vec<HeardServer> = Vec::new();
         while !unasked.is_empty() {
             let mut round: Vec<(Vec<Seat>, bool)> = Vec::new();
@@ -164,9 +202,7 @@ impl Witnesses {
             unasked.extend(testimonies.flat_map(|(_, testimony)| named(&testimony.record)));
             servers.extend(heard);
         }
-        let hearing = Hearing { servers, is_vouched: self.is_vouched() };
-        self.note_awaited(hearing.awaited());
-        hearing
+        Hearing { servers, is_vouched: self.is_vouched() }
     }
 
     async fn hear(&self, seats: Vec<Seat>, is_required: bool) -> HeardServer {

@@ -4,7 +4,8 @@
 //! have the same. Each member keeps the id in its folder, and talks only to members that have the same.
 //! A folder that is empty, or is started at another address, has none. It takes the id of the members
 //! that it was configured with (`choice.rs`), and if none has one the first store draws it. So a copy of
-//! a whole cluster gets an id of its own.
+//! a whole cluster gets an id of its own. Copies of the nodes alone would take their database's id, and run
+//! a second map. So a node that may be such a copy waits until another node or an operator admits it.
 //!
 //! The id gives a database no rights: the [map's record](crate::record) says which one the cluster
 //! follows. That record also says at which addresses its stores are, and the handshake holds them to it.
@@ -17,6 +18,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::future::join_all;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::task::block_in_place;
@@ -37,6 +39,11 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 const STORE_TIMEOUT: Duration = Duration::from_secs(10);
 /// In a large cluster, a member asks only this many nodes for their id.
 const MAX_NODES_ASKED: usize = 9;
+
+/// What a node says while it [awaits admission](ClusterIdentity::awaits_admission).
+pub const ADMISSION_ADVICE: &str = "This node is at a new address, and no other node of its cluster is \
+    running, so it may be a copy. If it is, give it a database of its own. If the nodes have moved, and \
+    will never run at their old addresses again, run `snapdex admit`.";
 
 /// A cluster's id. Its first half is random. If the database drew it because it had moved, the second
 /// half is the first half of the id that it had before.
@@ -104,7 +111,17 @@ struct MemberIdentity {
     may_found: AtomicBool,
     /// Why this folder is a copy, once its original has answered. It must not join when that restarts.
     copy_refusal: OnceLock<String>,
+    admission: Mutex<Admission>,
     allegiance: watch::Sender<Allegiance>,
+}
+
+/// Whether a node at a new address may take the id that its folder had.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Admission {
+    Granted,
+    Required,
+    /// Nothing else keeps it from that.
+    Awaited,
 }
 
 /// What decides whom a member talks to.
@@ -197,6 +214,7 @@ impl ClusterIdentity {
             location,
             may_found: AtomicBool::new(cluster.stores.len() > 1),
             copy_refusal: OnceLock::new(),
+            admission: Mutex::new(Admission::Required),
             allegiance: watch::Sender::new(Allegiance { id, ..Allegiance::default() }),
         })))
     }
@@ -215,6 +233,16 @@ impl ClusterIdentity {
     /// Lets an only store draw an id, if no member has one.
     pub fn allow_founding(&self) {
         self.0.iter().for_each(|member| member.may_found.store(true, Relaxed));
+    }
+
+    /// Lets a node at a new address join its cluster although no other node is running.
+    pub fn admit(&self) {
+        self.0.iter().for_each(|member| *member.admission.lock() = Admission::Granted);
+    }
+
+    /// Whether this node waits for [`ClusterIdentity::admit`].
+    pub fn awaits_admission(&self) -> bool {
+        self.id().is_none() && self.0.iter().any(|it| *it.admission.lock() == Admission::Awaited)
     }
 
     /// Takes `id`. That deletes nothing: it only changes whom this member talks to.
@@ -383,7 +411,8 @@ impl MemberIdentity {
                 let original =
                     Member { address: saved.location.address.clone(), ..self.me.clone() };
                 if Network::sight(cluster, &original).await != Sighting::Member(id) {
-                    return Ok(id);
+                    let is_admitted = id != saved.id || self.is_admitted(cluster, id).await;
+                    return if is_admitted { Ok(id) } else { Err(ADMISSION_ADVICE.into()) };
                 }
                 let refusal = format!(
                     "{} is running at {}, so this folder is a copy, and does not join that cluster; \
@@ -396,6 +425,24 @@ impl MemberIdentity {
                 id.ok_or("this member waits for the others to say which cluster it is in".into())
             }
         }
+    }
+
+    /// Whether this node has been admitted, or some other node has `id` and a map.
+    async fn is_admitted(&self, cluster: &Cluster, id: ClusterId) -> bool {
+        if *self.admission.lock() == Admission::Granted {
+            return true;
+        }
+        let others = cluster.nodes.iter().filter(|it| it.name != self.me.name);
+        let asking = others.take(MAX_NODES_ASKED).map(|it| describe_at(cluster, &it.address));
+        let mut described = join_all(asking).await.into_iter().flatten();
+        if described.any(|it| it.id == Some(id) && it.removed.is_some()) {
+            return true;
+        }
+        let mut admission = self.admission.lock();
+        if *admission == Admission::Required {
+            *admission = Admission::Awaited;
+        }
+        false
     }
 
     /// Looks only at the configured addresses. Those in a saved map may be the original's, if this

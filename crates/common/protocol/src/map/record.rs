@@ -172,6 +172,14 @@ impl DatabaseRecord {
         self.holder.as_ref().filter(|_| self.cluster == cluster)
     }
 
+    /// Whether it has a later epoch than `earlier`, and another holder.
+    pub fn has_replaced(&self, earlier: &DatabaseRecord) -> bool {
+        let holders = self.holder.as_ref().zip(earlier.holder.as_ref());
+        self.cluster == earlier.cluster
+            && self.epoch.number > earlier.epoch.number
+            && holders.is_some_and(|(new, old)| new.folder != old.folder || new.seats != old.seats)
+    }
+
     /// The standby that is this process with this folder.
     pub fn standby(&self, member: &Member, folder: FolderId) -> Option<&EnrolledServer> {
         self.standbys.iter().find(|it| it.has(member) && it.folder == folder)

@@ -1,0 +1,70 @@
+//! The disks of all the nodes go back to before a failover.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use snapdex_tests::{Cluster, Sql, wait_for};
+
+use super::assert_fails;
+use super::failover::{address, expect_only_count, promote, with_standbys};
+use super::one_primary::NODES;
+use crate::epochs::wait_until_nodes_know_a_standby;
+use crate::map_histories::{copy, restart, restore};
+
+/// The new primary has 60 rows, and the old one is down.
+fn after_a_failover() -> Result<(Cluster, Sql)> {
+    let (cluster, _) = with_standbys(1)?;
+    wait_until_nodes_know_a_standby(&cluster)?;
+    restart(&cluster, &NODES, |node| copy(&cluster.process(node)?.dir, &image(&cluster, node)))?;
+    cluster.kill("store-1")?;
+    let mut new = promote(&cluster, "store-2")?;
+    wait_for("a commit", || new.run("DELETE FROM items WHERE id <= 40"))?;
+    Ok((cluster, new))
+}
+
+fn image(cluster: &Cluster, node: &str) -> PathBuf {
+    cluster.dir().join(format!("image-of-{node}"))
+}
+
+fn start_old_primary(cluster: &Cluster) -> Result<Sql> {
+    cluster.restart("store-1")?;
+    let mut old = cluster.sql_on("store-1")?;
+    old.run("SET snapdex.timeout = '100s'")?;
+    Ok(old)
+}
+
+#[test]
+fn the_new_primary_corrects_their_map() -> Result<()> {
+    let (cluster, _new) = after_a_failover()?;
+    for node in NODES {
+        cluster.kill(node).and_then(|()| restore(&cluster, node, &image(&cluster, node)))?;
+    }
+    let mut old = start_old_primary(&cluster)?;
+    NODES.iter().try_for_each(|node| cluster.restart(node))?;
+    assert_fails(old.run("DELETE FROM items WHERE id = 99"), "57014", "deposed");
+    expect_only_count(&cluster, 60)
+}
+
+#[test]
+fn a_primary_that_has_heard_of_its_replacement_stays_deposed() -> Result<()> {
+    let (cluster, _new) = after_a_failover()?;
+    let mut old = start_old_primary(&cluster)?;
+    let successor = format!("follows the one at {}", address(&cluster, "store-2")?);
+    wait_for("it to name its successor", || {
+        let refusal = old.run("SELECT snapdex.snapshot()").expect_err("it has the epoch");
+        ensure!(format!("{refusal:?}").contains(&successor), refusal);
+        Ok(())
+    })?;
+
+    ["store-1", "store-2"].iter().try_for_each(|server| cluster.kill(server))?;
+    restart(&cluster, &NODES, |node| restore(&cluster, node, &image(&cluster, node)))?;
+    let refusals = || anyhow::Ok(cluster.log("store-1")?.matches("is not enrolled").count());
+    let before = refusals()?;
+    let mut old = start_old_primary(&cluster)?;
+    wait_for("the map to refuse it", || {
+        ensure!(refusals()? > before);
+        Ok(())
+    })?;
+    assert_fails(old.run("DELETE FROM items WHERE id = 99"), "57014", "deposed");
+    Ok(())
+}
