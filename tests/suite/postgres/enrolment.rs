@@ -9,8 +9,9 @@ use snapdex_tests::{Cluster, wait_for};
 use super::failover::{
     address, expect_only_count, promote, wait_for_record, wait_for_standbys, with_standbys,
 };
-use super::one_primary::{CLOSED_PORT, NODES, cut, with_proxies};
-use super::{assert_fails, restart_with, wait_until};
+use super::one_primary::{CLOSED_PORT, NODES, isolate, with_proxies};
+use super::repair::disconnect;
+use super::{assert_fails, restart_with};
 use crate::map_histories::restart;
 use crate::nodes::operate;
 
@@ -35,12 +36,9 @@ fn make_absent(cluster: &Cluster) -> Result<()> {
 
 #[test]
 fn a_second_standby_takes_over_from_the_first_without_ever_having_followed_it() -> Result<()> {
-    let (cluster, _) = with_standbys(2)?;
+    let (cluster, mut first) = with_standbys(2)?;
     let cluster = cluster.forbidding_rebuilds();
-    let mut third = cluster.sql_on("store-3")?;
-    third.run("ALTER SYSTEM SET primary_conninfo = ''")?;
-    third.run("SELECT pg_reload_conf()")?;
-    wait_until(&mut third, "SELECT count(*) = 0 FROM pg_stat_wal_receiver")?;
+    disconnect(&cluster, &mut first, "store-3")?;
     cluster.kill("store-1")?;
     promote(&cluster, "store-2")?.run("DELETE FROM items WHERE id > 90")?;
     expect_only_count(&cluster, 90)?;
@@ -55,7 +53,7 @@ fn a_second_standby_takes_over_from_the_first_without_ever_having_followed_it() 
 fn a_promoted_standby_that_was_passed_over_does_not_depose_the_new_primary() -> Result<()> {
     let (cluster, _, network, _machines) = with_proxies(2)?;
     cluster.kill("store-1")?;
-    cut(&network, "store-3", &NODES);
+    isolate(&network, "store-3");
     let mut passed_over = promote(&cluster, "store-3")?;
     promote(&cluster, "store-2")?.run("DELETE FROM items WHERE id <= 40")?;
 

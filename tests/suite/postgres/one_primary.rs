@@ -35,6 +35,12 @@ pub(super) fn cut(network: &ProxyNetwork, server: &str, nodes: &[&str]) {
     network.cut(nodes.iter().map(|&node| (server.into(), node.into())));
 }
 
+/// Cuts both directions. Otherwise the reply to an earlier request can still bring the server a map.
+pub(super) fn isolate(network: &ProxyNetwork, server: &str) {
+    cut(network, server, &NODES);
+    network.cut(NODES.map(|node| (node.into(), server.into())));
+}
+
 fn map_leader(cluster: &Cluster) -> Result<String> {
     wait_for("a leader of the map", || {
         let status = cluster.status()?;
@@ -84,7 +90,7 @@ fn a_deposed_primary_that_is_cut_off_takes_no_write_to_a_stale_index() -> Result
     old.run("SELECT snapdex.suspend_index('items')")?;
     cluster.kill("store-2")?;
     old.run("BEGIN; DELETE FROM items WHERE id = 98; PREPARE TRANSACTION 'late'")?;
-    cut(&network, "store-1", &NODES);
+    isolate(&network, "store-1");
     cluster.restart("store-2")?;
     promote(&cluster, "store-2")?.run("DELETE FROM items WHERE id <= 40")?;
 
@@ -117,7 +123,7 @@ fn expect_refusal_after_adopt(change: &str) -> Result<()> {
     old.run(&format!("BEGIN; {change}"))?;
     // The shards have the change once this is answered.
     old.search("items", "{}")?;
-    cut(&network, "store-1", &NODES);
+    isolate(&network, "store-1");
     // The two servers share a machine, so the old one must open no connection while the new one can.
     cluster.pause("store-1")?;
     for node in cluster.nodes() {
