@@ -13,4 +13,5 @@ Found by: an independent tester of the fixes (a model)
 | Rebuilds in one schema waited for each other, and failed. | Each held the schema's name. | Only DDL holds it. | `a_schema_cannot_be_swapped_under_the_connectors_ddl` |
 | An open report held up the upgrade, and every `snapdex.snapshot()` behind it. | `ALTER TABLE` waited without limit. | [No released table is altered.](connector-upgrade-altered-released-objects.md) | `an_upgrade_waits_for_no_open_transaction` |
 
-One refusal stays. An earlier release's dump needs its body again if a column before a mapped one was replaced under its own name, since that looks just like a swap of their names, which would expose the wrong one.
+An earlier release's dump also needed its body again if a column before a mapped one had been replaced under its own name. Such a name moves to the end, and the others are now accepted.
+The refusal stays only where two names have changed places and the body fits both columns' types, since a swap of names gives the very same dump. `an_old_dump_is_built_although_an_unmapped_column_had_been_replaced` tests both.

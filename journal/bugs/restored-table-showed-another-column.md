@@ -8,8 +8,8 @@ Found by: an independent tester of the fixes (a model)
 
 **Cause.** The definition had followed the swap, and knew the restored columns only by their names.
 
-**Fix.** A definition that awaits its table keeps the dropped table's columns in order. PostgreSQL never reorders columns, so a name is trusted only if its neighbours fit better around it than around any other place. Otherwise the index is not built until it is given a body, or a dump that fits is restored. Demanding the very same list would have refused the commonest restore, which brings a dropped column back.
+**Fix.** A definition that awaits its table keeps the dropped table's columns in order. PostgreSQL never reorders columns, so a name is trusted only if its neighbours fit better around it than around any other place. Otherwise the index is not built until it is given a body, or a dump that fits is restored. The connector applies the same rule. Demanding the very same list would have refused the commonest restore, which brings a dropped column back.
 
-**Test.** `postgres::definitions::a_table_from_before_a_swap_of_names_does_not_show_the_other_column`, and the table of cases in `column_places.rs`.
+**Test.** `postgres::definitions::a_table_from_before_a_swap_of_names_does_not_show_the_other_column`, `managed::restores`, and the table of cases in `column_places.rs`.
 
 **Cost.** A dump whose columns fit in two ways needs a body. A column that was replaced by one of the same name in the same place still passes for its successor, since both dumps are then alike.

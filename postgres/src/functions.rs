@@ -121,21 +121,25 @@ pub unsafe extern "C-unwind" fn snapdex_backfill_scan(
 
 #[pg_extern]
 fn create_index(table: &[u8], body: &[u8]) {
+    pg::end_dump();
     indexes::create(text(table), text(body));
 }
 
 #[pg_extern]
 fn rebuild_index(table: &[u8]) {
+    pg::end_dump();
     indexes::rebuild(text(table), None);
 }
 
 #[pg_extern]
 fn redefine_index(table: &[u8], body: &[u8]) {
+    pg::end_dump();
     indexes::rebuild(text(table), Some(text(body)));
 }
 
 #[pg_extern]
 fn drop_index(table: &[u8]) {
+    pg::end_dump();
     indexes::drop(text(table));
 }
 

@@ -64,7 +64,7 @@ pub fn build_copies() {
         worker::in_transaction(|| announcements::amend_row(row.table, |_, _| ()));
     }
     for row in rows {
-        rebuild(row.table, None);
+        worker::surviving_errors(|| rebuild(row.table, None));
     }
 }
 

@@ -27,7 +27,7 @@ thread_local! {
 
 /// Whether a restore has just dropped the table's primary key, which is refused to anybody else.
 pub fn has_dropped_key(table: &Table) -> bool {
-    transaction::is_restoring_a_dump()
+    pg::is_restoring_a_dump()
         && table.key_column_indexes().is_empty()
         && !pg::is_nested_in_alteration()
 }
@@ -39,7 +39,7 @@ pub fn suspend(table: TableId) {
 
 /// Keeps the definition of a table that has just been dropped, if a restore did that.
 pub fn keep_dropped(table: TableId) {
-    if transaction::is_restoring_a_dump()
+    if pg::is_restoring_a_dump()
         && let Some((name, columns)) = pg::dropped_table(table)
         && let Some((mut row, body)) = catalogue::stored(table)
     {
@@ -55,7 +55,7 @@ pub fn keep_dropped(table: TableId) {
 /// A command is about to drop some extensions, and ours may be among them. If not, the rows come back
 /// at its end.
 pub fn before_dropping_extensions() {
-    if transaction::is_restoring_a_dump() && IndexesTable::find().is_some() {
+    if pg::is_restoring_a_dump() && IndexesTable::find().is_some() {
         take_back_carried_rows();
         let rows = catalogue::take_awaiting(|_| true);
         if !rows.is_empty() {
@@ -74,7 +74,7 @@ pub fn follow_new_table() {
     let name = table.qualified_name();
     // A table that anybody else creates under that name has nothing to do with the dropped one.
     let awaiting = catalogue::take_awaiting(|it| it.awaited_table.as_ref() == Some(&name)).pop();
-    if let Some((mut row, body)) = awaiting.filter(|_| transaction::is_restoring_a_dump()) {
+    if let Some((mut row, body)) = awaiting.filter(|_| pg::is_restoring_a_dump()) {
         row.header.awaited_table = None;
         compare_columns(table, &mut row);
         announcements::write_row(table, Some((&row, &body)));
@@ -118,7 +118,7 @@ pub fn expect_known_columns(table: TableId) {
 
 /// A superuser's statement is about to write `snapdex.indexes`.
 pub fn note_written_catalogue() {
-    HAS_LOADED_ROWS.set(HAS_LOADED_ROWS.get() || transaction::is_restoring_a_dump());
+    HAS_LOADED_ROWS.set(HAS_LOADED_ROWS.get() || pg::is_restoring_a_dump());
 }
 
 pub fn forget_transaction() {

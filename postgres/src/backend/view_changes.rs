@@ -15,7 +15,7 @@ use super::{refuse_change, restores, view_tables, with_session};
 use crate::catalogue::{self, CatalogueRow, IndexDescriptor};
 use crate::index_projection::{IndexProjection, Unindexable};
 use crate::pg::triggers::{self, TriggerState};
-use crate::pg::{self, LockMode, Snapshot, Table, TableId, TableIdentity, transaction};
+use crate::pg::{self, LockMode, Snapshot, Table, TableId, TableIdentity};
 
 /// Checks the indexed views that a DDL command may just have changed.
 pub fn altered() {
@@ -123,7 +123,7 @@ fn review(view: &Table, entry: &CatalogueRow, old: &IndexDescriptor) {
     };
     match problem {
         // `--clean` drops the tables' keys before it drops the view.
-        Some(_) if transaction::is_restoring_a_dump() => {
+        Some(_) if pg::is_restoring_a_dump() => {
             indexes::retire(entry);
             restores::suspend(old.table);
         }

@@ -342,6 +342,10 @@ unsafe extern "C-unwind" fn begin_command(command: *mut pg_sys::Node) -> usize {
     let new_database = (kind == NodeTag::T_CreatedbStmt)
         .then(|| unsafe { string((*command.cast::<pg_sys::CreatedbStmt>()).dbname) })
         .flatten();
+    // SAFETY: its type is checked first, and its name is null or a string.
+    let setting = (kind == NodeTag::T_VariableSetStmt)
+        .then(|| unsafe { string((*command.cast::<pg_sys::VariableSetStmt>()).name) });
+    setting.flatten().inspect(|name| super::dump_session::note_setting(name));
     (installed().hooks.between_commands)();
     snapshot::statement_begins();
     let subtransaction = transaction::subtransaction();

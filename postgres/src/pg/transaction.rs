@@ -209,12 +209,6 @@ pub fn is_background_worker() -> bool {
     unsafe { pg_sys::MyBackendType == pg_sys::BackendType::B_BG_WORKER }
 }
 
-/// Whether the session has the settings with which every dump begins.
-pub fn is_restoring_a_dump() -> bool {
-    // SAFETY: they are this process's own variables.
-    unsafe { !pg_sys::check_function_bodies && !pg_sys::row_security }
-}
-
 pub fn is_parallel_worker() -> bool {
     // SAFETY: it is this process's own variable.
     unsafe { pg_sys::ParallelWorkerNumber >= 0 }

@@ -158,6 +158,20 @@ pub fn in_transaction<T>(work: impl FnOnce() -> T) -> T {
     BackgroundWorker::transaction(AssertUnwindSafe(work))
 }
 
+/// Runs a worker's transactions. An error aborts the one that is open, and is only logged.
+pub fn surviving_errors(work: impl FnOnce()) {
+    let run = AssertUnwindSafe(|| {
+        work();
+        None
+    });
+    let Some(error) = pgrx::PgTryBuilder::new(run).catch_others(Some).execute() else { return };
+    // SAFETY: no frame that used the transaction is left.
+    unsafe { pg_sys::AbortOutOfAnyTransaction() };
+    use pg_sys::panic::CaughtError::{ErrorReport, PostgresError, RustPanic};
+    let (PostgresError(report) | ErrorReport(report) | RustPanic { ereport: report, .. }) = error;
+    pgrx::warning!("{}", report.message());
+}
+
 pub(super) fn builder(name: &str, function: &str) -> BackgroundWorkerBuilder {
     BackgroundWorkerBuilder::new(name)
         .set_library("snapdex")

@@ -7,6 +7,7 @@ mod own_edits;
 mod privileges;
 mod reloaded_log;
 mod restarts;
+mod restores;
 mod setup;
 mod snapshots;
 mod standbys;

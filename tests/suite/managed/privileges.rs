@@ -138,6 +138,6 @@ fn other_readers_of_the_wal_get_neither_a_token_nor_its_rows() -> Result<()> {
     assert!(read.contains(&sql.value("SELECT secret FROM snapdex.installation")?));
     assert!(!read.contains("unannounced") && !read.contains(&token), "{read}");
 
-    sql.run("REFRESH MATERIALIZED VIEW snapdex_v2.token_key")?;
+    sql.run("REFRESH MATERIALIZED VIEW snapdex.token_key")?;
     wait_until_exact(&cluster, &mut sql)
 }

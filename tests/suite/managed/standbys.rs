@@ -155,7 +155,7 @@ fn a_wal_archiver_is_no_standby() -> Result<()> {
         $receive "$DB" --directory . --no-loop 2>/dev/null || true"#;
     std::thread::scope(|scope| {
         let archiver = scope.spawn(|| crate::postgres::dumps::shell(&cluster, archive));
-        let is_seen = "SELECT bool_or(is_explained) FROM snapdex_v2.roster WHERE name = 'archive'";
+        let is_seen = "SELECT bool_or(is_explained) FROM snapdex.roster WHERE name = 'archive'";
         let seen = wait_until(&mut sql, is_seen);
         wait_until(
             &mut sql,
@@ -218,7 +218,8 @@ fn a_standby_that_is_not_among_the_hosts_is_remembered_after_it_has_gone() -> Re
     restart_with_hosts(&mut cluster, &["store-1", "store-2"])?;
     sql.run("SELECT snapdex.forget_standbys()")?;
     wait_for_status(&cluster, "searches need a token")?;
-    let is_seen = "SELECT count(*) = 2 AND bool_or(is_explained) FROM snapdex_v2.roster WHERE kind = 'sender'";
+    let is_seen =
+        "SELECT count(*) = 2 AND bool_or(is_explained) FROM snapdex.roster WHERE kind = 'sender'";
     wait_until(&mut sql, is_seen)?;
     cluster.administrator("store-3")?.run("SELECT pg_promote()")?;
     cluster.kill(CONNECTOR).and_then(|()| cluster.restart(CONNECTOR))?;

@@ -266,3 +266,37 @@ fn a_table_that_is_moved_into_place_gets_the_plain_name() -> Result<()> {
     assert_eq!(total_over_http(&cluster, "people")?, 1);
     Ok(())
 }
+
+#[test]
+fn a_restore_may_enable_row_security_and_ends_at_the_first_call_that_defines_an_index() -> Result<()>
+{
+    let (cluster, mut sql) = with_people(ONLY_NAME)?;
+    let restore = r#"pg_restore --clean --enable-row-security -d "$DB" dump"#;
+    shell(&cluster, &format!(r#"pg_dump -Fc -t people "$DB" -f dump; {restore}"#))?;
+    assert_eq!(first_source(&cluster, "people")?, json!({"name": "Ann"}));
+
+    sql.run("SET check_function_bodies = false; SET row_security = off")?;
+    let notes = "CREATE TABLE notes (id integer PRIMARY KEY)";
+    sql.run(&format!("{notes}; SELECT snapdex.create_index('notes')"))?;
+    sql.run(&format!("DROP TABLE notes; {notes}"))?;
+    assert_eq!(count_definitions(&mut sql)?, "1");
+    Ok(())
+}
+
+#[test]
+fn a_copy_has_its_other_indexes_although_one_cannot_be_built() -> Result<()> {
+    let (cluster, mut sql) = with_people(ONLY_NAME)?;
+    sql.run("CREATE DATABASE original")?;
+    let mut original = connect(&cluster, "original")?;
+    original.run(&format!("CREATE EXTENSION snapdex; {PEOPLE}"))?;
+    original.run(&format!("SELECT snapdex.create_index('people', '{ONLY_NAME}')"))?;
+    original.run(
+        "SET check_function_bodies = false; SET row_security = off;
+         DROP TABLE people; CREATE TABLE people (id integer PRIMARY KEY)",
+    )?;
+    original
+        .run("CREATE TABLE notes (id integer PRIMARY KEY); SELECT snapdex.create_index('notes')")?;
+    drop(original);
+    wait_for("the template to be idle", || sql.run("CREATE DATABASE copy TEMPLATE original"))?;
+    connect(&cluster, "copy")?.search("notes", "{}").map(drop)
+}

@@ -4,8 +4,7 @@ use anyhow::{Result, ensure};
 use serde_json::json;
 use snapdex_tests::{Cluster, Release, Signal, wait_for};
 
-use crate::managed::definitions::{dump, first_source, follow_restored, restore};
-use crate::postgres::dumps::shell;
+use crate::managed::definitions::{dump, first_source, restore};
 
 /// The index `users` has an inferred mapping, and `people` follows a renamed column.
 fn released() -> Result<Cluster> {
@@ -39,7 +38,7 @@ fn an_upgrade_closes_the_schema_and_gives_each_index_its_definition() -> Result<
     cluster.upgrade()?;
     expect_users(&cluster)?;
     let mut sql = cluster.sql()?;
-    let follows = "SELECT bool_or('nickname' = ANY (present_columns)) FROM snapdex_v2.definitions";
+    let follows = "SELECT bool_or('nickname' = ANY (present_columns)) FROM snapdex.definitions";
     crate::postgres::wait_until(&mut sql, follows)?;
     sql.run("SELECT snapdex.wait_for_index('people'); BEGIN; INSERT INTO people VALUES (2)")?;
     assert_eq!(sql.search("people", "{}")?["hits"]["total"]["value"], 2);
@@ -94,7 +93,7 @@ fn an_upgrade_defines_a_restored_index_and_accepts_no_body_that_has_failed() -> 
 
     let mut sql = cluster.sql()?;
     wait_for("the former generation to answer", || sql.search("users", "{}"))?;
-    assert_eq!(sql.value("SELECT count(*) FROM snapdex_v2.definitions WHERE body ~ 'lnog'")?, "0");
+    assert_eq!(sql.value("SELECT count(*) FROM snapdex.definitions WHERE body ~ 'lnog'")?, "0");
     sql.run("ALTER TABLE people RENAME name TO surname")?;
     assert_eq!(first_source(&cluster, "people")?, json!({"surname": "private"}));
     Ok(())
@@ -125,18 +124,46 @@ fn an_upgrade_waits_for_no_open_transaction() -> Result<()> {
 }
 
 #[test]
-fn an_old_dump_is_restored_over_the_upgraded_database_in_one_transaction() -> Result<()> {
+fn an_upgrade_takes_no_alias_from_a_failed_body_and_mends_a_missed_label() -> Result<()> {
     let mut cluster = released()?;
-    let dump = cluster.dir().join("dump").display().to_string();
-    shell(&cluster, &format!(r#"pg_dump -Fc "$DB" -f '{dump}'"#))?;
-    upgrade_members(&mut cluster)?;
-    expect_users(&cluster)?;
     let mut sql = cluster.sql()?;
-    sql.run("SELECT snapdex.rebuild_index('users', '{}')")?;
-    sql.run("SELECT snapdex.wait_for_index('users')")?;
-    cluster.kill("connector-1")?;
-    let restore = r#"pg_restore --single-transaction --clean -d "$DB user=administrator""#;
-    shell(&cluster, &format!("{restore} '{dump}'"))?;
-    follow_restored(&cluster)?;
+    sql.run(
+        r#"SELECT snapdex.rebuild_index('users', '{"mappings": {"properties": {"id": {"type": "lnog"}}}}');
+        CREATE TYPE state AS ENUM ('draft'); CREATE TABLE posts (id int PRIMARY KEY, state state);
+        SELECT snapdex.create_index('posts')"#,
+    )?;
+    sql.run("SELECT snapdex.wait_for_index('posts')")?;
+    sql.run("BEGIN; INSERT INTO posts VALUES (1, 'draft')")?;
+    cluster.sql()?.run("ALTER TYPE state RENAME VALUE 'draft' TO 'pending'")?;
+    wait_for("the rebuild", || {
+        ensure!(cluster.log("connector-1")?.matches("[posts] has been built").count() > 1);
+        Ok(())
+    })?;
+    sql.run("COMMIT")?;
+    first_source(&cluster, "posts")?;
+    upgrade_members(&mut cluster)?;
+    assert_eq!(first_source(&cluster, "posts")?, json!({"id": 1, "state": "pending"}));
     expect_users(&cluster)
+}
+
+#[test]
+fn an_old_dump_is_built_although_an_unmapped_column_had_been_replaced() -> Result<()> {
+    let mut cluster = released()?;
+    let mut sql = cluster.sql()?;
+    // Only the first table cannot have swapped its names, since a number is no text.
+    for (table, kind) in [("lamps", "int"), ("notes", "text")] {
+        sql.run(&format!(
+            r#"CREATE TABLE {table} (id int PRIMARY KEY, cost {kind}, title text);
+            INSERT INTO {table} VALUES (1, '5', 'lamp');
+            SELECT snapdex.create_index('{table}', '{{"mappings": {{"properties": {{"title": {{"type": "text"}}}}}}}}');
+            ALTER TABLE {table} DROP cost, ADD cost {kind}"#
+        ))?;
+    }
+    dump(&cluster)?;
+    upgrade_members(&mut cluster)?;
+    restore(&cluster)?;
+    assert_eq!(first_source(&cluster, "lamps")?, json!({"title": "lamp"}));
+    let built = cluster.sql()?.run("SELECT snapdex.wait_for_index('notes')");
+    crate::postgres::assert_fails(built, "22023", "not certain which column");
+    Ok(())
 }

@@ -1,18 +1,14 @@
 -- What the connector reads from PostgreSQL's catalogues.
 
-CREATE OR REPLACE FUNCTION snapdex_v2.schemas() RETURNS regnamespace[] LANGUAGE sql STABLE AS $$
-    SELECT ARRAY[to_regnamespace('snapdex'), to_regnamespace('snapdex_v2')]
-$$;
-
 -- Whether a recent transaction is 'in progress', 'committed' or 'aborted'.
-CREATE OR REPLACE FUNCTION snapdex_v2.status_of(id xid) RETURNS text LANGUAGE sql AS $$
+CREATE OR REPLACE FUNCTION snapdex.status_of(id xid) RETURNS text LANGUAGE sql AS $$
     SELECT pg_xact_status((recent + (id::text::bigint - recent)::bit(32)::integer)::text::xid8)
     FROM CAST(pg_snapshot_xmax(pg_current_snapshot())::text AS bigint) recent
 $$;
 
 -- Given the `xmax` of a row that the snapshot sees, whether another transaction has replaced it since.
 CREATE OR REPLACE FUNCTION snapdex.has_committed(id xid) RETURNS boolean LANGUAGE sql AS $$
-    SELECT CASE WHEN id = 0 THEN false ELSE snapdex_v2.status_of(id) IS NOT DISTINCT FROM 'committed' END
+    SELECT CASE WHEN id = 0 THEN false ELSE snapdex.status_of(id) IS NOT DISTINCT FROM 'committed' END
 $$;
 
 -- A table and its partitions. `membership` differs after any change that could have kept some of
@@ -55,7 +51,7 @@ BEGIN
 END $$;
 
 -- A digest of the labels of a table's enums, which is NULL if it has none.
-CREATE OR REPLACE FUNCTION snapdex_v2.labels(root oid) RETURNS text LANGUAGE sql STABLE AS $$
+CREATE OR REPLACE FUNCTION snapdex.labels(root oid) RETURNS text LANGUAGE sql STABLE AS $$
     SELECT md5(string_agg(e.oid || ' ' || e.xmin::text, ' ' ORDER BY e.oid))
     FROM pg_attribute, snapdex.base_type(atttypid, -1) b JOIN pg_enum e ON e.enumtypid = b.id
     WHERE attrelid = root AND atttypid >= 16384
@@ -86,7 +82,7 @@ BEGIN
                 FROM pg_attribute a WHERE a.attrelid = c.oid AND a.attnum > 0
             )
         ) ORDER BY c.oid), '[]')
-        FROM snapdex_v2.current_indexes() i,
+        FROM snapdex.current_indexes() i,
             LATERAL (SELECT * FROM pg_class WHERE oid = i.relation OFFSET 0) c,
             LATERAL (
                 SELECT md5(string_agg(membership, ',' ORDER BY member)) AS membership,
@@ -98,7 +94,7 @@ BEGIN
 END $$;
 
 -- Why REPLICA IDENTITY FULL would make the application's own updates of a table fail, if it would.
-CREATE OR REPLACE FUNCTION snapdex_v2.conflict_with_old_rows(member oid) RETURNS text LANGUAGE sql STABLE AS $$
+CREATE OR REPLACE FUNCTION snapdex.conflict_with_old_rows(member oid) RETURNS text LANGUAGE sql STABLE AS $$
     SELECT CASE
         WHEN EXISTS (SELECT FROM pg_attribute WHERE attrelid = member AND attgenerated = 'v' AND NOT attisdropped)
             THEN 'has a virtual generated column, which rules out REPLICA IDENTITY FULL'
@@ -119,7 +115,7 @@ CREATE OR REPLACE FUNCTION snapdex.obstacle(root oid) RETURNS text LANGUAGE sql 
     SELECT format('%s %s', member::regclass, reason)
     FROM snapdex.members(root) JOIN pg_class c ON c.oid = member, LATERAL (SELECT CASE
         WHEN c.relkind IN ('v', 'm') THEN 'is a view, which only the extension can index'
-        WHEN c.relkind NOT IN ('r', 'p') OR c.oid < 16384 OR c.relnamespace = ANY (snapdex_v2.schemas())
+        WHEN c.relkind NOT IN ('r', 'p') OR c.oid < 16384 OR c.relnamespace = 'snapdex'::regnamespace
             THEN 'is not an ordinary table'
         WHEN c.relpersistence <> 'p' THEN 'is unlogged or temporary'
         WHEN c.relkind = 'r' AND c.relam <> (SELECT oid FROM pg_am WHERE amname = 'heap')
@@ -133,7 +129,7 @@ CREATE OR REPLACE FUNCTION snapdex.obstacle(root oid) RETURNS text LANGUAGE sql 
             THEN 'is being detached'
         WHEN NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = member AND contype = 'p' AND NOT condeferrable)
             THEN 'has no primary key that is not DEFERRABLE'
-        WHEN snapdex_v2.conflict_with_old_rows(member) IS NOT NULL THEN snapdex_v2.conflict_with_old_rows(member)
+        WHEN snapdex.conflict_with_old_rows(member) IS NOT NULL THEN snapdex.conflict_with_old_rows(member)
         WHEN NOT pg_has_role(c.relowner, 'USAGE')
             THEN format('does not belong to the connector''s role; run GRANT %s TO %I', c.relowner::regrole, current_user)
     END) found (reason)

@@ -1,25 +1,77 @@
 -- Which definition each index has, and how that follows its table. `definition.rs` has the other half.
 
 -- Whether the table itself has our triggers, which go with it in a dump.
-CREATE OR REPLACE FUNCTION snapdex_v2.is_marked(root oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+CREATE OR REPLACE FUNCTION snapdex.is_marked(root oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
     RETURN EXISTS (SELECT FROM pg_trigger WHERE tgrelid = root AND tgparentid = 0 AND tgfoid = 'snapdex.never_called'::regproc);
 END $$;
 
 -- The rows of snapdex.indexes, with their details.
-CREATE OR REPLACE FUNCTION snapdex_v2.requests() RETURNS TABLE (
+CREATE OR REPLACE FUNCTION snapdex.requests() RETURNS TABLE (
     relation regclass, body text, name text, aliases text[], columns text[], origin text, request uuid, prepared text,
     id uuid, has_new_body boolean, former_name text, former_aliases text[], labels text, earlier_writers xid[]
 ) LANGUAGE sql STABLE AS $$
     SELECT i.*, coalesce(id, i.request), has_new_body IS NOT FALSE, former_name, former_aliases, labels, earlier_writers
-    FROM snapdex.indexes i LEFT JOIN snapdex_v2.request_details r ON r.request = i.request
+    FROM snapdex.indexes i LEFT JOIN snapdex.request_details r ON r.request = i.request
+$$;
+
+CREATE OR REPLACE FUNCTION snapdex.column_names(root oid) RETURNS text[] LANGUAGE sql STABLE AS $$
+    SELECT ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = root AND attnum > 0 ORDER BY attnum) COLLATE "default"
+$$;
+
+CREATE OR REPLACE FUNCTION snapdex.schema_and_table(root oid) RETURNS name[] LANGUAGE sql STABLE AS $$
+    SELECT ARRAY[nspname, relname] FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = root
+$$;
+
+-- The other indexes that have one of these names or aliases.
+CREATE OR REPLACE FUNCTION snapdex.namesakes(own uuid, names text[]) RETURNS uuid[] LANGUAGE sql STABLE AS $$
+    SELECT ARRAY(
+        SELECT id FROM snapdex.requests() JOIN pg_class c ON c.oid = relation
+        WHERE id <> own AND (aliases || coalesce(name, relname::text COLLATE "default")) && names COLLATE "default" ORDER BY id)
+$$;
+
+-- The definitions that no table's row of snapdex.indexes has, although their indexes were never dropped.
+-- One `is_displaced` once another index has taken its name or an alias.
+CREATE OR REPLACE FUNCTION snapdex.awaiting_definitions()
+RETURNS TABLE (id uuid, request uuid, namesake_table oid, is_displaced boolean) LANGUAGE sql STABLE AS $$
+    SELECT id, r.request,
+        (SELECT c.oid FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+         WHERE nspname = d.schema_and_table[1] AND relname = d.schema_and_table[2]),
+        NOT coalesce(namesakes, '{}') @> (
+            SELECT snapdex.namesakes(d.id, aliases || coalesce(name, d.schema_and_table[2]::text))
+            FROM jsonb_populate_record(NULL::snapdex.indexes, asked))
+    FROM snapdex.request_details r JOIN snapdex.definitions d USING (id)
+    WHERE asked IS NOT NULL AND id NOT IN (SELECT id FROM snapdex.requests() JOIN pg_class c ON c.oid = relation)
+    OFFSET 0
+$$;
+
+-- Such an index is back from the commit that gives a table of that name our triggers, as `pg_restore --clean` does.
+CREATE OR REPLACE FUNCTION snapdex.returned_requests() RETURNS TABLE (
+    relation regclass, body text, name text, aliases text[], columns text[], origin text, request uuid, prepared text,
+    id uuid, has_new_body boolean, former_name text, former_aliases text[], labels text, earlier_writers xid[]
+) LANGUAGE plpgsql STABLE ROWS 1 AS $$
+BEGIN
+    RETURN QUERY
+    SELECT DISTINCT ON (namesake_table) namesake_table::regclass, i.body, i.name, i.aliases, i.columns, i.origin, r.request, NULL::text,
+        r.id, r.has_new_body, r.former_name, r.former_aliases, r.labels, r.earlier_writers
+    FROM snapdex.awaiting_definitions() a JOIN snapdex.request_details r ON r.request = a.request,
+        jsonb_populate_record(NULL::snapdex.indexes, asked) i
+    WHERE snapdex.is_marked(namesake_table) AND NOT is_displaced
+        AND NOT EXISTS (SELECT FROM snapdex.indexes own WHERE own.relation = namesake_table);
+END $$;
+
+-- Gives the table's returned index, if it has one, its row of snapdex.indexes.
+CREATE OR REPLACE FUNCTION snapdex.reinstate(root regclass) RETURNS void LANGUAGE sql AS $$
+    INSERT INTO snapdex.indexes
+    SELECT relation, body, name, aliases, columns, origin, request FROM snapdex.returned_requests() WHERE relation = root
+    ON CONFLICT DO NOTHING
 $$;
 
 -- Each index, with the names that it answers to and the request that it should be built for.
--- `is_accepted` says whether that build goes by snapdex_v2.definitions or by the body in snapdex.indexes.
+-- `is_accepted` says whether that build goes by snapdex.definitions or by the body in snapdex.indexes.
 --
 -- A dump has a dropped table as a bare OID, which after a restore may be any table's. Such a row is left out.
-CREATE OR REPLACE FUNCTION snapdex_v2.current_indexes() RETURNS TABLE (
+CREATE OR REPLACE FUNCTION snapdex.current_indexes() RETURNS TABLE (
     relation regclass, id uuid, name text, aliases text[], request uuid, prepared text,
     is_accepted boolean, accepted_request uuid, accepted_mapping bigint
 ) LANGUAGE sql STABLE AS $$
@@ -30,62 +82,53 @@ CREATE OR REPLACE FUNCTION snapdex_v2.current_indexes() RETURNS TABLE (
         i.prepared,
         d.id IS NOT NULL AND (i.request IN (d.request, d.refused) OR NOT i.has_new_body) IS TRUE,
         d.request, d.mapping
-    FROM snapdex_v2.requests() i LEFT JOIN snapdex_v2.definitions d USING (id),
+    FROM (SELECT * FROM snapdex.requests() UNION ALL SELECT * FROM snapdex.returned_requests()) i
+        LEFT JOIN snapdex.definitions d USING (id),
         LATERAL (SELECT i.former_aliases IS NULL OR i.request = d.request) it (is_renamed)
-    WHERE snapdex_v2.is_marked(i.relation) OR snapdex.origin(i.relation) IN (i.origin, d.origin)
+    WHERE snapdex.is_marked(i.relation) OR snapdex.origin(i.relation) IN (i.origin, d.origin)
 $$;
 
-CREATE OR REPLACE FUNCTION snapdex_v2.column_names(root oid) RETURNS text[] LANGUAGE sql STABLE AS $$
-    SELECT ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = root AND attnum > 0 ORDER BY attnum) COLLATE "default"
-$$;
-
-CREATE OR REPLACE FUNCTION snapdex_v2.schema_and_table(root oid) RETURNS name[] LANGUAGE sql STABLE AS $$
-    SELECT ARRAY[nspname, relname] FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = root
-$$;
-
--- The other indexes that have one of these names or aliases.
-CREATE OR REPLACE FUNCTION snapdex_v2.namesakes(own uuid, names text[]) RETURNS uuid[] LANGUAGE sql STABLE AS $$
-    SELECT ARRAY(
-        SELECT id FROM snapdex_v2.requests() JOIN pg_class c ON c.oid = relation
-        WHERE id <> own AND (aliases || coalesce(name, relname::text COLLATE "default")) && names COLLATE "default" ORDER BY id)
-$$;
-
--- Records the names of the tables and their columns. The index of a dropped table is put aside, and comes
--- back if a table of that name appears with our triggers, as it does in `pg_restore --clean`.
--- That creates the table again at once. An archive that is loaded later, or after another index has taken
--- its name or an alias, must not rejoin the live ones.
-CREATE OR REPLACE FUNCTION snapdex_v2.follow_tables() RETURNS void LANGUAGE plpgsql AS $$
+-- Records the names of the tables and their columns, and gives up the definitions whose tables are not coming
+-- back. A restore creates a table again at once. An archive that is loaded later must not rejoin the live ones.
+CREATE OR REPLACE FUNCTION snapdex.follow_tables() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    awaiting uuid[] := ARRAY(SELECT id FROM snapdex.awaiting_definitions());
 BEGIN
-    UPDATE snapdex_v2.definitions d SET present_columns = names, schema_and_table = place
-    FROM snapdex_v2.requests() i, snapdex_v2.column_names(i.relation) names, snapdex_v2.schema_and_table(i.relation) place
+    UPDATE snapdex.definitions d SET present_columns = names, schema_and_table = place
+    FROM snapdex.requests() i, snapdex.column_names(i.relation) names, snapdex.schema_and_table(i.relation) place
     WHERE i.id = d.id AND place IS NOT NULL AND CASE
         WHEN (d.present_columns, d.schema_and_table) IS DISTINCT FROM (names, place) THEN d.origin = snapdex.origin(i.relation) END;
 
-    UPDATE snapdex_v2.definitions d SET namesakes = sharing FROM snapdex_v2.requests() i, snapdex_v2.namesakes(i.id, i.aliases) sharing
-    WHERE i.id = d.id AND i.aliases <> '{}' AND d.namesakes IS DISTINCT FROM sharing AND snapdex_v2.schema_and_table(i.relation) IS NOT NULL;
+    UPDATE snapdex.definitions d SET namesakes = sharing
+    FROM snapdex.requests() i JOIN snapdex.definitions former USING (id), LATERAL (SELECT ARRAY(
+        SELECT unnest(snapdex.namesakes(i.id, i.aliases || coalesce(i.name, former.schema_and_table[2]::text)))
+        UNION SELECT it FROM unnest(former.namesakes) it WHERE it IN (SELECT id FROM snapdex.awaiting_definitions())
+        ORDER BY 1
+    ) OFFSET 0) it (sharing)
+    WHERE i.id = d.id AND d.namesakes IS DISTINCT FROM sharing AND snapdex.schema_and_table(i.relation) IS NOT NULL
+        AND (i.aliases <> '{}' OR coalesce(i.name, former.schema_and_table[2]::text COLLATE "default")
+            IN (SELECT unnest(aliases) FROM snapdex.indexes));
 
-    WITH gone AS (
-        DELETE FROM snapdex.indexes i WHERE relation IN (
-            SELECT relation FROM snapdex.indexes WHERE snapdex_v2.schema_and_table(relation) IS NULL FOR UPDATE SKIP LOCKED)
-        RETURNING request, to_jsonb(i) || jsonb_build_object('dropped_at', now()) AS dropped
-    )
-    UPDATE snapdex_v2.definitions d SET dropped = gone.dropped FROM gone JOIN snapdex_v2.requests() i USING (request) WHERE d.id = i.id;
+    INSERT INTO snapdex.request_details (request, id, asked) (
+        SELECT request, request, to_jsonb(i) - 'relation' FROM snapdex.indexes i
+        WHERE request NOT IN (SELECT request FROM snapdex.request_details WHERE asked IS NOT NULL)
+            -- A restore loads the details before it creates the triggers.
+            AND snapdex.is_marked(relation)
+        FOR UPDATE SKIP LOCKED
+    ) ON CONFLICT (request) DO UPDATE SET asked = excluded.asked;
+    DELETE FROM snapdex.indexes WHERE relation IN (
+        SELECT relation FROM snapdex.indexes WHERE snapdex.schema_and_table(relation) IS NULL FOR UPDATE SKIP LOCKED);
+    -- A `--data-only` dump brings back the details of earlier requests.
+    DELETE FROM snapdex.request_details
+    WHERE request NOT IN (SELECT request FROM snapdex.indexes) AND id IN (SELECT id FROM snapdex.requests());
 
-    DELETE FROM snapdex_v2.definitions d WHERE dropped IS NOT NULL AND (
-        schema_and_table IN (SELECT snapdex_v2.schema_and_table(relation) FROM snapdex_v2.current_indexes())
-        OR (dropped ->> 'dropped_at')::timestamptz < now() - interval '1 minute' AND NOT EXISTS (
-            SELECT FROM pg_class WHERE relname = d.schema_and_table[2] AND snapdex_v2.schema_and_table(oid) = d.schema_and_table)
-        OR NOT coalesce(namesakes, '{}') @> (
-            SELECT snapdex_v2.namesakes(d.id, aliases || coalesce(name, d.schema_and_table[2]::text))
-            FROM jsonb_populate_record(NULL::snapdex.indexes, dropped)));
-    WITH restored AS (
-        INSERT INTO snapdex.indexes
-        SELECT request.* FROM snapdex_v2.definitions d
-            JOIN pg_namespace n ON nspname = d.schema_and_table[1]
-            JOIN pg_class c ON relnamespace = n.oid AND relname = d.schema_and_table[2],
-            jsonb_populate_record(NULL::snapdex.indexes, dropped || jsonb_build_object('relation', c.oid)) request
-        WHERE CASE WHEN dropped IS NOT NULL THEN snapdex_v2.is_marked(c.oid) END
-        ON CONFLICT DO NOTHING RETURNING request::text
+    UPDATE snapdex.definitions SET missing_since = CASE WHEN id = ANY (awaiting) THEN now() END
+    WHERE (id = ANY (awaiting)) = (missing_since IS NULL);
+    WITH abandoned AS (
+        DELETE FROM snapdex.definitions d USING snapdex.awaiting_definitions() a
+        WHERE d.id = a.id AND (is_displaced OR namesake_table IN (SELECT relation FROM snapdex.indexes)
+            OR namesake_table IS NULL AND missing_since < now() - interval '1 minute')
+        RETURNING d.id
     )
-    UPDATE snapdex_v2.definitions SET dropped = NULL WHERE dropped ->> 'request' IN (TABLE restored);
+    DELETE FROM snapdex.request_details WHERE id IN (TABLE abandoned);
 END $$;

@@ -25,34 +25,34 @@ END $$;
 
 CREATE OR REPLACE FUNCTION snapdex.expect_index(root regclass) RETURNS void LANGUAGE plpgsql STABLE AS $$
 BEGIN
-    IF NOT EXISTS (SELECT FROM snapdex_v2.current_indexes() WHERE relation = root) THEN
+    IF NOT EXISTS (SELECT FROM snapdex.current_indexes() WHERE relation = root) THEN
         RAISE undefined_table USING MESSAGE = format('no such index [%s]; create it with snapdex.create_index', root);
     END IF;
 END $$;
 
 -- Notes that the transaction wants these names and aliases for an index, and returns whether it thereby moves
 -- one to or from another index. Two builds do not end together, so both then get their names at its commit.
-CREATE OR REPLACE FUNCTION snapdex_v2.moves_names(root regclass, wanted text[]) RETURNS boolean LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION snapdex.moves_names(root regclass, wanted text[]) RETURNS boolean LANGUAGE plpgsql AS $$
 DECLARE
     present text[] := (
-        SELECT aliases || coalesce(name, (snapdex_v2.schema_and_table(root))[2]) FROM snapdex_v2.current_indexes() WHERE relation = root);
+        SELECT aliases || coalesce(name, (snapdex.schema_and_table(root))[2]) FROM snapdex.current_indexes() WHERE relation = root);
     changed text[] := ARRAY(
         SELECT it FROM unnest(present || wanted) it WHERE (it = ANY (present) AND it = ANY (wanted)) IS NOT TRUE);
     earlier jsonb := coalesce(nullif(current_setting('snapdex_edits.names', true), ''), '{}');
 BEGIN
     PERFORM set_config('snapdex_edits.names', (earlier || jsonb_build_object(root::oid, changed))::text, true);
     -- Any role can change the setting, so it counts only for rows that this transaction has written.
-    UPDATE snapdex_v2.request_details r SET former_aliases = NULL FROM snapdex.indexes i WHERE i.request = r.request AND relation <> root
-        AND CASE WHEN earlier -> relation::oid::text ?| changed THEN snapdex_v2.status_of(i.xmin) = 'in progress' END;
+    UPDATE snapdex.request_details r SET former_aliases = NULL FROM snapdex.indexes i WHERE i.request = r.request AND relation <> root
+        AND CASE WHEN earlier -> relation::oid::text ?| changed THEN snapdex.status_of(i.xmin) = 'in progress' END;
     RETURN EXISTS (SELECT FROM jsonb_each(earlier - root::oid::text) WHERE value ?| changed);
 END $$;
 
 -- A name that is new to an index must not be an alias either, whose clients would get another table's rows.
-CREATE OR REPLACE FUNCTION snapdex_v2.expect_free_name(root regclass, wanted text, is_new boolean) RETURNS void
+CREATE OR REPLACE FUNCTION snapdex.expect_free_name(root regclass, wanted text, is_new boolean) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
     IF EXISTS (
-        SELECT FROM snapdex_v2.current_indexes() present JOIN snapdex.indexes asked USING (relation) JOIN pg_class c ON c.oid = relation,
+        SELECT FROM snapdex.current_indexes() present JOIN snapdex.indexes asked USING (relation) JOIN pg_class c ON c.oid = relation,
             LATERAL (
                 SELECT present.name, present.aliases UNION ALL
                 SELECT asked.name, asked.aliases WHERE asked.request = present.request
@@ -70,9 +70,9 @@ DECLARE
     settings json;
     new_name text;
     new_aliases text[];
-    table_name text := (snapdex_v2.schema_and_table(root))[2];
+    table_name text := (snapdex.schema_and_table(root))[2];
     present record;
-    details snapdex_v2.request_details;
+    details snapdex.request_details;
 BEGIN
     PERFORM snapdex.expect_owner(root);
     IF NOT is_new THEN
@@ -85,12 +85,13 @@ BEGIN
         RAISE invalid_parameter_value USING MESSAGE = 'the body is not valid JSON';
     END;
     new_name := coalesce(settings ->> 'index_name', settings ->> 'index.index_name', settings #>> '{index,index_name}');
+    PERFORM snapdex.reinstate(root);
     PERFORM FROM snapdex.indexes WHERE relation = root FOR UPDATE;
-    SELECT * INTO present FROM snapdex_v2.current_indexes() WHERE relation = root;
+    SELECT * INTO present FROM snapdex.current_indexes() WHERE relation = root;
     IF FOUND AND is_new THEN
         RAISE duplicate_table USING MESSAGE = format('%s already has an index', root);
     END IF;
-    DELETE FROM snapdex_v2.request_details WHERE request = (SELECT request FROM snapdex.indexes WHERE relation = root)
+    DELETE FROM snapdex.request_details WHERE request = (SELECT request FROM snapdex.indexes WHERE relation = root)
     RETURNING * INTO details;
     details.request := gen_random_uuid();
     details.id := coalesce(present.id, details.request);
@@ -101,32 +102,33 @@ BEGIN
     ELSIF new_body IS NULL THEN
         UPDATE snapdex.indexes SET request = details.request WHERE relation = root;
     ELSE
-        IF snapdex_v2.moves_names(root, new_aliases || coalesce(new_name, table_name)) THEN
+        IF snapdex.moves_names(root, new_aliases || coalesce(new_name, table_name)) THEN
             present.aliases := NULL;
         END IF;
-        PERFORM snapdex_v2.expect_free_name(root, coalesce(new_name, table_name),
+        PERFORM snapdex.expect_free_name(root, coalesce(new_name, table_name),
             is_new OR coalesce(new_name, table_name) <> coalesce(present.name, table_name));
         DELETE FROM snapdex.indexes WHERE relation = root;
         INSERT INTO snapdex.indexes
-        VALUES (root, new_body, new_name, new_aliases, snapdex_v2.column_names(root), snapdex.origin(root), details.request);
+        VALUES (root, new_body, new_name, new_aliases, snapdex.column_names(root), snapdex.origin(root), details.request);
         details.former_name := present.name;
         details.former_aliases := present.aliases;
     END IF;
-    INSERT INTO snapdex_v2.request_details VALUES (details.*);
+    details.asked := (SELECT to_jsonb(i) - 'relation' FROM snapdex.indexes i WHERE relation = root);
+    INSERT INTO snapdex.request_details VALUES (details.*);
     PERFORM snapdex.prepare(root);
 END $$;
 
 CREATE OR REPLACE FUNCTION snapdex.request_drop(root regclass) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    PERFORM snapdex.expect_owner(root), snapdex.expect_index(root);
+    PERFORM snapdex.expect_owner(root), snapdex.expect_index(root), snapdex.reinstate(root);
     EXECUTE format(
         'DROP TRIGGER IF EXISTS snapdex_insert ON %1$s;
          DROP TRIGGER IF EXISTS snapdex_update ON %1$s;
-         DROP TRIGGER IF EXISTS snapdex_delete ON %1$s', snapdex_v2.held_name(root, 'ACCESS EXCLUSIVE'));
-    PERFORM snapdex_v2.moves_names(root, '{}');
+         DROP TRIGGER IF EXISTS snapdex_delete ON %1$s', snapdex.held_name(root, 'ACCESS EXCLUSIVE'));
+    PERFORM snapdex.moves_names(root, '{}');
     WITH gone AS (DELETE FROM snapdex.indexes WHERE relation = root RETURNING request)
-    DELETE FROM snapdex_v2.request_details WHERE request IN (TABLE gone);
+    DELETE FROM snapdex.request_details WHERE request IN (TABLE gone);
     PERFORM snapdex.tidy();
 END $$;
 
@@ -142,10 +144,10 @@ BEGIN
     END IF;
     LOOP
         PERFORM snapdex.expect_index(root);
-        SELECT refusal INTO failure FROM snapdex_v2.requests() i JOIN snapdex_v2.definitions d
+        SELECT refusal INTO failure FROM snapdex.requests() i JOIN snapdex.definitions d
             ON d.id = i.id AND d.refused = i.request WHERE i.relation = root;
         EXIT WHEN FOUND;
-        SELECT b.error INTO failure FROM snapdex.indexes i JOIN snapdex.builds b
+        SELECT b.error INTO failure FROM snapdex.current_indexes() i JOIN snapdex.builds b
             ON b.relation = i.relation AND b.request = i.request::text WHERE i.relation = root;
         EXIT WHEN FOUND;
         PERFORM pg_sleep(0.02);

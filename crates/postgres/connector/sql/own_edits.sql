@@ -5,7 +5,7 @@
 -- Whether this is within REFRESH MATERIALIZED VIEW or the like, after which PostgreSQL undoes all settings.
 -- Nothing says so but the refusal of some commands. They must succeed otherwise, since each rollback walks
 -- all the transaction's deferred triggers.
-CREATE OR REPLACE FUNCTION snapdex_v2.is_security_restricted() RETURNS boolean LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION snapdex.is_security_restricted() RETURNS boolean LANGUAGE plpgsql AS $$
 BEGIN
     EXECUTE 'PREPARE "probe of Snapdex" AS SELECT; DEALLOCATE "probe of Snapdex"';
     RETURN false;
@@ -37,7 +37,7 @@ BEGIN
     GET DIAGNOSTICS callers = PG_CONTEXT;
     IF (notes OPERATOR(pg_catalog.<>) '') IS NOT TRUE AND pg_catalog.current_query() IS NULL
             AND pg_catalog.current_setting('session_replication_role') OPERATOR(pg_catalog.=) 'replica'
-        OR pg_catalog.strpos(callers, E'\n') OPERATOR(pg_catalog.>) 0 AND snapdex_v2.is_security_restricted()
+        OR pg_catalog.strpos(callers, E'\n') OPERATOR(pg_catalog.>) 0 AND snapdex.is_security_restricted()
     THEN
         PERFORM pg_catalog.pg_advisory_xact_lock_shared(1936613476, 0), pg_catalog.pg_advisory_xact_lock_shared(1936613476, 1);
         RETURN false;
@@ -79,7 +79,7 @@ DECLARE
     key record;
     every record;
     wanted text[] := (
-        SELECT d.columns FROM snapdex_v2.requests() i JOIN snapdex_v2.definitions d USING (id)
+        SELECT d.columns FROM snapdex.requests() i JOIN snapdex.definitions d USING (id)
         WHERE i.relation = root AND split_part(d.origin, ' ', 2) = root::oid::text);
     edits json;
 BEGIN

@@ -1,23 +1,23 @@
--- What other roles may do with the schemas.
+-- What other roles may do with the schema.
 
 -- The functions that every role may call. Those that run with the connector's rights check the caller's.
-CREATE OR REPLACE FUNCTION snapdex_v2.public_functions() RETURNS regproc[] LANGUAGE sql STABLE AS $$
+CREATE OR REPLACE FUNCTION snapdex.public_functions() RETURNS regproc[] LANGUAGE sql STABLE AS $$
     SELECT '{snapdex.create_index, snapdex.rebuild_index, snapdex.drop_index, snapdex.wait_for_index, snapdex.snapshot,
         snapdex.search, snapdex.hits, snapdex.find, snapdex.request_build, snapdex.request_drop, snapdex.await_build,
         snapdex.search_table, snapdex.token_for_http, snapdex.note, snapdex.never_called, snapdex.own_edits,
-        snapdex.rows_with_keys, snapdex.may_read, snapdex_v2.status_of, snapdex.has_committed, snapdex.members,
-        snapdex.base_type, snapdex_v2.is_security_restricted, snapdex_v2.requests}'::regproc[]
+        snapdex.rows_with_keys, snapdex.may_read, snapdex.status_of, snapdex.has_committed, snapdex.members,
+        snapdex.base_type, snapdex.is_security_restricted, snapdex.requests}'::regproc[]
 $$;
 
 -- Takes from other roles whatever goes beyond the grants below. Default privileges give them more
 -- when the schema is installed, and again when a dump of it is restored.
-CREATE OR REPLACE FUNCTION snapdex_v2.revoke_excess() RETURNS void LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION snapdex.revoke_excess() RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     excess record;
 BEGIN
     FOR excess IN
         WITH objects (object, columns, acl, allowed) AS (
-            SELECT 'SCHEMA ' || oid::regnamespace, '', nspacl, 'USAGE' FROM pg_namespace WHERE oid = ANY (snapdex_v2.schemas())
+            SELECT 'SCHEMA snapdex', '', nspacl, 'USAGE' FROM pg_namespace WHERE nspname = 'snapdex'
             UNION ALL
             SELECT 'TABLE ' || oid::regclass, columns, acl, CASE WHEN relname IN ('indexes', 'request_details') OR relname = 'definitions'
                 AND columns IN ('(id)', '(origin)', '(columns)') THEN 'SELECT' END
@@ -25,11 +25,11 @@ BEGIN
                 SELECT '', relacl UNION ALL
                 SELECT format('(%I)', attname), attacl FROM pg_attribute WHERE attrelid = c.oid AND NOT attisdropped
             ) parts (columns, acl)
-            WHERE relnamespace = ANY (snapdex_v2.schemas())
+            WHERE relnamespace = 'snapdex'::regnamespace
             UNION ALL
             SELECT 'ROUTINE ' || oid::regprocedure, '', coalesce(proacl, acldefault('f', proowner)), NULL FROM pg_proc
-            WHERE pronamespace = ANY (snapdex_v2.schemas()) AND pg_has_role(proowner, 'USAGE')
-                AND oid <> ALL (snapdex_v2.public_functions())
+            WHERE pronamespace = 'snapdex'::regnamespace AND pg_has_role(proowner, 'USAGE')
+                AND oid <> ALL (snapdex.public_functions())
         )
         SELECT object, columns, privilege_type, grantor::regrole,
             CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END AS grantee
@@ -44,16 +44,16 @@ BEGIN
         END IF;
         -- Another role may have read these.
         UPDATE snapdex.installation SET secret = DEFAULT WHERE excess.object = 'TABLE snapdex.installation';
-        IF excess.object = 'TABLE snapdex_v2.token_key' THEN
-            REFRESH MATERIALIZED VIEW snapdex_v2.token_key;
+        IF excess.object = 'TABLE snapdex.token_key' THEN
+            REFRESH MATERIALIZED VIEW snapdex.token_key;
         END IF;
     END LOOP;
 END $$;
 
-SELECT snapdex_v2.revoke_excess();
-GRANT USAGE ON SCHEMA snapdex, snapdex_v2 TO PUBLIC;
-GRANT SELECT ON snapdex.indexes, snapdex_v2.request_details TO PUBLIC;
-GRANT SELECT (id, origin, columns) ON snapdex_v2.definitions TO PUBLIC;
+SELECT snapdex.revoke_excess();
+GRANT USAGE ON SCHEMA snapdex TO PUBLIC;
+GRANT SELECT ON snapdex.indexes, snapdex.request_details TO PUBLIC;
+GRANT SELECT (id, origin, columns) ON snapdex.definitions TO PUBLIC;
 DO $$ BEGIN
-    EXECUTE format('GRANT EXECUTE ON FUNCTION %s TO PUBLIC', array_to_string(snapdex_v2.public_functions(), ', '));
+    EXECUTE format('GRANT EXECUTE ON FUNCTION %s TO PUBLIC', array_to_string(snapdex.public_functions(), ', '));
 END $$;

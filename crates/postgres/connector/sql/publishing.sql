@@ -1,13 +1,13 @@
 -- All the DDL that the connector's role runs on the application's tables.
 --
 -- DDL finds a table by its name, and on another table it could run that one's owner's functions with our
--- rights. So every statement here takes its name from snapdex_v2.held_name.
+-- rights. So every statement here takes its name from snapdex.held_name.
 
 -- Keeps a schema from being renamed until the transaction ends, unless only a role with our rights can.
 --
 -- No command locks a schema, but a renaming must wait for whoever has updated its row of pg_namespace.
 -- The REVOKE does that for any user of the schema, and changes nothing, as PUBLIC has no grant options.
-CREATE OR REPLACE FUNCTION snapdex_v2.hold_schema(held regnamespace) RETURNS void
+CREATE OR REPLACE FUNCTION snapdex.hold_schema(held regnamespace) RETURNS void
 LANGUAGE plpgsql SET client_min_messages = error AS $$
 BEGIN
     FOR attempt IN 1..1000 LOOP
@@ -16,7 +16,7 @@ BEGIN
                 pg_has_role(CASE nspowner WHEN 'pg_database_owner'::regrole THEN datdba ELSE nspowner END, current_user, 'USAGE')
                     AND NOT snapdex.has_committed(n.xmax)
                 -- Of the running transactions' rows, we see only our own.
-                OR CASE WHEN attempt > 1 THEN snapdex_v2.status_of(n.xmin) = 'in progress' END)
+                OR CASE WHEN attempt > 1 THEN snapdex.status_of(n.xmin) = 'in progress' END)
         ) THEN
             RETURN;
         END IF;
@@ -29,7 +29,7 @@ BEGIN
     RAISE object_in_use USING MESSAGE = format('the schema %s has just been renamed or altered; try again', held);
 END $$;
 
-CREATE OR REPLACE FUNCTION snapdex_v2.lock_table(held regclass, lock_mode text) RETURNS void LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION snapdex.lock_table(held regclass, lock_mode text) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
     -- This may lock another table, but runs nobody's code.
     EXECUTE format('LOCK TABLE %s IN %s MODE', held, lock_mode);
@@ -42,16 +42,16 @@ BEGIN
 END $$;
 
 -- Locks a table, and returns a name that means just that table until the transaction ends.
-CREATE OR REPLACE FUNCTION snapdex_v2.held_name(held regclass, lock_mode text) RETURNS text LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION snapdex.held_name(held regclass, lock_mode text) RETURNS text LANGUAGE plpgsql AS $$
 BEGIN
-    PERFORM snapdex_v2.lock_table(held, lock_mode);
+    PERFORM snapdex.lock_table(held, lock_mode);
     -- An old snapshot may see the table in a schema that it has left.
     IF snapdex.has_committed((
         SELECT xmax FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = held AND refclassid = 'pg_namespace'::regclass
     )) THEN
         RAISE serialization_failure USING MESSAGE = format('%s has just been moved to another schema; try again', held);
     END IF;
-    PERFORM snapdex_v2.hold_schema((SELECT relnamespace FROM pg_class WHERE oid = held));
+    PERFORM snapdex.hold_schema((SELECT relnamespace FROM pg_class WHERE oid = held));
     RETURN held;
 END $$;
 
@@ -92,12 +92,12 @@ BEGIN
     LOOP
         -- One that has been given to a stranger cannot be locked, and the decoder ignores its changes.
         CONTINUE WHEN NOT snapdex.may_read(current_user, unwanted);
-        EXECUTE format('ALTER PUBLICATION snapdex DROP TABLE ONLY %s', snapdex_v2.held_name(unwanted, 'ACCESS SHARE'));
+        EXECUTE format('ALTER PUBLICATION snapdex DROP TABLE ONLY %s', snapdex.held_name(unwanted, 'ACCESS SHARE'));
     END LOOP;
 END $$;
 
 -- Whether the table and all its partitions have this trigger, switched on and noting the present key.
-CREATE OR REPLACE FUNCTION snapdex_v2.has_trigger(root oid, event text) RETURNS boolean LANGUAGE sql STABLE AS $$
+CREATE OR REPLACE FUNCTION snapdex.has_trigger(root oid, event text) RETURNS boolean LANGUAGE sql STABLE AS $$
     SELECT bool_and(EXISTS (
         SELECT FROM pg_trigger t JOIN pg_constraint ON conrelid = tgrelid AND contype = 'p'
         WHERE tgrelid = member AND tgname = 'snapdex_' || event AND tgfoid = to_regproc('snapdex.never_called')
@@ -107,7 +107,7 @@ CREATE OR REPLACE FUNCTION snapdex_v2.has_trigger(root oid, event text) RETURNS 
 $$;
 
 -- The other transactions that have written in this database.
-CREATE OR REPLACE FUNCTION snapdex_v2.open_writers() RETURNS xid[] LANGUAGE sql AS $$
+CREATE OR REPLACE FUNCTION snapdex.open_writers() RETURNS xid[] LANGUAGE sql AS $$
     SELECT pg_stat_clear_snapshot();
     SELECT ARRAY(
         SELECT backend_xid FROM pg_stat_activity
@@ -128,9 +128,9 @@ DECLARE
 BEGIN
     PERFORM snapdex.expect_indexable(root);
     -- An empty partition that has joined an indexed table concerns none of that one's readers.
-    PERFORM snapdex_v2.lock_table(root, CASE WHEN EXISTS (
+    PERFORM snapdex.lock_table(root, CASE WHEN EXISTS (
         SELECT FROM snapdex.members(root) WHERE class_kind = 'r' AND replica_identity <> 'f'
-            AND (member = root OR NOT snapdex_v2.is_marked(root) OR pg_relation_size(member) > 0)
+            AND (member = root OR NOT snapdex.is_marked(root) OR pg_relation_size(member) > 0)
     ) THEN 'ACCESS EXCLUSIVE' ELSE 'SHARE ROW EXCLUSIVE' END);
     -- The table may have changed while we waited. Adding a trigger evaluates the expressions of
     -- partition keys, which only a table without a primary key can have.
@@ -142,7 +142,7 @@ BEGIN
         WHERE class_kind = 'r'
     LOOP
         CONTINUE WHEN leaf.replica_identity = 'f' AND NOT leaf.is_partial AND NOT leaf.is_missing;
-        leaf_name := snapdex_v2.held_name(leaf.member, 'SHARE UPDATE EXCLUSIVE');
+        leaf_name := snapdex.held_name(leaf.member, 'SHARE UPDATE EXCLUSIVE');
         IF leaf.replica_identity <> 'f' THEN
             EXECUTE format('ALTER TABLE %s REPLICA IDENTITY FULL', leaf_name);
         END IF;
@@ -157,7 +157,7 @@ BEGIN
 
     FOREACH event IN ARRAY '{insert, update, delete}'::text[] LOOP
         -- An older snapshot takes a trigger that has been replaced for one that is missing.
-        CONTINUE WHEN snapdex_v2.has_trigger(root, event);
+        CONTINUE WHEN snapdex.has_trigger(root, event);
         -- A lone key is given twice, since its domain may forbid NULL.
         SELECT string_agg((
             SELECT '(' || string_agg(format('%s.%I', version, attname), ', ' ORDER BY place) || ')'
@@ -169,12 +169,12 @@ BEGIN
             'CREATE OR REPLACE TRIGGER snapdex_%1$s AFTER %1$s ON %2$s FOR EACH ROW
                  WHEN (snapdex.note(%4$L::regclass, %3$s)) EXECUTE FUNCTION snapdex.never_called();
              ALTER TABLE %2$s ENABLE ALWAYS TRIGGER snapdex_%1$s',
-            event, snapdex_v2.held_name(root, 'SHARE ROW EXCLUSIVE'), key, root::oid);
+            event, snapdex.held_name(root, 'SHARE ROW EXCLUSIVE'), key, root::oid);
     END LOOP;
     UPDATE snapdex.indexes SET prepared = (SELECT md5(string_agg(membership, ',' ORDER BY member)) FROM snapdex.members(root))
     WHERE relation = root;
-    INSERT INTO snapdex_v2.request_details AS r (request, id, labels, earlier_writers)
-    SELECT request, request, snapdex_v2.labels(root), CASE WHEN has_earlier_rows THEN snapdex_v2.open_writers() END
+    INSERT INTO snapdex.request_details AS r (request, id, labels, earlier_writers)
+    SELECT request, request, snapdex.labels(root), CASE WHEN has_earlier_rows THEN snapdex.open_writers() END
     FROM snapdex.indexes WHERE relation = root
     ON CONFLICT (request) DO UPDATE SET labels = excluded.labels, earlier_writers = coalesce(excluded.earlier_writers, r.earlier_writers);
     PERFORM snapdex.tidy();
@@ -182,16 +182,16 @@ END $$;
 
 
 -- Gives up the old rows of a table whose updates PostgreSQL has begun to refuse. Its index is then stale.
-CREATE OR REPLACE FUNCTION snapdex_v2.unblock_updates() RETURNS void LANGUAGE plpgsql SET lock_timeout = '100ms' AS $$
+CREATE OR REPLACE FUNCTION snapdex.unblock_updates() RETURNS void LANGUAGE plpgsql SET lock_timeout = '100ms' AS $$
 DECLARE
     leaf regclass;
 BEGIN
     FOR leaf IN
-        SELECT member FROM snapdex_v2.current_indexes(), snapdex.members(relation)
-        WHERE replica_identity = 'f' AND snapdex_v2.conflict_with_old_rows(member) IS NOT NULL
+        SELECT member FROM snapdex.current_indexes(), snapdex.members(relation)
+        WHERE replica_identity = 'f' AND snapdex.conflict_with_old_rows(member) IS NOT NULL
     LOOP
         BEGIN
-            EXECUTE format('ALTER TABLE %s REPLICA IDENTITY DEFAULT', snapdex_v2.held_name(leaf, 'ACCESS EXCLUSIVE'));
+            EXECUTE format('ALTER TABLE %s REPLICA IDENTITY DEFAULT', snapdex.held_name(leaf, 'ACCESS EXCLUSIVE'));
         -- The table may be busy or gone, which must not stop the connector. The next call tries again.
         EXCEPTION WHEN OTHERS THEN
         END;

@@ -4,11 +4,11 @@
 -- classes, and those of the third show which connectors a transaction has called.
 
 -- Any reader of the WAL gets every logical message. `token_cipher.rs` describes the cipher.
-CREATE OR REPLACE FUNCTION snapdex_v2.encrypt(message text) RETURNS bytea LANGUAGE plpgsql STABLE AS $$
+CREATE OR REPLACE FUNCTION snapdex.encrypt(message text) RETURNS bytea LANGUAGE plpgsql STABLE AS $$
 DECLARE
     plain bytea := convert_to(message, 'UTF8');
     nonce bytea := uuid_send(gen_random_uuid());
-    seed bytea := (SELECT sha256(key || nonce) FROM snapdex_v2.token_key);
+    seed bytea := (SELECT sha256(key || nonce) FROM snapdex.token_key);
     stream bytea := (
         SELECT substring(string_agg(sha256(seed || int4send(block)), '' ORDER BY block) FOR length(plain))
         FROM generate_series(0, length(plain) / 32) block);
@@ -59,7 +59,7 @@ BEGIN
         last[4] := edits IS NOT NULL;
     END IF;
     token := lock || left(encode(sha256(uuid_send(gen_random_uuid())), 'hex'), 24);
-    PERFORM pg_logical_emit_message(false, secret, snapdex_v2.encrypt(json_build_object(
+    PERFORM pg_logical_emit_message(false, secret, snapdex.encrypt(json_build_object(
         'token', token,
         'pid', pg_backend_pid(),
         'role', quote_ident(session_user)::regrole::bigint,
@@ -90,7 +90,7 @@ CREATE OR REPLACE FUNCTION snapdex.snapshot() RETURNS text
 LANGUAGE sql STABLE AS $$ SELECT snapdex.token_for_http(snapdex.own_edits()) $$;
 
 -- A search's own timeout. A body that cannot be read here is refused by the connector.
-CREATE OR REPLACE FUNCTION snapdex_v2.timeout_of(body text) RETURNS interval LANGUAGE plpgsql STABLE AS $$
+CREATE OR REPLACE FUNCTION snapdex.timeout_of(body text) RETURNS interval LANGUAGE plpgsql STABLE AS $$
 BEGIN
     RETURN coalesce((body::json ->> 'timeout')::interval, '10s');
 EXCEPTION WHEN data_exception THEN
@@ -98,7 +98,7 @@ EXCEPTION WHEN data_exception THEN
 END $$;
 
 -- It polls, because dblink's own wait has no timeout, and goes on even after the statement is cancelled.
-CREATE OR REPLACE FUNCTION snapdex_v2.call_connector(dblink regnamespace, address text, body text) RETURNS json
+CREATE OR REPLACE FUNCTION snapdex.call_connector(dblink regnamespace, address text, body text) RETURNS json
 LANGUAGE plpgsql STABLE AS $$
 DECLARE
     connection text := 'snapdex ' || gen_random_uuid();
@@ -120,7 +120,7 @@ BEGIN
         EXECUTE format('SELECT %1$s.dblink_is_busy($1) = 1 AND %1$s.dblink_is_busy($1) = 1', dblink) INTO is_busy USING connection;
         EXIT WHEN NOT is_busy;
         CONTINUE WHEN waited < allowance;
-        timeout := coalesce(timeout, snapdex_v2.timeout_of(body));
+        timeout := coalesce(timeout, snapdex.timeout_of(body));
         IF waited > allowance + timeout THEN
             RAISE connection_failure USING MESSAGE = 'the search has timed out';
         END IF;
@@ -164,7 +164,7 @@ BEGIN
             HINT = 'Or search over HTTP, with a token from snapdex.snapshot().';
     END IF;
     PERFORM pg_try_advisory_xact_lock_shared(1936613480, hashtext(address));
-    RETURN snapdex_v2.call_connector(dblink, address || ' password=' || snapdex.issue_token(root, edits), body);
+    RETURN snapdex.call_connector(dblink, address || ' password=' || snapdex.issue_token(root, edits), body);
 END $$;
 
 CREATE OR REPLACE FUNCTION snapdex.search("table" text, body text) RETURNS json

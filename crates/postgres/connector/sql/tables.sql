@@ -1,8 +1,4 @@
--- The connector's tables.
---
--- A released table is never altered, which would wait for every open transaction that has searched. A released
--- schema gains no object, since a restore of an earlier dump drops the objects that it knows, and then the schema.
--- So whatever the first release lacked is in snapdex_v2, and none of that may depend on an object in snapdex.
+-- The connector's tables. A released one is never altered, which would wait for every open transaction that has searched.
 
 -- One row. `secret` marks the messages that only the connector's own functions can have written.
 -- `standbys` counts those that could be promoted.
@@ -15,7 +11,7 @@ CREATE TABLE IF NOT EXISTS snapdex.installation (
 );
 
 -- The traces of standbys, which `standbys/roster.rs` describes.
-CREATE TABLE IF NOT EXISTS snapdex_v2.roster (
+CREATE TABLE IF NOT EXISTS snapdex.roster (
     kind text,
     name text,
     description text NOT NULL,
@@ -24,11 +20,11 @@ CREATE TABLE IF NOT EXISTS snapdex_v2.roster (
 );
 
 -- The key of the tokens' messages. No publication can have a materialized view, and a refresh is not decoded.
-CREATE MATERIALIZED VIEW IF NOT EXISTS snapdex_v2.token_key AS
+CREATE MATERIALIZED VIEW IF NOT EXISTS snapdex.token_key AS
     SELECT uuid_send(gen_random_uuid()) || uuid_send(gen_random_uuid()) AS key WITH NO DATA;
 DO $$ BEGIN
-    IF NOT (SELECT relispopulated FROM pg_class WHERE oid = 'snapdex_v2.token_key'::regclass) THEN
-        REFRESH MATERIALIZED VIEW snapdex_v2.token_key;
+    IF NOT (SELECT relispopulated FROM pg_class WHERE oid = 'snapdex.token_key'::regclass) THEN
+        REFRESH MATERIALIZED VIEW snapdex.token_key;
     END IF;
 END $$;
 
@@ -53,20 +49,22 @@ CREATE TABLE IF NOT EXISTS snapdex.indexes (
     prepared text
 );
 
--- The rest of each of those requests. One that the first release took has no row.
+-- The rest of each of those requests. One that the first release took has no row at first.
 -- `id` lasts from create_index to drop_index.
 -- `has_new_body` is false if the request is for the definition that has been accepted.
 -- Until the request's build succeeds, the index keeps the former name and aliases, unless those aliases are NULL.
 -- No open transaction has written to the table with other labels in its enums than `labels`.
 -- Only `earlier_writers` can have written to it before it was published.
-CREATE TABLE IF NOT EXISTS snapdex_v2.request_details (
+-- `asked` is a copy of the row of snapdex.indexes, which goes with its table, and which a restore may fail to load.
+CREATE TABLE IF NOT EXISTS snapdex.request_details (
     request uuid PRIMARY KEY,
     id uuid NOT NULL,
     has_new_body boolean NOT NULL DEFAULT true,
     former_name text,
     former_aliases text[],
     labels text,
-    earlier_writers xid[]
+    earlier_writers xid[],
+    asked jsonb
 );
 
 -- What each index was last built from. It is written with the log, which must never wait for the
@@ -75,9 +73,9 @@ CREATE TABLE IF NOT EXISTS snapdex_v2.request_details (
 -- Both arrays go by the columns' numbers at `origin`. `columns` has the names that the body uses, and NULL
 -- for those that the index does not read. `present_columns` follows the table, for the sake of dumps.
 -- `mapping` is a digest of the mapping. `refused` is a later request that failed, and `refusal` says why.
--- `dropped` is the row of snapdex.indexes once the table has been dropped, since a restore may bring that back.
+-- `missing_since` is when the definition was found to lack its table, which a restore may bring back.
 -- `namesakes` are the other indexes with which it last shared an alias.
-CREATE TABLE IF NOT EXISTS snapdex_v2.definitions (
+CREATE TABLE IF NOT EXISTS snapdex.definitions (
     id uuid PRIMARY KEY,
     request uuid NOT NULL,
     body text NOT NULL,
@@ -88,7 +86,7 @@ CREATE TABLE IF NOT EXISTS snapdex_v2.definitions (
     mapping bigint NOT NULL,
     refused uuid,
     refusal text,
-    dropped jsonb,
+    missing_since timestamptz,
     namesakes uuid[]
 );
 

@@ -121,6 +121,7 @@ async fn attempt(tenure: &Arc<Tenure>, row: &mut CatalogueRow) -> Result<bool> {
     session.batch_execute(LOCK_TIMEOUT).await?;
     session.execute("DELETE FROM snapdex.builds WHERE relation = $1", &[&table]).await?;
     if !row.is_prepared {
+        session.execute("SELECT snapdex.reinstate($1::oid)", &[&table]).await?;
         session.execute("SELECT snapdex.prepare($1::oid)", &[&table]).await?;
     }
     session.batch_execute(BEGIN).await?;
@@ -222,6 +223,6 @@ async fn fill(
 async fn has_locked_only(session: &Session, leaves: &[u32]) -> Result<bool> {
     let query = "SELECT locked @> $1 AND locked <@ $1 FROM (SELECT ARRAY(
         SELECT relation FROM pg_locks JOIN pg_class ON oid = relation WHERE pid = pg_backend_pid()
-            AND relkind = 'r' AND oid >= 16384 AND relnamespace <> ALL (snapdex_v2.schemas()))) it (locked)";
+            AND relkind = 'r' AND oid >= 16384 AND relnamespace <> 'snapdex'::regnamespace)) it (locked)";
     Ok(session.query_one(query, &[&leaves]).await?.get(0))
 }

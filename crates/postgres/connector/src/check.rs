@@ -66,25 +66,24 @@ const ESSENTIAL: [Check; 10] = [
         "grant $role EXECUTE on both functions called pg_logical_emit_message",
     ),
     (
-        "the schemas snapdex and snapdex_v2 and the publication snapdex are the role's own, if they exist",
+        "the schema and the publication called snapdex are the role's own, if they exist",
         "NOT EXISTS (
-            SELECT FROM pg_namespace WHERE nspname IN ('snapdex', 'snapdex_v2') AND pg_get_userbyid(nspowner) <> current_user
+            SELECT FROM pg_namespace WHERE nspname = 'snapdex' AND pg_get_userbyid(nspowner) <> current_user
             UNION ALL SELECT FROM pg_extension WHERE extname = 'snapdex'
             UNION ALL SELECT FROM pg_publication
                 WHERE pubname = 'snapdex' AND (puballtables OR pg_get_userbyid(pubowner) <> current_user))",
         "log in as their owner, or drop them. A database with the extension needs no connector",
     ),
     (
-        "no other role has put anything in those schemas",
+        "no other role has put anything in the schema snapdex",
         "NOT EXISTS (SELECT FROM (
             SELECT pronamespace, proowner FROM pg_proc
             UNION ALL SELECT relnamespace, relowner FROM pg_class
             UNION ALL SELECT relnamespace, proowner
                 FROM pg_trigger JOIN pg_class c ON c.oid = tgrelid JOIN pg_proc p ON p.oid = tgfoid
         ) objects (schema, owner)
-        WHERE schema IN (to_regnamespace('snapdex'), to_regnamespace('snapdex_v2'))
-            AND NOT pg_has_role(owner, current_user, 'MEMBER'))",
-        "drop other roles' functions and tables from them, and their triggers from our tables, since \
+        WHERE schema = to_regnamespace('snapdex') AND NOT pg_has_role(owner, current_user, 'MEMBER'))",
+        "drop other roles' functions and tables from it, and their triggers from its tables, since \
          those could run with the rights of $role",
     ),
 ];

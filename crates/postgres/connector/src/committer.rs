@@ -160,6 +160,7 @@ impl Effects {
             }
             tenure.captures_version.fetch_add(1, SeqCst);
             tenure.builds_wanted.notify_one();
+            tenure.definitions_changed.notify_one();
         }
         for message in self.tokens {
             tokens.open(message, order, latest);

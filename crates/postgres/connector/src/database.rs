@@ -213,7 +213,7 @@ impl Database for Connector {
     async fn sync_key_tables(&self, member: &NodeDiscovery) -> Result<(), String> {
         let tenure = self.tenure().map_err(|ended| ended.to_string())?;
         let synced = tenure.key_table.sync(&tenure.server, member).await;
-        synced.map_err(|error| format!("cannot use snapdex_v2.keys: {error:#}"))
+        synced.map_err(|error| format!("cannot use snapdex.keys: {error:#}"))
     }
 
     async fn describe(&self) -> StoreReport {

@@ -1,6 +1,6 @@
 //! The definition that an index is built from, and the record of a build's end.
 //!
-//! `snapdex.indexes` has what was last asked for, and `snapdex_v2.definitions` what was last built. A
+//! `snapdex.indexes` has what was last asked for, and `snapdex.definitions` what was last built. A
 //! definition is *accepted* in the same commit as the entry of the log that makes its generation serve.
 //! So a rebuild that fails changes nothing, and each snapshot sees which mapping the index had for it.
 //!
@@ -18,37 +18,53 @@ use crate::login::Session;
 
 const ACCEPTED: &str = "
     SELECT id::text, body, origin, columns, present_columns, true
-    FROM snapdex_v2.definitions
-    WHERE id = (SELECT id FROM snapdex_v2.current_indexes() WHERE relation = $1::oid AND is_accepted)";
+    FROM snapdex.definitions
+    WHERE id = (SELECT id FROM snapdex.current_indexes() WHERE relation = $1::oid AND is_accepted)";
 
 const REQUESTED: &str = "
     SELECT id::text, body, origin, columns, columns, false
-    FROM snapdex_v2.requests() WHERE relation = $1::oid";
+    FROM snapdex.requests() WHERE relation = $1::oid";
 
 /// It also deletes the definitions of dropped indexes. Upkeep must not, since a restore may fill them
 /// before `snapdex.indexes`.
 const ACCEPT: &str = "
     WITH unwanted AS (
-        DELETE FROM snapdex_v2.definitions
-        WHERE dropped IS NULL AND id <> $3::text::uuid AND id NOT IN (SELECT id FROM snapdex_v2.requests())
+        DELETE FROM snapdex.definitions
+        WHERE id <> $3::text::uuid
+            AND id NOT IN (SELECT id FROM snapdex.requests() UNION SELECT id FROM snapdex.request_details)
     ), unwanted_details AS (
-        DELETE FROM snapdex_v2.request_details WHERE request NOT IN (SELECT request FROM snapdex.indexes)
-            AND id NOT IN (SELECT id FROM snapdex_v2.definitions)
+        DELETE FROM snapdex.request_details WHERE request NOT IN (SELECT request FROM snapdex.indexes)
+            AND id NOT IN (SELECT id FROM snapdex.definitions)
     ), built AS (
         INSERT INTO snapdex.builds VALUES ($1::oid, $2::text)
         ON CONFLICT (relation) DO UPDATE SET request = $2, error = NULL
     )
-    INSERT INTO snapdex_v2.definitions
-    VALUES ($3::uuid, $2::uuid, $4, $5, $6, $7, snapdex_v2.schema_and_table($1), $8)
+    INSERT INTO snapdex.definitions
+    VALUES ($3::uuid, $2::uuid, $4, $5, $6, $7, snapdex.schema_and_table($1), $8)
     ON CONFLICT (id) DO UPDATE SET request = excluded.request, body = $4, origin = $5, columns = $6,
         present_columns = $7, schema_and_table = excluded.schema_and_table, mapping = $8";
 
 const RECORD_FAILURE: &str = "
     WITH refusal AS (
-        UPDATE snapdex_v2.definitions d SET refused = i.request, refusal = $3 FROM snapdex_v2.current_indexes() i
+        UPDATE snapdex.definitions d SET refused = i.request, refusal = $3 FROM snapdex.current_indexes() i
         WHERE $4 AND d.id = i.id AND i.relation = $1::oid AND i.request::text = $2 AND NOT is_accepted
     )
     INSERT INTO snapdex.builds VALUES ($1, $2, $3) ON CONFLICT (relation) DO UPDATE SET request = $2, error = $3";
+
+/// The first release went by the generation's aliases, even if a later request had others.
+const KEEP_ALIASES: &str = "
+    INSERT INTO snapdex.request_details (request, id, former_name, former_aliases)
+    SELECT request, request, name, $3 FROM snapdex.indexes
+    WHERE relation = $1::oid AND request::text <> $2 AND request NOT IN (SELECT request FROM snapdex.request_details)
+    ON CONFLICT DO NOTHING";
+
+/// Its builds could miss the renaming of a label, so an index whose enum has ever been altered is made stale.
+const DOUBT_LABELS: &str = "
+    UPDATE snapdex.indexes SET prepared = NULL
+    WHERE relation = $1::oid AND request NOT IN (SELECT request FROM snapdex.request_details) AND EXISTS (
+        SELECT FROM pg_attribute, snapdex.base_type(atttypid, -1) b
+            JOIN pg_type t ON t.oid = b.id JOIN pg_enum e ON e.enumtypid = b.id
+        WHERE attrelid = $1 AND attnum - 1 = ANY ($2) AND e.xmin <> t.xmin)";
 
 /// `tables.sql` describes the members.
 pub struct Definition {
@@ -98,16 +114,18 @@ impl Definition {
 /// Gives a definition to a generation of a release that stored only the request, unless a later request
 /// has replaced its body.
 pub async fn migrate(session: &Session, table: TableId, capture: &Capture) -> Result<()> {
+    let read = Vec::from_iter(capture.layout.fingerprint.column_indexes().map(|it| it as i32));
+    session.execute(DOUBT_LABELS, &[&table, &read]).await?;
+    session.execute(KEEP_ALIASES, &[&table, &capture.request, &capture.definition.aliases]).await?;
     let undefined = format!(
-        "{REQUESTED} AND request::text = $2 AND id NOT IN (SELECT id FROM snapdex_v2.definitions)"
+        "{REQUESTED} AND request::text = $2 AND id NOT IN (SELECT id FROM snapdex.definitions)"
     );
     let Some(row) = session.query_opt(&undefined, &[&table, &capture.request]).await? else {
         return Ok(());
     };
     let asked = Definition::of(&row);
-    let present = session
-        .query_one("SELECT snapdex.origin($1), snapdex_v2.column_names($1)", &[&table])
-        .await?;
+    let present =
+        session.query_one("SELECT snapdex.origin($1), snapdex.column_names($1)", &[&table]).await?;
     let origin: String = present.get(0);
     let present_columns: Vec<String> = present.get(1);
     let mut columns = vec![None; present_columns.len()];

@@ -32,16 +32,16 @@ const WRITERS: &str = "
 
 /// The list may be from long ago or from another server, so only the ids that are running count.
 const UNPUBLISHED_WRITERS: &str = "
-    SELECT transactionid::text::bigint FROM pg_locks, snapdex_v2.requests() i
+    SELECT transactionid::text::bigint FROM pg_locks, snapdex.requests() i
     WHERE i.relation = $1::oid AND transactionid = ANY (earlier_writers) AND mode = 'ExclusiveLock'";
 
 const NEW_LABELS: &str = "
-    SELECT present FROM snapdex_v2.requests(), snapdex_v2.labels(relation) present
+    SELECT present FROM snapdex.requests(), snapdex.labels(relation) present
     WHERE relation = $1::oid AND present <> coalesce(labels, '')";
 
 /// Whoever has locked the row is asking for a build, and records the labels too.
 const RECORD_LABELS: &str = "
-    INSERT INTO snapdex_v2.request_details (request, id, labels)
+    INSERT INTO snapdex.request_details (request, id, labels)
     (SELECT request, request, $2 FROM snapdex.indexes WHERE relation = $1::oid FOR UPDATE SKIP LOCKED)
     ON CONFLICT (request) DO UPDATE SET labels = $2";
 

@@ -1,4 +1,4 @@
-//! The connector's schemas, its lock and its replication slot.
+//! The schema `snapdex`, the connector's lock and its replication slot.
 
 use std::time::Duration;
 
@@ -10,6 +10,7 @@ use tokio::time::sleep;
 
 use crate::login::{Server, Session};
 use crate::replication::{self, Lsn};
+use crate::spare_definitions::SpareDefinitions;
 
 const SCRIPT: &str = concat!(
     include_str!("../sql/tables.sql"),
@@ -71,35 +72,37 @@ pub fn is_locked(class: i32, key: impl std::fmt::Display) -> String {
 }
 
 impl Installation {
-    /// Installs or updates the schemas. `search_address` is how `dblink` reaches this connector.
+    /// Installs or updates the schema. `search_address` is how `dblink` reaches this connector.
     pub async fn install(
         session: &Session,
         cluster: &str,
         search_address: Option<&str>,
+        spare: &SpareDefinitions,
     ) -> Result<Installation> {
-        Installation::read(session, cluster).await?;
+        let is_new = Installation::read(session, cluster).await?.is_none();
         let version = format!("Snapdex connector {:x}", stable_hash(SCRIPT.as_bytes()));
+        // A dump may have been restored without its privileges.
         let current = "SELECT FROM pg_namespace
-            WHERE nspname IN ('snapdex', 'snapdex_v2') AND obj_description(oid, 'pg_namespace') = $1";
-        if session.execute(current, &[&version]).await? < 2 {
+            WHERE nspname = 'snapdex' AND obj_description(oid, 'pg_namespace') = $1
+                AND (has_schema_privilege('public', oid, 'USAGE')
+                    OR has_table_privilege('public', to_regclass('snapdex.indexes'), 'SELECT'))";
+        if session.execute(current, &[&version]).await? == 0 {
             let script = format!(
                 "SET LOCAL lock_timeout = '1s';
-                 CREATE SCHEMA IF NOT EXISTS snapdex; CREATE SCHEMA IF NOT EXISTS snapdex_v2; {SCRIPT}
-                 COMMENT ON SCHEMA snapdex IS '{version}'; COMMENT ON SCHEMA snapdex_v2 IS '{version}'"
+                 CREATE SCHEMA IF NOT EXISTS snapdex; {SCRIPT}
+                 COMMENT ON SCHEMA snapdex IS '{version}'"
             );
-            session
-                .batch_execute(&script)
-                .await
-                .context("cannot install the connector's schemas")?;
+            session.batch_execute(&script).await.context("cannot install the schema snapdex")?;
         }
-        let begin_anew =
-            "DELETE FROM snapdex_v2.roster WHERE NOT EXISTS (TABLE snapdex.installation)";
-        session.batch_execute(begin_anew).await?;
+        if is_new {
+            session.batch_execute("DELETE FROM snapdex.roster").await?;
+            spare.restore(session).await?;
+        }
         let update = "INSERT INTO snapdex.installation (cluster, search_address) VALUES ($1, $2)
             ON CONFLICT (cluster) DO UPDATE SET search_address = $2";
         session.execute(update, &[&cluster, &search_address]).await?;
         session
-            .batch_execute("SELECT snapdex_v2.revoke_excess(), snapdex.prepare_publication()")
+            .batch_execute("SELECT snapdex.revoke_excess(), snapdex.prepare_publication()")
             .await?;
         Installation::read(session, cluster).await?.context("snapdex.installation is empty")
     }

@@ -1,4 +1,4 @@
-//! Keeping [`snapdex_v2.keys`](snapdex_relay::key_table) merged with the connector's own copy of the keys.
+//! Keeping [`snapdex.keys`](snapdex_relay::key_table) merged with the connector's own copy of the keys.
 
 use anyhow::Result;
 use snapdex_protocol::discovery::NodeDiscovery;
@@ -10,12 +10,12 @@ use crate::login::Session;
 
 /// It differs after anybody has written the table.
 const FINGERPRINT: &str =
-    "SELECT concat_ws(' ', count(*), sum(xmin::text::bigint)) FROM snapdex_v2.keys";
+    "SELECT concat_ws(' ', count(*), sum(xmin::text::bigint)) FROM snapdex.keys";
 
 /// Rows that a restore has added since the table was read have not been merged, and must stay.
 const EDIT: &str = "
-    WITH deleted AS (DELETE FROM snapdex_v2.keys WHERE concat(xmin, ctid) IN (SELECT unnest($1::text[])))
-    INSERT INTO snapdex_v2.keys SELECT * FROM unnest($2::bytea[], $3::bytea[])";
+    WITH deleted AS (DELETE FROM snapdex.keys WHERE concat(xmin, ctid) IN (SELECT unnest($1::text[])))
+    INSERT INTO snapdex.keys SELECT * FROM unnest($2::bytea[], $3::bytea[])";
 
 /// It has a session of its own, so that a lock on the table holds up nothing else.
 #[derive(Default)]
@@ -50,7 +50,7 @@ impl KeyTable {
 
 async fn merge(session: &Session, member: &NodeDiscovery) -> Result<()> {
     let found =
-        session.query("SELECT hash, sealed, concat(xmin, ctid) FROM snapdex_v2.keys", &[]).await?;
+        session.query("SELECT hash, sealed, concat(xmin, ctid) FROM snapdex.keys", &[]).await?;
     let rows = Vec::from_iter(found.iter().map(|it| KeyRow { hash: it.get(0), sealed: it.get(1) }));
     let KeyTableEdit { deleted, inserted } = merge_rows(&rows, member);
     if !deleted.is_empty() || !inserted.is_empty() {

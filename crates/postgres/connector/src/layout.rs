@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use anyhow::{Context, Result, bail};
 use serde::{Deserialize, Serialize};
 use snapdex_relay::collation::{self, BYTEWISE};
-use snapdex_relay::definition::{IndexName, Naming, StoredDefinition};
+use snapdex_relay::definition::{IndexName, Naming, StoredDefinition, doubtful_column_error};
 use snapdex_relay::projection::{Projection, infer_mapping};
 use snapdex_relay::sql_type::{built_in, of_extension};
 use snapdex_relay::table::{Attribute, TableColumns};
@@ -18,7 +18,7 @@ use crate::pgoutput::RelationColumn;
 use crate::restored_columns::Restored;
 
 const INDEX: &str = "
-    SELECT snapdex.obstacle(relation), snapdex.origin(relation), snapdex_v2.column_names(relation),
+    SELECT snapdex.obstacle(relation), snapdex.origin(relation), snapdex.column_names(relation),
         (SELECT conkey FROM pg_constraint WHERE conrelid = relation AND contype = 'p'),
         ARRAY(SELECT member FROM snapdex.members(relation) WHERE class_kind = 'r')
     FROM snapdex.indexes WHERE relation = $1::oid";
@@ -123,8 +123,10 @@ impl Table {
     /// A column that has joined the primary key since is there too, but is never inferred.
     fn as_defined(&self, stored: &Definition, is_restored: bool) -> Result<Table> {
         let places = match is_restored {
-            true => stored
-                .find_restored(&Vec::from_iter(self.columns.iter().map(|it| &*it.declared.name))),
+            true => stored.find_restored(
+                &Vec::from_iter(self.columns.iter().map(|it| &*it.declared.name)),
+                |one, other| self.may_be_swapped([one, other], &stored.body),
+            ),
             false => Vec::from_iter((0..stored.columns.len() as u16).map(|index| {
                 let place = self.columns.iter().position(|it| it.attribute.column_index == index);
                 place.map_or(Restored::Dropped, Restored::At)
@@ -150,12 +152,20 @@ impl Table {
                 || infer_mapping(&then, &stored.body)?.body != stored.body
                 || Projection::parse(&then, &stored.body).is_err())
         {
-            bail!(ErrorKind::Invalid.because(format!(
-                "the table has been restored, and it is not certain which column was [{name}]; give \
-                 snapdex.rebuild_index a body"
-            )));
+            bail!(doubtful_column_error(name));
         }
         Ok(then)
+    }
+
+    /// Whether `body` could have been built if each of these columns then had the other's name.
+    fn may_be_swapped(&self, names: [&str; 2], body: &str) -> bool {
+        let mut swapped = self.clone();
+        for TableColumn { attribute, .. } in &mut swapped.columns {
+            if let Some(at) = names.iter().position(|&it| it == attribute.column.name) {
+                attribute.column.name = names[1 - at].into();
+            }
+        }
+        infer_mapping(&swapped, body).is_ok_and(|it| Projection::parse(&swapped, &it.body).is_ok())
     }
 
     /// What `body` means by the columns' present names, with its mapping inferred.

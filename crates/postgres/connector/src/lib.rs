@@ -36,6 +36,7 @@ mod replication;
 mod restored_columns;
 mod search_port;
 mod snapshots;
+mod spare_definitions;
 mod standbys;
 mod stuck_slot;
 mod supervisor;
@@ -60,13 +61,14 @@ use tokio::runtime::Handle;
 pub use self::check::{Finding, check};
 use self::database::Connector;
 pub use self::login::Login;
+use self::spare_definitions::SpareDefinitions;
 use self::supervisor::Supervisor;
 
 /// A connector's settings.
 pub struct Config {
     /// Its cluster, whose one store is this connector.
     pub cluster: Cluster,
-    /// Its folder, which has only the cluster's id and a copy of its map.
+    /// Its folder, which has only the cluster's id, and copies of its map and the definitions.
     pub dir: PathBuf,
     /// What it binds for the nodes, if not the address that they are given.
     pub listen: Option<String>,
@@ -108,6 +110,7 @@ pub async fn run(config: Config) -> Result<()> {
             search_port::connection_string(&address, certificate.is_some())
         }),
         is_old_primary_fenced,
+        spare: SpareDefinitions::new(folder.path()),
     };
     tokio::spawn(essential(supervisor.run()));
     let router = Router::of(me.id()).request(async |CheckDisk| DiskReport::default());

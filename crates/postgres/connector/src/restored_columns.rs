@@ -5,10 +5,9 @@
 //! in between. A column that was renamed looks just like one that was dropped while another was added,
 //! and to guess could expose that other.
 
-use crate::definition::Definition;
+use snapdex_relay::column_places::{DROPPED, doubtful_columns};
 
-/// How PostgreSQL's name for a dropped column begins.
-const DROPPED: &str = "........pg.dropped.";
+use crate::definition::Definition;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Restored {
@@ -20,8 +19,51 @@ pub enum Restored {
 
 impl Definition {
     /// What has become of each of its columns, in a table whose columns have these `names`.
-    pub fn find_restored(&self, names: &[&str]) -> Vec<Restored> {
-        find(&Vec::from_iter(self.present_columns.iter().map(String::as_str)), names)
+    pub fn find_restored(
+        &self,
+        names: &[&str],
+        may_be_swapped: impl Fn(&str, &str) -> bool,
+    ) -> Vec<Restored> {
+        let mut recorded = Vec::from_iter(self.present_columns.iter().map(String::as_str));
+        let doubtful;
+        if self.is_accepted {
+            // Its table alone may have been restored, from before the record.
+            doubtful = doubtful_columns(&self.present_columns, names);
+        } else {
+            drop_replaced(&mut recorded, names, may_be_swapped);
+            let replaced = self.present_columns.iter().zip(&recorded).filter(|(was, is)| was != is);
+            doubtful = replaced.map(|(name, _)| name.as_str()).collect();
+        }
+        let found = find(&recorded, names).into_iter().zip(&self.present_columns);
+        found
+            .map(
+                |(it, name)| {
+                    if doubtful.contains(&name.as_str()) { Restored::Doubtful } else { it }
+                },
+            )
+            .collect()
+    }
+}
+
+/// Marks as dropped the columns whose names have moved to the end, as they do when a column is replaced.
+/// A request of the first release may be far older than its dump, so that is common. But if two
+/// names have changed places, those columns may have swapped them instead.
+fn drop_replaced(
+    recorded: &mut [&str],
+    names: &[&str],
+    may_be_swapped: impl Fn(&str, &str) -> bool,
+) {
+    let before = Vec::from_iter(recorded.iter().copied().filter(|it| names.contains(it)));
+    let after = Vec::from_iter(names.iter().copied().filter(|it| before.contains(it)));
+    let moved = Vec::from_iter(before.iter().zip(&after).filter(|(was, is)| was != is));
+    if moved.iter().any(|&(was, is)| moved.contains(&(is, was)) && may_be_swapped(was, is)) {
+        return;
+    }
+    let mut kept = after.iter().peekable();
+    for name in recorded.iter_mut().filter(|it| names.contains(it)) {
+        if kept.next_if(|it| *it == name).is_none() {
+            *name = DROPPED;
+        }
     }
 }
 

@@ -25,6 +25,7 @@ use crate::log::{self, Log};
 use crate::login::{Login, Server, Session};
 use crate::probe::{self, MAX_WAITING, Probe, Prober};
 use crate::replication::ServerError;
+use crate::spare_definitions::SpareDefinitions;
 use crate::standbys::{RollCalls, call_rolls};
 use crate::stuck_slot::DecodingFailures;
 use crate::tenure::{Ended, State, Tenure};
@@ -44,6 +45,7 @@ pub struct Supervisor {
     pub login: Login,
     pub search_address: Option<String>,
     pub is_old_primary_fenced: bool,
+    pub spare: SpareDefinitions,
 }
 
 impl Supervisor {
@@ -88,7 +90,8 @@ impl Supervisor {
         let server = self.await_lock(&server, &session).await?;
         let cluster = &self.network.cluster().name;
         let installation =
-            Installation::install(&session, cluster, self.search_address.as_deref()).await?;
+            Installation::install(&session, cluster, self.search_address.as_deref(), &self.spare)
+                .await?;
         let database = session.query_one("SELECT current_database()::text", &[]).await?.get(0);
         let log = Log::open(session, &self.connector.feed).await?;
         {
@@ -108,6 +111,7 @@ impl Supervisor {
 
     /// Stands by while another connector has the lock.
     async fn await_lock(&self, server: &Server, session: &Session) -> Result<LockedServer> {
+        let mut spare = self.spare.clone();
         loop {
             if let Some(locked) = LockedServer::try_lock(server, session).await? {
                 return Ok(locked);
@@ -117,6 +121,8 @@ impl Supervisor {
                 self.claimant.set_role(Role::Standby);
             }
             if let Some(it) = Installation::read(session, &self.network.cluster().name).await? {
+                // The other connector may be of a release that lacks those tables.
+                _ = spare.save(session).await;
                 let floor = log::last_echoed(session).await?;
                 let mut standing = self.connector.standing.lock();
                 standing.folder = Some(it.id);
@@ -242,6 +248,7 @@ impl Supervisor {
             state: state.into(),
             captures_version: Default::default(),
             builds_wanted: Default::default(),
+            definitions_changed: Default::default(),
             backfills: Semaphore::new(build::MAX_BUILDS),
             roll_calls: RollCalls::new(roll_calls, self.is_old_primary_fenced),
             received: Default::default(),
@@ -262,6 +269,7 @@ impl Supervisor {
         }
         let echo_prefix = log.echo_prefix.clone();
         let decoder_key = token_key.clone();
+        let spare = self.spare.clone();
         let slot_name = slot.name.clone();
         spawn!(|it| Decoder::new(&it, decoded, installation.secret, decoder_key, echo_prefix)
             .run(stream));
@@ -271,7 +279,7 @@ impl Supervisor {
         spawn!(|it| upkeep::confirm(&it, sender));
         spawn!(|it| upkeep::sweep_tokens(&it));
         spawn!(|it| upkeep::advance_horizons(&it));
-        spawn!(|it| upkeep::watch_server(&it, &slot_name, token_key));
+        spawn!(|it| upkeep::watch_server(&it, &slot_name, token_key, spare));
         spawn!(|it| upkeep::unblock_stream(&it));
         if !self.is_old_primary_fenced {
             let login = self.login.clone();

@@ -43,6 +43,8 @@ pub struct Tenure {
     pub captures_version: AtomicU64,
     /// Tells the builder that the catalogue or the generations have changed.
     pub builds_wanted: Notify,
+    /// Tells upkeep that a definition may have been accepted.
+    pub definitions_changed: Notify,
     pub backfills: Semaphore,
     pub roll_calls: RollCalls,
     /// How far the server has decoded the WAL.

@@ -1,6 +1,6 @@
 //! Keeps tokens, and the uncommitted rows in them, from other readers of logical messages.
 //!
-//! PostgreSQL has no cipher without an extension, but it has SHA-256, so `snapdex_v2.encrypt` uses that in
+//! PostgreSQL has no cipher without an extension, but it has SHA-256, so `snapdex.encrypt` uses that in
 //! counter mode. A message is a random nonce, and then its text combined by exclusive or with the blocks
 //! `SHA-256(SHA-256(key ‖ nonce) ‖ counter)`. All these inputs have fixed lengths.
 
@@ -12,8 +12,8 @@ use crate::login::Session;
 const NONCE_BYTES: usize = 16;
 
 const ENSURE_KEY: &str = "DO $$ BEGIN
-    IF NOT (SELECT relispopulated FROM pg_class WHERE oid = 'snapdex_v2.token_key'::regclass) THEN
-        REFRESH MATERIALIZED VIEW snapdex_v2.token_key;
+    IF NOT (SELECT relispopulated FROM pg_class WHERE oid = 'snapdex.token_key'::regclass) THEN
+        REFRESH MATERIALIZED VIEW snapdex.token_key;
     END IF;
 END $$";
 
@@ -24,7 +24,7 @@ impl TokenKey {
     /// Reads the database's key, which is drawn first if there is none.
     pub async fn read(session: &Session) -> Result<TokenKey> {
         session.batch_execute(ENSURE_KEY).await?;
-        Ok(TokenKey(session.query_one("TABLE snapdex_v2.token_key", &[]).await?.get(0)))
+        Ok(TokenKey(session.query_one("TABLE snapdex.token_key", &[]).await?.get(0)))
     }
 
     pub fn decrypt(&self, message: &[u8]) -> Result<Vec<u8>> {

@@ -5,11 +5,12 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use snapdex_mvcc::{Horizon, Position};
 use snapdex_relay::backend::{BackendProcess, BackendTransaction};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::installation::CALLED_ADDRESSES;
 use crate::log;
 use crate::replication::{Lsn, Sender};
+use crate::spare_definitions::SpareDefinitions;
 use crate::tenure::{Retirement, Step, Tenure};
 use crate::token_cipher::TokenKey;
 
@@ -94,16 +95,22 @@ pub async fn unblock_stream(tenure: &Tenure) -> Result<()> {
 }
 
 /// Records the tables' names, watches the slot and trims the log.
-pub async fn watch_server(tenure: &Tenure, slot: &str, token_key: TokenKey) -> Result<()> {
+pub async fn watch_server(
+    tenure: &Tenure,
+    slot: &str,
+    token_key: TokenKey,
+    mut spare: SpareDefinitions,
+) -> Result<()> {
     let session = tenure.server.connect().await?;
     let mut trimmed = Default::default();
     loop {
-        session.batch_execute("SELECT snapdex_v2.follow_tables()").await?;
-        session.batch_execute("SELECT snapdex_v2.unblock_updates()").await?;
+        session.batch_execute("SELECT snapdex.follow_tables()").await?;
+        spare.save(&session).await?;
+        session.batch_execute("SELECT snapdex.unblock_updates()").await?;
         session.execute(CANCEL_STRANDED_SEARCHES, &[&CALLED_ADDRESSES.cast_unsigned()]).await?;
         ensure!(
             TokenKey::read(&session).await? == token_key,
-            "snapdex_v2.token_key has been refreshed"
+            "snapdex.token_key has been refreshed"
         );
         let warning = session.query_opt(SLOT_LAG, &[&slot]).await?.map(|row| {
             let [held, limit]: [&str; 2] = [row.get(0), row.get(1)];
@@ -120,7 +127,7 @@ pub async fn watch_server(tenure: &Tenure, slot: &str, token_key: TokenKey) -> R
         if std::mem::replace(&mut trimmed, due) != due {
             log::trim(&session, due.0, due.1).await?;
         }
-        sleep(INTERVAL).await;
+        _ = timeout(INTERVAL, tenure.definitions_changed.notified()).await;
     }
 }
 

@@ -1,4 +1,4 @@
-//! Every trace of a standby that the connector has seen, which is the table `snapdex_v2.roster`.
+//! Every trace of a standby that the connector has seen, which is the table `snapdex.roster`.
 //!
 //! A trace counts against the primary until it is explained, or an operator has it forgotten. Nothing
 //! is forgotten because it has gone, since a standby that is promoted goes too.
@@ -12,25 +12,25 @@ use super::hosts::Survey;
 use crate::login::Session;
 
 const READ: &str = "
-    SELECT standbys, (SELECT coalesce(json_agg(it), '[]')::text FROM snapdex_v2.roster it) FROM snapdex.installation";
+    SELECT standbys, (SELECT coalesce(json_agg(it), '[]')::text FROM snapdex.roster it) FROM snapdex.installation";
 
 const SAVE: &str = "
     WITH gone AS (
-        DELETE FROM snapdex_v2.roster WHERE (kind, name) IN (
-            SELECT kind, name FROM json_populate_recordset(NULL::snapdex_v2.roster, $1::text::json))
+        DELETE FROM snapdex.roster WHERE (kind, name) IN (
+            SELECT kind, name FROM json_populate_recordset(NULL::snapdex.roster, $1::text::json))
     )
-    INSERT INTO snapdex_v2.roster SELECT * FROM json_populate_recordset(NULL::snapdex_v2.roster, $2::text::json)
+    INSERT INTO snapdex.roster SELECT * FROM json_populate_recordset(NULL::snapdex.roster, $2::text::json)
     ON CONFLICT (kind, name) DO UPDATE SET is_explained = excluded.is_explained";
 
 const COUNT_AND_COMMIT: &str = "
     UPDATE snapdex.installation SET standbys = seen
-    FROM (SELECT count(*) FROM snapdex_v2.roster WHERE kind = 'standby') it (seen) WHERE standbys < seen;
+    FROM (SELECT count(*) FROM snapdex.roster WHERE kind = 'standby') it (seen) WHERE standbys < seen;
     COMMIT";
 
 const FORGET_PROMOTED: &str = "
     WITH promoted AS (
-        DELETE FROM snapdex_v2.roster WHERE kind = 'standby'
-            AND name = (SELECT max(name) FROM snapdex_v2.roster WHERE name ^@ ($1 || ' '))
+        DELETE FROM snapdex.roster WHERE kind = 'standby'
+            AND name = (SELECT max(name) FROM snapdex.roster WHERE name ^@ ($1 || ' '))
         RETURNING name
     )
     UPDATE snapdex.installation SET standbys = greatest(standbys - 1, 0) FROM promoted";

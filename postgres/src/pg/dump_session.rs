@@ -1,0 +1,29 @@
+//! Whether the session is restoring a dump, which nothing in PostgreSQL says.
+//!
+//! Every dump begins by turning `check_function_bodies` off and by setting `row_security`. It leaves
+//! both so, and migrations often go on in the session that ran their dumped baseline. But no dump calls
+//! the functions that define indexes, so such a call shows that it has ended.
+
+use std::cell::Cell;
+
+use pgrx::pg_sys;
+
+thread_local! {
+    static HAS_BEGUN: Cell<bool> = const { Cell::new(false) };
+}
+
+/// A `SET` of this setting is about to run.
+pub(super) fn note_setting(name: &str) {
+    if name == "row_security" {
+        HAS_BEGUN.set(true);
+    }
+}
+
+pub fn end_dump() {
+    HAS_BEGUN.set(false);
+}
+
+pub fn is_restoring_a_dump() -> bool {
+    // SAFETY: it is this process's own variable.
+    HAS_BEGUN.get() && unsafe { !pg_sys::check_function_bodies }
+}
