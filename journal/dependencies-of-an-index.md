@@ -20,8 +20,7 @@ Only the last was built. The command learns its object from PostgreSQL's `object
 Creating, renaming or giving away a function takes no lock, so a restore in one transaction does not fill the lock table.
 The first idea was to use PostgreSQL's own tag for the object. But `ALTER TYPE … ADD VALUE` locks that exclusively, and would have waited for builds.
 
-A builder that has itself redefined something locks out the writers of every partition or table. It locks out the readers of the table or view too, because a session
-refreshes its caches and plans only when it takes a new lock. One that held its locks across the commit could run SQL with the old function beside a search with the new one.
+A builder that has itself redefined something locks out the writers of every partition or table. [Readers are checked instead](locks-of-a-build.md).
 
 ## Knowing what a view uses
 

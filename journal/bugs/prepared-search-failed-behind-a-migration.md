@@ -1,15 +1,15 @@
 # A prepared search failed if it had waited for a migration
 
 Harm: broken promise
-State: fixed, except for SQL's `EXECUTE`
+State: fixed
 Found by: independent testers of everyday use and of known bugs (models)
 
 **How it showed.** After a driver had prepared a search, it failed with 42P01 whenever it had waited for a `TRUNCATE`, a rewrite or a swap of its table. A prepared `SELECT` went on.
 
 **Cause.** A search locked its table while it was planned, so with a cached plan it took its snapshot before the lock.
 
-**Fix.** The table is added to the plan's range table, so PostgreSQL locks it before each use. SQL's own `EXECUTE` takes its snapshot before it looks at the plan, so a search in one is still refused, and can be tried again.
+**Fix.** The table is added to the plan's range table, so PostgreSQL locks it before each use. SQL's own `EXECUTE` takes its snapshot before it looks at the plan, so under READ COMMITTED one that searches is given a new snapshot as it starts.
 
-**Test.** `a_prepared_search_that_waits_for_a_migration_sees_its_outcome`.
+**Test.** `a_prepared_search_that_waits_for_a_migration_sees_its_outcome` and `an_execute_that_waits_for_a_migration_sees_its_outcome`.
 
 **Cost.** PL/pgSQL no longer treats a search as a simple expression, and starts an executor for it.

@@ -8,7 +8,7 @@ Found by: an independent tester of the fixes to DDL (a model)
 
 **Cause.** [A fix](writers-beside-a-redefinition-sent-old-values.md) made the rebuild lock the view, which the reader held while it waited for the table.
 
-**Fix.** The view is not locked against readers if one of its tables already is.
+**Fix.** The view is [no longer locked against readers](redefinition-locked-readers-out.md).
 
 **Test.** `a_function_may_be_replaced_while_a_reader_waits_for_the_same_migration`.
 

@@ -12,7 +12,7 @@ Found by: an independent tester of known and suspected bugs (a model)
 
 Two other ways were considered. Making those commands wait for readers would take away their purpose. Refusing after any invalidation of the table would fail searches beside every `ANALYZE`, and miss a commit that is visible before it has sent its invalidations.
 
-SQL in another statement of the transaction is not checked, and nor is a later `NOT NULL`. There it is PostgreSQL that departs from the snapshot.
+For constraints, [planning without them](report-relied-on-a-later-not-null.md) has since replaced most refusals.
 
 **Test.** `a_search_is_refused_if_its_statement_was_planned_with_other_partitions` and `a_search_is_refused_if_its_statement_relies_on_a_constraint_that_its_snapshot_lacks`.
 

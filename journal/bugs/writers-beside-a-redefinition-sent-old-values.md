@@ -12,4 +12,4 @@ Found by: independent testers of views and of tables (models)
 
 **Test.** `a_writer_of_a_partition_sends_a_renamed_label_by_its_new_name` and `a_build_after_an_uncommitted_redefinition_gets_no_former_values`.
 
-**Cost.** Such a transaction also blocks the readers of the indexed table or view until it ends. Replacing a view's function used to block only writers.
+**Cost.** At first it blocked readers too, which [caused new bugs](redefinition-locked-readers-out.md).

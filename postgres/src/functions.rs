@@ -35,6 +35,7 @@ pub extern "C-unwind" fn _PG_init() {
         backend::uncaptured_write_check::without_triggers,
     );
     pg::install_planner_hook();
+    pg::started_queries::install_hook(backend::redefinitions::expect_not_overtaken);
     pg::after_commit::install();
     pg::listen_for_invalidations();
     pg::install_hooks(Hooks {
@@ -45,6 +46,7 @@ pub extern "C-unwind" fn _PG_init() {
         committing_prepared: backend::committing_prepared,
         importing: searches::import,
         imported: searches::imported,
+        locks_for_rebuilds: backend::build_locks::for_command,
         replacing: backend::record_replaced,
         replaced: backend::replaced,
         between_commands: backend::between_commands,
@@ -224,6 +226,7 @@ fn altered(call: FunctionCallInfo) {
     if !pg::is_reindexing() {
         backend::record_write();
         backend::definitions::altered();
+        backend::build_locks::lock_redefined_indexes();
         backend::view_changes::altered();
         indexes::altered();
     }

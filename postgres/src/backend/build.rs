@@ -33,7 +33,7 @@ use crate::catalogue::{self, FeedId, IndexDescriptor, StoredRow};
 use crate::error::too_early;
 use crate::index_projection::IndexProjection;
 use crate::pg::transaction::{self, Isolation};
-use crate::pg::{BuildProgress, PartitionIdentity, Snapshot, Table, Tid};
+use crate::pg::{BuildProgress, PartitionIdentity, Snapshot, Table, Tid, command_locks};
 use crate::wire::{Call, Change};
 
 /// The inputs of a build. The caller's lock keeps other builds and every `ALTER` off the table
@@ -80,6 +80,7 @@ impl IndexBuild<'_> {
         let progress = BuildProgress::start(table.id());
         let heaps = Heap::all(table, &projection);
         earlier_writers::wait(&heaps);
+        command_locks::release_of(table.id());
         transaction::next_command();
 
         let snapshot = Snapshot::latest();

@@ -123,7 +123,7 @@ fn drop_of_view(id: TableId, name: &str) {
     tables().into_iter().for_each(TableId::wait_for_writers);
     let all = || tables().into_iter().chain([id]);
     pg::outwait_long_readers(&Vec::from_iter(all()), || false);
-    pg::lock_together(&all().collect(), LockMode::Exclusive);
+    pg::lock_together(all().map(|it| pg::Lock::on_table(it, LockMode::Exclusive)));
     expect_named(id, name);
     expect_owned(id, name);
     match catalogue::find(id) {

@@ -12,7 +12,7 @@
 pub mod announcements;
 pub mod backfill;
 mod build;
-mod build_locks;
+pub mod build_locks;
 pub mod capture;
 pub mod catalogue_reader;
 mod command_numbering;

@@ -8,7 +8,8 @@ use super::indexes::{live_generation, renew};
 use super::{partitions, with_session_if_free};
 use crate::catalogue::{self, CatalogueRow, IndexDescriptor};
 use crate::error::refuse;
-use crate::pg::{LockMode, PartitionIdentity, Snapshot, Table};
+use crate::pg::redefinition_notices::PlanTime;
+use crate::pg::{LockMode, PartitionIdentity, Snapshot, Table, TableId, started_queries};
 
 /// Records that the running command changes a function, a type or the like.
 pub fn record() {
@@ -37,6 +38,20 @@ pub(super) fn expect_same_dependencies(generation: Generation) {
                 index.definition.name
             );
         }
+    }
+}
+
+/// Fails a statement whose SQL may have had other labels or functions than its search of an index.
+pub fn expect_not_overtaken(table: TableId, planned: PlanTime) {
+    let builder = || catalogue::descriptor_at(table, &Snapshot::latest()).map(|it| it.builder);
+    if planned.is_overtaken(table, builder) {
+        started_queries::forget_cached_plans();
+        refuse!(
+            UNDEFINED_TABLE,
+            "could not search, because a label or a function of \"{}\" has changed since this \
+             statement was planned; try again",
+            table.name().unwrap_or_default()
+        );
     }
 }
 

@@ -105,6 +105,8 @@ pub fn export() -> String {
     let token = with_session(|session| -> Result<Token> {
         let snapshot = Snapshot::executing();
         let view = view(session, &snapshot, None);
+        let all = || catalogue::read(&snapshot).iter().map(|row| row.table).collect();
+        pg::started_queries::note_search(&snapshot, all);
         session.transaction.captured_counts.expect_all_tables();
         let index_changes = &session.transaction.index_changes;
         let mut refused = Vec::new();
@@ -178,6 +180,7 @@ fn ask(session: &mut BackendSession, table: &Table, body: &str) -> Result<(Gener
     let snapshot = Snapshot::executing();
     let tables = BTreeSet::from_iter(table.base_tables().into_iter().chain([table.id()]));
     let mut view = view(session, &snapshot, Some(&tables));
+    pg::started_queries::note_search(&snapshot, || vec![table.id()]);
     if transaction::is_standby() {
         return standby_searches::ask(table, view, body);
     }
@@ -255,7 +258,7 @@ fn view(
              transaction had just changed; try again, or search in a statement of its own",
         ));
     }
-    let misplanned = pg::misplanned_tables(snapshot, is_asked).into_iter();
+    let misplanned = pg::started_queries::misplanned_tables(snapshot, is_asked).into_iter();
     if let Some(name) =
         misplanned.filter(|&it| pg::triggers::are_in_catalogue(it)).find_map(TableId::name)
     {

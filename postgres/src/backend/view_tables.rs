@@ -11,7 +11,7 @@ use crate::pg::{self, LockMode, Snapshot, Table, TableId};
 
 /// Has the missing triggers installed, so that no writer need wait for the build.
 pub fn install_triggers(tables: &BTreeSet<TableId>) {
-    // To repair them, a worker would wait for the lock that we took to read the view.
+    // To repair them, a worker could wait for a lock that this transaction has taken to read.
     let has_none = |&id: &TableId| Table::peek(id, triggers::state) == Some(TriggerState::Absent);
     tables.iter().copied().filter(has_none).for_each(trigger_installer::install_triggers);
 }
@@ -50,7 +50,7 @@ pub fn needed_only_by(view: TableId, mut tables: BTreeSet<TableId>) -> BTreeSet<
 /// Takes the triggers off those of a view's tables that no index reads any more.
 pub fn remove_triggers(view: TableId, tables: BTreeSet<TableId>) {
     let tables = needed_only_by(view, tables);
-    pg::lock_together(&tables, LockMode::Exclusive);
+    pg::lock_together(tables.iter().map(|&it| pg::Lock::on_table(it, LockMode::Exclusive)));
     // Another index may have been built during the wait.
     for id in needed_only_by(view, tables) {
         Table::open(id, LockMode::Held).inspect(triggers::remove);

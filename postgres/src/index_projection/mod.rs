@@ -112,7 +112,9 @@ impl IndexProjection {
         match self {
             IndexProjection::Table(it) => {
                 let types = Dependency::of_columns(table, &it.column_indexes(), snapshot);
-                Dependency::closure(types, snapshot)
+                // No change to another type alters a stored value.
+                let all = Dependency::closure(types, snapshot).into_iter();
+                all.filter(|it| it.is_enum(snapshot)).collect()
             }
             IndexProjection::View(view) => {
                 view_dependencies(table, &view.table_projections(), snapshot)

@@ -131,6 +131,10 @@ impl Dependency {
         all
     }
 
+    pub fn is_enum(self, snapshot: &Snapshot) -> bool {
+        self.type_row(snapshot).is_some_and(|it| it.typtype as u8 == pg_sys::TYPTYPE_ENUM)
+    }
+
     /// Whether it is a thesaurus. That names another dictionary only in its options, and each session
     /// looks the name up for itself.
     pub(super) fn is_thesaurus(self, snapshot: &Snapshot) -> bool {

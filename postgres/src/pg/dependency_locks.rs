@@ -11,7 +11,6 @@
 //!
 //! Writers and searches take neither, and nor does a command that creates a new function.
 
-use std::collections::BTreeSet;
 use std::ffi::c_int;
 use std::ptr::null_mut;
 
@@ -28,20 +27,6 @@ use super::{Lock, LockMode, Snapshot, version};
 const PG_CONSTRAINT_OID_INDEX: u32 = 2667;
 
 impl Dependency {
-    /// Keeps other transactions from redefining the objects that `find` returns, and returns those.
-    pub fn lock_all(find: impl Fn(&Snapshot) -> BTreeSet<Dependency>) -> BTreeSet<Dependency> {
-        let mut locked = BTreeSet::new();
-        // A redefinition that we waited for may have brought in more objects.
-        loop {
-            let found = find(&Snapshot::latest());
-            if found.is_subset(&locked) {
-                return found;
-            }
-            found.difference(&locked).for_each(|it| it.lock(LockMode::Share).acquire());
-            locked.extend(found);
-        }
-    }
-
     /// Whether this transaction has created or redefined it, so that others see it differently.
     pub fn is_uncommitted(self) -> bool {
         self.lock(LockMode::Write).is_held() || self.has_own_row(&Snapshot::latest())

@@ -15,8 +15,8 @@ use super::table_identity::PG_INHERITS;
 use super::transaction::{self, Subtransaction};
 use super::triggers::{self, TriggerState};
 use super::{
-    ChangedRowCounts, Dependency, LockMode, Table, TableId, TableStorage, all_triggers, elements,
-    own_tables, planner, snapshot, string, toast_index, version,
+    ChangedRowCounts, Dependency, LockMode, Table, TableId, TableStorage, all_triggers,
+    command_locks, elements, own_tables, planner, snapshot, string, toast_index, version,
 };
 
 /// The backend's callbacks.
@@ -34,6 +34,9 @@ pub struct Hooks {
     pub importing: fn(&str),
     /// `SET TRANSACTION SNAPSHOT` has imported a snapshot that PostgreSQL exported.
     pub imported: fn(),
+    /// A command is about to lock these tables or views exclusively. It returns what each view's
+    /// rebuild would need.
+    pub locks_for_rebuilds: fn(&[TableId]) -> Vec<command_locks::RebuildLock>,
     /// A command may be about to replace this table's rows. `TRUNCATE` has yet to lock it, and by
     /// then the name may mean another table.
     pub replacing: fn(TableId),
@@ -364,6 +367,8 @@ unsafe extern "C-unwind" fn begin_command(command: *mut pg_sys::Node) -> usize {
         column_names,
         altered_tables: Vec::new(),
         dropped: Vec::new(),
+        // SAFETY: it is a command.
+        early_locks: unsafe { command_locks::take(command, installed().hooks.locks_for_rebuilds) },
     };
     running_commands::push(command)
 }
@@ -372,6 +377,7 @@ unsafe extern "C-unwind" fn begin_command(command: *mut pg_sys::Node) -> usize {
 #[pg_guard]
 unsafe extern "C-unwind" fn end_command(depth: usize) {
     let new_database = with_innermost(|it| it.new_database.take()).flatten();
+    command_locks::release_all();
     running_commands::truncate(depth);
     (installed().hooks.between_commands)();
     // SAFETY: it takes null.

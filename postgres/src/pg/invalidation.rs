@@ -75,7 +75,8 @@ extern "C-unwind" fn on_database_invalidation(_argument: Datum, _cache: i32, _ha
 
 /// Renaming a label changes every table that has the enum, and invalidates none of them.
 #[pg_guard]
-extern "C-unwind" fn on_enum_invalidation(_argument: Datum, _cache: i32, _hash: u32) {
+extern "C-unwind" fn on_enum_invalidation(_argument: Datum, _cache: i32, hash: u32) {
+    super::redefinition_notices::receive(hash);
     // The variable is gone only while the process exits.
     let _ = PENDING.try_with(|pending| pending.replace(Some(InvalidatedTables::All)));
 }

@@ -1,38 +1,34 @@
 //! Locking several tables that other transactions lock in any order.
 
-use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use pgrx::pg_sys;
+use super::{Lock, TableId};
 
-use super::{LockMode, TableId};
-
-/// After this many attempts the tables are too busy ever to be free together.
-const MAX_ATTEMPTS: usize = 8;
+/// This is far less than the default `deadlock_timeout`, and more than most writers take.
+const FIRST_PATIENCE: Duration = Duration::from_millis(50);
 /// Readers can be made to wait for this long.
 const BRIEF_WAIT: Duration = Duration::from_millis(500);
 
-/// Locks them all until the transaction ends. As far as it can, it holds none while it waits for another,
-/// since that invites a deadlock.
-pub fn lock_together(tables: &BTreeSet<TableId>, lock: LockMode) {
-    lock_each_together(tables, |_| lock);
-}
-
-/// The same, with a mode for each table.
-pub fn lock_each_together(tables: &BTreeSet<TableId>, lock: impl Fn(TableId) -> LockMode) {
-    // SAFETY: any OID can be locked.
-    let wait_for =
-        |table: &TableId| unsafe { pg_sys::LockRelationOid(table.oid(), lock(*table) as _) };
-    // SAFETY: it is called only for locks that were taken here.
-    let release =
-        |table: &TableId| unsafe { pg_sys::UnlockRelationOid(table.oid(), lock(*table) as _) };
-    let mut awaited = None;
-    for _ in 0..MAX_ATTEMPTS {
-        let Some(busy) = tables.iter().find(|&&it| !it.try_lock(lock(it))) else { return };
-        tables.range(..busy).chain(awaited.replace(busy)).for_each(release);
-        wait_for(busy);
+/// Takes them all. To hold one while waiting for another invites a deadlock, so it does that only briefly,
+/// and then lets go and begins with the one that it lacked. Its patience doubles each time, since busy
+/// tables may never be free together.
+pub fn lock_together(locks: impl IntoIterator<Item = Lock>) {
+    let locks = Vec::from_iter(locks);
+    let mut awaited: Option<&Lock> = None;
+    let mut patience = Duration::ZERO;
+    loop {
+        let began = Instant::now();
+        let is_busy = |lock: &Lock| !lock.acquire_within(patience.saturating_sub(began.elapsed()));
+        let busy = locks.iter().position(is_busy);
+        awaited.inspect(|it| it.release());
+        let Some(busy) = busy else { return };
+        locks[..busy].iter().for_each(Lock::release);
+        if awaited.is_none() {
+            locks.iter().for_each(Lock::wait_for_writers);
+        }
+        awaited.insert(&locks[busy]).acquire();
+        patience = FIRST_PATIENCE.max(patience * 2);
     }
-    tables.iter().for_each(wait_for);
 }
 
 /// Waits, blocking nobody, until only brief transactions use the tables, or `try_lock` succeeds. Every

@@ -1,6 +1,11 @@
 //! A request to PostgreSQL's lock manager, for a table or for an object of our own.
 
+use std::cell::Cell;
+use std::panic::AssertUnwindSafe;
+use std::time::Duration;
+
 use pgrx::pg_sys::{self, Oid};
+use pgrx::{PgSqlErrorCode, PgTryBuilder};
 
 use super::{DatabaseId, LockMode, TableId, version};
 
@@ -56,10 +61,111 @@ impl Lock {
 
     /// Whether another transaction has it in any mode.
     pub fn has_other_holder(&self) -> bool {
-        let mut others = 0;
-        // SAFETY: it only counts them, and allocates their list in the current memory context.
-        unsafe { pg_sys::GetLockConflicts(&self.tag, LockMode::Exclusive as _, &mut others) };
-        others > 0
+        !self.holders_against(LockMode::Exclusive).is_empty()
+    }
+
+    /// As [`Lock::acquire`], but it leaves the queue after this long. Returns whether it has the lock.
+    pub(super) fn acquire_within(&self, limit: Duration) -> bool {
+        let is_for_session = false;
+        if as_subtransaction(|| version::try_lock(&self.tag, self.mode as _, is_for_session)) {
+            // SAFETY: any function may.
+            unsafe { pg_sys::AcceptInvalidationMessages() };
+            return true;
+        }
+        let limit_ms = i32::try_from(limit.as_millis()).unwrap_or(i32::MAX);
+        limit_ms > 0 && with_lock_timeout(limit_ms, || self.acquire())
+    }
+
+    /// Undoes one acquisition that the current subtransaction has made.
+    pub(super) fn release(&self) {
+        let is_for_session = false;
+        // SAFETY: it only warns if the lock is not held.
+        as_subtransaction(|| unsafe {
+            pg_sys::LockRelease(&self.tag, self.mode as _, is_for_session)
+        });
+    }
+
+    /// If it keeps a table's writers out, waits for those that there are now, and blocks no new one.
+    pub(super) fn wait_for_writers(&self) {
+        let is_on_table = u32::from(self.tag.locktag_type) == pg_sys::LockTagType::LOCKTAG_RELATION;
+        if !is_on_table || (self.mode as u32) < LockMode::Share as u32 {
+            return;
+        }
+        // An autovacuum is among these, and makes way only for a request that is in the queue.
+        let maintainers = self.holders_against(LockMode::ShareUpdateExclusive);
+        let maintainers = Vec::from_iter(maintainers.iter().map(version::virtual_id));
+        for holder in self.holders_against(LockMode::Share) {
+            if !maintainers.contains(&version::virtual_id(&holder)) {
+                // SAFETY: it waits in the lock manager, which sees deadlocks and cancellations.
+                unsafe { pg_sys::VirtualXactLock(holder, true) };
+            }
+        }
+    }
+
+    /// The other transactions whose locks on the object conflict with `mode`.
+    fn holders_against(&self, mode: LockMode) -> Vec<pg_sys::VirtualTransactionId> {
+        let mut count = 0;
+        // SAFETY: the list has `count` entries.
+        unsafe {
+            let holders = pg_sys::GetLockConflicts(&self.tag, mode as _, &mut count);
+            std::slice::from_raw_parts(holders, count as usize).to_vec()
+        }
+    }
+}
+
+/// Releases the locks that `look` takes when it returns. It must change nothing, and leave nothing open.
+pub fn without_keeping_locks<T>(look: impl FnOnce() -> T) -> T {
+    use pg_sys::ResourceReleasePhase::*;
+    // SAFETY: after an error, the abort releases the owner with its parent, and resets the current one.
+    unsafe {
+        let parent = pg_sys::CurrentResourceOwner;
+        let owner = pg_sys::ResourceOwnerCreate(parent, c"Snapdex".as_ptr());
+        pg_sys::CurrentResourceOwner = owner;
+        let outcome = look();
+        pg_sys::CurrentResourceOwner = parent;
+        let (is_commit, is_top_level) = (false, false);
+        for phase in
+            [RESOURCE_RELEASE_BEFORE_LOCKS, RESOURCE_RELEASE_LOCKS, RESOURCE_RELEASE_AFTER_LOCKS]
+        {
+            pg_sys::ResourceOwnerRelease(owner, phase, is_commit, is_top_level);
+        }
+        pg_sys::ResourceOwnerDelete(owner);
+        outcome
+    }
+}
+
+/// Returns whether `wait` ended in time. PostgreSQL ends a wait only with an error, so that takes a
+/// subtransaction. If the session's own `lock_timeout` is shorter, its error is raised.
+fn with_lock_timeout(limit_ms: i32, wait: impl FnOnce()) -> bool {
+    // SAFETY: this is how PL/pgSQL runs a block that catches errors. The variables are this process's own.
+    unsafe {
+        let own_ms = pg_sys::LockTimeout;
+        if (1..=limit_ms).contains(&own_ms) {
+            wait();
+            return true;
+        }
+        let memory = pg_sys::CurrentMemoryContext;
+        let owner = pg_sys::CurrentResourceOwner;
+        pg_sys::BeginInternalSubTransaction(std::ptr::null());
+        pg_sys::LockTimeout = limit_ms;
+        let has_ended = Cell::new(false);
+        let attempt = AssertUnwindSafe(|| {
+            wait();
+            has_ended.set(true);
+        });
+        PgTryBuilder::new(attempt)
+            .catch_when(PgSqlErrorCode::ERRCODE_LOCK_NOT_AVAILABLE, drop)
+            .finally(|| {
+                pg_sys::LockTimeout = own_ms;
+                match has_ended.get() {
+                    true => pg_sys::ReleaseCurrentSubTransaction(),
+                    false => pg_sys::RollbackAndReleaseCurrentSubTransaction(),
+                }
+                pg_sys::CurrentMemoryContext = memory;
+                pg_sys::CurrentResourceOwner = owner;
+            })
+            .execute();
+        has_ended.get()
     }
 }
 

@@ -7,75 +7,53 @@
 //! A plan has no field for extensions. So the notes are among its `invalItems`, which are copied and cached
 //! with it, under cache ids that no invalidation has.
 
-use std::cell::RefCell;
-use std::ffi::{c_char, c_int, c_void};
+use std::ffi::{c_char, c_int};
 use std::ptr::null_mut;
 use std::sync::OnceLock;
 
 use pgrx::pg_sys::{self, NodeTag};
 use pgrx::{PgBox, pg_guard};
 
-use super::system_catalogue::{datum, form, scan};
-use super::table_identity::{self, PG_CONSTRAINT, PG_CONSTRAINT_TABLE_INDEX};
-use super::version::CONRELID_COLUMN;
-use super::{LockMode, Snapshot, Table, TableId, elements, partitions};
+use super::newer_constraints::ConstraintKind;
+use super::redefinition_notices::PlanTime;
+use super::table_identity::has_trigger_rows;
+use super::transaction::{self, Isolation};
+use super::triggers::{self, TriggerState};
+use super::views::Node;
+use super::{LockMode, Snapshot, Table, TableId, elements};
 
-/// The cache ids. A note is two items: the first has its table, and the second its kind and any checksum.
-const TABLE: c_int = -9300;
+/// The cache ids. A note is two items with a number each, and the second also says which kind it is.
+const FIRST: c_int = -9300;
 const PARTITIONS: c_int = -9301;
 const CONSTRAINTS: c_int = -9302;
 const SEARCHED: c_int = -9303;
+const READS_INDEXED: c_int = -9304;
+const PLANNED: c_int = -9305;
 
 #[derive(Clone, Copy)]
-enum PlanNote {
+pub(super) enum PlanNote {
     /// The table's own partitions have this checksum.
     Partitions(TableId, u32),
-    /// Rows that break one of the table's `CHECK` constraints may be left out.
-    Constraints(TableId),
+    /// The table's rows all meet its constraints of this kind.
+    Constraints(TableId, ConstraintKind),
     /// A search needs a lock on the table.
     Searched(TableId),
+    /// Some table has our triggers.
+    ReadsIndexed,
+    /// Such a plan has the labels and the functions of this time.
+    Planned(PlanTime),
 }
 
-/// A query whose executor has been started, and whose plan has notes.
-struct StartedQuery {
-    /// Both are only compared.
-    memory: pg_sys::MemoryContext,
-    snapshot: pg_sys::Snapshot,
-    notes: Vec<PlanNote>,
+/// What [`on_plan`] keeps while the planner runs.
+#[derive(Clone, Copy)]
+#[repr(C)]
+struct Planning {
+    time: PlanTime,
+    /// The level of settings that it has begun, or 0.
+    level: c_int,
 }
 
 static NEXT_HOOK: OnceLock<pg_sys::planner_hook_type> = OnceLock::new();
-
-thread_local! {
-    static QUERIES: RefCell<Vec<StartedQuery>> = const { RefCell::new(Vec::new()) };
-}
-
-/// The topmost tables of which a query that runs at `snapshot` may read other rows than that has.
-pub fn misplanned_tables(snapshot: &Snapshot, is_asked: impl Fn(TableId) -> bool) -> Vec<TableId> {
-    let notes = QUERIES.with_borrow(|all| {
-        Vec::from_iter(
-            all.iter().filter(|it| it.snapshot == snapshot.0).flat_map(|it| it.notes.clone()),
-        )
-    });
-    let if_misplanned = |note| match note {
-        // A plan with the latest partitions agrees with the index, which itself refuses older snapshots.
-        PlanNote::Partitions(table, planned) if is_asked(table.root()) => {
-            let differs =
-                |at: &Snapshot| checksum(partitions::own_partitions(table, at)) != planned;
-            (differs(snapshot) && differs(&Snapshot::latest())).then(|| table.root())
-        }
-        PlanNote::Constraints(table) if is_asked(table.root()) => {
-            has_newer_checks(table, snapshot).then(|| table.root())
-        }
-        _ => None,
-    };
-    let tables = Vec::from_iter(notes.into_iter().filter_map(if_misplanned));
-    if !tables.is_empty() {
-        // SAFETY: it only marks this process's cached plans as invalid, so that a retry gets a new one.
-        unsafe { pg_sys::ResetPlanCache() };
-    }
-    tables
-}
 
 /// Notes what the planner has just learnt about a table.
 ///
@@ -84,37 +62,47 @@ pub fn misplanned_tables(snapshot: &Snapshot, is_asked: impl Fn(TableId) -> bool
 pub(super) unsafe fn note_table(
     planner: &pg_sys::PlannerInfo,
     id: TableId,
-    info: &pg_sys::RelOptInfo,
+    info: &mut pg_sys::RelOptInfo,
 ) {
-    use pg_sys::ConstraintExclusionType::{CONSTRAINT_EXCLUSION_OFF, CONSTRAINT_EXCLUSION_ON};
-    // SAFETY: the planner has locked the table. Its directory has each table with a partitioning scheme,
-    // and its arrays have the parent of each member of an append relation.
+    let is_partitioned = !info.part_scheme.is_null();
+    // SAFETY: the planner has locked the table. Its directory has each table with a partitioning scheme.
     unsafe {
-        let may_exclude = match pg_sys::constraint_exclusion as u32 {
-            CONSTRAINT_EXCLUSION_OFF => false,
-            CONSTRAINT_EXCLUSION_ON => true,
-            _ if info.reloptkind != pg_sys::RelOptKind::RELOPT_OTHER_MEMBER_REL => false,
-            // A partition is about to get its parent's conditions, and only those can exclude it.
-            _ => {
-                let parent = (**planner.append_rel_array.add(info.relid as usize)).parent_relid;
-                !(**planner.simple_rel_array.add(parent as usize)).baserestrictinfo.is_null()
-            }
-        };
-        let is_partitioned = !info.part_scheme.is_null();
-        let table = (may_exclude || is_partitioned).then(|| Table::open(id, LockMode::Held));
-        let Some(table) = table.flatten() else { return };
-        if may_exclude
-            && (*table.relation().rd_att).constr.as_ref().is_some_and(|it| it.num_check > 0)
-        {
-            PlanNote::Constraints(id).add_to(planner);
-        }
-        if is_partitioned {
+        if let Some(table) = is_partitioned.then(|| Table::open(id, LockMode::Held)).flatten() {
             let all =
                 &*pg_sys::PartitionDirectoryLookup((*planner.glob).partition_directory, table.0);
             let ids = (0..all.nparts as usize).map(|at| TableId((*all.oids.add(at)).into()));
             PlanNote::Partitions(id, checksum(ids)).add_to(planner);
         }
+        // Of the partitioned tables in a tree, only the topmost has our triggers.
+        let is_indexed = match is_partitioned {
+            true => has_trigger_rows(id.root()),
+            false => Table::open(id, LockMode::Held)
+                .is_some_and(|it| triggers::state(&it) != TriggerState::Absent),
+        };
+        if !is_indexed {
+            return;
+        }
+        PlanNote::ReadsIndexed.add_to(planner);
+        let kept = (has_one_snapshot() && pg_sys::ActiveSnapshotSet()).then(Snapshot::executing);
+        for kind in ConstraintKind::ALL {
+            if !kind.matters(planner, info) {
+                continue;
+            }
+            match kept.as_ref().is_some_and(|snapshot| kind.has_newer(id, snapshot)) {
+                true => {
+                    kind.hide(info);
+                    // A cached plan is then made again when `TransactionXmin` has changed.
+                    (*planner.glob).transientPlan = true;
+                }
+                false => PlanNote::Constraints(id, kind).add_to(planner),
+            }
+        }
     }
+}
+
+/// Otherwise a statement takes its snapshot after it has been planned, unless a function runs it.
+fn has_one_snapshot() -> bool {
+    transaction::isolation() != Isolation::ReadCommitted
 }
 
 /// Has a cached plan lock the table before its statement takes a snapshot, and be made again if the table
@@ -123,94 +111,63 @@ pub(super) fn note_search(planner: &pg_sys::PlannerInfo, table: TableId) {
     PlanNote::Searched(table).add_to(planner);
 }
 
-/// Remembers the notes of a query that has just been started, until its memory is freed.
-#[pg_guard]
-pub(super) unsafe extern "C-unwind" fn query_started(query: *mut pg_sys::QueryDesc) {
-    // SAFETY: the query has a plan and a state. The callback lives in the memory that calls it.
-    unsafe {
-        let mut notes = PlanNote::all_of(&*(*query).plannedstmt);
-        notes.retain(|it| !matches!(it, PlanNote::Searched(_)));
-        if notes.is_empty() {
-            return;
-        }
-        let memory = (*(*query).estate).es_query_cxt;
-        let callback: *mut pg_sys::MemoryContextCallback =
-            pg_sys::MemoryContextAllocZero(memory, size_of::<pg_sys::MemoryContextCallback>())
-                .cast();
-        (*callback).func = Some(forget_query);
-        (*callback).arg = memory.cast();
-        pg_sys::MemoryContextRegisterResetCallback(memory, callback);
-        QUERIES.with_borrow_mut(|all| {
-            all.push(StartedQuery { memory, snapshot: (*query).snapshot, notes })
-        });
-    }
-}
-
-extern "C-unwind" fn forget_query(memory: *mut c_void) {
-    // The variable is gone only while the process exits.
-    let _ = QUERIES.try_with(|all| all.borrow_mut().retain(|it| it.memory != memory.cast()));
-}
-
 impl PlanNote {
     fn add_to(self, planner: &pg_sys::PlannerInfo) {
-        let (table, kind, value) = match self {
-            PlanNote::Partitions(table, checksum) => (table, PARTITIONS, checksum),
-            PlanNote::Constraints(table) => (table, CONSTRAINTS, 0),
-            PlanNote::Searched(table) => (table, SEARCHED, 0),
+        // SAFETY: the planner's global state is null or valid.
+        if let Some(global) = unsafe { planner.glob.as_mut() } {
+            self.append(&mut global.invalItems);
+        }
+    }
+
+    fn append(self, items: &mut *mut pg_sys::List) {
+        let (kind, first, second) = match self {
+            PlanNote::Partitions(table, checksum) => (PARTITIONS, table.0, checksum),
+            PlanNote::Constraints(table, kind) => (CONSTRAINTS, table.0, kind as u32),
+            PlanNote::Searched(table) => (SEARCHED, table.0, 0),
+            PlanNote::ReadsIndexed => (READS_INDEXED, 0, 0),
+            PlanNote::Planned(PlanTime { notices, xmin }) => (PLANNED, notices, xmin),
         };
-        // SAFETY: the planner's global state is null or valid. It adds its own items in the same way.
-        unsafe {
-            let Some(global) = planner.glob.as_mut() else { return };
-            for (cache, value) in [(TABLE, table.0), (kind, value)] {
+        for (cache, value) in [(FIRST, first), (kind, second)] {
+            // SAFETY: the planner adds its own items in the same way.
+            unsafe {
                 let mut item = PgBox::<pg_sys::PlanInvalItem>::alloc_node(NodeTag::T_PlanInvalItem);
                 item.cacheId = cache;
                 item.hashValue = value;
-                global.invalItems = pg_sys::lappend(global.invalItems, item.into_pg().cast());
+                *items = pg_sys::lappend(*items, item.into_pg().cast());
             }
         }
     }
 
-    fn all_of(plan: &pg_sys::PlannedStmt) -> Vec<PlanNote> {
-        // SAFETY: that is a list of such items.
-        let items = unsafe { elements::<pg_sys::PlanInvalItem>(plan.invalItems) };
+    /// # Safety
+    /// The list is a plan's `invalItems`.
+    pub unsafe fn all_of(items: *mut pg_sys::List) -> Vec<PlanNote> {
+        // SAFETY: the caller guarantees this.
+        let items = unsafe { elements::<pg_sys::PlanInvalItem>(items) };
         let read = |pair: &[*mut pg_sys::PlanInvalItem]| {
             // SAFETY: as above.
-            let [first, second] = [pair[0], pair[1]].map(|it| unsafe { *it });
-            let table = (first.cacheId == TABLE).then_some(TableId(first.hashValue))?;
-            match second.cacheId {
-                PARTITIONS => Some(PlanNote::Partitions(table, second.hashValue)),
-                CONSTRAINTS => Some(PlanNote::Constraints(table)),
-                SEARCHED => Some(PlanNote::Searched(table)),
-                _ => None,
-            }
+            let [head, tail] = [pair[0], pair[1]].map(|it| unsafe { *it });
+            let first = (head.cacheId == FIRST).then_some(head.hashValue)?;
+            let second = tail.hashValue;
+            Some(match tail.cacheId {
+                PARTITIONS => PlanNote::Partitions(TableId(first), second),
+                CONSTRAINTS => {
+                    PlanNote::Constraints(TableId(first), ConstraintKind::ALL[second as usize])
+                }
+                SEARCHED => PlanNote::Searched(TableId(first)),
+                READS_INDEXED => PlanNote::ReadsIndexed,
+                PLANNED => PlanNote::Planned(PlanTime { notices: first, xmin: second }),
+                _ => return None,
+            })
         };
         items.windows(2).filter_map(read).collect()
     }
 }
 
 /// It does not depend on their order.
-fn checksum(partitions: impl Iterator<Item = TableId>) -> u32 {
+pub(super) fn checksum(partitions: impl Iterator<Item = TableId>) -> u32 {
     let mut ids = Vec::from_iter(partitions);
     ids.sort_unstable();
     super::dependencies::checksum(&ids)
-}
-
-/// Whether the table has got a valid `CHECK` constraint since the snapshot, whose rows may break that.
-fn has_newer_checks(table: TableId, snapshot: &Snapshot) -> bool {
-    const KIND_COLUMN: u32 = 4;
-    const IS_VALID_COLUMN: u32 = CONRELID_COLUMN - 1;
-    let catalogue = PG_CONSTRAINT.into();
-    // SAFETY: the tuple is a row of `pg_constraint`, which begins with its OID. Both columns are one byte.
-    let read = |tuple| unsafe {
-        let byte = |column| datum(catalogue, tuple, column).map(|it| it.value() as u8);
-        (byte(KIND_COLUMN)? == b'c' && byte(IS_VALID_COLUMN)? != 0).then(|| *form::<u32>(tuple))
-    };
-    let checks = |at: &Snapshot| {
-        scan(catalogue, PG_CONSTRAINT_TABLE_INDEX, CONRELID_COLUMN, table.oid(), at.0, read)
-    };
-    let known = checks(snapshot);
-    checks(&Snapshot::latest()).iter().any(|it| !known.contains(it))
-        && table_identity::class(table, snapshot.0).is_some()
 }
 
 pub(super) fn install_hook() {
@@ -241,19 +198,36 @@ unsafe extern "C-unwind" fn on_plan(
     let next = NEXT_HOOK.get().copied().flatten().unwrap_or(standard_planner);
     // SAFETY: the next hook gets our own arguments, and returns a plan.
     unsafe {
+        let planning = begin_planning(query);
         let plan = next(query, text, options, parameters);
-        if !(*plan).invalItems.is_null() {
-            add_searched_tables(plan);
-        }
+        end_planning(planning, plan);
         plan
     }
 }
 
 #[pg_guard]
-unsafe extern "C-unwind" fn add_searched_tables(plan: *mut pg_sys::PlannedStmt) {
+unsafe extern "C-unwind" fn begin_planning(query: *mut pg_sys::Query) -> Planning {
+    // SAFETY: a query is a node. After an error, the abort ends the level.
+    unsafe {
+        Planning {
+            time: PlanTime::before(Node::new(query).expect("the planner has a query")),
+            level: if has_one_snapshot() { pg_sys::NewGUCNestLevel() } else { 0 },
+        }
+    }
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn end_planning(planning: Planning, plan: *mut pg_sys::PlannedStmt) {
     // SAFETY: no node of the plan names the new entries, as none names the entry that a view leaves.
     unsafe {
-        for note in PlanNote::all_of(&*plan) {
+        if planning.level != 0 {
+            pg_sys::AtEOXact_GUC(true, planning.level);
+        }
+        let notes = PlanNote::all_of((*plan).invalItems);
+        if notes.iter().any(|it| matches!(it, PlanNote::ReadsIndexed)) {
+            PlanNote::Planned(planning.time).append(&mut (*plan).invalItems);
+        }
+        for note in notes {
             let PlanNote::Searched(table) = note else { continue };
             let mut entry = PgBox::<pg_sys::RangeTblEntry>::alloc_node(NodeTag::T_RangeTblEntry);
             entry.rtekind = pg_sys::RTEKind::RTE_RELATION;

@@ -137,7 +137,7 @@ unsafe extern "C-unwind" fn on_relation_info(
                 }
             }
         }
-        plan_notes::note_table(&*planner, TableId(table.to_u32()), &*info);
+        plan_notes::note_table(&*planner, TableId(table.to_u32()), &mut *info);
         if let Some(Some(next)) = NEXT_HOOK.get() {
             pg_sys::ffi::pg_guard_ffi_boundary(|| next(planner, table, is_parent, info));
         }

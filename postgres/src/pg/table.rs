@@ -40,8 +40,6 @@ pub enum LockMode {
     Share = pg_sys::ShareLock,
     /// Keeps out writers too.
     ShareRowExclusive = pg_sys::ShareRowExclusiveLock,
-    /// SQL's `EXCLUSIVE`, which keeps out all but plain readers.
-    ReadersOnly = pg_sys::ExclusiveLock,
     Exclusive = pg_sys::AccessExclusiveLock,
 }
 
@@ -72,12 +70,29 @@ impl TableId {
     /// # Safety
     /// `parts` is a list of the strings in a qualified name.
     pub(super) unsafe fn of_name_list(parts: *mut pg_sys::List) -> Option<TableId> {
+        // SAFETY: the caller guarantees this.
+        unsafe { TableId::of_name(pg_sys::makeRangeVarFromNameList(parts)) }
+    }
+
+    /// # Safety
+    /// `name` is not null.
+    pub(super) unsafe fn of_name(name: *mut pg_sys::RangeVar) -> Option<TableId> {
         let flags = pg_sys::RVROption::RVR_MISSING_OK;
         // SAFETY: the caller guarantees this.
         TableId::if_valid(unsafe {
-            let name = pg_sys::makeRangeVarFromNameList(parts);
             pg_sys::RangeVarGetRelidExtended(name, LockMode::Held as _, flags, None, null_mut())
         })
+    }
+
+    /// # Safety
+    /// `list` is null, or a list of OIDs.
+    pub(super) unsafe fn all_in(list: *mut pg_sys::List) -> Vec<TableId> {
+        // SAFETY: the caller guarantees this; a list has `length` cells.
+        unsafe {
+            let Some(list) = list.as_ref() else { return Vec::new() };
+            let cells = std::slice::from_raw_parts(list.elements, list.length as usize);
+            cells.iter().map(|cell| TableId(cell.oid_value.to_u32())).collect()
+        }
     }
 
     fn if_valid(oid: Oid) -> Option<TableId> {
@@ -115,9 +130,14 @@ impl TableId {
     }
 
     pub fn may_select(self) -> bool {
+        self.allows(pg_sys::ACL_SELECT)
+    }
+
+    /// Whether the current role has this privilege on it.
+    pub(super) fn allows(self, privilege: u32) -> bool {
         // SAFETY: it raises an error if there is no such table.
         unsafe {
-            pg_sys::pg_class_aclcheck(self.oid(), pg_sys::GetUserId(), pg_sys::ACL_SELECT as _)
+            pg_sys::pg_class_aclcheck(self.oid(), pg_sys::GetUserId(), privilege as _)
                 == pg_sys::AclResult::ACLCHECK_OK
         }
     }
@@ -135,9 +155,8 @@ impl TableId {
     /// Makes the locks that keep others from changing it last as long as the current subtransaction.
     /// Those of a cursor would go if a later fetch failed, although the work of this one stays.
     pub fn keep_locks(self) {
-        use LockMode::{Exclusive, Share, ShareRowExclusive, ShareUpdateExclusive};
         let modes =
-            [ShareUpdateExclusive, Share, ShareRowExclusive, LockMode::ReadersOnly, Exclusive];
+            [LockMode::ShareUpdateExclusive, LockMode::ShareRowExclusive, LockMode::Exclusive];
         // Taking a lock that is held only adds an owner.
         modes
             .map(|it| Lock::on_table(self, it))
@@ -450,14 +469,8 @@ impl Table {
 
     /// Its SQL indexes.
     pub(super) fn indexes(&self) -> Vec<TableId> {
-        // SAFETY: the list is null or our own copy, and has `length` OIDs.
-        unsafe {
-            let Some(list) = pg_sys::RelationGetIndexList(self.0).as_ref() else {
-                return Vec::new();
-            };
-            let tuple = std::slice::from_raw_parts(list.elements, list.length as usize);
-            tuple.iter().map(|cell| TableId(cell.oid_value.to_u32())).collect()
-        }
+        // SAFETY: the table is open, and the list has OIDs.
+        unsafe { TableId::all_in(pg_sys::RelationGetIndexList(self.0)) }
     }
 
     pub(super) fn is_heap(&self) -> bool {

@@ -173,11 +173,12 @@ impl TableIdentity {
         self.view.as_ref().map(|it| it.query) == other.view.as_ref().map(|it| it.query)
     }
 
-    /// Whether two identities of a view have the same functions, types and the like.
+    /// Whether two identities have the same labels, functions, types and the like.
     pub fn has_dependencies_of(&self, other: &Self) -> bool {
-        self.view.as_ref().zip(other.view.as_ref()).is_some_and(|(own, other)| {
-            own.definitions == other.definitions && own.renamed_labels == other.renamed_labels
-        })
+        self.renamed_labels == other.renamed_labels
+            && self.view.as_ref().zip(other.view.as_ref()).is_none_or(|(own, other)| {
+                own.definitions == other.definitions && own.renamed_labels == other.renamed_labels
+            })
     }
 
     /// Whether two identities of a view differ in no more than its name, its query and row-level security.

@@ -130,6 +130,16 @@ pub fn expect_writable(function: &str) {
     unsafe { pg_sys::PreventCommandIfReadOnly(c_string(function).as_ptr()) }
 }
 
+/// Changes a setting until the current level of settings ends, as a function's `SET` clause does.
+pub(super) fn set_for_level(name: &std::ffi::CStr, value: &std::ffi::CStr) {
+    let context = pg_sys::GucContext::PGC_USERSET;
+    let source = pg_sys::GucSource::PGC_S_SESSION;
+    let action = pg_sys::GucAction::GUC_ACTION_SAVE;
+    let (name, value) = (name.as_ptr(), value.as_ptr());
+    // SAFETY: both strings are copied.
+    unsafe { pg_sys::set_config_option(name, value, context, source, action, true, 0, false) };
+}
+
 /// The setting `temp_file_limit`, unless it is unlimited.
 pub fn temp_file_limit_bytes() -> Option<u64> {
     // SAFETY: it is this process's own variable.

@@ -57,9 +57,13 @@ unsafe extern "C-unwind" fn on_start(query: *mut pg_sys::QueryDesc, flags: c_int
     super::snapshot::statement_begins();
     // SAFETY: the next hook gets our own arguments, and gives the query its state.
     unsafe {
+        let may_have_notes = !(*(*query).plannedstmt).invalItems.is_null();
+        if may_have_notes {
+            super::started_queries::query_starts(query);
+        }
         installed().next.unwrap_or(standard_ExecutorStart)(query, flags);
-        if !(*(*query).plannedstmt).invalItems.is_null() {
-            super::plan_notes::query_started(query);
+        if may_have_notes {
+            super::started_queries::query_started(query);
         }
         if !(*(*query).estate).es_opened_result_relations.is_null() {
             supply_conditions((*query).estate);

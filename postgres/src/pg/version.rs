@@ -39,6 +39,39 @@ macro_rules! permissions_hook {
 }
 pub(super) use permissions_hook;
 
+/// Defines an `ExecutorRun_hook` that calls the hook `$next`, and then gives `$inspect` the query and
+/// the number of rows that were asked for.
+macro_rules! run_hook {
+    ($name:ident, $inspect:ident, $next:expr) => {
+        /// It has no `pg_guard`, since it has no values to drop.
+        unsafe extern "C-unwind" fn $name(
+            query: *mut pg_sys::QueryDesc,
+            direction: pg_sys::ScanDirection::Type,
+            rows: u64,
+            #[cfg(not(feature = "pg18"))] is_only_run: bool,
+        ) {
+            unsafe extern "C-unwind" {
+                fn standard_ExecutorRun(
+                    query: *mut pg_sys::QueryDesc,
+                    direction: pg_sys::ScanDirection::Type,
+                    rows: u64,
+                    #[cfg(not(feature = "pg18"))] is_only_run: bool,
+                );
+            }
+            let next = $next.unwrap_or(standard_ExecutorRun);
+            // SAFETY: both get our own arguments.
+            unsafe {
+                cfg_select! {
+                    feature = "pg18" => next(query, direction, rows),
+                    _ => next(query, direction, rows, is_only_run),
+                }
+                $inspect(query, rows);
+            }
+        }
+    };
+}
+pub(super) use run_hook;
+
 /// This process's place in PostgreSQL's array of processes.
 pub fn own_process_number() -> usize {
     // SAFETY: it is set when the process starts.
@@ -197,6 +230,26 @@ pub fn try_lock(tag: &pg_sys::LOCKTAG, mode: pg_sys::LOCKMODE, is_for_session: b
         )
     };
     outcome != pg_sys::LockAcquireResult::LOCKACQUIRE_NOT_AVAIL
+}
+
+/// The two numbers of a virtual transaction id.
+pub fn virtual_id(id: &pg_sys::VirtualTransactionId) -> (c_int, u32) {
+    let process = cfg_select! {
+        any(feature = "pg15", feature = "pg16") => id.backendId,
+        _ => id.procNumber,
+    };
+    (process, id.localTransactionId)
+}
+
+/// Whether the planner goes by `NOT NULL` even without `constraint_exclusion`.
+pub const PLANS_BY_NOT_NULL: bool = pg_sys::PG_MAJORVERSION_NUM >= 17;
+
+/// Keeps it from doing so for one table.
+pub fn forget_not_null(_table: &mut pg_sys::RelOptInfo) {
+    cfg_select! {
+        any(feature = "pg15", feature = "pg16") => {}
+        _ => _table.notnullattnums = null_mut(),
+    }
 }
 
 /// `stringToQualifiedNameList`, which raises an error if the text is no name.

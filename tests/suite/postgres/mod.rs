@@ -15,6 +15,7 @@ mod failover;
 mod floors;
 mod health;
 mod hot_standby;
+mod migration_locks;
 mod newer_tables;
 mod old_node_disks;
 mod one_primary;

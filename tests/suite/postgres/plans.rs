@@ -68,8 +68,7 @@ fn a_search_is_refused_if_its_snapshot_keeps_a_partition_that_is_being_detached(
 }
 
 #[test]
-fn a_search_is_refused_if_its_statement_relies_on_a_constraint_that_its_snapshot_lacks()
--> Result<()> {
+fn a_report_is_planned_without_a_check_that_its_snapshot_lacks() -> Result<()> {
     let (cluster, mut sql) = with_partitions()?;
     let mut report = cluster.sql()?;
     sql.run("ALTER TABLE items ADD CHECK (id < 100)")?;
@@ -83,8 +82,62 @@ fn a_search_is_refused_if_its_statement_relies_on_a_constraint_that_its_snapshot
     assert_eq!(report.value(&both_totals())?, "15 15");
     let nested = "SELECT count(*) FROM (TABLE items UNION ALL SELECT * FROM (TABLE first UNION ALL TABLE items) a) b";
     assert_eq!(report.value(nested)?, "40");
-    let outcome = report.value(&format!("{} WHERE id < 3", both_totals()));
-    assert_fails(outcome, "42P01", "or constraints");
+    assert_eq!(report.value(&format!("{} WHERE id < 3", both_totals()))?, "15 3");
+    assert_eq!(report.value("SHOW constraint_exclusion")?, "partition");
+    Ok(())
+}
+
+#[test]
+fn nor_does_it_rely_on_a_later_not_null_or_unique_key() -> Result<()> {
+    let (cluster, mut sql) = with_partitions()?;
+    sql.run(
+        "CREATE TABLE plain (id int PRIMARY KEY, n int, code int); ALTER TABLE items ADD n int",
+    )?;
+    sql.run(
+        "INSERT INTO plain VALUES (1, NULL, 1), (2, NULL, 1); SELECT snapdex.create_index('plain')",
+    )?;
+    let mut report = cluster.sql()?;
+    report.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")?;
+    sql.run(
+        "UPDATE items SET n = 0; ALTER TABLE items ALTER n SET NOT NULL;
+         UPDATE plain SET n = 0, code = id, id = -id; ALTER TABLE plain ALTER n SET NOT NULL, ADD UNIQUE (code)",
+    )?;
+    assert_eq!(report.value(&format!("{} WHERE n IS NULL", both_totals()))?, "15 15");
+    assert_eq!(report.value("SELECT count(*) FROM plain WHERE n IS NULL")?, "2");
+    assert_eq!(
+        report.value("SELECT count(*) FROM items LEFT JOIN plain ON code = items.id")?,
+        "16"
+    );
+    Ok(())
+}
+
+#[test]
+fn a_search_is_refused_if_its_statement_relies_on_a_constraint_that_its_snapshot_lacks()
+-> Result<()> {
+    let (cluster, mut sql) = with_partitions()?;
+    // Under READ COMMITTED, only a function's statement is planned after its snapshot was taken.
+    sql.run(&format!(
+        "CREATE FUNCTION totals() RETURNS text STABLE LANGUAGE plpgsql AS $$ BEGIN RETURN ({} WHERE id < 3); END $$;
+         SELECT pg_advisory_lock(1)",
+        both_totals()
+    ))?;
+    let reader = start(&cluster, "SELECT pg_advisory_lock(1), totals()")?;
+    sql.run("DELETE FROM items WHERE id < 3; ALTER TABLE first ADD CHECK (id >= 3)")?;
+    sql.run("SELECT pg_advisory_unlock(1)")?;
+    assert_fails(reader.join().unwrap(), "42P01", "or constraints");
+    Ok(())
+}
+
+#[test]
+fn an_execute_that_waits_for_a_migration_sees_its_outcome() -> Result<()> {
+    let (cluster, mut sql) = with_partitions()?;
+    let mut reader = cluster.sql()?;
+    reader.run(&format!("PREPARE totals AS {}; EXECUTE totals", both_totals()))?;
+    sql.run("BEGIN; DROP TABLE second")?;
+    let totals = thread::spawn(move || reader.value("EXECUTE totals"));
+    wait_until(&mut sql, "SELECT NOT bool_and(granted) FROM pg_locks")?;
+    sql.run("COMMIT")?;
+    assert_eq!(totals.join().unwrap()?, "10 10");
     Ok(())
 }
 

@@ -8,7 +8,7 @@ use snapdex_tests::{Cluster, Sql, wait_for};
 use super::assert_fails;
 use super::views::expect_same_rows;
 
-const RENAME: &str = "ALTER TYPE grade RENAME VALUE 'new' TO 'mint'";
+pub(super) const RENAME: &str = "ALTER TYPE grade RENAME VALUE 'new' TO 'mint'";
 
 /// `items` has its triggers, and neither it nor `v` has an index.
 fn with_grades() -> Result<(Cluster, Sql)> {
@@ -27,7 +27,7 @@ fn with_grades() -> Result<(Cluster, Sql)> {
     Ok((cluster, sql))
 }
 
-fn function(body: &str) -> String {
+pub(super) fn function(body: &str) -> String {
     format!("CREATE OR REPLACE FUNCTION shown(text) RETURNS text IMMUTABLE RETURN {body}($1)")
 }
 

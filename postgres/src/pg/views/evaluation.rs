@@ -17,7 +17,7 @@ use snapdex_schema::{ErrorKind, Result, Value};
 
 use super::node::Node;
 use super::{ViewResult, zone_abbreviations};
-use crate::pg::{MappedColumn, SqlType, StoredType, Table, Tuple, c_string, string};
+use crate::pg::{MappedColumn, SqlType, StoredType, Table, Tuple, c_string, string, transaction};
 
 unsafe extern "C" {
     static mut bytea_output: c_int;
@@ -192,16 +192,7 @@ impl RowEvaluator {
             let level = (self.runs_user_code || abbreviations.is_some()).then(|| {
                 let level = pg_sys::NewGUCNestLevel();
                 for (name, value) in FIXED_SETTINGS.into_iter().chain(abbreviations) {
-                    pg_sys::set_config_option(
-                        name.as_ptr(),
-                        value.as_ptr(),
-                        pg_sys::GucContext::PGC_USERSET,
-                        pg_sys::GucSource::PGC_S_SESSION,
-                        pg_sys::GucAction::GUC_ACTION_SAVE,
-                        true,
-                        0,
-                        false,
-                    );
+                    transaction::set_for_level(name, value);
                 }
                 level
             });

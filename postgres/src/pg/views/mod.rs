@@ -23,7 +23,7 @@ use std::collections::BTreeSet;
 use pgrx::pg_sys;
 
 pub use self::identity::{view_dependencies, view_identity};
-use self::node::Node;
+pub(super) use self::node::Node;
 pub use self::reader::ViewReader;
 pub use self::table_projection::{TableProjection, TableRowReader};
 use super::{Table, TableId};

@@ -1,0 +1,161 @@
+//! The running queries whose plans have [notes](super::plan_notes), and whether their searches agree
+//! with the rest of them.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::ffi::c_void;
+use std::sync::OnceLock;
+
+use pgrx::pg_guard;
+use pgrx::pg_sys::{self, NodeTag, QueryDesc};
+
+use super::plan_notes::{PlanNote, checksum};
+use super::redefinition_notices::PlanTime;
+use super::running_commands::with_innermost;
+use super::transaction::{self, Isolation};
+use super::{Snapshot, TableId, elements, partitions, version};
+
+struct StartedQuery {
+    /// Both are only compared.
+    memory: pg_sys::MemoryContext,
+    snapshot: pg_sys::Snapshot,
+    notes: Vec<PlanNote>,
+    /// The indexed tables and views that it has searched, or taken a token for.
+    searched: BTreeSet<TableId>,
+}
+
+type SearchCheck = fn(TableId, PlanTime);
+
+static INSTALLED: OnceLock<(SearchCheck, pg_sys::ExecutorRun_hook_type)> = OnceLock::new();
+
+thread_local! {
+    static QUERIES: RefCell<Vec<StartedQuery>> = const { RefCell::new(Vec::new()) };
+}
+
+version::run_hook!(on_run, query_has_run, INSTALLED.get().and_then(|it| it.1));
+
+/// `check` is called for each index that a query has searched, if that also reads a table with our
+/// triggers, whenever it has computed the rows that it was asked for.
+pub fn install_hook(check: SearchCheck) {
+    // SAFETY: the library is being loaded, and is never unloaded.
+    unsafe {
+        if INSTALLED.set((check, pg_sys::ExecutorRun_hook)).is_ok() {
+            pg_sys::ExecutorRun_hook = Some(on_run);
+        }
+    }
+}
+
+/// Records that the queries which run at `snapshot` search the indexes that `find` returns.
+pub fn note_search(snapshot: &Snapshot, find: impl FnOnce() -> Vec<TableId>) {
+    if QUERIES.with_borrow(|all| all.iter().any(|it| it.snapshot == snapshot.0)) {
+        let indexes = find();
+        QUERIES.with_borrow_mut(|all| {
+            all.iter_mut()
+                .filter(|it| it.snapshot == snapshot.0)
+                .for_each(|it| it.searched.extend(&indexes));
+        });
+    }
+}
+
+/// The topmost tables of which a query that runs at `snapshot` may read other rows than that has.
+pub fn misplanned_tables(snapshot: &Snapshot, is_asked: impl Fn(TableId) -> bool) -> Vec<TableId> {
+    let notes = QUERIES.with_borrow(|all| {
+        Vec::from_iter(
+            all.iter().filter(|it| it.snapshot == snapshot.0).flat_map(|it| it.notes.clone()),
+        )
+    });
+    let if_misplanned = |note| match note {
+        // A plan with the latest partitions agrees with the index, which itself refuses older snapshots.
+        PlanNote::Partitions(table, planned) if is_asked(table.root()) => {
+            let differs =
+                |at: &Snapshot| checksum(partitions::own_partitions(table, at)) != planned;
+            (differs(snapshot) && differs(&Snapshot::latest())).then(|| table.root())
+        }
+        PlanNote::Constraints(table, kind) if is_asked(table.root()) => {
+            kind.has_newer(table, snapshot).then(|| table.root())
+        }
+        _ => None,
+    };
+    let tables = Vec::from_iter(notes.into_iter().filter_map(if_misplanned));
+    if !tables.is_empty() {
+        forget_cached_plans();
+    }
+    tables
+}
+
+/// Makes sure that a statement which is tried again gets a new plan.
+pub fn forget_cached_plans() {
+    // SAFETY: it only marks this process's cached plans as invalid.
+    unsafe { pg_sys::ResetPlanCache() };
+}
+
+/// SQL's `EXECUTE` keeps the snapshot that it took before it locked its plan's tables, and a search at that
+/// would be refused after any wait for a migration. So it gets a new one, as a driver's statement does.
+#[pg_guard]
+pub(super) unsafe extern "C-unwind" fn query_starts(query: *mut QueryDesc) {
+    // SAFETY: the portal is null or valid. One that is being started has pushed its query's snapshot, and
+    // that query has registered it.
+    unsafe {
+        let is_starting = |it: &pg_sys::PortalData| {
+            it.status == pg_sys::PortalStatus::PORTAL_DEFINED
+                && !it.visible
+                && elements(it.stmts) == [(*query).plannedstmt]
+        };
+        let is_search = |note: &PlanNote| matches!(note, PlanNote::Searched(_));
+        if with_innermost(|it| it.kind) == Some(NodeTag::T_ExecuteStmt)
+            && transaction::isolation() == Isolation::ReadCommitted
+            && pg_sys::ActivePortal.as_ref().is_some_and(is_starting)
+            && PlanNote::all_of((*(*query).plannedstmt).invalItems).iter().any(is_search)
+        {
+            pg_sys::UnregisterSnapshot((*query).snapshot);
+            pg_sys::PopActiveSnapshot();
+            pg_sys::PushActiveSnapshot(pg_sys::GetTransactionSnapshot());
+            (*query).snapshot = pg_sys::RegisterSnapshot(pg_sys::GetActiveSnapshot());
+        }
+    }
+}
+
+/// Remembers the notes of a query that has just been started, until its memory is freed.
+#[pg_guard]
+pub(super) unsafe extern "C-unwind" fn query_started(query: *mut QueryDesc) {
+    // SAFETY: the query has a plan and a state. The callback lives in the memory that calls it.
+    unsafe {
+        let mut notes = PlanNote::all_of((*(*query).plannedstmt).invalItems);
+        notes.retain(|it| !matches!(it, PlanNote::Searched(_)));
+        if notes.is_empty() {
+            return;
+        }
+        let memory = (*(*query).estate).es_query_cxt;
+        let callback: *mut pg_sys::MemoryContextCallback =
+            pg_sys::MemoryContextAllocZero(memory, size_of::<pg_sys::MemoryContextCallback>())
+                .cast();
+        (*callback).func = Some(forget_query);
+        (*callback).arg = memory.cast();
+        pg_sys::MemoryContextRegisterResetCallback(memory, callback);
+        let started =
+            StartedQuery { memory, snapshot: (*query).snapshot, notes, searched: BTreeSet::new() };
+        QUERIES.with_borrow_mut(|all| all.push(started));
+    }
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn query_has_run(query: *mut QueryDesc, _rows: u64) {
+    // SAFETY: a query that has run has its state.
+    let memory = unsafe { (*(*query).estate).es_query_cxt };
+    let if_time = |note: &PlanNote| match note {
+        PlanNote::Planned(time) => Some(*time),
+        _ => None,
+    };
+    let searches = QUERIES.with_borrow(|all| {
+        let own = all.iter().find(|it| it.memory == memory && !it.searched.is_empty())?;
+        Some((own.searched.clone(), own.notes.iter().find_map(if_time)?))
+    });
+    if let Some(((indexes, planned), (check, _))) = searches.zip(INSTALLED.get()) {
+        indexes.into_iter().for_each(|index| check(index, planned));
+    }
+}
+
+extern "C-unwind" fn forget_query(memory: *mut c_void) {
+    // The variable is gone only while the process exits.
+    let _ = QUERIES.try_with(|all| all.borrow_mut().retain(|it| it.memory != memory.cast()));
+}
