@@ -10,7 +10,7 @@ Found by: an independent tester of the core (a model)
 
 **Fix.** A copy begins only if its node will then still have a quarter of the size of its replicas to spare, with the copies under way counted. A quarter is what a busy replica may hold as waste. A copy is cancelled when under a sixteenth is left, while the shard can still agree on that. The status, and `snapdex drain`, say when no node has room.
 
-If something else takes most of a shard's disks from healthy to low between two polls, a cancelled copy still stays until there is room. That needs low replicas to go on voting, as the open bugs of full disks do. Nodes that share a disk each count all of its room.
+Later, copies came to reserve their size from [the disk budget](../disk-budget.md), and low replicas to go on voting down to half of the reserve. Below that, an unfinished copy is deleted at once, but a finished one whose move is cancelled stays until its shard has a leader. Nodes that share a disk each count all of its room.
 
 **Test.** `nodes::room::a_dead_node_is_not_replaced_until_the_others_have_room`, and in `placement`, `a_lost_node_is_replaced_only_as_far_as_the_others_have_room` and `a_copy_is_given_up_before_its_disk_is_low`.
 

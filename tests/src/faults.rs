@@ -16,6 +16,14 @@ impl Process {
         Ok(fs::read_to_string(self.dir.join("pid"))?.trim().parse()?)
     }
 
+    /// The most memory that it has had since it started.
+    pub fn peak_memory_mib(&self) -> Result<u64> {
+        let status = std::fs::read_to_string(format!("/proc/{}/status", self.pid()?))?;
+        let line =
+            status.lines().find_map(|line| line.strip_prefix("VmHWM:")).context("no peak")?;
+        Ok(line.trim().trim_end_matches(" kB").parse::<u64>()? >> 10)
+    }
+
     /// Whether it is running or paused. A process holds its folder's lock for as long as it lives.
     pub fn is_alive(&self) -> bool {
         File::open(&self.dir)

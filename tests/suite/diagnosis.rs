@@ -162,3 +162,21 @@ fn a_slow_disk_shows_in_the_log_and_the_metrics() -> Result<()> {
         Ok(())
     })
 }
+
+#[test]
+fn nodes_that_wait_for_their_first_database_are_not_called_down() -> Result<()> {
+    let cluster = Cluster::options().stores(1).start()?;
+    cluster.kill_all()?;
+    for name in ["node-1", "node-2"] {
+        std::fs::remove_dir_all(&cluster.process(name)?.dir)?;
+        cluster.restart(name)?;
+    }
+    wait_for("the status to say who runs", || {
+        let status = cluster.http(0).get("/_status")?.ok()?;
+        let up = [0, 1, 2].map(|node| status["nodes"][node]["up"] == true);
+        ensure!(up == [true, true, false] && status["stores"][0]["up"] == false, "{status}");
+        let problems = status["problems"].to_string();
+        ensure!(problems.contains("Start the database") && !problems.contains("vouch"), "{status}");
+        Ok(())
+    })
+}

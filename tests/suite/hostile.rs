@@ -40,10 +40,7 @@ fn expect_service(cluster: &Cluster, raised: u64) -> Result<()> {
 }
 
 pub fn peak_memory_mib(cluster: &Cluster) -> Result<u64> {
-    let pid = cluster.process("node-1")?.pid()?;
-    let status = std::fs::read_to_string(format!("/proc/{pid}/status"))?;
-    let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).context("no peak")?;
-    Ok(line.trim().trim_end_matches(" kB").parse::<u64>()? >> 10)
+    cluster.process("node-1")?.peak_memory_mib()
 }
 
 fn wait_for_all_memory_to_be_returned(http: &Http) -> Result<()> {

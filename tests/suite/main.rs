@@ -51,6 +51,7 @@ mod search_answers;
 mod several_indexes;
 mod shard_pruning;
 mod slow_searches;
+mod small_disks;
 mod stale_indexes;
 mod status;
 mod stops;

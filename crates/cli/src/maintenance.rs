@@ -96,6 +96,7 @@ struct CleanupReply {
     done: bool,
     removable_versions: u64,
     absent: Vec<String>,
+    stuck: Vec<String>,
 }
 
 #[derive(Deserialize)]
@@ -113,10 +114,10 @@ pub async fn cleanup(CleanupArguments { off, on, location }: CleanupArguments) -
     }
     let spinner = spinner("Cleaning up");
     let mut path = "/_cleanup";
-    let absent = loop {
+    let CleanupReply { absent, stuck, .. } = loop {
         let cleaned: CleanupReply = read(client.post(path, &Value::Null).await?)?;
         if cleaned.done {
-            break cleaned.absent;
+            break cleaned;
         }
         path = "/_cleanup?resume=true";
         spinner.set_message(format!("{} to go", count(cleaned.removable_versions, "version")));
@@ -124,6 +125,13 @@ pub async fn cleanup(CleanupArguments { off, on, location }: CleanupArguments) -
     drop(spinner);
     if !absent.is_empty() {
         warn(format_args!("Not cleaned, because they did not answer: {}.", absent.join(", ")));
+    }
+    if !stuck.is_empty() {
+        warn(format_args!(
+            "Not fully cleaned, because they lack disk space or cannot catch up: {}. Run `snapdex \
+             status` to see why.",
+            stuck.join(", ")
+        ));
     }
     let status: ClusterStatus = read(client.get("/_status").await?)?;
     say("All that could be removed has gone.");

@@ -134,7 +134,7 @@ impl Database for Relay {
 
     /// PostgreSQL's own rows are `VACUUM`'s business.
     async fn clean_up(&self, _: Position) -> CleanupProgress {
-        CleanupProgress { done: true, removable_versions: 0 }
+        CleanupProgress::DONE
     }
 
     /// The next checkpoint makes it durable.

@@ -94,7 +94,8 @@ fn a_cleanup_comes_to_an_end_while_writes_go_on() -> Result<()> {
 fn an_operator_may_vouch_when_every_member_answers_but_a_group_waits() -> Result<()> {
     let machines = FaultShim::new()?;
     let cluster = machines.host(Cluster::options().stores(1).demo(100)).start()?;
-    cluster.nodes().iter().try_for_each(|node| machines.set_disk(&node.name, DiskBehavior::Low))?;
+    // With under half of their reserves free, the replicas abstain.
+    cluster.nodes().iter().try_for_each(|node| machines.set_free(&node.name, 20))?;
     wait_for("the shards to have no leaders", || {
         let vouched = cluster.http(0).post("/_vouch", "")?.ok()?;
         ensure!(vouched["absent"] == json!([]), "{vouched}");

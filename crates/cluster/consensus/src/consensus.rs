@@ -17,6 +17,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use snapdex_protocol::failure_detector::{HealthObservation, MonitoredProcess};
 use snapdex_protocol::{MemberId, Network, Router, Shutdown};
+use snapdex_runtime::disk_budget::DiskBudget;
 use snapdex_runtime::memory::MemoryShare;
 use snapdex_runtime::priority::Priority;
 use tokio::runtime::Handle;
@@ -53,6 +54,7 @@ struct SharedRaftResources {
     /// Only a folder whose data cannot be recomputed has one.
     birthmark: Arc<OnceLock<Birthmark>>,
     disk: LogStore,
+    budget: DiskBudget,
     groups: Mutex<BTreeMap<GroupId, GroupState>>,
     inbox: DriverInbox,
     deliveries: MemoryShare,
@@ -73,25 +75,27 @@ impl Consensus {
     /// Opens or makes the log in `dir`, with the usual options. Call it within a Tokio runtime.
     /// Checkpoints should be on the same file system, so that they can be linked and moved.
     pub fn open(dir: &Path, me: MemberId, network: Network) -> Result<Consensus, Error> {
-        Consensus::open_with(dir, me, network, Options::default())
+        Consensus::open_with(dir, me, network, Options::default(), &DiskBudget::new(dir))
     }
 
-    /// Like [`Consensus::open`], with other options.
+    /// Like [`Consensus::open`], with other options, and a budget that the caller shares.
     pub fn open_with(
         dir: &Path,
         me: MemberId,
         network: Network,
         options: Options,
+        budget: &DiskBudget,
     ) -> Result<Consensus, Error> {
         let failed = |source| Error::Log { dir: dir.into(), source };
         let runtime = Handle::current();
         make_durably(&dir.join("log")).map_err(failed)?;
         folder_id::renew_if_restored(dir, &dir.join("log")).map_err(failed)?;
-        let disk = LogStore::open(&dir.join("log"))?;
+        let disk = LogStore::open_within(&dir.join("log"), budget.measure().map_err(failed)?)?;
         let (fetcher, exporter) = checkpoint_transfer::open(
             &dir.join("transfer"),
             network.clone(),
             TransferTimeouts::default(),
+            budget.clone(),
         )
         .map_err(failed)?;
         fetcher.throttle.set(options.copy_bytes_per_second);
@@ -107,12 +111,14 @@ impl Consensus {
             fetcher: fetcher.clone(),
             inbox: inbox.clone(),
             disk: disk.clone(),
+            budget: budget.clone(),
             cache_bytes: options.memory_bytes,
             deliveries: deliveries.clone(),
             writer,
         };
         let written = disk.clone();
         let purged = disk.clone();
+        let purging_budget = budget.clone();
         let synced = inbox.clone();
         let birthmark = Arc::new(OnceLock::<Birthmark>::new());
         let marked = birthmark.clone();
@@ -127,7 +133,9 @@ impl Consensus {
                 });
                 drop(writing);
             }),
-            spawn("raft-purger", &disk, move || purged.keep_purging(&writer_ended)),
+            spawn("raft-purger", &disk, move || {
+                purged.keep_purging(&purging_budget, &writer_ended)
+            }),
         ];
         let groups = Mutex::new(disk.groups().map(|group| (group, GroupState::Stored)).collect());
         let dir = dir.into();
@@ -138,6 +146,7 @@ impl Consensus {
             dir,
             birthmark,
             disk,
+            budget: budget.clone(),
             groups,
             inbox,
             deliveries,
@@ -273,8 +282,9 @@ impl Consensus {
     pub async fn shrink_log(&self) {
         tokio::time::sleep(TRUNCATION_DELAY).await;
         let (disk, (done, ended)) = (self.0.disk.clone(), oneshot::channel::<()>());
+        let budget = self.0.budget.clone();
         spawn("raft-shrinker", &self.0.disk, move || {
-            disk.shrink();
+            disk.shrink(&budget);
             drop((disk, done));
         });
         let _ = ended.await;

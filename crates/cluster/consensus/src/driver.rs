@@ -27,6 +27,7 @@ use serde::{Deserialize, Serialize};
 use snapdex_protocol::failure_detector::HealthObservation;
 use snapdex_protocol::fitness::{LeaderFitness, UnfitReason};
 use snapdex_protocol::{MemberId, Membership, Message, Network};
+use snapdex_runtime::disk_budget::{DiskBudget, DiskUse};
 use snapdex_runtime::memory::{Charge, MemoryShare};
 use tokio::runtime::Handle;
 use tokio::sync::{oneshot, watch};
@@ -315,6 +316,7 @@ pub struct RaftDriverResources {
     pub fetcher: Arc<CheckpointFetcher>,
     pub inbox: DriverInbox,
     pub disk: LogStore,
+    pub budget: DiskBudget,
     /// The groups that have entries in memory, or to read, share this equally.
     pub cache_bytes: usize,
     pub deliveries: MemoryShare,
@@ -491,9 +493,16 @@ impl RaftDriver {
     fn tick(&mut self, context: &RaftDriverResources) {
         let caching = self.groups.values().filter(|it| it.member.needs_memory()).count();
         let cache_bytes = (context.cache_bytes / caching.max(1)) as u64;
+        // Members that are behind can copy a checkpoint instead, so the log gives up their entries first.
+        let space = context.budget.space();
+        let retained_bytes = match space.is_short_for(DiskUse::Bulk) {
+            true => space.reserve_bytes / 4 / self.groups.len().max(1) as u64,
+            false => u64::MAX,
+        };
         for group in self.groups.keys().copied().collect::<Vec<_>>() {
             if let Some(running) = self.touch(group) {
                 running.member.limit_memory(cache_bytes);
+                running.member.limit_retention(retained_bytes);
                 if context.disk.failure().is_set() {
                     running.member.abstain(true);
                 }

@@ -27,7 +27,7 @@ use tokio::task::block_in_place;
 use tokio::time::{sleep, timeout};
 
 use crate::DiskMonitor;
-use crate::free_space::test_write;
+use crate::trial_write::test_write;
 
 /// The folder of a process's Raft log, within its data folder.
 pub const LOG: &str = "log";
@@ -42,7 +42,11 @@ impl DiskMonitor {
     pub async fn open_log(&self, network: &Network, options: Options) -> Result<Consensus> {
         let me = self.0.me;
         let dir = self.0.dir.join(LOG);
-        let open = || block_in_place(|| Consensus::open_with(&dir, me, network.clone(), options));
+        let open = || {
+            block_in_place(|| {
+                Consensus::open_with(&dir, me, network.clone(), options, self.budget())
+            })
+        };
         let consensus = match open() {
             Err(damage @ Error::Damaged { .. }) => {
                 // A disk that fails can make an intact log look damaged.

@@ -7,7 +7,7 @@
 //!       └────────────── the process starts again ◄──────────┘
 //! ```
 //!
-//! A *low* disk still works. The process stops accepting data, and the reserve is left for cleanup.
+//! A *low* disk still works. New rows are refused, and the reserve is left for the work that frees space.
 //! The contents of a *failed* disk are unknown. The process acknowledges nothing more, answers the
 //! searches that it can prove, and restarts in place when the disk works again. That restart takes
 //! the same path as a crash, including the rejoin rule, so there is only one kind of recovery to
@@ -15,11 +15,12 @@
 //!
 //! This crate finds damaged files and keeps what is left of them. Each file's owner repairs it.
 
+mod ballast;
 mod damaged_files;
-mod free_space;
 mod monitor;
 mod restart;
 mod scrubber;
+mod trial_write;
 
 pub use damaged_files::LOG;
 pub use monitor::DiskMonitor;

@@ -3,7 +3,7 @@
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -12,14 +12,19 @@ use snapdex_consensus::Consensus;
 use snapdex_protocol::maintenance::CheckDisk;
 use snapdex_protocol::status::{DiskReport, DiskState};
 use snapdex_protocol::{Cluster, DataFolder, MemberId, Router};
+use snapdex_runtime::disk_budget::{DiskBudget, DiskUse};
 use tokio::net::TcpListener;
 use tokio::sync::{Mutex, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::free_space::{FreeSpace, test_write};
+use crate::ballast::Ballast;
+use crate::trial_write::test_write;
 
 const MEASURE_INTERVAL: Duration = Duration::from_millis(200);
+/// With less than this free, the log could take it all within one interval, so a shorter one is used.
+const LITTLE_BYTES: u64 = 64 << 20;
+const SHORT_MEASURE_INTERVAL: Duration = Duration::from_millis(20);
 const TRIAL_INTERVAL: Duration = Duration::from_secs(1);
 /// Prevents a restart loop when the test write does not reveal a fault.
 const MIN_RESTART_INTERVAL: Duration = Duration::from_secs(5);
@@ -39,7 +44,10 @@ pub(crate) struct SharedDiskMonitorState {
     listener: Mutex<Option<OwnedFd>>,
     /// What else is served there while the process waits with damaged files.
     routes_while_damaged: OnceLock<Box<dyn Fn(Router) -> Router + Send + Sync>>,
-    /// Subscribers are woken when the state changes, but not when only the free space does.
+    budget: DiskBudget,
+    ballast: Mutex<Ballast>,
+    was_short: AtomicBool,
+    /// See [`DiskMonitor::subscribe`] for when its subscribers are woken.
     pub report: watch::Sender<DiskReport>,
     /// The space that the process wants kept free, in addition to the usual reserve.
     kept_bytes: AtomicU64,
@@ -61,6 +69,9 @@ impl DiskMonitor {
             cluster: cluster.clone(),
             listener: Some(listener.as_fd().try_clone_to_owned()?).into(),
             routes_while_damaged: OnceLock::new(),
+            budget: DiskBudget::new(folder.path()),
+            ballast: Mutex::default(),
+            was_short: AtomicBool::new(false),
             report: watch::Sender::default(),
             kept_bytes: AtomicU64::new(0),
             scrubbing: Mutex::default(),
@@ -115,23 +126,20 @@ impl DiskMonitor {
         self.0.report.borrow().state
     }
 
-    /// Changes whenever its state does.
+    /// Changes whenever its state does, and when it runs out of room for bulk work or regains that.
     pub fn subscribe(&self) -> watch::Receiver<DiskReport> {
         self.0.report.subscribe()
     }
 
-    /// How many bytes a cleanup or a checkpoint may write.
+    /// The budget from which everything in the process reserves its space.
+    pub fn budget(&self) -> &DiskBudget {
+        &self.0.budget
+    }
+
+    /// How many bytes a store's checkpoint may write. Half of the reserve is kept for the log.
     pub fn room_bytes(&self) -> u64 {
-        self.usable_space().map_or(0, FreeSpace::room_bytes)
-    }
-
-    /// How many bytes can be written before the usual reserve is touched.
-    pub fn spare_bytes(&self) -> u64 {
-        self.usable_space().map_or(0, FreeSpace::spare_bytes)
-    }
-
-    fn usable_space(&self) -> Option<FreeSpace> {
-        FreeSpace::of(&self.0.dir).ok().filter(|_| self.state() != DiskState::Failed)
+        let space = self.0.budget.measure().ok().filter(|_| self.state() != DiskState::Failed);
+        space.map_or(0, |space| space.room_for(DiskUse::Log))
     }
 
     /// Adds to the reserve the bytes that the process must write before it can free anything.
@@ -200,7 +208,8 @@ impl DiskMonitor {
     async fn recovery(&self) {
         let earliest = Instant::now() + MIN_RESTART_INTERVAL;
         while self.state() != DiskState::Failed {
-            sleep(MEASURE_INTERVAL).await;
+            let has_little = self.0.budget.space().free_bytes < LITTLE_BYTES;
+            sleep(if has_little { SHORT_MEASURE_INTERVAL } else { MEASURE_INTERVAL }).await;
             let disk = self.clone();
             let _ = spawn_blocking(move || disk.measure()).await;
         }
@@ -218,27 +227,36 @@ impl DiskMonitor {
     }
 
     fn measure(&self) {
-        let space = match FreeSpace::of(&self.0.dir) {
+        let space = match self.0.budget.measure() {
             Ok(space) => space,
             Err(error) => {
                 return self.fail(format!("cannot use {}: {error}", self.0.dir.display()));
             }
         };
-        let kept_bytes = self.0.kept_bytes.load(Relaxed);
+        if let Ok(mut ballast) = self.0.ballast.try_lock() {
+            ballast.follow(&self.0.dir, space, self.state() == DiskState::Failed);
+        }
+        let reserve_bytes = space.kept_from(DiskUse::Rows) + self.0.kept_bytes.load(Relaxed);
+        // A disk that is low must gain this much more, so that its state does not flap.
+        let margin_bytes = space.reserve_bytes / 4;
+        let is_short = space.is_short_for(DiskUse::Bulk);
+        let was_short = self.0.was_short.swap(is_short, Relaxed);
         self.0.report.send_if_modified(|report| {
             report.free_bytes = space.free_bytes;
-            report.reserve_bytes = space.reserve_bytes + kept_bytes;
+            report.reserve_bytes = reserve_bytes;
+            report.reserved_bytes = space.reserved_bytes;
+            report.is_short = is_short;
             (report.state, report.reason) = match report.state {
-                DiskState::Healthy if space.is_low(kept_bytes, false) => {
+                DiskState::Healthy if space.free_bytes < reserve_bytes => {
                     let reason = format!("less than {} MiB is free", report.reserve_bytes >> 20);
                     tracing::error!("taking no more data until the disk has room: {reason}");
                     (DiskState::Low, Some(reason))
                 }
-                DiskState::Low if !space.is_low(kept_bytes, true) => {
+                DiskState::Low if space.free_bytes >= reserve_bytes + margin_bytes => {
                     tracing::info!("the disk has room again");
                     (DiskState::Healthy, None)
                 }
-                _ => return false,
+                _ => return is_short != was_short,
             };
             true
         });

@@ -47,6 +47,7 @@ pub fn replica_report() -> ReplicaReport {
         ready: true,
         failed: false,
         needs_copy: false,
+        lacks_room: None,
         position: START,
         received: Default::default(),
         durable_position: START,

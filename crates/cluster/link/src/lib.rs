@@ -33,6 +33,7 @@ mod change_budget;
 mod chunked_records;
 mod claimant;
 mod database;
+mod disk_admission;
 mod divergence;
 mod epoch_confirmation;
 mod feed;

@@ -20,6 +20,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::change_budget::{ChangeBudget, RewindAllowance};
+use crate::disk_admission;
 use crate::divergence::DivergenceDetector;
 use crate::epoch_confirmation::EpochConfirmation;
 use crate::generation_number::{incarnation_of, number_before_first};
@@ -57,6 +58,7 @@ struct SharedLinkState {
     /// The generations that the database wants. Maintenance removes all others from the cluster
     /// map.
     indexes: Mutex<BTreeMap<Generation, Index>>,
+    created_one: Notify,
     dropped_one: Notify,
     rebuilds: Mutex<RebuildSchedule>,
     divergence: DivergenceDetector,
@@ -94,6 +96,7 @@ impl Link {
             runtime: Handle::current(),
             stopped: CancellationToken::new(),
             indexes: Mutex::default(),
+            created_one: Notify::new(),
             dropped_one: Notify::new(),
             rebuilds: Mutex::default(),
             divergence: DivergenceDetector::default(),
@@ -108,6 +111,7 @@ impl Link {
             let shared = link.0.clone();
             link.spawn(async move { shared.epoch_confirmation.run(epoch, &shared.nodes).await });
             link.spawn(link.clone().run(epoch));
+            link.spawn(link.clone().follow_disks());
         } else if held.is_some_and(|epoch| epoch.number < incarnation.epoch()) {
             // The epoch has run out of numbers for incarnations.
             claimant.outranked_by(incarnation);
@@ -123,6 +127,15 @@ impl Link {
             _ = async { tokio::join!(self.0.maintain(epoch), self.0.rebuild_stale_indexes(epoch)) } => {}
         }
         self.stop();
+    }
+
+    /// Bulk work waits for these rounds, so they wait for nothing in the database.
+    async fn follow_disks(self) {
+        loop {
+            let indexes: Vec<_> = self.0.indexes.lock().values().cloned().collect();
+            disk_admission::set_gates(&self.0.nodes, &indexes).await;
+            let _ = timeout(disk_admission::INTERVAL, self.0.created_one.notified()).await;
+        }
     }
 
     /// Why this link changes no index, if the database does not hold its incarnation's epoch.
@@ -345,6 +358,7 @@ impl Link {
     fn open(&self, generation: Generation, definition: Arc<IndexDefinition>) -> Index {
         let index = Index::new(generation, definition, self.0.node_memory.clone());
         self.0.indexes.lock().insert(generation, index.clone());
+        self.0.created_one.notify_one();
         for stream in index.streams() {
             if self.0.stopped.is_cancelled() || self.0.epoch.is_none() {
                 stream.close_fenced();

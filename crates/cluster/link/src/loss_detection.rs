@@ -4,6 +4,7 @@
 //!
 //! - it lacks changes that its stream can no longer send;
 //! - none of its replicas is sound, and either most have failed or none can become sound by itself;
+//! - most of its replicas have room for a view's documents, but not for the old and the new at once;
 //! - it has no leader, and its sound replicas are stuck behind some that have failed;
 //! - it has no leader, and no replica has the latest change of its members;
 //! - it has no leader, and waits for nodes that the cluster map has given up, or gives no replica.
@@ -17,7 +18,7 @@ use std::time::Duration;
 
 use snapdex_mvcc::{Generation, Incarnation, Position, Serial, ShardId};
 use snapdex_protocol::map::{ClusterMap, ReplicaGroup, RosterEntry};
-use snapdex_protocol::status::{DiskState, NodeReport, RejoinObstacle, ReplicaReport};
+use snapdex_protocol::status::{DiskState, LackOfRoom, NodeReport, RejoinObstacle, ReplicaReport};
 use snapdex_protocol::{MemberId, Membership};
 use tokio::time::Instant;
 
@@ -142,6 +143,12 @@ impl<'a> NodePoll<'a> {
         // With no report at all, it may be the database that is cut off.
         if nodes.is_empty() || self.reports.is_empty() {
             return ShardVerdict::MayServe;
+        }
+        let reports = nodes.iter().filter_map(|&node| self.replica(shard, node));
+        let crowded = reports.filter(|it| it.lacks_room == Some(LackOfRoom::OldAndNewDocuments));
+        if crowded.clone().count() > nodes.len() / 2 {
+            let progress = crowded.map(|it| it.position.0).fold(0, u64::max);
+            return ShardVerdict::Stalled("has no disk space for a commit's documents", progress);
         }
         let replicas: Vec<_> =
             nodes.iter().map(|&node| self.condition(shard, node, backfill_end)).collect();

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Instant;
 
 use snapdex_mvcc::{
@@ -41,6 +42,7 @@ pub struct Transaction {
     sent_bytes: usize,
     /// What it has sent since it last waited for the shards. A costly row counts as more.
     in_flight_bytes: usize,
+    has_searched: AtomicBool,
 }
 
 /// A commit that is waiting for its changes to become durable on the shards.
@@ -98,10 +100,11 @@ impl Transaction {
             replica_memory,
             sent_bytes: 0,
             in_flight_bytes: 0,
+            has_searched: AtomicBool::new(false),
         }
     }
 
-    /// Lets its changes pass the nodes' budget, because the database has promised already that it
+    /// Lets its changes pass the nodes' budgets, because the database has promised already that it
     /// can commit.
     pub fn exempt_from_budget(&mut self) {
         self.replica_memory.may_be_refused = false;
@@ -171,6 +174,9 @@ impl Transaction {
     async fn send_to(&mut self, stream: &Arc<ChangeStream>, change: Change) -> Result<()> {
         // Each range that is added later needs a change, so this bounds the list.
         self.rolled_back.expect_short()?;
+        if matches!(change, Change::Version(..)) && self.replica_memory.may_be_refused {
+            stream.admit_row(self.is_bulk()).await?;
+        }
         self.replica_memory.add(&change)?;
         let (serial, bytes) = stream.send(change, self.is_bulk()).await?;
         self.sent_bytes += bytes;
@@ -198,6 +204,7 @@ impl Transaction {
     /// are flushed at once, and a replica answers only when it has them.
     pub fn own(&self, command: Command) -> Option<OwnChanges> {
         let Commit { writer, marks, .. } = self.commit()?;
+        self.has_searched.store(true, Relaxed);
         let rolled_back = self.rolled_back.clone();
         self.touched.values().for_each(|(stream, serial)| stream.flush_for_read(*serial));
         let rewinds = Vec::from_iter(self.rewind);
@@ -241,7 +248,8 @@ impl Transaction {
         self.touched.clear();
     }
 
-    fn is_bulk(&self) -> bool {
+    /// Whether it has sent so much that it gives way to short transactions.
+    pub fn is_bulk(&self) -> bool {
         self.sent_bytes > MAX_SHORT_BYTES
     }
 
@@ -266,7 +274,12 @@ impl Transaction {
 impl Drop for Transaction {
     fn drop(&mut self) {
         for (stream, _) in self.touched.values() {
-            stream.push(Change::Abort(self.writer));
+            let serial = stream.push(Change::Abort(self.writer));
+            // A replica that hears of the abort early may then take more of the writer's changes. A search
+            // that was still under way would see only those.
+            if self.is_bulk() && !self.has_searched.load(Relaxed) {
+                stream.remember_abort(serial, self.writer);
+            }
         }
     }
 }

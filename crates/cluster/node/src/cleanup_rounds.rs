@@ -1,5 +1,6 @@
 //! The rounds in which a node asks every member to clean up, on behalf of operators.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use snapdex_mvcc::Position;
@@ -19,6 +20,8 @@ pub struct CleanupRound {
     pub is_done: bool,
     pub removable_versions: u64,
     pub absent: Vec<String>,
+    /// The members that cannot do all of the work now.
+    pub stuck: BTreeSet<String>,
 }
 
 /// Starts the rounds in which every member is asked to clean up. All waiting operators share one
@@ -34,12 +37,15 @@ pub fn start_cleanup_rounds(
         async move {
             let replies =
                 network.call_all(&members, &CleanUp { through }, CLEANUP_ROUND + REPLY_SLACK).await;
+            let stuck = replies.iter().filter(|(_, reply)| reply.is_stuck);
+            let stuck = stuck.map(|(&member, _)| network.name_of(member)).collect();
             members.retain(|member| !replies.contains_key(&member.id()));
             let busy = || replies.values().filter(|reply| !reply.done);
             CleanupRound {
                 is_done: busy().next().is_none(),
                 removable_versions: busy().map(|reply| reply.removable_versions).sum(),
                 absent: members.into_iter().map(|member| member.name).collect(),
+                stuck,
             }
         }
     })

@@ -28,6 +28,7 @@ mod placement;
 mod problem_diagnosis;
 mod raft_group_helpers;
 mod search;
+mod shard_problems;
 mod shards;
 mod shared_calls;
 mod status;
@@ -278,6 +279,7 @@ async fn serve(
     let following_feed = node.clone();
     let opening = node.clone();
     let keeping = node.clone();
+    let freeing = node.clone();
     let refounding = node.clone();
     let bookmark_path = folder.path().join(feed_bookmark::FILE);
     parts.spawn(bookmark.keep(bookmark_path, database.clone(), shards.feed.cursor()).map(Ok));
@@ -305,6 +307,10 @@ async fn serve(
             coordinator.lease.renew(me, &database, &shards.cleanup),
             coordinator.run_background_tasks(),
         );
+        Ok(())
+    });
+    parts.spawn(async move {
+        freeing.shards.start_over_when_stuck(&freeing.discovery.saved).await;
         Ok(())
     });
     parts.spawn(disk.clone().run_component(async move { keeping.map_voter.follow().await }));

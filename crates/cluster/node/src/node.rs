@@ -126,7 +126,11 @@ impl Node {
         timeout(LONG_POLL, self.map_voter.offer(&watch)).await.ok()
     }
 
-    pub async fn report(self: Arc<Self>, GetNodeReport { expected }: GetNodeReport) -> NodeReport {
+    pub async fn report(
+        self: Arc<Self>,
+        GetNodeReport { expected, aborted }: GetNodeReport,
+    ) -> NodeReport {
+        self.shards.abort_early(&aborted);
         let map_version = self.coordinator.map.borrow().version;
         let handle = self.shards.all();
         let until = Instant::now() + GRACE_PERIOD;
@@ -164,6 +168,7 @@ impl Node {
         CleanupProgress {
             done: each.iter().all(|replica| replica.done),
             removable_versions: each.iter().map(|replica| replica.removable_versions).sum(),
+            is_stuck: each.iter().any(|replica| replica.is_stuck),
         }
     }
 

@@ -23,7 +23,7 @@ use snapdex_protocol::{Member, MemberId, Network};
 
 use crate::database_status::{self, StrandedServers};
 use crate::placement::{self, NodeReports};
-use crate::problem_diagnosis;
+use crate::{problem_diagnosis, shard_problems};
 
 const TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -41,6 +41,9 @@ pub async fn gather(
         gather_groups(discovery, me),
         discovery.network.call_all(&members, &GetPeerHealth, TIMEOUT)
     );
+    if discovery.cluster().identity.id().is_none() {
+        return before_first_contact(status, discovery, me);
+    }
     let of_members = problem_diagnosis::diagnose(&status, &links, &discovery.network);
     // Stores that have found a loss name the command themselves.
     let is_explained = of_members
@@ -53,6 +56,25 @@ pub async fn gather(
     status
 }
 
+/// A node without the cluster's id can ask no member anything. It knows only which of them refuse it.
+fn before_first_contact(
+    mut status: ClusterStatus,
+    discovery: &NodeDiscovery,
+    me: MemberId,
+) -> ClusterStatus {
+    for member in status.nodes.iter_mut().chain(&mut status.stores) {
+        let id = MemberId::of(&member.name);
+        member.up = id == me || !discovery.network.is_unreachable(id);
+    }
+    let name = discovery.network.name_of(me);
+    let message = format!(
+        "{name} has not joined a cluster yet, and waits for the database or for a node that has. Start \
+         the database, and check that it lists the nodes' addresses."
+    );
+    status.problems = vec![database_status::problem(vec![name], Health::Red, message)];
+    status
+}
+
 async fn gather_groups(discovery: &NodeDiscovery, me: MemberId) -> ClusterStatus {
     let network = &discovery.network;
     let cluster = &discovery.cluster();
@@ -60,7 +82,8 @@ async fn gather_groups(discovery: &NodeDiscovery, me: MemberId) -> ClusterStatus
     let leader = leader(&stores);
     let present = leader.and_then(|leader| leader.present.as_ref());
     let position = present.map(|present| present.snapshot.position);
-    let report = GetNodeReport { expected: present.map(|present| present.snapshot.clone()) };
+    let expected = present.map(|present| present.snapshot.clone());
+    let report = GetNodeReport { expected, ..GetNodeReport::default() };
     let members: Vec<_> = cluster.members().cloned().collect();
     let (nodes, disks) = tokio::join!(
         network.call_all(&cluster.nodes, &report, TIMEOUT),
@@ -123,6 +146,7 @@ async fn gather_groups(discovery: &NodeDiscovery, me: MemberId) -> ClusterStatus
     let awaited = database_status::witness_problem(nodes.values());
     let crowded = placement::node_without_room(&map, &node_reports);
     let warnings = warnings.chain(crowded.map(|node| no_room_for_copy(network.name_of(node))));
+    let warnings = warnings.chain(shard_problems::list(&indexes, &map, &disks, network));
     ClusterStatus {
         database: database_status::describe(&map),
         replication: leader.map(|leader| leader.replication.clone()).unwrap_or_default(),

@@ -11,6 +11,7 @@ mod certificate;
 mod cluster;
 mod data_folder;
 pub mod discovery;
+pub mod disk_shortage;
 mod essential_task;
 pub mod failover;
 pub mod failure_detector;

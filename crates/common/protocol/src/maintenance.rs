@@ -35,6 +35,14 @@ pub struct CleanupProgress {
     pub done: bool,
     /// What it has yet to remove.
     pub removable_versions: u64,
+    /// Whether some of the work cannot be done now, and is not waited for.
+    pub is_stuck: bool,
+}
+
+impl CleanupProgress {
+    /// Nothing is left to remove.
+    pub const DONE: CleanupProgress =
+        CleanupProgress { done: true, removable_versions: 0, is_stuck: false };
 }
 
 /// An operator's declaration that the reachable members have lost nothing (unsafe recovery).

@@ -107,7 +107,8 @@ pub struct DatabaseStatus {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Health {
-    /// Some Raft group has no leader, some index is broken, or the database allows no search.
+    /// Some commits or searches cannot succeed: a Raft group has no working majority, a shard has no
+    /// room, an index is broken, or the database allows no search.
     Red,
     /// Everything works, but some replica is away, behind or not voting, a link is broken, or a
     /// leader is slow.
@@ -186,6 +187,12 @@ pub struct DiskReport {
     pub free_bytes: u64,
     /// With less than this free, the disk is low.
     pub reserve_bytes: u64,
+    /// The part of that which running merges and copies have yet to write.
+    #[serde(default)]
+    pub reserved_bytes: u64,
+    /// Whether it is too nearly low for builds and large transactions.
+    #[serde(default)]
+    pub is_short: bool,
     /// Whether its log is open and complete. It is false while a replacement for a damaged log
     /// catches up.
     pub has_log: bool,
@@ -204,7 +211,7 @@ pub enum DiskState {
     /// It works, and has free space.
     #[default]
     Healthy,
-    /// Only the reserve is left, which is for cleanup.
+    /// Only the reserve is left, which is for the work that frees space.
     Low,
     /// A write or an fsync has failed, so the process acknowledges nothing.
     Failed,
@@ -429,6 +436,9 @@ pub struct ReplicaReport {
     /// Whether only a peer's files can help it, because it has failed, is damaged, has lost its log,
     /// or needs feed that is no longer kept.
     pub needs_copy: bool,
+    /// What it has stopped doing for want of disk space.
+    #[serde(default)]
+    pub lacks_room: Option<LackOfRoom>,
     /// It has applied the feed up to here.
     pub position: Position,
     /// It has received the feed of this history, up to here.
@@ -460,6 +470,18 @@ pub struct ReplicaReport {
     pub segments: u64,
     /// The size of its files.
     pub disk_bytes: u64,
+}
+
+/// What a replica has no disk space for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LackOfRoom {
+    /// The rows in its log.
+    Rows,
+    /// The documents of a commit to a view.
+    Documents,
+    /// The same, but only because those that they replace must stay until all have been made.
+    OldAndNewDocuments,
 }
 
 /// The last change of a shard's stream that is durable.

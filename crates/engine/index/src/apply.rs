@@ -203,7 +203,7 @@ impl ReplicaState {
             .map_err(|mismatch| format!("writer {writer} {mismatch}"))
     }
 
-    fn forget(&mut self, writer: Writer) {
+    pub(crate) fn forget(&mut self, writer: Writer) {
         for part_state in
             self.all_parts_mut().filter(|part_state| part_state.unresolved.contains(writer))
         {

@@ -217,6 +217,7 @@ pub fn discard(obsolete_files: &[PathBuf]) {
     }
 }
 
+/// Whether a file in a replica's folder is a segment.
 pub fn is_segment(path: &Path) -> bool {
     path.extension().is_some_and(|extension| extension == "segment")
 }

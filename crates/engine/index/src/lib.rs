@@ -64,6 +64,7 @@ pub use apply::LongStepRunner;
 pub use catch_up_forecast::CatchUpForecast;
 pub use checkpoint::Checkpoint;
 pub use error::{CatchUpError, FeedGap, IndexError};
+pub use folder::is_segment;
 pub use job::{BackgroundJob, FinishedJob};
 pub use merge_policy::{CleanupMode, MergeNeeds, MergeRoom, ReplicaSizeThresholds};
 pub use replica::{Replica, ReplicaMemory};

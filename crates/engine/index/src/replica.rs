@@ -7,6 +7,7 @@
 //!                               └── finish(done) ◄── job.run(), on another thread
 //! ```
 
+mod disk_needs;
 mod jobs;
 mod memory;
 mod slices;

@@ -175,7 +175,7 @@ impl Database for Connector {
 
     /// PostgreSQL's own rows are `VACUUM`'s business.
     async fn clean_up(&self, _: Position) -> CleanupProgress {
-        CleanupProgress { done: true, removable_versions: 0 }
+        CleanupProgress::DONE
     }
 
     async fn trim_feed(&self, trim: FeedTrim) {

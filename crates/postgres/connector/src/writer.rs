@@ -169,6 +169,15 @@ impl Writer {
                     Err(error) if error.kind == ErrorKind::Unavailable => {
                         tokio::time::sleep(RETRY_PAUSE).await
                     }
+                    // A large transaction may be what has filled the disks, and its rollback would be
+                    // further on in the stream. So only a small one waits for room.
+                    Err(error)
+                        if error.kind == ErrorKind::Overloaded
+                            && !transaction.is_bulk()
+                            && index.lacks_room() =>
+                    {
+                        tokio::time::sleep(RETRY_PAUSE).await
+                    }
                     Err(error) if error.kind == ErrorKind::Overloaded => {
                         refusals += 1;
                         if !others.make_room(*changes, refusals).await {

@@ -14,6 +14,7 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use snapdex_protocol::{MemberId, Network, Peer, Request};
+use snapdex_runtime::disk_budget::{DiskBudget, DiskReservation, DiskUse};
 use tokio::fs::File;
 use tokio::io::AsyncWriteExt;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -51,6 +52,7 @@ pub struct CheckpointFetcher {
     dir: PathBuf,
     network: Network,
     timeouts: TransferTimeouts,
+    budget: DiskBudget,
     slots: Semaphore,
     /// One permit for each group that is being copied.
     group_locks: Mutex<HashMap<GroupId, Weak<Semaphore>>>,
@@ -66,11 +68,17 @@ struct ActiveTransfer {
 }
 
 impl CheckpointFetcher {
-    pub fn new(dir: &Path, network: Network, timeouts: TransferTimeouts) -> Self {
+    pub fn new(
+        dir: &Path,
+        network: Network,
+        timeouts: TransferTimeouts,
+        budget: DiskBudget,
+    ) -> Self {
         CheckpointFetcher {
             dir: dir.into(),
             network,
             timeouts,
+            budget,
             slots: Semaphore::new(MAX_CONCURRENT_TRANSFERS),
             group_locks: Mutex::default(),
             copied_bytes: AtomicU64::new(0),
@@ -128,9 +136,14 @@ impl CheckpointFetcher {
         if *index < open.at_least {
             return Err(format!("it reaches entry {index}, and {} is needed", open.at_least).into());
         }
+        let bytes = files.iter().map(|file| file.size_bytes).fold(0, u64::saturating_add);
+        let room = self.budget.reserve(DiskUse::Rows, if is_urgent { 0 } else { bytes });
+        let mut room = room.ok_or_else(|| {
+            format!("our disk has no room for its {} MiB", bytes.div_ceil(1 << 20))
+        })?;
         let temp_dir = TempDir::new(&self.dir)?;
         for file in 0..files.len() {
-            self.copy(&transfer, file, temp_dir.path()).await?;
+            self.copy(&transfer, file, temp_dir.path(), &mut room).await?;
         }
         File::open(temp_dir.path()).await?.sync_all().await?;
         Ok(FetchedCheckpoint {
@@ -155,6 +168,7 @@ impl CheckpointFetcher {
         transfer: &ActiveTransfer,
         file: usize,
         dir: &Path,
+        room: &mut DiskReservation,
     ) -> Result<(), FetchError> {
         let offered = &transfer.offer.files[file];
         let mut copy = File::create_new(dir.join(&offered.name)).await?;
@@ -172,6 +186,10 @@ impl CheckpointFetcher {
             // Tokio reports a failed write at the next write or flush, but not at a sync.
             copy.flush().await?;
             self.copied_bytes.fetch_add(expected, Relaxed);
+            room.shrink_to(room.bytes().saturating_sub(expected));
+            if room.bytes() > 0 && self.budget.space().is_short_for(DiskUse::Log) {
+                return Err("our disk has run out of room for it".into());
+            }
             if (offset + expected).is_multiple_of(SYNC_EVERY_BYTES) {
                 copy.sync_data().await?;
             }

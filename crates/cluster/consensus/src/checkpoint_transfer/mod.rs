@@ -16,7 +16,7 @@
 //! a connection carries Raft's messages, and never waits in front of one. It does share the wire
 //! and the disks, so a process has only a few copies and a few megabytes on their way, and each
 //! side has a throttle. Only [urgent](crate::GroupId::FIRST_URGENT) groups, which are small, are
-//! exempt from both limits.
+//! exempt from both limits. Any other copy also reserves its disk space before it begins.
 
 mod export;
 mod fetch;
@@ -31,6 +31,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use snapdex_protocol::Network;
+use snapdex_runtime::disk_budget::DiskBudget;
 
 pub use self::export::{CheckpointExportRequest, CheckpointExporter};
 pub use self::fetch::{CheckpointFetcher, FetchedCheckpoint};
@@ -41,13 +42,14 @@ pub fn open(
     dir: &Path,
     network: Network,
     timeouts: TransferTimeouts,
+    budget: DiskBudget,
 ) -> io::Result<(Arc<CheckpointFetcher>, Arc<CheckpointExporter>)> {
     if dir.exists() {
         std::fs::remove_dir_all(dir)?;
     }
     std::fs::create_dir_all(dir)?;
     Ok((
-        Arc::new(CheckpointFetcher::new(dir, network, timeouts)),
+        Arc::new(CheckpointFetcher::new(dir, network, timeouts, budget)),
         Arc::new(CheckpointExporter::new(dir, timeouts)),
     ))
 }

@@ -45,7 +45,9 @@ impl TransferFixture {
             stores: Vec::new(),
         };
         let network = Network::new(&cluster);
-        let (fetcher, _) = open(&root.path().join("in"), network.clone(), timeouts).unwrap();
+        let (fetcher, _) =
+            open(&root.path().join("in"), network.clone(), timeouts, DiskBudget::new(root.path()))
+                .unwrap();
         let mut bytes = vec![0; FILE_BYTES as usize];
         rand::fill(&mut bytes[..]);
         fs::write(root.path().join("full"), bytes).unwrap();
@@ -62,7 +64,8 @@ impl TransferFixture {
     /// Makes the peer a real exporter, whose checkpoint is at entry 9.
     fn export(&mut self) -> Arc<CheckpointExporter> {
         let dir = self.root.path().join("out");
-        let (_, exporter) = open(&dir, self.network.clone(), self.timeouts).unwrap();
+        let (_, exporter) =
+            open(&dir, self.network.clone(), self.timeouts, DiskBudget::new(&dir)).unwrap();
         let files = ["full", "empty"].map(|name| self.root.path().join(name));
         self.serve(exporter.routes(Router::default(), move |_, export| export.provide(9, &files)));
         exporter
@@ -161,7 +164,8 @@ async fn a_caller_that_never_provides_is_given_up() {
         TransferFixture::new(TransferTimeouts { provide: SHORT, ..TransferTimeouts::default() })
             .await;
     let dir = bench.root.path().join("out");
-    let (_, exporter) = open(&dir, bench.network.clone(), bench.timeouts).unwrap();
+    let (_, exporter) =
+        open(&dir, bench.network.clone(), bench.timeouts, DiskBudget::new(&dir)).unwrap();
     let held = parking_lot::Mutex::new(Vec::new());
     bench.serve(exporter.routes(Router::default(), move |_, export| held.lock().push(export)));
     bench.fails("no checkpoint to offer").await;

@@ -51,6 +51,7 @@ pub struct ErrorTrackingFileSystem {
     /// As it was saved before this start.
     saved_rewrite_reach: Option<RewriteReach>,
     unsaved_rewrite_reach: Arc<Mutex<Option<RewriteReach>>>,
+    skips_preallocation: bool,
 }
 
 /// A call to the file system that failed.
@@ -119,8 +120,8 @@ impl Drop for Engine {
 }
 
 impl ErrorTrackingFileSystem {
-    pub fn new(saved_rewrite_reach: Option<RewriteReach>) -> Self {
-        ErrorTrackingFileSystem { saved_rewrite_reach, ..Default::default() }
+    pub fn new(saved_rewrite_reach: Option<RewriteReach>, skips_preallocation: bool) -> Self {
+        ErrorTrackingFileSystem { saved_rewrite_reach, skips_preallocation, ..Default::default() }
     }
 
     /// The first call that failed, if one has.
@@ -237,7 +238,7 @@ impl WriteExt for LogFileWriter {
 
     /// The engine goes on without the space if this fails.
     fn allocate(&mut self, offset: usize, size: usize) -> io::Result<()> {
-        self.plain.allocate(offset, size)
+        if self.file.files.skips_preallocation { Ok(()) } else { self.plain.allocate(offset, size) }
     }
 }
 

@@ -24,6 +24,7 @@ use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 use raft_engine::ReadableSize;
 use raft_engine::internals::LogQueue;
 use snapdex_protocol::is_damage;
+use snapdex_runtime::disk_budget::DiskSpace;
 
 use super::engine::{
     APPEND_EXTENSION, Engine, ErrorTrackingFileSystem, FileError, REWRITE_EXTENSION, is_of_kind,
@@ -33,7 +34,11 @@ use super::rewrite_reach::RewriteReach;
 use super::{BATCH_BYTES, EntryIndexAccessor, LogStore};
 use crate::types::{Error, GroupId};
 
-const FILE_BYTES: u64 = 16 << 20;
+/// Space is freed a file at a time, so on a small disk a file is one part in this many of the reserve.
+const FILES_PER_RESERVE: u64 = 8;
+const MAX_FILE_BYTES: u64 = 16 << 20;
+/// The engine preallocates 2 MiB at a time, which is much of the reserve of a disk with smaller files.
+const MIN_PREALLOCATED_FILE_BYTES: u64 = 4 << 20;
 const FILES_BEFORE_PURGE: u64 = 4;
 
 /// This file exists from a failed read until every entry has been verified.
@@ -43,11 +48,27 @@ const UNDO: &str = "undo";
 type EngineError = raft_engine::Error;
 
 impl LogStore {
-    pub fn open(dir: &Path) -> Result<LogStore, Error> {
-        LogStore::open_sized(dir, FILE_BYTES)
+    /// Opens the log, with files of a size that suits its disk.
+    pub fn open_within(dir: &Path, space: DiskSpace) -> Result<LogStore, Error> {
+        let file_bytes = MAX_FILE_BYTES.min(space.reserve_bytes / FILES_PER_RESERVE);
+        LogStore::open_with(dir, file_bytes, file_bytes < MIN_PREALLOCATED_FILE_BYTES)
     }
 
+    #[cfg(test)]
+    pub fn open(dir: &Path) -> Result<LogStore, Error> {
+        LogStore::open_sized(dir, MAX_FILE_BYTES)
+    }
+
+    #[cfg(test)]
     pub(super) fn open_sized(dir: &Path, file_bytes: u64) -> Result<LogStore, Error> {
+        LogStore::open_with(dir, file_bytes, false)
+    }
+
+    fn open_with(
+        dir: &Path,
+        file_bytes: u64,
+        skips_preallocation: bool,
+    ) -> Result<LogStore, Error> {
         let failed = |source| Error::Log { dir: dir.into(), source };
         let damaged = |reason: String| Error::Damaged { dir: dir.into(), reason };
         let undo = PreRecoveryLogBackup::begin(dir).map_err(failed)?;
@@ -55,7 +76,10 @@ impl LogStore {
             true => damaged(format!("its newest file cannot be read: {error}")),
             false => failed(error),
         })?;
-        let files = ErrorTrackingFileSystem::new(RewriteReach::read(dir).map_err(failed)?);
+        let files = ErrorTrackingFileSystem::new(
+            RewriteReach::read(dir).map_err(failed)?,
+            skips_preallocation,
+        );
         undo.fill(&newest).map_err(failed)?;
 
         // The engine has assertions about its files, which a damaged folder may break.

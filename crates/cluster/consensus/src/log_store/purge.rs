@@ -3,7 +3,7 @@
 //! While the log is busy, the engine *purges* old files once they hold much garbage. By then it
 //! seldom has to move any entries out of them. That leaves hundreds of megabytes behind when writes
 //! stop. So an idle log is *shrunk*: the entries that are still needed are copied, and all other
-//! files are deleted.
+//! files are deleted. While the disk is short of space, both are done without waiting.
 //!
 //! The engine's steps for that assume that there are no concurrent writes. They could free a file
 //! whose last write is not yet in its tables, or which holds the only record of a group's removal.
@@ -17,6 +17,7 @@ use std::time::Duration;
 
 use parking_lot::MutexGuard;
 use raft_engine::internals::LogQueue;
+use snapdex_runtime::disk_budget::{DiskBudget, DiskUse};
 
 use super::{LogStore, META_KEY};
 use crate::member::RaftLogMetadata;
@@ -39,32 +40,50 @@ const STOP_AFTER_COPYING: Option<u64> = Some(2);
 
 impl LogStore {
     /// Frees the files that no group needs any more, until `stop` closes.
-    pub fn keep_purging(&self, stop: &Receiver<()>) {
+    pub fn keep_purging(&self, budget: &DiskBudget, stop: &Receiver<()>) {
         let mut writes = 0;
         let mut quiet_periods = 0;
         // A restart resets the engine's count of purges, so a process that restarts often would
         // free nothing.
         let mut purges = PURGES_UNTIL_REWRITE;
         let mut noted = 0;
+        let mut was_short = false;
         while stop.recv_timeout(PURGE_PERIOD) == Err(RecvTimeoutError::Timeout) {
+            let space = budget.space();
+            let is_short = space.is_short_for(DiskUse::Bulk);
+            let is_urgent = is_short && (!was_short || writes != *self.writes.lock());
+            was_short = is_short;
             let groups = self.groups().count() as u64;
-            let allowed_bytes = MAX_GARBAGE_BYTES.min(groups * GARBAGE_BYTES_PER_GROUP);
-            (0..std::mem::replace(&mut purges, 1)).for_each(|_| self.purge(allowed_bytes));
+            let mut allowed_bytes =
+                MAX_GARBAGE_BYTES.min(groups * GARBAGE_BYTES_PER_GROUP).min(space.reserve_bytes);
+            if is_urgent && self.wanted_bytes() <= space.reserve_bytes {
+                allowed_bytes = 0;
+                purges = PURGES_UNTIL_REWRITE + 1;
+            }
+            // A purge copies only the oldest entries, which are seldom many.
+            let copied_bytes = self.wanted_bytes().min(space.reserve_bytes);
+            if let Some(_room) = budget.reserve(DiskUse::Checkpoint, copied_bytes) {
+                (0..std::mem::replace(&mut purges, 1)).for_each(|_| self.purge(allowed_bytes));
+            }
             self.attempt("keep track of", || Ok(self.record_last_batch(&mut noted)?));
             snapdex_runtime::memory::flush_thread_cache();
             let earlier = std::mem::replace(&mut writes, *self.writes.lock());
             quiet_periods = if writes == earlier { quiet_periods + 1 } else { 0 };
-            if quiet_periods == IDLE_PERIODS {
-                self.shrink();
+            if is_urgent || quiet_periods == IDLE_PERIODS {
+                self.shrink(budget);
             }
         }
     }
 
-    /// Shrinks the log, if that would free more than it copies.
-    pub fn shrink(&self) {
+    /// Shrinks the log, if that would free more than it copies, and the copy fits.
+    pub fn shrink(&self, budget: &DiskBudget) {
         let size_bytes: u64 =
             self.files().filter_map(|file| Some(file.metadata().ok()?.len())).sum();
-        if size_bytes > 2 * self.wanted_bytes() + NEGLIGIBLE_BYTES {
+        let wanted_bytes = self.wanted_bytes();
+        if size_bytes > 2 * wanted_bytes + NEGLIGIBLE_BYTES
+            && let Some(_room) =
+                budget.reserve(DiskUse::Checkpoint, wanted_bytes + NEGLIGIBLE_BYTES)
+        {
             self.attempt("shrink", || {
                 self.rewrite();
                 Ok(())

@@ -67,6 +67,8 @@ pub struct ApplyProgress {
     /// Every member had the log up to this index when a leader last checked. If a member has lost
     /// it since, the only cost is a checkpoint transfer.
     pub everywhere: u64,
+    /// The most log that is kept for members which are behind, for want of disk space.
+    max_retained_bytes: u64,
     /// The base of the last Raft snapshot that had to wait for a checkpoint.
     awaited_base: u64,
     import: CheckpointImportState,
@@ -151,6 +153,7 @@ impl ApplyProgress {
             delivered: index,
             checkpointed: index,
             everywhere: 0,
+            max_retained_bytes: u64::MAX,
             awaited_base: 0,
             import: CheckpointImportState::Idle(0),
             is_replacing: false,
@@ -391,6 +394,11 @@ impl Member {
         self.raft.max_msg_size = batch_bytes.clamp(MIN_BATCH_BYTES, BATCH_BYTES);
     }
 
+    /// Limits how much checkpointed log it keeps for members that are behind.
+    pub fn limit_retention(&mut self, max_bytes: u64) {
+        self.applied.max_retained_bytes = max_bytes;
+    }
+
     pub(super) fn trim_cache(&mut self) {
         let followers = self.peers().filter_map(|peer| self.progress_of(peer));
         let unwanted =
@@ -401,16 +409,18 @@ impl Member {
 
     fn compact_log(&mut self) {
         let log = self.raft.store();
-        let slack = self.options.slack_bytes;
+        let max_bytes = self.applied.max_retained_bytes;
+        let slack = self.options.slack_bytes.min(max_bytes);
         // No entry after this may go: it is not committed, synced, delivered and checkpointed.
         let limit = self.deliverable().min(self.applied.checkpointed).min(self.applied.delivered);
         let followers = self.peers().filter_map(|peer| self.progress_of(peer));
         // Each follower holds compaction back to what it has, but only by a bounded amount of log.
         let cuts = followers.map(|follower| {
             let kept = if follower.live {
-                LIVE_FOLLOWER_BYTES
+                // One that is only a few batches behind must not need a copy.
+                LIVE_FOLLOWER_BYTES.min(max_bytes.max(self.options.slack_bytes))
             } else {
-                slack.saturating_mul(SILENT_FOLLOWER_SLACKS)
+                slack.saturating_mul(SILENT_FOLLOWER_SLACKS).min(max_bytes)
             };
             log.compaction_point(limit, kept).max(follower.matched)
         });

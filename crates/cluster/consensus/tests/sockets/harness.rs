@@ -10,6 +10,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use snapdex_consensus::{Consensus, Event, Events, Group, GroupId, Options, StartMode};
 use snapdex_protocol::{Cluster, Member, MemberId, Network, Router, write_atomically};
+use snapdex_runtime::disk_budget::DiskBudget;
 use tempfile::TempDir;
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
@@ -136,7 +137,14 @@ impl Harness {
 
     pub fn open(&self, at: usize) -> Result<Consensus, snapdex_consensus::Error> {
         let network = Network::new(&self.cluster);
-        Consensus::open_with(&self.dir(at).join("raft"), self.members()[at], network, self.options)
+        let dir = self.dir(at).join("raft");
+        Consensus::open_with(
+            &dir,
+            self.members()[at],
+            network,
+            self.options,
+            &DiskBudget::new(&dir),
+        )
     }
 
     pub fn start(&mut self, at: usize) {

@@ -12,19 +12,21 @@
 //! so a stuck shard delays only the writers that change it.
 
 mod bulk_pacing;
+mod disk_gate;
 mod encoded_changes;
 mod outage;
 mod queue;
 mod send_window;
 
+use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::{Mutex, MutexGuard};
-use snapdex_mvcc::{Change, Incarnation, Serial, ShardId};
+use snapdex_mvcc::{Change, Incarnation, Serial, ShardId, Writer};
 use snapdex_protocol::latency::CommitStage;
 use snapdex_protocol::map::ReplicaGroup;
 use snapdex_protocol::to_node::{AppendBatch, AppendReply, CommitNotice, LogEntryId};
@@ -33,6 +35,7 @@ use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use self::bulk_pacing::BulkPacer;
+use self::disk_gate::DiskGate;
 pub use self::encoded_changes::{EncodedChanges, encode};
 use self::outage::OutageDetector;
 pub use self::queue::{ChangeQueue, FlushUrgency};
@@ -57,6 +60,9 @@ const OUTAGE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// A queue is much shorter than the window, since a commit waits for all that is ahead of it.
 const QUEUES_PER_WINDOW: usize = 4;
+
+/// A stream remembers this many aborts for the replicas that have yet to apply them.
+const MAX_UNAPPLIED_ABORTS: usize = 16;
 
 const NOT_DURABLE: &str =
     "cannot make changes durable; run `snapdex status` to see which nodes are down";
@@ -89,6 +95,10 @@ pub struct ChangeStream {
     /// Whether a writer has waited for [`BLOCKED_WRITER_DELAY`] since this was last asked.
     has_blocked_writer: AtomicBool,
     outage: OutageDetector,
+    pub disk_gate: DiskGate,
+    /// What has left the queue, and is not durable yet.
+    undurable_bytes: AtomicUsize,
+    unapplied_aborts: Mutex<VecDeque<(Serial, Writer)>>,
 }
 
 /// How far a shard's replicas have applied this stream.
@@ -145,6 +155,9 @@ impl ChangeStream {
             applied_at: Mutex::new(Instant::now()),
             has_blocked_writer: AtomicBool::new(false),
             outage: OutageDetector::default(),
+            disk_gate: DiskGate::default(),
+            undurable_bytes: AtomicUsize::new(0),
+            unapplied_aborts: Mutex::default(),
         }
     }
 
@@ -162,6 +175,42 @@ impl ChangeStream {
         self.shard
     }
 
+    /// Waits until the shard's disks have room for a writer's new row, or fails if they have none.
+    pub async fn admit_row(&self, is_bulk: bool) -> Result<()> {
+        self.admit(is_bulk, || self.as_writer(self.room(is_bulk))).await
+    }
+
+    /// The wait for `room` in the queue is part of this, since a shard without disk space may never make any.
+    async fn admit<F>(&self, is_bulk: bool, room: impl FnOnce() -> F) -> Result<()>
+    where
+        F: Future<Output = Result<()>>,
+    {
+        if self.disk_gate.is_open(is_bulk) && (!is_bulk || self.has_room(is_bulk)) {
+            return Ok(());
+        }
+        let admitted = async {
+            self.disk_gate.opened(is_bulk).await;
+            room().await
+        };
+        // It is boxed so that the futures of the rows which need not wait stay small.
+        Box::pin(async {
+            tokio::select! {
+                biased;
+                () = self.ended() => Ok(()),
+                outcome = admitted => outcome,
+                reason = self.disk_gate.refusal(is_bulk) => {
+                    Err(ErrorKind::Overloaded.because(format!("{} {reason}", self.label)))
+                }
+            }
+        })
+        .await
+    }
+
+    async fn ended(&self) {
+        let has_ended = |state: &StreamState| !matches!(state, StreamState::Durable(_));
+        let _ = self.state.subscribe().wait_for(has_ended).await;
+    }
+
     /// Queues a writer's change, once there is room. Returns its serial and its size in bytes.
     pub async fn send(&self, change: Change, is_bulk: bool) -> Result<(Serial, usize)> {
         if !self.has_room(is_bulk) {
@@ -172,6 +221,7 @@ impl ChangeStream {
 
     /// Empties `run`, which is bulk work, into the queue once there is room.
     pub async fn send_encoded(&self, run: &mut EncodedChanges) -> Result<()> {
+        self.admit(true, || self.room(true)).await?;
         if !self.has_room(true) {
             self.room(true).await?;
         }
@@ -189,7 +239,11 @@ impl ChangeStream {
 
     fn has_room_at(&self, durable: Serial, is_bulk: bool) -> bool {
         let must_wait = is_bulk && durable < self.pacer.lock().awaited();
-        !must_wait && self.queue.lock().has_room()
+        let queue = self.queue.lock();
+        let unwritten_bytes = (queue.size_bytes() + self.undurable_bytes.load(Relaxed)) as u64;
+        !must_wait
+            && queue.has_room()
+            && (!is_bulk || unwritten_bytes < self.disk_gate.bulk_bytes())
     }
 
     async fn room(&self, is_bulk: bool) -> Result<()> {
@@ -204,8 +258,11 @@ impl ChangeStream {
         self.update_queue(|queue| {
             let before = queue.size_bytes();
             let (last, bytes) = (add(queue), queue.size_bytes() - before);
-            if is_bulk && self.pacer.lock().add(last, bytes) {
-                queue.flush(last);
+            if is_bulk {
+                self.disk_gate.spend(bytes);
+                if self.pacer.lock().add(last, bytes) {
+                    queue.flush(last);
+                }
             }
             (last, bytes)
         })
@@ -226,6 +283,22 @@ impl ChangeStream {
         let last = self.queue.lock().last();
         self.flush(last);
         last
+    }
+
+    /// Remembers the abort at `serial`, so that it can be announced to replicas that have no room to
+    /// reach it.
+    pub fn remember_abort(&self, serial: Serial, writer: Writer) {
+        let mut aborts = self.unapplied_aborts.lock();
+        aborts.push_front((serial, writer));
+        aborts.truncate(MAX_UNAPPLIED_ABORTS);
+    }
+
+    /// The remembered aborts that some replica has yet to apply.
+    pub fn unapplied_aborts(&self) -> Vec<(ShardId, Writer)> {
+        let everywhere = self.replicated.borrow().everywhere;
+        let mut aborts = self.unapplied_aborts.lock();
+        aborts.retain(|&(serial, _)| serial > everywhere);
+        aborts.iter().map(|&(_, writer)| (self.shard, writer)).collect()
     }
 
     /// Sends the changes up to `serial` without waiting for [`LINGER`].
@@ -360,7 +433,7 @@ impl ChangeStream {
 
     /// Whether writers that wait for the shard are being refused.
     pub fn is_down(&self) -> bool {
-        self.outage.is_outage()
+        self.outage.is_outage() || self.disk_gate.refuses_all()
     }
 
     /// Whether a writer has been blocked since the last call.
@@ -440,10 +513,6 @@ impl ChangeStream {
         nodes: &NodeClient,
         before_refusing_writers: impl Fn() -> F,
     ) {
-        let mut state = self.state.subscribe();
-        let ended = async {
-            let _ = state.wait_for(|state| !matches!(state, StreamState::Durable(_))).await;
-        };
         let outages = self.outage.run(
             || nodes.reaches_majority(ReplicaGroup::Shard(self.shard)),
             before_refusing_writers,
@@ -451,7 +520,7 @@ impl ChangeStream {
         tokio::select! {
             end = self.deliver(incarnation, nodes) => self.close(end),
             never = outages => never,
-            () = ended => {}
+            () = self.ended() => {}
         }
     }
 
@@ -509,6 +578,7 @@ impl ChangeStream {
                 Some(answered) = calls.next() => answered,
                 changes = &mut next_changes, if window.has_room() => {
                     window.add(changes);
+                    self.undurable_bytes.store(window.undurable_bytes(), Relaxed);
                     next_changes.set(self.next_changes());
                     continue;
                 }
@@ -545,6 +615,7 @@ impl ChangeStream {
                     return StreamState::Lost;
                 }
             }
+            self.undurable_bytes.store(window.undurable_bytes(), Relaxed);
             let waiters = self.waiters.lock();
             if !voided.borrow().has_changed() {
                 self.advance(waiters, StreamState::Durable(window.durable()));

@@ -123,6 +123,12 @@ impl SendWindow {
         self.durable.unwrap_or_default()
     }
 
+    /// The size of the batches that are not durable yet.
+    pub fn undurable_bytes(&self) -> usize {
+        let batches = self.batches.iter().filter(|batch| batch.last > self.durable());
+        batches.map(|batch| batch.encoded.len()).sum()
+    }
+
     /// Whether another batch may be added.
     pub fn has_room(&self) -> bool {
         let bytes: usize = self.batches.iter().map(|batch| batch.encoded.len()).sum();

@@ -39,9 +39,12 @@ pub async fn clean_up(State(node): State<Arc<Node>>, mut call: HttpRequest) -> H
         let round = node.cleanup.get_with(through.take()).await?;
         absent.extend(round.absent.iter().cloned());
         if round.is_done || deadline.has_passed() {
-            let left = round.removable_versions;
-            let reply =
-                json!({"done": round.is_done, "removable_versions": left, "absent": absent});
+            let reply = json!({
+                "done": round.is_done,
+                "removable_versions": round.removable_versions,
+                "absent": absent,
+                "stuck": round.stuck,
+            });
             return call.reply(reply.to_string());
         }
     }

@@ -98,7 +98,9 @@ async fn a_node_has_its_group_supersede_a_membership_that_only_the_map_knows() {
     let dir = tempfile::tempdir().unwrap();
     let (me, network) = only_node();
     let options = Options { has_witness: true, ..Options::default() };
-    let consensus = Consensus::open_with(dir.path(), me, network.clone(), options).unwrap();
+    let budget = snapdex_runtime::disk_budget::DiskBudget::new(dir.path());
+    let consensus =
+        Consensus::open_with(dir.path(), me, network.clone(), options, &budget).unwrap();
     let learner = Member { name: "b".into(), address: String::new() }.id();
     let abandoned = Membership { index: 74, term: 1, voters: vec![me], learners: vec![learner] };
     let superseded = async {

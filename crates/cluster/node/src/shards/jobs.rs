@@ -11,11 +11,10 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use snapdex_disk::DiskMonitor;
 use snapdex_index::{BackgroundJob, FinishedJob};
+use snapdex_runtime::disk_budget::{DiskBudget, DiskUse};
 use snapdex_runtime::priority::in_background;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{sleep, timeout};
-
-use super::merge_space::MergeSpace;
 
 const CORES_PER_MERGE: usize = 3;
 const MAX_PAUSE: Duration = Duration::from_secs(60);
@@ -29,7 +28,7 @@ const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 pub struct JobPools {
     pub checkpoints: JobPool,
     pub merges: JobPool,
-    pub merge_space: MergeSpace,
+    disk: DiskBudget,
     /// The most docs that the running merges may have among them, for want of memory.
     pub max_merge_docs: u32,
     free_merge_docs: Arc<Semaphore>,
@@ -57,7 +56,7 @@ impl JobPools {
         JobPools {
             checkpoints: slots(cores.max(2), 0.0),
             merges: slots(merges, pause_ratio),
-            merge_space: MergeSpace::new(disk),
+            disk: disk.budget().clone(),
             max_merge_docs,
             free_merge_docs: Arc::new(Semaphore::new(max_merge_docs as usize)),
         }
@@ -71,8 +70,8 @@ impl JobPools {
         let docs = needs.docs.min(self.max_merge_docs.into()) as u32;
         let _memory = self.free_merge_docs.acquire_many(docs).await?;
         let slot = self.merges.free.clone().acquire_owned().await?;
-        let Some(mut space) = self.merge_space.reserve(needs.disk_bytes, |room| needs.fit(room))
-        else {
+        let purpose = if needs.is_cleanup() { DiskUse::Cleanup } else { DiskUse::Bulk };
+        let Some(mut space) = self.disk.reserve(purpose, needs.disk_bytes) else {
             return Ok(job.abandon());
         };
         let mut running = pin!(self.merges.run_in(slot, job));

@@ -12,9 +12,9 @@ mod feed_silence;
 mod idle_checkpoints;
 mod input_batching;
 mod jobs;
-mod merge_space;
 mod published_state;
 mod replica_handle;
+mod starting_over;
 mod tail_budget;
 
 use std::fs;
@@ -26,7 +26,7 @@ use foldhash::{HashMap, HashSet};
 use parking_lot::RwLock;
 use snapdex_consensus::{Consensus, GroupId, StartMode};
 use snapdex_disk::DiskMonitor;
-use snapdex_mvcc::{Generation, ShardId};
+use snapdex_mvcc::{Generation, ShardId, Writer};
 use snapdex_protocol::map::{BootId, ClusterMap, ReplicaGroup};
 use snapdex_protocol::status::CleanupStatus;
 use snapdex_protocol::{CachedMap, MemberId, Network};
@@ -35,6 +35,7 @@ use tokio::sync::watch;
 use tokio::task::{JoinSet, block_in_place};
 use tokio_util::sync::CancellationToken;
 
+use self::driver::disk_room::ReplicaRoom;
 use self::driver::{ReplicaConfig, ReplicaDependencies, ReplicaDriver, repair};
 pub use self::feed::FeedDispatcher;
 use self::feed::OwnFeedReads;
@@ -57,6 +58,7 @@ pub struct LocalReplicas {
     me: MemberId,
     boot: BootId,
     pub disk: DiskMonitor,
+    room: ReplicaRoom,
     consensus: Consensus,
     network: Network,
     database: DatabaseClient,
@@ -109,6 +111,7 @@ impl LocalReplicas {
             me,
             boot,
             disk,
+            room: ReplicaRoom::default(),
             consensus,
             network,
             database,
@@ -159,6 +162,15 @@ impl LocalReplicas {
     /// How much this node has received of its peers' checkpoints.
     pub fn copied_bytes(&self) -> u64 {
         self.consensus.copied_bytes()
+    }
+
+    /// Passes on the aborts that the link has announced ahead of their streams, shard by shard.
+    pub fn abort_early(&self, aborted: &[(ShardId, Writer)]) {
+        for of_shard in aborted.chunk_by(|a, b| a.0 == b.0) {
+            if let Some(handle) = self.get(of_shard[0].0) {
+                handle.aborted.send_replace(of_shard.iter().map(|&(_, writer)| writer).collect());
+            }
+        }
     }
 
     /// Frees the space in the node's log that the replicas' checkpoints have made unnecessary.
@@ -245,6 +257,7 @@ impl LocalReplicas {
             map: maps.subscribe(),
             database: self.database.clone(),
             disk: self.disk.clone(),
+            room: self.room.clone(),
             job_pools: self.job_pools.clone(),
             tails: self.tails.clone(),
             idle_checkpoints: self.idle_checkpoints.clone(),
@@ -266,6 +279,9 @@ impl LocalReplicas {
         let following = async {
             tokio::select! {
                 () = witness.serve(&group, attest) => {}
+                () = handle.start_over.notified() => {
+                    tracing::warn!("shard {shard} has no room to recover here, so it starts anew");
+                }
                 () = raft_group_helpers::follow_target_members(&group, replica_group, self.me, &maps, async |_| true) => {}
                 () = raft_group_helpers::wait_to_give_way(&group, replica_group, self.me, &maps, &self.network, || handle.standing(), || witness.is_up()) => {
                     tracing::warn!("shard {shard} is of another history here, so it starts anew");

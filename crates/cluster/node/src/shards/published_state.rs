@@ -2,6 +2,7 @@
 
 use snapdex_index::{Replica, ReplicaState};
 use snapdex_mvcc::{FeedCursor, Position};
+use snapdex_protocol::status::LackOfRoom;
 use snapdex_protocol::to_node::AppliedSerial;
 
 /// A replica at one moment.
@@ -15,6 +16,9 @@ pub struct PublishedReplicaState {
     pub is_cleaning: bool,
     /// Whether it needs feed that is no longer kept.
     pub lacks_feed: bool,
+    pub lacks_room: Option<LackOfRoom>,
+    /// Whether a checkpoint or a merge is running, or waiting for its turn.
+    pub has_jobs: bool,
     pub cleanup_phase: CleanupPhase,
 }
 
@@ -43,6 +47,8 @@ impl PublishedReplicaState {
             durable_position,
             is_cleaning: replica.is_cleaning(),
             lacks_feed: replica.received() < feed_trimmed,
+            lacks_room: None,
+            has_jobs: false,
             cleanup_phase,
         }
     }

@@ -7,14 +7,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use snapdex_consensus::{Challenge, Entry, Group};
 use snapdex_index::{CatchUpError, CatchUpForecast, LongStepRunner, ReplicaState};
-use snapdex_mvcc::{LostCommits, Position, ShardId, Snapshot};
+use snapdex_mvcc::{LostCommits, Position, ShardId, Snapshot, Writer};
 use snapdex_protocol::latency::CommitStage;
 use snapdex_protocol::maintenance::CleanupProgress;
 use snapdex_protocol::map::{ClusterMap, ReplicaGroup};
 use snapdex_protocol::status::ReplicaReport;
 use snapdex_protocol::to_database::FeedReply;
 use snapdex_protocol::to_node::{AppendReply, LogEntryId, NotLeader};
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
@@ -46,6 +46,10 @@ pub struct ReplicaHandle {
     /// The last position that a search waited for until it timed out.
     missed: AtomicU64,
     pub(super) cleanup_wanted: watch::Sender<Option<Position>>,
+    /// Writers whose aborts the link has announced ahead of the stream.
+    pub(super) aborted: watch::Sender<Vec<Writer>>,
+    /// Has the replica deleted, to [start over](super::starting_over).
+    pub(super) start_over: Notify,
 }
 
 impl ReplicaHandle {
@@ -69,6 +73,8 @@ impl ReplicaHandle {
             has_attested: AtomicBool::new(false),
             missed: AtomicU64::new(0),
             cleanup_wanted: watch::Sender::default(),
+            aborted: watch::Sender::default(),
+            start_over: Notify::new(),
         }
     }
 
@@ -206,11 +212,12 @@ impl ReplicaHandle {
     pub async fn clean_up(&self, through: Option<Position>, until: Instant) -> CleanupProgress {
         let mut published = self.published.clone();
         if !published.borrow().state.is_ready() {
-            return CleanupProgress { done: true, removable_versions: 0 };
+            return CleanupProgress::DONE;
         }
         if through.is_some() {
             self.cleanup_wanted.send_replace(through);
         }
+        let position = published.borrow().state.position();
         let cleaning = async {
             let _ = self.cleanup_wanted.subscribe().wait_for(Option::is_none).await;
             let _ = published.wait_for(|now| !now.is_cleaning).await;
@@ -222,10 +229,31 @@ impl ReplicaHandle {
             timeout_at(until, published.wait_for(|now| now.cleanup_phase == CleanupPhase::None))
                 .await,
         );
-        CleanupProgress {
-            done,
-            removable_versions: published.borrow().state.stats().removable_versions,
-        }
+        let now = published.borrow().clone();
+        let is_stuck = match *self.cleanup_wanted.borrow() {
+            _ if done => false,
+            // It has yet to reach the horizon, and cannot without its group.
+            Some(_) => {
+                let has_leader = self.group.status().borrow().leader.is_some();
+                now.state.position() == position && (!has_leader || self.is_held_up())
+            }
+            // No rewrite fits on the disk, or the disk has failed.
+            None => now.is_cleaning && !now.has_jobs,
+        };
+        let removable_versions = now.state.stats().removable_versions;
+        CleanupProgress { done: done || is_stuck, removable_versions, is_stuck }
+    }
+
+    /// Whether only a peer's files, or more disk space, can get it any further.
+    pub(super) fn is_held_up(&self) -> bool {
+        let lacks_room = self.published.borrow().lacks_room.is_some();
+        lacks_room || self.needs_copy()
+    }
+
+    fn needs_copy(&self) -> bool {
+        let PublishedReplicaState { state, lacks_feed, .. } = self.published.borrow().clone();
+        let lacks_log = self.group.status().borrow().needs_checkpoint;
+        lacks_feed || lacks_log || state.failure().is_some() || !state.is_intact()
     }
 
     /// The replica's report, once it has reached `expected` or the deadline has passed.
@@ -237,11 +265,10 @@ impl ReplicaHandle {
             received,
             durable_position,
             stream,
-            lacks_feed,
+            lacks_room,
             state: latest,
             ..
         } = self.published.borrow().clone();
-        let lacks_log = self.group.status().borrow().needs_checkpoint;
         let stats = state.stats();
         let proof = expected.map(|snapshot| state.proves(snapshot));
         ReplicaReport {
@@ -250,7 +277,8 @@ impl ReplicaHandle {
             ready: latest.is_ready() && latest.is_intact(),
             failed: state.failure().is_some()
                 || matches!(proof, Some(Err(CatchUpError::Failed(_)))),
-            needs_copy: lacks_feed || lacks_log || state.failure().is_some() || !state.is_intact(),
+            needs_copy: self.needs_copy(),
+            lacks_room,
             position: stats.position,
             received,
             durable_position,
@@ -337,7 +365,7 @@ mod tests {
     use std::future::ready;
 
     use snapdex_index::Replica;
-    use snapdex_mvcc::{Change, ChangeBatch, FeedCursor, Generation, Incarnation, Serial, Writer};
+    use snapdex_mvcc::{Change, ChangeBatch, FeedCursor, Generation, Incarnation, Serial};
     use snapdex_schema::{KeyType, Mapping, PrimaryKey};
     use tokio::runtime::Builder;
     use tokio::time::timeout;

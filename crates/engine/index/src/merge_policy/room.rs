@@ -31,9 +31,9 @@ impl MergeRoom {
 }
 
 impl MergeNeeds {
-    /// Whether `room` is enough.
-    pub fn fit(&self, room: MergeRoom) -> bool {
-        room.fits(self.inputs, self.disk_bytes)
+    /// Whether it rewrites a single segment, to free space.
+    pub fn is_cleanup(&self) -> bool {
+        self.inputs == 1
     }
 
     /// How much the merge has yet to write, judging by its files.

@@ -7,6 +7,7 @@
 
 use std::sync::Arc;
 
+use super::disk_needs::needed_bytes;
 use super::{Replica, size_bytes};
 use crate::checkpoint::Manifest;
 use crate::error::Result;
@@ -249,12 +250,4 @@ fn version_counts<'a>(
     parts: impl Iterator<Item = &'a Arc<PartWithVisibility>>,
 ) -> Vec<PartVersionCounts> {
     parts.map(|part| (part.id, part.version_counts())).collect()
-}
-
-/// About how much of a segment's file its rewrite would keep.
-fn needed_bytes(part_state: &PartWithVisibility) -> u64 {
-    let size_bytes = part_state.part().segment().map_or(0, |segment| segment.size_bytes());
-    let removable =
-        part_state.version_counts().removable as f64 / f64::from(part_state.docs.max(1));
-    (size_bytes as f64 * (1.0 - removable)) as u64
 }

@@ -10,7 +10,12 @@ impl Replica {
     /// Whether the feed or the log waits for [`continue_assembly`](Self::continue_assembly), because a
     /// commit or an entry has more documents than one call indexes.
     pub fn is_assembling(&self) -> bool {
-        !self.steps.is_empty() || self.has_unfinished_commit()
+        self.has_waiting_entries() || self.has_unfinished_commit()
+    }
+
+    /// Whether it is the log that waits.
+    pub fn has_waiting_entries(&self) -> bool {
+        !self.steps.is_empty()
     }
 
     fn has_unfinished_commit(&self) -> bool {

@@ -55,6 +55,7 @@ impl RowVersionCleaner {
         // failure.
         let _ = timeout_at(until, shrinking).await;
         CleanupProgress {
+            is_stuck: false,
             done,
             removable_versions: self.state.database().version_counts().removable,
         }

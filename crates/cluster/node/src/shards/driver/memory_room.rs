@@ -12,7 +12,7 @@ impl ReplicaDriver {
         self.replica.share_memory(&self.node.tails.memory);
         self.node.tails.set_unsealed(self.replica.unsealed_bytes());
         let is_full = self.node.tails.memory.tails.is_full();
-        self.replica.set_tail_bytes(self.node.tails.bytes());
+        self.replica.set_tail_bytes(self.tail_bytes());
         is_full
     }
 

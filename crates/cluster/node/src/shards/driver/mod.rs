@@ -4,6 +4,7 @@
 //! disk work on other threads, and publishes each new state for searches to read without a lock. It
 //! takes all that is queued of both inputs in one *turn*, and then [lingers](super::input_batching).
 
+pub mod disk_room;
 mod memory_room;
 pub mod repair;
 
@@ -19,10 +20,10 @@ use rand::seq::IteratorRandom;
 use snapdex_consensus::{Entry, Event, Events, Group};
 use snapdex_disk::DiskMonitor;
 use snapdex_index::{CleanupMode, FinishedJob, IndexError, LongStepRunner, Replica};
-use snapdex_mvcc::{ChangeBatch, FeedBatch, FeedCursor, Position, ShardId};
+use snapdex_mvcc::{ChangeBatch, FeedBatch, FeedCursor, Position, ShardId, Writer};
 use snapdex_protocol::MemberId;
 use snapdex_protocol::map::{ClusterMap, ReplicaGroup};
-use snapdex_protocol::status::{CleanupStatus, DiskState};
+use snapdex_protocol::status::{CleanupStatus, DiskState, LackOfRoom};
 use snapdex_protocol::to_database::FeedReply;
 use snapdex_schema::Mapping;
 use tokio::sync::{mpsc, watch};
@@ -30,6 +31,7 @@ use tokio::task::{JoinError, JoinSet, block_in_place, yield_now};
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep};
 use tokio_util::sync::CancellationToken;
 
+use self::disk_room::ReplicaRoom;
 use self::repair::RepairBackoff;
 use super::feed::{EmptyFeedRange, FeedInbox, OwnFeedReads};
 use super::feed_silence::FeedSilence;
@@ -65,6 +67,7 @@ pub struct ReplicaDependencies {
     pub map: watch::Receiver<Arc<ClusterMap>>,
     pub database: DatabaseClient,
     pub disk: DiskMonitor,
+    pub room: ReplicaRoom,
     pub job_pools: JobPools,
     pub tails: TailMemoryBudget,
     pub idle_checkpoints: IdleCheckpoints,
@@ -98,6 +101,7 @@ pub struct ReplicaDriver {
     /// An operator's request for a full cleanup, once the replica has reached this position.
     cleanup_wanted: watch::Sender<Option<Position>>,
     cleanup_phase: CleanupPhase,
+    aborted: watch::Receiver<Vec<Writer>>,
     forecasts: mpsc::Receiver<ForecastRequest>,
     jobs: JoinSet<Result<FinishedJob>>,
     run_long: LongStepRunner,
@@ -143,6 +147,7 @@ impl ReplicaDriver {
             feed_silence: FeedSilence::begin(),
             cleanup_wanted: handle.cleanup_wanted.clone(),
             cleanup_phase,
+            aborted: handle.aborted.subscribe(),
             forecasts,
             jobs: JoinSet::new(),
             run_long: handle.long_step_runner(),
@@ -192,6 +197,8 @@ impl ReplicaDriver {
             let takes_log = takes_entries && !waits_for_feed;
             let assembles = self.replica.is_assembling() && !self.replica.is_backlogged();
             let memory_changed = self.memory_changed(!takes_entries && !assembles, knows_full);
+            let takes_log = takes_log && self.node.room.lacks != Some(LackOfRoom::Rows);
+            let assembles = assembles && self.has_room_to_assemble();
             let input = async {
                 linger.over(|| !inbox.is_empty()).await;
                 if !takes_feed {
@@ -214,7 +221,7 @@ impl ReplicaDriver {
                 }
                 Some(done) = self.jobs.join_next() => self.finish(done)?,
                 () = yield_now(), if assembles => {
-                    self.replica.set_tail_bytes(self.node.tails.bytes());
+                    self.replica.set_tail_bytes(self.tail_bytes());
                     self.replica.continue_assembly();
                 }
                 _ = checkpoints.tick() => {
@@ -230,7 +237,11 @@ impl ReplicaDriver {
                     self.pass(&mut empty_range);
                     drop(request.send((self.replica.log_index(), self.replica.forecast())));
                 }
-                _ = disk.changed() => self.follow_disk(),
+                _ = disk.changed() => {}
+                () = sleep(disk_room::CHECK_INTERVAL), if self.node.room.needs_watching() => {}
+                Ok(()) = self.aborted.changed() => {
+                    self.aborted.borrow().iter().for_each(|&it| self.replica.abort_early(it));
+                }
                 found = &mut scrubbing => {
                     self.note_scrubbed(found);
                     scrubbing = self.scrub();
@@ -248,6 +259,7 @@ impl ReplicaDriver {
                 reading = Some(self.read_feed(Duration::ZERO));
             }
             knows_full = self.follow_memory();
+            self.follow_disk();
             self.start_wanted_cleanup(&mut empty_range);
             self.advance_cleanup_phase();
             if self.replica.seal_is_due() {
@@ -267,7 +279,7 @@ impl ReplicaDriver {
         linger: &mut LingerTimer,
     ) -> Result<bool> {
         linger.begin();
-        self.replica.set_tail_bytes(self.node.tails.bytes());
+        self.replica.set_tail_bytes(self.tail_bytes());
         let mut next = Some(first).filter(|_| self.is_intact());
         let mut bytes = 0;
         while let Some(input) = next {
@@ -294,11 +306,6 @@ impl ReplicaDriver {
     fn waits_for_feed(&self) -> bool {
         self.feed_silence.has_filled(self.node.tails.bytes())
             && self.replica.state().position() == self.replica.received()
-    }
-
-    /// A replica whose disk is low accepts no entries, which leaves the remaining space to cleanup.
-    fn follow_disk(&self) {
-        self.group.abstain(self.node.disk.state() != DiskState::Healthy);
     }
 
     /// Acts on what the replica has read by itself from `after`. Returns false if it must read again.
@@ -351,12 +358,19 @@ impl ReplicaDriver {
 
     fn publish(&self) {
         let durable_position = self.published.borrow().durable_position;
-        self.published.send_replace(PublishedReplicaState::of(
+        self.publish_at(durable_position);
+    }
+
+    fn publish_at(&self, durable_position: Position) {
+        let mut state = PublishedReplicaState::of(
             &self.replica,
             durable_position,
             self.cleanup_phase,
             self.feed_trimmed,
-        ));
+        );
+        state.lacks_room = self.node.room.lacks;
+        state.has_jobs = !self.jobs.is_empty();
+        self.published.send_replace(state);
     }
 
     /// Advances the replica over the range of the feed that has nothing for it, if it has reached
@@ -487,19 +501,10 @@ impl ReplicaDriver {
         })
     }
 
-    fn start_checkpoint(&mut self) {
-        self.apply_setting();
-        if self.may_write()
-            && let Some(job) = self.replica.start_checkpoint()
-        {
-            self.jobs.spawn(self.node.job_pools.checkpoints.clone().run(job));
-        }
-    }
-
     /// Cleanups are merges too.
     fn start_merge(&mut self) {
         self.apply_setting();
-        self.replica.set_room(self.node.job_pools.merge_space.room());
+        self.replica.set_room(self.merge_room());
         self.replica.limit_segment_docs(self.node.job_pools.max_merge_docs);
         if self.may_write()
             && let Some(job) = self.replica.start_merge()
@@ -536,12 +541,7 @@ impl ReplicaDriver {
     fn note_checkpoint(&mut self) {
         let checkpoint = self.replica.checkpoint();
         self.group.checkpointed(checkpoint.log_index);
-        self.published.send_replace(PublishedReplicaState::of(
-            &self.replica,
-            checkpoint.position,
-            self.cleanup_phase,
-            self.feed_trimmed,
-        ));
+        self.publish_at(checkpoint.position);
     }
 }
 

@@ -10,8 +10,8 @@
 //! case its peers fail too, and the link has the index rebuilt.
 //!
 //! Meanwhile the replica takes no part in its group, writes nothing, and gives nothing to a peer.
-//! Its files are deleted only after a peer's have been verified, so the last copy of a shard is
-//! never discarded.
+//! Its files are deleted only after a peer's have been verified, or [if a majority is
+//! sound](crate::shards::starting_over) without it. So the last copy of a shard is never discarded.
 
 use std::pin::pin;
 use std::time::Duration;
@@ -110,12 +110,11 @@ impl ReplicaDriver {
             );
         }
         self.replica.state().segments().for_each(|segment| segment.mark_damaged());
-        self.group.abstain(true);
+        self.abstain(true);
         self.publish();
         while self.jobs.join_next().await.is_some() {}
         while !self.try_copy_from_peer(events).await? {}
         self.damage = None;
-        self.follow_disk();
         Ok(())
     }
 

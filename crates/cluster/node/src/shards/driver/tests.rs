@@ -68,6 +68,7 @@ impl LoneReplica {
             job_pools: JobPools::new(1, 1 << 30, disk.clone()),
             disk,
             tails: TailMemoryBudget::new(&crate::MemoryShares::of(8 << 30, 1)),
+            room: ReplicaRoom::default(),
             idle_checkpoints: IdleCheckpoints::default(),
             feed_time: feed.time.clone(),
             feed_reads: OwnFeedReads::default(),
