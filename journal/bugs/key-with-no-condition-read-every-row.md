@@ -14,4 +14,4 @@ Found by: an independent tester of the clients (a model)
 
 **Cost.** A search with a filtered key parses the filter once more. A key that used `*` or an empty `prefix` on purpose must be issued again with `match_all` or `exists`.
 
-**Afterwards.** A tester of the fix (a model) found that it refused `must_not` of the wildcard `*`, which does hide rows. Negated clauses are no longer judged. The `regexp` `.*`, the query string `field:*` and a `range` above the empty text still pass.
+**Afterwards.** A tester of the fix (a model) found that it refused `must_not` of the wildcard `*`, which does hide rows. Negated clauses are no longer judged. [Some patterns still passed](key-with-a-pattern-for-any-value.md).

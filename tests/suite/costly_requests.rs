@@ -31,6 +31,22 @@ fn compiling_patterns_stops_at_the_deadline() -> Result<()> {
 }
 
 #[test]
+fn so_does_compiling_those_in_a_keys_filter() -> Result<()> {
+    let cluster = Cluster::options().nodes(1).stores(1).start()?;
+    let admin = cluster.http(0);
+    let mut should = vec![slow_pattern(8); 450];
+    should.push(json!({"unknown": 1}));
+    let scope = json!({"indexes": ["shop"], "filter": {"bool": {"should": should}}}).to_string();
+    // With no index to parse it for, this one is issued unchecked.
+    let made = admin.request("PUT", "/_keys/early?timeout=60s", &scope)?.ok()?;
+    let bearer = format!("Bearer {}", made["key"].as_str().unwrap());
+    let holder = admin.with_headers(&[("authorization", &bearer)]);
+    sample_table::create(&cluster, 0)?;
+    expect_error(holder.get("/shop/_search?timeout=1s")?, 503, "within 1s")?;
+    expect_error(admin.request("PUT", "/_keys/late?timeout=1s", &scope)?, 503, "within 1s")
+}
+
+#[test]
 fn what_multiplies_a_requests_size_has_a_limit() -> Result<()> {
     let cluster = start()?;
     let http = cluster.http(0);

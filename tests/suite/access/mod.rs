@@ -1,6 +1,7 @@
 //! Who may do what: strangers, clients with a credential, and other users of the machine.
 
 mod clients;
+mod hidden_rows;
 mod key_copies;
 mod locked_tables;
 mod machine;

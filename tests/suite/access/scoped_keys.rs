@@ -247,6 +247,15 @@ fn a_filter_with_a_clause_that_has_no_condition_opens_no_row() -> Result<()> {
         json!({"function_score": {"boost": 2}}),
         json!({"prefix": {"tenant": ""}}),
         json!({"wildcard": {"tenant": {"value": "*", "case_insensitive": true}}}),
+        json!({"regexp": {"tenant": ".*"}}),
+        json!({"regexp": {"tenant": "a?.+"}}),
+        json!({"query_string": {"query": "tenant:*"}}),
+        json!({"query_string": {"query": "tenant:a OR tenant:[* TO *]"}}),
+        json!({"range": {"tenant": {"gt": ""}}}),
+        json!({"range": {"tenant": {"gte": "", "lt": "\u{ffff}"}}}),
+        json!({"bool": {"should": [tenant, {"wildcard": {"tenant": "?*"}}]}}),
+        json!({"bool": {"filter": [{"match_all": {}}, {"wildcard": {"tenant": "*"}}]}}),
+        json!({"bool": {"must_not": {"bool": {"must_not": {"regexp": {"tenant": ".*"}}}}}}),
         json!({"match": {"title": {"query": "", "zero_terms_query": "all"}}}),
         json!({"wrapper": {"query": BASE64_STANDARD.encode(r#"{"bool": {"should": []}}"#)}}),
     ];
@@ -262,6 +271,22 @@ fn a_filter_with_a_clause_that_has_no_condition_opens_no_row() -> Result<()> {
     }
     let unowned = json!({"bool": {"must_not": {"wildcard": {"tenant": "*"}}}});
     assert_eq!(issue(&admin, "unowned", scope(&unowned))?.get("/notes/_count")?.ok()?["count"], 0);
+    let narrowing = [
+        json!({"bool": {"filter": [tenant, {"wildcard": {"tag": "*"}}]}}),
+        json!({"bool": {"must_not": tenant, "minimum_should_match": 0}}),
+        json!({"query_string": {"query": "tenant:a AND tag:*"}}),
+        json!({"regexp": {"tenant": "[^z].*"}}),
+        json!({"wildcard": {"tenant": "?"}}),
+        json!({"range": {"tenant": {"gt": "a"}}}),
+        json!({"range": {"price": {"gte": 100}}}),
+    ];
+    let explicit =
+        [json!({"exists": {"field": "tag"}}), json!({"query_string": {"query": "_exists_:tag"}})];
+    let valid = narrowing.iter().map(|it| (it, 30)).chain(explicit.iter().map(|it| (it, 60)));
+    for ((filter, count), n) in valid.zip(0..) {
+        let holder = issue(&admin, &format!("valid{n}"), scope(filter))?;
+        assert_eq!(holder.get("/notes/_count")?.ok()?["count"], count, "{filter}");
+    }
     let meant = json!({"bool": {"filter": {"match_all": {}}, "must_not": tenant}});
     assert_eq!(issue(&admin, "late", scope(&meant))?.get("/notes/_count")?.ok()?["count"], 30);
     Ok(())

@@ -200,8 +200,7 @@ fn an_archived_table_does_not_rejoin_an_alias_that_another_has_taken() -> Result
     ))?;
     sql.run("SELECT snapdex.wait_for_index('next')")?;
     shell(&cluster, &format!(r#"pg_restore -d "$DB" '{archive}'"#))?;
-    let is_decided =
-        "SELECT bool_and(snapdex.schema_and_table(relation) IS NOT NULL)
+    let is_decided = "SELECT bool_and(snapdex.schema_and_table(relation) IS NOT NULL)
         FROM snapdex.definitions LEFT JOIN snapdex.requests() USING (id)";
     wait_until(&mut sql, is_decided)?;
     assert_eq!(count(&cluster, "shop", &json!({}))?, 0);

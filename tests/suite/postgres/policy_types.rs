@@ -57,3 +57,19 @@ fn a_policy_may_list_thousands_of_dates() -> Result<()> {
     assert_eq!(total(&sql.search("t", "{}")?), 3);
     Ok(())
 }
+
+#[test]
+fn so_it_may_if_the_fields_format_names_no_instant() -> Result<()> {
+    let cluster = start()?;
+    let setup = "CREATE TABLE t (id int PRIMARY KEY, at timestamp);
+        INSERT INTO t VALUES (1, '1969-06-01 00:00:00.000001'), (2, '1970-01-01 00:00:00.000001'),
+            (3, 'infinity'), (4, '1970-01-01'), (5, '1970-01-01 00:00:00.000002')";
+    let policy = "at IN (SELECT timestamp '1968-01-01 00:00:00.000001'
+        + generate_series(0, 2000) * interval '1 day' UNION SELECT 'infinity')";
+    let mut sql = under_policy(&cluster, setup, "at", "date", policy)?;
+    let body = json!({"mappings": {"properties": {"at": {"type": "date", "format": "yyyyMMdd"}}}});
+    cluster.sql()?.run(&format!("SELECT snapdex.rebuild_index('t', '{body}')"))?;
+    let found = "SELECT string_agg(key, ' ' ORDER BY key) FROM snapdex.hits('t', '{}')";
+    assert_eq!(sql.value(found)?, "1 2 3");
+    Ok(())
+}

@@ -95,7 +95,7 @@ impl TestedColumn<'_> {
                     (false, false) => "gt",
                     (false, true) => "gte",
                 };
-                range(field, &[operator], bound)?
+                range(field, operator, bound)?
             }
         })
     }
@@ -106,8 +106,7 @@ impl TestedColumn<'_> {
             _ if values.is_empty() => Ok(any(Vec::new())),
             // A `terms` reads dates in the field's own format, which may not name an instant.
             Some((field, _)) if field.kind == FieldType::Date && field.options.format.is_some() => {
-                let instants = values.iter().map(|value| range(field, &["gte", "lte"], value));
-                Ok(any(instants.collect::<Result<_, _>>()?))
+                Ok(json!({"terms": {&field.name: {"epoch_millis": texts()?}}}))
             }
             Some((field, _)) => Ok(json!({"terms": {&field.name: texts()?}})),
             None if self.is_whole_key() && values.iter().all(is_spelt_as_a_key) => {
@@ -196,11 +195,8 @@ fn is_spelt_as_a_key(value: &Value) -> bool {
     }
 }
 
-fn range(field: &Field, operators: &[&str], bound: &Value) -> Translation {
-    let mut options = json!({});
-    for &operator in operators {
-        options[operator] = text(bound)?.into();
-    }
+fn range(field: &Field, operator: &str, bound: &Value) -> Translation {
+    let mut options = json!({operator: text(bound)?});
     if field.kind == FieldType::Date {
         options["format"] = "epoch_millis".into();
     }

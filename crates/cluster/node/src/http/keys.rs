@@ -128,8 +128,12 @@ impl KeyBody {
 async fn check_filter(node: &Node, indexes: IndexSelector<'_>, deadline: Deadline) -> Result<()> {
     let Some(filter) = indexes.filter()? else { return Ok(()) };
     for (name, routing) in node.coordinator.present_routings(indexes, deadline).await? {
-        key_filter::check(&filter, &routing.definition.mapping, now_micros())
-            .map_err(|error| invalid(format!("[filter] does not suit [{name}]: {error}")))?;
+        let checked =
+            node.coordinator.check_key_filter(&filter, &routing, now_micros(), deadline).await;
+        checked.map_err(|error| match error.kind {
+            ErrorKind::Invalid => invalid(format!("[filter] does not suit [{name}]: {error}")),
+            _ => error,
+        })?;
     }
     Ok(())
 }

@@ -12,7 +12,7 @@ use serde_json::json;
 use snapdex_mvcc::Generation;
 use snapdex_protocol::to_database::SearchSnapshot;
 use snapdex_query::limits::{MAX_RESPONSE_BYTES, response_too_large};
-use snapdex_query::{Body, Request, key_filter};
+use snapdex_query::{Body, Request};
 use snapdex_schema::{Error, ErrorKind, FieldType, IndexDefinition, Result};
 use tokio::time::timeout_at;
 
@@ -57,7 +57,7 @@ impl Coordinator {
                 for &(generation, body) in searches {
                     // The key may be older than this index, or than the rules for filters.
                     let routing = self.routing(generation, deadline).await?;
-                    key_filter::check(&filter, &routing.definition.mapping, now_micros)?;
+                    self.check_key_filter(&filter, &routing, now_micros, deadline).await?;
                     filtered_bodies.push(body.clone().restricted_to(filter.clone()));
                     if searches.len() > 1 {
                         // The memory budget is checked only at a wait.

@@ -191,6 +191,11 @@ impl<'a> ParseContext<'a> {
         self.find(name, None, TimeZone::UTC)
     }
 
+    /// The field with this name, in another format.
+    pub fn in_format(&self, name: &str, format: &str) -> Result<ResolvedField<'a>> {
+        self.find(name, Some(format), TimeZone::UTC)
+    }
+
     /// The field with this name, in the `format` and `time_zone` of these options.
     pub fn formatted(&self, name: &str, options: JsonOptions) -> Result<ResolvedField<'a>> {
         let zone = options.read("time_zone", text)?;

@@ -1,20 +1,46 @@
-//! Refuses the filter of a scoped key if a clause of it hides no row by accident.
+//! Refuses the filter of a scoped key if it hides no row by accident.
 //!
 //! Programs make such filters, say with a `should` for each of a user's tenants, and query builders
 //! leave out whatever is empty. In a search, what is left then matches every row. In a key, only
-//! `match_all` may say that.
+//! `match_all` may say that, so no other clause may lack a condition.
+//!
+//! An empty name in a pattern or a bound leaves a test that any value passes. People also write those in
+//! place of `exists`. So they may narrow a filter, but must not be enough to let a row in.
 
 use serde_json::Value;
 use snapdex_schema::{Mapping, Result};
 
 use super::field::ParseContext;
-use crate::{Query, Range, Scalar};
+use crate::options::text;
+use crate::{ParseStep, Query, Scalar};
 
-/// Fails unless the filter suits an index, and each of its clauses has a condition there.
-pub fn check(filter: &Value, mapping: &Mapping, now_micros: i64) -> Result<()> {
-    let mut context = ParseContext::new(mapping, now_micros, false, &|_| Ok(()));
+/// A pattern that asks only for some length is not taken to pass any value.
+const SAMPLE_CHARS: [usize; 2] = [1, 300];
+
+/// Fails unless the filter suits an index, and hides rows there or says that it does not. `check` is
+/// called before each step, and stops it by failing.
+pub fn check(
+    filter: &Value,
+    mapping: &Mapping,
+    now_micros: i64,
+    check: &dyn Fn(ParseStep) -> Result<()>,
+) -> Result<()> {
+    let mut context = ParseContext::new(mapping, now_micros, false, check);
     context.is_of_key = true;
-    super::restriction(&context, filter).map(drop)
+    let parsed = super::restriction(&context, filter)?;
+    if truth(&parsed, Some(true)) == Some(true) && truth(&parsed, None) != Some(true) {
+        refuse!(
+            "any value passes the key's filter, so it would hide no row that has one; issue a key \
+             whose filter names some values, or says [exists] or [match_all]"
+        );
+    }
+    Ok(())
+}
+
+/// What an `exists` is parsed to. It says what it means, so in a key's filter, which is parsed only to be
+/// judged, some other condition stands for it.
+pub(super) fn deliberate(context: &ParseContext, exists: Query) -> Query {
+    if context.is_of_key { Query::Ids(Vec::new()) } else { exists }
 }
 
 /// Refuses a `null` or an empty clause, which needs no mapping to be seen.
@@ -44,18 +70,18 @@ fn expect_no_blanks_in(name: &str, value: &Value) -> Result<()> {
 /// Judges one clause by what it was parsed to. Those inside it have been judged already.
 pub(super) fn expect_condition(kind: &str, body: &Value, parsed: &Query) -> Result<()> {
     let has = |name| body.get(name).is_some_and(|it| it.as_array().is_none_or(|it| !it.is_empty()));
-    let unscored = if let Query::Constant { filter, .. } = parsed { filter } else { parsed };
-    let has_condition = match (kind, unscored) {
-        ("match_all" | "constant_score" | "dis_max" | "boosting" | "wrapper", _) => true,
+    let has_condition = match kind {
+        "match_all" | "constant_score" | "dis_max" | "boosting" | "wrapper" | "nested" => true,
         // With only `must_not`, the minimum for a `should` that has been left out is ignored.
-        ("bool", _) => {
+        "bool" => {
+            let is_zero = |minimum| matches!(text(kind, minimum), Ok("0" | "0%"));
             ["must", "filter", "should"].into_iter().any(has)
-                || (has("must_not") && !has("minimum_should_match"))
+                || (has("must_not") && body.get("minimum_should_match").is_none_or(is_zero))
         }
-        ("function_score", _) => has("query"),
-        ("range", Query::Exists(_)) => false,
-        ("prefix" | "wildcard", Query::Pattern { pattern, .. }) => !pattern.matches(""),
-        _ => !matches_any_value(unscored),
+        "function_score" => has("query"),
+        // Unlike a `*`, these are blank if any value passes them.
+        "range" | "prefix" => truth(parsed, Some(true)) != Some(true),
+        _ => truth(parsed, None) != Some(true),
     };
     if !has_condition {
         refuse!(
@@ -66,18 +92,44 @@ pub(super) fn expect_condition(kind: &str, body: &Value, parsed: &Query) -> Resu
     Ok(())
 }
 
-fn matches_any_value(query: &Query) -> bool {
+/// Whether a query matches, unless that depends on the row. Each test that any value passes counts as
+/// `any_value`.
+fn truth(query: &Query, any_value: Option<bool>) -> Option<bool> {
+    let of = |query: &Query| truth(query, any_value);
     match query {
-        Query::All => true,
-        Query::Range { range: Range { from: Some(Scalar::Text(from)), to: None }, .. } => {
-            from.is_empty()
-        }
-        Query::Constant { .. } | Query::DisMax { .. } => query.children().any(matches_any_value),
+        Query::All => Some(true),
+        Query::None => Some(false),
+        Query::Constant { filter, .. } => of(filter),
+        Query::FunctionScore(it) => of(&it.query),
+        Query::Nested(it) => of(&it.query),
+        Query::DisMax { queries, .. } => at_least(1, queries.iter().map(of)),
         Query::Bool(it) => {
-            it.must.iter().chain(&it.filter).all(matches_any_value)
-                && it.must_not.iter().all(|it| *it == Query::None)
-                && it.should.iter().filter(|it| matches_any_value(it)).count()
-                    >= it.minimum_should_match
+            let mut required = Vec::from_iter(it.must.iter().chain(&it.filter).map(of));
+            required.extend(it.must_not.iter().map(|it| of(it).map(|matches| !matches)));
+            required.push(at_least(it.minimum_should_match, it.should.iter().map(of)));
+            at_least(required.len(), required)
+        }
+        _ => any_value.filter(|_| passes_any_value(query)),
+    }
+}
+
+fn at_least(needed: usize, truths: impl IntoIterator<Item = Option<bool>>) -> Option<bool> {
+    let possible = Vec::from_iter(truths.into_iter().filter(|&it| it != Some(false)));
+    let certain = possible.iter().flatten().count();
+    (certain >= needed || possible.len() < needed).then_some(certain >= needed)
+}
+
+/// It tries a short and a long text of each character that names are made of. Unlike a proof, that
+/// also finds `.+`, and a range from the empty text up to some last character.
+fn passes_any_value(leaf: &Query) -> bool {
+    let mut samples =
+        ('!'..='z').flat_map(|it| SAMPLE_CHARS.map(|chars| it.to_string().repeat(chars)));
+    match leaf {
+        Query::Exists(_) => true,
+        Query::Pattern { pattern, .. } => samples.all(|it| pattern.matches(&it)),
+        Query::Range { range, .. } => {
+            range.from.iter().chain(&range.to).all(|bound| matches!(bound, Scalar::Text(_)))
+                && samples.all(|it| range.contains(&Scalar::Text(it)))
         }
         _ => false,
     }

@@ -16,6 +16,9 @@ use crate::{Bool, ParseStep, Query, Scalar};
 
 pub use super::clauses::constant;
 
+/// A policy puts the dates of a `terms` under this name, since the field's format may name no instant.
+const EPOCH_MILLIS: &str = "epoch_millis";
+
 /// A query below boosts whose product is `boost`.
 pub fn parse(context: &ParseContext, query: &Value, boost: f32) -> Result<Query> {
     (context.check)(ParseStep::Clause)?;
@@ -56,7 +59,7 @@ fn of_kind(context: &ParseContext, kind: &str, body: &Value, boost: f32) -> Resu
         "exists" => {
             let options = JsonOptions::new(kind, body, "field boost")?;
             let exists = clauses::exists(context, text("field", options.require("field")?)?)?;
-            Ok(constant(exists, boosted(options, boost)?))
+            Ok(constant(key_filter::deliberate(context, exists), boosted(options, boost)?))
         }
         "ids" => {
             let options = JsonOptions::new(kind, body, "values boost")?;
@@ -184,6 +187,14 @@ fn terms(context: &ParseContext, body: &Value, boost: f32) -> Result<Query> {
     let mut others = members.clone();
     others.shift_remove(name);
     let boost = boosted(JsonOptions::of("terms", &others, "boost")?, boost)?;
+    if let Some(instants) = values.get(EPOCH_MILLIS) {
+        JsonOptions::new("terms", values, EPOCH_MILLIS)?;
+        let instants = array(EPOCH_MILLIS, instants)?;
+        check_count("terms", instants)?;
+        let field = context.in_format(name, EPOCH_MILLIS)?;
+        field.must_be(field.kind == FieldType::Date, EPOCH_MILLIS)?;
+        return Ok(constant(any_date(context, &field, instants)?, boost));
+    }
     let values = array(name, values)?;
     if name == "_id" {
         return Ok(constant(ids(context, values)?, boost));

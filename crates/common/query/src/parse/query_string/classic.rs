@@ -12,6 +12,7 @@ use crate::parse::clauses::{self, boosted, constant, times, with_minimum};
 use crate::parse::field::ParseContext;
 use crate::parse::full_text_queries::FieldList;
 use crate::parse::fuzziness::Fuzziness;
+use crate::parse::key_filter;
 use crate::parse::pattern_queries::check_rewrite;
 use crate::{Bool, Query};
 
@@ -240,7 +241,9 @@ impl<'a> Parser<'a> {
     fn word(&self, name: Option<&str>, scope: Scope, word: &str) -> Result<Option<Query>> {
         let context = self.leaves.context;
         let filter = match (name, word.split_at_checked(1)) {
-            (Some("_exists_"), _) => clauses::exists(context, word)?,
+            (Some("_exists_"), _) => {
+                key_filter::deliberate(context, clauses::exists(context, word)?)
+            }
             (Some("_id"), _) => {
                 context.expect_rows("_id")?;
                 context.mapping.key.parse(word).map_or(Query::None, |key| Query::Ids(vec![key]))
