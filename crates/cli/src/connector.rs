@@ -26,8 +26,8 @@ pub struct ConnectorArguments {
     #[command(flatten)]
     database: DatabaseArguments,
     /// Serve snapdex.search and snapdex.hits here. The database must be able to reach this address
-    // This gains searches in SQL, and so joins. It is off because it opens a port whose certificate the
-    // database seldom can check. Turn it on if the network between the two is private. See journal/connector.md.
+    // This gains searches in SQL, and so joins. It is off because it opens a port, at an address that only
+    // the operator knows. Turn it on if the application searches in SQL. See journal/connector.md.
     #[arg(long, value_name = "HOST:PORT", value_parser = parse_address)]
     dblink: Option<String>,
     /// The address to bind for that, if it differs

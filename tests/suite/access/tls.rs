@@ -118,6 +118,23 @@ fn a_connector_and_its_database_use_tls_both_ways() -> Result<()> {
 }
 
 #[test]
+fn a_search_in_sql_gives_no_token_to_an_impostor_at_the_connectors_address() -> Result<()> {
+    let cluster = start_secure(Cluster::options().nodes(1).managed())?;
+    let client = Client::of(&cluster)?;
+    // The impostor is the database itself, which has a certificate and asks for the password.
+    let server = cluster.process("store-1")?;
+    fs::write(server.dir.join("pg_hba.conf"), "hostssl all all all password\n")?;
+    nix::sys::signal::kill(nix::unistd::Pid::from_raw(server.pid()?), nix::sys::signal::SIGHUP)?;
+    let search = "UPDATE snapdex.installation SET search_address = search_address || ' port=' || inet_server_port();
+        SELECT snapdex.search('notes', '{}')";
+    wait_for("the database to withhold its password", || {
+        let refusal = format!("{:?}", client.sql(search).expect_err("it is no connector"));
+        ensure!(refusal.contains("channel binding required"), "{refusal}");
+        Ok(())
+    })
+}
+
+#[test]
 fn clients_need_tls_and_its_certificate_is_replaced_without_a_restart() -> Result<()> {
     let cluster = start_secure(Cluster::options().nodes(1).stores(1))?;
     expect_tls_and_credentials(&cluster)?;

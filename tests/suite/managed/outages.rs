@@ -95,3 +95,12 @@ fn edits_that_an_outage_kept_from_the_shards_are_sent_again() -> Result<()> {
         compare(&mut sql)
     })
 }
+
+#[test]
+fn a_search_in_sql_ends_although_the_connector_was_frozen_before_it() -> Result<()> {
+    let (cluster, mut sql) = with_items(10)?;
+    cluster.pause(CONNECTOR)?;
+    sql.run("SET statement_timeout = '50s'")?;
+    assert_fails(sql.search("items", "{}"), "57014", "does not answer");
+    cluster.resume(CONNECTOR)
+}

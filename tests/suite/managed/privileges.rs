@@ -141,3 +141,15 @@ fn other_readers_of_the_wal_get_neither_a_token_nor_its_rows() -> Result<()> {
     sql.run("REFRESH MATERIALIZED VIEW snapdex.token_key")?;
     wait_until_exact(&cluster, &mut sql)
 }
+
+#[test]
+fn a_tokens_message_that_has_been_altered_is_ignored() -> Result<()> {
+    let (cluster, mut sql) = with_items(1)?;
+    sql.run(
+        "SELECT pg_logical_emit_message(true, secret, it || '\\x20')
+         FROM snapdex.installation, snapdex.encrypt('{}') it",
+    )?;
+    compare(&mut sql)?;
+    assert!(cluster.log(CONNECTOR)?.contains("it is forged"));
+    Ok(())
+}

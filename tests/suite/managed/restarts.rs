@@ -155,3 +155,21 @@ fn a_second_connector_takes_over_from_one_that_dies_or_hangs() -> Result<()> {
     assert!(builds(&cluster)? == 1 && !cluster.log("connector-2")?.contains("has been built"));
     Ok(())
 }
+
+#[test]
+fn a_successor_ends_the_build_of_a_frozen_connector() -> Result<()> {
+    let (cluster, mut sql) = with_items(10)?;
+    let ports = Ports::reserve()?;
+    let mut locker = cluster.sql()?;
+    cluster.pause(CONNECTOR)?;
+    sql.run("SELECT snapdex.rebuild_index('items')")?;
+    locker.run("BEGIN; LOCK items")?;
+    cluster.resume(CONNECTOR)?;
+    let locks = "FROM pg_locks WHERE relation = 'items'::regclass AND mode = 'AccessShareLock'";
+    wait_until(&mut sql, &format!("SELECT count(*) > 0 {locks}"))?;
+    cluster.pause(CONNECTOR)?;
+    locker.run("COMMIT")?;
+    start_second_connector(&cluster, &ports)?;
+    sql.run("SET lock_timeout = '50s'; ALTER TABLE items ADD note text")?;
+    cluster.resume(CONNECTOR)
+}

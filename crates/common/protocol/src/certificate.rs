@@ -81,6 +81,11 @@ impl ServerCertificate {
         Arc::new(config).into()
     }
 
+    /// The member's own certificate, as new connections get it.
+    pub fn der(&self) -> Vec<u8> {
+        self.current.read().cert[0].to_vec()
+    }
+
     fn reload(&self) -> Result<(), CertificateError> {
         let new = read_pair(&self.chain_file, &self.key_file)?;
         if new.cert != self.current.read().cert {

@@ -3,18 +3,31 @@
 -- Advisory locks of the class 1936613477 keep tokens open. The connector's own are of the next two
 -- classes, and those of the third show which connectors a transaction has called.
 
--- Any reader of the WAL gets every logical message. `token_cipher.rs` describes the cipher.
+-- Only bit strings have an exclusive or. Their binary form begins with their length.
+CREATE OR REPLACE FUNCTION snapdex.xor(one bytea, other bytea) RETURNS bytea LANGUAGE sql STABLE AS $$
+    SELECT substring(varbit_send(('x' || encode(one, 'hex'))::varbit # ('x' || encode(other, 'hex'))::varbit) FROM 5)
+$$;
+
+-- RFC 2104, for a key of 32 bytes.
+CREATE OR REPLACE FUNCTION snapdex.hmac_sha256(key bytea, message bytea) RETURNS bytea LANGUAGE plpgsql IMMUTABLE AS $$
+BEGIN
+    key := key || decode(repeat('00', 32), 'hex');
+    RETURN sha256(snapdex.xor(key, decode(repeat('5c', 64), 'hex'))
+        || sha256(snapdex.xor(key, decode(repeat('36', 64), 'hex')) || message));
+END $$;
+
+-- Any reader of the WAL gets every logical message. `token_cipher.rs` describes the scheme.
 CREATE OR REPLACE FUNCTION snapdex.encrypt(message text) RETURNS bytea LANGUAGE plpgsql STABLE AS $$
 DECLARE
     plain bytea := convert_to(message, 'UTF8');
     nonce bytea := uuid_send(gen_random_uuid());
-    seed bytea := (SELECT sha256(key || nonce) FROM snapdex.token_key);
-    stream bytea := (
-        SELECT substring(string_agg(sha256(seed || int4send(block)), '' ORDER BY block) FOR length(plain))
-        FROM generate_series(0, length(plain) / 32) block);
+    secret bytea := (TABLE snapdex.token_key);
+    derived bytea := (
+        SELECT string_agg(sha256(secret || int4send(block) || nonce), '' ORDER BY block)
+        FROM generate_series(1, 2 + length(plain) / 32) block);
+    ciphertext bytea := snapdex.xor(plain, substring(derived FROM 33 FOR length(plain)));
 BEGIN
-    -- Only bit strings have an exclusive or. Their binary form begins with their length.
-    RETURN nonce || substring(varbit_send(('x' || encode(plain, 'hex'))::varbit # ('x' || encode(stream, 'hex'))::varbit) FROM 5);
+    RETURN nonce || snapdex.hmac_sha256(substring(derived FOR 32), ciphertext) || ciphertext;
 END $$;
 
 -- Tells the connector, through the WAL, what a new token stands for. It is STABLE so that it has the
@@ -140,12 +153,14 @@ EXCEPTION
 END $$;
 
 -- The token is the password, so the connector searches only what the caller may read.
+-- `search_port/login.rs` says why it is in the user's name too.
 CREATE OR REPLACE FUNCTION snapdex.search_table(root regclass, body text, edits json) RETURNS json
 LANGUAGE plpgsql STABLE SECURITY DEFINER
 SET search_path = pg_catalog, pg_temp SET jit = off SET plan_cache_mode = force_generic_plan AS $$
 DECLARE
     dblink regnamespace := (SELECT extnamespace FROM pg_extension WHERE extname = 'dblink');
     address text := (SELECT search_address FROM snapdex.installation);
+    token text;
 BEGIN
     IF NOT snapdex.may_read(snapdex.caller(), root) THEN
         RAISE insufficient_privilege USING MESSAGE = format('permission denied for table %s', root);
@@ -164,7 +179,8 @@ BEGIN
             HINT = 'Or search over HTTP, with a token from snapdex.snapshot().';
     END IF;
     PERFORM pg_try_advisory_xact_lock_shared(1936613480, hashtext(address));
-    RETURN snapdex.call_connector(dblink, address || ' password=' || snapdex.issue_token(root, edits), body);
+    token := snapdex.issue_token(root, edits);
+    RETURN snapdex.call_connector(dblink, format('%s user=%s password=%s', address, encode(snapdex.encrypt(token), 'hex'), token), body);
 END $$;
 
 CREATE OR REPLACE FUNCTION snapdex.search("table" text, body text) RETURNS json

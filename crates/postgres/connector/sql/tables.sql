@@ -21,12 +21,7 @@ CREATE TABLE IF NOT EXISTS snapdex.roster (
 
 -- The key of the tokens' messages. No publication can have a materialized view, and a refresh is not decoded.
 CREATE MATERIALIZED VIEW IF NOT EXISTS snapdex.token_key AS
-    SELECT uuid_send(gen_random_uuid()) || uuid_send(gen_random_uuid()) AS key WITH NO DATA;
-DO $$ BEGIN
-    IF NOT (SELECT relispopulated FROM pg_class WHERE oid = 'snapdex.token_key'::regclass) THEN
-        REFRESH MATERIALIZED VIEW snapdex.token_key;
-    END IF;
-END $$;
+    SELECT uuid_send(gen_random_uuid()) || uuid_send(gen_random_uuid()) AS key;
 
 -- The feed and the connector's state. `head` is the feed's position after the entry.
 CREATE TABLE IF NOT EXISTS snapdex.log (

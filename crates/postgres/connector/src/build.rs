@@ -26,8 +26,9 @@ use crate::tenure::{Retirement, State, Step, Tenure};
 pub const MAX_BUILDS: usize = 2;
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
-/// The application's statements queue behind a lock that we wait for.
-const LOCK_TIMEOUT: &str = "SET lock_timeout = '2s'";
+/// The application's statements queue behind a lock that we wait for. They may do so behind one that we
+/// hold too, so the server ends a build that has read nothing for two minutes, as when we are frozen.
+const TIMEOUTS: &str = "SET lock_timeout = '2s'; SET idle_in_transaction_session_timeout = '2min'; SET tcp_user_timeout = '2min'";
 const BEGIN: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
 
 /// A new generation cannot answer a snapshot from before its backfill, and a small table is built within
@@ -118,7 +119,7 @@ pub async fn build(tenure: &Arc<Tenure>, mut row: CatalogueRow) -> Result<()> {
 async fn attempt(tenure: &Arc<Tenure>, row: &mut CatalogueRow) -> Result<bool> {
     let table = row.table;
     let session = tenure.server.connect().await?;
-    session.batch_execute(LOCK_TIMEOUT).await?;
+    session.batch_execute(TIMEOUTS).await?;
     session.execute("DELETE FROM snapdex.builds WHERE relation = $1", &[&table]).await?;
     if !row.is_prepared {
         session.execute("SELECT snapdex.reinstate($1::oid)", &[&table]).await?;
@@ -177,7 +178,7 @@ async fn fill(
     let _turn = tenure.backfills.acquire().await?;
     // Closing the session is what ends a `COPY` that is no longer wanted.
     let session = &tenure.server.connect().await?;
-    session.batch_execute(LOCK_TIMEOUT).await?;
+    session.batch_execute(TIMEOUTS).await?;
 
     // The lock comes before the snapshot, because a rewrite hides rows from earlier snapshots.
     let name = session.query_one("SELECT $1::oid::regclass::text", &[&table]).await?;

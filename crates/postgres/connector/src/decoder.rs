@@ -19,7 +19,6 @@ use crate::login::Session;
 use crate::pgoutput::{self, Event, RelationColumn};
 use crate::replication::{Lsn, Receiver, Streamed};
 use crate::tenure::{DecodedCommit, Ended, Retirement, Step, Tenure};
-use crate::token_cipher::TokenKey;
 use crate::tokens::TokenMessage;
 use crate::writer::{Others, Writer};
 
@@ -30,7 +29,6 @@ pub struct Decoder<'a> {
     tenure: &'a Tenure,
     steps: mpsc::Sender<Step>,
     token_prefix: String,
-    token_key: TokenKey,
     echo_prefix: String,
     token_memory: Arc<Semaphore>,
     relations: HashMap<u32, Vec<RelationColumn>>,
@@ -49,14 +47,12 @@ impl<'a> Decoder<'a> {
         tenure: &'a Tenure,
         steps: mpsc::Sender<Step>,
         token_prefix: String,
-        token_key: TokenKey,
         echo_prefix: String,
     ) -> Decoder<'a> {
         Decoder {
             tenure,
             steps,
             token_prefix,
-            token_key,
             echo_prefix,
             token_memory: Arc::new(Semaphore::new(MAX_QUEUED_TOKEN_BYTES)),
             relations: HashMap::new(),
@@ -140,8 +136,11 @@ impl<'a> Decoder<'a> {
                 let bytes = content.len().min(MAX_QUEUED_TOKEN_BYTES) as u32;
                 let memory = self.token_memory.clone().acquire_many_owned(bytes).await?;
                 // Ending the tenure would only decode the same message again.
-                let message =
-                    self.token_key.decrypt(content).and_then(|it| Ok(TokenMessage::parse(&it)?));
+                let message = self
+                    .tenure
+                    .token_key
+                    .decrypt(content)
+                    .and_then(|it| Ok(TokenMessage::parse(&it)?));
                 let message =
                     message.inspect_err(|error| tracing::warn!("a token is unreadable: {error}"));
                 return Ok(message.ok().map(|message| Step::Token(message.into(), memory)));

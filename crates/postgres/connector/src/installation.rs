@@ -36,6 +36,12 @@ pub const CALLED_ADDRESSES: i32 = TOKEN_LOCKS + 3;
 const LOCK_TIMEOUT: &str = "10s";
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
+/// A connector that froze in a build has its table's lock, behind which the application may be queued.
+const END_FORMER_TRANSACTIONS: &str = "
+    SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+    WHERE datname = current_database() AND usename = session_user AND xact_start < now() - interval '2s'
+        AND application_name = current_setting('application_name') AND backend_type = 'client backend'";
+
 /// Slots belong to the whole server, so the name has the database's OID.
 pub const SLOT_NAME: &str =
     "(SELECT 'snapdex_' || oid FROM pg_database WHERE datname = current_database())";
@@ -149,6 +155,7 @@ impl LockedServer {
             session.batch_execute("SELECT pg_advisory_unlock_all()").await?;
             return Ok(None);
         }
+        session.batch_execute(END_FORMER_TRANSACTIONS).await?;
         Ok(Some(LockedServer { server: server.clone(), mark }))
     }
 

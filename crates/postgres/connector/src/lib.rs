@@ -96,7 +96,7 @@ pub async fn run(config: Config) -> Result<()> {
         claiming: Default::default(),
     });
     if let Some((_, listen)) = &dblink {
-        let tls = certificate.clone().map(ServerCertificate::into_acceptor);
+        let tls = certificate.clone().map(search_port::Tls::new);
         tokio::spawn(essential(search_port::serve(bind(listen).await?, tls, connector.clone())));
     }
     let folder = DataFolder::claim(&dir, &cluster, &me.name)?;

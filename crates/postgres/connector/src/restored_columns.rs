@@ -25,15 +25,14 @@ impl Definition {
         may_be_swapped: impl Fn(&str, &str) -> bool,
     ) -> Vec<Restored> {
         let mut recorded = Vec::from_iter(self.present_columns.iter().map(String::as_str));
-        let doubtful;
-        if self.is_accepted {
+        let doubtful = if self.is_accepted {
             // Its table alone may have been restored, from before the record.
-            doubtful = doubtful_columns(&self.present_columns, names);
+            doubtful_columns(&self.present_columns, names)
         } else {
             drop_replaced(&mut recorded, names, may_be_swapped);
             let replaced = self.present_columns.iter().zip(&recorded).filter(|(was, is)| was != is);
-            doubtful = replaced.map(|(name, _)| name.as_str()).collect();
-        }
+            replaced.map(|(name, _)| name.as_str()).collect()
+        };
         let found = find(&recorded, names).into_iter().zip(&self.present_columns);
         found
             .map(

@@ -241,6 +241,7 @@ impl Supervisor {
         let horizon = state.horizon.position();
         let tenure = Arc::new(Tenure {
             server,
+            token_key,
             link: Link::start(incarnation, self.connector.clone(), &self.claimant, indexes),
             feed: self.connector.feed.clone(),
             key_table: Default::default(),
@@ -268,18 +269,16 @@ impl Supervisor {
             }};
         }
         let echo_prefix = log.echo_prefix.clone();
-        let decoder_key = token_key.clone();
         let spare = self.spare.clone();
         let slot_name = slot.name.clone();
-        spawn!(|it| Decoder::new(&it, decoded, installation.secret, decoder_key, echo_prefix)
-            .run(stream));
+        spawn!(|it| Decoder::new(&it, decoded, installation.secret, echo_prefix).run(stream));
         spawn!(|it| committer::await_shards(&it, decoded_queue));
         spawn!(|it| committer::run(&it, log, step_queue));
         spawn!(|it| build::run(&it));
         spawn!(|it| upkeep::confirm(&it, sender));
         spawn!(|it| upkeep::sweep_tokens(&it));
         spawn!(|it| upkeep::advance_horizons(&it));
-        spawn!(|it| upkeep::watch_server(&it, &slot_name, token_key, spare));
+        spawn!(|it| upkeep::watch_server(&it, &slot_name, spare));
         spawn!(|it| upkeep::unblock_stream(&it));
         if !self.is_old_primary_fenced {
             let login = self.login.clone();

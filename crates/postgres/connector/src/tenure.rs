@@ -27,6 +27,7 @@ use crate::log::{Echo, LogHistory};
 use crate::probe::{BarrierRequest, Probe, ProbeRequest};
 use crate::replication::Lsn;
 use crate::standbys::RollCalls;
+use crate::token_cipher::TokenKey;
 use crate::tokens::{TokenMessage, Tokens};
 
 /// A barrier follows if decoding has not reached flushed WAL within this time.
@@ -34,6 +35,7 @@ const BARRIER_DELAY: Duration = Duration::from_millis(5);
 
 pub struct Tenure {
     pub server: LockedServer,
+    pub token_key: TokenKey,
     pub link: Link,
     pub feed: Arc<CommitFeed>,
     pub leases: HorizonLeases,

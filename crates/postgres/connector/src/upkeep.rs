@@ -95,12 +95,7 @@ pub async fn unblock_stream(tenure: &Tenure) -> Result<()> {
 }
 
 /// Records the tables' names, watches the slot and trims the log.
-pub async fn watch_server(
-    tenure: &Tenure,
-    slot: &str,
-    token_key: TokenKey,
-    mut spare: SpareDefinitions,
-) -> Result<()> {
+pub async fn watch_server(tenure: &Tenure, slot: &str, mut spare: SpareDefinitions) -> Result<()> {
     let session = tenure.server.connect().await?;
     let mut trimmed = Default::default();
     loop {
@@ -109,7 +104,7 @@ pub async fn watch_server(
         session.batch_execute("SELECT snapdex.unblock_updates()").await?;
         session.execute(CANCEL_STRANDED_SEARCHES, &[&CALLED_ADDRESSES.cast_unsigned()]).await?;
         ensure!(
-            TokenKey::read(&session).await? == token_key,
+            TokenKey::read(&session).await? == tenure.token_key,
             "snapdex.token_key has been refreshed"
         );
         let warning = session.query_opt(SLOT_LAG, &[&slot]).await?.map(|row| {

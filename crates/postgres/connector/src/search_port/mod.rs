@@ -4,6 +4,9 @@
 //! the one query is the search's body. So whoever reaches the port can search nothing without having
 //! passed the checks in SQL.
 
+mod keepalives;
+mod login;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,7 +17,6 @@ use pgwire::messages::data::{DataRow, FieldDescription, RowDescription};
 use pgwire::messages::response::{
     CommandComplete, ErrorResponse, ReadyForQuery, TransactionStatus,
 };
-use pgwire::messages::startup::{Authentication, ParameterStatus};
 use snapdex_link::Token;
 use snapdex_protocol::to_database::{DatabaseError, SearchSnapshot};
 use snapdex_query::limits::MAX_BODY_BYTES;
@@ -24,15 +26,13 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use tokio_postgres::types::Type;
-use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 use tokio_util::either::Either;
 
+pub use self::login::Tls;
 use crate::database::Connector;
 
 const MAX_CONNECTIONS: usize = 2048;
-const MAX_STARTUP_BYTES: usize = 1024;
-const SSL_REQUEST: [u8; 4] = 80_877_103_u32.to_be_bytes();
 const LOGIN_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a search waits for the connector to catch up, as over HTTP.
 const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -40,20 +40,20 @@ const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
 type Socket = BufReader<Either<TcpStream, TlsStream<TcpStream>>>;
 
-/// How `dblink` reaches this port. libpq checks the certificate only if the server has been given
-/// authorities, which a managed one seldom can be.
+/// How `dblink` reaches this port.
 pub fn connection_string(address: &str, has_tls: bool) -> Option<String> {
     let (host, port) = address.rsplit_once(':')?;
     let host = host.trim_matches(['[', ']']);
-    let mode = if has_tls { "require" } else { "disable" };
+    let mode = if has_tls { "require channel_binding=require" } else { "disable" };
     Some(format!(
-        "host={host} port={port} user=snapdex connect_timeout=10 gssencmode=disable sslmode={mode} \
+        "host={host} port={port} connect_timeout=10 gssencmode=disable sslmode={mode} \
          keepalives_idle=2 keepalives_interval=2 tcp_user_timeout=10000"
     ))
 }
 
 /// It never returns.
-pub async fn serve(listener: TcpListener, tls: Option<TlsAcceptor>, connector: Arc<Connector>) {
+pub async fn serve(listener: TcpListener, tls: Option<Tls>, connector: Arc<Connector>) {
+    keepalives::ignore(&listener);
     let room = Arc::new(Semaphore::new(MAX_CONNECTIONS));
     loop {
         let place = room.clone().acquire_owned().await;
@@ -70,17 +70,10 @@ pub async fn serve(listener: TcpListener, tls: Option<TlsAcceptor>, connector: A
     }
 }
 
-async fn converse(
-    socket: TcpStream,
-    tls: Option<TlsAcceptor>,
-    connector: &Connector,
-) -> Result<()> {
+async fn converse(socket: TcpStream, tls: Option<Tls>, connector: &Connector) -> Result<()> {
     socket.set_nodelay(true)?;
-    let mut socket = BufReader::new(match tls {
-        None => Either::Left(socket),
-        Some(acceptor) => Either::Right(timeout(LOGIN_TIMEOUT, encrypt(socket, acceptor)).await??),
-    });
-    let token = timeout(LOGIN_TIMEOUT, log_in(&mut socket)).await??;
+    let (mut socket, token) =
+        timeout(LOGIN_TIMEOUT, login::log_in(socket, tls, connector)).await??;
     let resolved =
         timeout(SNAPSHOT_TIMEOUT, resolve(connector, &token)).await.unwrap_or_else(|_| {
             Err(ErrorKind::Unavailable
@@ -145,31 +138,6 @@ async fn search(
         }
         resolved = resolve(connector, token).await?;
     }
-}
-
-/// It reads only the request for TLS, so nothing that was sent in the clear can pass for encrypted.
-async fn encrypt(mut socket: TcpStream, acceptor: TlsAcceptor) -> Result<TlsStream<TcpStream>> {
-    ensure!(socket.read_u64().await?.to_be_bytes().ends_with(&SSL_REQUEST), "TLS is required");
-    socket.write_u8(b'S').await?;
-    Ok(acceptor.accept(socket).await?)
-}
-
-/// Returns the password.
-async fn log_in(socket: &mut Socket) -> Result<String> {
-    while read_packet(socket, MAX_STARTUP_BYTES).await?.as_deref() == Some(&SSL_REQUEST) {
-        socket.write_u8(b'N').await?;
-    }
-    let out = &mut BytesMut::new();
-    Authentication::CleartextPassword.encode(out)?;
-    socket.write_all_buf(out).await?;
-    socket.flush().await?;
-    let token = read_text(socket, b'p', MAX_STARTUP_BYTES).await?;
-    Authentication::Ok.encode(out)?;
-    ParameterStatus::new("client_encoding".into(), "UTF8".into()).encode(out)?;
-    ReadyForQuery::new(TransactionStatus::Idle).encode(out)?;
-    socket.write_all_buf(out).await?;
-    socket.flush().await?;
-    Ok(token.unwrap_or_default())
 }
 
 /// The token's snapshot, with only the index that it names.
