@@ -52,6 +52,7 @@ mod lost_commits;
 mod node_client;
 mod node_memory;
 mod pin_deadlines;
+mod reachability;
 mod rebuild_schedule;
 mod replica_quota;
 mod retention;

@@ -28,6 +28,7 @@ use crate::group_commit::GroupCommit;
 use crate::loss_detection::{LossDetector, NodePoll};
 use crate::node_client::{NodeClient, PROGRESS_TIMEOUT};
 use crate::node_memory::NodeMemory;
+use crate::reachability::await_shards;
 use crate::rebuild_schedule::RebuildSchedule;
 use crate::replica_quota::ReplicaQuota;
 use crate::retention::FeedRetention;
@@ -262,7 +263,9 @@ impl Link {
                 timeout(PROGRESS_TIMEOUT, self.0.claimant.witness(&map)).await.map_err(|_| {
                     ErrorKind::Unavailable.because("the database cannot save the cluster's map")
                 })?;
-                return Ok(self.open(generation, Arc::new(definition)));
+                let index = self.open(generation, Arc::new(definition));
+                drop(last);
+                return await_shards(self, &self.0.nodes, index).await;
             }
             if map.record.epoch != epoch {
                 break;
