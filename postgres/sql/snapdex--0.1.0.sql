@@ -8,7 +8,17 @@ SET LOCAL search_path = pg_catalog, pg_temp;
 DO $$
 DECLARE
     schema oid := 'snapdex'::regnamespace;
+    grantee oid;
 BEGIN
+    -- Default privileges apply to a schema that this transaction has made, but nobody has used them yet.
+    FOR grantee IN
+        SELECT a.grantee FROM pg_namespace n, aclexplode(n.nspacl) a
+        WHERE n.oid = schema AND a.privilege_type = 'CREATE' AND a.grantee <> n.nspowner
+            AND n.xmin IN (SELECT transactionid FROM pg_locks WHERE pid = pg_backend_pid())
+    LOOP
+        EXECUTE 'REVOKE CREATE ON SCHEMA snapdex FROM '
+            || CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END;
+    END LOOP;
     IF EXISTS (
         SELECT FROM pg_namespace n JOIN pg_roles r ON r.oid = n.nspowner
         WHERE n.oid = schema AND NOT r.rolsuper

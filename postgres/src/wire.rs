@@ -46,6 +46,8 @@ pub enum Request {
     Release,
     /// The transaction has aborted. This releases its snapshots too.
     Abort,
+    /// The last call has been given up. Any other request says that too.
+    GiveUp,
     /// The reply is the call's number, and a `Result` of the type that the call documents.
     Call(u64, Box<Call>),
 }

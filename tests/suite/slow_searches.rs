@@ -82,7 +82,16 @@ fn a_very_slow_search_stops_at_its_timeout() -> Result<()> {
 
 #[test]
 fn a_very_slow_search_from_sql_stops_when_its_statement_is_cancelled() -> Result<()> {
-    let (cluster, mut sql) = start()?;
+    stops_when_cancelled(Cluster::options())
+}
+
+#[test]
+fn a_very_slow_search_from_postgres_stops_when_its_statement_is_cancelled() -> Result<()> {
+    stops_when_cancelled(Cluster::options().postgres())
+}
+
+fn stops_when_cancelled(options: Options) -> Result<()> {
+    let (cluster, mut sql) = start_with(options)?;
     let body = slow_search().replacen('{', r#"{"timeout": "1d", "#, 1);
     sql.run("SET statement_timeout = 1000")?;
     sample_table::expect_state(sql.search("shop", &body), "57014")?;

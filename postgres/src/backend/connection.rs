@@ -46,6 +46,9 @@ pub struct Connection {
     is_broken: bool,
 }
 
+/// Tells the relay to stop a search that has timed out, or whose statement is cancelled.
+struct UnansweredSearch<'a>(&'a mut Connection);
+
 /// A byte offset in the stream of requests on a connection.
 #[derive(Clone, Copy)]
 pub struct StreamOffset(u64);
@@ -190,6 +193,14 @@ impl Connection {
         self.call_within(call, settings::timeout())
     }
 
+    /// As [`Connection::call`], for a search, which must not run on while the session is idle.
+    pub fn search<T: DeserializeOwned>(&mut self, call: Call) -> Result<T> {
+        let unanswered = UnansweredSearch(self);
+        let answer = unanswered.0.call(call)?;
+        std::mem::forget(unanswered);
+        Ok(answer)
+    }
+
     pub fn call_within<T: DeserializeOwned>(&mut self, call: Call, timeout: Duration) -> Result<T> {
         let deadline = Instant::now() + timeout;
         let start = self.offset();
@@ -218,16 +229,18 @@ impl Connection {
     pub fn flush(&mut self, deadline: Instant) -> Result<()> {
         while !self.outgoing.is_empty() {
             // The buffer is brought up to date before anything can interrupt us.
-            let outcome = waiting(|| {
-                let count = self.socket.write(&self.outgoing)?;
-                self.outgoing.drain(..count);
-                self.written_bytes += count as u64;
-                Ok(count)
-            });
+            let outcome = waiting(|| self.write_some());
             self.check_io_result(outcome, deadline)?;
         }
         self.outgoing.shrink_to(2 * BUFFER_BYTES);
         Ok(())
+    }
+
+    fn write_some(&mut self) -> io::Result<usize> {
+        let count = self.socket.write(&self.outgoing)?;
+        self.outgoing.drain(..count);
+        self.written_bytes += count as u64;
+        Ok(count)
     }
 
     fn receive(&mut self, deadline: Instant) -> Result<()> {
@@ -259,6 +272,18 @@ impl Connection {
                  statement_timeout; run `snapdex status` to see which nodes are down",
             )),
             _ => Err(self.disconnect()),
+        }
+    }
+}
+
+impl Drop for UnansweredSearch<'_> {
+    /// This may run while an error unwinds, so it neither calls PostgreSQL nor waits. If the socket is
+    /// full, the request is sent with the next.
+    fn drop(&mut self) {
+        self.0.queue(&Request::GiveUp);
+        let writable = PollFd::new(self.0.socket.as_fd(), PollFlags::POLLOUT);
+        if !self.0.is_broken && poll(&mut [writable], 0_u16) == Ok(1) {
+            _ = self.0.write_some();
         }
     }
 }

@@ -1,8 +1,8 @@
 //! The background workers that build indexes which nobody has asked for: those that the cluster has
 //! lost, and those of a restored dump or a copied database.
 //!
-//! The relay runs one at a time, so each of its waits has a limit. After a failure the link decides when
-//! to try again. A copy's worker has no limits, since it may have to wait for the relay's whole build.
+//! The relay runs one at a time, and ends one that keeps others waiting. After a failure the link decides
+//! when to try again. A copy's worker has no limits, since it may have to wait for the relay's whole build.
 
 use std::time::{Duration, Instant};
 
@@ -21,10 +21,17 @@ const TABLE_LOCK_TIMEOUT: Duration = Duration::from_secs(3);
 const TRIGGER_LOCK_TIMEOUT: Duration = Duration::from_secs(1);
 const WORKER_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
+/// How long a rebuild waits for its table's locks.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum TableLocks {
+    Timed,
+    Untimed,
+}
+
 /// The entry point of the worker that the relay starts for one table.
 pub fn run() {
-    let [table, writer_timeout_ms] = connect_for_task();
-    rebuild(TableId(table), Some(Duration::from_millis(writer_timeout_ms.into())));
+    let [table] = connect_for_task();
+    rebuild(TableId(table), TableLocks::Timed);
 }
 
 /// Commits `CREATE DATABASE`, and waits until the indexes that came with its template are built. If
@@ -64,13 +71,12 @@ pub fn build_copies() {
         worker::in_transaction(|| announcements::amend_row(row.table, |_, _| ()));
     }
     for row in rows {
-        worker::surviving_errors(|| rebuild(row.table, None));
+        worker::surviving_errors(|| rebuild(row.table, TableLocks::Untimed));
     }
 }
 
-/// With no `writer_timeout`, no wait has a limit.
-fn rebuild(id: TableId, writer_timeout: Option<Duration>) {
-    let limit = |timeout| writer_timeout.map_or(Duration::ZERO, |_| timeout);
+fn rebuild(id: TableId, locks: TableLocks) {
+    let limit = |timeout| if locks == TableLocks::Timed { timeout } else { Duration::ZERO };
     // A restored table has no triggers. If the build added them, writers would wait for its end.
     let heaps = worker::in_transaction(|| {
         let is_ready =
@@ -96,7 +102,7 @@ fn rebuild(id: TableId, writer_timeout: Option<Duration>) {
     worker::in_transaction(|| {
         worker::set_lock_timeout(limit(TABLE_LOCK_TIMEOUT));
         let Some(_table) = Table::open(id, LockMode::ShareUpdateExclusive) else { return };
-        worker::set_lock_timeout(writer_timeout.unwrap_or_default());
+        worker::set_lock_timeout(Duration::ZERO);
         // Somebody may have rebuilt or dropped the index meanwhile.
         let Some(row) = catalogue::find(id) else { return };
         if let Some(step) = restores::awaited_step(&row) {

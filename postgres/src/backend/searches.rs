@@ -218,7 +218,7 @@ fn ask(session: &mut BackendSession, table: &Table, body: &str) -> Result<(Gener
     };
     let pg_snapshot = view.pg_snapshot.clone();
     let (generation, response) =
-        session.connection()?.call(Call::Search { target, view, body: body.into() })?;
+        session.connection()?.search(Call::Search { target, view, body: body.into() })?;
     if !session.transaction.index_changes.partitions.answers(
         generation,
         &pg_snapshot,

@@ -92,7 +92,17 @@ impl DatabaseWorker {
         unsafe { pg_sys::AcceptInvalidationMessages() };
     }
 
-    fn terminate(&self) {
+    /// Whether it is waiting in the lock manager, as it does for another transaction's end.
+    pub fn waits_for_lock(&self) -> bool {
+        // SAFETY: the entries of the array of processes are never freed, and the field is read in one
+        // piece.
+        self.handle.pid().is_ok_and(|pid| unsafe {
+            let process = pg_sys::BackendPidGetProc(pid);
+            !process.is_null() && !(&raw const (*process).waitLock).read_volatile().is_null()
+        })
+    }
+
+    pub fn terminate(&self) {
         // SAFETY: the handle is a pointer that pgrx never frees, so a copy of it is as good.
         unsafe { std::ptr::read(&self.handle) }.terminate();
     }

@@ -16,7 +16,7 @@ use super::transaction::{self, Subtransaction};
 use super::triggers::{self, TriggerState};
 use super::{
     ChangedRowCounts, Dependency, LockMode, Table, TableId, TableStorage, all_triggers,
-    command_locks, elements, own_tables, planner, snapshot, string, toast_index, version,
+    command_locks, elements, open_queries, own_tables, planner, string, toast_index, version,
 };
 
 /// The backend's callbacks.
@@ -111,6 +111,7 @@ pub fn install_hooks(hooks: Hooks) {
             pg_sys::object_access_hook = Some(on_access);
             pg_sys::ExecutorFinish_hook = Some(on_finish);
             pg_sys::ExecutorEnd_hook = Some(on_end);
+            open_queries::install_hook();
             pg_sys::RegisterXactCallback(Some(on_transaction), null_mut());
             pg_sys::RegisterSubXactCallback(Some(on_subtransaction), null_mut());
         }
@@ -143,7 +144,7 @@ unsafe extern "C-unwind" fn on_transaction(event: pg_sys::XactEvent::Type, _argu
         XACT_EVENT_PRE_PREPARE => TransactionEvent::BeforePrepare,
         XACT_EVENT_PARALLEL_PRE_COMMIT => return,
         _ => {
-            snapshot::forget_guard();
+            open_queries::transaction_ends();
             TransactionEvent::Ended
         }
     });
@@ -170,6 +171,7 @@ unsafe extern "C-unwind" fn on_subtransaction(
 ) {
     if event == pg_sys::SubXactEvent::SUBXACT_EVENT_ABORT_SUB {
         forget_commands(Subtransaction(subtransaction));
+        open_queries::roll_back(Subtransaction(subtransaction));
         (installed().hooks.rolled_back)(Subtransaction(subtransaction));
     }
 }
@@ -350,7 +352,7 @@ unsafe extern "C-unwind" fn begin_command(command: *mut pg_sys::Node) -> usize {
         .then(|| unsafe { string((*command.cast::<pg_sys::VariableSetStmt>()).name) });
     setting.flatten().inspect(|name| super::dump_session::note_setting(name));
     (installed().hooks.between_commands)();
-    snapshot::statement_begins();
+    open_queries::statement_begins();
     let subtransaction = transaction::subtransaction();
     let command = RunningUtilityCommand {
         subtransaction,
@@ -380,18 +382,8 @@ unsafe extern "C-unwind" fn end_command(depth: usize) {
     command_locks::release_all();
     running_commands::truncate(depth);
     (installed().hooks.between_commands)();
-    // SAFETY: it takes null.
-    unsafe { end_statement(null_mut()) };
+    open_queries::statement_ends();
     new_database.inspect(|name| (installed().hooks.created_database)(name));
-}
-
-/// A utility command has no registered snapshot, so the statements within one do not count.
-#[pg_guard]
-unsafe extern "C-unwind" fn end_statement(own: pg_sys::Snapshot) {
-    if running_commands::is_empty() {
-        // SAFETY: our callers pass null, or the snapshot of a query that is about to be freed.
-        unsafe { snapshot::statement_ends(own) };
-    }
 }
 
 /// This has no `pg_guard`, so that the errors of other commands pass through it unchanged. That is
@@ -451,7 +443,7 @@ unsafe extern "C-unwind" fn on_end(query: *mut pg_sys::QueryDesc) {
     // SAFETY: the next hook gets our own argument.
     unsafe {
         installed().next_end.unwrap_or(standard_ExecutorEnd)(query);
-        end_statement((*query).snapshot);
+        open_queries::query_ends(query);
     }
 }
 

@@ -66,8 +66,8 @@ pub(super) struct ProcessSlot {
     fence: AtomicU64,
     /// The id of its transaction, if that is announcing a change to the catalogue, or 0.
     edit: AtomicU64,
-    /// Whether its last statement left it no snapshot but the one that guards its tokens.
-    pub has_only_tokens: AtomicBool,
+    /// Whether its last statement left it no snapshot that it can still search at.
+    pub is_done_with_snapshots: AtomicBool,
 }
 
 /// A process that holds an [`IncarnationCommitFence`].

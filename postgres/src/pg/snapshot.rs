@@ -1,6 +1,5 @@
 //! PostgreSQL's snapshots: this process's own, and what can be seen of other processes'.
 
-use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::mem::offset_of;
 use std::ptr::null_mut;
@@ -11,7 +10,7 @@ use pgrx::pg_sys::{self, TransactionId};
 use snapdex_relay::backend::{BackendProcess, BackendTransaction};
 
 use super::DatabaseId;
-use super::shared_memory::{self, own_slot};
+use super::shared_memory;
 use super::transaction::next_xid;
 use super::version;
 use crate::xid::{PgSnapshot, Xid};
@@ -38,11 +37,6 @@ pub enum ImportError {
     ExporterEnded,
     /// `old_snapshot_threshold` lets `VACUUM` remove its rows, and an importer would get no error.
     RowsAreNotKept,
-}
-
-thread_local! {
-    /// The snapshot of this transaction's newest [`SnapshotGuard`], or null.
-    static GUARDED: Cell<pg_sys::Snapshot> = const { Cell::new(null_mut()) };
 }
 
 /// This process and its transaction.
@@ -75,9 +69,6 @@ pub fn is_running(backend: BackendTransaction) -> bool {
 impl SnapshotGuard {
     pub fn release(self) {
         assert!(self.owner == current_backend(), "a guard outlived its transaction");
-        if GUARDED.get() == self.snapshot {
-            forget_guard();
-        }
         // SAFETY: it was registered with this transaction's owner.
         unsafe {
             pg_sys::UnregisterSnapshotFromOwner(self.snapshot, pg_sys::TopTransactionResourceOwner)
@@ -156,7 +147,6 @@ impl Snapshot {
         // SAFETY: we are in a transaction, whose owner outlives its statements and savepoints.
         let snapshot =
             unsafe { pg_sys::RegisterSnapshotOnOwner(self.0, pg_sys::TopTransactionResourceOwner) };
-        GUARDED.set(snapshot);
         SnapshotGuard { snapshot, owner: current_backend() }
     }
 }
@@ -196,57 +186,6 @@ pub(super) fn any_snapshot_excludes(xid: TransactionId) -> bool {
             pending.extend(neighbours.into_iter().filter(|it| !it.is_null()));
         }
         false
-    }
-}
-
-/// Records that a statement begins, whose snapshots may outlast it in a cursor.
-pub(super) fn statement_begins() {
-    if !GUARDED.get().is_null() {
-        publish_only_tokens(false);
-    }
-}
-
-/// Tells the relay whether the guard is all that keeps this backend's `xmin`. Nothing searches at
-/// the guard, and each token has its own span, so cleanup need keep nothing more for it then.
-///
-/// # Safety
-/// `own` is null, or the statement's snapshot, whose last registration is about to be released.
-pub(super) unsafe fn statement_ends(own: pg_sys::Snapshot) {
-    let guarded = GUARDED.get();
-    if guarded.is_null() {
-        return;
-    }
-    // SAFETY: both are registered, and so are in PostgreSQL's pairing heap of snapshots. It takes a
-    // new snapshot for its catalogues whenever it has none.
-    let is_alone = unsafe {
-        pg_sys::InvalidateCatalogSnapshot();
-        let are_whole_heap = |root: pg_sys::Snapshot, child: pg_sys::Snapshot| {
-            (*root).ph_node.prev_or_parent.is_null()
-                && (*root).ph_node.first_child == &raw mut (*child).ph_node
-                && (*child).ph_node.first_child.is_null()
-                && (*child).ph_node.next_sibling.is_null()
-        };
-        if own.is_null() || own == guarded {
-            (*guarded).regd_count == 1 + u32::from(own == guarded)
-                && pg_sys::ThereAreNoPriorRegisteredSnapshots()
-        } else {
-            (*guarded).regd_count == 1
-                && (*own).regd_count == 1
-                && (are_whole_heap(guarded, own) || are_whole_heap(own, guarded))
-        }
-    };
-    publish_only_tokens(is_alone);
-}
-
-/// Records that the guard has been released, or that its transaction has ended.
-pub(super) fn forget_guard() {
-    statement_begins();
-    GUARDED.set(null_mut());
-}
-
-fn publish_only_tokens(has_only_tokens: bool) {
-    if shared_memory::get().is_some() {
-        own_slot().has_only_tokens.store(has_only_tokens, SeqCst);
     }
 }
 
@@ -342,10 +281,10 @@ pub fn processes(databases: &BTreeSet<DatabaseId>) -> Vec<BackendProcess> {
                 == pg_sys::WaitEventClient::WAIT_EVENT_CLIENT_READ;
             fence(SeqCst);
             let slot = shared_memory::slots().get(at);
-            let has_only_tokens = is_idle && slot.is_some_and(|it| it.has_only_tokens.load(SeqCst));
+            let is_done = is_idle && slot.is_some_and(|it| it.is_done_with_snapshots.load(SeqCst));
             (is_ours && pid != 0 && !is_vacuum).then(|| BackendProcess {
                 backend: BackendTransaction { pid, transaction: version::local_transaction(it) },
-                xmin: (xmin != TransactionId::INVALID && !has_only_tokens)
+                xmin: (xmin != TransactionId::INVALID && !is_done)
                     .then(|| next.nearest(xmin.into())),
                 waits_for_lock: !(&raw const (*it).waitLock).read_volatile().is_null(),
             })

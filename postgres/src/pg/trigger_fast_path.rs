@@ -54,13 +54,13 @@ fn installed() -> &'static InstalledHooks {
 
 /// This has no `pg_guard`, so that the executor's errors pass through it unchanged.
 unsafe extern "C-unwind" fn on_start(query: *mut pg_sys::QueryDesc, flags: c_int) {
-    super::snapshot::statement_begins();
     // SAFETY: the next hook gets our own arguments, and gives the query its state.
     unsafe {
         let may_have_notes = !(*(*query).plannedstmt).invalItems.is_null();
         if may_have_notes {
             super::started_queries::query_starts(query);
         }
+        super::open_queries::query_starts(query);
         installed().next.unwrap_or(standard_ExecutorStart)(query, flags);
         if may_have_notes {
             super::started_queries::query_started(query);

@@ -1,6 +1,6 @@
 //! PostgreSQL, as the search nodes see it: a database of one store, which leads if it has the epoch.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::HashSet;
 use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
@@ -14,17 +14,9 @@ use snapdex_protocol::to_database::{
 };
 use snapdex_relay::report::{lone_store_report, oldest_snapshots};
 
-use super::main_thread::MainThread;
 use super::{Relay, key_tables};
-use crate::pg::database_worker::{DatabaseWorker, WorkerKind};
 use crate::pg::wal;
 use crate::wal_record::WalRecord;
-
-/// How long a rebuild waits for each earlier writer of its table. Rebuilds run one at a time, so it is
-/// brief until every stale index has had a turn.
-const WRITER_TIMEOUT: Duration = Duration::from_secs(60);
-const FIRST_WRITER_TIMEOUT: Duration = Duration::from_secs(2);
-const REBUILDER_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[async_trait]
 impl Database for Relay {
@@ -161,30 +153,7 @@ impl Database for Relay {
     }
 
     async fn rebuild(&self, index: &str) -> Result<(), String> {
-        let index = index.to_owned();
-        let start = move |main_thread: &mut MainThread| {
-            let due = main_thread.generations.to_rebuild();
-            let table = due.iter().find(|(_, name)| **name == index).map(|(&table, _)| table);
-            let lost: BTreeSet<_> = due.keys().copied().collect();
-            let tried = &mut main_thread.tried_rebuilds;
-            tried.retain(|table| lost.contains(table));
-            tried.extend(table);
-            let timeout = if lost.is_subset(tried) { WRITER_TIMEOUT } else { FIRST_WRITER_TIMEOUT };
-            let started = table.map(|it| {
-                let task = [it.table.0, timeout.as_millis() as u32];
-                DatabaseWorker::start(WorkerKind::Rebuilder, it.database, &task)
-            });
-            main_thread.rebuilder = started.transpose()?;
-            Ok::<_, String>(table)
-        };
-        let Some(table) = self.ask(start).await? else { return Ok(()) };
-        while self.ask(|it| it.rebuilder.as_mut().is_some_and(DatabaseWorker::is_running)).await {
-            tokio::time::sleep(REBUILDER_POLL_INTERVAL).await;
-        }
-        match self.ask(move |it| it.generations.to_rebuild().contains_key(&table)).await {
-            true => Err("see what the snapdex rebuilder wrote in PostgreSQL's log".into()),
-            false => Ok(()),
-        }
+        Ok(self.attempt_rebuild(index.into()).await?)
     }
 
     async fn time_zone(&self, name: &str) -> Result<Option<Vec<u8>>, DatabaseError> {

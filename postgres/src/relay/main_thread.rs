@@ -37,11 +37,11 @@ use super::generations::GenerationRegistry;
 use super::index_names::IndexNames;
 use super::key_tables::KeyTables;
 use super::memory::MemoryWatchdog;
+use super::rebuild_turns::RebuildTurns;
 use super::recovery_check::RecoveryCheck;
 use super::search_snapshots::SeenIndexes;
 use super::wal_state::ClusterOwnership;
 use crate::epoch_obstacle::EpochObstacle;
-use crate::pg::database_worker::DatabaseWorker;
 use crate::pg::{
     self, BackendTransaction, Database, DatabaseId, ServerTable, transaction, wal, worker,
 };
@@ -81,10 +81,7 @@ pub struct MainThread {
     epoch: Option<Epoch>,
     /// No search is allowed while there is one.
     recovery_check: Option<RecoveryCheck>,
-    /// The worker of the last automatic rebuild.
-    pub rebuilder: Option<DatabaseWorker>,
-    /// The tables whose automatic rebuilds have been tried, and have not succeeded.
-    pub tried_rebuilds: BTreeSet<ServerTable>,
+    pub rebuilds: RebuildTurns,
 }
 
 impl MainThread {
@@ -126,8 +123,7 @@ impl MainThread {
             key_tables: KeyTables::default(),
             must_list_databases: true,
             has_lock_reserve: false,
-            rebuilder: None,
-            tried_rebuilds: BTreeSet::new(),
+            rebuilds: RebuildTurns::default(),
         };
         main_thread.drop_unwanted_generations();
         main_thread.mark_outdated_stale();

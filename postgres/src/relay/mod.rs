@@ -26,6 +26,7 @@ mod listings;
 mod main_thread;
 mod memory;
 pub mod promotion;
+mod rebuild_turns;
 pub mod recovery_check;
 mod search_snapshots;
 mod session;

@@ -36,8 +36,8 @@ use crate::xid::{PgSnapshot, Xid};
 const MAX_TOKENS: usize = 10_000;
 /// A transaction gets this many even when others have used up the memory for tokens.
 const GUARANTEED_TOKENS: usize = 16;
-/// A backend that has given a search up does not read its response. If it is silent for this long
-/// with more than this left to read, it is disconnected, so that others can have that memory.
+/// A backend that is paused does not read its response. If it is silent for this long with more than
+/// this left to read, it is disconnected, so that others can have that memory.
 const UNREAD_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_UNREAD_BYTES: usize = 1 << 20;
 
@@ -82,7 +82,7 @@ pub async fn serve(relay: Arc<Relay>, socket: UnixStream) {
             Some(next) => next,
             None => tokio::select! {
                 biased;
-                Ok(count) = replies.write(unsent.front()), if unsent.size_bytes() > 0 => {
+                Ok(count) = replies.write(unsent.front()), if !unsent.front().is_empty() => {
                     unsent.mark_sent(count);
                     continue;
                 }
@@ -90,6 +90,7 @@ pub async fn serve(relay: Arc<Relay>, socket: UnixStream) {
                 () = sleep(UNREAD_TIMEOUT), if unsent.size_bytes() > MAX_UNREAD_BYTES => return,
             },
         };
+        unsent.give_up();
         match next {
             Ok(Some(Request::Call(number, call))) => tokio::select! {
                 biased;
@@ -141,7 +142,7 @@ impl RelaySession {
                 self.abandon_backfill();
                 self.writer = Ok(None);
             }
-            Request::Hello { .. } | Request::Call(..) => {}
+            Request::Hello { .. } | Request::GiveUp | Request::Call(..) => {}
         }
     }
 

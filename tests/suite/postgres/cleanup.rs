@@ -53,3 +53,56 @@ fn a_cursor_beside_a_token_keeps_what_it_will_search_at() -> Result<()> {
     holder.run("CLOSE c")?;
     clean_up_to(&cluster, 100)
 }
+
+#[test]
+fn a_drivers_finished_portal_keeps_nothing() -> Result<()> {
+    let (cluster, mut sql) = with_items(100)?;
+    create_index(&mut sql)?;
+    let mut seller = cluster.sql()?;
+    let mut seller = seller.transaction()?;
+    seller.batch_execute("INSERT INTO items VALUES (101, 'own', 0)")?;
+    // Drivers ask for all rows, for one, or for a batch.
+    for wanted in [0, 1, 50] {
+        let portal = seller.bind("SELECT snapdex.search('items', $1)", &[&"{}"])?;
+        assert_eq!(seller.query_portal(&portal, wanted)?.len(), 1);
+        sql.run("UPDATE items SET price = price + 1")?;
+        clean_up_to(&cluster, 0)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn an_idle_transaction_keeps_each_snapshot_that_can_still_be_searched() -> Result<()> {
+    const COUNT: &str = "SELECT snapdex.search('items', '{}') #>> '{hits,total,value}'";
+    let (cluster, mut sql) = with_items(100)?;
+    create_index(&mut sql)?;
+    let twice = format!("CURSOR FOR {COUNT} FROM generate_series(1, 2)");
+    let import =
+        format!("BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '?'; {COUNT}");
+    let cases = [
+        (format!("DECLARE c NO SCROLL {twice}; FETCH c"), "FETCH c"),
+        (format!("DECLARE c SCROLL {twice}; FETCH ALL c"), "FETCH FIRST c"),
+        (
+            format!(
+                "SAVEPOINT a; DECLARE c {twice}; RELEASE a; SAVEPOINT b; ROLLBACK TO b; SELECT 1"
+            ),
+            "FETCH c",
+        ),
+        ("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SELECT 1".into(), COUNT),
+        ("SELECT pg_export_snapshot()".into(), &import),
+    ];
+    for (deleted, (before, after)) in cases.into_iter().enumerate() {
+        let mut holder = cluster.sql()?;
+        holder.run("BEGIN")?;
+        let value = holder.value(&before)?;
+        sql.run(&format!("DELETE FROM items WHERE id = 1 + {deleted}"))?;
+        assert!(cluster.command(&["cleanup"])?.status.success());
+        let count = match after.contains('?') {
+            true => cluster.sql()?.value(&after.replace('?', &value))?,
+            false => holder.value(after)?,
+        };
+        assert_eq!(count, (100 - deleted).to_string(), "{before}");
+        holder.run("COMMIT")?;
+    }
+    Ok(())
+}

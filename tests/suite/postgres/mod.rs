@@ -1,12 +1,14 @@
 //! PostgreSQL as the database: what cannot be told as a script in `scenarios/postgres`.
 
 mod against_sql;
+mod automatic_rebuilds;
 mod cleanup;
 mod client_output;
 mod commands;
 mod concurrent_index_build;
 mod concurrent_reindex;
 pub(crate) mod databases;
+mod default_privileges;
 mod definitions;
 mod dev;
 pub(crate) mod dumps;
