@@ -1,13 +1,15 @@
-# `verify` and `rebuild` fail through PgBouncer
+# `verify` and `rebuild` failed through PgBouncer
 
 Harm: other
-State: open
+State: fixed
 Found by: an independent tester of the operator's tools (a model)
 
 **How it showed.** In transaction mode they got `prepared statement "s0" does not exist`.
 
-**Cause.** They prepare and execute in separate transactions.
+**Cause.** They prepared and executed in separate transactions.
 
-**Fix.** None yet.
+**Fix.** Nothing is prepared or set outside a transaction (`cli/sql_session.rs`).
 
-**Test.** `verify_fails_through_pgbouncer` in `tests/known-issues` is expected to fail.
+**Test.** `postgres::finding_tables::they_work_through_a_pool_of_transactions`.
+
+**Cost.** None.

@@ -9,8 +9,8 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryFutureExt};
 use reqwest::{Method, RequestBuilder};
 use serde_json::Value;
 use tokio::time::{sleep, timeout};
@@ -68,7 +68,7 @@ impl ClusterHttpClient {
                 .into()
         };
         let mut login = tokio_postgres::Config::new();
-        login.user("postgres").dbname("postgres").application_name("snapdex");
+        login.user("postgres").application_name("snapdex");
         login.keepalives_idle(PROBE_INTERVAL).keepalives_interval(PROBE_INTERVAL);
         let (scheme, ssl_mode) = match trust {
             Trust::NoTls => ("http", SslMode::Disable),
@@ -170,26 +170,36 @@ impl ClusterHttpClient {
 
     /// Opens a SQL session on the leading store.
     pub async fn session(&self) -> Result<tokio_postgres::Client> {
-        self.session_with(self.login.clone()).await
-    }
-
-    /// The same, in another of PostgreSQL's databases.
-    pub async fn session_in(&self, database: &str) -> Result<tokio_postgres::Client> {
-        self.session_with(self.login.clone().dbname(database).clone()).await
-    }
-
-    async fn session_with(
-        &self,
-        mut login: tokio_postgres::Config,
-    ) -> Result<tokio_postgres::Client> {
-        ensure!(!self.stores.is_empty(), "no store's address is known; give --sql");
+        let mut login = self.login.clone();
         if self.stores.len() > 1 {
             // A standby of PostgreSQL takes sessions too.
             login.target_session_attrs(TargetSessionAttrs::ReadWrite);
         }
-        let session =
-            first_success(&self.stores, 0, |store| self.connect(login.clone(), store)).await;
-        Ok(session.context("no store takes a session")?.1)
+        self.first_session(&login, |session| std::future::ready(Ok(session))).await
+    }
+
+    /// The database that `PGDATABASE` names.
+    pub fn chosen_database(&self) -> Option<&str> {
+        self.login.get_dbname()
+    }
+
+    /// Opens a SQL session in a database of the first store that `accept` takes.
+    pub async fn session_in<T, F: Future<Output = Result<T>>>(
+        &self,
+        database: &str,
+        accept: impl Fn(tokio_postgres::Client) -> F,
+    ) -> Result<T> {
+        self.first_session(self.login.clone().dbname(database), accept).await
+    }
+
+    async fn first_session<T, F: Future<Output = Result<T>>>(
+        &self,
+        login: &tokio_postgres::Config,
+        accept: impl Fn(tokio_postgres::Client) -> F,
+    ) -> Result<T> {
+        ensure!(!self.stores.is_empty(), "no store's address is known; give --sql");
+        let open = |store| self.connect(login.clone(), store).and_then(&accept);
+        Ok(first_success(&self.stores, 0, open).await.context("no store takes a session")?.1)
     }
 
     /// Opens a SQL session on one store, which may be a standby.
@@ -256,11 +266,28 @@ impl ClusterHttpClient {
     ) -> Result<tokio_postgres::Client> {
         let (host, port) = split_address(store)?;
         config.host(host).port(port);
-        let (session, connection) =
-            timeout(CONNECT_TIMEOUT, config.connect(self.sql_tls.clone())).await??;
+        if config.get_dbname().is_none() {
+            config.dbname("postgres");
+        }
+        let (session, connection) = timeout(CONNECT_TIMEOUT, config.connect(self.sql_tls.clone()))
+            .await?
+            .map_err(with_tls_advice)?;
         tokio::spawn(connection);
         Ok(session)
     }
+}
+
+/// The library tells the kind of an error only by its text.
+fn with_tls_advice(error: tokio_postgres::Error) -> anyhow::Error {
+    let error = anyhow::Error::from(error);
+    if !error.to_string().contains("TLS") {
+        return error;
+    }
+    anyhow!(
+        "{} (for a database with no TLS set PGSSLMODE=disable, and for one with another authority \
+         set PGSSLROOTCERT)",
+        error.root_cause()
+    )
 }
 
 /// The host and the port of `host:port`.

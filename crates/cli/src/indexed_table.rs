@@ -1,46 +1,194 @@
-//! Finds the table that an index is of. On the stand-in it has the index's name. PostgreSQL's may
-//! be in any database and schema, and have any name.
+//! Finds the table that an index is of, and connects to its database. On the stand-in it has the index's
+//! name. PostgreSQL's may be in any database and schema, and have any name.
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use snapdex_protocol::status::{ClusterStatus, IndexedTable};
+use snapdex_query::index_name_setting;
 use tokio_postgres::Client;
 
 use crate::cluster_http_client::ClusterHttpClient;
+use crate::sql_session::SqlSession;
 
-/// Whether the database is PostgreSQL. On the stand-in, asking would abort an open transaction.
-pub async fn is_postgres(session: &Client) -> bool {
-    session.batch_execute("SELECT 1 FROM pg_collation").await.is_ok()
+pub struct TableFinder<'a> {
+    client: &'a ClusterHttpClient,
+    /// The nodes know these only while a database holds the epoch.
+    tables: Vec<IndexedTable>,
+    /// The addresses of the server that holds it, if that is serving.
+    holder: Vec<String>,
 }
 
-/// Begins a transaction on PostgreSQL that the timeouts set for its applications do not end.
-pub async fn begin_untimed(session: &Client, isolation: &str) -> Result<()> {
-    let begin = format!(
-        "BEGIN ISOLATION LEVEL {isolation}; SET LOCAL statement_timeout = 0;
-         SELECT set_config(name, '0', true) FROM pg_settings
-         WHERE name IN ('idle_in_transaction_session_timeout', 'transaction_timeout')"
-    );
-    Ok(session.batch_execute(&begin).await?)
+/// A session in a table's database.
+pub struct FoundTable {
+    pub session: SqlSession,
+    /// The name by which that session knows the table.
+    pub relation: String,
 }
 
-/// A session in the database of the index that has this name over HTTP, and the name by which that
-/// session knows its table. There is none on the stand-in, or if the nodes cannot say.
-pub async fn connect(client: &ClusterHttpClient, index: &str) -> Result<Option<(Client, String)>> {
-    let Ok(status) = client.get("/_status").await else { return Ok(None) };
-    let mut tables = serde_json::from_value::<ClusterStatus>(status)?.tables.into_iter();
-    let Some(IndexedTable { database, oid, .. }) = tables.find(|it| it.index == index) else {
-        return Ok(None);
+impl<'a> TableFinder<'a> {
+    pub async fn new(client: &'a ClusterHttpClient) -> Result<Self> {
+        let mut finder = TableFinder { client, tables: Vec::new(), holder: Vec::new() };
+        if let Ok(status) = client.get("/_status").await {
+            let status: ClusterStatus = serde_json::from_value(status)?;
+            finder.tables = status.tables;
+            if status.position.is_some() {
+                finder.holder = status.database.holder;
+            }
+        }
+        Ok(finder)
+    }
+
+    /// Finds an index by its name over HTTP. If the nodes cannot say, the name is taken for a table's.
+    pub async fn by_index_name(&self, index: &str) -> Result<FoundTable> {
+        match self.listed(index) {
+            Some(table) => self.open_listed(table).await,
+            None => self.by_any_name(index).await,
+        }
+    }
+
+    /// Finds an index by its table's name, or else by its own. That table may be in the database that
+    /// we log in to, or in `snapdex.database`.
+    pub async fn by_any_name(&self, name: &str) -> Result<FoundTable> {
+        let first = self.any_session(name).await?;
+        if !first.is_postgres() {
+            return Ok(FoundTable { session: first, relation: name.into() });
+        }
+        let default = first.text("SELECT current_setting('snapdex.database', true)", &[]).await?;
+        // A connector has no such setting, and only one database.
+        let default = default.or(self.tables.first().map(|it| it.database.clone()));
+        let homes = [self.client.chosen_database(), default.as_deref(), Some("postgres")];
+        let mut home = None;
+        for database in homes.into_iter().flatten().take(2) {
+            let Some(session) = self.session_with_catalogue(database).await? else { continue };
+            if let Some(relation) = table_named(&session, name).await? {
+                return Ok(FoundTable { session, relation });
+            }
+            home.get_or_insert(session);
+        }
+        if let Some(table) = self.listed(name) {
+            return self.open_listed(table).await;
+        }
+        if self.tables.is_empty()
+            && let Some(found) = self.search_catalogues(&first, default.as_deref(), name).await?
+        {
+            return Ok(found);
+        }
+        Ok(FoundTable { session: home.context("there is no such index")?, relation: name.into() })
+    }
+
+    /// Where the nodes say that an index's table is.
+    pub fn listed(&self, index: &str) -> Option<&IndexedTable> {
+        self.tables.iter().find(|it| it.index == index)
+    }
+
+    async fn open_listed(&self, table: &IndexedTable) -> Result<FoundTable> {
+        let session = self.session_in(&table.database).await?;
+        let oid = table.oid.to_string();
+        let relation = session.text("SELECT $1::oid::regclass::text", &[&oid]).await?;
+        Ok(FoundTable { session, relation: relation.context("its table has no name")? })
+    }
+
+    /// Looks for a name over HTTP in every database.
+    async fn search_catalogues(
+        &self,
+        any: &SqlSession,
+        default_database: Option<&str>,
+        index: &str,
+    ) -> Result<Option<FoundTable>> {
+        let mut found = Vec::new();
+        for row in any.run("SELECT datname::text FROM pg_database WHERE datallowconn", &[]).await? {
+            let database: &str = row.try_get(0)?;
+            let Some(session) = self.session_with_catalogue(database).await? else { continue };
+            let is_default = Some(database) == default_database;
+            let prefix = if is_default { String::new() } else { format!("{database}.") };
+            let query = "SELECT relation::text, $2 || name = $1, body FROM snapdex.indexes
+                         JOIN pg_class ON pg_class.oid = relation WHERE $1 IN (name, $2 || name)";
+            for row in session.run(query, &[index, &prefix]).await? {
+                if row.try_get(1)? || index_name_setting(row.try_get(2)?)?.is_some() {
+                    found.push(FoundTable { session, relation: row.try_get(0)? });
+                    break;
+                }
+            }
+        }
+        ensure!(
+            found.len() <= 1,
+            "several databases have such an index; set PGDATABASE, and give its table's name with \
+             its schema"
+        );
+        Ok(found.pop())
+    }
+
+    /// A session in a database, unless that has no indexes' catalogue, or does not let us in.
+    async fn session_with_catalogue(&self, database: &str) -> Result<Option<SqlSession>> {
+        let Ok(session) = self.session_in(database).await else { return Ok(None) };
+        let catalogue = session.text("SELECT to_regclass('snapdex.indexes')::text", &[]).await?;
+        Ok(catalogue.map(|_| session))
+    }
+
+    /// The database `postgres` may be gone, or closed to our role.
+    async fn any_session(&self, name: &str) -> Result<SqlSession> {
+        if let Some(database) = self.client.chosen_database() {
+            return self.connect(database).await;
+        }
+        let listed = self.listed(name).or(self.tables.first()).map(|it| it.database.as_str());
+        let others = [listed, name.split_once('.').map(|it| it.0), Some("template1")];
+        let mut session = self.connect("postgres").await;
+        for database in others.into_iter().flatten() {
+            if session.is_err() {
+                session = self.connect(database).await.or(session);
+            }
+        }
+        session
+    }
+
+    /// A pooler may know the database by another name, which is then in `PGDATABASE`.
+    async fn session_in(&self, database: &str) -> Result<SqlSession> {
+        if let Some(chosen) = self.client.chosen_database()
+            && let Ok(session) = self.connect(chosen).await
+            && session.text("SELECT current_database()::text", &[]).await?.as_deref()
+                == Some(database)
+        {
+            return Ok(session);
+        }
+        self.connect(database).await
+    }
+
+    async fn connect(&self, database: &str) -> Result<SqlSession> {
+        self.client.session_in(database, |client| self.expect_primary(client)).await
+    }
+
+    /// Refuses a standby, and a primary that another has replaced.
+    async fn expect_primary(&self, client: Client) -> Result<SqlSession> {
+        let session = SqlSession::new(client).await?;
+        if session.is_postgres() {
+            let query = "SELECT pg_is_in_recovery(), current_setting('snapdex.store', true)";
+            let server = session.client.query_typed_one(query, &[]).await?;
+            ensure!(!server.try_get::<_, bool>(0)?, "it is a standby; give the primary's address");
+            let store = server.try_get::<_, Option<&str>>(1)?.filter(|it| !it.is_empty());
+            if let Some((store, holder)) = store.zip(self.holder.first()) {
+                ensure!(
+                    store.split(['=', ',']).any(|part| part.trim() == holder),
+                    "the cluster follows another server, whose snapdex.store is {holder}; give \
+                     that one's address with --sql, or in the cluster's file"
+                );
+            }
+        }
+        Ok(session)
+    }
+}
+
+/// The name by which the session knows a table, if its database can have an index of that.
+async fn table_named(session: &SqlSession, name: &str) -> Result<Option<String>> {
+    let query = match name.contains(['.', '"']) {
+        // This is left to SQL, so that no table called `shop.items` can stand in for the one in `shop`.
+        true => {
+            r#"SELECT $1 FROM pg_namespace
+               WHERE $1 LIKE '%"%' OR nspname = lower(split_part($1, '.', 1) COLLATE "C")"#
+        }
+        // A table that was renamed after a restore from a dump keeps its row under its former name.
+        false => {
+            "SELECT relation::text FROM snapdex.indexes JOIN pg_class ON pg_class.oid = relation
+             WHERE name = $1 AND relname::text = name::text"
+        }
     };
-    let session = client.session_in(&database).await?;
-    let name = session.query_one("SELECT $1::oid::regclass::text", &[&oid]).await?.try_get(0)?;
-    Ok(Some((session, name)))
-}
-
-/// The name by which this session of PostgreSQL knows the table, if its database has such an index.
-pub async fn find_in_postgres(session: &Client, index: &str) -> Result<Option<String>> {
-    // A table that was renamed after a restore from a dump keeps its row under its former name.
-    let query =
-        "SELECT relation::text FROM snapdex.indexes JOIN pg_class ON pg_class.oid = relation
-                 WHERE name = $1 AND relname::text = name::text LIMIT 1";
-    let row = session.query_opt(query, &[&index]).await?;
-    Ok(row.map(|row| row.try_get(0)).transpose()?)
+    session.text(query, &[name]).await
 }

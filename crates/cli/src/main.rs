@@ -23,6 +23,7 @@ mod rebuild;
 mod retry;
 mod scoped_keys;
 mod serve;
+mod sql_session;
 mod status;
 mod terminal;
 mod termination;

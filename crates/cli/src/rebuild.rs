@@ -4,11 +4,9 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use clap::Args;
-use tokio_postgres::Client;
 
-use crate::cluster_http_client::ClusterHttpClient;
 use crate::cluster_location::ClusterLocation;
-use crate::indexed_table;
+use crate::indexed_table::{FoundTable, TableFinder};
 use crate::terminal::{say, spinner};
 
 /// Build an index again from its table
@@ -33,58 +31,32 @@ pub async fn run(Arguments { table, body, location }: Arguments) -> Result<()> {
         std::fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))
     };
     let body = body.map(read).transpose()?;
-    let found = find(&location.client()?, &table).await;
-    let (session, relation) = &found.with_context(|| format!("cannot rebuild {table}"))?;
-    let spinner = spinner("Rebuilding");
-    let rebuilt = rebuild(session, relation, body).await;
-    drop(spinner);
-    rebuilt.with_context(|| format!("cannot rebuild {table}"))?;
+    let client = location.client()?;
+    let rebuilding = async {
+        let found = TableFinder::new(&client).await?.by_any_name(&table).await?;
+        let _spinner = spinner("Rebuilding");
+        rebuild(&found, body).await
+    };
+    rebuilding.await.with_context(|| format!("cannot rebuild {table}"))?;
     say(format_args!("The index {table} has been built again."));
     Ok(())
 }
 
-async fn rebuild(session: &Client, relation: &str, body: Option<String>) -> Result<()> {
-    let call = async || match &body {
-        Some(body) => {
-            session.execute("SELECT snapdex.rebuild_index($1, $2)", &[&relation, body]).await
-        }
-        None => session.execute("SELECT snapdex.rebuild_index($1)", &[&relation]).await,
+async fn rebuild(
+    FoundTable { session, relation }: &FoundTable,
+    body: Option<String>,
+) -> Result<()> {
+    let (call, arguments) = match &body {
+        Some(body) => ("SELECT snapdex.rebuild_index($1, $2)", vec![relation.as_str(), body]),
+        None => ("SELECT snapdex.rebuild_index($1)", vec![relation.as_str()]),
     };
-    if !indexed_table::is_postgres(session).await {
-        return Ok(call().await.map(drop)?);
+    if !session.is_postgres() {
+        return Ok(session.client.execute_raw(call, arguments).await.map(drop)?);
     }
-    // By itself, the statement would go on and commit after this command had been interrupted.
-    indexed_table::begin_untimed(session, "READ COMMITTED").await?;
-    session.batch_execute("SET LOCAL client_connection_check_interval = '1s'").await?;
-    call().await?;
-    session.batch_execute("COMMIT").await?;
-
+    session.run(call, &arguments).await?;
     // Without the extension, that has only asked for the build.
-    if session.batch_execute("SELECT 'snapdex.wait_for_index'::regproc").await.is_ok() {
-        indexed_table::begin_untimed(session, "READ COMMITTED").await?;
-        session.execute("SELECT snapdex.wait_for_index($1)", &[&relation]).await?;
-        session.batch_execute("COMMIT").await?;
+    if session.text("SELECT to_regproc('snapdex.wait_for_index')::text", &[]).await?.is_some() {
+        session.run("SELECT snapdex.wait_for_index($1)", &[relation]).await?;
     }
     Ok(())
-}
-
-/// A session in the table's database, and the table's name there.
-async fn find(client: &ClusterHttpClient, name: &str) -> Result<(Client, String)> {
-    let session = client.session().await?;
-    if !indexed_table::is_postgres(&session).await {
-        return Ok((session, name.into()));
-    }
-    // A name that may have a schema or quotes is first left to SQL, so that no table called
-    // `shop.items` can stand in for the one in `shop`.
-    let relation = if name.contains(['.', '"']) {
-        let query =
-            "SELECT 1 WHERE $1 LIKE '%\"%' OR to_regnamespace(split_part($1, '.', 1)) IS NOT NULL";
-        session.query_opt(query, &[&name]).await.ok().flatten().map(|_| name.to_owned())
-    } else {
-        indexed_table::find_in_postgres(&session, name).await?
-    };
-    Ok(match relation {
-        Some(relation) => (session, relation),
-        None => indexed_table::connect(client, name).await?.unwrap_or((session, name.into())),
-    })
 }

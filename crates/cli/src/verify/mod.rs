@@ -10,17 +10,20 @@ mod table_value;
 use std::collections::VecDeque;
 use std::process::ExitCode;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use serde_json::Value;
 use snapdex_protocol::status::ClusterStatus;
 use snapdex_schema::PrimaryKey;
 
 use self::readers::{Hit, TableAndIndex, TableRow};
+use crate::cluster_http_client::ClusterHttpClient;
 use crate::cluster_location::ClusterLocation;
+use crate::indexed_table::TableFinder;
 use crate::terminal::{count, row_bar, say};
 
 const DIFFERENCES_SHOWN: usize = 20;
+const MAX_ATTEMPTS: usize = 3;
 
 /// Compare an index with its table, row by row, at one snapshot
 ///
@@ -46,8 +49,7 @@ struct RowDifferences {
 pub async fn run(Arguments { table, location }: Arguments) -> Result<ExitCode> {
     let client = location.client()?;
     let compared = async {
-        let sides = TableAndIndex::open(&client, &table).await?;
-        let mut findings = compare(&sides).await?;
+        let (sides, mut findings) = compare_by_name(&client, &table).await?;
         findings.note_orphans(&serde_json::from_value(client.get("/_status").await?)?, &table);
         ensure!(
             sides.has_source() || findings.differences > 0,
@@ -68,6 +70,31 @@ pub async fn run(Arguments { table, location }: Arguments) -> Result<ExitCode> {
     findings.first_differences.iter().for_each(|difference| say(format_args!("  {difference}")));
     say("The table is right. To build the index from it again, run `snapdex rebuild`.");
     Ok(ExitCode::FAILURE)
+}
+
+/// Starts again if the name has passed to another table meanwhile, since the two sides may then be of
+/// different tables.
+async fn compare_by_name<'a>(
+    client: &'a ClusterHttpClient,
+    index: &str,
+) -> Result<(TableAndIndex<'a>, RowDifferences)> {
+    let table_of =
+        |finder: &TableFinder| finder.listed(index).map(|it| (it.database.clone(), it.oid));
+    let mut finder = TableFinder::new(client).await?;
+    for _ in 0..MAX_ATTEMPTS {
+        let comparing = async {
+            let found = finder.by_index_name(index).await?;
+            let sides = TableAndIndex::open(client, index, found).await?;
+            compare(&sides).await.map(|findings| (sides, findings))
+        };
+        let outcome = comparing.await;
+        let compared = table_of(&finder);
+        finder = TableFinder::new(client).await?;
+        if table_of(&finder).is_none_or(|present| Some(present) == compared) {
+            return outcome;
+        }
+    }
+    bail!("its name keeps passing from one table to another")
 }
 
 async fn compare(sides: &TableAndIndex<'_>) -> Result<RowDifferences> {

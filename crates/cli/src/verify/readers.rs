@@ -12,7 +12,7 @@ use tokio_postgres::{Column, Row, Statement};
 
 use super::table_value::TableValue;
 use crate::cluster_http_client::{ClusterHttpClient, Refusal, SEARCH_TIMEOUT};
-use crate::indexed_table;
+use crate::indexed_table::FoundTable;
 
 pub struct TableAndIndex<'a> {
     client: &'a ClusterHttpClient,
@@ -51,7 +51,22 @@ pub struct Hit {
 }
 
 impl<'a> TableAndIndex<'a> {
-    pub async fn open(client: &'a ClusterHttpClient, table: &str) -> Result<Self> {
+    pub async fn open(
+        client: &'a ClusterHttpClient,
+        table: &str,
+        found: FoundTable,
+    ) -> Result<Self> {
+        let FoundTable { session, relation } = found;
+        let is_postgres = session.is_postgres();
+        let relation = if is_postgres { relation } else { identifier(&relation) };
+        session.begin("REPEATABLE READ").await?;
+        let session = session.client;
+        if is_postgres {
+            // The snapshot must come after any migration that we wait for.
+            session.batch_execute(&format!("LOCK {relation} IN ACCESS SHARE MODE")).await?;
+        }
+        let token = session.query_one("SELECT snapdex.snapshot()", &[]).await?.try_get(0)?;
+
         let index_path = format!("/{}", path_segment(table));
         let mapping = client.get(&format!("{index_path}/_mapping")).await?;
         let mapping = &mapping[table]["mappings"];
@@ -63,30 +78,14 @@ impl<'a> TableAndIndex<'a> {
         let key = key.collect::<Result<Vec<_>>>()?;
         let has_source = mapping["_source"].is_null();
         let properties = mapping["properties"].as_object().filter(|_| has_source);
-        let columns: Vec<_> = properties.into_iter().flat_map(|all| all.keys().cloned()).collect();
+        let mut columns: Vec<_> =
+            properties.into_iter().flat_map(|all| all.keys().cloned()).collect();
+        let copies = meta["fields_without_column"].as_array().cloned().unwrap_or_default();
+        columns.retain(|name| !copies.iter().any(|it| it == name));
         let gathered = meta["gathered_columns"].as_array().cloned().unwrap_or_default();
         let are_gathered =
             columns.iter().map(|name| gathered.iter().any(|it| it == name)).collect();
 
-        let (session, relation) = match indexed_table::connect(client, table).await? {
-            Some((session, relation)) => (session, Some(relation)),
-            None => (client.session().await?, None),
-        };
-        let is_postgres = indexed_table::is_postgres(&session).await;
-        match is_postgres {
-            true => indexed_table::begin_untimed(&session, "REPEATABLE READ").await?,
-            false => session.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ").await?,
-        }
-        let token = session.query_one("SELECT snapdex.snapshot()", &[]).await?.try_get(0)?;
-
-        let relation = if let Some(relation) = relation {
-            relation
-        } else if is_postgres {
-            let found = indexed_table::find_in_postgres(&session, table).await?;
-            found.context("the database has no such index")?
-        } else {
-            identifier(table)
-        };
         let names = key.iter().copied().chain(columns.iter().map(String::as_str));
         let names: Vec<_> = names.map(identifier).collect();
         let select = format!("SELECT {} FROM {relation}", names.join(", "));

@@ -53,6 +53,12 @@ pub fn mapping_json(definition: &IndexDefinition) -> Value {
         let origin = column.map(|place| Origin::of(ColumnId(place as u16)));
         place_of(&mut json, mapping, name, origin.as_ref())["dynamic"] = "true".into();
     }
+    let properties = json["properties"].as_object().into_iter().flat_map(|it| it.keys());
+    let copies = properties.filter(|&name| mapping.columns.iter().all(|it| it.name != *name));
+    let copies = Vec::from_iter(copies.cloned());
+    if !copies.is_empty() {
+        json["_meta"]["fields_without_column"] = copies.into();
+    }
     json
 }
 
