@@ -67,6 +67,12 @@ pub extern "C-unwind" fn snapdex_relay(_argument: pg_sys::Datum) {
 
 #[pg_guard]
 #[unsafe(no_mangle)]
+pub extern "C-unwind" fn snapdex_postmaster_waker(relay: pg_sys::Datum) {
+    pg::postmaster_waker::run(relay);
+}
+
+#[pg_guard]
+#[unsafe(no_mangle)]
 pub extern "C-unwind" fn snapdex_trigger_installer(_argument: pg_sys::Datum) {
     backend::trigger_installer::run();
 }

@@ -20,7 +20,7 @@ use crate::epoch_obstacle::EpochObstacle;
 use crate::error::refuse;
 use crate::pg::shared_memory::{self, RelaySharedCounters};
 use crate::pg::transaction::{self, waiting};
-use crate::pg::{DatabaseId, after_commit, worker};
+use crate::pg::{DatabaseId, after_commit, postmaster_waker};
 use crate::settings;
 use crate::wire::{self, Call, MAX_FRAME_BYTES, Request};
 
@@ -369,7 +369,7 @@ fn await_relay<T>(
             return Err(shared.obstacle().map_or_else(not_running, EpochObstacle::error));
         }
         if woken.elapsed() >= WAKE_INTERVAL {
-            worker::wake_postmaster();
+            postmaster_waker::wake();
             woken = Instant::now();
         }
         transaction::pause(RETRY_DELAY);

@@ -45,6 +45,7 @@ mod plan_notes;
 mod planner;
 mod planner_support;
 mod policies;
+pub mod postmaster_waker;
 mod primary_key_check;
 mod progress;
 pub mod redefinition_notices;

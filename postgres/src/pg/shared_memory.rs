@@ -26,6 +26,8 @@ pub struct RelaySharedCounters {
     captures: AtomicU64,
     /// The highest id of any transaction that has announced a change to a catalogue.
     highest_editor: AtomicU64,
+    /// One more than the value of `captures` for which the saved catalogues are exact, or 0.
+    pub saved_catalogues: AtomicU64,
     /// The highest `xmin` of any pin so far, open or not.
     newest_pin: AtomicU64,
     /// Whether a relay has durably noted the recovery with which this memory began, or that needs no check.
@@ -212,6 +214,11 @@ pub fn fence_holders() -> Vec<FenceHolder> {
         }
     };
     slots().iter().enumerate().filter_map(describe).collect()
+}
+
+/// Lets later incarnations begin while `xid` is still committing.
+pub fn revoke_fence(xid: Xid) {
+    slots().iter().for_each(|slot| _ = slot.fence.compare_exchange(xid.0, 0, SeqCst, SeqCst));
 }
 
 /// The transactions that have announced a change to some catalogue, and may not have ended.

@@ -15,6 +15,9 @@ pub const CONRELID_COLUMN: u32 = if cfg!(feature = "pg18") { 9 } else { 8 };
 /// Whether the setting `transaction_timeout` exists. It ends background workers too.
 pub const HAS_TRANSACTION_TIMEOUT: bool = pg_sys::PG_MAJORVERSION_NUM >= 17;
 
+/// Whether the postmaster may choose how long to sleep before it learns of a worker's exit.
+pub const POSTMASTER_OVERSLEEPS: bool = pg_sys::PG_MAJORVERSION_NUM < 16;
+
 /// Defines an `ExecutorCheckPerms_hook` that gives the range table to `$inspect`, and then calls the
 /// hook `$next`.
 macro_rules! permissions_hook {

@@ -21,7 +21,6 @@ const CONNECTION_LOCK_TIMEOUT: Duration = Duration::from_secs(1);
 unsafe extern "C-unwind" {
     fn die(signal: c_int);
     fn SignalHandlerForConfigReload(signal: c_int);
-    fn kill(pid: c_int, signal: c_int) -> c_int;
 }
 
 /// Registers the relay, which PostgreSQL starts once the server takes writes, and again whenever it
@@ -33,18 +32,6 @@ pub fn register_relay() {
         return;
     }
     builder("snapdex relay", "snapdex_relay").set_restart_time(Some(RESTART_DELAY)).load();
-}
-
-/// Makes the postmaster look for workers to restart. If it learns of a worker's exit just before it
-/// goes to sleep, it has already chosen for how long, and that can be a minute.
-pub fn wake_postmaster() {
-    // SAFETY: the postmaster's pid is set in its children, and it ignores this signal if no reason
-    // comes with it.
-    unsafe {
-        if pg_sys::IsUnderPostmaster {
-            kill(pg_sys::PostmasterPid, pg_sys::SIGUSR1 as _);
-        }
-    }
 }
 
 /// Checks the last shutdown against the run marker, and has the postmaster record the next. Its
@@ -116,6 +103,7 @@ pub fn set_lock_timeout(timeout: Duration) {
 pub fn begin_relay() {
     unsafe extern "C-unwind" fn on_exit(_: c_int, _: pg_sys::Datum) {
         shared_memory::get().inspect(|shared| shared.set_incarnation(None));
+        super::postmaster_waker::start();
     }
     set_lock_timeout(CONNECTION_LOCK_TIMEOUT);
     // SAFETY: this is a worker that has not connected yet, and the strings are copied.

@@ -16,6 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use super::listings::{EarlierChanges, ListingHistory, Moment};
+use super::catalogue_handover::{CatalogueHandover, QuietCount};
 use crate::catalogue::{CatalogueChange, CatalogueRow};
 use crate::pg::database_worker::{DatabaseWorker, WorkerKind};
 use crate::pg::wal::DecodedRecord;
@@ -57,6 +58,7 @@ pub struct Catalogues {
     /// The one that `snapdex.database` names.
     pub default_database: Option<DatabaseId>,
     reader: Option<(DatabaseWorker, Instant)>,
+    pub handover: CatalogueHandover,
 }
 
 pub struct CatalogueCopy {
@@ -116,6 +118,7 @@ impl Catalogues {
             first_heard: transaction::next_xid(),
             default_database: None,
             reader: None,
+            handover: CatalogueHandover::take_over(),
         }
     }
 
@@ -206,6 +209,7 @@ impl Catalogues {
     ) {
         let Some(copy) = self.copies.get_mut(&database) else { return };
         let Some(unread) = self.unread.remove(&database) else { return };
+        self.handover.inherited.remove(&database);
         copy.rows = Some(rows);
         self.newly_read.insert(database);
         // Of several changes, the reader shows only the outcome. A snapshot between them cannot be told
@@ -231,6 +235,7 @@ impl Catalogues {
             unread.into_iter().filter(|it| it.due <= *started).for_each(UnreadDatabase::fail);
             self.reader = None;
         }
+        self.fall_back_on_inherited();
         let now = Instant::now();
         let due = self.unread.iter_mut().filter(|(_, unread)| unread.due <= now);
         let next = due.min_by_key(|&(&id, ref unread)| {
@@ -245,7 +250,33 @@ impl Catalogues {
         self.reader.is_some()
     }
 
+    /// Uses the last relay's copies of the databases whose readers have failed.
+    fn fall_back_on_inherited(&mut self) {
+        let has_failed = |id: &_, _: &mut _| self.unread.get(id).is_some_and(|it| it.failures > 0);
+        for (database, rows) in Vec::from_iter(self.handover.inherited.extract_if(.., has_failed)) {
+            self.complete(database, rows, &self.handover.inherited_at.clone(), Vec::new());
+        }
+    }
+
+    /// Saves the copies for the next relay, unless a prepared transaction may yet change one.
+    pub fn hand_over(
+        &mut self,
+        count: QuietCount,
+        latest: &PgSnapshot,
+        announcements: &Announcements,
+    ) {
+        let Announcements { uncommitted, committed, .. } = announcements;
+        if uncommitted.is_empty() && committed.is_empty() && self.unheard.is_empty() {
+            let read = self.copies.iter().filter_map(|(&id, copy)| Some((id, copy.rows.as_ref()?)));
+            self.handover.save(count, latest, read.collect());
+        }
+    }
+
     fn apply(&mut self, database: DatabaseId, xid: Xid, change: CatalogueChange) {
+        // A new relay also reads announcements that the last one has applied.
+        if !self.handover.inherited_at.includes(xid) {
+            self.handover.inherited.remove(&database);
+        }
         // The reader of a database that is yet to be listed will see the change.
         let Some(copy) = self.copies.get_mut(&database) else { return };
         match (&mut copy.rows, change) {
@@ -265,6 +296,7 @@ impl Catalogues {
     }
 
     pub fn forget(&mut self, database: DatabaseId) {
+        self.handover.inherited.remove(&database);
         self.copies.remove(&database);
         self.unread.remove(&database);
         self.note_change(database, Some(Moment::Noticed(Instant::now())));
@@ -272,6 +304,7 @@ impl Catalogues {
 
     fn note_change(&mut self, database: DatabaseId, moment: Option<Moment>) {
         self.changed.insert(database);
+        self.handover.has_changes = true;
         self.listings.follow(database, self.copies.get(&database), moment);
     }
 }

@@ -306,6 +306,7 @@ impl MainThread {
     }
 
     fn round(&mut self, jobs: impl IntoIterator<Item = MainThreadJob>) {
+        let handover = self.catalogues.handover.due();
         worker::in_transaction(|| {
             // This was heard when the transaction began or earlier, so the snapshot sees its cause.
             self.must_list_databases |= pg::have_databases_changed();
@@ -314,6 +315,9 @@ impl MainThread {
             self.read_wal();
             self.refresh_databases(&snapshot);
             self.refresh_generations();
+            handover.inspect(|&it| {
+                self.catalogues.hand_over(it, &self.latest, &self.log.announcements)
+            });
             self.advance_recovery_check();
             jobs.into_iter().for_each(|job| job(self));
         });

@@ -10,6 +10,7 @@
 //!
 //! Only the main thread calls PostgreSQL. The other threads belong to Tokio.
 
+mod catalogue_handover;
 mod catalogues;
 pub mod checkpoint_file;
 mod database;
@@ -17,6 +18,7 @@ mod epoch;
 mod epoch_confirmation;
 mod feed_log;
 pub mod feed_replay;
+mod fences;
 pub mod frame_reader;
 mod generations;
 mod horizons;
@@ -36,7 +38,6 @@ mod writer;
 
 use std::collections::BTreeMap;
 use std::error::Error;
-use std::io;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock, mpsc};
 use std::time::{Duration, Instant};
@@ -71,8 +72,6 @@ const MAX_THREADS: usize = 2;
 const RETRY_DELAY: Duration = Duration::from_millis(10);
 /// A relay that fails is started again after a second.
 const STARTS_PER_WAL_RELEASE: u32 = 5;
-const WAL_RELEASE_INTERVAL: Duration = Duration::from_secs(5);
-const FENCE_LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 const READERS_TIMEOUT: Duration = Duration::from_millis(500);
 const SEARCH_OBSTACLE_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -217,7 +216,7 @@ fn serve(cluster: &Cluster) -> Result<std::convert::Infallible, Box<dyn Error>> 
         std::thread::sleep(RETRY_DELAY);
         worker::handle_signals();
     }
-    await_fences()?;
+    let overdue = fences::await_holders()?;
     let _ = std::fs::remove_file(wire::SOCKET);
     let backends = UnixListener::bind(wire::SOCKET)?;
     spool::make_folder()?;
@@ -227,6 +226,7 @@ fn serve(cluster: &Cluster) -> Result<std::convert::Infallible, Box<dyn Error>> 
     spool::sweep(|xid| latest.includes(xid) || xid >= transaction::next_xid());
     let mut folder = Folder::open(&cluster.stores[0].address)?;
     let mut log = DurableFeedLog::open(&mut folder, shared)?;
+    fences::revoke(&overdue, &mut log)?;
     let recovery_check = RecoveryCheck::due(shared, &mut log)?;
     if run_marker::is_copied()? {
         log.lose_every_index();
@@ -273,38 +273,6 @@ fn serve(cluster: &Cluster) -> Result<std::convert::Infallible, Box<dyn Error>> 
     shared.set_incarnation(Some(relay.incarnation()));
     pgrx::log!("the Snapdex relay serves as incarnation {}", relay.incarnation());
     main_thread.run(&queue, keeper)
-}
-
-/// Waits until no writer of an earlier incarnation can log a commit or a `PREPARE` any more. One that
-/// has done so may go on waiting for a standby.
-///
-/// A process that is stopped or hangs can make this take any time, so the slot must not keep the WAL
-/// meanwhile. Call it before this relay has taken the slot.
-fn await_fences() -> io::Result<()> {
-    let began = Instant::now();
-    let mut released = began;
-    loop {
-        let mut unlogged = shared_memory::fence_holders();
-        unlogged.retain(|it| !it.waits_for_standby && !transaction::has_committed(it.xid));
-        let Some(first) = unlogged.first() else { return Ok(()) };
-        // PostgreSQL takes some locks after our last hook, and any role can keep one from itself.
-        if began.elapsed() >= FENCE_LOCK_TIMEOUT {
-            let blocked = unlogged.iter().filter(|holder| holder.waits_for_lock);
-            blocked.for_each(|holder| worker::cancel_backend(holder.pid));
-        }
-        if released.elapsed() >= WAL_RELEASE_INTERVAL {
-            pgrx::warning!(
-                "the Snapdex relay cannot start until process {} has committed or aborted \
-                 transaction {}",
-                first.pid,
-                first.xid.0
-            );
-            DurableFeedLog::release_wal()?;
-            released = Instant::now();
-        }
-        std::thread::sleep(RETRY_DELAY);
-        worker::handle_signals();
-    }
 }
 
 /// Joins the cluster once the server's address can be bound. While that is taken, this may be a copy

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""A backend is stopped within the commit of an indexed table, and then the relay restarts. The new relay waits for it."""
+"""A backend is stopped within the commit of a rebuild, and then the relay restarts. The new relay waits for it."""
 import os
 import signal
 from threading import Thread
@@ -18,7 +18,7 @@ def check(c):
     backend, scratch = writer.execute("SELECT pg_backend_pid(), 'scratch'::regclass::oid").fetchone()
     blocker = c.connect()
     blocker.execute(f"BEGIN; DO $$ BEGIN PERFORM currval({scratch}); EXCEPTION WHEN OTHERS THEN END $$")
-    Thread(target=writer.execute, args=["INSERT INTO t VALUES (1, 'x'); INSERT INTO scratch VALUES (1)"], daemon=True).start()
+    Thread(target=writer.execute, args=["SELECT snapdex.rebuild_index('t'); INSERT INTO scratch VALUES (1)"], daemon=True).start()
     wait_for("the commit to wait", lambda: db.execute("SELECT FROM pg_locks WHERE NOT granted").rowcount)
     os.kill(backend, signal.SIGSTOP)
 

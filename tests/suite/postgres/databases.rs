@@ -208,6 +208,7 @@ fn a_database_that_cannot_be_read_holds_up_no_other() -> Result<()> {
     create_index(&mut shop)?;
     let mut blocker = connect(&cluster, "shop")?;
     blocker.run("BEGIN; LOCK pg_enum")?;
+    super::prevent_catalogue_handover(&cluster)?;
     restart_relay(&mut sql)?;
 
     shop.run("DELETE FROM items WHERE id = 1")?;

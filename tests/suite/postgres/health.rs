@@ -12,6 +12,7 @@ fn health_is_red_while_the_relay_cannot_read_the_catalogue() -> Result<()> {
     create_index(&mut sql)?;
     // The relay reads the new index's row only after the commit, and the lock must not come first.
     cluster.wait_for_green()?;
+    super::prevent_catalogue_handover(&cluster)?;
     let mut rewriter = cluster.sql()?;
     rewriter.run("BEGIN; ALTER TABLE snapdex.indexes SET UNLOGGED")?;
     // A relay that has read the catalogue goes on answering.

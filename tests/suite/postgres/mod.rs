@@ -14,6 +14,7 @@ mod dev;
 pub(crate) mod dumps;
 mod enrolment;
 mod failover;
+mod finding_tables;
 mod floors;
 mod health;
 mod hot_standby;
@@ -53,6 +54,8 @@ use snapdex_tests::{Cluster, Sql, sqlstate, wait_for};
 const BODY: &str = r#"{"settings": {"number_of_shards": 3},
     "mappings": {"properties": {"name": {"type": "text"}, "price": {"type": "long"}}}}"#;
 
+const CATALOGUE_HANDOVER: &str = "data/pg_stat_tmp/snapdex.catalogues";
+
 /// A cluster with the table `items`, which has this many rows and no index.
 fn with_items(rows: u64) -> Result<(Cluster, Sql)> {
     let cluster = Cluster::options().postgres().start()?;
@@ -91,6 +94,16 @@ pub(crate) fn restart_relay(sql: &mut Sql) -> Result<()> {
     let relay = sql.value(&format!("SELECT active_pid {slot}"))?;
     sql.run(&format!("SELECT pg_terminate_backend({relay})"))?;
     wait_until(sql, &format!("SELECT active AND active_pid <> {relay} {slot}"))
+}
+
+/// Keeps each relay from leaving its copies of the catalogues to the next, which must then read them, as
+/// it must after a restart of the server.
+fn prevent_catalogue_handover(cluster: &Cluster) -> Result<()> {
+    let file = cluster.process("store-1")?.dir.join(CATALOGUE_HANDOVER);
+    wait_for("a folder to be in the file's place", || {
+        _ = std::fs::remove_file(&file);
+        Ok(std::fs::create_dir(&file)?)
+    })
 }
 
 #[track_caller]

@@ -134,6 +134,7 @@ fn it_takes_commits_but_answers_no_search_while_the_catalogue_is_rewritten() -> 
     let cluster = cluster.forbidding_rebuilds();
     create_index(&mut sql)?;
     sql.run("BEGIN; DELETE FROM items WHERE id = 10; PREPARE TRANSACTION 'p'")?;
+    super::prevent_catalogue_handover(&cluster)?;
     let mut rewriter = cluster.sql()?;
     rewriter.run("BEGIN; ALTER TABLE snapdex.indexes SET UNLOGGED")?;
 
@@ -273,7 +274,9 @@ fn it_does_not_wait_for_a_client_that_has_stopped_reading() -> Result<()> {
 fn it_says_why_and_releases_the_wal_while_it_waits_for_a_stopped_process() -> Result<()> {
     let (cluster, mut sql) = with_items(10)?;
     create_index(&mut sql)?;
-    let (writer, _blocker, commit) = block_a_commit(&cluster, &mut sql)?;
+    // The relay never stops waiting for a transaction that has changed the catalogue.
+    let work = "SELECT snapdex.rebuild_index('items'); DELETE FROM items";
+    let (writer, _blocker, commit) = block_the_commit_of(work, &cluster, &mut sql)?;
     kill(writer, Signal::SIGSTOP)?;
 
     expect_wal_released_after_a_stop(&mut sql)?;
@@ -310,7 +313,92 @@ fn it_releases_the_wal_while_a_lock_keeps_it_from_connecting() -> Result<()> {
 /// The postmaster blocks signals while it takes a connection, and chooses how long to sleep before it
 /// handles them. So it does not wake to restart a relay that exited meanwhile.
 #[test]
+fn it_goes_on_without_the_indexes_that_a_stopped_process_is_committing_to() -> Result<()> {
+    let (cluster, mut sql) = with_items(10)?;
+    create_index(&mut sql)?;
+    sql.run("CREATE TABLE other (id bigint PRIMARY KEY); SELECT snapdex.create_index('other')")?;
+    let (writer, mut blocker, commit) = block_a_commit(&cluster, &mut sql)?;
+    kill(writer, Signal::SIGSTOP)?;
+    wait_for_state(writer.as_raw(), "T")?;
+    // It now has its lock, so the relay does not cancel it.
+    blocker.run("ROLLBACK")?;
+
+    sql.run(LONG_TIMEOUT)?;
+    for id in [11, 12] {
+        restart_relay(&mut sql)?;
+        sql.run(&format!("INSERT INTO items VALUES ({id}); INSERT INTO other VALUES ({id})"))?;
+    }
+    assert_eq!(sql.search("other", "{}")?["hits"]["total"]["value"], 2);
+    assert!(format!("{:?}", sql.search("items", "{}")).contains("stale"));
+
+    kill(writer, Signal::SIGCONT)?;
+    // Its wait for the epoch may have timed out, but it has committed.
+    _ = commit.join().expect("the writer panicked");
+    let found = wait_for("the rebuild", || sql.checked_search("items", "{}"))?;
+    assert_eq!(found["hits"]["total"]["value"], 2);
+    assert!(cluster.automatic_rebuilds().iter().all(|it| it.contains("[items]")));
+    Ok(())
+}
+
+#[test]
+fn it_searches_beside_a_locked_catalogue_unless_that_may_have_changed() -> Result<()> {
+    let (cluster, mut sql) = with_items(10)?;
+    create_index(&mut sql)?;
+    sql.run(LONG_TIMEOUT)?;
+    // The next relay saves the catalogues with nothing changing beside it.
+    let saved = cluster.process("store-1")?.dir.join(super::CATALOGUE_HANDOVER);
+    restart_relay(&mut sql)?;
+    sql.search("items", "{}")?;
+    wait_for("the catalogues to be saved", || {
+        ensure!(String::from_utf8_lossy(&fs::read(&saved)?).contains("items"));
+        Ok(())
+    })?;
+    let mut locker = cluster.sql()?;
+    locker.run("BEGIN; ALTER TABLE snapdex.indexes SET UNLOGGED")?;
+    restart_relay(&mut sql)?;
+    sql.run("DELETE FROM items WHERE id = 1")?;
+    let found = wait_for("a search", || cluster.http(0).search("items", "{}"))?;
+    assert_eq!(found["hits"]["total"]["value"], 9);
+    locker.run("ROLLBACK")?;
+
+    // No relay hears of this change, which must close the index to searches over HTTP.
+    sql.run("BEGIN")?;
+    sql.run("UPDATE pg_class SET relrowsecurity = true WHERE oid = 'items'::regclass")?;
+    sql.run("PREPARE TRANSACTION 'change'")?;
+    restart_relay(&mut sql)?;
+    locker.run("BEGIN; LOCK pg_enum")?;
+    restart_relay(&mut sql)?;
+    sql.run("COMMIT PREPARED 'change'")?;
+    wait_for("the relay to await the catalogue", || {
+        let health = cluster.http(0).get("/_cluster/health")?.ok()?;
+        ensure!(health["problems"][0]["kind"] == "catalogue", "{health}");
+        Ok(())
+    })
+}
+
+#[test]
 fn it_starts_although_the_postmaster_was_busy_when_the_last_one_exited() -> Result<()> {
+    exit_while_the_postmaster_is_busy(|_, sql| {
+        sql.run("SET snapdex.timeout = '45s'")?;
+        sql.run("DELETE FROM items WHERE id = 1").map(drop)
+    })
+}
+
+#[test]
+fn it_does_so_with_no_backend_waiting_for_it() -> Result<()> {
+    exit_while_the_postmaster_is_busy(|last, sql| {
+        let began = std::time::Instant::now();
+        let next = format!("backend_type = 'snapdex relay' AND pid <> {last}");
+        wait_until(sql, &format!("SELECT count(*) = 1 FROM pg_stat_activity WHERE {next}"))?;
+        ensure!(began.elapsed() < Duration::from_secs(45), "the postmaster overslept");
+        Ok(())
+    })
+}
+
+/// `check` is given the pid of the relay that has exited.
+fn exit_while_the_postmaster_is_busy(
+    check: impl FnOnce(i32, &mut Sql) -> Result<()>,
+) -> Result<()> {
     let (cluster, mut sql) = with_items(10)?;
     create_index(&mut sql)?;
     restart_with(&cluster, "autovacuum = off")?;
@@ -340,8 +428,7 @@ fn it_starts_although_the_postmaster_was_busy_when_the_last_one_exited() -> Resu
     kill(postmaster, Signal::SIGCONT)?;
 
     // Left alone, it would sleep for a minute.
-    sql.run("SET snapdex.timeout = '45s'")?;
-    sql.run("DELETE FROM items WHERE id = 1")?;
+    check(relay, &mut sql)?;
     drop(connection);
     Ok(())
 }
@@ -376,6 +463,14 @@ fn wait_for_state(pid: i32, state: &str) -> Result<String> {
 /// Returns a backend that waits for a lock within its commit, the session that has that lock, and the
 /// commit's outcome. PostgreSQL empties such a temporary table after the extension's last hook.
 fn block_a_commit(cluster: &Cluster, sql: &mut Sql) -> Result<(Pid, Sql, JoinHandle<Result<()>>)> {
+    block_the_commit_of("DELETE FROM items", cluster, sql)
+}
+
+fn block_the_commit_of(
+    work: &'static str,
+    cluster: &Cluster,
+    sql: &mut Sql,
+) -> Result<(Pid, Sql, JoinHandle<Result<()>>)> {
     let mut writer = cluster.sql()?;
     let pid = Pid::from_raw(writer.value("SELECT pg_backend_pid()")?.parse()?);
     // A process that was stopped while it looked for a deadlock would stop all others.
@@ -388,7 +483,7 @@ fn block_a_commit(cluster: &Cluster, sql: &mut Sql) -> Result<(Pid, Sql, JoinHan
         "BEGIN; DO $$ BEGIN PERFORM currval({scratch}); EXCEPTION WHEN OTHERS THEN END $$"
     ))?;
     let commit = thread::spawn(move || {
-        writer.run("DELETE FROM items; INSERT INTO scratch VALUES (1)").map(drop)
+        writer.run(&format!("{work}; INSERT INTO scratch VALUES (1)")).map(drop)
     });
     wait_until(sql, "SELECT count(*) = 1 FROM pg_stat_activity WHERE wait_event = 'relation'")?;
     Ok((pid, blocker, commit))
