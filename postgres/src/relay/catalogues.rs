@@ -15,8 +15,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use super::listings::{EarlierChanges, ListingHistory, Moment};
 use super::catalogue_handover::{CatalogueHandover, QuietCount};
+use super::listings::{EarlierChanges, ListingHistory, Moment};
 use crate::catalogue::{CatalogueChange, CatalogueRow};
 use crate::pg::database_worker::{DatabaseWorker, WorkerKind};
 use crate::pg::wal::DecodedRecord;

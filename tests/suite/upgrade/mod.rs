@@ -6,6 +6,7 @@ mod definitions;
 mod from_format_7;
 mod from_format_8;
 mod keys;
+mod pins;
 mod stores_of_format_6;
 mod views_of_format_8;
 

@@ -274,9 +274,13 @@ impl DetectorState {
             }
             None => (usize::from(served.is_empty()), 0),
         };
+        let missed = self.links.iter().filter(|(_, link)| link.is_cross_tier && !works(link));
+        // An id is a hash of a name already.
+        let digest = missed.map(|(id, _)| id.0).reduce(u64::wrapping_add);
         self.fitness = LeaderFitness {
             unreachable_groups: unreachable_groups as u32,
             unreachable_nodes: unreachable_nodes as u32,
+            unreachable_digest: map.and(digest),
             network_latency: median(
                 served.into_iter().filter_map(PeerConnectionHealth::round_trip),
             ) + median(peers.filter_map(PeerConnectionHealth::round_trip)),
@@ -380,6 +384,24 @@ mod tests {
             let unreachable: Vec<_> = rounds.map(|fitness| fitness.unreachable_groups).collect();
             assert_eq!([unreachable[1], unreachable[3]], [0, 1]);
         }
+    }
+
+    /// The fitness of a store that misses one of the nodes 2 and 3, and knows of one group, on `host`.
+    fn store_fitness(missed: u64, host: u64) -> LeaderFitness {
+        let mut state = DetectorState::default();
+        state.start_round(&[2, 3].map(|node| (MemberId(node), true)).into(), |_| false);
+        let reached = MemberId(5 - missed);
+        state.note_probe(&HealthProbe { from: reached, round_trip: None });
+        state.links.get_mut(&reached).unwrap().round_trips.push(Duration::ZERO);
+        let map = ClusterMap { map_voters: vec![MemberId(host)], ..ClusterMap::default() };
+        state.end_round(None, Some(&map))
+    }
+
+    #[test]
+    fn a_store_is_no_fitter_for_not_knowing_what_a_dead_node_had() {
+        let leader = store_fitness(3, 3);
+        assert_eq!(leader.unfit_compared_to(&store_fitness(3, 2)), None);
+        assert!(leader.unfit_compared_to(&store_fitness(2, 3)).is_some());
     }
 
     #[test]

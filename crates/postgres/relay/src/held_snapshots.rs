@@ -9,7 +9,8 @@
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
-use snapdex_link::{PinDeadlines, Token};
+pub use snapdex_link::ORPHANED_PIN_TIMEOUT;
+use snapdex_link::{PinDeadlines, Token, is_orphaned_pin};
 use snapdex_mvcc::{Generation, Snapshot};
 use snapdex_protocol::status::{OpenSnapshot, PinStatus};
 use snapdex_protocol::to_database::{
@@ -24,10 +25,6 @@ use crate::xid::{PgSnapshot, Xid};
 const MAX_TOKEN_BYTES: usize = 128 << 20;
 /// The memory of a held snapshot apart from its lists, including its hash table entries.
 const BYTES_PER_HOLD: usize = 1024;
-
-/// A pin whose indexes are gone can still serve SQL and other indexes. So it is kept while it is used
-/// at least this often.
-pub const ORPHANED_PIN_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Every held snapshot, by its token.
 pub struct HeldSnapshots {
@@ -204,9 +201,7 @@ impl HeldSnapshots {
             let SnapshotOwner::Pin { index, .. } = &hold.holder else { continue };
             let at =
                 SearchSnapshot::new(hold.feed_snapshot.clone(), indexes_at(token, hold).into());
-            // The names are joined by commas, but a name may have one too.
-            let is_gone = |name| at.generation(name).is_err_and(|it| it.kind == ErrorKind::NoIndex);
-            if is_gone(index) && index.split(',').all(is_gone) {
+            if is_orphaned_pin(index, &at) {
                 self.orphans.insert(token, index.clone());
                 self.holds.remove(&token);
             }

@@ -22,7 +22,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use snapdex_link::{Claimant, Link, PinDeadlines, Token};
+use snapdex_link::{Claimant, Link, PinDeadlines, Token, is_orphaned_pin};
 use snapdex_mvcc::{
     self as mvcc, Generation, Incarnation, IncarnationNonce, IncarnationStart, OwnChanges, Position,
 };
@@ -46,7 +46,7 @@ use self::pins::PinManager;
 use self::proposal_queue::ProposalQueue;
 pub use self::proposal_queue::{ApplyNotifier, LeadershipLost};
 use crate::index_descriptor::{IndexDescriptor, Projection, catalogue_entry, entries_at};
-use crate::replica::{LogOperation, StoreReplica};
+use crate::replica::{LogOperation, PinnedSnapshot, StoreReplica};
 
 /// The leading store, for one incarnation.
 pub struct Leader {
@@ -122,6 +122,8 @@ impl Leader {
             all.filter(|(_, index)| index.generation != NO_GENERATION)
         };
         let indexes = indexed().map(|(_, index)| (index.generation, index.definition));
+        let outdated = indexed().filter(|(_, index)| !index.definition.mapping.is_current());
+        let outdated = outdated.map(|(table, _)| table.schema().name.clone()).collect();
         let leader = Leader {
             database,
             holders: HorizonHolders::inherit(&network, &replica.state),
@@ -130,7 +132,7 @@ impl Leader {
             captures: ChangeCaptureRegistry::default(),
             overtaken_writers: OvertakenWriters::default(),
             exports: Mutex::default(),
-            deadlines: pins::restart_clocks(&replica.state),
+            deadlines: pins::restart_clocks(&replica.state, &outdated),
             replica,
             claimant,
             term,
@@ -157,7 +159,7 @@ impl Leader {
         let horizons = self.horizons();
         tokio::select! {
             LeadershipLost = self.queue.drain(&self.replica, self.term) => {}
-            LeadershipLost = pins.expire() => {}
+            LeadershipLost = pins.expire(|pin| self.is_orphaned(pin)) => {}
             LeadershipLost = horizons.run() => {}
             () = self.watch_for_losses() => {}
             () = self.ended() => {}
@@ -253,6 +255,12 @@ impl Leader {
 
     pub fn pins(&self) -> PinManager<'_> {
         PinManager { deadlines: &self.deadlines, state: &self.replica.state, queue: &self.queue }
+    }
+
+    fn is_orphaned(&self, PinnedSnapshot { snapshot, details }: &PinnedSnapshot) -> bool {
+        let indexes = entries_at(&self.database, snapshot).into();
+        let at = SearchSnapshot::new(self.sign(snapshot.position(), None), indexes);
+        is_orphaned_pin(&details.index, &at)
     }
 
     pub fn horizons(&self) -> HorizonManager<'_> {

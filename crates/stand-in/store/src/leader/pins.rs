@@ -8,7 +8,7 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, SystemTime};
 
-use snapdex_link::{PinDeadlines, Token};
+use snapdex_link::{ORPHANED_PIN_TIMEOUT, PinDeadlines, Token};
 use snapdex_mvcc::Position;
 use snapdex_protocol::status::PinStatus;
 use snapdex_protocol::to_database::{DatabaseError, PinSnapshot};
@@ -27,13 +27,14 @@ pub struct PinManager<'a> {
 
 /// Restarts the timer of every pin in the log. From then on, a pin that is in the replicated state
 /// but has no deadline is being released.
-pub fn restart_clocks(state: &ReplicatedState) -> PinDeadlines {
+///
+/// A pin has no time left if all its indexes are `outdated`, since those must be rebuilt.
+pub fn restart_clocks(state: &ReplicatedState, outdated: &BTreeSet<String>) -> PinDeadlines {
     let deadlines = PinDeadlines::default();
-    state
-        .pins
-        .lock()
-        .iter()
-        .for_each(|(token, pin)| deadlines.start(*token, pin.details.keep_alive));
+    for (token, pin) in state.pins.lock().iter() {
+        let is_useless = pin.details.index.split(',').all(|name| outdated.contains(name));
+        deadlines.start(*token, if is_useless { Duration::ZERO } else { pin.details.keep_alive });
+    }
     deadlines
 }
 
@@ -101,11 +102,18 @@ impl PinManager<'_> {
         pins
     }
 
-    /// Releases pins as they expire.
-    pub async fn expire(&self) -> LeadershipLost {
+    /// Releases pins as they expire, and idle ones whose indexes are gone.
+    pub async fn expire(&self, is_orphaned: impl Fn(&PinnedSnapshot) -> bool) -> LeadershipLost {
         loop {
             tokio::time::sleep(SWEEP_INTERVAL).await;
-            let expired = self.deadlines.take_expired();
+            let mut expired = self.deadlines.take_expired();
+            for token in self.deadlines.idle(ORPHANED_PIN_TIMEOUT) {
+                let pin = self.state.pins.lock().get(&token).cloned();
+                if pin.is_some_and(|pin| is_orphaned(&pin)) {
+                    self.deadlines.release(token);
+                    expired.push(token);
+                }
+            }
             if !expired.is_empty() && self.queue.push(LogOperation::Unpin(expired)).await.is_err() {
                 return LeadershipLost;
             }

@@ -1,6 +1,6 @@
 //! When tokens are open.
 
-use snapdex_protocol::to_database::{PinSnapshot, ResolveToken};
+use snapdex_protocol::to_database::{ListPins, PinSnapshot, ResolveToken};
 
 use super::*;
 
@@ -54,4 +54,21 @@ async fn a_pin_expires() {
     eventually("expiry", async || (!is_open(&rig, &token).await).then_some(())).await;
     let revival = ResolveToken { token, keep_alive: Some(Duration::from_secs(60)) };
     assert_eq!(rig.ask(revival).await.unwrap_err(), "72000");
+}
+
+#[tokio::test]
+async fn an_idle_pin_ends_once_its_index_is_gone() {
+    let (rig, session) = TestCluster::with_rows().await;
+    let keep_alive = Duration::from_secs(3600);
+    let pin = || PinSnapshot { index: "t".into(), client: None, key: None, keep_alive };
+    session.run(INDEX).await;
+    let (_, orphan) = rig.ask(pin()).await.unwrap();
+    session.run("SELECT snapdex.drop_index('t')").await;
+    session.run("DELETE FROM t").await;
+    session.run(INDEX).await;
+    let (_, sound) = rig.ask(pin()).await.unwrap();
+    tokio::time::sleep(snapdex_link::ORPHANED_PIN_TIMEOUT).await;
+    let has_one = async || (rig.ask(ListPins).await.unwrap().len() == 1).then_some(());
+    eventually("a pin's end", has_one).await;
+    assert!(is_open(&rig, &sound).await && !is_open(&rig, &orphan).await);
 }

@@ -15,6 +15,7 @@ const fn slow(millis: u64) -> LeaderFitness {
         unreachable_groups: 0,
         unreachable_nodes: 0,
         stolen_percent: 0,
+        unreachable_digest: None,
         network_latency: Duration::from_millis(millis),
         disk_latency: Duration::ZERO,
     }
