@@ -5,9 +5,13 @@ use anyhow::{Context, Result, ensure};
 use snapdex_protocol::status::{ClusterStatus, IndexedTable};
 use snapdex_query::index_name_setting;
 use tokio_postgres::Client;
+use tokio_postgres::types::Type;
 
 use crate::cluster_http_client::ClusterHttpClient;
 use crate::sql_session::SqlSession;
+
+/// A server that does not load the extension may have its settings all the same, but does not list them.
+const SETTING: &str = "SELECT setting FROM pg_settings WHERE name = $1";
 
 pub struct TableFinder<'a> {
     client: &'a ClusterHttpClient,
@@ -52,7 +56,7 @@ impl<'a> TableFinder<'a> {
         if !first.is_postgres() {
             return Ok(FoundTable { session: first, relation: name.into() });
         }
-        let default = first.text("SELECT current_setting('snapdex.database', true)", &[]).await?;
+        let default = first.text(SETTING, &["snapdex.database"]).await?;
         // A connector has no such setting, and only one database.
         let default = default.or(self.tables.first().map(|it| it.database.clone()));
         let homes = [self.client.chosen_database(), default.as_deref(), Some("postgres")];
@@ -160,8 +164,9 @@ impl<'a> TableFinder<'a> {
     async fn expect_primary(&self, client: Client) -> Result<SqlSession> {
         let session = SqlSession::new(client).await?;
         if session.is_postgres() {
-            let query = "SELECT pg_is_in_recovery(), current_setting('snapdex.store', true)";
-            let server = session.client.query_typed_one(query, &[]).await?;
+            let query = format!("SELECT pg_is_in_recovery(), ({SETTING})");
+            let server =
+                session.client.query_typed_one(&query, &[(&"snapdex.store", Type::TEXT)]).await?;
             ensure!(!server.try_get::<_, bool>(0)?, "it is a standby; give the primary's address");
             let store = server.try_get::<_, Option<&str>>(1)?.filter(|it| !it.is_empty());
             if let Some((store, holder)) = store.zip(self.holder.first()) {
