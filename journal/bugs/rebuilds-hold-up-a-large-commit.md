@@ -16,3 +16,5 @@ It needs no lock and no client for that, so there is no deadlock. The wait also 
 
 **Cost.** A build that closely follows another can wait for as long as a large transaction takes to send its changes once. It still waits for no transaction that is idle, or is waiting for a lock.
 A long statement still sends its earlier changes again after each rebuild, so constant rebuilds slow it down: on one core the test that first showed this takes five minutes.
+
+That wait is kept. A commit needs its changes in every generation that captures, so either builds let the writer finish once, or it can be overtaken for ever. Failing the build or the writer instead would be worse than a wait that ends by itself.

@@ -79,6 +79,19 @@ impl<'a> TableFinder<'a> {
         Ok(FoundTable { session: home.context("there is no such index")?, relation: name.into() })
     }
 
+    /// The name over HTTP of the index that has this name, or else whose table has.
+    pub async fn index_name(&self, name: &str) -> Result<String> {
+        if self.tables.is_empty() || self.listed(name).is_some() {
+            return Ok(name.into());
+        }
+        let FoundTable { session, relation } = self.by_any_name(name).await?;
+        let query = "SELECT current_database()::text, coalesce(to_regclass($1)::oid, 0)";
+        let row = session.run(query, &[&relation]).await?.remove(0);
+        let found: (&str, u32) = (row.try_get(0)?, row.try_get(1)?);
+        let listed = self.tables.iter().find(|it| (it.database.as_str(), it.oid) == found);
+        Ok(listed.context("there is no such index")?.index.clone())
+    }
+
     /// Where the nodes say that an index's table is.
     pub fn listed(&self, index: &str) -> Option<&IndexedTable> {
         self.tables.iter().find(|it| it.index == index)

@@ -38,6 +38,16 @@ fn they_need_nothing_of_the_database_postgres_and_ignore_the_applications_settin
 }
 
 #[test]
+fn verify_takes_the_name_of_a_table_whose_index_has_another() -> Result<()> {
+    let (cluster, mut sql) = with_items(3)?;
+    sql.run(r#"SELECT snapdex.create_index('items', '{"settings": {"index_name": "books"}}')"#)?;
+    cluster.verify("items")?;
+    let said = String::from_utf8(cluster.command(&["verify", "nothing"])?.stderr)?;
+    assert!(said.contains("no such index"), "{said}");
+    Ok(())
+}
+
+#[test]
 fn rebuild_finds_names_that_the_nodes_do_not_list() -> Result<()> {
     let cluster = Cluster::options().nodes(1).postgres().start()?;
     cluster.sql()?.run("CREATE DATABASE shop TEMPLATE template0")?;

@@ -32,7 +32,7 @@ const MAX_ATTEMPTS: usize = 3;
 /// two are equal, 1 if they differ, and 2 if they could not be compared.
 #[derive(Args)]
 pub struct Arguments {
-    /// The index, as it is called over HTTP. That is usually its table's name
+    /// The index's name over HTTP, or else its table's
     table: String,
     #[command(flatten)]
     location: ClusterLocation,
@@ -49,8 +49,10 @@ struct RowDifferences {
 pub async fn run(Arguments { table, location }: Arguments) -> Result<ExitCode> {
     let client = location.client()?;
     let compared = async {
-        let (sides, mut findings) = compare_by_name(&client, &table).await?;
-        findings.note_orphans(&serde_json::from_value(client.get("/_status").await?)?, &table);
+        let finder = TableFinder::new(&client).await?;
+        let index = finder.index_name(&table).await?;
+        let (sides, mut findings) = compare_by_name(&client, finder, &index).await?;
+        findings.note_orphans(&serde_json::from_value(client.get("/_status").await?)?, &index);
         ensure!(
             sides.has_source() || findings.differences > 0,
             "the index has the table's keys, but it keeps no _source, or only part of it, so \
@@ -76,11 +78,11 @@ pub async fn run(Arguments { table, location }: Arguments) -> Result<ExitCode> {
 /// different tables.
 async fn compare_by_name<'a>(
     client: &'a ClusterHttpClient,
+    mut finder: TableFinder<'a>,
     index: &str,
 ) -> Result<(TableAndIndex<'a>, RowDifferences)> {
     let table_of =
         |finder: &TableFinder| finder.listed(index).map(|it| (it.database.clone(), it.oid));
-    let mut finder = TableFinder::new(client).await?;
     for _ in 0..MAX_ATTEMPTS {
         let comparing = async {
             let found = finder.by_index_name(index).await?;
