@@ -34,8 +34,24 @@ Here there are two harmless runs, one for each side:
 | the clones and the primary | nothing answers at the old addresses, nor at the standby's | the same: all the nodes have moved, while a standby is down |
 | the originals and the standby | restart with their own disks, and the primary is silent | the same: a power cut that the primary did not survive, and then a failover |
 
-A rule must refuse one of the two. Refusing the second ends automatic failover. Refusing the first means that nodes which all get new addresses, as containers do, wait for every standby or for an operator, and the manual promises that they need not.
-Even that would not be enough by itself: each server would also have to refuse the originals' map for ever after, so a staging cluster that was started by mistake would keep the database.
+A rule must refuse one of the two. We first took both for runs that must be served, but the first can wait for a command, and [now does](bugs/cloned-nodes-run-a-second-map.md).
 
-Without the split the two sides can meet, and a node could notice its namesake. That would only shorten the harm, and it cannot say which side should stop: the same disks and messages come from a real move whose old machines
-were switched on again. We built no such rule. So [the outage](bugs/cloned-nodes-run-a-second-map.md) lasts until the operator stops one side, and a failover meanwhile can give stale answers with no split.
+**Every voter goes back, the successor is silent, and the old server has heard nothing.** The voters may be an only one, or a removed one beside one old disk.
+
+| | the harmful run | a harmless run |
+|---|---|---|
+| the voters that run | their disks from before the replacement | the same: they were stopped at that time |
+| the old server | was down while it was replaced | the same: it was down |
+| the successor | silent | does not exist, or is a standby that has died |
+
+The harmless run is a restart of everything. To refuse it, every restart of a lone node would need an operator, who has only the same disks to go by. After a failover the successor is at least named, so voters could wait for it. One dead standby would then stop all writes after each power cut.
+
+**Two nodes of three wait for a dead standby.** Here we refuse the harmless run, for up to `--replace-after` after the standby's death, or until `vouch` if the map lost its leader before then.
+
+| | the harmful run | the harmless run |
+|---|---|---|
+| the primary and one node | were cut off, while the other two nodes granted the standby an epoch | the same, with no grant |
+| the restarted node | has a disk from before that grant | has its own disk |
+| the standby and the third node | silent | dead |
+
+Going on is safe only if a grant needs every voter, or the old primary. That would end failover with a node down.

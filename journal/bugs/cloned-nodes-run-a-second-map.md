@@ -25,4 +25,11 @@ as the map does for a store. That would not cover clones that start while the or
 The refusal lasts until the copy restarts. At first it did not, and each clone joined as soon as its original was restarted.
 The script now starts the clones while the originals are down.
 
-**The rest is in the fault model.** [No rule can keep such clones out](../what-no-rule-can-notice.md) and still let all the nodes move. So the script's last check cannot pass. The outage before it is a race, which not every run shows.
+**Admission.** A node at a new address now takes its old id only if another node of that cluster runs, or after `snapdex admit` (`copies_of_all_the_nodes_wait_for_an_operator`).
+We considered requiring a majority at the recorded addresses. Clones could then still come in one at a time, so it would refuse more moves and prevent no more.
+
+Containers get new addresses at each start, and were promised that this needs no command. So a node admits itself if its folder is not a copy, by its birth time, and its map has no standby
+(`nodes_that_have_all_moved_wait_for_an_operator_if_a_standby_is_enrolled`).
+
+**What is left.** Snapshots of disks keep birth times. Those of a cluster without standbys still run a second map, which causes the outage, and can give stale answers if a standby is enrolled later. The script now makes such clones.
+Removing the exception in `node/map/admission.rs` would close this, at the cost of a command whenever all the nodes move. A clone that is given `--join` is also admitted by an original of another name, as a node that has moved is.

@@ -33,6 +33,7 @@ mod projection;
 mod relay;
 mod run_marker;
 mod settings;
+mod single_user_recovery;
 mod spool;
 mod standby;
 mod succession;

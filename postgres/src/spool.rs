@@ -125,6 +125,17 @@ pub fn replay(xid: Xid, offset: u64, bytes: &[u8]) -> io::Result<()> {
         .write_all_at(bytes, offset)
 }
 
+/// Makes what [`replay`] has written durable.
+pub fn sync_all() -> io::Result<()> {
+    for entry in fs::read_dir(FOLDER)? {
+        match File::open(entry?.path()) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            file => file?.sync_all()?,
+        }
+    }
+    File::open(FOLDER)?.sync_all()
+}
+
 /// Reads a transaction's frames back. The file may be too large for memory, so it is read twice: to
 /// verify it whole, and then for use. The disk may misread it the second time, so each chunk is then
 /// verified against a checksum from the first.

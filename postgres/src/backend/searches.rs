@@ -169,10 +169,12 @@ pub fn import(token: &str) {
 /// may be `pg_dump`'s, which must not depend on the relay, so a failure is left for a search to
 /// find.
 pub fn imported() {
+    let register =
+        || Call::Register(Snapshot::of_transaction().to_pg_snapshot(), pg::current_backend());
     if has_relay() {
-        let register =
-            Call::Register(Snapshot::of_transaction().to_pg_snapshot(), pg::current_backend());
-        let _ = with_session(|it| it.connection()?.call_within::<()>(register, short_timeout()));
+        let _ = with_session(|it| it.connection()?.call_within::<()>(register(), short_timeout()));
+    } else if standby_searches::has_worker() {
+        let _ = standby_searches::call::<()>(register());
     }
 }
 

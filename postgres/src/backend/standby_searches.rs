@@ -4,7 +4,9 @@
 //! the catalogue, and the standby's worker places the snapshot in the feed.
 
 use std::cell::Cell;
+use std::sync::atomic::Ordering::SeqCst;
 
+use serde::de::DeserializeOwned;
 use snapdex_mvcc::Generation;
 use snapdex_schema::Result;
 
@@ -12,7 +14,8 @@ use super::connection::Connection;
 use crate::catalogue;
 use crate::error::{no_index, stale, too_early};
 use crate::index_name::in_database;
-use crate::pg::{Snapshot, Table, transaction};
+use crate::pg::{Snapshot, Table, shared_memory, transaction};
+use crate::settings;
 use crate::wire::{Call, StandbySearch, StatementSnapshot};
 
 thread_local! {
@@ -36,10 +39,20 @@ pub fn ask(table: &Table, view: StatementSnapshot, body: &str) -> Result<(Genera
         view,
         body: body.into(),
     };
-    // If the statement is cancelled, the connection is closed, which ends the search.
+    Ok((index.generation, call(Call::SearchOnStandby(search))?))
+}
+
+/// Whether this is a standby whose worker takes calls, or is about to.
+pub fn has_worker() -> bool {
+    shared_memory::get().is_some_and(|it| it.has_standby_worker.load(SeqCst))
+        && settings::cluster().is_ok()
+}
+
+pub fn call<T: DeserializeOwned>(call: Call) -> Result<T> {
+    // If the statement is cancelled, the connection is closed, which ends the call.
     let kept = CONNECTION.take().filter(Connection::is_open);
     let mut connection = kept.map_or_else(Connection::to_standby_worker, Ok)?;
-    let response = connection.call(Call::SearchOnStandby(search))?;
+    let reply = connection.call(call)?;
     CONNECTION.set(Some(connection));
-    Ok((index.generation, response))
+    Ok(reply)
 }

@@ -63,6 +63,12 @@ pub fn oldest_xmin() -> Xid {
     next_xid().nearest(unsafe { pg_sys::GetOldestTransactionIdConsideredRunning() }.into())
 }
 
+/// Whether a standby takes sessions yet. Only then does it know which transactions are running.
+pub fn is_hot_standby() -> bool {
+    // SAFETY: it takes its own lock.
+    unsafe { pg_sys::HotStandbyActive() }
+}
+
 /// Whether `xid` has logged its commit. It must be running, or some backend's `xmin` must be at or
 /// before it.
 pub fn has_committed(xid: Xid) -> bool {

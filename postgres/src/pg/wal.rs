@@ -31,6 +31,10 @@ const MAGIC: &[u8] = b"snapdex1";
 /// From `dbcommands_xlog.h`, which pgrx does not cover.
 const XLOG_DBASE_DROP: u32 = 0x20;
 
+/// From `standbydefs.h`, with the place of `oldestRunningXid` in that record.
+const XLOG_RUNNING_XACTS: u32 = 0x10;
+const OLDEST_RUNNING_OFFSET: usize = 16;
+
 const PAGE_BYTES: u64 = pg_sys::XLOG_BLCKSZ as u64;
 /// Records up to this long are always read, so that PostgreSQL checks them.
 const MAX_SHORT_RECORD_BYTES: u32 = 64 << 10;
@@ -69,6 +73,12 @@ pub struct WalReader {
     next: Lsn,
     /// As far as it has read.
     pub unfinished: UnfinishedWriters,
+    /// Every earlier transaction has ended, as far as it has read.
+    pub oldest_running: Xid,
+    /// Whether each [`WalReader::read`] ends after the first of PostgreSQL's own checkpoints.
+    pub stops_at_checkpoints: bool,
+    /// Where that record begins, if the last one did.
+    pub stopped_at: Option<Lsn>,
 }
 
 /// Finds the ends of long records, and never holds more than a page.
@@ -146,6 +156,12 @@ pub fn recovery_end() -> Option<Lsn> {
     Some(Lsn(unsafe { pg_sys::GetXLogReplayRecPtr(null_mut()) })).filter(|end| end.0 != 0)
 }
 
+/// Where a recovery would begin now.
+pub fn redo_start() -> Lsn {
+    // SAFETY: it takes its own lock.
+    Lsn(unsafe { pg_sys::GetRedoRecPtr() })
+}
+
 pub fn timeline() -> Timeline {
     let mut number = 0;
     // SAFETY: recovery is over.
@@ -175,7 +191,16 @@ impl WalReader {
             page_start: 0,
             crash_limit: if is_standby() { u64::MAX } else { end().0 },
         };
-        WalReader { state, progress, headers, next, unfinished: UnfinishedWriters::default() }
+        WalReader {
+            state,
+            progress,
+            headers,
+            next,
+            unfinished: UnfinishedWriters::default(),
+            oldest_running: Xid(0),
+            stops_at_checkpoints: false,
+            stopped_at: None,
+        }
     }
 
     /// Everything before this has been read.
@@ -191,11 +216,22 @@ impl WalReader {
     ) -> Result<(), String> {
         let near = next_xid();
         let mut unfinished = std::mem::take(&mut self.unfinished);
+        let mut oldest_running = self.oldest_running;
         let outcome = self.read_raw(|record| {
             unfinished.apply(record, near);
+            oldest_running = oldest_running_in(record, near).unwrap_or(oldest_running);
+            // Its checksum covers the time and the next ids, so it can stand for one of our nonces.
+            if is_checkpoint(record) {
+                let nonce = record.lsn << u32::BITS | u64::from(record.header.xl_crc);
+                take(
+                    DecodedRecord::Snapdex(WalRecord::Checkpoint { nonce }),
+                    Lsn(record.next_lsn),
+                )?;
+            }
             decode(record, near)?.map_or(Ok(()), |it| take(it, Lsn(record.next_lsn)))
         });
         self.unfinished = unfinished;
+        self.oldest_running = oldest_running;
         outcome
     }
 
@@ -210,16 +246,22 @@ impl WalReader {
             // SAFETY: recovery is over.
             false => Lsn(unsafe { pg_sys::GetFlushRecPtr(null_mut()) }),
         };
+        self.stopped_at = None;
         let read_all = AssertUnwindSafe(|| {
-            while self.next < flushed {
+            while self.next < flushed && self.stopped_at.is_none() {
                 match self.headers.skip(self.next, flushed) {
                     Ok(Some(next)) | Err(IncompleteWalRecord::Abandoned(next)) => {
                         self.next = next;
                         // SAFETY: a record begins or ends there.
                         unsafe { pg_sys::XLogBeginRead(self.state, next.0) };
                     }
-                    // SAFETY: a record has just been read.
-                    Ok(None) if self.advance()? => take(unsafe { &*(*self.state).record })?,
+                    Ok(None) if self.advance()? => {
+                        // SAFETY: a record has just been read.
+                        let record = unsafe { &*(*self.state).record };
+                        let stops = self.stops_at_checkpoints && is_checkpoint(record);
+                        self.stopped_at = stops.then_some(Lsn(record.lsn));
+                        take(record)?
+                    }
                     Ok(None) | Err(IncompleteWalRecord::NotFlushed) => break,
                 }
                 pgrx::check_for_interrupts!();
@@ -254,6 +296,25 @@ impl WalReader {
         }
         Ok(false)
     }
+}
+
+fn kind_of(record: &pg_sys::DecodedXLogRecord) -> (u32, u32) {
+    let header = &record.header;
+    (header.xl_rmid.into(), u32::from(header.xl_info) & pg_sys::XLR_RMGR_INFO_MASK)
+}
+
+fn is_checkpoint(record: &pg_sys::DecodedXLogRecord) -> bool {
+    matches!(
+        kind_of(record),
+        (RmgrIds::RM_XLOG_ID, pg_sys::XLOG_CHECKPOINT_SHUTDOWN | pg_sys::XLOG_CHECKPOINT_ONLINE)
+    )
+}
+
+fn oldest_running_in(record: &pg_sys::DecodedXLogRecord, near: Xid) -> Option<Xid> {
+    // SAFETY: the kind of a record says what its data is.
+    (kind_of(record) == (RmgrIds::RM_STANDBY_ID, XLOG_RUNNING_XACTS)).then(|| unsafe {
+        near.nearest(record.main_data.add(OLDEST_RUNNING_OFFSET).cast::<u32>().read_unaligned())
+    })
 }
 
 fn decode(record: &pg_sys::DecodedXLogRecord, near: Xid) -> Result<Option<DecodedRecord>, String> {

@@ -14,6 +14,8 @@ use pgrx::pg_sys;
 use super::control_file::is_shut_down;
 use super::{c_string, shared_memory, snapshot, version};
 use crate::run_marker;
+use crate::single_user_recovery::SingleUserRecovery;
+use crate::standby::newer_tables;
 
 const RESTART_DELAY: Duration = Duration::from_secs(1);
 const CONNECTION_LOCK_TIMEOUT: Duration = Duration::from_secs(1);
@@ -45,21 +47,41 @@ pub fn track_shutdowns() {
     run_marker::check_shutdown(is_shut_down());
     // SAFETY: it is set before any library is loaded.
     let is_single_user = !unsafe { pg_sys::IsPostmasterEnvironment };
-    // No relay will check the tables after this recovery, and the next will not know of it.
-    if is_single_user
-        && !is_shut_down()
-        && let Err(error) = run_marker::distrust()
-    {
-        pgrx::warning!("rebuild every Snapdex index, since this recovery cannot be noted: {error}");
+    if is_single_user && !is_shut_down() {
+        track_single_user_recovery();
     }
     // SAFETY: it only records the callback, which does not call PostgreSQL.
     unsafe { pg_sys::on_proc_exit(Some(on_exit), pg_sys::Datum::null()) }
+}
+
+/// The folder counts as a copy until this recovery has been noted, in case this process dies.
+fn track_single_user_recovery() {
+    unsafe extern "C-unwind" fn on_exit(_: c_int, _: pg_sys::Datum) {
+        if is_shut_down()
+            && let Some(end) = super::wal::recovery_end()
+        {
+            let recovery = SingleUserRecovery { end, next_xid: super::transaction::next_xid() };
+            _ = recovery.save().and_then(|()| run_marker::write());
+        }
+    }
+    if run_marker::is_copied().is_ok_and(|is_copied| !is_copied) {
+        // SAFETY: it only records the callback. PostgreSQL registers its shutdown later, so that runs first.
+        unsafe { pg_sys::before_shmem_exit(Some(on_exit), pg_sys::Datum::null()) };
+    }
+    if let Err(error) = run_marker::distrust() {
+        pgrx::warning!("rebuild every Snapdex index, since this recovery cannot be noted: {error}");
+    }
 }
 
 /// Registers the standby's worker, if this server starts as a standby. It needs no database, so it
 /// also runs without `hot_standby`.
 pub fn register_standby() {
     if Path::new("standby.signal").exists() {
+        if super::control_file::has_crashed()
+            && let Err(error) = newer_tables::suspect()
+        {
+            pgrx::warning!("Snapdex cannot note this standby's crash: {error}");
+        }
         super::replication::track_upstream_sender();
         BackgroundWorkerBuilder::new("snapdex standby")
             .set_library("snapdex")

@@ -190,6 +190,14 @@ impl EpochKeeper {
             _ if self.server.lacks_port.load(SeqCst) => Err(EpochObstacle::NoPort),
             _ => Err(EpochObstacle::of(standing).expect("it does not hold the epoch")),
         };
+        let is_refused =
+            matches!(outcome, Err(EpochObstacle::NotEnrolled | EpochObstacle::Replaced));
+        if is_refused && Waiver::read() == Some(Waiver::UntilRefused) {
+            Waiver::save(None)?;
+            pgrx::error!(
+                "the Snapdex relay starts again, since the cluster follows another server"
+            );
+        }
         if outcome.is_ok() && self.folder.attachment != Attachment::Attached {
             self.folder.update(|it| it.attachment = Attachment::Attached)?;
         }

@@ -28,9 +28,10 @@ use crate::catalogue::FeedId;
 use crate::folder::{Attachment, Folder, random};
 use crate::pg::shared_memory::RelaySharedCounters;
 use crate::pg::unfinished_writers::UnfinishedWriters;
-use crate::pg::wal::{self, Lsn};
+use crate::pg::wal::{self, DecodedRecord, Lsn};
 use crate::pg::{ReplicationSlot, replication};
 use crate::run_marker;
+use crate::single_user_recovery::SingleUserRecovery;
 use crate::wal_record::WalRecord;
 use crate::xid::Xid;
 
@@ -248,7 +249,8 @@ impl DurableFeedLog {
         };
         let slot = ReplicationSlot::create(slot);
         // The check after a recovery needs the WAL from there.
-        wal::recovery_end().into_iter().for_each(|end| slot.advance(end));
+        let earlier = SingleUserRecovery::read().map(|it| it.end);
+        earlier.or_else(wal::recovery_end).into_iter().for_each(|end| slot.advance(end));
         let mut log = DurableFeedLog::resume(saved, slot);
         if let Ok(log) = &mut log {
             log.flush_and_read();
@@ -260,8 +262,10 @@ impl DurableFeedLog {
         let nonce = saved.checkpoint.nonce;
         let mut log = DurableFeedLog::new(FeedReplay::resume(saved), slot);
         let mut is_same_wal = false;
-        let logged = |record: &WalRecord| {
-            is_same_wal |= matches!(record, WalRecord::Checkpoint { nonce: it } if *it == nonce);
+        let logged = |record: &DecodedRecord| {
+            if let DecodedRecord::Snapdex(WalRecord::Checkpoint { nonce: logged }) = record {
+                is_same_wal |= *logged == nonce;
+            }
         };
         let reason = match log.try_read(|_| {}, logged) {
             Ok(()) if is_same_wal => return Ok(log),

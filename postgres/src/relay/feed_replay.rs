@@ -68,17 +68,15 @@ impl FeedReplay {
     }
 
     /// Extends the feed with all the WAL that can be read. It calls `appended` for each of the feed's
-    /// records, and `logged` for each of Snapdex's in the WAL. An error means that the feed is over.
+    /// records, and `logged` for each that it decodes. An error means that the feed is over.
     pub fn try_read(
         &mut self,
         appended: impl FnMut(&FeedRecord),
-        mut logged: impl FnMut(&WalRecord),
+        mut logged: impl FnMut(&DecodedRecord),
     ) -> Result<(), String> {
         let mut records = Vec::new();
         self.reader.read(|record, end| {
-            if let DecodedRecord::Snapdex(own) = &record {
-                logged(own);
-            }
+            logged(&record);
             match record {
                 DecodedRecord::Snapdex(WalRecord::Heartbeat { nonce, time }) => {
                     nonce.inspect(|&nonce| self.history.record_nonce(nonce, end.0));

@@ -40,6 +40,7 @@ use crate::pg::shared_memory::RelaySharedCounters;
 use crate::pg::unfinished_writers::{UnfinishedWriters, is_marked_committed};
 use crate::pg::wal::{self, Lsn};
 use crate::pg::{self, Database, LoggedChange, ReplicationSlot, TableFile, transaction, worker};
+use crate::single_user_recovery::SingleUserRecovery;
 use crate::xid::Xid;
 
 /// It exists from the first relay after a recovery until the check is over.
@@ -104,20 +105,23 @@ impl RecoveryCheck {
             Err(error) if error.kind() == io::ErrorKind::InvalidData => Some(Recovery::default()),
             read => read?,
         };
+        let own = wal::recovery_end().filter(|_| !shared.has_noted_recovery.load(SeqCst));
+        let own = own.map(|end| (end, transaction::next_xid()));
+        let earlier = SingleUserRecovery::read().map(|it| (it.end, it.next_xid));
         if recovery.is_none()
-            && let Some(end) = wal::recovery_end()
-            && !shared.has_noted_recovery.load(SeqCst)
+            && let Some((end, next_xid)) = earlier.or(own)
         {
             let time = log.last_heartbeat.filter(|(at, _)| *at <= end).map(|(_, time)| time);
             let noted = recovery.insert(Recovery {
                 end,
-                next_xid: transaction::next_xid(),
+                next_xid,
                 time,
                 unlogged_commit: unlogged_commit(log),
                 unfinished: log.unfinished().clone(),
             });
             state_file::write(Path::new(FILE), noted)?;
         }
+        SingleUserRecovery::forget();
         shared.has_noted_recovery.store(true, SeqCst);
         Ok(recovery.map(|recovery| RecoveryCheck { recovery, reading: None }))
     }
@@ -126,6 +130,7 @@ impl RecoveryCheck {
     pub fn waive(shared: &RelaySharedCounters) {
         if !shared.has_noted_recovery.swap(true, SeqCst) {
             _ = fs::remove_file(FILE);
+            SingleUserRecovery::forget();
         }
     }
 

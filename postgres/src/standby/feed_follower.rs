@@ -5,8 +5,8 @@
 //! counts only once its nonce has been replayed. A standby cannot log a nonce, so its own checkpoints wait
 //! for the primary's next, and take that one's.
 //!
-//! It needs no slot. A standby keeps the WAL since its last restartpoint, and if that is ever too little,
-//! the holder gives it another checkpoint.
+//! It needs no slot. A standby keeps the WAL since its last restartpoint, so it also saves a checkpoint at
+//! each of PostgreSQL's. If that is ever too late, the holder gives it another checkpoint.
 
 use std::io;
 use std::time::{Duration, Instant};
@@ -16,11 +16,12 @@ use snapdex_mvcc::FeedRecord;
 use tokio::runtime::Handle;
 use tokio::task::{JoinHandle, block_in_place};
 
-use crate::pg::wal::{self, Timeline};
+use crate::pg::wal::{self, DecodedRecord, Timeline};
 use crate::relay::checkpoint_file::{self, GetSavedFeed, SavedFeed};
 use crate::relay::feed_replay::FeedReplay;
-use crate::run_marker;
 use crate::wal_record::WalRecord;
+use crate::xid::Xid;
+use crate::{run_marker, spool};
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(30);
 const FETCH_PAUSE: Duration = Duration::from_millis(100);
@@ -67,12 +68,28 @@ impl FeedFollower {
     }
 
     /// Reads all the WAL that has been replayed, and calls `appended` for each of the feed's records. It
-    /// also writes the spools of prepared transactions.
-    pub fn read(&mut self, appended: impl FnMut(&FeedRecord)) -> io::Result<()> {
+    /// also writes the spools of prepared transactions. Returns the transactions that have committed.
+    pub fn read(&mut self, mut appended: impl FnMut(&FeedRecord)) -> io::Result<Vec<Xid>> {
+        let mut commits = Vec::new();
+        loop {
+            self.read_through_checkpoint(&mut appended, &mut commits)?;
+            if self.replay.as_ref().is_none_or(|it| it.reader.stopped_at.is_none()) {
+                return Ok(commits);
+            }
+        }
+    }
+
+    fn read_through_checkpoint(
+        &mut self,
+        appended: impl FnMut(&FeedRecord),
+        commits: &mut Vec<Xid>,
+    ) -> io::Result<()> {
         let Some(replay) = &mut self.replay else { return Ok(()) };
+        replay.reader.stops_at_checkpoints = true;
         let mut nonces = Vec::new();
-        let logged = |record: &WalRecord| match record {
-            WalRecord::Checkpoint { nonce } => nonces.push(*nonce),
+        let logged = |record: &DecodedRecord| match record {
+            DecodedRecord::Snapdex(WalRecord::Checkpoint { nonce }) => nonces.push(*nonce),
+            DecodedRecord::Committed(xid) => commits.push(*xid),
             other => super::replay_spool(other),
         };
         if let Err(reason) = replay.try_read(appended, logged) {
@@ -88,15 +105,26 @@ impl FeedFollower {
             self.nonce_timeout = FIRST_NONCE_TIMEOUT;
             run_marker::write()?;
         }
-        if let Some(&nonce) = nonces.last().filter(|_| self.awaited_nonce.is_none())
-            && self.writing.as_ref().is_none_or(JoinHandle::is_finished)
+        let Some(&nonce) = nonces.last().filter(|_| self.awaited_nonce.is_none()) else {
+            return Ok(());
+        };
+        if let Some(lsn) = replay.reader.stopped_at {
+            // It begins at the record that has its nonce, and reading that again changes nothing.
+            self.draft.insert(replay.save(Timeline::default(), 0)).checkpoint.lsn = lsn;
+            self.writing.take().map(|writing| self.runtime.block_on(writing));
+        }
+        if self.writing.as_ref().is_none_or(JoinHandle::is_finished)
             && let Some(mut saved) = self.draft.replace(replay.save(Timeline::default(), 0))
         {
             saved.checkpoint.nonce = nonce;
             self.writing = Some(self.runtime.spawn(async move {
-                let written = block_in_place(|| checkpoint_file::write(&saved));
+                let written = block_in_place(|| save(&saved));
                 written.unwrap_or_else(|error| tracing::warn!("{error}"));
             }));
+        }
+        // The restartpoint may follow at once, as at a shutdown.
+        if replay.reader.stopped_at.is_some() {
+            self.writing.take().map(|writing| self.runtime.block_on(writing));
         }
         Ok(())
     }
@@ -126,6 +154,11 @@ impl FeedFollower {
         self.read(|_| {})?;
         self.writing.take().map(|writing| self.runtime.block_on(writing));
         let Some(replay) = self.feed() else { return Ok(()) };
-        checkpoint_file::write(&replay.save(wal::timeline(), checkpoint_file::log_nonce()?.0))
+        save(&replay.save(wal::timeline(), checkpoint_file::log_nonce()?.0))
     }
+}
+
+/// The WAL before a checkpoint is not read again, so the spools from there must be on disk first.
+fn save(checkpoint: &SavedFeed) -> io::Result<()> {
+    spool::sync_all().and_then(|()| checkpoint_file::write(checkpoint))
 }

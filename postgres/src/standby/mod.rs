@@ -9,6 +9,7 @@
 
 mod feed_follower;
 mod feedback;
+pub mod newer_tables;
 mod searches;
 
 use std::error::Error;
@@ -95,6 +96,11 @@ fn serve() -> Result<(), Box<dyn Error>> {
     }));
 
     let mut reader = WalReader::new(wal::recovery_end().expect("recovery has begun"));
+    // Recovery does not wait for this worker, and a base backup lacks the spools that were made meanwhile.
+    WalReader::new(wal::redo_start()).read(|record, _| {
+        replay_spool(&record);
+        Ok(())
+    })?;
     let mut nonce = None;
     // The floor at which the last run ended, and the end of the record that ended it.
     let mut ended_run = None;
@@ -119,6 +125,7 @@ fn serve() -> Result<(), Box<dyn Error>> {
         feedback.send_if_due(is_ready, || follower.feed().map(|it| report(it, &mut searches)));
         if follower.feed().is_some() && feedback.has_caught_up() {
             RecoveryCheck::waive(shared);
+            searches.trust_tables();
         }
         let mut history = folder.history.clone();
         reader.read(|record, end| {
@@ -131,7 +138,7 @@ fn serve() -> Result<(), Box<dyn Error>> {
                     history.record_start(at.0);
                     ended_run = nonce.take().map(|nonce| (Floor { position: at.0, nonce }, end));
                 }
-                DecodedRecord::Snapdex(other) if may_skip => replay_spool(&other),
+                other if may_skip => replay_spool(&other),
                 _ => {}
             }
             Ok(())
@@ -163,15 +170,18 @@ fn serve() -> Result<(), Box<dyn Error>> {
 
 /// Writes `record` to its spool, if it is part of one. Without that, committing the prepared transaction
 /// after a promotion costs a rebuild.
-fn replay_spool(record: &WalRecord) {
-    if let WalRecord::Spooled { xid, offset, bytes } = record {
+fn replay_spool(record: &DecodedRecord) {
+    if let DecodedRecord::Snapdex(WalRecord::Spooled { xid, offset, bytes }) = record {
         spool::replay(*xid, *offset, bytes).unwrap_or_else(|error| pgrx::warning!("{error}"));
     }
 }
 
 /// Forgets what no snapshot needs, and says what the primary must keep.
 fn report(replay: &mut FeedReplay, searches: &mut StandbySearches) -> StandbyFeed {
-    let xmin = transaction::oldest_xmin();
+    let xmin = match transaction::is_hot_standby() {
+        true => transaction::oldest_xmin(),
+        false => replay.reader.oldest_running,
+    };
     let latest = all_replayed(xmin);
     replay.wal_state.record_visible(&latest);
     replay.reader.unfinished.forget_before(xmin);

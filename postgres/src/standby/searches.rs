@@ -10,17 +10,22 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use snapdex_link::Claimant;
-use snapdex_mvcc::{FeedEvent, FeedRecord, Horizon, IncarnationStart, Position, Snapshot};
+use snapdex_mvcc::{
+    FeedEvent, FeedRecord, Generation, Horizon, IncarnationStart, Position, Snapshot,
+};
 use snapdex_protocol::essential;
 use snapdex_protocol::to_node::SearchAtSnapshot;
+use snapdex_relay::backend::BackendTransaction;
 use snapdex_relay::backend_snapshots::BackendSnapshots;
 use snapdex_relay::commit_order::CommitOrder;
-use snapdex_schema::{ErrorKind, Result};
+use snapdex_schema::{Error, ErrorKind, Result};
 use tokio::io::AsyncWriteExt;
 use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::oneshot;
 
 use super::feed_follower::FeedFollower;
+use super::newer_tables;
+use crate::catalogue::FeedId;
 use crate::error::stale;
 use crate::pg::{self, transaction};
 use crate::relay::frame_reader::FrameReader;
@@ -32,14 +37,28 @@ use crate::xid::{PgSnapshot, Xid};
 const FEED_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_DELAY: Duration = Duration::from_millis(1);
 
-/// A search, and where to send its place in the feed. There is none if the feed has not got that far.
-type Job = (Arc<StandbySearch>, oneshot::Sender<Option<Result<Snapshot>>>);
+/// A snapshot that a backend wants placed in the feed.
+struct Placement {
+    pg_snapshot: PgSnapshot,
+    /// The transaction that has no other snapshot.
+    only_snapshot_of: Option<BackendTransaction>,
+    /// The index that is to be searched at it, by feed, generation and name.
+    index: Option<(FeedId, Generation, String)>,
+}
+
+/// Its place, and the epoch that this standby's feed has reached.
+type Place = (Snapshot, u64);
+/// A placement, and where to send the outcome. There is none if the feed has not got that far.
+type Job = (Arc<Placement>, oneshot::Sender<Option<Result<Place>>>);
 
 /// The main thread's end.
 pub struct StandbySearches {
     jobs: mpsc::Receiver<Job>,
-    /// There is one while the feed is followed.
+    /// There is one while the feed is followed, and the tables are trusted.
     commit_order: Option<CommitOrder>,
+    /// When there last was, or else when this worker started.
+    served: Instant,
+    are_tables_trusted: bool,
     /// The highest id of any commit in the feed.
     highest: Xid,
     backends: BackendSnapshots,
@@ -56,15 +75,28 @@ impl StandbySearches {
         Ok(StandbySearches {
             jobs,
             commit_order: None,
+            served: Instant::now(),
+            are_tables_trusted: !newer_tables::are_suspected(),
             highest: Xid(0),
             backends: Default::default(),
         })
     }
 
+    /// Call it once the WAL has caught up with the tables.
+    pub fn trust_tables(&mut self) {
+        if !std::mem::replace(&mut self.are_tables_trusted, true) {
+            newer_tables::rule_out();
+        }
+    }
+
     /// Brings the feed up to the WAL that has been replayed.
     pub fn follow(&mut self, follower: &mut FeedFollower) -> io::Result<()> {
-        follower.read(|record| self.apply(record))?;
-        match follower.feed().map(|replay| &replay.wal_state) {
+        let commits = follower.read(|record| self.apply(record))?;
+        if let Some(order) = &mut self.commit_order {
+            commits.into_iter().for_each(|xid| order.note_commit(xid));
+            self.served = Instant::now();
+        }
+        match follower.feed().filter(|_| self.are_tables_trusted).map(|replay| &replay.wal_state) {
             None => (self.commit_order, self.backends) = Default::default(),
             Some(state) if self.commit_order.is_none() => {
                 self.highest =
@@ -84,8 +116,12 @@ impl StandbySearches {
         {
             let jobs: Vec<_> = [first].into_iter().chain(self.jobs.try_iter()).collect();
             self.follow(follower)?;
-            for (search, reply) in jobs {
-                _ = reply.send(follower.feed().and_then(|it| self.place(&search, &it.wal_state)));
+            for (placement, reply) in jobs {
+                _ = reply.send(match follower.feed().filter(|_| self.commit_order.is_some()) {
+                    Some(feed) => self.place(&placement, &feed.wal_state),
+                    // A search that waits holds a snapshot, which can stop the very replay that it needs.
+                    None => (self.served.elapsed() >= FEED_TIMEOUT).then(|| Err(not_following())),
+                });
             }
         }
         Ok(())
@@ -105,10 +141,9 @@ impl StandbySearches {
 
     fn place(
         &mut self,
-        search: &StandbySearch,
+        Placement { pg_snapshot, only_snapshot_of, index }: &Placement,
         state: &WalReplayState,
-    ) -> Option<Result<Snapshot>> {
-        let pg_snapshot = &search.view.pg_snapshot;
+    ) -> Option<Result<Place>> {
         // A commit becomes visible just before it counts as replayed, and so can be read.
         if state
             .pending_writers()
@@ -116,8 +151,10 @@ impl StandbySearches {
         {
             return None;
         }
-        if state.feed_id != search.feed_id || !state.capturing.contains_key(&search.generation) {
-            return Some(Err(stale(&search.name)));
+        if let Some((feed_id, generation, name)) = index
+            && (state.feed_id != *feed_id || !state.capturing.contains_key(generation))
+        {
+            return Some(Err(stale(name)));
         }
         let snapshot = match self.backends.to_feed_snapshot(pg_snapshot) {
             Some(registered) => Ok(registered),
@@ -125,10 +162,10 @@ impl StandbySearches {
                 self.commit_order.as_ref()?.to_feed_snapshot(pg_snapshot, &all_replayed(Xid(0)))
             }
         };
-        if let (Some(backend), Ok(snapshot)) = (search.view.only_snapshot_of, &snapshot) {
+        if let (Some(backend), Ok(snapshot)) = (*only_snapshot_of, &snapshot) {
             self.backends.register(backend, pg_snapshot, snapshot);
         }
-        Some(snapshot)
+        Some(snapshot.map(|it| (it, state.incarnation_start.incarnation.epoch())))
     }
 
     fn apply(&mut self, record: &FeedRecord) {
@@ -160,10 +197,25 @@ async fn serve(socket: UnixStream, jobs: mpsc::Sender<Job>, claimant: Claimant) 
     let mut requests = FrameReader::new(requests);
     while let Ok(Some(request)) = requests.next().await {
         let Request::Call(number, call) = request else { continue };
-        let Call::SearchOnStandby(search) = *call else { return };
         let mut frame = Vec::new();
+        let answering = async {
+            match *call {
+                Call::SearchOnStandby(search) => {
+                    wire::encode(&(number, answer(search, &jobs, &claimant).await), &mut frame)
+                }
+                Call::Register(pg_snapshot, backend) => {
+                    let placement =
+                        Placement { pg_snapshot, only_snapshot_of: Some(backend), index: None };
+                    wire::encode(
+                        &(number, await_place(placement, &jobs).await.map(drop)),
+                        &mut frame,
+                    )
+                }
+                _ => wire::encode(&(number, Err::<(), _>(not_following())), &mut frame),
+            }
+        };
         tokio::select! {
-            reply = answer(search.into(), &jobs, &claimant) => wire::encode(&(number, reply), &mut frame),
+            () = answering => {}
             _ = requests.next() => return,
         }
         if replies.write_all(&frame).await.is_err() {
@@ -172,38 +224,47 @@ async fn serve(socket: UnixStream, jobs: mpsc::Sender<Job>, claimant: Claimant) 
     }
 }
 
+async fn await_place(placement: Placement, jobs: &mpsc::Sender<Job>) -> Result<Place> {
+    let placement = Arc::new(placement);
+    let deadline = Instant::now() + FEED_TIMEOUT;
+    loop {
+        let (reply, placed) = oneshot::channel();
+        _ = jobs.send((placement.clone(), reply));
+        match placed.await {
+            Ok(Some(place)) => return place,
+            _ if Instant::now() < deadline => tokio::time::sleep(RETRY_DELAY).await,
+            _ => return Err(not_following()),
+        }
+    }
+}
+
+fn not_following() -> Error {
+    ErrorKind::Unavailable.because(
+        "this standby does not follow the search cluster's primary, or has yet to catch up with it; \
+         see `snapdex status`, or search on the primary",
+    )
+}
+
 async fn answer(
-    search: Arc<StandbySearch>,
+    StandbySearch { name, feed_id, generation, view, body }: StandbySearch,
     jobs: &mpsc::Sender<Job>,
     claimant: &Claimant,
 ) -> Result<String> {
-    let deadline = Instant::now() + FEED_TIMEOUT;
-    let snapshot = loop {
-        let (reply, placed) = oneshot::channel();
-        _ = jobs.send((search.clone(), reply));
-        match placed.await {
-            Ok(Some(snapshot)) => break snapshot?,
-            _ if Instant::now() < deadline => tokio::time::sleep(RETRY_DELAY).await,
-            _ => {
-                return Err(ErrorKind::Unavailable.because(
-                    "this standby does not follow the search cluster's primary; see `snapdex status`, \
-                     or search on the primary",
-                ));
-            }
-        }
+    let placement = Placement {
+        pg_snapshot: view.pg_snapshot,
+        only_snapshot_of: view.only_snapshot_of,
+        index: Some((feed_id, generation, name.clone())),
     };
-    let StandbySearch { name, generation, body, .. } = Arc::unwrap_or_clone(search);
-    let index = Some(name.clone());
-    claimant.search(&SearchAtSnapshot { index, generation, body, snapshot }).await.map_err(
-        |error| {
-            let replaced = format!(
-                "the primary has replaced index [{name}], and this standby is behind; try again"
-            );
-            if error.kind == ErrorKind::NoIndex {
-                ErrorKind::Unavailable.because(replaced)
-            } else {
-                error
-            }
-        },
-    )
+    let (snapshot, epoch) = await_place(placement, jobs).await?;
+    let search = SearchAtSnapshot { index: Some(name.clone()), generation, body, snapshot };
+    claimant.search(&search).await.map_err(|error| match error.kind {
+        ErrorKind::NoIndex => ErrorKind::Unavailable.because(format!(
+            "the primary has replaced index [{name}], and this standby is behind; try again"
+        )),
+        // To a replica, the snapshot of a deposed primary's standby looks like a fault of the index.
+        ErrorKind::Unavailable if epoch < claimant.discovery().map.get().record.epoch.number => {
+            not_following()
+        }
+        _ => error,
+    })
 }

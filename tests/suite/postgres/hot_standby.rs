@@ -2,14 +2,14 @@
 
 use std::thread;
 
-use anyhow::Result;
-use snapdex_tests::Sql;
+use anyhow::{Context, Result, ensure};
+use snapdex_tests::{Sql, wait_for};
 
-use super::failover::{promote, wait_for_standbys, with_standbys};
-use super::repair::await_replay;
+use super::failover::{expect_only_count, promote, wait_for_standbys, with_standbys};
+use super::repair::{await_replay, disconnect};
 use super::{assert_fails, wait_until};
 
-fn count(sql: &mut Sql) -> Result<u64> {
+pub(super) fn count(sql: &mut Sql) -> Result<u64> {
     let answer = sql.checked_search("items", r#"{"size": 200}"#)?;
     Ok(serde_json::from_value(answer["hits"]["total"]["value"].clone())?)
 }
@@ -79,4 +79,42 @@ fn it_is_exact_under_writes_before_and_after_another_standby_is_promoted() -> Re
     promote(&cluster, "store-2")?;
     wait_for_standbys(&cluster, 1)?;
     search_while_writing("store-2")
+}
+
+#[test]
+fn cleanup_keeps_a_snapshot_that_is_imported_there() -> Result<()> {
+    let (cluster, mut primary) = with_standbys(1)?;
+    let [mut exporter, mut importer] = [cluster.sql_on("store-2")?, cluster.sql_on("store-2")?];
+    exporter.run("BEGIN ISOLATION LEVEL REPEATABLE READ")?;
+    let snapshot = exporter.value("SELECT pg_export_snapshot()")?;
+    count(&mut exporter)?;
+    let mut delete_and_clean_up = |rows: u64| {
+        primary.run(&format!("DELETE FROM items WHERE id <= {rows}"))?;
+        await_replay(&mut primary, &mut cluster.sql_on("store-2")?)?;
+        ensure!(cluster.command(&["cleanup"])?.status.success());
+        Ok(())
+    };
+    delete_and_clean_up(10)?;
+    importer.run("BEGIN ISOLATION LEVEL REPEATABLE READ")?;
+    importer.run(&format!("SET TRANSACTION SNAPSHOT '{snapshot}'"))?;
+    exporter.run("COMMIT")?;
+    delete_and_clean_up(20)?;
+    assert_eq!(count(&mut importer)?, 100);
+    Ok(())
+}
+
+#[test]
+fn the_standby_of_a_deposed_primary_is_not_told_to_rebuild() -> Result<()> {
+    let (cluster, mut old) = with_standbys(2)?;
+    disconnect(&cluster, &mut old, "store-2")?;
+    old.run("DELETE FROM items WHERE id = 100")?;
+    disconnect(&cluster, &mut old, "store-3")?;
+    promote(&cluster, "store-2")?.run("DELETE FROM items WHERE id <= 40")?;
+    expect_only_count(&cluster, 60)?;
+    let mut standby = cluster.sql_on("store-3")?;
+    wait_for("a refusal that names the cause", || {
+        let refusal = standby.search("items", "{}").err().context("it is answered")?;
+        ensure!(format!("{refusal:?}").contains("does not follow"), refusal);
+        Ok(())
+    })
 }

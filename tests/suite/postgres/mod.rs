@@ -37,6 +37,7 @@ mod repair;
 mod row_security;
 mod searches_during_failover;
 mod stale_tables;
+mod standby_restarts;
 mod standbys_and_copies;
 mod subscriber;
 mod switchover;

@@ -14,6 +14,7 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use snapdex_tests::{Cluster, Sql, wait_for};
 
+use super::failover::{expect_only_count, promote, with_standbys};
 use super::{BODY, assert_fails, create_index, restart_with, wait_until, with_items};
 use crate::command_line::printed;
 
@@ -149,18 +150,37 @@ fn a_copy_that_is_recovered_in_single_user_mode_loses_its_index() -> Result<()> 
     cluster.nodes().iter().try_for_each(|node| cluster.kill(&node.name))?;
     start_copy_with(&cluster, vacuum_rows_away, |cluster, copy, data| {
         restore_keeping_marker(cluster, copy, data)?;
-        let library = data.with_file_name("single-user.so");
-        fs::copy(Path::new(snapdex_tests::extension()).join("snapdex.so"), &library)?;
-        let preload = format!("shared_preload_libraries={}", library.display());
-        let owner = fs::metadata(data)?;
-        let mut single = Command::new(Path::new(&programs).join("postgres"));
-        single.args(["--single", "-D", ".", "-c", &preload, "postgres"]);
-        printed(single.current_dir(data).uid(owner.uid()).gid(owner.gid()).output()?).map(drop)
+        recover_in_single_user_mode(&programs, data)
     })?;
     cluster.nodes().iter().try_for_each(|node| cluster.restart(&node.name))?;
     let mut sql = cluster.sql()?;
     sql.run(WAL_GAP)?;
     expect_equal_counts(&cluster, &mut sql)
+}
+
+/// That is how Patroni restarts its leader after a power cut.
+#[test]
+fn a_sound_server_that_is_recovered_in_single_user_mode_keeps_its_index() -> Result<()> {
+    let (cluster, mut sql) = with_standbys(0)?;
+    let cluster = cluster.forbidding_rebuilds();
+    let programs = sql.value("SELECT setting FROM pg_config WHERE name = 'BINDIR'")?;
+    shut_down(&cluster, Signal::SIGQUIT)?;
+    let data = cluster.process("store-1")?.dir.join("data");
+    recover_in_single_user_mode(&programs, &data)?;
+    fs::write(data.join("standby.signal"), "")?;
+    cluster.restart("store-1")?;
+    promote(&cluster, "store-1")?.run("DELETE FROM items WHERE id <= 40")?;
+    expect_only_count(&cluster, 60)
+}
+
+fn recover_in_single_user_mode(programs: &str, data: &Path) -> Result<()> {
+    let library = data.with_file_name("single-user.so");
+    fs::copy(Path::new(snapdex_tests::extension()).join("snapdex.so"), &library)?;
+    let preload = format!("shared_preload_libraries={}", library.display());
+    let owner = fs::metadata(data)?;
+    let mut single = Command::new(Path::new(programs).join("postgres"));
+    single.args(["--single", "-D", ".", "-c", &preload, "postgres"]);
+    printed(single.current_dir(data).uid(owner.uid()).gid(owner.gid()).output()?).map(drop)
 }
 
 fn vacuum_rows_away(sql: &mut Sql) -> Result<()> {

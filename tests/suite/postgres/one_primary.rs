@@ -233,6 +233,8 @@ fn an_operators_word_does_not_outlast_the_maps_refusal() -> Result<()> {
 
     network.heal(true);
     let refusal = wait_for("a refusal", || {
+        // A commit that is in flight at the refusal ends its session.
+        old = cluster.sql_on("store-1")?;
         let error = old.run("UPDATE items SET price = 0").err().context("it commits")?;
         // The relay's restart fails commits too.
         ensure!(format!("{:?}", error.root_cause()).contains("adopt"), error);
@@ -240,6 +242,17 @@ fn an_operators_word_does_not_outlast_the_maps_refusal() -> Result<()> {
     })?;
     assert_fails::<()>(Err(refusal), "57014", "adopt");
     assert!(old.run("UPDATE items SET price = 0").is_err());
+
+    // Nor does it count again once the map is out of reach.
+    isolate(&network, "store-1");
+    cluster.kill("store-1").and_then(|()| cluster.restart("store-1"))?;
+    let mut old = cluster.sql_on("store-1")?;
+    wait_until(&mut old, "SELECT count(*) = 1 FROM pg_replication_slots WHERE active")?;
+    assert_fails(
+        old.run("SET LOCAL snapdex.timeout = '4s'; UPDATE items SET price = 0"),
+        "57014",
+        "",
+    );
     Ok(())
 }
 

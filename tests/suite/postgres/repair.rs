@@ -152,3 +152,15 @@ fn a_primary_with_a_standby_commits_only_if_the_map_confirms_its_epoch() -> Resu
     assert_fails(sql.run("COMMIT"), "57014", "");
     Ok(())
 }
+
+#[test]
+fn lost_commits_to_an_index_that_only_the_old_primary_had_are_counted() -> Result<()> {
+    let (cluster, mut old) = with_standbys(1)?;
+    disconnect(&cluster, &mut old, "store-2")?;
+    old.run("SELECT snapdex.rebuild_index('items')")?;
+    (1..=3).try_for_each(|id| old.run(&format!("DELETE FROM items WHERE id = {id}")).map(drop))?;
+    expect_only_count(&cluster, 97)?;
+    cluster.kill("store-1")?;
+    promote(&cluster, "store-2")?;
+    wait_for_report(&cluster, |it| it["lost_commits"] == 3)
+}

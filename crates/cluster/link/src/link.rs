@@ -61,6 +61,8 @@ struct SharedLinkState {
     indexes: Mutex<BTreeMap<Generation, Index>>,
     created_one: Notify,
     dropped_one: Notify,
+    /// Each clone keeps unwanted generations in the cluster, so that their lost commits can be counted.
+    counting: Arc<()>,
     rebuilds: Mutex<RebuildSchedule>,
     divergence: DivergenceDetector,
     /// The number of the last generation handed out. It is locked while one is added, because the cluster map
@@ -99,6 +101,7 @@ impl Link {
             indexes: Mutex::default(),
             created_one: Notify::new(),
             dropped_one: Notify::new(),
+            counting: Arc::default(),
             rebuilds: Mutex::default(),
             divergence: DivergenceDetector::default(),
             last_generation: number_before_first(incarnation).into(),
@@ -173,7 +176,7 @@ impl Link {
     pub fn count_lost_commits(&self, promotion: Incarnation) -> LostCommitCounter {
         let mut indexes: Vec<_> = self.0.indexes.lock().values().cloned().collect();
         indexes.retain(|index| incarnation_of(index.generation()).number() < promotion.number());
-        LostCommitCounter::new(promotion, indexes)
+        LostCommitCounter::new(promotion, indexes, self.0.counting.clone())
     }
 
     /// Ends the incarnation. Every caller that waits for a shard gets an error.
@@ -457,7 +460,7 @@ impl SharedLinkState {
                 self.database.trim_feed(unneeded.clone()).await;
                 trimmed = unneeded;
             }
-            if !unwanted.is_empty() {
+            if !unwanted.is_empty() && Arc::strong_count(&self.counting) == 1 {
                 let change = GenerationChange::Drop(unwanted);
                 let _ = self.nodes.change_map(&ChangeMap { epoch, change }).await;
             }

@@ -2,21 +2,27 @@
 //! each knows only those of its own shard.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
-use std::time::Duration;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use snapdex_mvcc::{Generation, Incarnation, ShardId};
 use snapdex_protocol::MemberId;
 use snapdex_protocol::failover::{FailoverReport, ListLostCommits};
-use snapdex_protocol::map::ReplicaGroup;
+use snapdex_protocol::map::{IndexRouting, ReplicaGroup};
 
+use crate::generation_number::incarnation_of;
 use crate::{Claimant, Index};
 
 const TIMEOUT: Duration = Duration::from_secs(2);
+/// A generation that only the old primary knew is kept for at most this long.
+const HOLD_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The union of what the replicas have told so far.
 pub struct LostCommitCounter {
     promotion: Incarnation,
     indexes: Vec<Index>,
+    /// What keeps the link from dropping generations, and since when.
+    hold: Option<(Arc<()>, Instant)>,
     heard: HashSet<(ShardId, MemberId)>,
     /// The shards of which some replica has been repaired.
     repaired: BTreeSet<ShardId>,
@@ -28,11 +34,12 @@ pub struct LostCommitCounter {
 }
 
 impl LostCommitCounter {
-    pub(crate) fn new(promotion: Incarnation, indexes: Vec<Index>) -> Self {
+    pub(crate) fn new(promotion: Incarnation, indexes: Vec<Index>, hold: Arc<()>) -> Self {
         let (heard, repaired, failures, undone, in_doubt, is_finished) = Default::default();
         LostCommitCounter {
             promotion,
             indexes,
+            hold: Some((hold, Instant::now())),
             heard,
             repaired,
             failures,
@@ -46,17 +53,25 @@ impl LostCommitCounter {
     pub async fn poll(&mut self, claimant: &Claimant) -> FailoverReport {
         let discovery = claimant.discovery();
         let map = discovery.map.get();
-        let shards = self.indexes.iter().flat_map(Index::streams).map(|stream| stream.shard());
+        // The old primary may have built generations that this one knows nothing of.
+        let is_earlier = |it: &&Arc<IndexRouting>| {
+            incarnation_of(it.generation).number() < self.promotion.number()
+        };
+        let routings = map.routings.values().filter(is_earlier);
+        let shards = routings.flat_map(|routing| routing.iter().map(|(shard, _)| shard));
         let replicas = shards.flat_map(|shard| {
             map.replica_nodes(ReplicaGroup::Shard(shard)).iter().map(move |&node| (shard, node))
         });
-        let unheard = replicas.filter(|replica| !self.heard.contains(replica));
-        let awaited: HashSet<_> = unheard.map(|(_, node)| node).collect();
+        let unheard = Vec::from_iter(replicas.filter(|replica| !self.heard.contains(replica)));
+        let known: Vec<_> = self.indexes.iter().map(Index::generation).collect();
+        let awaits_unknown = unheard.iter().any(|(shard, _)| !known.contains(&shard.generation));
+        self.hold.take_if(|(_, since)| !awaits_unknown || since.elapsed() >= HOLD_TIMEOUT);
+        let awaited: HashSet<_> = unheard.into_iter().map(|(_, node)| node).collect();
         self.is_finished = awaited.is_empty();
 
         let mut nodes = map.nodes();
         nodes.retain(|node| awaited.contains(&node.id()));
-        let request = ListLostCommits(self.promotion);
+        let request = ListLostCommits { promotion: self.promotion, known };
         for (node, replicas) in discovery.network.call_all(&nodes, &request, TIMEOUT).await {
             for (shard, lost) in replicas {
                 self.heard.insert((shard, node));

@@ -153,10 +153,12 @@ impl Node {
 
     async fn lost_commits(
         self: Arc<Self>,
-        ListLostCommits(promotion): ListLostCommits,
+        ListLostCommits { promotion, known }: ListLostCommits,
     ) -> Vec<(ShardId, Arc<LostCommits>)> {
         let handles = self.shards.all();
-        let each = handles.iter().filter_map(|handle| Some((handle.shard, handle.lost_commits()?)));
+        let each = handles.iter().filter_map(|handle| {
+            Some((handle.shard, handle.lost_commits(known.contains(&handle.shard.generation))?))
+        });
         each.filter(|(_, lost)| lost.incarnation == promotion).collect()
     }
 

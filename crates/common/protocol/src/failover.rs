@@ -4,7 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use snapdex_mvcc::{Incarnation, LostCommits, ShardId};
+use snapdex_mvcc::{Generation, Incarnation, LostCommits, ShardId};
 
 use crate::map::record::Epoch;
 use crate::requests;
@@ -18,9 +18,14 @@ requests! {
 #[derive(Serialize, Deserialize)]
 pub struct ConfirmEpoch(pub Epoch);
 
-/// Asks what the promotion that began this incarnation cost each replica that knows.
+/// Asks what a promotion cost each replica that knows.
 #[derive(Serialize, Deserialize)]
-pub struct ListLostCommits(pub Incarnation);
+pub struct ListLostCommits {
+    /// The incarnation that it began.
+    pub promotion: Incarnation,
+    /// The generations to which the new primary streams. No other hears that the old one's stream has ended.
+    pub known: Vec<Generation>,
+}
 
 /// A database's standbys, and how it came to be the primary.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -42,6 +42,11 @@ impl ReplicaState {
         self.lost_commits.clone().filter(|it| it.incarnation <= reached || it.failure.is_some())
     }
 
+    /// The same, although more may yet turn out to be in doubt.
+    pub fn lost_commits_so_far(&self) -> Option<Arc<LostCommits>> {
+        self.lost_commits.clone()
+    }
+
     /// Records whether a writer that will get no outcome from the feed may have committed all the same.
     pub(crate) fn note_doubt(&mut self, writer: Writer, is_in_doubt: bool) {
         if let Some(lost) = self.lost_commits.as_mut()

@@ -86,6 +86,13 @@ impl CommitOrder {
         self.positions.insert(xid, position);
     }
 
+    /// Notes that `xid` has only now committed, in the feed or not, and so is not a forgotten commit.
+    pub fn note_commit(&mut self, xid: Xid) {
+        if xid <= self.highest_forgotten {
+            self.survivors.insert(xid);
+        }
+    }
+
     /// The snapshot that includes just the commits that `pg_snapshot` does. All commits that the
     /// later snapshot `latest` includes must have been pushed.
     pub fn to_feed_snapshot(
@@ -106,8 +113,8 @@ impl CommitOrder {
             || pg_snapshot.running.iter().any(may_be_forgotten)
         {
             return Err(ErrorKind::SnapshotClosed.because(
-                "this snapshot is too old: it is from before the Snapdex relay started, or \
-                 millions of commits have followed it; begin the transaction again",
+                "this snapshot is too old: it is from before the Snapdex relay or a standby's worker \
+                 started, or millions of commits have followed it; begin the transaction again",
             ));
         }
         let last_included =

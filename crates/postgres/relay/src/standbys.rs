@@ -60,6 +60,8 @@ pub struct Standbys {
 
 struct Report {
     feedback: StandbyFeedback,
+    /// The furthest that it has reported. One that has restarted first replays what it already had.
+    furthest: Option<StandbyFeed>,
     lag_bytes: u64,
     at: Instant,
 }
@@ -73,7 +75,10 @@ impl Standbys {
     /// Takes a report that came when the WAL ended at `wal_end`.
     pub fn record(&mut self, feedback: StandbyFeedback, wal_end: u64, at: Instant) {
         let lag_bytes = wal_end.saturating_sub(feedback.replayed);
-        self.reports.insert(feedback.address.clone(), Report { feedback, lag_bytes, at });
+        let earlier = self.reports.remove(&feedback.address).and_then(|it| it.furthest);
+        let feeds = earlier.into_iter().chain(feedback.feed.clone());
+        let furthest = feeds.max_by_key(|feed| feed.cursor.position);
+        self.reports.insert(feedback.address.clone(), Report { feedback, furthest, lag_bytes, at });
     }
 
     /// Notes where the feed ends now.
@@ -96,11 +101,12 @@ impl Standbys {
     ) -> impl Iterator<Item = (&'a str, &'a Horizon)> {
         let age = now - self.began;
         let reported = self.reports.iter().filter_map(move |(address, report)| {
-            let feed = report.feedback.feed.as_ref()?;
+            let feed = report.furthest.as_ref()?;
             (self.lag(feed, now) < MAX_LAG).then_some((address.as_str(), &feed.needs))
         });
-        let unheard =
-            enrolled.iter().filter(move |it| age < MAX_LAG && !self.reports.contains_key(*it));
+        let is_unheard =
+            move |it: &&String| self.reports.get(*it).is_none_or(|it| it.furthest.is_none());
+        let unheard = enrolled.iter().filter(move |it| age < MAX_LAG && is_unheard(it));
         let unknown = (self.is_promoted && age < SILENCE).then_some("an unknown address");
         reported.chain(unheard.map(String::as_str).chain(unknown).map(move |it| (it, last)))
     }
@@ -169,6 +175,21 @@ impl Standbys {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_standby_that_has_restarted_keeps_its_needs_until_it_has_caught_up() {
+        let now = Instant::now();
+        let mut standbys = Standbys::new(now, false);
+        let last = Horizon::default();
+        for (reported, held) in [(Some(5), 5), (None, 5), (Some(2), 5), (Some(7), 7)] {
+            let feed = reported.map(Position).map(|at| StandbyFeed {
+                cursor: FeedCursor::default().at(at),
+                needs: Horizon::new(at, []),
+            });
+            standbys.record(StandbyFeedback { feed, ..Default::default() }, 0, now);
+            assert!(standbys.needs(&[], &last, now).map(|(_, it)| it.position().0).eq([held]));
+        }
+    }
 
     #[test]
     fn cleanup_waits_for_a_standby_until_it_is_too_far_behind() {

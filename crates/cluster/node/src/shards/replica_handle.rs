@@ -191,8 +191,9 @@ impl ReplicaHandle {
     }
 
     /// See [`ReplicaState::lost_commits`].
-    pub fn lost_commits(&self) -> Option<Arc<LostCommits>> {
-        self.published.borrow().state.lost_commits()
+    pub fn lost_commits(&self, has_stream: bool) -> Option<Arc<LostCommits>> {
+        let state = &self.published.borrow().state;
+        if has_stream { state.lost_commits() } else { state.lost_commits_so_far() }
     }
 
     /// Whether it has reached the last position that it was late for. It is only a hint for replica
