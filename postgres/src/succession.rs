@@ -37,9 +37,11 @@ impl SuccessionFile {
         state_file::write(Path::new(FILE), &(self.folder, succession))
     }
 
-    /// Whether this server was the holder, and `record` has granted a later epoch to another.
+    /// Whether this server was the holder, and has heard that a later epoch went to another, as from `record`.
     pub fn is_replaced_in(&self, record: &DatabaseRecord) -> bool {
-        let Succession::After(folder, epoch) = self.get() else { return false };
+        let Succession::After(folder, epoch) = self.get() else {
+            return self.get() == Succession::Replaced;
+        };
         folder == self.folder
             && record.epoch.number > epoch.number
             && record.holder.as_ref().is_some_and(|holder| holder.folder != folder)

@@ -73,6 +73,6 @@ pub fn word_needed(reason: &str) -> Error {
 pub fn may_have_rival(map: &ClusterMap, address: &str) -> bool {
     let record = &map.record;
     map.is_placeholder()
-        || !record.standbys.is_empty()
+        || record.has_standbys()
         || record.witnesses_in(record.cluster).flatten().any(|seat| seat.member.address != address)
 }

@@ -53,7 +53,7 @@ pub struct DetachArguments {
 /// End the enrolment of a standby or a second connector that is gone for good
 ///
 /// A standby stays enrolled however long it is away, so its promotion would replace the primary. Run
-/// this before you put one to another use. One that still follows the primary enrols again.
+/// this before you put one to another use. To enrol it again, clone it anew.
 #[derive(Args)]
 pub struct ForgetArguments {
     /// Its address in snapdex.store, as `snapdex status` lists it

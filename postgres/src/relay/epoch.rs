@@ -188,6 +188,8 @@ impl EpochKeeper {
             Standing::Holds(epoch) => Ok(epoch),
             _ if succession.get() == Succession::Replaced => Err(EpochObstacle::Replaced),
             _ if self.server.lacks_port.load(SeqCst) => Err(EpochObstacle::NoPort),
+            // A restored backup asks only for a build, and that refusal changes nothing for it.
+            Standing::NotEnrolled if self.role() == Role::Detached => Err(EpochObstacle::Detached),
             _ => Err(EpochObstacle::of(standing).expect("it does not hold the epoch")),
         };
         let is_refused =
@@ -318,6 +320,10 @@ impl Server for PrimaryServer {
 
     fn succession(&self) -> Succession {
         self.succession.get()
+    }
+
+    fn is_apart(&self) -> bool {
+        Waiver::read() == Some(Waiver::Apart)
     }
 
     async fn detach(&self, is_only_primary: bool) -> snapdex_schema::Result<()> {

@@ -29,7 +29,7 @@ use snapdex_schema::ErrorKind;
 use self::feed_follower::FeedFollower;
 use self::feedback::FeedbackSender;
 use self::searches::{StandbySearches, all_replayed};
-use crate::folder::{Attachment, Folder};
+use crate::folder::{Attachment, Folder, random};
 use crate::membership;
 use crate::pg::wal::{self, DecodedRecord, WalReader};
 use crate::pg::{ReplicationSlot, replication, shared_memory, transaction, worker};
@@ -47,7 +47,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const STREAMING_GRACE: Duration = Duration::from_secs(60);
 
 struct StandbyServer {
-    folder: FolderId,
+    folder: Mutex<FolderId>,
     floor: Mutex<Option<Floor>>,
 }
 
@@ -79,8 +79,8 @@ fn serve() -> Result<(), Box<dyn Error>> {
     let mut folder = Folder::open(&cluster.stores[0].address)?;
     let shared = shared_memory::get().expect("the library was preloaded");
     shared.must_depose_primary.store(true, SeqCst);
-    let succession = SuccessionFile::open(folder.id);
-    let server = Arc::new(StandbyServer { folder: folder.id, floor: Mutex::new(None) });
+    let mut succession = SuccessionFile::open(folder.id);
+    let server = Arc::new(StandbyServer { folder: Mutex::new(folder.id), floor: Mutex::new(None) });
     let member = membership::open(&cluster, runtime.clone(), None);
     let claimant = member.claimant.clone();
     let router = claimant.routes(member.discovery.routes(Router::of(member.me.id()), None));
@@ -119,6 +119,13 @@ fn serve() -> Result<(), Box<dyn Error>> {
         let is_enrolled = claimant.standing() == Standing::Standby { is_enrolled: true };
         let record = &map.get().record;
         if let Some(holder) = record.holder.as_ref().filter(|_| transaction::is_standby()) {
+            // A standby that was passed over may still be waiting to succeed this server under its old id.
+            if succession.is_replaced_in(record) {
+                let id = FolderId(random()?);
+                folder.update(|it| (it.id, it.attachment) = (id, Attachment::Applied))?;
+                *server.folder.lock() = id;
+                succession = SuccessionFile::open(id);
+            }
             succession.set(Succession::After(holder.folder, record.epoch))?;
         }
         let is_ready = is_enrolled && folder.attachment == Attachment::Attached;
@@ -214,7 +221,7 @@ fn pause() {
 #[async_trait]
 impl Server for StandbyServer {
     async fn folder(&self) -> Option<FolderId> {
-        Some(self.folder)
+        Some(*self.folder.lock())
     }
 
     async fn mark(&self) -> Option<Floor> {

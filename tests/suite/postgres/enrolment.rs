@@ -1,5 +1,7 @@
 //! A standby stays enrolled until an operator forgets it, so that no ordinary failover needs one.
 
+use std::fs;
+
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use snapdex_protocol::record::{FolderId, Succession};
@@ -52,14 +54,34 @@ fn a_second_standby_takes_over_from_the_first_without_ever_having_followed_it() 
 #[test]
 fn a_promoted_standby_that_was_passed_over_does_not_depose_the_new_primary() -> Result<()> {
     let (cluster, _, network, _machines) = with_proxies(2)?;
-    cluster.kill("store-1")?;
+    cluster.terminate("store-1")?;
     isolate(&network, "store-3");
     let mut passed_over = promote(&cluster, "store-3")?;
     promote(&cluster, "store-2")?.run("DELETE FROM items WHERE id <= 40")?;
 
     network.heal(true);
     assert_fails(passed_over.run("DELETE FROM items WHERE id = 99"), "57014", "snapdex adopt");
-    expect_only_count(&cluster, 60)
+    expect_only_count(&cluster, 60)?;
+
+    // Nor is it in turn once its own primary has taken over again.
+    cluster.kill("store-3")?;
+    let data = cluster.process("store-1")?.dir.join("data");
+    let upstream = format!("{} target_session_attrs=primary", cluster.connection_string());
+    let settings = data.join("postgresql.auto.conf");
+    fs::write(
+        &settings,
+        format!("{}primary_conninfo = '{upstream}'\n", fs::read_to_string(&settings)?),
+    )?;
+    fs::write(data.join("standby.signal"), "")?;
+    cluster.restart("store-1")?;
+    wait_for_standbys(&cluster, 1)?;
+    cluster.kill("store-2")?;
+    promote(&cluster, "store-1")?.run("DELETE FROM items WHERE id <= 50")?;
+    cluster.restart("store-3")?;
+    let mut passed_over = cluster.sql_on("store-3")?;
+    passed_over.run("SET snapdex.timeout = '100s'")?;
+    assert_fails(passed_over.run("DELETE FROM items WHERE id = 99"), "57014", "snapdex adopt");
+    expect_only_count(&cluster, 50)
 }
 
 #[test]
@@ -90,13 +112,17 @@ fn a_standby_that_has_returned_takes_over_with_a_voter_down() -> Result<()> {
 
 #[test]
 fn a_forgotten_standby_does_not_take_over() -> Result<()> {
-    let (cluster, mut primary) = with_standbys(1)?;
-    cluster.kill("store-2")?;
+    let (cluster, mut primary) = with_standbys(2)?;
     let forget = ["forget", &address(&cluster, "store-2")?];
     operate(&cluster, &forget)?;
     ensure!(operate(&cluster, &forget).unwrap_err().to_string().contains("no standby is enrolled"));
 
-    cluster.restart("store-2")?;
+    // It goes on applying for as long as another standby takes to enrol.
+    restart(&cluster, &["store-3"], |name| cluster.wipe(name))?;
+    wait_for("the other to be enrolled", || {
+        ensure!(cluster.log("store-3")?.matches("this standby is enrolled").count() > 1);
+        Ok(())
+    })?;
     assert_fails(promote(&cluster, "store-2")?.run("DELETE FROM items"), "57014", "not enrolled");
     primary.run("DELETE FROM items WHERE id <= 40")?;
     expect_only_count(&cluster, 60)
@@ -145,10 +171,10 @@ fn a_server_that_starts_first_with_a_new_list_of_nodes_stays_in_its_cluster() ->
 
     NODES.iter().try_for_each(|node| cluster.kill(node))?;
     let file = cluster.process("store-1")?.dir.join("data/snapdex/cluster-id");
-    let before = std::fs::read(&file)?;
+    let before = fs::read(&file)?;
     restart_with(&cluster, &only("node-2")?)?;
     wait_for("the server to save an id with that list", || {
-        ensure!(std::fs::read(&file)? != before);
+        ensure!(fs::read(&file)? != before);
         Ok(())
     })?;
     NODES.iter().try_for_each(|node| cluster.restart(node))?;

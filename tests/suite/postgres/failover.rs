@@ -318,6 +318,11 @@ fn a_standby_that_is_not_enrolled_is_named_and_needs_adopting_after_its_promotio
     standby.run("SET snapdex.only_primary = on; SELECT snapdex.start_over()")?;
     standby.run("DELETE FROM items WHERE id <= 40")?;
     assert_ne!(cluster.http(0).get("/items/_count?timeout=1s")?.status, 200);
+    wait_for("the status to stop advising its adoption", || {
+        let problems = cluster.http(0).get("/_status")?.ok()?["problems"].to_string();
+        ensure!(!problems.contains(&own), problems);
+        Ok(())
+    })?;
     printed(cluster.command(&["adopt", &own, "--accept-loss"])?)?;
     expect_only_count(&cluster, 60)
 }

@@ -74,7 +74,8 @@ impl Claimant {
                 }
                 Err(refusal) => {
                     self.stand(tenure, refusal);
-                    let waiting = async { tokio::join!(self.report_stranded(), maps.changed()) };
+                    let waiting =
+                        async { tokio::join!(self.report_stranded(server), maps.changed()) };
                     let _ = timeout(REFUSAL_PAUSE, waiting).await;
                 }
             }
@@ -158,7 +159,10 @@ impl Claimant {
     }
 
     /// Tells the nodes where this server runs, so that their status can name the command.
-    async fn report_stranded(&self) {
+    async fn report_stranded(&self, server: &dyn Server) {
+        if server.is_apart() {
+            return;
+        }
         let cluster = self.cluster();
         let report = &ReportStranded(self.0.process.member.address.clone());
         let nodes = cluster.nodes.iter().take(MAX_NODES_TOLD);

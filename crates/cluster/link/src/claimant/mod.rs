@@ -66,6 +66,11 @@ pub trait Server: Send + Sync + 'static {
         Succession::Any
     }
 
+    /// Whether an operator has decided that it runs apart from the cluster, which then need not hear of it.
+    fn is_apart(&self) -> bool {
+        false
+    }
+
     /// Marks the indexes as stale, so that their tables can be written without the epoch. The operator
     /// may have said that every other primary is fenced.
     async fn detach(&self, _is_only_primary: bool) -> Result<()> {

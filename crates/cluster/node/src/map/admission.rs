@@ -20,7 +20,7 @@ pub async fn admit_if_original(dir: &Path, discovery: &NodeDiscovery) {
     let path = dir.join(FILE);
     let Ok(Birthmark { id, .. }) = block_in_place(|| Birthmark::open(dir)) else { return };
     if state_file::read(&path).is_ok_and(|admitted| admitted == Some(id)) {
-        if discovery.saved.get().record.standbys.is_empty() {
+        if !discovery.saved.get().record.has_standbys() {
             identity.admit();
         }
         return;

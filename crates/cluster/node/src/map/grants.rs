@@ -114,7 +114,8 @@ impl MapGroupMember {
         let map = self.log_floors(RaiseFloors { epoch, floors: floors.clone() }).await?;
         // Every member must hear that a standby is enrolled, so its first floor makes a new version.
         let is_first = |standby: &EnrolledServer| {
-            standby.floor().is_none() && floors.iter().any(|(member, ..)| standby.has(member))
+            standby.enrolment == Enrolment::Pending
+                && floors.iter().any(|(member, ..)| standby.has(member))
         };
         if map.record.standbys.iter().any(is_first) {
             self.edit(|map| map.record.give_first_floors(epoch, &floors)).await?;

@@ -122,11 +122,17 @@ pub fn mark_absent(record: &mut DatabaseRecord, epoch: Epoch, member: &Member) {
 }
 
 pub fn forget(record: &mut DatabaseRecord, address: &str) -> Result<()> {
-    let Some(at) = record.standbys.iter().position(|it| it.is_at(address)) else {
+    let is_meant = |it: &EnrolledServer| it.is_at(address) && it.enrolment != Enrolment::Forgotten;
+    let Some(at) = record.standbys.iter().position(is_meant) else {
         return Err(refusal(format!(
             "no standby is enrolled at {address}; `snapdex status` lists them"
         )));
     };
-    record.standbys.remove(at);
+    // Every connector of a database has the same folder, so a later one could not be told from this.
+    if record.holder.iter().any(|holder| holder.folder == record.standbys[at].folder) {
+        record.standbys.remove(at);
+    } else {
+        record.standbys[at].enrolment = Enrolment::Forgotten;
+    }
     Ok(())
 }

@@ -69,6 +69,8 @@ pub enum Enrolment {
     Absent(Floor),
     /// It was absent, and waits as a new one does.
     Returning(Floor),
+    /// An operator has ended its enrolment. It is listed only so that this folder cannot enrol again.
+    Forgotten,
 }
 
 /// An operator's decision that the next epoch goes to the server with these seats.
@@ -143,7 +145,7 @@ impl EnrolledServer {
     /// What its log must contain, unless it is new.
     pub fn floor(&self) -> Option<Floor> {
         match self.enrolment {
-            Enrolment::Pending => None,
+            Enrolment::Pending | Enrolment::Forgotten => None,
             Enrolment::Complete(floor) | Enrolment::Absent(floor) | Enrolment::Returning(floor) => {
                 Some(floor)
             }
@@ -157,7 +159,7 @@ impl EnrolledServer {
 
     /// Whether a voter that needs witnesses must hear from it.
     pub fn is_witness(&self) -> bool {
-        !matches!(self.enrolment, Enrolment::Absent(_))
+        !matches!(self.enrolment, Enrolment::Absent(_) | Enrolment::Forgotten)
     }
 }
 
@@ -178,6 +180,11 @@ impl DatabaseRecord {
         self.cluster == earlier.cluster
             && self.epoch.number > earlier.epoch.number
             && holders.is_some_and(|(new, old)| new.folder != old.folder || new.seats != old.seats)
+    }
+
+    /// Whether any standby is enrolled, or is about to be.
+    pub fn has_standbys(&self) -> bool {
+        self.standbys.iter().any(|it| it.enrolment != Enrolment::Forgotten)
     }
 
     /// The standby that is this process with this folder.
