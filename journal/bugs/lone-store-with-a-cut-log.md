@@ -8,6 +8,6 @@ Found by: an independent tester of the operator's tools (a model)
 
 **Cause.** A log that lacks its last two seconds looks like one that a crash has cut short.
 
-**Fix.** None yet.
+**Fix.** None yet. It can be fixed: a store without peers could record how far its log reaches, in a second file, before each acknowledgement. That costs another fsync, and has not been tried.
 
 **Test.** `a_lone_store_whose_log_is_cut_loses_commits_silently` in `tests/known-issues` is expected to fail.
