@@ -9,6 +9,19 @@ use crate::sample_table::{self, ROWS, expect_error, reprice, total};
 const CLOSED_PORT: u16 = 1;
 
 #[test]
+fn a_new_node_answers_its_first_search_beside_a_paused_one() -> Result<()> {
+    let mut cluster = Cluster::options().stores(1).start()?;
+    sample_table::create(&cluster, 2)?;
+    cluster.wait_for_green()?;
+    let spare = cluster.spare_node(None)?;
+    cluster.pause("node-3")?;
+    cluster.restart(&spare)?;
+    let search = || cluster.http(3).post("/shop/_search?timeout=1m", "{}");
+    assert_eq!(total(&wait_for("it to listen", search)?.ok()?), ROWS);
+    Ok(())
+}
+
+#[test]
 fn a_node_that_is_still_joining_does_not_call_itself_cut_off() -> Result<()> {
     let cluster = Cluster::options().stores(1).start()?;
     ["store-1", "node-2", "node-3"].iter().try_for_each(|name| cluster.kill(name))?;
