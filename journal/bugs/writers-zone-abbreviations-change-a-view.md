@@ -8,7 +8,7 @@ Found by: an independent tester of the fixes to views (a model)
 
 **Cause.** PostgreSQL marks those functions immutable, although they read that setting.
 
-**Fix.** A view is computed with `Default`. A session with another setting cannot index a view whose zone may be an abbreviation, since its own `SELECT` would differ.
+**Fix.** A view may not name an abbreviation, and one that comes from a column is read with `Default`. The first attempt only fixed that setting. Another tester then showed that `SELECT` differs once a database's setting changes, and that PostgreSQL 18 also consults the session's zone.
 
 **Test.** `a_zones_abbreviation_has_one_meaning` in `tests/suite/postgres/views/dependencies.rs`.
 

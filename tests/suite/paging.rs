@@ -122,6 +122,7 @@ fn expect_each_hit_once(
 ) -> Result<()> {
     let all = all_hits(http, index, body.clone())?;
     let mut rest = &all[..];
+    let mut may_be_marked = false;
     loop {
         let response = search(http, index, &body)?;
         if let Some(words) = excuse.filter(|_| response.status != 200) {
@@ -129,10 +130,13 @@ fn expect_each_hit_once(
         }
         let mut page = items(&response.ok()?["hits"]["hits"]);
         let after = page.last().map(|last| through_doubles(&last["sort"]));
-        // A tie between indexes adds the index's name to the sort values.
-        for (hit, expected) in page.iter_mut().zip(rest) {
+        // A tie at a page's end adds the index's name to the sort values, from that hit on.
+        let last = page.len().saturating_sub(1);
+        for (place, (hit, expected)) in page.iter_mut().zip(rest).enumerate() {
+            let is_tied = rest.get(place + 1).is_some_and(|it| it["sort"] == expected["sort"]);
+            may_be_marked |= place == last && is_tied;
             let marked = [items(&expected["sort"]), vec![expected["_index"].clone()]].concat();
-            if hit["sort"] == json!(marked) {
+            if may_be_marked && hit["sort"] == json!(marked) {
                 hit["sort"] = expected["sort"].clone();
             }
         }

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use serde_json::{Value, json};
-use snapdex_tests::{Cluster, Options};
+use snapdex_tests::{Cluster, Options, wait_for};
 
 /// Recent editions, or the ways in which they are built, differ in all but the last two.
 const ZONES: [&str; 6] = [
@@ -44,6 +44,14 @@ fn expect_the_local_times_of_sql(options: Options) -> Result<()> {
         for indexes in ["a", "a", "a", "a,b"] {
             assert_eq!(local_times(cluster.http(0).search(indexes, &body)?), expected, "{zone}");
         }
+        let bound = "2027-01-04T23:30:00";
+        let range = json!({"range": {"at": {"lte": bound, "time_zone": zone}}});
+        let wrapped =
+            sql.value(&format!("SELECT translate(encode('{range}', 'base64'), E'\\n', '')"))?;
+        let answer =
+            sql.search("a", &json!({"query": {"wrapper": {"query": wrapped}}}).to_string())?;
+        let count = format!("SELECT count(*) FROM a WHERE at AT TIME ZONE '{zone}' <= '{bound}'");
+        assert_eq!(answer["hits"]["total"]["value"].to_string(), sql.value(&count)?, "{zone}");
     }
     Ok(())
 }
@@ -56,4 +64,34 @@ fn local_times_are_those_of_sql_with_the_extension() -> Result<()> {
 #[test]
 fn local_times_are_those_of_sql_with_the_connector() -> Result<()> {
     expect_the_local_times_of_sql(Cluster::options().managed())
+}
+
+const ONE_ROW: &str = "CREATE TABLE t (id int PRIMARY KEY, at timestamptz); INSERT INTO t VALUES (1, '2020-01-04 23:30Z')";
+const IN_PARIS: &str =
+    r#"{"query": {"range": {"at": {"gte": "2020-01-05", "time_zone": "Europe/Paris"}}}}"#;
+
+#[test]
+fn a_standby_searches_in_a_zone_without_its_primary() -> Result<()> {
+    let cluster = Cluster::options().nodes(1).postgres().standbys(1).start()?;
+    let mut sql = cluster.sql_on("store-1")?;
+    sql.run(ONE_ROW)?;
+    sql.run("SELECT snapdex.create_index('t')")?;
+    let mut standby = cluster.sql_on("store-2")?;
+    wait_for("the standby to answer", || standby.search("t", "{}"))?;
+    cluster.kill("store-1")?;
+    assert_eq!(standby.search("t", IN_PARIS)?["hits"]["total"]["value"], 1);
+    Ok(())
+}
+
+#[test]
+fn the_connector_needs_no_new_session_for_a_zone() -> Result<()> {
+    let cluster = Cluster::options().nodes(1).managed().start()?;
+    let mut sql = cluster.sql()?;
+    sql.run(ONE_ROW)?;
+    sql.run("SELECT snapdex.create_index('t')")?;
+    sql.run("SELECT snapdex.wait_for_index('t')")?;
+    let role = sql.value("SELECT nspowner::regrole FROM pg_namespace WHERE nspname = 'snapdex'")?;
+    cluster.administrator("store-1")?.run(&format!("ALTER ROLE {role} CONNECTION LIMIT 0"))?;
+    assert_eq!(cluster.http(0).search("t", IN_PARIS)?["hits"]["total"]["value"], 1);
+    Ok(())
 }

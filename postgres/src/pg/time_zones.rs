@@ -1,10 +1,12 @@
 //! The files from which the server reads the rules of time zones.
 
+use std::collections::BTreeSet;
 use std::ffi::c_char;
 use std::path::{Component, Path, PathBuf};
 use std::sync::OnceLock;
 
 use pgrx::pg_sys;
+use snapdex_query::{Body, ZoneRules};
 
 use super::string;
 
@@ -43,4 +45,11 @@ pub fn read(name: &str) -> std::io::Result<Option<Vec<u8>>> {
     let is_within = Path::new(name).components().all(|it| matches!(it, Component::Normal(_)));
     let path = FOLDER.get().map(|folder| folder.join(name));
     path.filter(|it| is_within && it.is_file()).map(std::fs::read).transpose()
+}
+
+/// The names and the files of the zones in a search's body, as far as those can be read.
+pub fn named_in(body: &str) -> Vec<(String, Vec<u8>)> {
+    let given = Body::parse(body).unwrap_or_default().time_zones();
+    let names = BTreeSet::from_iter(given.iter().filter_map(|it| ZoneRules::proper_name(it)));
+    names.into_iter().filter_map(|name| read(&name).ok()?.map(|file| (name, file))).collect()
 }

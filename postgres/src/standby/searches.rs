@@ -256,7 +256,9 @@ async fn answer(
         index: Some((feed_id, generation, name.clone())),
     };
     let (snapshot, epoch) = await_place(placement, jobs).await?;
-    let search = SearchAtSnapshot { index: Some(name.clone()), generation, body, snapshot };
+    let zone_files = crate::pg::time_zones::named_in(&body);
+    let search =
+        SearchAtSnapshot { index: Some(name.clone()), generation, body, snapshot, zone_files };
     claimant.search(&search).await.map_err(|error| match error.kind {
         ErrorKind::NoIndex => ErrorKind::Unavailable.because(format!(
             "the primary has replaced index [{name}], and this standby is behind; try again"

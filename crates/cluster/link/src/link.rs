@@ -318,7 +318,13 @@ impl Link {
     ) -> Result<String> {
         self.0
             .nodes
-            .search(&SearchAtSnapshot { index, generation, body: body.into(), snapshot })
+            .search(&SearchAtSnapshot {
+                index,
+                generation,
+                body: body.into(),
+                snapshot,
+                zone_files: Vec::new(),
+            })
             .await
     }
 

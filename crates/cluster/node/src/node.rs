@@ -198,7 +198,8 @@ impl Node {
     }
 
     async fn answer_for_sql(&self, search: SearchAtSnapshot) -> Result<String> {
-        let SearchAtSnapshot { index, generation, body, snapshot } = search;
+        let SearchAtSnapshot { index, generation, body, snapshot, zone_files } = search;
+        self.coordinator.zones.offer(zone_files)?;
         let body =
             self.coordinator.parse(&body).inspect_err(|it| self.metrics.searches.refuse(it))?;
         if body.pit()?.is_some() {

@@ -153,6 +153,8 @@ pub struct SearchAtSnapshot {
     pub body: String,
     /// The snapshot, which stays open until the reply has come.
     pub snapshot: Snapshot,
+    /// A standby's TZif files for the zones that the body names, in case its primary is down.
+    pub zone_files: Vec<(String, Vec<u8>)>,
 }
 
 /// Checks that a node is alive, to distinguish a long request from a paused or partitioned node.

@@ -14,6 +14,7 @@ use snapdex_schema::Result;
 
 use crate::Body;
 use crate::derived_bodies::nested_members;
+use crate::parse::wrapped_query;
 
 /// The member of a body that has the rules, by the names that the body gives their zones.
 pub(crate) const MEMBER: &str = "time_zone_rules";
@@ -63,14 +64,25 @@ fn read(name: &str, tzif: &[u8]) -> Result<TimeZone> {
 
 impl Body {
     /// Every `time_zone` in it.
-    pub fn time_zones(&self) -> BTreeSet<&str> {
+    pub fn time_zones(&self) -> BTreeSet<String> {
+        let zone = |(name, value): (&String, &Value)| {
+            value.as_str().filter(|_| name == "time_zone").map(String::from)
+        };
         let trees = self.members.values().chain(self.known.as_ref().map(|known| &known.tree));
-        let zones = nested_members(trees).filter(|(name, _)| *name == "time_zone");
-        zones.filter_map(|(_, zone)| zone.as_str()).collect()
+        let mut zones = BTreeSet::new();
+        for (name, value) in nested_members(trees) {
+            zones.extend(zone((name, value)));
+            if name == "wrapper"
+                && let Ok(query) = wrapped_query(value)
+            {
+                zones.extend(nested_members([&query]).filter_map(zone));
+            }
+        }
+        zones
     }
 
     /// The same body with just these rules, unless it needs none and has none.
-    pub fn with_zone_rules(&self, rules: &BTreeMap<&str, ZoneRules>) -> Option<Body> {
+    pub fn with_zone_rules(&self, rules: &BTreeMap<String, ZoneRules>) -> Option<Body> {
         if rules.is_empty() && self.get(MEMBER).is_none() {
             return None;
         }

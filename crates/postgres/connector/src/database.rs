@@ -145,12 +145,10 @@ impl Database for Connector {
     }
 
     async fn time_zone(&self, name: &str) -> Result<Option<Vec<u8>>, DatabaseError> {
-        // Each takes a session, and any client can name hundreds of zones.
+        // Upkeep waits behind them, and any client can name hundreds of zones.
         static TURN: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
         let _turn = TURN.lock().await;
-        let tenure = self.tenure()?;
-        let session = tenure.server.connect().await.map_err(|_| DatabaseError::NotLeading)?;
-        crate::time_zones::read(session, name).await.map_err(|error| {
+        crate::time_zones::read(&self.tenure()?.shared_session, name).await.map_err(|error| {
             let reason = format!("the database's time zone {name} cannot be read: {error}");
             snapdex_schema::ErrorKind::Unavailable.because(reason).into()
         })

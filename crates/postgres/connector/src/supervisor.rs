@@ -228,6 +228,7 @@ impl Supervisor {
         let token_key = TokenKey::read(&log.session).await?;
         let mut prober = Prober::new(server.connect().await?).await?;
         let barrier_session = server.connect().await?;
+        let shared_session = server.connect().await?;
         let state = first_state(&mut log, prober.probe(&[]).await?);
 
         let (steps, step_queue) = mpsc::channel(MAX_STEPS);
@@ -245,6 +246,7 @@ impl Supervisor {
             link: Link::start(incarnation, self.connector.clone(), &self.claimant, indexes),
             feed: self.connector.feed.clone(),
             key_table: Default::default(),
+            shared_session,
             leases: HorizonLeases::inherit(&self.network.nodes(), horizon, Instant::now()),
             state: state.into(),
             captures_version: Default::default(),

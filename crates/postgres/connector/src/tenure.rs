@@ -40,6 +40,8 @@ pub struct Tenure {
     pub feed: Arc<CommitFeed>,
     pub leases: HorizonLeases,
     pub key_table: KeyTable,
+    /// For upkeep and other short work, which must leave no transaction open.
+    pub shared_session: crate::login::Session,
     pub state: Mutex<State>,
     /// It is raised after each change to the generations' captures.
     pub captures_version: AtomicU64,

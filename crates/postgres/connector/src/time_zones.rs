@@ -4,6 +4,7 @@
 use anyhow::{Context, Result};
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
+use tokio_postgres::SimpleQueryMessage;
 use tokio_postgres::error::SqlState;
 
 use crate::login::Session;
@@ -30,15 +31,24 @@ const YEARLY_SINCE: i64 = 3_786_912_000;
 /// An instant in seconds since 1970, and the seconds east of UTC from then on.
 type OffsetChange = (i64, i32);
 
-/// Returns `None` if the server lacks the zone. It changes the session's own.
-pub async fn read(session: Session, name: &str) -> Result<Option<Vec<u8>>> {
-    let choice = "SELECT set_config('jit', 'off', false), set_config('timezone', $1, false)";
-    match session.execute(choice, &[&name]).await {
+/// Returns `None` if the server lacks the zone.
+pub async fn read(session: &Session, name: &str) -> Result<Option<Vec<u8>>> {
+    if !name.chars().all(|it| it.is_ascii_alphanumeric() || "/_+-".contains(it)) {
+        return Ok(None);
+    }
+    // The statements of one message are one transaction, which no other user of the session can enter.
+    let statements = format!("SET LOCAL jit = off; SET LOCAL timezone = '{name}'; {CHANGES}");
+    let replies = match session.simple_query(&statements).await {
         Err(error) if error.code() == Some(&SqlState::INVALID_PARAMETER_VALUE) => return Ok(None),
         outcome => outcome?,
     };
-    let rows = session.query(CHANGES, &[]).await?;
-    let changes = Vec::from_iter(rows.iter().map(|row| (row.get(0), row.get(1))));
+    let mut changes = Vec::new();
+    for reply in replies {
+        if let SimpleQueryMessage::Row(row) = reply {
+            let [at, seconds_east] = [0, 1].map(|it| row.get(it).unwrap_or_default());
+            changes.push((at.parse()?, seconds_east.parse()?));
+        }
+    }
     tzif(&changes).map(Some)
 }
 

@@ -96,15 +96,15 @@ pub async fn unblock_stream(tenure: &Tenure) -> Result<()> {
 
 /// Records the tables' names, watches the slot and trims the log.
 pub async fn watch_server(tenure: &Tenure, slot: &str, mut spare: SpareDefinitions) -> Result<()> {
-    let session = tenure.server.connect().await?;
+    let session = &tenure.shared_session;
     let mut trimmed = Default::default();
     loop {
         session.batch_execute("SELECT snapdex.follow_tables()").await?;
-        spare.save(&session).await?;
+        spare.save(session).await?;
         session.batch_execute("SELECT snapdex.unblock_updates()").await?;
         session.execute(CANCEL_STRANDED_SEARCHES, &[&CALLED_ADDRESSES.cast_unsigned()]).await?;
         ensure!(
-            TokenKey::read(&session).await? == tenure.token_key,
+            TokenKey::read(session).await? == tenure.token_key,
             "snapdex.token_key has been refreshed"
         );
         let warning = session.query_opt(SLOT_LAG, &[&slot]).await?.map(|row| {
@@ -120,7 +120,7 @@ pub async fn watch_server(tenure: &Tenure, slot: &str, mut spare: SpareDefinitio
             (state.last_checkpoint, state.trimmed)
         };
         if std::mem::replace(&mut trimmed, due) != due {
-            log::trim(&session, due.0, due.1).await?;
+            log::trim(session, due.0, due.1).await?;
         }
         _ = timeout(INTERVAL, tenure.definitions_changed.notified()).await;
     }

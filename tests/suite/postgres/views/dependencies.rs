@@ -233,19 +233,20 @@ fn a_thesaurus_is_refused() -> Result<()> {
 fn a_zones_abbreviation_has_one_meaning() -> Result<()> {
     let (cluster, mut sql) = with_shop()?;
     let query = |zone| {
-        format!(
-            "SELECT id, extract(hour FROM to_timestamp(id) AT TIME ZONE '{zone}')::int AS at FROM tags"
-        )
+        format!("SELECT id, date_part('hour', to_timestamp(id) AT TIME ZONE {zone})::int FROM tags")
     };
-    create_indexed_view(&mut sql, "v", &query("IST"), SHARDS)?;
+    let refused = create_indexed_view(&mut sql, "v", &query("'IST'"), SHARDS);
+    assert_fails(refused, "0A000", "name the zone in full");
+    sql.run("ALTER TABLE tags ADD zone text DEFAULT 'IST'")?;
+    create_indexed_view(&mut sql, "v", &query("zone"), SHARDS)?;
     let mut in_india = cluster.sql()?;
     in_india.run("SET timezone_abbreviations = 'India'; INSERT INTO tags VALUES (9, 'lamp')")?;
     expect_same_rows(&mut sql, "v")?;
 
-    assert_eq!(in_india.value("SELECT at FROM v WHERE id = 9")?, "5");
-    let refused = create_indexed_view(&mut in_india, "w", &query("IST"), SHARDS);
+    assert_eq!(in_india.value("SELECT date_part FROM v WHERE id = 9")?, "5");
+    let refused = create_indexed_view(&mut in_india, "w", &query("zone"), SHARDS);
     assert_fails(refused, "0A000", "name the zone in full");
-    create_indexed_view(&mut in_india, "x", &query("Asia/Kolkata"), SHARDS)
+    create_indexed_view(&mut in_india, "x", &query("'Asia/Kolkata'"), SHARDS)
 }
 
 #[test]

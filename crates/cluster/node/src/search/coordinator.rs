@@ -60,7 +60,7 @@ pub struct Coordinator {
     /// For the bodies of requests, the replies that are gathered for them, and their responses.
     pub request_memory: MemoryBudget,
     pub(super) leaves: LeafClient,
-    pub(super) zones: super::time_zones::ZoneCache,
+    pub zones: super::time_zones::ZoneCache,
     restarts: Counter,
 }
 

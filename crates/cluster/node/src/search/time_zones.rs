@@ -17,27 +17,45 @@ const REFRESH_AFTER: Duration = Duration::from_secs(60);
 /// A search on a standby does not need the primary, so it then goes on with the last known rules.
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// When the database was last asked about a zone, and its rules if they are not the built-in ones.
-type KnownZone = (Instant, Option<ZoneRules>);
+#[derive(Default)]
+struct CachedZone {
+    /// When to ask the database again, and its rules if they are not the built-in ones.
+    known: Mutex<Option<(Instant, Option<ZoneRules>)>>,
+    /// One search asks at a time.
+    turn: tokio::sync::Mutex<()>,
+}
 
 /// It has an entry for at most each of the IANA's names.
 #[derive(Default)]
-pub(super) struct ZoneCache(Mutex<HashMap<String, Arc<tokio::sync::Mutex<Option<KnownZone>>>>>);
+pub struct ZoneCache(Mutex<HashMap<String, Arc<CachedZone>>>);
 
 impl ZoneCache {
+    /// Takes a standby's TZif files for the zones of which nothing is known. The primary is still asked.
+    pub fn offer(&self, files: Vec<(String, Vec<u8>)>) -> Result<()> {
+        for (name, tzif) in files {
+            let entry = self.0.lock().entry(name.clone()).or_default().clone();
+            let mut known = entry.known.lock();
+            if known.is_none() {
+                *known = Some((Instant::now(), ZoneRules::unless_built_in(&name, &tzif)?));
+            }
+        }
+        Ok(())
+    }
+
     async fn get(&self, name: String, database: &DatabaseClient) -> Result<Option<ZoneRules>> {
         let entry = self.0.lock().entry(name.clone()).or_default().clone();
-        let mut known = entry.lock().await;
+        let _turn = entry.turn.lock().await;
+        let known = entry.known.lock().clone();
         let fetching = async {
             let tzif = database.time_zone(&name).await?;
             tzif.map_or(Ok(None), |it| ZoneRules::unless_built_in(&name, &it))
         };
-        let rules = match known.clone() {
+        let rules = match known {
             None => fetching.await?,
-            Some((asked, rules)) if asked.elapsed() < REFRESH_AFTER => return Ok(rules),
+            Some((due, rules)) if Instant::now() < due => return Ok(rules),
             Some((_, rules)) => timeout(REFRESH_TIMEOUT, fetching).await.unwrap_or(Ok(rules))?,
         };
-        *known = Some((Instant::now(), rules.clone()));
+        *entry.known.lock() = Some((Instant::now() + REFRESH_AFTER, rules.clone()));
         Ok(rules)
     }
 }
@@ -51,7 +69,7 @@ impl Coordinator {
     ) -> Result<Option<Body>> {
         let mut all = BTreeMap::new();
         for given in body.time_zones() {
-            let Some(name) = ZoneRules::proper_name(given) else { continue };
+            let Some(name) = ZoneRules::proper_name(&given) else { continue };
             let rules = deadline.database(Box::pin(self.zones.get(name, &self.database))).await?;
             all.extend(rules.map(|rules| (given, rules)));
         }

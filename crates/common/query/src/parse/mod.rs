@@ -30,6 +30,7 @@ use serde_json::Value;
 use snapdex_schema::{Mapping, Result};
 
 use self::field::ParseContext;
+pub(crate) use self::query::wrapped_query;
 use crate::options::{JsonOptions, finite, flag};
 use crate::{Body, Query, Request, SortBy, zone_rules};
 

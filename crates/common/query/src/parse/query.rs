@@ -70,11 +70,7 @@ fn of_kind(context: &ParseContext, kind: &str, body: &Value, boost: f32) -> Resu
             Ok(constant(filter(context, options.require("filter")?)?, boosted(options, boost)?))
         }
         "wrapper" => {
-            let encoded = text("query", JsonOptions::new(kind, body, "query")?.require("query")?)?;
-            let json =
-                BASE64_STANDARD.decode(encoded).ok().and_then(|it| String::from_utf8(it).ok());
-            let Some(json) = json else { refuse!("[wrapper] needs JSON in Base64") };
-            let query = Value::from(read_object(&json)?);
+            let query = wrapped_query(body)?;
             // Each would get the whole limit on depth again.
             if query.to_string().contains(r#""wrapper":"#) {
                 refuse!("[wrapper] cannot hold another");
@@ -86,6 +82,14 @@ fn of_kind(context: &ParseContext, kind: &str, body: &Value, boost: f32) -> Resu
         }
         _ => refuse!("the query [{kind}] is not supported"),
     }
+}
+
+/// What the body of a `wrapper` holds.
+pub(crate) fn wrapped_query(body: &Value) -> Result<Value> {
+    let encoded = text("query", JsonOptions::new("wrapper", body, "query")?.require("query")?)?;
+    let json = BASE64_STANDARD.decode(encoded).ok().and_then(|it| String::from_utf8(it).ok());
+    let Some(json) = json else { refuse!("[wrapper] needs JSON in Base64") };
+    read_object(&json).map(Value::from)
 }
 
 /// Parses a query whose score is not used.
