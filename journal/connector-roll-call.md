@@ -21,12 +21,16 @@ The traces are WAL senders and used slots on any server, and the hosts in the co
 
 - **Which server is this?** An address would let a replacement pass. The postmaster's start time would need an operator after each restart. So the connector creates an unused slot on the standby, which a restart keeps and a base backup leaves out.
 - **Whose sender is this?** Neither end shows the other's port. But a receiver process connects once, so it explains one sender, on the server that it names. An old connection that lingers has been explained already. A plain count of both ends would take it for a second standby, and a count over all servers would miss an unlisted standby in the middle of a cascade.
+- **An address that only the standby can reach.** The first version refused searches for good beside a network for replication, as a tester (a model) found. Such an address is now a trace like any silent host. Once it has been forgotten, its receivers may explain any server's senders. See `a_standby_may_stream_by_an_address_that_the_connector_cannot_reach`.
 - **Races.** The servers are not asked at one instant, so a new sender is recorded as a stranger's only after three surveys.
 
 ## What no rule can notice
 
 Take a standby that is not among the hosts, has no slot, and was fed from the WAL archive, or streamed only while no connector ran. All that the connector can read is then the same as if there had been only a backup.
-To refuse in that run, it would have to refuse every search without a token on every server. The same goes for a copy of a standby's folder that never streams. `a_standby_that_left_no_trace_is_promoted_unnoticed` in `tests/known-issues` shows it. Naming the host cures it.
+To refuse in that run, it would have to refuse every search without a token on every server. The same goes for a copy of a standby's folder that never streams. `a_standby_that_left_no_trace_is_promoted_unnoticed` in `tests/known-issues` shows it. Naming the host cures it, with one exception.
+
+A former primary can rejoin and be promoted while no connector runs, and then stay out of its reach (`a_listed_host_that_was_once_the_primary_is_promoted_unnoticed`). The connector reads just what it would after an ordinary failover and its own restart.
+Refusing there would make every failover wait for an operator, sooner or later, so it answers. A slot for each standby closes that gap.
 
 ## The cost
 

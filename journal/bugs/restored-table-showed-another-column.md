@@ -1,7 +1,7 @@
 # A table from before a swap of names showed a column that was never mapped
 
 Harm: leak
-State: fixed
+State: partly fixed
 Found by: an independent tester of the fixes (a model)
 
 **How it showed.** A mapped column and a private one swapped names. The table alone was then restored from an earlier dump, and hits had the private values.
@@ -12,4 +12,4 @@ Found by: an independent tester of the fixes (a model)
 
 **Test.** `postgres::definitions::a_table_from_before_a_swap_of_names_does_not_show_the_other_column`, `managed::restores`, and the table of cases in `column_places.rs`.
 
-**Cost.** A dump whose columns fit in two ways needs a body. A column that was replaced by one of the same name in the same place still passes for its successor, since both dumps are then alike.
+**Cost.** A dump whose columns fit in two ways needs a body. A column that was replaced by one of the same name in the same place still passes for its successor, since both dumps are then alike. So it can after a first restore, which forgets the dropped columns. `managed::random_definitions` found that, and `a_second_restore_from_before_a_replaced_column_shows_it` in `tests/known-issues` shows it. Keeping the former names of mapped columns in the definition should cure it.

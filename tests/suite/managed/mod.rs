@@ -5,6 +5,7 @@ pub(crate) mod definitions;
 mod outages;
 mod own_edits;
 mod privileges;
+mod random_definitions;
 mod reloaded_log;
 mod restarts;
 mod restores;

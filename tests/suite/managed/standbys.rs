@@ -276,3 +276,31 @@ fn a_standby_that_reconnects_beside_its_old_connection_counts_once() -> Result<(
     wait_until(&mut sql, &format!("SELECT count(*) = 1 {senders}"))?;
     wait_until_exact(&cluster, &mut sql)
 }
+
+#[test]
+fn a_standby_may_stream_by_an_address_that_the_connector_cannot_reach() -> Result<()> {
+    use std::net::{TcpListener, TcpStream};
+
+    let (cluster, mut sql) = with_standby()?;
+    // The tunnel takes one connection, which is the standby's.
+    let tunnel = TcpListener::bind("127.0.0.1:0")?;
+    let port = tunnel.local_addr()?.port();
+    let connection = cluster.administrator("store-2")?.value("SHOW primary_conninfo")?;
+    cluster.configure(
+        "store-2",
+        "primary_conninfo",
+        &format!("{connection} host=127.0.0.1 port={port}"),
+    )?;
+    let standby = tunnel.accept()?.0;
+    let primary = TcpStream::connect(&cluster.process("store-1")?.address)?;
+    for (mut from, mut to) in [(standby.try_clone()?, primary.try_clone()?), (primary, standby)] {
+        std::thread::spawn(move || std::io::copy(&mut from, &mut to));
+    }
+    wait_until(
+        &mut sql,
+        &format!("SELECT bool_or(name = '127.0.0.1:{port}') FROM snapdex.roster"),
+    )?;
+    assert_refused(over_http(&cluster, None), 503, "forget_standbys");
+    sql.run("SELECT snapdex.forget_standbys()")?;
+    wait_until_exact(&cluster, &mut sql)
+}

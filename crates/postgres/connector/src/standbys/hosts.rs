@@ -8,14 +8,14 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::future::join_all;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::report::{Report, Reporter};
 use crate::login::{Login, Server, Session};
 
 const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
-const CONNECTION_PATIENCE: Duration = Duration::from_secs(1);
+const CONNECTION_PATIENCE: Duration = Duration::from_millis(700);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
 pub struct Hosts {
@@ -36,8 +36,8 @@ struct Host {
 /// What the servers said at about one moment.
 pub struct Survey {
     pub primary: Report,
-    /// The hosts in the connection string, and whether each has answered.
-    pub listed: Vec<(String, bool)>,
+    /// The hosts that the connection string or a standby names, and whether each has answered.
+    pub named: Vec<(String, bool)>,
     /// The other servers that follow the primary or have succeeded it. Each is here once, with the
     /// run that it streams from if that is known.
     pub others: Vec<(Report, Option<String>)>,
@@ -72,13 +72,13 @@ impl Hosts {
         silent.map(|(address, host)| format!("{address}: {}", host.failure)).collect()
     }
 
-    /// Gives the silent hosts a moment to be connected to.
+    /// Gives the silent hosts a moment to be connected to, unless their attempts have had that.
     pub async fn await_connections(&mut self) {
-        let connections = join_all(self.others.values_mut().map(|host| {
+        join_all(self.others.values_mut().map(|host| {
             host.begin_connecting();
-            host.finish_connecting()
-        }));
-        _ = timeout(CONNECTION_PATIENCE, connections).await;
+            timeout_at(host.next_attempt + CONNECTION_PATIENCE, host.finish_connecting())
+        }))
+        .await;
     }
 
     /// It fails only if the primary does not answer.
@@ -94,6 +94,8 @@ impl Hosts {
         let reached =
             BTreeMap::from_iter(all.clone().map(|(address, it)| (address, it.run.clone())));
         let bound = BTreeMap::from_iter(all.map(|(_, it)| (it.address.clone(), it.run.clone())));
+        let mut named =
+            Vec::from_iter(self.listed.iter().map(|it| (it.clone(), reached.contains_key(it))));
         let mut others = BTreeMap::new();
         for (server, report) in answers {
             let is_deposed = !report.is_standby && report.timeline < primary.timeline;
@@ -104,14 +106,14 @@ impl Hosts {
             if let Some(receiver) = &report.receiver {
                 let sender = server.neighbour(&receiver.host, receiver.port);
                 upstream = reached.get(&sender.address()).or(bound.get(&sender.address())).cloned();
+                named.push((sender.address(), upstream.is_some()));
                 if upstream.is_none() {
                     self.add(sender);
                 }
             }
             others.insert(report.run.clone(), (report, upstream));
         }
-        let listed = self.listed.iter().map(|it| (it.clone(), reached.contains_key(it))).collect();
-        Ok(Survey { primary, listed, others: others.into_values().collect() })
+        Ok(Survey { primary, named, others: others.into_values().collect() })
     }
 }
 

@@ -19,7 +19,8 @@ const MARKS: &str = "(SELECT 'standby_of_snapdex_' || oid || '_' FROM pg_databas
 const REPORT: &str = "
     WITH senders AS (
         SELECT pid, r.application_name, r.client_addr FROM pg_stat_replication r JOIN pg_stat_activity a USING (pid)
-        WHERE datid IS NULL AND r.application_name <> 'pg_basebackup' AND coalesce(r.state, '') NOT IN ('startup', 'backup')
+        WHERE datid IS NULL AND r.application_name NOT IN ('pg_basebackup', 'barman_streaming_backup')
+            AND coalesce(r.state, '') NOT IN ('startup', 'backup')
     )
     SELECT json_build_object(
         'run', run,
@@ -35,7 +36,7 @@ const REPORT: &str = "
         'receiver', (SELECT json_build_object('pid', pid, 'host', sender_host, 'port', sender_port)
             FROM pg_stat_wal_receiver WHERE sender_host IS NOT NULL AND sender_port IS NOT NULL),
         'senders', ARRAY(SELECT json_build_array(pid, concat_ws(' at ', application_name, host(client_addr)))
-            FROM senders WHERE application_name <> 'pg_receivewal'),
+            FROM senders WHERE application_name NOT IN ('pg_receivewal', 'barman_receive_wal')),
         'slots', ARRAY(SELECT slot_name FROM pg_replication_slots
             WHERE slot_type = 'physical' AND NOT temporary AND wal_status IS NOT NULL),
         'used_slots', current_setting('primary_slot_name')::name

@@ -9,6 +9,7 @@ use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
 use super::hosts::Survey;
+use super::report::Report;
 use crate::login::Session;
 
 const READ: &str = "
@@ -40,14 +41,14 @@ const FORGET_PROMOTED: &str = "
 enum Kind {
     /// A server that has answered. It must answer each roll call, as a standby of this primary.
     Standby,
+    /// A host that the connection string or a standby names. It is explained once it has answered.
+    Host,
     /// A WAL sender. It is explained by the receiver at its other end, and stays so if that dies first.
     Sender,
     /// A WAL receiver that has explained a sender, and so can explain no other.
     Receiver,
     /// A physical slot. It is explained once its user has been seen.
     Slot,
-    /// A host in the connection string. It is explained once it has answered.
-    Host,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -97,9 +98,9 @@ impl Roster {
     }
 
     pub fn updated(&self, survey: &Survey) -> Roster {
-        let Survey { primary, listed, others } = survey;
+        let Survey { primary, named, others } = survey;
         let mut next = Roster { present: Vec::new(), ..self.clone() };
-        for (address, has_answered) in listed {
+        for (address, has_answered) in named {
             next.note(Kind::Host, address.clone(), address).is_explained |= has_answered;
         }
         for (at, (server, _)) in others.iter().enumerate() {
@@ -116,19 +117,15 @@ impl Roster {
                 let is_used = servers().any(|it| it.used_slots.contains(slot));
                 next.note(Kind::Slot, slot.clone(), slot).is_explained |= is_used;
             }
-            let clients =
-                others.iter().filter(|(_, upstream)| upstream.as_ref() == Some(&server.run));
-            let receivers = clients.filter_map(|(it, _)| {
-                Some((format!("{} {}", it.receiver.as_ref()?.pid, it.run), &it.address))
-            });
-            let senders = server
-                .senders
-                .iter()
-                .map(|(pid, client)| (format!("{pid} {}", server.run), client));
-            next.pair(senders.collect(), receivers.collect());
+            next.pair(senders(server).collect(), receivers(survey, Some(&server.run)));
+        }
+        // A standby may stream by an address that we cannot reach. Once an operator has said that no
+        // unknown server is there, it is one of these.
+        if next.traces.values().all(|it| it.kind != Kind::Host || it.is_explained) {
+            next.pair(servers().flat_map(senders).collect(), receivers(survey, None));
         }
         if next.doubt(&[]).is_none() {
-            next.traces.retain(|key, _| next.present.contains(key));
+            next.traces.retain(|key, it| it.kind == Kind::Host || next.present.contains(key));
         }
         next
     }
@@ -140,7 +137,7 @@ impl Roster {
         self.traces.entry(key).or_insert(new)
     }
 
-    /// Notes the ends of one server's connections. Nothing says which receiver is whose, so the new
+    /// Notes the ends of some connections. Nothing says which receiver is whose, so the new
     /// senders are explained only if there are just as many new receivers.
     fn pair(&mut self, senders: Vec<(String, &String)>, receivers: Vec<(String, &String)>) {
         let [senders, receivers] =
@@ -186,7 +183,9 @@ impl Roster {
                 _ if trace.is_explained => return None,
                 Kind::Sender => format!("the connector cannot ask the standby {description}"),
                 Kind::Slot => format!("the standby of the slot {description} has not been seen"),
-                Kind::Host => format!("the host {description} has never answered"),
+                Kind::Host => format!(
+                    "the host {description} has never answered, and must be forgotten if it is no further server"
+                ),
             })
         };
         let present = self.present.iter().filter(|(kind, _)| *kind == Kind::Standby).count();
@@ -202,4 +201,18 @@ impl Roster {
              snapdex.forget_standbys(){failures}"
         ))
     }
+}
+
+/// The name and the description of each of a server's senders.
+fn senders(server: &Report) -> impl Iterator<Item = (String, &String)> {
+    server.senders.iter().map(|(pid, client)| (format!("{pid} {}", server.run), client))
+}
+
+/// The same of the receivers that stream from this run, or from an unknown one.
+fn receivers<'a>(survey: &'a Survey, upstream: Option<&String>) -> Vec<(String, &'a String)> {
+    let clients = survey.others.iter().filter(|(_, it)| it.as_ref() == upstream);
+    let receiver = |(it, _): &'a (Report, _)| {
+        Some((format!("{} {}", it.receiver.as_ref()?.pid, it.run), &it.address))
+    };
+    clients.filter_map(receiver).collect()
 }

@@ -1,0 +1,134 @@
+//! Seeded histories of DDL, failed rebuilds, dumps and restores, with the extension and the connector.
+//!
+//! The index reads one column, whose value is `shown`. Every other column has another value, so a hit
+//! tells whether the definition has survived, whatever the columns are called by then.
+
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use snapdex_tests::Options;
+
+use super::restores::{await_upkeep, run};
+use super::*;
+
+const STEPS: usize = 16;
+const RESTORE: &str = r#"psql -Xq -v ON_ERROR_STOP=1 "$DB""#;
+
+struct History {
+    cluster: Cluster,
+    sql: Sql,
+    rng: StdRng,
+    /// The steps at which the table was dumped.
+    dumps: Vec<usize>,
+}
+
+impl History {
+    /// The names of the indexed column, or of the others but the key.
+    fn columns(&mut self, is_shown: bool) -> Result<Vec<String>> {
+        let rows = self.sql.run(&format!(
+            "SELECT key FROM items, json_each_text(to_json(items))
+             WHERE key <> 'id' AND (value = 'shown') = {is_shown}"
+        ))?;
+        Ok(rows.into_iter().flatten().flatten().collect())
+    }
+
+    fn build(&mut self, function: &str, column: &str, kind: &str) -> Result<()> {
+        let body =
+            json!({"aliases": {"shop": {}}, "mappings": {"properties": {column: {"type": kind}}}});
+        self.sql.run(&format!("SELECT snapdex.{function}('items', '{body}')"))?;
+        self.await_build()
+    }
+
+    fn await_build(&mut self) -> Result<()> {
+        if self.cluster.connector().is_some() {
+            self.sql.run("SELECT snapdex.wait_for_index('items')")?;
+        }
+        Ok(())
+    }
+
+    fn dump(&mut self, step: usize) -> Result<()> {
+        self.dumps.push(step);
+        run(&self.cluster, &format!(r#"pg_dump --clean --if-exists -t items "$DB" -f {step}.sql"#))
+    }
+
+    /// Restores any earlier dump, perhaps after an attempt that was interrupted.
+    fn restore(&mut self) -> Result<()> {
+        if self.cluster.connector().is_some() {
+            await_upkeep(&mut self.sql)?;
+        }
+        let dump = *self.dumps.choose(&mut self.rng).expect("the first step makes one");
+        // A restored table has forgotten its dropped columns, so other dumps can no longer be compared
+        // with it. `tests/known-issues` shows that.
+        self.dumps = vec![dump];
+        if let Some(line) = ["CREATE TABLE", "COPY"].get(self.rng.random_range(0..4)) {
+            run(&self.cluster, &format!("sed '/^{line}/,$d' {dump}.sql | {RESTORE}"))?;
+        }
+        run(&self.cluster, &format!("{RESTORE} -f {dump}.sql"))?;
+        let rebuilt =
+            self.sql.run("SELECT snapdex.rebuild_index('items')").and_then(|_| self.await_build());
+        if rebuilt.is_err() {
+            // The dump may be from before the column had its name. The definition is then kept, and asks for a body.
+            assert_fails(rebuilt, "22023", "");
+            let shown = self.columns(true)?.remove(0);
+            self.build("rebuild_index", &shown, "keyword")?;
+        }
+        Ok(())
+    }
+
+    fn step(&mut self, step: usize) -> Result<()> {
+        let shown = self.columns(true)?.remove(0);
+        let hidden = self.columns(false)?;
+        let other = hidden.choose(&mut self.rng).expect("the last is never dropped");
+        let rename = |from: &str, to: &str| format!("ALTER TABLE items RENAME {from} TO {to};");
+        let new = format!("c{step}");
+        let kind = self.rng.random_range(0..9);
+        println!("step {step}: kind {kind}, with {shown} shown and {other} of {hidden:?}");
+        let change = match kind {
+            0 => rename(&shown, &new),
+            1 => rename(other, &new),
+            2 => rename(&shown, &new) + &rename(other, &shown) + &rename(&new, other),
+            3 if hidden.len() > 1 => {
+                format!("ALTER TABLE items DROP {other}; {}", rename(&shown, other))
+            }
+            3 | 4 => format!("ALTER TABLE items ADD {new} text DEFAULT 'hidden'"),
+            5 => {
+                assert_fails(self.build("rebuild_index", other, "lnog"), "22023", "lnog");
+                return Ok(());
+            }
+            6 => return self.dump(step),
+            _ => return self.restore(),
+        };
+        self.sql.run(&change).map(drop)
+    }
+}
+
+/// `SEED` chooses another history.
+fn check(options: Options) -> Result<()> {
+    let seed = std::env::var("SEED").map_or(Ok(1), |it| it.parse())?;
+    let cluster = options.nodes(1).start()?;
+    let sql = cluster.sql()?;
+    let mut history = History { cluster, sql, rng: StdRng::seed_from_u64(seed), dumps: Vec::new() };
+    history.sql.run(
+        "CREATE TABLE items (id int PRIMARY KEY, a text, b text, c text);
+         INSERT INTO items VALUES (1, 'hidden', 'shown', 'hidden')",
+    )?;
+    history.build("create_index", "b", "keyword")?;
+    history.dump(0)?;
+    for step in 1..=STEPS {
+        history.step(step)?;
+        let shown = history.columns(true)?.remove(0);
+        let source = definitions::first_source(&history.cluster, "shop")?;
+        assert_eq!(source, json!({shown: "shown"}), "seed {seed}, step {step}");
+    }
+    Ok(())
+}
+
+#[test]
+fn the_extension_keeps_a_definition_through_a_random_history() -> Result<()> {
+    check(Cluster::options().postgres())
+}
+
+#[test]
+fn the_connector_keeps_a_definition_through_a_random_history() -> Result<()> {
+    check(Cluster::options().managed())
+}
