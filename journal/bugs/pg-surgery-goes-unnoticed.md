@@ -1,13 +1,17 @@
-# A row that `pg_surgery` removes stays in the index
+# A row that `pg_surgery` removed stayed in the index
 
 Harm: wrong answer
-State: open
+State: fixed, except with the connector
 Found by: an independent tester of the clients and the connector (a model)
 
 **How it showed.** A search found the row, with the extension and with the connector.
 
-**Cause.** It fires no trigger, moves no counter and is not decoded.
+**Cause.** It fires no trigger, moves no counter and is not decoded. It logs only a page's image, as hint bits do.
 
-**Fix.** None yet.
+**Fix.** The extension hooks the calls of its two functions, and first makes the table's indexes stale. They are rebuilt when the transaction has ended. A rebuild within the call would not do, since no rollback undoes the surgery.
 
-**Test.** `pg_surgery_removes_a_row_unnoticed` in `tests/known-issues` is expected to fail.
+The connector has only SQL and logical decoding, and the call leaves no trace in either: it needs no transaction id, and releases its lock as it returns. It could notice only by scanning each table again and again, and would still answer wrongly in between. So that stays open.
+
+**Test.** `surgery_has_the_indexes_of_its_table_rebuilt_even_after_a_rollback`. For the connector, `pg_surgery_removes_a_row_unnoticed` in `tests/known-issues` is expected to fail.
+
+**Cost.** Surgery on an indexed table needs the relay, and costs a rebuild. On any table it waits for `VACUUM` and builds. Each lookup of an added function reads its row in the cache once more.

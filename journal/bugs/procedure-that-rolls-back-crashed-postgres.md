@@ -17,4 +17,7 @@ The hooks and the code that reads catalogues, rows and expression trees were the
 PostgreSQL 15 was also built once with `CLOBBER_FREED_MEMORY`, `RELCACHE_FORCE_RELEASE` and `CATCACHE_FORCE_RELEASE`. Its 221 regression tests and nine of PL/pgSQL's, with those of procedures and transactions,
 passed both with the library loaded and without it. They use only the simple protocol. On that build 51 of our tests of views, plans, redefinitions and policies passed, and one could not run for lack of ICU.
 
+Eight of those files, on procedures, transactions and cached plans, were later sent by the extended protocol to ordinary builds of 15 and 18, as unnamed and as named statements, with `MALLOC_PERTURB_` set.
+About 1,030 statements on each gave the same rows, notices and errors with the library loaded and without it.
+
 **Cost.** Each search of a view copies the view's query a few times. That was not measured.

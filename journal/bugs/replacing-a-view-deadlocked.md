@@ -2,7 +2,7 @@
 
 Harm: broken promise
 State: fixed
-Found by: an independent tester of views (a model)
+Found by: earlier testing, which left it as a known issue of the last release
 
 **How it showed.** A transaction wrote a table, and then read the view that was being replaced. One of the two failed with 40P01.
 

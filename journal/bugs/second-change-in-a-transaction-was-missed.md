@@ -10,6 +10,6 @@ Found by: independent testers of views and of tables (models)
 
 **Fix.** It has a checksum of the `xmin` and the contents. Triggers and partitions still go by `xmin` alone, since each command on those is refused or followed by itself.
 
-**Test.** `every_change_in_one_transaction_is_followed`, `swapping_two_labels_leaves_no_temporary_one`, and `searches_agree_with_sql_during_random_migrations`.
+**Test.** `every_change_in_one_transaction_is_followed`, `swapping_two_labels_leaves_no_temporary_one`, and `searches_agree_with_sql_during_random_migrations`. On 0a4003d0 the last fails with its first seed.
 
 **Cost.** The upgrade rebuilds every view's index, and that of each table with a renamed label.

@@ -34,6 +34,7 @@ pub extern "C-unwind" fn _PG_init() {
         backend::capture::from_executor,
         backend::uncaptured_write_check::without_triggers,
     );
+    pg::surgery::install_hooks(backend::stale_indexes::before_surgery);
     pg::install_planner_hook();
     pg::started_queries::install_hook(backend::redefinitions::expect_not_overtaken);
     pg::after_commit::install();

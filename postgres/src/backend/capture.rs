@@ -146,8 +146,11 @@ fn send(
                     projection.check(new)?;
                 }
             }
-            // The view may have been replaced since, and its functions dropped.
-            IndexProjection::View(_) if generation == NO_GENERATION => {}
+            IndexProjection::View(view) if generation == NO_GENERATION => {
+                if let Some(new) = new.filter(|_| index_changes.of(view.view).is_none()) {
+                    session.transaction.stale_views.check(view, table, old, new)?;
+                }
+            }
             IndexProjection::Table(projection) => {
                 expect_unique_key(session, table, projection, old, new)?;
                 if old.zip(new).is_some_and(|(old, new)| projection.is_unchanged(old, new)) {

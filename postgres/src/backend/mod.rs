@@ -37,7 +37,8 @@ pub mod restores;
 mod row_security;
 pub mod searches;
 mod session;
-mod stale_indexes;
+pub mod stale_indexes;
+mod stale_views;
 mod standby_searches;
 pub mod trigger_installer;
 mod uncaptured_rows;
@@ -188,6 +189,7 @@ pub fn record_moved(table: TableId, from: TableStorage, to: TableStorage) {
 
 pub fn between_commands() {
     with_session_if_free(|session| {
+        session.transaction.stale_views.clear();
         session.transaction.index_changes.forget_abandoned_replacements()
     });
 }

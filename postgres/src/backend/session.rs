@@ -20,6 +20,7 @@ use super::connection::{
 };
 use super::epoch_confirmation::{WrittenTables, confirm_after_commit};
 use super::index_changes::IndexChanges;
+use super::stale_views::{self, StaleViews};
 use super::uncaptured_rows::CapturedRowTotals;
 use super::view_rows::ViewRows;
 use crate::catalogue;
@@ -66,6 +67,7 @@ pub struct TransactionState {
     pub captured_counts: CapturedRowTotals,
     /// The compiled expressions of the views whose tables it has written.
     pub view_rows: BTreeMap<(Generation, joins::TableId), ViewRows>,
+    pub stale_views: StaleViews,
 }
 
 impl TransactionState {
@@ -156,7 +158,7 @@ impl BackendSession {
             return Ok(captures.clone());
         }
         let captures: Rc<[CaptureTarget]> = match self.indexed_table(table) {
-            Some(root) if root == table => self.connection()?.call(Call::Captures(table))?,
+            Some(root) if root == table => stale_views::captures(self.connection()?, table)?,
             holder => {
                 let root = holder.unwrap_or_else(|| table.root());
                 let translate = |it: &CaptureTarget| match &it.projection {
@@ -301,10 +303,12 @@ impl BackendSession {
             concurrent_overwrites,
             captured_counts,
             view_rows,
+            stale_views,
             ..
         } = &mut self.transaction;
         // The rollback may take away the lock, a column or a function that they rest on.
         view_rows.clear();
+        stale_views.clear();
         if index_changes.partitions.has_any() {
             self.captures.clear();
         }

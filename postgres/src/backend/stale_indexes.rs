@@ -6,12 +6,29 @@
 
 use super::indexes::live_generation;
 use super::session::BackendSession;
-use super::with_session;
-use crate::catalogue::CatalogueRow;
+use super::{view_tables, with_session};
+use crate::catalogue::{self, CatalogueRow};
 use crate::error::OrRaise;
 use crate::index_projection::IndexProjection;
-use crate::pg::{self, LockMode, Snapshot, Table, TableId, triggers};
+use crate::pg::{self, Lock, LockMode, Snapshot, Table, TableId, transaction, triggers};
 use crate::projection::HeapProjection;
+use crate::wire::Call;
+
+/// Makes the indexes that read a table stale, before `pg_surgery` changes its rows. No rollback undoes
+/// either. They are rebuilt once the transaction has ended, since its lock keeps builds out until then.
+pub fn before_surgery(table: TableId) {
+    // `pg_surgery` itself refuses these calls.
+    if transaction::is_standby() || !table.is_owned() || !pg::has_extension() {
+        return;
+    }
+    Lock::on_table(table, LockMode::ShareUpdateExclusive).acquire();
+    if triggers::are_in_catalogue(table) {
+        let own = catalogue::find(table.root()).map(|it| it.table);
+        for indexed in view_tables::views_of(table).into_iter().chain(own) {
+            with_session(|it| it.connection()?.call::<()>(Call::Suspend(indexed, None))).or_raise();
+        }
+    }
+}
 
 /// Follows a command that may have made partitions come or go. The index's own list of them is no guide,
 /// since it is no longer kept up.

@@ -24,7 +24,7 @@ pub enum IndexProjection {
 
 #[derive(PartialEq, Serialize, Deserialize)]
 pub struct ViewProjection {
-    view: TableId,
+    pub view: TableId,
     /// It has the view's joins.
     pub mapping: Mapping,
     /// The view's own columns that the index reads.

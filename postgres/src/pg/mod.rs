@@ -57,6 +57,7 @@ pub mod shared_memory;
 mod snapshot;
 mod sql_type;
 pub mod started_queries;
+pub mod surgery;
 mod system_catalogue;
 mod table;
 mod table_file;

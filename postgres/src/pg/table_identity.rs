@@ -181,6 +181,18 @@ impl TableIdentity {
             })
     }
 
+    /// Whether two identities of a view compute the same values from a row.
+    pub fn has_expressions_of(&self, other: &Self) -> bool {
+        let columns = |it: &Self| {
+            let view = it.view.as_ref()?;
+            let read = view.tables.values().flat_map(|table| &table.columns);
+            Some(Vec::from_iter(read.chain(&view.whole_rows).cloned()))
+        };
+        self.has_query_of(other)
+            && self.has_dependencies_of(other)
+            && columns(self) == columns(other)
+    }
+
     /// Whether two identities of a view differ in no more than its name, its query and row-level security.
     pub fn has_inputs_of(&self, other: &Self) -> bool {
         let inputs = |it: &Self| {

@@ -1,19 +1,15 @@
-"""A row that another extension's C code removes stays in the index, under green health. MANAGED=1 uses the connector.
+"""With the connector, a row that another extension's C code removes stays in the index, under green health.
 
 Steps: pg_surgery's heap_force_kill removes a row. (CONTROL=1 deletes it.)
 Expected: searches lack the row, or are refused.
 Got: they find it.
 """
-import os
-
 import harness
 from connector_support import CONTROL, answer, session, value
 
-MANAGED = os.environ.get("MANAGED")
-
 
 def check(c):
-    db, superuser = c.connect(), session(c, c.stores[0], "administrator" if MANAGED else "postgres")
+    db, superuser = c.connect(), session(c, c.stores[0], "administrator")
     db.execute("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (2)")
     db.execute("SELECT snapdex.create_index('t')")
     answer(c, "t")
@@ -23,4 +19,4 @@ def check(c):
     assert not reply or len(reply["hits"]["hits"]) == rows, "a search finds the row that was removed"
 
 
-harness.run(check, "--managed" if MANAGED else "--postgres")
+harness.run(check, "--managed")

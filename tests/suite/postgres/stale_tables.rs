@@ -3,10 +3,11 @@
 use anyhow::Result;
 use snapdex_tests::{Cluster, wait_for};
 
-use super::assert_fails;
 use super::databases::total;
 use super::failover::promote;
 use super::one_primary::{NODES, cut, with_proxies};
+use super::views::expect_same_rows;
+use super::{assert_fails, with_items};
 
 const PARTED: &str = r#"
     CREATE TABLE parted (id int PRIMARY KEY, v real[]) PARTITION BY LIST (id);
@@ -67,5 +68,54 @@ fn a_deposed_primary_takes_no_command_on_a_partition() -> Result<()> {
         println!("{command}");
         assert_fails(old.run(command), "57014", "");
     }
+    Ok(())
+}
+
+#[test]
+fn a_stale_view_takes_no_row_that_would_stop_its_rebuild() -> Result<()> {
+    let cluster = Cluster::options().nodes(1).postgres().start()?;
+    let mut sql = cluster.sql()?;
+    let view = |value| {
+        format!(
+            "CREATE OR REPLACE VIEW w AS SELECT t.id, {value} AS b, s.id AS c FROM t LEFT JOIN s ON code = a"
+        )
+    };
+    sql.run(&format!(
+        "CREATE TABLE s (id int PRIMARY KEY, code int); CREATE UNIQUE INDEX code ON s (code);
+         CREATE TABLE t (id int PRIMARY KEY, a int);
+         CREATE FUNCTION inverse(int) RETURNS int IMMUTABLE RETURN 1 / $1;
+         {}; SELECT snapdex.create_index('w')",
+        view("inverse(a)")
+    ))?;
+    sql.run("DROP INDEX CONCURRENTLY code")?;
+    let mut writer = cluster.sql()?;
+    writer.run("INSERT INTO t VALUES (1, 1)")?;
+    assert_fails(writer.run("INSERT INTO t VALUES (2, 0)"), "22012", "A view that Snapdex indexes");
+
+    // Its former expressions no longer count.
+    sql.run(&format!("{}; DROP FUNCTION inverse", view("-a")))?;
+    writer.run("INSERT INTO t VALUES (2, 0)")?;
+    sql.run("CREATE UNIQUE INDEX ON s (code); SELECT snapdex.rebuild_index('w')")?;
+    expect_same_rows(&mut sql, "w")
+}
+
+#[test]
+fn surgery_has_the_indexes_of_its_table_rebuilt_even_after_a_rollback() -> Result<()> {
+    let (_cluster, mut sql) = with_items(3)?;
+    sql.run("CREATE EXTENSION pg_surgery; CREATE VIEW w AS TABLE items; CREATE TABLE plain AS TABLE items")?;
+    sql.run("SELECT snapdex.create_index('items'), snapdex.create_index('w')")?;
+    sql.run(
+        "SELECT heap_force_kill('plain', ARRAY[it]) FROM unnest(ARRAY['(0,1)'::tid, '(0,2)']) it",
+    )?;
+    sql.run("DELETE FROM items WHERE id = 1")?;
+    for (function, rows) in [("heap_force_freeze", 3), ("heap_force_kill", 2)] {
+        sql.run(&format!("BEGIN; SELECT {function}('items', ARRAY['(0,1)'::tid])"))?;
+        assert_fails(total(&mut sql, "items"), "57014", "stale");
+        sql.run("ROLLBACK")?;
+        for index in ["items", "w"] {
+            assert_eq!(wait_for("the rebuild", || total(&mut sql, index))?, rows);
+        }
+    }
+    assert_eq!(sql.value("SELECT count(*) FROM plain")?, "1");
     Ok(())
 }
