@@ -27,8 +27,13 @@ const BYTEA_OUTPUT_HEX: c_int = 1;
 
 /// The settings for a user's code. [`FormerSettings`] alone would not do, since the end of a function with
 /// a `SET` clause puts back the value that PostgreSQL knows of.
-const FIXED_SETTINGS: [(&CStr, &CStr); 3] =
-    [(c"search_path", c"pg_catalog, pg_temp"), (c"timezone", c"GMT"), (c"datestyle", c"ISO, MDY")];
+const FIXED_SETTINGS: [(&CStr, &CStr); 4] = [
+    (c"search_path", c"pg_catalog, pg_temp"),
+    (c"timezone", c"GMT"),
+    // No order of day and month would suit every server, so a view may not read dates from text.
+    (c"datestyle", c"ISO"),
+    (c"array_nulls", c"on"),
+];
 
 pub const CAST_AROUND_SUBQUERY: &str =
     "casts the result of a subquery; cast within the subquery instead";

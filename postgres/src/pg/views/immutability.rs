@@ -15,10 +15,11 @@ use snapdex_schema::ColumnType;
 
 use super::function::AddedFunction;
 use super::node::Node;
+use super::row_arguments::expect_fixed_fields;
 use super::{ViewResult, relations_of, zone_abbreviations};
 use crate::pg::dependencies::{Dependency, DependencyKind};
 use crate::pg::hidden_casts::HiddenCast;
-use crate::pg::{Snapshot, SqlType, StoredType, TableId, string, table_identity, version};
+use crate::pg::{Snapshot, SqlType, StoredType, string, version};
 
 const JSON_BUILDERS: [u32; 16] = [
     pg_sys::F_JSON_AGG,
@@ -105,14 +106,8 @@ impl ImmutabilityCheck {
             ));
         }
         zone_abbreviations::expect_no_other_meaning(function, &arguments)?;
-        // Such a function may print its argument's fields, as `hstore(record)` does.
-        if AddedFunction::read(function).is_some_and(|it| it.is_compiled)
-            && arguments.iter().any(|&it| has_unprintable_field(it))
-        {
-            return Err(format!(
-                "gives {name}() a row with a field such as money or regclass, whose text depends on \
-                 a locale or a name; pass only the fields that it needs"
-            ));
+        if AddedFunction::read(function).is_some_and(|it| it.is_compiled) {
+            expect_fixed_fields(&name, node, &arguments)?;
         }
         if JSON_BUILDERS.contains(&function.to_u32()) {
             return Err(not_immutable(&name));
@@ -270,37 +265,6 @@ fn expect_no_thesaurus(literal: &pg_sys::Const) -> ViewResult<()> {
                 .into())
         }
         false => Ok(()),
-    }
-}
-
-/// Whether it is a row with a field whose text can change in a way that no evaluation fixes.
-fn has_unprintable_field(node: Node) -> bool {
-    // SAFETY: it only reads the catalogues.
-    let is_row = unsafe { pg_sys::type_is_rowtype(node.type_id()) };
-    match node.tag() {
-        NodeTag::T_RowExpr => !node.children().iter().all(|it| is_printable(it.type_id())),
-        _ => is_row && !is_printable(node.type_id()),
-    }
-}
-
-/// Whether the type's text depends on no setting, apart from those that an evaluation fixes.
-fn is_printable(id: Oid) -> bool {
-    // SAFETY: these only read the catalogues.
-    let (base, element, relation) = unsafe {
-        let base = pg_sys::getBaseType(id);
-        (base, pg_sys::get_element_type(base), pg_sys::get_typ_typrelid(base))
-    };
-    if relation != Oid::INVALID {
-        let fields = table_identity::all_columns(TableId(relation.into()), &Snapshot::latest());
-        return fields.iter().all(|it| it.type_oid == 0 || is_printable(it.type_oid.into()));
-    }
-    // SAFETY: as above.
-    match [element, unsafe { pg_sys::get_range_subtype(base) }]
-        .into_iter()
-        .find(|&it| it != Oid::INVALID)
-    {
-        Some(inner) => is_printable(inner),
-        None => base == pg_sys::INTERVALOID || has_fixed_json(base),
     }
 }
 

@@ -15,6 +15,7 @@ mod join_order;
 mod node;
 mod privileges;
 mod reader;
+mod row_arguments;
 mod table_projection;
 mod zone_abbreviations;
 

@@ -213,6 +213,23 @@ fn nor_do_they_change_how_a_compiled_function_prints_a_row() -> Result<()> {
 }
 
 #[test]
+fn nor_do_they_change_how_it_reads_one() -> Result<()> {
+    let (cluster, mut sql) = with_shop()?;
+    sql.run(
+        "CREATE EXTENSION hstore; CREATE TYPE list AS (it text[]); CREATE TYPE offer AS (it date)",
+    )?;
+    let query = |kind| {
+        format!(
+            "SELECT id, (populate_record(NULL::{kind}, hstore('it', name))).it FROM tags WHERE id = 9"
+        )
+    };
+    assert_fails(create_indexed_view(&mut sql, "v", &query("offer"), SHARDS), "0A000", "DateStyle");
+    create_indexed_view(&mut sql, "v", &query("list"), SHARDS)?;
+    cluster.sql()?.run("SET array_nulls = off; INSERT INTO tags VALUES (9, '{NULL}')")?;
+    expect_same_rows(&mut sql, "v")
+}
+
+#[test]
 fn a_thesaurus_is_refused() -> Result<()> {
     let (_cluster, mut sql) = with_shop()?;
     sql.run(
