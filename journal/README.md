@@ -145,3 +145,10 @@ in the history, at the commit that its page names. Many things have since been r
 - [Where the connector keeps an index's definition](connector-definitions.md)
 - [What an index depends on besides its tables](dependencies-of-an-index.md)
 - [Names as they were at a snapshot](names-at-a-snapshot.md)
+- [A check of the promises after the faster commit path, and 40 runs under Patroni](check-of-failovers.md)
+- [Standbys stay enrolled](enrolment.md)
+- [How the connector proves that its primary is still the primary](connector-roll-call.md)
+- [Where scoped keys are kept](copies-of-the-keys.md)
+- [The locks of builds, rebuilds and redefinitions](locks-of-a-build.md)
+- [One budget for a node's disk](disk-budget.md)
+- [A node's replicas share its memory](replicas-share-memory.md)

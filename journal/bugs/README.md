@@ -35,16 +35,26 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [An `adopt` that had reported failure ran later, and deposed a promoted standby](failed-adopt-ran-later.md)
 - [A lone store whose log is cut loses commits silently](lone-store-with-a-cut-log.md) **(open)**
 - [A server that `adopt` had replaced acknowledged a `TRUNCATE`](replaced-server-acknowledged-a-truncation.md)
-- [A restore on new hosts lost every scoped key](restore-lost-the-scoped-keys.md) (partly fixed)
+- [A restore on new hosts lost every scoped key](restore-lost-the-scoped-keys.md)
 - [Searches omitted a detached standby's commits](searches-omit-a-detached-standbys-commits.md)
 - [A server that `adopt` had replaced acknowledged a commit](server-replaced-by-adopt-acknowledges-a-commit.md)
 - [An operator's word outlived the map's refusal](waiver-outlived-the-maps-refusal.md)
+- [With the connector, partial restores lost definitions](connector-lost-definitions-in-partial-restores.md)
+- [With the connector, a `--schema-only --clean` restore lost every definition](connector-schema-only-restore-dropped-every-definition.md)
+- [A deposed primary took commits after `start_over` or `detach`](deposed-primary-commits-after-start-over.md)
+- [A forgotten standby enrolled again](forgotten-standby-enrolled-again.md)
+- [A restore that ended just after its `DROP EXTENSION` lost every definition](interrupted-restore-dropped-every-definition.md)
+- [A word from an earlier outage let a refused primary commit again](old-word-counts-again.md)
+- [A passed-over standby deposed the primary after a switch back](passed-over-standby-after-a-switch-back.md)
+- [A server that had lost its folder took commits if its successor had the same address](server-without-folder-commits-at-a-shared-address.md)
+- [A deposed primary took commands on the partitions of a stale index](stale-index-took-partition-commands-unconfirmed.md)
+- [A promoted standby that was never enrolled took commits](unenrolled-standby-commits.md)
 
 ## Wrong answers
 
 - [A view's index missed a function that was called without its name](view-missed-an-unnamed-function.md)
 - [An old voter forgets a move of the map](old-voter-forgets-a-move-of-the-map.md)
-- [Cloned nodes that name the original database run a second map](cloned-nodes-run-a-second-map.md) **(partly fixed)**
+- [Cloned nodes that name the original database run a second map](cloned-nodes-run-a-second-map.md) (partly fixed)
 - [A table that Citus distributes was counted wrongly](postgres-rows-kept-by-another-extension.md)
 - [Backups at the old addresses of moved stores took the nodes from the live ones](backups-at-old-addresses-took-the-nodes.md)
 - [Empty stores and stale copies unseated the live stores](newcomers-unseated-the-live-stores.md)
@@ -90,7 +100,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [Aliases vanished while a catalogue could not be read](aliases-vanished-while-a-catalogue-was-unread.md)
 - [A `real[]` as a `double` had other values](array-of-reals-as-double-had-other-values.md)
 - [A box of geohashes missed rows](box-of-geohashes-missed-rows.md)
-- [The connector does not notice the promotion of a cascading standby](cascading-standby-promoted-unnoticed.md) **(open)**
+- [The connector did not notice the promotion of a cascading standby](cascading-standby-promoted-unnoticed.md)
 - [A collapsed row was an inner hit of other groups](collapsed-row-was-in-several-groups.md)
 - [Paging a composite never passed a far date](composite-never-passed-a-far-date.md)
 - [Under the connector, a pin answered differently after a rebuild](connector-answered-a-pin-by-a-new-mapping.md)
@@ -105,7 +115,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [Under the connector, another table's name took over an alias](connector-name-took-over-an-alias.md)
 - [Under the connector, a token disagreed with its SQL after a swap of names or a rewrite](connector-token-outlived-a-swap-or-a-rewrite.md)
 - [The connector took a commit's return for proof that no standby was promoted](connector-took-a-commits-return-for-proof.md)
-- [The console rounds long decimals](console-rounds-decimals.md) **(open)**
+- [The console rounded long decimals](console-rounds-decimals.md)
 - [An index's name with date math silently found nothing](date-math-in-a-name-found-nothing.md)
 - [A left join's default that did not fit its field was left out](default-of-a-view-was-not-checked.md)
 - [A vouch that was long over let one empty disk revive a deposed primary](earlier-vouch-covered-a-later-disk.md)
@@ -116,11 +126,11 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [A search lacked a partition that its snapshot kept during `DETACH CONCURRENTLY`](old-snapshot-kept-a-detached-partition.md)
 - [Paging a collapse repeated or skipped groups](paging-a-collapse-repeated-groups.md)
 - [Paging by an average of reals skipped or repeated rows](paging-by-an-average-of-reals-skipped-rows.md)
-- [`search_after` and `knn` are wrong if a snapshot sees a key twice](paging-past-a-key-seen-twice.md) **(open)**
+- [A key that was seen twice made `search_after` skip a row, and `knn` add one](paging-past-a-key-seen-twice.md)
 - [Paging several indexes skipped rows](paging-several-indexes-skipped-rows.md)
 - [`routing` was refused, while `expand_wildcards` and part of a gzip body were ignored](parameters-and-gzip-members-were-mishandled.md)
 - [A pattern passed over a restored index](pattern-passed-over-a-restored-index.md)
-- [A row that `pg_surgery` removes stays in the index](pg-surgery-goes-unnoticed.md) **(open)**
+- [A row that `pg_surgery` removed stayed in the index](pg-surgery-goes-unnoticed.md) (partly fixed)
 - [At a pin or a token, an alias or a pattern silently lost an index](pin-lost-a-member-of-its-alias.md)
 - [A pin or scroll of a pattern saw half a transaction](pin-of-a-pattern-saw-half-a-transaction.md)
 - [A range filter highlighted every word](range-filter-highlighted-every-word.md)
@@ -131,7 +141,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [Rounding up to a day lost an hour that was repeated](rounding-up-lost-a-repeated-hour.md)
 - [A second change of a view or of an enum's label in one transaction was missed](second-change-in-a-transaction-was-missed.md)
 - [A second connector gave the cluster to a restored copy](second-connector-took-over-for-a-restored-copy.md)
-- [The connector cannot tell apart standbys that have no slot](slotless-standbys-are-not-told-apart.md) **(open)**
+- [The connector could not tell apart standbys that have no slot](slotless-standbys-are-not-told-apart.md)
 - [A statement's SQL and its search had different partitions](statement-and-search-had-other-partitions.md)
 - [What a function's quoted body used could not be followed](string-bodies-could-not-be-followed.md)
 - [After a swap of names, a token searched one table and its SQL read another](token-and-sql-read-different-tables-after-a-swap.md)
@@ -140,6 +150,20 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [Nodes whose disks are all from before a failover follow the deposed primary](whole-map-went-back.md) **(open)**
 - [Writers beside an uncommitted redefinition sent the old values to the new generation](writers-beside-a-redefinition-sent-old-values.md)
 - [A writer's settings changed the values in a view's index](writers-settings-changed-a-views-values.md)
+- [Local days differed from PostgreSQL's](built-in-time-zones-differ-from-the-databases.md)
+- [A view's index missed the cast to `text` behind `||`](cast-behind-a-concatenation-was-missed.md)
+- [The connector's upgrade took a failed body's aliases, and kept a former label](connector-upgrade-kept-wrong-aliases-and-labels.md)
+- [Under the connector, one statement has two names for a renamed label](connectors-search-and-sql-have-different-labels.md) **(open)**
+- [After a restart of the relay, an alias at a token lost an index](new-relay-gave-a-token-later-aliases.md)
+- [The disks of all the voters go back, and revive a replaced server](old-disks-revive-a-replaced-server.md) **(open)**
+- [Paging several indexes skipped the twin of a deleted row](paging-skips-a-deleted-rows-twin.md)
+- [A report's SQL relied on a `NOT NULL` that its snapshot lacked](report-relied-on-a-later-not-null.md)
+- [A standby from disk snapshots of two moments answered unlike its table](standby-from-two-moments.md)
+- [A view's index missed a change to a thesaurus's own dictionary](thesauruss-dictionary-was-missed.md)
+- [A token answered under a name that a table without an index had taken](token-answered-for-an-unindexed-tables-name.md)
+- [A view's function in C read text by the wrong settings](view-read-text-by-the-wrong-settings.md)
+- [A writer's `DateStyle` changed a view's values](writers-datestyle-changed-a-views-values.md)
+- [A writer's `timezone_abbreviations` changed a view's values](writers-zone-abbreviations-change-a-view.md)
 
 ## Open doors
 
@@ -173,6 +197,12 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [A token ignored the row-level security that its transaction had turned on](token-ignored-its-own-row-security.md)
 - [A token showed uncommitted rows to other readers of the WAL](tokens-showed-rows-to-other-wal-readers.md)
 - [An unbuilt index did not follow its columns, and showed another](unbuilt-index-did-not-follow-its-columns.md)
+- [A key whose pattern fitted any value read every tenant's rows](key-with-a-pattern-for-any-value.md)
+- [A table from before a swap of names showed a column that was never mapped](restored-table-showed-another-column.md) (partly fixed)
+- [A revoked key worked again after two nodes lost their folders](revoked-key-worked-again.md)
+- [A revoked key's pins went on holding back VACUUM](revoked-keys-pins-lived-on.md)
+- [Migrations passed for a restore, and a restore did not](sessions-were-mistaken-for-restores.md)
+- [A search in SQL trusted any certificate at the connector's address](sql-search-trusted-any-certificate.md)
 
 ## Crashes
 
@@ -214,7 +244,14 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [A procedure that rolled back crashed PostgreSQL](procedure-that-rolls-back-crashed-postgres.md)
 - [A value that each gathered element repeats took every node past its memory](repeated-value-of-a-view-exhausted-the-nodes.md)
 - [One update of a row that many documents share took every node past its memory](shared-row-of-a-view-exhausted-the-nodes.md)
-- [One update of a view's shared row fills every disk](view-assembly-fills-every-disk.md) **(open)**
+- [One update of a view's shared row fills every disk](view-assembly-fills-every-disk.md)
+- [N-grams, or one large row, took a node past its memory](analysis-passed-the-memory-limit.md) (partly fixed)
+- [A node passed its memory while it caught up](catching-up-passed-the-memory-limit.md)
+- [Text fields times shards took a node past its memory](compressors-passed-the-memory-limit.md)
+- [A node passed its memory while its disk hung](lagging-node-passed-the-memory-limit.md)
+- [A node that was short of disk passed its memory](queued-feed-passed-the-memory-limit.md)
+- [Segments used up the open files, and every node restarted in a loop](segments-used-up-the-open-files.md)
+- [A store of the stand-in passed `--session-memory`](stand-in-step-was-charged-late.md)
 
 ## Hangs
 
@@ -226,9 +263,9 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [The only store at a new address, or an emptied store at a new address, is not found](moved-store-is-not-found.md)
 - [Two disks from before a move left their shard broken](old-disks-from-before-a-move.md) **(partly fixed)**
 - [Any role could stop the relay by filling PostgreSQL's lock table](postgres-full-lock-table.md) **(partly fixed)**
-- [A backend that is stopped within its commit keeps a new relay from starting](postgres-stopped-committer-keeps-the-relay-down.md) **(open)**
-- [Searches fail while a new relay cannot read a locked catalogue](postgres-searches-wait-for-a-locked-catalogue.md) **(open)**
-- [The relay was not restarted for up to a minute if it exited while a client connected](postgres-postmaster-sleeps-through-a-relay-exit.md) **(partly fixed)**
+- [A backend that is stopped within its commit keeps a new relay from starting](postgres-stopped-committer-keeps-the-relay-down.md) (partly fixed)
+- [Searches fail while a new relay cannot read a locked catalogue](postgres-searches-wait-for-a-locked-catalogue.md) (partly fixed)
+- [The relay was not restarted for up to a minute if it exited while a client connected](postgres-postmaster-sleeps-through-a-relay-exit.md)
 - [Rebuilds that followed each other held up a large commit on the stand-in](rebuilds-hold-up-a-large-commit.md)
 - [A node lost a SIGTERM if it restarted itself while saving its bookmark](sigterm-lost-in-a-restart.md)
 - [Stalls that simulations met once each](stalls-seen-once-in-simulations.md) **(partly fixed)**
@@ -318,28 +355,57 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [The procedure for restoring PostgreSQL brought back a list of nodes that were gone](postgres-restore-brought-back-old-settings.md)
 - [A drain was accepted just before its shards got another copy, and never ended](drain-accepted-before-a-copy-was-added.md)
 - [Any role could take the connector's lock](any-role-could-take-the-connectors-lock.md)
-- [`snapdex cleanup` never ends beside a full disk](cleanup-never-ends-beside-a-full-disk.md) **(open)**
+- [`snapdex cleanup` never ends beside a full disk](cleanup-never-ends-beside-a-full-disk.md)
 - [The status did not say that a new slot waited for a transaction](connector-did-not-say-what-its-slot-waited-for.md)
 - [Dropping an index whose shard was down did not free the others](connector-ignored-a-drop-behind-a-dead-shard.md)
 - [`wait_for_index` never returned if an idle session had been closed](connector-lost-the-end-of-a-build.md)
 - [WAL that could not be decoded stopped every index for good](connector-retried-undecodable-wal-for-ever.md)
 - [The connector took a WAL archiver for a standby](connector-took-an-archiver-for-a-standby.md)
 - [A long `filter_path` hung a node](long-filter-path-hung-a-node.md)
-- [A restart with a new list of nodes needs an operator](new-list-of-nodes-needs-adopt.md) **(open)**
+- [A restart with a new list of nodes needs an operator](new-list-of-nodes-needs-adopt.md)
 - [One transaction's tokens refused its role's other sessions](one-transactions-tokens-refused-its-role.md)
 - [An uncommitted bulk edit kept the connector's index stale](open-bulk-edit-cost-the-connectors-index.md)
-- [A writer's searches of a view stall every other search](overlay-stalls-other-searches.md) **(open)**
+- [A writer's searches of a view stalled every other search](overlay-stalls-other-searches.md)
 - [Readers queued behind `drop_index` during a report](readers-queued-behind-drop-index.md)
 - [Replacing a dead node filled the others' disks, and the index stayed down](replacement-filled-the-survivors-disks.md)
 - [A report kept the connector's index down after an empty partition was attached](report-kept-the-connectors-index-down.md)
 - [A rolled-back build left its table's writes dependent on the nodes](rolled-back-build-left-a-table-dependent-on-the-nodes.md)
 - [One seller's searches filled `--change-memory`](searches-of-own-edits-filled-the-change-memory.md)
 - [Small `regexp` searches stopped a node](small-regexps-stopped-a-node.md)
-- [A search in SQL waited for ever for a frozen connector](sql-search-waited-for-a-frozen-connector.md) (partly fixed)
+- [A search in SQL waited for ever for a frozen connector](sql-search-waited-for-a-frozen-connector.md)
 - [One node whose disk hung stopped every move in the cluster](stalled-disk-stopped-every-move.md)
 - [After a restart, a view replayed a burst of commits one at a time](view-replayed-a-burst-commit-by-commit.md)
 - [A new virtual column stopped the application's updates](virtual-column-stopped-updates.md)
 - [A server that lost its folder took no indexed commit](lost-folder-stopped-indexed-commits.md)
+- [Promoting a standby that had been away needed an operator](absent-standby-needs-an-operator.md)
+- [Any role could stop every build by locking snapdex.indexes](any-role-could-stop-every-build.md)
+- [A view's searches timed out while a shared row kept changing](busy-shared-row-timed-out-searches.md) (partly fixed)
+- [Stalled searches made every indexed commit fail](commits-wait-for-searches.md)
+- [With the connector, a dump without privileges stopped the writes of other roles](connector-dump-without-privileges.md)
+- [The connector's upgrade waited for reports, and stopped the restore of earlier dumps](connector-upgrade-altered-released-objects.md) (partly fixed)
+- [The connector's rebuilds wait for writers that may not concern them](connector-waits-for-unrelated-writers.md) **(open)**
+- [Dropping an index freed no full disk](dropping-an-index-freed-no-full-disk.md)
+- [Two emptied nodes never rejoined after a failover](emptied-nodes-after-a-failover.md)
+- [A connector that froze in a build kept its table's lock](frozen-connector-kept-its-tables-lock.md)
+- [After suspend_index, writers waited for rebuilds that could not succeed](hopeless-rebuilds-held-up-writers.md)
+- [Costly patterns in a key's filter stalled other clients](keys-patterns-stalled-other-clients.md)
+- [One large document failed every search of its shard, under green health](large-document-failed-every-search.md)
+- [A rolled-back build tied its table to the nodes whenever that was locked](locked-table-passed-for-one-being-built.md)
+- [A new partition of a stale index took a row that stopped its rebuild](new-partition-took-a-row-that-stopped-the-rebuild.md)
+- [A node that was down had no room to catch up](no-room-to-catch-up.md)
+- [Overlapping long writers kept a stale index from being rebuilt](overlapping-writers-kept-an-index-stale.md)
+- [A paused relay can hold up commits to other tables](paused-relay-holds-up-other-commits.md) **(open)**
+- [A rebuild without room took the cluster down](rebuild-without-room-took-the-cluster-down.md)
+- [A standby that was cloned again passed for enrolled](recloned-standby-passes-for-enrolled.md)
+- [Replacing a function or renaming a label locked readers out](redefinition-locked-readers-out.md)
+- [Releasing a pin freed nothing on a low disk](released-pin-kept-a-disk-full.md)
+- [Loading a dump of the data damaged the connector's log](reloaded-dump-damages-the-connectors-log.md)
+- [A returning connector needed an operator if its successor had died](returning-connector-needs-an-operator.md)
+- [A rolled-back load kept the disks full](rolled-back-load-kept-the-disks-full.md)
+- [Searches on a new standby stopped the replay that they waited for](searches-stop-a-new-standbys-replay.md)
+- [A second failover soon after the first needed an operator](second-failover-needs-an-operator.md)
+- [Searches in SQL failed while one node was cut off from its peers](sql-searches-go-to-a-cut-off-node.md)
+- [A stale view took a row that stopped its rebuild](stale-view-took-a-row-that-stopped-its-rebuild.md) (partly fixed)
 
 ## Other broken promises
 
@@ -399,7 +465,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [One rolled-back disk and a partition cost an index](witness-cost-an-index-in-a-simulation.md)
 - [A build called a table corrupt that a failed cursor had rewritten](postgres-build-refused-after-a-failed-rewrite.md)
 - [One old disk can cost a rebuild if a deposed leader attests](attested-entry-was-overwritten.md) **(open)**
-- [The death of a node can make a new cluster's leading store hand over](needless-handover-in-a-new-cluster.md) **(open)**
+- [The death of a node can make a new cluster's leading store hand over](needless-handover-in-a-new-cluster.md) (partly fixed)
 - [Changing the keys of 12,000 rows passed the limit of 20,000 rows](changed-keys-counted-twice.md)
 - [`rebuild` and `verify` failed under the database's settings](commands-obeyed-the-databases-settings.md)
 - [The connector's cleanup overtook an imported snapshot](connector-cleanup-overtook-an-imported-snapshot.md)
@@ -410,11 +476,11 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [Copies of a template came without their indexes](copies-came-without-their-indexes.md)
 - [`keys create` made a key that it never showed, and `keys revoke` denied one that it had revoked](keys-command-was-sent-twice.md)
 - [A table that was moved into place did not get the plain name](moved-table-did-not-get-the-plain-name.md)
-- [A new `CHECK` constraint refused running reports on a partitioned table](new-check-refused-reports-on-partitions.md) (partly fixed)
+- [A new `CHECK` constraint refused running reports on a partitioned table](new-check-refused-reports-on-partitions.md)
 - [An index with a collation, dumped on 86db9f1a, was never built](old-dump-with-a-collation-was-never-built.md)
 - [One escaped NUL failed the connector's `snapdex.hits`](one-nul-failed-the-connectors-hits.md)
 - [A policy with over 1,024 dates failed every search](policy-with-many-dates-failed.md)
-- [A prepared search failed if it had waited for a migration](prepared-search-failed-behind-a-migration.md) (partly fixed)
+- [A prepared search failed if it had waited for a migration](prepared-search-failed-behind-a-migration.md)
 - [After a rename on a stale index, later DDL was refused](rename-on-a-stale-index-refused-later-ddl.md)
 - [A partial `--clean` restore that was run twice dropped a definition](repeated-partial-restore-dropped-a-definition.md)
 - [A migration that altered a table and replaced a view's function deadlocked with readers](replacing-a-function-deadlocked-with-readers.md)
@@ -428,12 +494,47 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [Text beyond ASCII counted twice against a view's limits](text-of-a-view-counted-twice.md)
 - [A token outlived a rollback to an earlier savepoint](token-outlived-its-savepoint.md)
 - [An unbuilt index did not follow its table's name](unbuilt-index-did-not-follow-its-tables-name.md)
-- [`verify` and `rebuild` fail through PgBouncer](verify-through-pgbouncer.md) **(open)**
+- [`verify` and `rebuild` failed through PgBouncer](verify-through-pgbouncer.md)
 - [`integer` to `bigint`, or a key with other columns, was refused](wider-type-or-new-key-was-refused.md)
+- [Replacing a domain's constraint deadlocked with a build](build-deadlocked-with-a-domains-constraint.md)
+- [A cancelled search ran on, and could fail its connection's next write](cancelled-search-ran-on-in-an-open-session.md)
+- [A view that called `split_part` on a `citext` was stale after the upgrade](citext-functions-were-refused.md)
+- [Cleanup overtook a lagging standby that restarted](cleanup-overtakes-a-restarted-standby.md)
+- [Default privileges on schemas made CREATE EXTENSION fail](default-privileges-refused-the-extension.md)
+- [A deposed primary's standby was told to rebuild](deposed-primarys-standby-told-to-rebuild.md)
+- [An idle writer's finished portal stopped all cleanup](finished-portal-stopped-cleanup.md)
+- [Under the connector, a function's inserts took quadratic time](functions-inserts-take-quadratic-time.md)
+- [Health was yellow while every commit failed](health-was-yellow-while-every-commit-failed.md)
+- [Cleanup overtook a snapshot that was imported on a standby](imported-snapshot-on-a-standby.md)
+- [A node that was still joining called itself cut off](joining-node-calls-itself-cut-off.md)
+- [The status counted no lost commit if the failover cost a rebuild](lost-commits-of-a-replaced-index.md)
+- [The status of a new cluster called running nodes down](new-cluster-called-running-nodes-down.md)
+- [One index that could not be built left a template's copy without the rest](one-failed-index-stopped-a-copys-builds.md)
+- [Under the connector, a writer could not search its edits after a column was replaced](own-edits-refused-after-a-column-was-replaced.md)
+- [A policy with over 1,024 dates failed on a field with a format](policy-with-many-dates-and-a-format.md)
+- [A transaction that was prepared during a standby's base backup cost every index](prepared-during-a-base-backup.md)
+- [`snapdex rebuild` did not find an index outside the database `postgres`](rebuild-did-not-find-its-index.md)
+- [`CREATE OR REPLACE VIEW` deadlocked with a writer](replacing-a-view-deadlocked.md)
+- [A restarted standby called a new snapshot too old](restarted-standby-calls-a-snapshot-too-old.md)
+- [A search during a failover was told to rebuild a sound index](search-during-a-failover-is-told-to-rebuild.md)
+- [A power cut under Patroni rebuilt every index](single-user-recovery-rebuilds.md)
+- [On the stand-in, a pin outlived its index or an upgrade](stand-in-pin-outlived-its-index.md)
+- [A standby never synced a prepared transaction's file](standby-never-synced-spools.md)
+- [Restarting a standby before its promotion rebuilt every index](standby-restart-rebuilds.md)
+- [A restart of a standby's worker ends its reports](standby-worker-restart-ends-reports.md) **(open)**
+- [The status advised adopting a detached copy](status-advises-adopting-a-detached-copy.md)
+- [`TRUNCATE` of a view's table deadlocked with a writer](truncate-of-a-views-table-deadlocked.md)
+- [`verify` advised adopting a deposed primary](verify-advises-adopting-a-deposed-primary.md)
+- [`verify` did not take a table's name](verify-did-not-take-a-tables-name.md)
+- [`verify` called a right index wrong during a swap of names](verify-during-a-swap-of-names.md)
+- [`verify` did not say how to reach a database without TLS](verify-gave-no-advice-on-tls.md)
+- [`verify` reached a deposed primary, and advised adopting it](verify-reached-a-deposed-primary.md)
+- [`verify` could not read an index with `copy_to`](verify-selected-a-copy-to-field.md)
+- [With `hot_standby = off`, prepared transactions' files were kept, or deleted too soon](warm-standby-sweeps-spools-wrongly.md)
 
 ## Faults of tests
 
-- [The checker notes Patroni's promotion late, and calls a right answer stale](test-checker-notes-a-promotion-late.md) **(open)**
+- [The checker notes Patroni's promotion late, and calls a right answer stale](test-checker-notes-a-promotion-late.md)
 - [The promise checker blamed a relay that took a higher incarnation late](test-checker-blamed-a-late-incarnation.md)
 - [The promise checker expected the database's leader to last through two lost disks](test-checker-expected-the-leader-to-last.md) **(partly fixed)**
 - [A test hung up, and still expected its statements to be answered](test-hung-up-before-its-reply.md)
@@ -453,3 +554,4 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [The store's tests lost their leaders because dozens of clusters shared one process](test-stores-shared-one-memory-map.md)
 - [The benchmark `varied` sent more searches at once than a node must admit](test-varied-sent-too-many.md)
 - [A test ran `verify` while PostgreSQL was still recovering](test-verified-during-recovery.md)
+- [A test waited for a checkpoint that need never come](test-waits-for-a-whole-checkpoint.md)
