@@ -4,9 +4,10 @@ CONTROL=1 replaces it first.
 """
 from contextlib import suppress
 
+from psycopg.errors import DivisionByZero
+
 from harness import run
 from known_support import CONTROL
-from psycopg.errors import DivisionByZero
 
 
 def check(c):
