@@ -31,3 +31,9 @@ The old documents must stay until all the new ones exist. Pausing keeps the node
 
 - Cleanup first kept half of the reserve, as it always had. A rolled-back load that shared a segment with ten live rows could then never be removed from an exhausted disk. It may now use half of whatever is free.
 - The log's library preallocates 2 MiB for each of its two files. On a disk of 100 MiB, shrinking the log therefore used more space than it freed, and released the ballast. Small disks now get smaller files, and no preallocation.
+
+## The seeded test
+
+`tests/suite/small_disks/seeded.rs` takes loads, rollbacks, rebuilds, pins, updates of a shared row, drains and deaths in random order, on disks of 48 MiB and with `--memory 256`. With the space that the manual asks for, nothing may be refused. With 7 to 18 MiB free, the only error allowed is the plain refusal, no write may find a disk full, and the cluster must be green once the space is back. Both forms passed with 13 seeds on four nodes, and with one on 40. The second fails on 0a4003d0, where the log runs out of space and a shard goes down.
+
+What the budget costs a build and `slice` has not been measured. On a disk with ample room, it adds a few lock operations to each row, and a `statvfs` to each checkpoint.

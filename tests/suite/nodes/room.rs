@@ -45,3 +45,30 @@ fn a_dead_node_is_not_replaced_until_the_others_have_room() -> Result<()> {
     set_free(900)?;
     expect_left(0, false)
 }
+
+/// A shard gives up no sound replica while another takes no changes.
+#[test]
+fn a_drain_ends_beside_a_node_whose_disk_stays_full() -> Result<()> {
+    let machines = FaultShim::new()?;
+    let cluster =
+        machines.host(Cluster::options().nodes(5).stores(1)).start()?.forbidding_rebuilds();
+    sample_table::create(&cluster, 2)?;
+    cluster.wait_for_green()?;
+    let status = cluster.status()?;
+    let holders = Vec::from_iter(replicas(&status).filter_map(|it| it["node"].as_str()));
+    let (full, drained) = (holders[0], holders[1]);
+    machines.set_free(full, RESERVE_MIB / 4)?;
+    sample_table::wait_for_disk(&cluster, full, "low")?;
+    printed(cluster.command(&["settings", "--replace-after", "3s"])?)?;
+    wait_for("a drain", || printed(cluster.command(&["drain", drained, "--no-wait"])?))?;
+    reprice(&cluster, 1)?;
+    wait_for("both nodes to lose their replicas", || {
+        let status = cluster.status()?;
+        ensure!(
+            replicas(&status).all(|it| it["node"] != full && it["node"] != drained),
+            "{status}"
+        );
+        Ok(())
+    })?;
+    wait_for("a search", || sample_table::expect_prices(&cluster.http(0), 1))
+}

@@ -2,6 +2,7 @@
 
 mod recovery;
 mod refusals;
+mod seeded;
 
 use std::ops::RangeInclusive;
 

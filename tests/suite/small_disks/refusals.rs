@@ -64,3 +64,25 @@ fn a_view_is_rebuilt_if_its_old_and_new_documents_do_not_fit_together() -> Resul
     expect_recovery(&cluster)?;
     expect_no_failed_disk(&cluster)
 }
+
+/// The connector cannot refuse the load, and must not wait for room, since the rollback comes after it.
+#[test]
+fn the_connector_gets_past_a_rolled_back_load_that_does_not_fit() -> Result<()> {
+    let mut cluster = Cluster::options().managed().start()?;
+    let disks = cluster.give_small_disks(DISK_MIB)?;
+    let cluster = cluster.forbidding_rebuilds();
+    let mut sql = cluster.sql()?;
+    create_notes(&mut sql, 10, 1)?;
+    sql.run("SELECT snapdex.wait_for_index('notes')")?;
+    let mut administrator = cluster.administrator("store-1")?;
+    administrator.run("ALTER SYSTEM SET logical_decoding_work_mem = '64kB'")?;
+    administrator.run("SELECT pg_reload_conf()")?;
+    squeeze_all(&cluster, &disks, &[16; 3])?;
+    sql.run(&format!("BEGIN; {}", insert(100..=30_000)))?;
+    wait_for_health(&cluster, "yellow", "refuses builds and large transactions")?;
+    sql.run("ROLLBACK")?;
+    sql.run(&insert(11..=11))?;
+    assert_eq!(total(&wait_for("a search", || cluster.http(0).search("notes", "{}"))?), 11);
+    expect_recovery(&cluster)?;
+    expect_no_failed_disk(&cluster)
+}

@@ -111,7 +111,11 @@ impl Index {
         };
         let serials: Vec<_> = self.streams.iter().map(complete).collect();
         for (stream, &serial) in self.streams.iter().zip(&serials) {
-            stream.durable(serial).await?;
+            tokio::select! {
+                biased;
+                outcome = stream.durable(serial) => outcome?,
+                refusal = stream.disk_refusal(true) => return Err(refusal),
+            }
         }
         self.backfill_ends.get_or_init(|| serials);
         Ok(())

@@ -107,7 +107,10 @@ impl Link {
             last_generation: number_before_first(incarnation).into(),
         }));
         for (generation, definition) in indexes {
-            link.open(generation, definition).inherit_backfill();
+            let index = link.open(generation, definition);
+            index.inherit_backfill();
+            // Its writers do not wait for the nodes' first reports, as a build does.
+            index.streams().iter().for_each(|stream| stream.disk_gate.set(u64::MAX, None));
         }
         let group_commit = link.0.group_commit.clone();
         link.spawn(async move { group_commit.run().await });

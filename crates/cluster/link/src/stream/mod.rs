@@ -30,7 +30,7 @@ use snapdex_mvcc::{Change, Incarnation, Serial, ShardId, Writer};
 use snapdex_protocol::latency::CommitStage;
 use snapdex_protocol::map::ReplicaGroup;
 use snapdex_protocol::to_node::{AppendBatch, AppendReply, CommitNotice, LogEntryId};
-use snapdex_schema::{ErrorKind, Result};
+use snapdex_schema::{Error, ErrorKind, Result};
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -198,12 +198,16 @@ impl ChangeStream {
                 biased;
                 () = self.ended() => Ok(()),
                 outcome = admitted => outcome,
-                reason = self.disk_gate.refusal(is_bulk) => {
-                    Err(ErrorKind::Overloaded.because(format!("{} {reason}", self.label)))
-                }
+                refusal = self.disk_refusal(is_bulk) => Err(refusal),
             }
         })
         .await
+    }
+
+    /// Waits until the shard must refuse rows for want of disk space, and returns the error for them.
+    pub async fn disk_refusal(&self, is_bulk: bool) -> Error {
+        let reason = self.disk_gate.refusal(is_bulk).await;
+        ErrorKind::Overloaded.because(format!("{} {reason}", self.label))
     }
 
     async fn ended(&self) {

@@ -16,6 +16,8 @@ pub struct NodeReports {
     pub(super) versions: HashMap<MemberId, u64>,
     /// The nodes that answered, but whose disks are not healthy.
     pub(super) bad_disks: HashMap<MemberId, DiskState>,
+    /// The nodes that have so little space that their replicas abstain, unless most have.
+    pub(super) exhausted: HashSet<MemberId>,
     /// The space of the nodes that reported on their disks.
     pub(super) rooms: HashMap<MemberId, DiskRoom>,
     /// Nodes that have been silent for a while but are not being replaced yet, or to which a copy
@@ -57,6 +59,12 @@ impl NodeReports {
             node_reports
                 .bad_disks
                 .extend((report.disk != DiskState::Healthy).then_some((node, report.disk)));
+            if report.disk == DiskState::Low
+                && !report.replicas.is_empty()
+                && report.replicas.iter().all(|replica| !replica.group.voting)
+            {
+                node_reports.exhausted.insert(node);
+            }
             if let Some(disk) = disks.get(&node) {
                 let spare_bytes = disk.free_bytes.saturating_sub(disk.reserve_bytes);
                 let held_bytes = report.replicas.iter().map(|replica| replica.disk_bytes).sum();
@@ -73,6 +81,10 @@ impl NodeReports {
                 group.disk_bytes = group.disk_bytes.max(replica.disk_bytes);
             }
         }
+        // There would be nowhere to move their replicas to, and the map needs its voters to drop an index.
+        if 2 * node_reports.exhausted.len() >= reports.len() {
+            node_reports.exhausted.clear();
+        }
         for (replica_group, group) in &mut node_reports.groups {
             let earlier =
                 last.groups.get(replica_group).into_iter().flat_map(|group| &group.in_sync);
@@ -81,9 +93,11 @@ impl NodeReports {
         node_reports
     }
 
-    /// Whether the node answered, and its disk has not failed.
+    /// Whether the node answered, and its disk has neither failed nor run out of space.
     pub fn is_up(&self, node: MemberId) -> bool {
-        self.versions.contains_key(&node) && self.bad_disks.get(&node) != Some(&DiskState::Failed)
+        self.versions.contains_key(&node)
+            && !self.exhausted.contains(&node)
+            && self.bad_disks.get(&node) != Some(&DiskState::Failed)
     }
 
     /// Whether the node is known to be unable to take more replicas at present.

@@ -110,6 +110,7 @@ impl SimulatedCluster {
             DiskRoom { spare_bytes: capacity.saturating_sub(held_bytes), held_bytes }
         };
         NodeReports {
+            exhausted: Default::default(),
             versions: up.map(|&node| (node, self.map.version)).collect(),
             bad_disks: self.bad_disks.clone(),
             rooms: self.nodes.iter().map(|&node| (node, room(node))).collect(),
