@@ -19,7 +19,7 @@ fn restart_with_little_memory(cluster: &Cluster) -> Result<()> {
     cluster.wait_for_green()
 }
 
-/// The first node misses 100 MiB of 16 shards' logs, and then catches up.
+/// The first node misses 180 MiB of 16 shards' logs, and then catches up.
 #[test]
 fn a_node_whose_disk_hangs_falls_behind_and_catches_up_within_its_memory() -> Result<()> {
     let machines = FaultShim::new()?;
@@ -34,16 +34,17 @@ fn a_node_whose_disk_hangs_falls_behind_and_catches_up_within_its_memory() -> Re
 
     let before_mib = peak_memory_mib(&cluster)?;
     machines.set_disk("node-1", DiskBehavior::Stalled)?;
-    for round in 0..22 {
+    for round in 0..40 {
         // A write can fail while the node's shards find other leaders.
         let update = format!("UPDATE t SET v = repeat('{round:04}', 1200) || id");
         wait_for("an update", || sql.run(&update))?;
     }
     let grown_mib = peak_memory_mib(&cluster)? - before_mib;
+    println!("the node grew by {grown_mib} MiB");
     ensure!(grown_mib < 70, "the node grew by {grown_mib} MiB");
 
     machines.set_disk("node-1", DiskBehavior::Sound)?;
     cluster.wait_for_green()?;
-    assert_eq!(count(&cluster, json!({"prefix": {"v": "0021"}}))?, ROWS);
+    assert_eq!(count(&cluster, json!({"prefix": {"v": "0039"}}))?, ROWS);
     expect_within_memory(&cluster)
 }

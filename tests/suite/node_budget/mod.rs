@@ -3,6 +3,7 @@
 mod analysis;
 mod lagging;
 mod open_files;
+mod small_segments;
 
 use anyhow::{Result, ensure};
 use serde_json::{Value, json};

@@ -20,8 +20,9 @@ const INCARNATION: Incarnation = Incarnation(1);
 const ROWS: u64 = 10_000;
 
 fn node_memory() -> ReplicaMemory {
-    let [tails, waiting_entries, queued_feed] = [(); 3].map(|()| MemoryShare::new(SHARE_BYTES));
-    ReplicaMemory { tails, waiting_entries, queued_feed }
+    let [tails, waiting_entries, queued_feed, segments] =
+        [(); 4].map(|()| MemoryShare::new(SHARE_BYTES));
+    ReplicaMemory { tails, waiting_entries, queued_feed, segments }
 }
 
 fn open_in(dir: &TempDir, memory: &ReplicaMemory) -> Replica {

@@ -60,6 +60,8 @@ pub struct MemoryShares {
     pub log_bytes: usize,
     /// The events of the feed that wait for their changes.
     pub feed_bytes: usize,
+    /// What segments take besides their blocks. Beyond it, small merges are as urgent as seals.
+    pub segment_heap_bytes: usize,
     /// The buffers of HTTP connections.
     pub connection_bytes: usize,
 }
@@ -81,6 +83,7 @@ impl MemoryShares {
             merge_bytes: limit_bytes / 8,
             log_bytes: write_bytes.min(256 << 20),
             feed_bytes: write_bytes,
+            segment_heap_bytes: 4 * write_bytes,
             connection_bytes: limit_bytes / 4,
         }
     }

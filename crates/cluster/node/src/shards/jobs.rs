@@ -3,6 +3,9 @@
 //! Writes wait for seals, so those run at once. Nothing waits for a merge or a cleanup, so together
 //! they get a third of the cores, and searches keep the rest. If a third is not a whole number, a
 //! slot stays idle for a while after each job.
+//!
+//! Seals can therefore outrun merges, and each segment takes memory. So while the segments' share of it
+//! is full, small merges queue for the seals' slots too, which slows writes to what can be merged.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -12,6 +15,7 @@ use anyhow::Result;
 use snapdex_disk::DiskMonitor;
 use snapdex_index::{BackgroundJob, FinishedJob};
 use snapdex_runtime::disk_budget::{DiskBudget, DiskUse};
+use snapdex_runtime::memory::MemoryShare;
 use snapdex_runtime::priority::in_background;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{sleep, timeout};
@@ -20,6 +24,8 @@ const CORES_PER_MERGE: usize = 3;
 const MAX_PAUSE: Duration = Duration::from_secs(60);
 /// The heap that a merge takes for each doc of its inputs, at its peak.
 const MERGE_BYTES_PER_DOC: usize = 16;
+/// A merge that writes no more than this takes about as much time and memory as a seal.
+const MAX_SMALL_MERGE_BYTES: u64 = 4 << 20;
 /// How often a merge's reservation is reduced by what it has written.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -64,17 +70,30 @@ impl JobPools {
 
     /// Runs a merge once it has a slot, memory and disk space. The space that it was planned for may
     /// have been taken while it waited. It is then abandoned, and its replica plans a smaller one.
-    pub async fn merge(self, job: BackgroundJob) -> Result<FinishedJob> {
+    pub async fn merge(self, job: BackgroundJob, segments: MemoryShare) -> Result<FinishedJob> {
         // Deleting merged segments makes the room that others need, so it waits for none of them.
         let Some(needs) = job.merge_needs() else { return self.checkpoints.run(job).await };
         let docs = needs.docs.min(self.max_merge_docs.into()) as u32;
-        let _memory = self.free_merge_docs.acquire_many(docs).await?;
-        let slot = self.merges.free.clone().acquire_owned().await?;
+        let usual = async {
+            let memory = self.free_merge_docs.acquire_many(docs).await?;
+            let slot = self.merges.free.clone().acquire_owned().await?;
+            anyhow::Ok((&self.merges, slot, Some(memory)))
+        };
+        let urgent = async {
+            segments.until_full().await;
+            let slot = self.checkpoints.free.clone().acquire_owned().await?;
+            anyhow::Ok((&self.checkpoints, slot, None))
+        };
+        let (pool, slot, _memory) = tokio::select! {
+            biased;
+            turn = usual => turn?,
+            turn = urgent, if needs.disk_bytes <= MAX_SMALL_MERGE_BYTES => turn?,
+        };
         let purpose = if needs.is_cleanup() { DiskUse::Cleanup } else { DiskUse::Bulk };
         let Some(mut space) = self.disk.reserve(purpose, needs.disk_bytes) else {
             return Ok(job.abandon());
         };
-        let mut running = pin!(self.merges.run_in(slot, job));
+        let mut running = pin!(pool.run_in(slot, job));
         loop {
             match timeout(PROGRESS_INTERVAL, &mut running).await {
                 Ok(done) => return done,

@@ -38,6 +38,7 @@ impl TailMemoryBudget {
             tails: MemoryShare::new(shares.unsealed_bytes()),
             waiting_entries: MemoryShare::new(shares.log_bytes),
             queued_feed: MemoryShare::new(shares.feed_bytes),
+            segments: MemoryShare::new(shares.segment_heap_bytes),
         };
         let shared = Arc::new(SharedTailBudget { node_bytes, counter: Arc::default() });
         TailMemoryBudget { shared, counted: None, memory }

@@ -11,6 +11,7 @@
 //! | queued feed | commits whose changes have not been applied | applying entries |
 //! | waiting entries | entries that are taken from the log | steps, which need room in the tails |
 //! | tails | those steps, and assembling a view's documents | seals |
+//! | segments | seals | merges, which then take turns with the seals |
 
 use snapdex_runtime::memory::{Charge, MemoryShare};
 
@@ -20,6 +21,9 @@ use super::Replica;
 const MAX_STEP_BYTES: usize = 8 << 20;
 /// Steps run on several threads, and their reservations alone must not fill the share.
 const STEPS_PER_SHARE: usize = 48;
+/// What a segment takes on the heap, however few rows it has.
+const BYTES_PER_SEGMENT: usize = 4 << 10;
+const BYTES_PER_SEGMENT_FIELD: usize = 1 << 10;
 
 /// The parts of a node's memory that all its replicas share. Clones refer to the same.
 #[derive(Clone)]
@@ -30,6 +34,8 @@ pub struct ReplicaMemory {
     pub waiting_entries: MemoryShare,
     /// For the events of the feed that wait for their changes.
     pub queued_feed: MemoryShare,
+    /// For their segments, apart from the block cache.
+    pub segments: MemoryShare,
 }
 
 /// What one replica holds of those.
@@ -37,13 +43,14 @@ pub(super) struct ReplicaCharges {
     tails: Charge,
     waiting_entries: Charge,
     queued_feed: Charge,
+    segments: Charge,
 }
 
 impl ReplicaCharges {
     pub fn unlimited() -> ReplicaCharges {
-        let [tails, waiting_entries, queued_feed] =
-            [(); 3].map(|()| MemoryShare::new(usize::MAX).charge(0));
-        ReplicaCharges { tails, waiting_entries, queued_feed }
+        let [tails, waiting_entries, queued_feed, segments] =
+            [(); 4].map(|()| MemoryShare::new(usize::MAX).charge(0));
+        ReplicaCharges { tails, waiting_entries, queued_feed, segments }
     }
 }
 
@@ -55,6 +62,7 @@ impl Replica {
                 tails: memory.tails.charge(0),
                 waiting_entries: memory.waiting_entries.charge(0),
                 queued_feed: memory.queued_feed.charge(0),
+                segments: memory.segments.charge(0),
             };
             self.settle_charges();
         }
@@ -104,5 +112,8 @@ impl Replica {
         self.charges.tails.set(self.unsealed_bytes());
         self.charges.waiting_entries.set(self.steps.size_bytes());
         self.charges.queued_feed.set(self.outcomes.size_bytes());
+        let parts = self.state.part_states.len() + self.state.assembled_parts.len();
+        let part_bytes = BYTES_PER_SEGMENT + BYTES_PER_SEGMENT_FIELD * self.mapping.fields.len();
+        self.charges.segments.set(parts * part_bytes);
     }
 }

@@ -509,7 +509,8 @@ impl ReplicaDriver {
         if self.may_write()
             && let Some(job) = self.replica.start_merge()
         {
-            self.jobs.spawn(self.node.job_pools.clone().merge(job));
+            let segments = self.node.tails.memory.segments.clone();
+            self.jobs.spawn(self.node.job_pools.clone().merge(job, segments));
         }
     }
 
