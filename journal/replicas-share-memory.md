@@ -7,7 +7,7 @@ took a node with `--memory 256` far past it. The figures are peaks in MiB, from 
 
 | case | before | now |
 |---|---|---|
-| [40 text fields in 60 shards](bugs/compressors-passed-the-memory-limit.md) | 580 | 221 |
+| [40 text fields in 60 shards](bugs/compressors-passed-the-memory-limit.md) | 580 | 219 |
 | [60 shards catch up](bugs/catching-up-passed-the-memory-limit.md) | 448 | 224 |
 | [a disk is short of space](bugs/queued-feed-passed-the-memory-limit.md) | 378 | 61 |
 | [a disk hangs](bugs/lagging-node-passed-the-memory-limit.md) | 465 | 78 |
@@ -34,10 +34,11 @@ A replica that is being replaced gives its charges back, since it will seal noth
 - **That compressors were all of the first case.** Without them it took 293.
 - **That shares of 1/32 fit a small node.** A node that catches up fills all of them at once, and took 282. About 50 of that were free pages. They are now shares of what lies beyond 128 MiB.
 - **That the link's window was small.** It is 256 KiB for each shard at least, and one row if that is more, and leaders hold all of it. A build of 500 shards took 382. One writer now has at most 1/16 of a node's memory on the way.
+- **That smaller tails only cost more files.** They halved the tails' memory, and the first case rose to 276. Each segment takes about 1 KiB for each field, and nothing tied seals to merges.
 
 ## What is left
 
-- A view's document is indexed in one step, and the link never sees it.
+- A view's document is indexed in one step, and the link sees only its rows.
 - Nothing bounds the number of segments. That build of 500 shards seals tails of a few KiB, and still took 297.
-- A row of 8 MB is larger than several of a small node's shares. Sixty of them in one statement took 264.
+- A row of 8 MB is larger than several of a small node's shares. Sixty of them in one statement took 243 and 264 in two runs.
 - The largest transaction that `--change-memory` admits, 36 MiB, grew a node by 60 MiB with its own search and its commit.

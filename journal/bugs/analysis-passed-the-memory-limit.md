@@ -12,4 +12,4 @@ Found by: an independent tester of the known issues (a model)
 
 **Test.** `node_budget::analysis`, and `an_entry_that_overfills_the_tails_is_applied_in_steps_across_a_restart` in `engine/index`.
 
-**Cost.** Such a row gets 53000, in a write or in a build. The link never sees a view's documents, so one of those can still do it.
+**Cost.** Such a row gets 53000, in a write or in a build. The link sees a view's rows one at a time, so a document that gathers many can still do it.

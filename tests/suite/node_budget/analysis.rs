@@ -53,5 +53,7 @@ fn a_row_is_refused_only_if_its_terms_would_not_fit_a_node() -> Result<()> {
     sql.run("SELECT snapdex.drop_index('t')")?;
     sql.run(&insert(3, 1_500_000))?;
     assert_fails(create_index(&mut sql, 1, properties), "53000", "row 3 of [t]");
+    sql.run("CREATE VIEW v AS SELECT id, body FROM t")?;
+    assert_fails(sql.run("SELECT snapdex.create_index('v')"), "53000", "t] in [v]");
     expect_within_memory(&cluster)
 }

@@ -70,7 +70,7 @@ impl NodeMemory {
 
 impl RowLimit {
     pub fn new(memory: NodeMemory, definition: Arc<IndexDefinition>) -> RowLimit {
-        let max_bytes_per_byte = definition.stream_mapping().max_indexing_bytes_per_byte();
+        let max_bytes_per_byte = definition.mapping.max_indexing_bytes_per_byte();
         RowLimit { memory, definition, max_bytes_per_byte }
     }
 
@@ -89,15 +89,20 @@ impl RowLimit {
         if self.admits_any_of(row.size_bytes()) {
             return Ok(0);
         }
-        let mapping = self.definition.stream_mapping();
-        let bytes = Document::new(mapping, row).indexing_bytes(self.bytes());
+        let mapping = &self.definition.mapping;
+        let of_view = mapping.joins.as_ref().and_then(|joins| joins.document_of_one_row(row));
+        let document = of_view.as_ref().map_or(row, |(_, document)| document);
+        let bytes = Document::new(mapping, document).indexing_bytes(self.bytes());
         if bytes <= self.bytes() {
             return Ok(bytes / ORDINARY_BYTES_PER_BYTE);
         }
+        let subject = match &of_view {
+            Some((table, _)) => format!("a row of [{table}] in"),
+            None => format!("row {} of", mapping.key.print(&row.key)),
+        };
         Err(ErrorKind::Overloaded.because(format!(
-            "row {} of [{}] would take over {} MiB to index, which is a third of the smallest \
+            "{subject} [{}] would take over {} MiB to index, which is a third of the smallest \
              search node's memory; give it less text or fewer n-grams, or raise --memory on every node",
-            mapping.key.print(&row.key),
             self.definition.name,
             self.bytes() >> 20
         )))

@@ -107,6 +107,14 @@ impl Joins {
         postcard::from_bytes(&bytes).ok()
     }
 
+    /// The name of a stored row's table, and a document that has only what that row gives it.
+    pub fn document_of_one_row(&self, stored: &Row) -> Option<(&str, Row)> {
+        let Value::Json(text) = stored.values.last()? else { return None };
+        let (table, row) = Joins::decode(text)?;
+        let name = &self.tables.get(table.index())?.name;
+        Some((name, Row { values: self.values_from_one_row(table, &row), key: row.key }))
+    }
+
     /// The size of the row in that text, in which each byte beyond ASCII takes two.
     pub fn decoded_bytes(text: &str) -> usize {
         text.chars().count()

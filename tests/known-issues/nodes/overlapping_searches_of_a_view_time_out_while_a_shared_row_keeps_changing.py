@@ -1,14 +1,15 @@
-"""While one row that is in many documents keeps being updated, fresh searches of the view time out.
+"""While one row that is in many documents keeps being updated, searches of the view time out if they overlap.
 
 1. A view joins 150,000 listings to one seller, and maps the seller's rating.
 2. One client updates that rating 20 times a second.
-3. Another counts the view over HTTP for 40 s, with a timeout of 10 s. Joining all the documents again takes about 3 s.
+3. Eight others count the view over HTTP for 40 s, with a timeout of 10 s. Joining all the documents again takes about 3 s.
 
 Expected: each search is answered, since it needs the documents only at its own snapshot. Or the writer is slowed down.
-Got: 503.
+Got: 503. The replica joins the documents again for each commit after the oldest search's snapshot.
 CONTROL=1 updates a seller who has one listing.
 """
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from harness import run
 from known_support import CONTROL, in_background, watch_memory
@@ -30,11 +31,14 @@ def check(c):
             db.execute("UPDATE sellers SET rating = rating + 1 WHERE id = %s", [2 if CONTROL else 1])
             time.sleep(.05)
     in_background(update)
-    while (began := time.monotonic()) < end:
-        status, reply = c.http("GET", "/v/_count?timeout=10s")
-        print(status, f"after {time.monotonic() - began:.1f} s")
-        assert status == 200, f"a search failed with {status}: {reply['error']['reason']}"
-        time.sleep(.5)
+
+    def search(number):
+        time.sleep(number / 2)
+        while time.monotonic() < end:
+            status, reply = c.http("GET", "/v/_count?timeout=10s")
+            assert status == 200, f"a search failed with {status}: {reply['error']['reason']}"
+            time.sleep(.5)
+    list(ThreadPoolExecutor(8).map(search, range(8)))
 
 
 run(check, "--postgres", "--nodes", "1", env={"SNAPDEX_MEMORY": "2048"})
