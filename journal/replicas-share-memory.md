@@ -36,6 +36,19 @@ A replica that is being replaced gives its charges back, since it will seal noth
 - **That the link's window was small.** It is 256 KiB for each shard at least, and one row if that is more, and leaders hold all of it. A build of 500 shards took 382. One writer now has at most 1/16 of a node's memory on the way.
 - **That smaller tails only cost more files.** They halved the tails' memory, and the first case rose to 276. Each segment takes about 1 KiB for each field, and nothing tied seals to merges.
 
+## What it costs
+
+`bench/run slice --rows 3000000 --seed 7 --hold-seconds 3 --parts quiet` ran three times in turn with each commit, on 32 idle cores of an AMD EPYC. These are medians and ranges.
+Such short holds are noisy, so they would hide a change of a fifth in searches. The nodes had their default memory.
+
+| | `281447bb` | `809fc903` |
+|---|---|---|
+| the build, s | 14.8 (14.7 to 16.1) | 14.3 (14.3 to 15.2) |
+| searches per second per core, with writes | 2,191 (1,529 to 2,357) | 1,857 (1,404 to 2,339) |
+| the same without writes | 2,014 (1,663 to 2,332) | 1,925 (1,771 to 2,836) |
+| commit p50, ms | 7.9 (7.7 to 8.0) | 8.2 (7.2 to 8.3) |
+| commit p99, ms | 16.3 (15.2 to 22.9) | 15.9 (14.5 to 25.1) |
+
 ## What is left
 
 - A view's document is indexed in one step, and the link sees only its rows.
