@@ -35,6 +35,7 @@ A replica that is being replaced gives its charges back, since it will seal noth
 - **That shares of 1/32 fit a small node.** A node that catches up fills all of them at once, and took 282. About 50 of that were free pages. They are now shares of what lies beyond 128 MiB.
 - **That the link's window was small.** It is 256 KiB for each shard at least, and one row if that is more, and leaders hold all of it. A build of 500 shards took 382. One writer now has at most 1/16 of a node's memory on the way.
 - **That smaller tails only cost more files.** They halved the tails' memory, and the first case rose to 276. Each segment takes about 1 KiB for each field, and nothing tied seals to merges.
+- **That the rest of that build's 400 MiB was its 6,000 segments.** The node had 450 threads, one for each replica that had waited for the disk, and each kept free blocks. With one for each 8 MiB it took 235.
 
 ## What it costs
 
@@ -52,6 +53,6 @@ Such short holds are noisy, so they would hide a change of a fifth in searches. 
 ## What is left
 
 - A view's document is indexed in one step, and the link sees only its rows.
-- Nothing bounds the number of segments. That build of 500 shards seals tails of a few KiB, and still took 297.
+- A replica that is being built waits for thirteen segments before it merges, however many replicas there are.
 - A row of 8 MB is larger than several of a small node's shares. Sixty of them in one statement took 243 and 264 in two runs.
 - The largest transaction that `--change-memory` admits, 36 MiB, grew a node by 60 MiB with its own search and its commit.

@@ -4,6 +4,7 @@ mod analysis;
 mod lagging;
 mod open_files;
 mod small_segments;
+mod threads;
 
 use anyhow::{Result, ensure};
 use serde_json::{Value, json};

@@ -274,7 +274,7 @@ async fn serve(
     let router = disk.routes(router).with_search_runtime(requests.clone());
     let detector = FailureDetector::new(me, discovery.clone());
     let router = detector.routes(router, || false);
-    let replicas = replica_runtime(cores)?;
+    let replicas = replica_runtime(cores, &memory)?;
     let following_map = discovery.saved.clone();
     let following_feed = node.clone();
     let opening = node.clone();
@@ -335,8 +335,9 @@ async fn serve(
 }
 
 /// The threads that replicas run on. They last as long as the process.
-fn replica_runtime(cores: usize) -> Result<&'static Runtime> {
+fn replica_runtime(cores: usize, memory: &MemoryShares) -> Result<&'static Runtime> {
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     builder.worker_threads(cores.clamp(2, 8)).thread_name("replica").enable_time();
+    builder.max_blocking_threads(memory.max_blocking_threads());
     Ok(Box::leak(Box::new(snapdex_runtime::memory::runtime(&mut builder, Priority::Ordinary)?)))
 }

@@ -28,6 +28,9 @@ const CONTEXT_BYTES_PER_CORE: usize = 32 << 20;
 /// A running search allocates between two checks of its budget, and its thread keeps free blocks.
 /// With less than this for each core, that can pass the limit before the governor measures it.
 const MIN_BYTES_PER_CORE: usize = 80 << 20;
+/// A replica that waits for the disk has a thread of its own, which keeps up to a MiB of free blocks.
+const MIN_BYTES_PER_BLOCKING_THREAD: usize = 8 << 20;
+const MAX_BLOCKING_THREADS: usize = 512;
 /// What a connection holds while it reads a request's head, or writes a response.
 const CONNECTION_BYTES: usize = 64 << 10;
 
@@ -97,6 +100,11 @@ impl MemoryShares {
     /// tails, so a bulk load into it does not hold up the others.
     pub(crate) fn unsealed_bytes(&self) -> usize {
         6 * self.tail_bytes
+    }
+
+    pub(crate) fn max_blocking_threads(&self) -> usize {
+        let threads = self.process_bytes.unwrap_or(usize::MAX) / MIN_BYTES_PER_BLOCKING_THREAD;
+        threads.clamp(1, MAX_BLOCKING_THREADS)
     }
 
     pub(crate) fn max_connections(&self) -> usize {
