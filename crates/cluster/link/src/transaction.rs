@@ -40,7 +40,9 @@ pub struct Transaction {
     group_commit: Arc<GroupCommit>,
     replica_memory: ChangeReservation,
     sent_bytes: usize,
-    /// What it has sent since it last waited for the shards. A costly row counts as more.
+    /// Its marks when it was last [paced](Self::pace).
+    paced_marks: Vec<(Arc<ChangeStream>, Serial)>,
+    /// What it has sent since. A costly row counts as more.
     in_flight_bytes: usize,
     has_searched: AtomicBool,
 }
@@ -99,6 +101,7 @@ impl Transaction {
             group_commit,
             replica_memory,
             sent_bytes: 0,
+            paced_marks: Vec::new(),
             in_flight_bytes: 0,
             has_searched: AtomicBool::new(false),
         }
@@ -122,10 +125,8 @@ impl Transaction {
         index.admit(&row)?;
         if self.replica_memory.may_be_refused {
             let extra_bytes = index.row_limit.admit(&row).await?;
-            if self.in_flight_bytes >= index.row_limit.memory.in_flight_bytes() {
-                self.touched.values().for_each(|(stream, serial)| stream.flush(*serial));
-                Box::pin(self.durable()).await?;
-                self.in_flight_bytes = 0;
+            if self.in_flight_bytes >= index.row_limit.memory.in_flight_bytes() / 2 {
+                Box::pin(self.pace()).await?;
             }
             self.in_flight_bytes += extra_bytes;
         }
@@ -161,6 +162,17 @@ impl Transaction {
         };
         let stamp = Stamp { writer: self.writer, command };
         self.send(streams, Change::SideRecord(stamp, key)).await
+    }
+
+    /// Waits for what it had sent at the last call, so that the shards always have more to go on with.
+    async fn pace(&mut self) -> Result<()> {
+        self.touched.values().for_each(|(stream, serial)| stream.flush(*serial));
+        for (stream, serial) in &self.paced_marks {
+            stream.as_writer(stream.durable(*serial)).await?;
+        }
+        self.paced_marks = self.touched.values().cloned().collect();
+        self.in_flight_bytes = 0;
+        Ok(())
     }
 
     async fn send(&mut self, streams: &[Arc<ChangeStream>], change: Change) -> Result<()> {
