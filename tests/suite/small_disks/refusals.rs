@@ -86,3 +86,25 @@ fn the_connector_gets_past_a_rolled_back_load_that_does_not_fit() -> Result<()> 
     expect_recovery(&cluster)?;
     expect_no_failed_disk(&cluster)
 }
+
+#[test]
+fn the_connector_keeps_its_index_through_a_commit_that_fits_a_short_disk() -> Result<()> {
+    let machines = snapdex_tests::FaultShim::new()?;
+    let cluster = machines.host(Cluster::options().managed()).start()?.forbidding_rebuilds();
+    let mut sql = cluster.sql()?;
+    create_notes(&mut sql, 10, 1)?;
+    sql.run("SELECT snapdex.wait_for_index('notes')")?;
+    // The reserve is 50 MiB.
+    cluster.nodes().iter().try_for_each(|node| machines.set_free(&node.name, 70))?;
+    sql.run("CREATE TABLE other (id int PRIMARY KEY); INSERT INTO other VALUES (1)")?;
+    wait_for("the link to refuse builds", || {
+        create_index(&mut sql, "other", 1, json!({}))?;
+        let outcome = sql.run("SELECT snapdex.wait_for_index('other')");
+        sql.run("SELECT snapdex.drop_index('other')").ok();
+        ensure!(outcome.is_err_and(|error| format!("{error:#}").contains("no disk space")));
+        Ok(())
+    })?;
+    sql.run(&insert(11..=300))?;
+    assert_eq!(total(&cluster.http(0).search("notes", "{}")?), 300);
+    Ok(())
+}

@@ -45,6 +45,7 @@ pub struct Transaction {
     /// What it has sent since. A costly row counts as more.
     in_flight_bytes: usize,
     has_searched: AtomicBool,
+    is_refusal_costly: bool,
 }
 
 /// A commit that is waiting for its changes to become durable on the shards.
@@ -104,6 +105,7 @@ impl Transaction {
             paced_marks: Vec::new(),
             in_flight_bytes: 0,
             has_searched: AtomicBool::new(false),
+            is_refusal_costly: false,
         }
     }
 
@@ -111,6 +113,13 @@ impl Transaction {
     /// can commit.
     pub fn exempt_from_budget(&mut self) {
         self.replica_memory.may_be_refused = false;
+    }
+
+    /// The same writer, for a database that gives up the index if a row is refused. On a disk that is
+    /// short but not low, it may go on while it is small beside the room that is left.
+    pub fn with_costly_refusals(mut self) -> Self {
+        self.is_refusal_costly = true;
+        self
     }
 
     /// Adds a version, whose routing column holds `routing`. It waits while the shard's queue is
@@ -187,7 +196,9 @@ impl Transaction {
         // Each range that is added later needs a change, so this bounds the list.
         self.rolled_back.expect_short()?;
         if matches!(change, Change::Version(..)) && self.replica_memory.may_be_refused {
-            stream.admit_row(self.is_bulk()).await?;
+            let is_spared = self.is_refusal_costly
+                && (self.sent_bytes as u64) / 2 < stream.disk_gate.bulk_bytes();
+            stream.admit_row(self.is_bulk() && !is_spared).await?;
         }
         self.replica_memory.add(&change)?;
         let (serial, bytes) = stream.send(change, self.is_bulk()).await?;

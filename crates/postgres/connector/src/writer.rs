@@ -91,7 +91,7 @@ impl Others<'_> {
 impl Writer {
     pub fn new(xid: Xid, link: &Link) -> Writer {
         Writer {
-            transaction: link.transaction(xid.0),
+            transaction: link.transaction(xid.0).with_costly_refusals(),
             command: Command(0),
             subtransactions: HashMap::new(),
             rolled_back: Vec::new(),
