@@ -65,9 +65,10 @@ impl EpochObstacle {
                 let other = seat.map(|it| it.member.address).filter(|it| it != address);
                 let other = other.map_or("another".into(), |it| format!("the one at {it}"));
                 return ErrorKind::Unavailable.because(format!(
-                    "the database at {address} has been deposed, and the search cluster follows \
-                     {other}. Use that one, and make this one its standby. `snapdex adopt {address} \
-                     --accept-loss` would GIVE UP all that the other has committed since"
+                    "the database at {address} is not enrolled in the search cluster: it has been \
+                     deposed, and the cluster follows {other}. Use that one, and make this one its \
+                     standby. `snapdex adopt {address} --accept-loss` would GIVE UP all that the other \
+                     has committed since"
                 ));
             }
             Claiming => Standing::Claiming,
