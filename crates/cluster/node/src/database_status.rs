@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use snapdex_protocol::map::ClusterMap;
 use snapdex_protocol::record::{EnrolledServer, Seat, Standing, Testify, testimony_at};
 use snapdex_protocol::status::{ClusterProblem, DatabaseStatus, Health, NodeReport, ProblemKind};
-use snapdex_protocol::{ADMISSION_ADVICE, Member, Network};
+use snapdex_protocol::{Member, Network};
 use tokio::time::{Instant, timeout};
 
 use crate::map::forwarding::testimonies_through;
@@ -63,9 +63,6 @@ pub async fn epoch_problem(
     map: &ClusterMap,
     stranded: &StrandedServers,
 ) -> Option<ClusterProblem> {
-    if network.cluster().identity.awaits_admission() {
-        return Some(problem(Vec::new(), Health::Red, ADMISSION_ADVICE.into()));
-    }
     let stores = network.stores();
     let testimonies = network.call_all(&stores, &Testify, TIMEOUT).await;
     let standing = |store: &Member| testimonies.get(&store.id()).map(|it| it.standing);

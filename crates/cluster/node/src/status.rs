@@ -19,7 +19,7 @@ use snapdex_protocol::status::{
 };
 use snapdex_protocol::to_database::{GetStoreReport, IndexCatalogueEntry, SearchSnapshot};
 use snapdex_protocol::to_node::GetNodeReport;
-use snapdex_protocol::{Member, MemberId, Network};
+use snapdex_protocol::{ADMISSION_ADVICE, Member, MemberId, Network};
 
 use crate::database_status::{self, StrandedServers};
 use crate::placement::{self, NodeReports};
@@ -67,10 +67,13 @@ fn before_first_contact(
         member.up = id == me || !discovery.network.is_unreachable(id);
     }
     let name = discovery.network.name_of(me);
-    let message = format!(
-        "{name} has not joined a cluster yet, and waits for the database or for a node that has. Start \
-         the database, and check that it lists the nodes' addresses."
-    );
+    let message = match discovery.network.cluster().identity.awaits_admission() {
+        true => ADMISSION_ADVICE.into(),
+        false => format!(
+            "{name} has not joined a cluster yet, and waits for the database or for a node that has. \
+             Start the database, and check that it lists the nodes' addresses."
+        ),
+    };
     status.problems = vec![database_status::problem(vec![name], Health::Red, message)];
     status
 }
