@@ -1,6 +1,6 @@
 //! Whether the session is restoring a dump, which nothing in PostgreSQL says.
 //!
-//! Every dump begins by turning `check_function_bodies` off and by setting `row_security`. It leaves
+//! Every dump begins by turning `check_function_bodies` off and then setting `row_security`. It leaves
 //! both so, and migrations often go on in the session that ran their dumped baseline. But no dump calls
 //! the functions that define indexes, so such a call shows that it has ended.
 
@@ -14,8 +14,10 @@ thread_local! {
 
 /// A `SET` of this setting is about to run.
 pub(super) fn note_setting(name: &str) {
-    if name == "row_security" {
-        HAS_BEGUN.set(true);
+    match name {
+        "check_function_bodies" => HAS_BEGUN.set(false),
+        "row_security" => HAS_BEGUN.set(true),
+        _ => {}
     }
 }
 

@@ -134,3 +134,16 @@ fn a_table_from_before_its_mapped_column_took_a_name_does_not_show_the_other() -
     );
     Ok(())
 }
+
+#[test]
+fn a_schema_only_restore_brings_back_no_body_that_has_been_replaced() -> Result<()> {
+    let (cluster, mut sql) = with_shop()?;
+    cluster.kill(CONNECTOR)?;
+    sql.run("SELECT snapdex.rebuild_index('b', '{}')")?;
+    let dump = r#"pg_dump --schema-only --clean "$DB" -f dump"#;
+    run(&cluster, &format!("{dump}; psql -Xq -v ON_ERROR_STOP=1 {AS_ADMINISTRATOR} -f dump"))?;
+    follow_restored(&cluster)?;
+    sql.run("INSERT INTO a VALUES (1); INSERT INTO b VALUES (1)")?;
+    assert_eq!(first_total(&cluster)?, 1);
+    Ok(())
+}

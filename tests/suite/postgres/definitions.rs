@@ -279,6 +279,8 @@ fn a_restore_may_enable_row_security_and_ends_at_the_first_call_that_defines_an_
     let notes = "CREATE TABLE notes (id integer PRIMARY KEY)";
     sql.run(&format!("{notes}; SELECT snapdex.create_index('notes')"))?;
     sql.run(&format!("DROP TABLE notes; {notes}"))?;
+    sql.run("SET row_security = off; RESET ALL; SET check_function_bodies = false")?;
+    assert!(sql.run("ALTER TABLE people DROP CONSTRAINT people_pkey").is_err());
     assert_eq!(count_definitions(&mut sql)?, "1");
     Ok(())
 }

@@ -63,6 +63,15 @@ BEGIN
     END IF;
 END $$;
 
+CREATE OR REPLACE FUNCTION snapdex.body_digest(body text) RETURNS text LANGUAGE sql STABLE AS $$
+    SELECT encode(sha256(convert_to(body, 'UTF8')), 'hex')
+$$;
+
+-- The digest of the last body that the table was given. Even a dump of the schema alone has it.
+CREATE OR REPLACE FUNCTION snapdex.recorded_digest(root oid) RETURNS text LANGUAGE sql STABLE AS $$
+    SELECT obj_description(oid, 'pg_trigger') FROM pg_trigger WHERE tgrelid = root AND tgname = 'snapdex_insert'
+$$;
+
 -- Asks for a build. Without a body, the index keeps the one that it has.
 CREATE OR REPLACE FUNCTION snapdex.request_build(root regclass, new_body text, is_new boolean) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
@@ -116,6 +125,10 @@ BEGIN
     details.asked := (SELECT to_jsonb(i) - 'relation' FROM snapdex.indexes i WHERE relation = root);
     INSERT INTO snapdex.request_details VALUES (details.*);
     PERFORM snapdex.prepare(root);
+    IF new_body IS NOT NULL AND snapdex.body_digest(new_body) IS DISTINCT FROM snapdex.recorded_digest(root) THEN
+        EXECUTE format('COMMENT ON TRIGGER snapdex_insert ON %s IS %L',
+            snapdex.held_name(root, 'SHARE ROW EXCLUSIVE'), snapdex.body_digest(new_body));
+    END IF;
 END $$;
 
 CREATE OR REPLACE FUNCTION snapdex.request_drop(root regclass) RETURNS void

@@ -23,9 +23,14 @@ const READ: &str = "
         FROM snapdex.definitions d JOIN snapdex.request_details r USING (id))
     FROM snapdex.installation";
 
+/// It leaves out a table whose dump had another body, which may have been given while we were down.
 const RESTORE: &str = "
     WITH pairs AS (
         SELECT pair FROM json_array_elements($1::text::json) pair WHERE NOT EXISTS (TABLE snapdex.indexes)
+            AND NOT EXISTS (
+                SELECT FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+                WHERE nspname = pair #>> '{0,schema_and_table,0}' AND relname = pair #>> '{0,schema_and_table,1}'
+                    AND snapdex.recorded_digest(c.oid) <> snapdex.body_digest(pair #>> '{1,asked,body}'))
     ), definitions AS (
         INSERT INTO snapdex.definitions
         SELECT it.* FROM pairs, json_populate_record(NULL::snapdex.definitions, pair -> 0) it ON CONFLICT DO NOTHING
