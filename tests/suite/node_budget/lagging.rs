@@ -19,7 +19,7 @@ fn restart_with_little_memory(cluster: &Cluster) -> Result<()> {
     cluster.wait_for_green()
 }
 
-/// The first node misses 180 MiB of 16 shards' logs, and then catches up.
+/// The first node misses more than its memory's worth of 60 shards' logs, and then catches up.
 #[test]
 fn a_node_whose_disk_hangs_falls_behind_and_catches_up_within_its_memory() -> Result<()> {
     let machines = FaultShim::new()?;
@@ -29,12 +29,12 @@ fn a_node_whose_disk_hangs_falls_behind_and_catches_up_within_its_memory() -> Re
     let mut sql = cluster.sql()?;
     sql.run("CREATE TABLE t (id bigint PRIMARY KEY, v text)")?;
     sql.run(&format!("INSERT INTO t SELECT n, '' FROM generate_series(1, {ROWS}) n"))?;
-    create_index(&mut sql, 16, json!({"v": {"type": "keyword"}}))?;
+    create_index(&mut sql, 60, json!({"v": {"type": "keyword"}}))?;
     cluster.wait_for_green()?;
 
     let before_mib = peak_memory_mib(&cluster)?;
     machines.set_disk("node-1", DiskBehavior::Stalled)?;
-    for round in 0..40 {
+    for round in 0..60 {
         // A write can fail while the node's shards find other leaders.
         let update = format!("UPDATE t SET v = repeat('{round:04}', 1200) || id");
         wait_for("an update", || sql.run(&update))?;
@@ -45,6 +45,6 @@ fn a_node_whose_disk_hangs_falls_behind_and_catches_up_within_its_memory() -> Re
 
     machines.set_disk("node-1", DiskBehavior::Sound)?;
     cluster.wait_for_green()?;
-    assert_eq!(count(&cluster, json!({"prefix": {"v": "0039"}}))?, ROWS);
+    assert_eq!(count(&cluster, json!({"prefix": {"v": "0059"}}))?, ROWS);
     expect_within_memory(&cluster)
 }
