@@ -1,5 +1,5 @@
-//! The running queries whose plans have [notes](super::plan_notes), and whether their searches agree
-//! with the rest of them.
+//! The running queries with their plans' [notes](super::plan_notes), and whether their searches agree
+//! with the rest of them. The queries of a `STABLE` function count as part of the one that calls it.
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -20,6 +20,8 @@ struct StartedQuery {
     memory: pg_sys::MemoryContext,
     snapshot: pg_sys::Snapshot,
     notes: Vec<PlanNote>,
+    /// The time of the oldest plan by which it or its functions read a table with our triggers.
+    planned: Option<PlanTime>,
     /// The indexed tables and views that it has searched, or taken a token for.
     searched: BTreeSet<TableId>,
 }
@@ -122,9 +124,6 @@ pub(super) unsafe extern "C-unwind" fn query_started(query: *mut QueryDesc) {
     unsafe {
         let mut notes = PlanNote::all_of((*(*query).plannedstmt).invalItems);
         notes.retain(|it| !matches!(it, PlanNote::Searched(_)));
-        if notes.is_empty() {
-            return;
-        }
         let memory = (*(*query).estate).es_query_cxt;
         let callback: *mut pg_sys::MemoryContextCallback =
             pg_sys::MemoryContextAllocZero(memory, size_of::<pg_sys::MemoryContextCallback>())
@@ -132,9 +131,24 @@ pub(super) unsafe extern "C-unwind" fn query_started(query: *mut QueryDesc) {
         (*callback).func = Some(forget_query);
         (*callback).arg = memory.cast();
         pg_sys::MemoryContextRegisterResetCallback(memory, callback);
-        let started =
-            StartedQuery { memory, snapshot: (*query).snapshot, notes, searched: BTreeSet::new() };
-        QUERIES.with_borrow_mut(|all| all.push(started));
+        let planned = notes.iter().find_map(|note| match note {
+            PlanNote::Planned(time) => Some(*time),
+            _ => None,
+        });
+        let started = StartedQuery {
+            memory,
+            snapshot: (*query).snapshot,
+            notes,
+            planned,
+            searched: BTreeSet::new(),
+        };
+        QUERIES.with_borrow_mut(|all| {
+            for caller in all.iter_mut().filter(|it| it.snapshot == started.snapshot) {
+                caller.planned =
+                    caller.planned.into_iter().chain(planned).min_by_key(|it| it.notices);
+            }
+            all.push(started);
+        });
     }
 }
 
@@ -142,13 +156,9 @@ pub(super) unsafe extern "C-unwind" fn query_started(query: *mut QueryDesc) {
 unsafe extern "C-unwind" fn query_has_run(query: *mut QueryDesc, _rows: u64) {
     // SAFETY: a query that has run has its state.
     let memory = unsafe { (*(*query).estate).es_query_cxt };
-    let if_time = |note: &PlanNote| match note {
-        PlanNote::Planned(time) => Some(*time),
-        _ => None,
-    };
     let searches = QUERIES.with_borrow(|all| {
         let own = all.iter().find(|it| it.memory == memory && !it.searched.is_empty())?;
-        Some((own.searched.clone(), own.notes.iter().find_map(if_time)?))
+        Some((own.searched.clone(), own.planned?))
     });
     if let Some(((indexes, planned), (check, _))) = searches.zip(INSTALLED.get()) {
         indexes.into_iter().for_each(|index| check(index, planned));

@@ -87,6 +87,34 @@ fn a_statement_that_a_redefinition_overtakes_is_refused() -> Result<()> {
 }
 
 #[test]
+fn so_is_one_that_reads_the_table_in_a_function() -> Result<()> {
+    let (cluster, mut sql) = with_three_indexes()?;
+    sql.run(
+        "CREATE FUNCTION read() RETURNS text STABLE LANGUAGE plpgsql
+         AS 'BEGIN RETURN (SELECT shown || grade FROM v); END'",
+    )?;
+    let mut report = cluster.sql()?;
+    report.run(&format!(
+        "PREPARE two AS SELECT read() || ({}); BEGIN; EXECUTE two",
+        searched("shown")
+    ))?;
+    sql.run(&function("lower"))?;
+    match report.value("EXECUTE two") {
+        Ok(both) => assert_eq!(both, "oaknewoak"),
+        refusal => assert_fails(refusal, "42P01", "since this statement was planned"),
+    }
+    report.run("ROLLBACK")?;
+
+    sql.run("SELECT pg_advisory_lock(1)")?;
+    let slow =
+        start(&cluster, &format!("SELECT {}, pg_advisory_lock(1), read()", searched("grade")))?;
+    sql.run(RENAME)?;
+    sql.run("SELECT pg_advisory_unlock(1)")?;
+    assert_fails(slow.join().unwrap(), "42P01", "since this statement was planned");
+    Ok(())
+}
+
+#[test]
 fn a_rebuild_within_a_command_lets_an_open_writer_go_on_to_other_tables() -> Result<()> {
     let (cluster, mut writer) = with_three_indexes()?;
     for (written, command) in [
