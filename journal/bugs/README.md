@@ -40,7 +40,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [A server that `adopt` had replaced acknowledged a commit](server-replaced-by-adopt-acknowledges-a-commit.md)
 - [An operator's word outlived the map's refusal](waiver-outlived-the-maps-refusal.md)
 - [With the connector, partial restores lost definitions](connector-lost-definitions-in-partial-restores.md)
-- [With the connector, a `--schema-only --clean` restore lost every definition](connector-schema-only-restore-dropped-every-definition.md)
+- [With the connector, a `--schema-only --clean` restore lost every definition](connector-schema-only-restore-dropped-every-definition.md) (partly fixed)
 - [A deposed primary took commits after `start_over` or `detach`](deposed-primary-commits-after-start-over.md)
 - [A forgotten standby enrolled again](forgotten-standby-enrolled-again.md)
 - [A restore that ended just after its `DROP EXTENSION` lost every definition](interrupted-restore-dropped-every-definition.md)
@@ -164,6 +164,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [A view's function in C read text by the wrong settings](view-read-text-by-the-wrong-settings.md)
 - [A writer's `DateStyle` changed a view's values](writers-datestyle-changed-a-views-values.md)
 - [A writer's `timezone_abbreviations` changed a view's values](writers-zone-abbreviations-change-a-view.md)
+- [A function read by other definitions than its statement's search](function-read-other-definitions-than-its-statements-search.md)
 
 ## Open doors
 
@@ -252,6 +253,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [A node that was short of disk passed its memory](queued-feed-passed-the-memory-limit.md)
 - [Segments used up the open files, and every node restarted in a loop](segments-used-up-the-open-files.md)
 - [A store of the stand-in passed `--session-memory`](stand-in-step-was-charged-late.md)
+- [A build of hundreds of shards took a small node past its memory](replicas-threads-passed-the-memory-limit.md)
 
 ## Hangs
 
@@ -406,6 +408,10 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [A second failover soon after the first needed an operator](second-failover-needs-an-operator.md)
 - [Searches in SQL failed while one node was cut off from its peers](sql-searches-go-to-a-cut-off-node.md)
 - [A stale view took a row that stopped its rebuild](stale-view-took-a-row-that-stopped-its-rebuild.md) (partly fixed)
+- [A commit of 200 KB cost the connector its index on a disk that was not even low](connector-lost-its-index-on-a-short-disk.md)
+- [One costly row keeps the connector's index stale](costly-row-keeps-the-connectors-index-stale.md) **(open)**
+- [Deletions can wait behind work that needs disk space](deletions-wait-on-low-disks.md) **(open)**
+- [`snapdex drain` never ended beside a full disk](drain-never-ended-beside-a-full-disk.md)
 
 ## Other broken promises
 
@@ -531,6 +537,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [`verify` reached a deposed primary, and advised adopting it](verify-reached-a-deposed-primary.md)
 - [`verify` could not read an index with `copy_to`](verify-selected-a-copy-to-field.md)
 - [With `hot_standby = off`, prepared transactions' files were kept, or deleted too soon](warm-standby-sweeps-spools-wrongly.md)
+- [Commands that rebuild nothing wait for the writers of a view's other tables](early-locks-of-commands-that-rebuild-nothing.md) **(open)**
 
 ## Faults of tests
 
