@@ -24,7 +24,6 @@ async fn a_million_rows_pass_in_order_through_a_bounded_queue() {
     let mut transaction = cluster.link.transaction(1);
     let mut written = 0;
     let mut taken = 0;
-    let mut last_answer = std::time::Instant::now();
     while taken < ROWS {
         while written < ROWS
             && let Some(sent) =
@@ -34,17 +33,7 @@ async fn a_million_rows_pass_in_order_through_a_bounded_queue() {
             written += 1;
             assert!(written - taken <= MOST_ROWS_HELD, "the link holds {}", written - taken);
         }
-        // A writer now and then waits for all its answers, and the last may still be on its way.
-        let delivery = if taken < written {
-            cluster.delivery().await
-        } else if let Some(repeated) = cluster.delivery().now_or_never() {
-            repeated
-        } else {
-            assert!(last_answer.elapsed().as_secs() < 120, "the writer cannot go on");
-            tokio::task::yield_now().await;
-            continue;
-        };
-        last_answer = std::time::Instant::now();
+        let delivery = cluster.delivery().await;
         // Batches can overtake each other, and come again if this thread was kept waiting for long.
         if delivery.batch.first == Serial(taken as u64 + 1) {
             for change in &delivery.batch.changes {
