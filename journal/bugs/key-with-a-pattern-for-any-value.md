@@ -9,9 +9,9 @@ Two valid filters were refused: the wildcard `*` beside another clause, and `mus
 
 **Cause.** The check had a case for each kind of clause, and looked at no clause's neighbours.
 
-**Fix.** The parsed filter is evaluated twice in three-valued logic, with the tests that any value passes as true, and then as unknown. It is refused if only the first comes out true.
+**Fix.** The parsed filter is refused if it has a test that any value passes, unless that is negated. We first accepted one beside a real condition, and another tester at once opened every tenant with `*` beside `state: live`.
 A pattern or a range is such a test if it takes sample texts of every character from `!` to `z`. A proof on the automaton would have missed a range up to U+FFFF, which is how people write a prefix.
 
 **Test.** `access::scoped_keys::a_filter_with_a_clause_that_has_no_condition_opens_no_row`.
 
-**Cost.** `*` beside a real condition is accepted again, and nothing can tell there whether it came from an empty name. An empty `prefix` or `range` is still refused anywhere.
+**Cost.** Whoever means `*` must write `exists`.

@@ -247,6 +247,8 @@ fn a_filter_with_a_clause_that_has_no_condition_opens_no_row() -> Result<()> {
         json!({"function_score": {"boost": 2}}),
         json!({"prefix": {"tenant": ""}}),
         json!({"wildcard": {"tenant": {"value": "*", "case_insensitive": true}}}),
+        json!({"bool": {"filter": [tenant, {"wildcard": {"tag": "*"}}]}}),
+        json!({"query_string": {"query": "tenant:a AND tag:*"}}),
         json!({"regexp": {"tenant": ".*"}}),
         json!({"regexp": {"tenant": "a?.+"}}),
         json!({"query_string": {"query": "tenant:*"}}),
@@ -272,9 +274,8 @@ fn a_filter_with_a_clause_that_has_no_condition_opens_no_row() -> Result<()> {
     let unowned = json!({"bool": {"must_not": {"wildcard": {"tenant": "*"}}}});
     assert_eq!(issue(&admin, "unowned", scope(&unowned))?.get("/notes/_count")?.ok()?["count"], 0);
     let narrowing = [
-        json!({"bool": {"filter": [tenant, {"wildcard": {"tag": "*"}}]}}),
+        json!({"bool": {"filter": [tenant, {"exists": {"field": "tag"}}]}}),
         json!({"bool": {"must_not": tenant, "minimum_should_match": 0}}),
-        json!({"query_string": {"query": "tenant:a AND tag:*"}}),
         json!({"regexp": {"tenant": "[^z].*"}}),
         json!({"wildcard": {"tenant": "?"}}),
         json!({"range": {"tenant": {"gt": "a"}}}),

@@ -4,8 +4,8 @@
 //! leave out whatever is empty. In a search, what is left then matches every row. In a key, only
 //! `match_all` may say that, so no other clause may lack a condition.
 //!
-//! An empty name in a pattern or a bound leaves a test that any value passes. People also write those in
-//! place of `exists`. So they may narrow a filter, but must not be enough to let a row in.
+//! An empty name in a pattern or a bound leaves a test that any value passes. That opens every tenant
+//! even beside another condition, so whoever means it must say `exists`.
 
 use serde_json::Value;
 use snapdex_schema::{Mapping, Result};
@@ -28,10 +28,10 @@ pub fn check(
     let mut context = ParseContext::new(mapping, now_micros, false, check);
     context.is_of_key = true;
     let parsed = super::restriction(&context, filter)?;
-    if truth(&parsed, Some(true)) == Some(true) && truth(&parsed, None) != Some(true) {
+    if lets_in_any_value(&parsed, false) {
         refuse!(
-            "any value passes the key's filter, so it would hide no row that has one; issue a key \
-             whose filter names some values, or says [exists] or [match_all]"
+            "any value passes a clause of the key's filter, so it would hide no row that has one; issue \
+             a key whose filter names some values, or says [exists] or [match_all]"
         );
     }
     Ok(())
@@ -79,9 +79,7 @@ pub(super) fn expect_condition(kind: &str, body: &Value, parsed: &Query) -> Resu
                 || (has("must_not") && body.get("minimum_should_match").is_none_or(is_zero))
         }
         "function_score" => has("query"),
-        // Unlike a `*`, these are blank if any value passes them.
-        "range" | "prefix" => truth(parsed, Some(true)) != Some(true),
-        _ => truth(parsed, None) != Some(true),
+        _ => truth(parsed) != Some(true),
     };
     if !has_condition {
         refuse!(
@@ -92,24 +90,22 @@ pub(super) fn expect_condition(kind: &str, body: &Value, parsed: &Query) -> Resu
     Ok(())
 }
 
-/// Whether a query matches, unless that depends on the row. Each test that any value passes counts as
-/// `any_value`.
-fn truth(query: &Query, any_value: Option<bool>) -> Option<bool> {
-    let of = |query: &Query| truth(query, any_value);
+/// Whether a query matches, unless that depends on the row.
+fn truth(query: &Query) -> Option<bool> {
     match query {
         Query::All => Some(true),
         Query::None => Some(false),
-        Query::Constant { filter, .. } => of(filter),
-        Query::FunctionScore(it) => of(&it.query),
-        Query::Nested(it) => of(&it.query),
-        Query::DisMax { queries, .. } => at_least(1, queries.iter().map(of)),
+        Query::Constant { filter, .. } => truth(filter),
+        Query::FunctionScore(it) => truth(&it.query),
+        Query::Nested(it) => truth(&it.query),
+        Query::DisMax { queries, .. } => at_least(1, queries.iter().map(truth)),
         Query::Bool(it) => {
-            let mut required = Vec::from_iter(it.must.iter().chain(&it.filter).map(of));
-            required.extend(it.must_not.iter().map(|it| of(it).map(|matches| !matches)));
-            required.push(at_least(it.minimum_should_match, it.should.iter().map(of)));
+            let mut required = Vec::from_iter(it.must.iter().chain(&it.filter).map(truth));
+            required.extend(it.must_not.iter().map(|it| truth(it).map(|matches| !matches)));
+            required.push(at_least(it.minimum_should_match, it.should.iter().map(truth)));
             at_least(required.len(), required)
         }
-        _ => any_value.filter(|_| passes_any_value(query)),
+        _ => None,
     }
 }
 
@@ -117,6 +113,22 @@ fn at_least(needed: usize, truths: impl IntoIterator<Item = Option<bool>>) -> Op
     let possible = Vec::from_iter(truths.into_iter().filter(|&it| it != Some(false)));
     let certain = possible.iter().flatten().count();
     (certain >= needed || possible.len() < needed).then_some(certain >= needed)
+}
+
+/// Whether it has a test that any value passes, other than one that excludes rows.
+fn lets_in_any_value(query: &Query, is_negated: bool) -> bool {
+    let within = |query: &Query| lets_in_any_value(query, is_negated);
+    match query {
+        Query::Constant { filter, .. } => within(filter),
+        Query::FunctionScore(it) => within(&it.query),
+        Query::Nested(it) => within(&it.query),
+        Query::DisMax { queries, .. } => queries.iter().any(within),
+        Query::Bool(it) => {
+            it.must.iter().chain(&it.filter).chain(&it.should).any(within)
+                || it.must_not.iter().any(|it| lets_in_any_value(it, !is_negated))
+        }
+        _ => !is_negated && passes_any_value(query),
+    }
 }
 
 /// It tries a short and a long text of each character that names are made of. Unlike a proof, that
