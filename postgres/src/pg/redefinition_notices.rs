@@ -86,6 +86,13 @@ pub(super) fn receive(hash: u32) {
 }
 
 impl PlanTime {
+    /// The time that the caches have reached, without refreshing them.
+    pub(super) fn now() -> PlanTime {
+        // SAFETY: it is this process's own variable.
+        let xmin = unsafe { pg_sys::RecentXmin }.into();
+        PlanTime { notices: RECEIVED.with_borrow(|it| it.count), xmin }
+    }
+
     /// Refreshes the caches for a query that is about to be planned, although it may have taken no new lock.
     pub(super) fn before(query: Node) -> PlanTime {
         // SAFETY: any function may.

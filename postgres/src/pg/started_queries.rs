@@ -20,6 +20,7 @@ struct StartedQuery {
     memory: pg_sys::MemoryContext,
     snapshot: pg_sys::Snapshot,
     notes: Vec<PlanNote>,
+    start: PlanTime,
     /// The time of the oldest plan by which it or its functions read a table with our triggers.
     planned: Option<PlanTime>,
     /// The indexed tables and views that it has searched, or taken a token for.
@@ -139,13 +140,15 @@ pub(super) unsafe extern "C-unwind" fn query_started(query: *mut QueryDesc) {
             memory,
             snapshot: (*query).snapshot,
             notes,
+            start: PlanTime::now(),
             planned,
             searched: BTreeSet::new(),
         };
         QUERIES.with_borrow_mut(|all| {
             for caller in all.iter_mut().filter(|it| it.snapshot == started.snapshot) {
-                caller.planned =
-                    caller.planned.into_iter().chain(planned).min_by_key(|it| it.notices);
+                // The function's query may have been planned long after the caller took its snapshot.
+                let times = [caller.planned, planned, planned.and(Some(caller.start))];
+                caller.planned = times.into_iter().flatten().min_by_key(|it| it.notices);
             }
             all.push(started);
         });
