@@ -34,4 +34,4 @@ That time doubles with each attempt. Only trying the rest, as before, would neve
 ## What remains
 
 Locks that a transaction has from earlier commands cannot be given back, so a migration of several commands can still deadlock, as it can without an index.
-So can a rebuild that is not foreseen, such as that of `ADD COLUMN` with a volatile default, and tables whose writers always overlap for longer than `deadlock_timeout`.
+So can a rebuild that is not foreseen, such as that of `CLUSTER`, and tables whose writers always overlap for longer than `deadlock_timeout`.

@@ -40,7 +40,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [A server that `adopt` had replaced acknowledged a commit](server-replaced-by-adopt-acknowledges-a-commit.md)
 - [An operator's word outlived the map's refusal](waiver-outlived-the-maps-refusal.md)
 - [With the connector, partial restores lost definitions](connector-lost-definitions-in-partial-restores.md)
-- [With the connector, a `--schema-only --clean` restore lost every definition](connector-schema-only-restore-dropped-every-definition.md) (partly fixed)
+- [With the connector, a `--schema-only --clean` restore lost every definition](connector-schema-only-restore-dropped-every-definition.md)
 - [A deposed primary took commits after `start_over` or `detach`](deposed-primary-commits-after-start-over.md)
 - [A forgotten standby enrolled again](forgotten-standby-enrolled-again.md)
 - [A restore that ended just after its `DROP EXTENSION` lost every definition](interrupted-restore-dropped-every-definition.md)
@@ -537,7 +537,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [`verify` reached a deposed primary, and advised adopting it](verify-reached-a-deposed-primary.md)
 - [`verify` could not read an index with `copy_to`](verify-selected-a-copy-to-field.md)
 - [With `hot_standby = off`, prepared transactions' files were kept, or deleted too soon](warm-standby-sweeps-spools-wrongly.md)
-- [Commands that rebuild nothing wait for the writers of a view's other tables](early-locks-of-commands-that-rebuild-nothing.md) **(open)**
+- [Commands that rebuild nothing wait for the writers of a view's other tables](early-locks-of-commands-that-rebuild-nothing.md) (partly fixed)
 
 ## Faults of tests
 

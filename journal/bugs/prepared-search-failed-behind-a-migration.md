@@ -8,8 +8,8 @@ Found by: independent testers of everyday use and of known bugs (models)
 
 **Cause.** A search locked its table while it was planned, so with a cached plan it took its snapshot before the lock.
 
-**Fix.** The table is added to the plan's range table, so PostgreSQL locks it before each use. SQL's own `EXECUTE` takes its snapshot before it looks at the plan, so under READ COMMITTED one that searches is given a new snapshot as it starts.
+**Fix.** The table is added to the plan's range table, so PostgreSQL locks it before each use. SQL's own `EXECUTE` takes its snapshot before it looks at the plan, so under READ COMMITTED one that searches is given a new snapshot as it starts. That was at first missed within `EXPLAIN ANALYZE` and `CREATE TABLE AS`.
 
-**Test.** `a_prepared_search_that_waits_for_a_migration_sees_its_outcome` and `an_execute_that_waits_for_a_migration_sees_its_outcome`.
+**Test.** `a_prepared_search_that_waits_for_a_migration_sees_its_outcome`, `an_execute_that_waits_for_a_migration_sees_its_outcome` and `so_does_an_execute_within_another_command`.
 
 **Cost.** PL/pgSQL no longer treats a search as a simple expression, and starts an executor for it.

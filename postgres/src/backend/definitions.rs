@@ -43,7 +43,7 @@ impl SavedIndex {
     }
 }
 
-/// Follows what a DDL command may just have done to tables' names and their row-level security.
+/// Follows what a DDL command may just have done to the names of tables and columns, and to row-level security.
 pub fn altered() {
     for entry in catalogue::read(&Snapshot::latest()) {
         let id = entry.table;
@@ -53,6 +53,11 @@ pub fn altered() {
         {
             let name = naming::choose(&table, &catalogue::body(id));
             update(&entry, |it| it.name = name);
+        }
+        if let Some((from, to)) =
+            pg::renamed_column(id).filter(|(from, _)| entry.definition.reads(from))
+        {
+            announcements::amend_row(id, |row, _| row.header.renames.push([from, to]));
         }
         if let Some(has_row_security) = changed_row_security(&entry) {
             update(&entry, |it| it.has_row_security = has_row_security);

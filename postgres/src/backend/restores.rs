@@ -102,7 +102,8 @@ fn take_back_carried_rows() {
 fn compare_columns(table: TableId, StoredRow { header, .. }: &mut StoredRow) {
     let columns = Table::open(table, LockMode::Held).map(|it| it.attributes()).unwrap_or_default();
     let names = Vec::from_iter(columns.iter().map(|it| it.column.name.as_str()));
-    let mut doubtful = doubtful_columns(&header.awaited_columns, &names).into_iter();
+    let mut doubtful =
+        doubtful_columns(&header.awaited_columns, &header.renames, &names).into_iter();
     header.doubtful_column = doubtful.find(|it| header.definition.reads(it)).map(Into::into);
     if header.doubtful_column.is_none() {
         header.awaited_columns.clear();

@@ -9,6 +9,7 @@
 
 use serde::{Deserialize, Serialize};
 use snapdex_mvcc::Generation;
+use snapdex_relay::column_places::Rename;
 use snapdex_relay::definition::{Naming, StoredDefinition};
 
 use super::{FeedId, IndexDescriptor, format8};
@@ -31,6 +32,9 @@ pub struct RowHeader {
     pub awaited_table: Option<String>,
     /// The columns of the table that a restore dropped, until one has come back whose columns fit.
     pub awaited_columns: Vec<String>,
+    /// Each renaming of a column that the index read, since it was created.
+    #[serde(default)]
+    pub renames: Vec<Rename>,
     /// A column whose name may mean another in the restored table.
     pub doubtful_column: Option<String>,
     /// Whether it has been kept through a restore of the extension, whose dump may bring other rows.
@@ -49,8 +53,10 @@ pub struct StoredRow {
 impl StoredRow {
     /// The row of an index that has just been built.
     pub fn built(definition: StoredDefinition, descriptor: &IndexDescriptor) -> StoredRow {
+        let former = super::stored(descriptor.table);
         let header = RowHeader {
             built_in: Some(transaction::database_name()),
+            renames: former.map(|(it, _)| it.header.renames).unwrap_or_default(),
             ..RowHeader::new(definition, Some(FORMAT), DatabaseId::current())
         };
         let mut row = StoredRow { header, descriptor: Vec::new(), is_own: true };
@@ -130,6 +136,7 @@ impl RowHeader {
             built_in: None,
             awaited_table: None,
             awaited_columns: Vec::new(),
+            renames: Vec::new(),
             doubtful_column: None,
             is_provisional: false,
         }

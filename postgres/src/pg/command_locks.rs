@@ -3,10 +3,13 @@
 //! They only prevent deadlocks. The command and each rebuild take their own locks again, so it does no
 //! harm if a name has come to mean another table meanwhile.
 
+use std::ffi::c_char;
 use std::ptr::null_mut;
 
+use pgrx::pg_sys::AlterTableType::{AT_AddColumn, AT_AlterColumnType};
 use pgrx::pg_sys::{self, NodeTag};
 
+use super::foreseen_changes::will_change;
 use super::running_commands::with_innermost;
 use super::table_identity::has_trigger_rows;
 use super::{Lock, LockMode, TableId, elements, lock_together, transaction};
@@ -15,9 +18,10 @@ use super::{Lock, LockMode, TableId, elements, lock_together, transaction};
 pub type RebuildLock = (TableId, Lock);
 
 /// # Safety
-/// The node is a utility command.
+/// The node is a utility command, and `text` is its source.
 pub(super) unsafe fn take(
     command: *mut pg_sys::Node,
+    text: *const c_char,
     needed: fn(&[TableId]) -> Vec<RebuildLock>,
 ) -> Vec<RebuildLock> {
     // SAFETY: the caller guarantees this.
@@ -28,6 +32,10 @@ pub(super) unsafe fn take(
         return Vec::new();
     }
     let mut locks = needed(&exclusive);
+    // SAFETY: the caller guarantees this. Only a TRUNCATE has several tables.
+    if !locks.is_empty() && !unsafe { will_change(command, text, exclusive[0]) } {
+        return Vec::new();
+    }
     if let Some(&(view, _)) = locks.first() {
         // To ask for the weaker locks on a table first would be to upgrade them.
         locks.splice(
@@ -56,7 +64,7 @@ fn release(is_done: impl Fn(TableId) -> bool) {
     done.into_iter().flatten().for_each(|(_, lock)| lock.release());
 }
 
-/// The tables and views whose rows the command is likely to replace, as far as this role may do that.
+/// The tables and views whose rows the command may replace, as far as this role may do that.
 unsafe fn replaced_by(command: *mut pg_sys::Node) -> Vec<TableId> {
     // SAFETY: each node's type is checked before it is used, and its lists have such elements.
     unsafe {
@@ -76,7 +84,7 @@ unsafe fn replaced_by(command: *mut pg_sys::Node) -> Vec<TableId> {
                 let alter = &*command.cast::<pg_sys::AlterTableStmt>();
                 let mut parts = elements::<pg_sys::AlterTableCmd>(alter.cmds).into_iter();
                 parts
-                    .any(|it| (*it).subtype == pg_sys::AlterTableType::AT_AlterColumnType)
+                    .any(|it| [AT_AlterColumnType, AT_AddColumn].contains(&(*it).subtype))
                     .then_some(alter.relation)
             }
             _ => None,

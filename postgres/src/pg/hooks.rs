@@ -265,7 +265,10 @@ fn notice_unannounced_vacuum() {
     unsafe {
         let Some(portal) = pg_sys::ActivePortal.as_ref() else { return };
         if portal.commandTag == pg_sys::CommandTag::CMDTAG_VACUUM && command_depth() == 0 {
-            begin_command((*elements::<pg_sys::PlannedStmt>(portal.stmts)[0]).utilityStmt);
+            begin_command(
+                (*elements::<pg_sys::PlannedStmt>(portal.stmts)[0]).utilityStmt,
+                portal.sourceText,
+            );
             with_innermost(|it| it.is_unannounced = true);
         }
     }
@@ -310,7 +313,10 @@ fn report_move(id: TableId) {
 
 /// Records that a command begins, and returns how many were running before.
 #[pg_guard]
-unsafe extern "C-unwind" fn begin_command(command: *mut pg_sys::Node) -> usize {
+unsafe extern "C-unwind" fn begin_command(
+    command: *mut pg_sys::Node,
+    text: *const c_char,
+) -> usize {
     // SAFETY: each node's type is checked before it is used, and an ALTER TABLE has a list of
     // subcommands.
     let only_moves_rows = unsafe {
@@ -370,7 +376,11 @@ unsafe extern "C-unwind" fn begin_command(command: *mut pg_sys::Node) -> usize {
         altered_tables: Vec::new(),
         dropped: Vec::new(),
         // SAFETY: it is a command.
-        early_locks: unsafe { command_locks::take(command, installed().hooks.locks_for_rebuilds) },
+        executed_text: unsafe { super::started_queries::executed_text(command) },
+        // SAFETY: it is a command.
+        early_locks: unsafe {
+            command_locks::take(command, text, installed().hooks.locks_for_rebuilds)
+        },
     };
     running_commands::push(command)
 }
@@ -404,7 +414,7 @@ unsafe extern "C-unwind" fn on_utility(
         let planned = import_token(planned);
         let planned = own_tables::without_forced_truncation(planned);
         let planned = all_triggers::sparing_ours(planned);
-        let depth = begin_command((*planned).utilityStmt);
+        let depth = begin_command((*planned).utilityStmt, text);
         let imports = snapshot_argument((*planned).utilityStmt).is_some();
         let next = installed().next_utility.unwrap_or(standard_ProcessUtility);
         next(

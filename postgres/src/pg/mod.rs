@@ -23,6 +23,7 @@ pub mod database_worker;
 mod dependencies;
 mod dependency_locks;
 mod dump_session;
+mod foreseen_changes;
 mod function_call;
 mod future_changes;
 pub mod heap_page;

@@ -33,6 +33,8 @@ pub(super) struct RunningUtilityCommand {
     pub column_names: Option<(String, String)>,
     /// The tables in which it has altered a column.
     pub altered_tables: Vec<TableId>,
+    /// The text of the prepared statement that it executes, or null. It is only compared.
+    pub executed_text: *const std::ffi::c_char,
     /// The locks that were taken for it before it began.
     pub early_locks: Vec<super::command_locks::RebuildLock>,
     /// The relations and the columns that it has dropped.

@@ -3,7 +3,8 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
-use std::ffi::c_void;
+use std::ffi::{c_char, c_void};
+use std::ptr::null;
 use std::sync::OnceLock;
 
 use pgrx::pg_guard;
@@ -92,12 +93,36 @@ pub fn forget_cached_plans() {
     unsafe { pg_sys::ResetPlanCache() };
 }
 
+/// The text of the prepared statement that a command executes, even under `EXPLAIN` or `CREATE TABLE AS`.
+/// It is null if there is none.
+///
+/// # Safety
+/// The pointer is null, or a command's.
+pub(super) unsafe fn executed_text(command: *mut pg_sys::Node) -> *const c_char {
+    // SAFETY: each node's type is checked before it is used.
+    unsafe {
+        executed_text(match command.as_ref().map(|it| it.type_) {
+            Some(NodeTag::T_ExplainStmt) => (*command.cast::<pg_sys::ExplainStmt>()).query,
+            Some(NodeTag::T_CreateTableAsStmt) => {
+                (*command.cast::<pg_sys::CreateTableAsStmt>()).query
+            }
+            Some(NodeTag::T_Query) => (*command.cast::<pg_sys::Query>()).utilityStmt,
+            Some(NodeTag::T_ExecuteStmt) => {
+                let name = (*command.cast::<pg_sys::ExecuteStmt>()).name;
+                let prepared = pg_sys::FetchPreparedStatement(name, false).as_ref();
+                return prepared.map_or(null(), |it| (*it.plansource).query_string);
+            }
+            _ => return null(),
+        })
+    }
+}
+
 /// SQL's `EXECUTE` keeps the snapshot that it took before it locked its plan's tables, and a search at that
 /// would be refused after any wait for a migration. So it gets a new one, as a driver's statement does.
 #[pg_guard]
 pub(super) unsafe extern "C-unwind" fn query_starts(query: *mut QueryDesc) {
     // SAFETY: the portal is null or valid. One that is being started has pushed its query's snapshot, and
-    // that query has registered it.
+    // so has an EXPLAIN. That query has registered it.
     unsafe {
         let is_starting = |it: &pg_sys::PortalData| {
             it.status == pg_sys::PortalStatus::PORTAL_DEFINED
@@ -105,9 +130,10 @@ pub(super) unsafe extern "C-unwind" fn query_starts(query: *mut QueryDesc) {
                 && elements(it.stmts) == [(*query).plannedstmt]
         };
         let is_search = |note: &PlanNote| matches!(note, PlanNote::Searched(_));
-        if with_innermost(|it| it.kind) == Some(NodeTag::T_ExecuteStmt)
+        if let Some(text) = with_innermost(|it| it.executed_text).filter(|it| !it.is_null())
             && transaction::isolation() == Isolation::ReadCommitted
-            && pg_sys::ActivePortal.as_ref().is_some_and(is_starting)
+            && ((*query).sourceText == text
+                || pg_sys::ActivePortal.as_ref().is_some_and(is_starting))
             && PlanNote::all_of((*(*query).plannedstmt).invalItems).iter().any(is_search)
         {
             pg_sys::UnregisterSnapshot((*query).snapshot);

@@ -18,6 +18,23 @@ pub const HAS_TRANSACTION_TIMEOUT: bool = pg_sys::PG_MAJORVERSION_NUM >= 17;
 /// Whether the postmaster may choose how long to sleep before it learns of a worker's exit.
 pub const POSTMASTER_OVERSLEEPS: bool = pg_sys::PG_MAJORVERSION_NUM < 16;
 
+/// Whether a generated column is stored. Until 18, all are.
+pub fn is_stored(_generation: &pg_sys::Constraint) -> bool {
+    cfg_select! {
+        feature = "pg18" => _generation.generated_kind as u8 == pg_sys::ATTRIBUTE_GENERATED_STORED,
+        _ => true,
+    }
+}
+
+/// In 15, a view's stored query begins its range table with unused entries, and so is printed with
+/// qualified columns. This makes another query print in the same way.
+pub fn add_placeholders_of_view(query: &mut pg_sys::Query, stored: &pg_sys::Query) {
+    if cfg!(feature = "pg15") {
+        // SAFETY: both are range tables, and the stored one is not empty.
+        query.rtable = unsafe { pg_sys::lappend(query.rtable, super::elements(stored.rtable)[0]) };
+    }
+}
+
 /// Defines an `ExecutorCheckPerms_hook` that gives the range table to `$inspect`, and then calls the
 /// hook `$next`.
 macro_rules! permissions_hook {

@@ -135,15 +135,100 @@ fn a_table_from_before_its_mapped_column_took_a_name_does_not_show_the_other() -
     Ok(())
 }
 
-#[test]
-fn a_schema_only_restore_brings_back_no_body_that_has_been_replaced() -> Result<()> {
+/// Gives `b` a body that maps only its new column `note`.
+const REPLACE_BODY: &str = r#"SELECT snapdex.rebuild_index('b',
+    '{"aliases": {"shop": {}}, "mappings": {"properties": {"note": {"type": "keyword"}}}}')"#;
+
+/// Dumps the schema with these options between two steps, and restores it while the connector is down.
+fn with_restored_schema(
+    options: &str,
+    before_dump: impl FnOnce(&Cluster, &mut Sql) -> Result<()>,
+    after_dump: impl FnOnce(&Cluster, &mut Sql) -> Result<()>,
+) -> Result<(Cluster, Sql)> {
     let (cluster, mut sql) = with_shop()?;
-    cluster.kill(CONNECTOR)?;
-    sql.run("SELECT snapdex.rebuild_index('b', '{}')")?;
-    let dump = r#"pg_dump --schema-only --clean "$DB" -f dump"#;
-    run(&cluster, &format!("{dump}; psql -Xq -v ON_ERROR_STOP=1 {AS_ADMINISTRATOR} -f dump"))?;
+    sql.run("ALTER TABLE b ADD note text DEFAULT 'public'")?;
+    before_dump(&cluster, &mut sql)?;
+    run(
+        &cluster,
+        &format!(r#"pg_dump --schema-only --clean --if-exists {options} "$DB" -f dump"#),
+    )?;
+    after_dump(&cluster, &mut sql)?;
+    run(&cluster, &format!("psql -Xq -v ON_ERROR_STOP=1 {AS_ADMINISTRATOR} -f dump"))?;
     follow_restored(&cluster)?;
     sql.run("INSERT INTO a VALUES (1); INSERT INTO b VALUES (1)")?;
-    assert_eq!(first_total(&cluster)?, 1);
+    assert_eq!(first_source(&cluster, "a")?, json!({"id": 1}));
+    Ok((cluster, sql))
+}
+
+fn while_down(statements: &str) -> impl FnOnce(&Cluster, &mut Sql) -> Result<()> {
+    move |cluster, sql| {
+        cluster.kill(CONNECTOR)?;
+        sql.run(statements).map(drop)
+    }
+}
+
+#[test]
+fn a_schema_only_restore_keeps_a_body_that_was_given_after_the_dump() -> Result<()> {
+    let recreate = |cluster: &Cluster, sql: &mut Sql| {
+        sql.run("SELECT snapdex.drop_index('b')")?;
+        sql.run(&REPLACE_BODY.replace("rebuild_index", "create_index"))?;
+        sql.run("SELECT snapdex.wait_for_index('b')")?;
+        await_upkeep(sql)?;
+        cluster.kill(CONNECTOR)
+    };
+    let (cluster, _) = with_restored_schema("", |_, _| Ok(()), recreate)?;
+    assert_eq!(first_total(&cluster)?, 2);
+    assert_eq!(first_source(&cluster, "b")?, json!({"note": "public"}));
+    Ok(())
+}
+
+#[test]
+fn a_schema_only_restore_keeps_a_body_that_was_given_while_the_connector_was_down() -> Result<()> {
+    let infer = r#"ALTER TABLE b DROP hash; SELECT snapdex.rebuild_index('b', '{"aliases": {"shop": {}}}');
+        ALTER TABLE b ADD later text DEFAULT 'private'"#;
+    let (cluster, _) = with_restored_schema("", while_down(infer), |_, _| Ok(()))?;
+    assert_eq!(first_source(&cluster, "b")?, json!({"id": 1, "note": "public"}));
+    assert_eq!(first_total(&cluster)?, 2);
+    Ok(())
+}
+
+#[test]
+fn a_dump_without_comments_brings_back_no_body_that_has_been_replaced() -> Result<()> {
+    let (cluster, mut sql) =
+        with_restored_schema("--no-comments", while_down(REPLACE_BODY), |_, _| Ok(()))?;
+    assert_fails(sql.run("SELECT snapdex.wait_for_index('b')"), "22023", "rebuild_index a body");
+    assert_eq!(cluster.http(0).get("/shop/_count?timeout=1s")?.status, 503);
+    sql.run(REPLACE_BODY)?;
+    assert_eq!(first_source(&cluster, "b")?, json!({"note": "public"}));
+    Ok(())
+}
+
+#[test]
+fn a_second_restore_from_before_a_replaced_column_does_not_show_it() -> Result<()> {
+    for options in [Cluster::options().postgres(), Cluster::options().managed()] {
+        let cluster = options.nodes(1).start()?;
+        let mut sql = cluster.sql()?;
+        let mut build = |statements: &str| -> Result<()> {
+            sql.run(statements)?;
+            if cluster.connector().is_some() {
+                sql.run("SELECT snapdex.wait_for_index('t')")?;
+            }
+            Ok(())
+        };
+        let rebuild = "SELECT snapdex.rebuild_index('t')";
+        build(
+            r#"CREATE TABLE t (id int PRIMARY KEY, note text, public text);
+            SELECT snapdex.create_index('t', '{"mappings": {"properties": {"public": {"type": "keyword"}}}}')"#,
+        )?;
+        run(&cluster, r#"pg_dump -Fc -t t "$DB" -f first"#)?;
+        build(&format!("ALTER TABLE t DROP note; ALTER TABLE t RENAME public TO note; {rebuild}"))?;
+        run(
+            &cluster,
+            r#"pg_dump -Fc -t t "$DB" -f second; pg_restore -1 --clean -d "$DB" second"#,
+        )?;
+        build(rebuild)?;
+        run(&cluster, r#"pg_restore -1 --clean -d "$DB" first"#)?;
+        assert_fails(build(rebuild), "22023", "not certain which column");
+    }
     Ok(())
 }

@@ -1,6 +1,6 @@
 //! Redefinitions, rebuilds within commands and builds keep no reader out, and deadlock with nobody.
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use snapdex_tests::{Cluster, Sql};
 
 use super::redefinitions::{RENAME, function, start};
@@ -120,6 +120,11 @@ fn a_rebuild_within_a_command_lets_an_open_writer_go_on_to_other_tables() -> Res
     for (written, command) in [
         ("listings", "TRUNCATE variants"),
         ("listings", "ALTER TABLE variants ALTER stock TYPE bigint"),
+        ("listings", "ALTER TABLE variants ALTER stock TYPE bigint USING stock + 1"),
+        ("listings", "ALTER TABLE variants ADD lot float8 DEFAULT random()"),
+        ("listings", "ALTER TABLE variants ADD number serial"),
+        ("listings", "ALTER TABLE variants ADD twice int GENERATED ALWAYS AS (id * 2) STORED"),
+        ("listings", "ALTER TABLE variants ADD cost price"),
         ("listings", &format!("{VIEW} WHERE id > 1")),
         ("variants", "ALTER VIEW v RENAME shown TO title"),
         ("variants", RENAME),
@@ -130,9 +135,37 @@ fn a_rebuild_within_a_command_lets_an_open_writer_go_on_to_other_tables() -> Res
         cluster.sql()?.run("SET lock_timeout = '20s'; INSERT INTO listings DEFAULT VALUES")?;
         writer.run("INSERT INTO listings DEFAULT VALUES; INSERT INTO variants DEFAULT VALUES; TABLE v; COMMIT")?;
         migration.join().unwrap()?;
+        let added =
+            "DROP IF EXISTS lot, DROP IF EXISTS number, DROP IF EXISTS twice, DROP IF EXISTS cost";
+        writer.run(&format!("ALTER TABLE variants {added}"))?;
         expect_all_exact(&mut writer)?;
     }
     Ok(())
+}
+
+#[test]
+fn a_command_that_rebuilds_nothing_waits_for_no_writer_of_another_table() -> Result<()> {
+    let (cluster, mut sql) = with_three_indexes()?;
+    let plain = "CREATE OR REPLACE VIEW w (id, name) AS SELECT id, title FROM listings";
+    sql.run(&format!(
+        "{plain}; SELECT snapdex.create_index('w'); ALTER TABLE listings ADD later int"
+    ))?;
+    let mut writer = cluster.sql()?;
+    writer.run("BEGIN; INSERT INTO listings DEFAULT VALUES")?;
+    sql.run("SET lock_timeout = '20s'; SET timezone = 'UTC'")?;
+    for command in [
+        "ALTER TABLE variants ADD note varchar(10), ADD cost numeric(5, 2), ADD seen timestamp DEFAULT now()",
+        "ALTER TABLE variants ADD IF NOT EXISTS cost float8 DEFAULT random()",
+        "ALTER TABLE variants ALTER note TYPE varchar(20), ALTER cost TYPE numeric(9, 2)",
+        "ALTER TABLE variants ALTER note TYPE varchar(30) USING note::varchar(30)",
+        "ALTER TABLE variants ALTER note TYPE text, ALTER seen TYPE timestamptz",
+        VIEW,
+        plain,
+    ] {
+        sql.run(command).context(command)?;
+    }
+    writer.run("COMMIT")?;
+    expect_same_rows(&mut sql, "v")
 }
 
 #[test]

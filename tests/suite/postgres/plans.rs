@@ -142,6 +142,25 @@ fn an_execute_that_waits_for_a_migration_sees_its_outcome() -> Result<()> {
 }
 
 #[test]
+fn so_does_an_execute_within_another_command() -> Result<()> {
+    let (cluster, mut sql) = with_partitions()?;
+    for (migration, command) in [
+        ("DROP TABLE second", "EXPLAIN ANALYZE CREATE TABLE kept AS"),
+        ("TRUNCATE items", "CREATE TABLE emptied AS"),
+    ] {
+        let mut reader = cluster.sql()?;
+        reader.run(&format!("PREPARE totals AS {}; EXECUTE totals", both_totals()))?;
+        sql.run(&format!("BEGIN; {migration}"))?;
+        let totals = thread::spawn(move || reader.run(&format!("{command} EXECUTE totals")));
+        wait_until(&mut sql, "SELECT NOT bool_and(granted) FROM pg_locks")?;
+        sql.run("COMMIT")?;
+        totals.join().unwrap()?;
+    }
+    assert_eq!([sql.value("TABLE kept")?, sql.value("TABLE emptied")?], ["10 10", "0 0"]);
+    Ok(())
+}
+
+#[test]
 fn a_prepared_search_that_waits_for_a_migration_sees_its_outcome() -> Result<()> {
     let (cluster, mut sql) = with_partitions()?;
     let mut reader = cluster.sql()?;

@@ -3,7 +3,8 @@
 -- Whether the table itself has our triggers, which go with it in a dump.
 CREATE OR REPLACE FUNCTION snapdex.is_marked(root oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
-    RETURN EXISTS (SELECT FROM pg_trigger WHERE tgrelid = root AND tgparentid = 0 AND tgfoid = 'snapdex.never_called'::regproc);
+    RETURN EXISTS (
+        SELECT FROM pg_trigger WHERE tgrelid = root AND tgparentid = 0 AND tgnargs = 0 AND tgfoid = 'snapdex.never_called'::regproc);
 END $$;
 
 -- The rows of snapdex.indexes, with their details.
@@ -21,6 +22,13 @@ $$;
 
 CREATE OR REPLACE FUNCTION snapdex.schema_and_table(root oid) RETURNS name[] LANGUAGE sql STABLE AS $$
     SELECT ARRAY[nspname, relname] FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = root
+$$;
+
+-- A definition's `renames`, once its table's columns have these names.
+CREATE OR REPLACE FUNCTION snapdex.renames_to(d snapdex.definitions, names text[]) RETURNS text[] LANGUAGE sql STABLE AS $$
+    SELECT d.renames || ARRAY(
+        SELECT unnest(ARRAY[former, present]) FROM unnest(d.columns, d.present_columns, names) it (read, former, present)
+        WHERE read IS NOT NULL AND former <> present AND NOT starts_with(present, '........pg.dropped.'))
 $$;
 
 -- The other indexes that have one of these names or aliases.
@@ -94,7 +102,7 @@ CREATE OR REPLACE FUNCTION snapdex.follow_tables() RETURNS void LANGUAGE plpgsql
 DECLARE
     awaiting uuid[] := ARRAY(SELECT id FROM snapdex.awaiting_definitions());
 BEGIN
-    UPDATE snapdex.definitions d SET present_columns = names, schema_and_table = place
+    UPDATE snapdex.definitions d SET present_columns = names, schema_and_table = place, renames = snapdex.renames_to(d, names)
     FROM snapdex.requests() i, snapdex.column_names(i.relation) names, snapdex.schema_and_table(i.relation) place
     WHERE i.id = d.id AND place IS NOT NULL AND CASE
         WHEN (d.present_columns, d.schema_and_table) IS DISTINCT FROM (names, place) THEN d.origin = snapdex.origin(i.relation) END;

@@ -63,15 +63,6 @@ BEGIN
     END IF;
 END $$;
 
-CREATE OR REPLACE FUNCTION snapdex.body_digest(body text) RETURNS text LANGUAGE sql STABLE AS $$
-    SELECT encode(sha256(convert_to(body, 'UTF8')), 'hex')
-$$;
-
--- The digest of the last body that the table was given. Even a dump of the schema alone has it.
-CREATE OR REPLACE FUNCTION snapdex.recorded_digest(root oid) RETURNS text LANGUAGE sql STABLE AS $$
-    SELECT obj_description(oid, 'pg_trigger') FROM pg_trigger WHERE tgrelid = root AND tgname = 'snapdex_insert'
-$$;
-
 -- Asks for a build. Without a body, the index keeps the one that it has.
 CREATE OR REPLACE FUNCTION snapdex.request_build(root regclass, new_body text, is_new boolean) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
@@ -82,6 +73,7 @@ DECLARE
     table_name text := (snapdex.schema_and_table(root))[2];
     present record;
     details snapdex.request_details;
+    former_body text;
 BEGIN
     PERFORM snapdex.expect_owner(root);
     IF NOT is_new THEN
@@ -96,6 +88,7 @@ BEGIN
     new_name := coalesce(settings ->> 'index_name', settings ->> 'index.index_name', settings #>> '{index,index_name}');
     PERFORM snapdex.reinstate(root);
     PERFORM FROM snapdex.indexes WHERE relation = root FOR UPDATE;
+    former_body := snapdex.described_body(root);
     SELECT * INTO present FROM snapdex.current_indexes() WHERE relation = root;
     IF FOUND AND is_new THEN
         RAISE duplicate_table USING MESSAGE = format('%s already has an index', root);
@@ -125,9 +118,8 @@ BEGIN
     details.asked := (SELECT to_jsonb(i) - 'relation' FROM snapdex.indexes i WHERE relation = root);
     INSERT INTO snapdex.request_details VALUES (details.*);
     PERFORM snapdex.prepare(root);
-    IF new_body IS NOT NULL AND snapdex.body_digest(new_body) IS DISTINCT FROM snapdex.recorded_digest(root) THEN
-        EXECUTE format('COMMENT ON TRIGGER snapdex_insert ON %s IS %L',
-            snapdex.held_name(root, 'SHARE ROW EXCLUSIVE'), snapdex.body_digest(new_body));
+    IF snapdex.described_body(root) IS DISTINCT FROM former_body THEN
+        PERFORM snapdex.record_body(root);
     END IF;
 END $$;
 
@@ -136,7 +128,8 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     PERFORM snapdex.expect_owner(root), snapdex.expect_index(root), snapdex.reinstate(root);
     EXECUTE format(
-        'DROP TRIGGER IF EXISTS snapdex_insert ON %1$s;
+        'DROP TRIGGER IF EXISTS snapdex_body ON %1$s;
+         DROP TRIGGER IF EXISTS snapdex_insert ON %1$s;
          DROP TRIGGER IF EXISTS snapdex_update ON %1$s;
          DROP TRIGGER IF EXISTS snapdex_delete ON %1$s', snapdex.held_name(root, 'ACCESS EXCLUSIVE'));
     PERFORM snapdex.moves_names(root, '{}');

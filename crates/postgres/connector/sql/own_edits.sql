@@ -165,7 +165,7 @@ BEGIN
                         OR md5(string_agg(membership, ',' ORDER BY member)) <> i.prepared AS is_changed,
                     bool_or((
                         SELECT count(*) < 3 FROM pg_trigger
-                        WHERE tgrelid = member AND tgfoid = 'snapdex.never_called'::regproc AND tgenabled = 'A'
+                        WHERE tgrelid = member AND tgfoid = 'snapdex.never_called'::regproc AND tgnargs = 0 AND tgenabled = 'A'
                             AND NOT snapdex.has_committed(xmax)
                     )) AS lacks_triggers
                 FROM snapdex.members(i.relation)

@@ -84,6 +84,15 @@ CREATE TABLE IF NOT EXISTS snapdex.definitions (
     missing_since timestamptz,
     namesakes uuid[]
 );
+-- `renames` has the former and the new name, in turn, for each renaming of a column that the index read.
+DO $$ BEGIN
+    IF NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = 'snapdex.definitions'::regclass AND attname = 'renames') THEN
+        ALTER TABLE snapdex.definitions ADD renames text[];
+    END IF;
+END $$;
 
 -- How each table's last build ended. Only the first release's dumps fill `columns`.
 CREATE TABLE IF NOT EXISTS snapdex.builds (relation oid PRIMARY KEY, request text NOT NULL, error text, columns text[]);
+
+-- How often each body has been given to a table. It outlives the index, so that a dump's body is known to be a former one.
+CREATE TABLE IF NOT EXISTS snapdex.given_bodies (digest text PRIMARY KEY, times integer NOT NULL);

@@ -7,8 +7,9 @@
 //! A definition is a body and the columns that it may read. A mapping is inferred from those alone, so
 //! no later build exposes another.
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use snapdex_protocol::stable_hash;
+use snapdex_relay::column_places::Rename;
 use snapdex_schema::{ErrorKind, IndexDefinition};
 
 use crate::backfill::{RowsError, UnreadableValue};
@@ -17,12 +18,12 @@ use crate::generations::Capture;
 use crate::login::Session;
 
 const ACCEPTED: &str = "
-    SELECT id::text, body, origin, columns, present_columns, true
+    SELECT id::text, body, origin, columns, present_columns, true, coalesce(renames, '{}')
     FROM snapdex.definitions
     WHERE id = (SELECT id FROM snapdex.current_indexes() WHERE relation = $1::oid AND is_accepted)";
 
 const REQUESTED: &str = "
-    SELECT id::text, body, origin, columns, columns, false
+    SELECT id::text, body, origin, columns, columns, false, '{}'::text[]
     FROM snapdex.requests() WHERE relation = $1::oid";
 
 /// It also deletes the definitions of dropped indexes. Upkeep must not, since a restore may fill them
@@ -39,10 +40,11 @@ const ACCEPT: &str = "
         INSERT INTO snapdex.builds VALUES ($1::oid, $2::text)
         ON CONFLICT (relation) DO UPDATE SET request = $2, error = NULL
     )
-    INSERT INTO snapdex.definitions
+    INSERT INTO snapdex.definitions AS d
     VALUES ($3::uuid, $2::uuid, $4, $5, $6, $7, snapdex.schema_and_table($1), $8)
     ON CONFLICT (id) DO UPDATE SET request = excluded.request, body = $4, origin = $5, columns = $6,
-        present_columns = $7, schema_and_table = excluded.schema_and_table, mapping = $8";
+        present_columns = $7, schema_and_table = excluded.schema_and_table, mapping = $8,
+        renames = CASE d.origin WHEN $5 THEN snapdex.renames_to(d, $7) ELSE d.renames END";
 
 const RECORD_FAILURE: &str = "
     WITH refusal AS (
@@ -74,15 +76,23 @@ pub struct Definition {
     pub columns: Vec<Option<String>>,
     pub present_columns: Vec<String>,
     pub is_accepted: bool,
+    pub renames: Vec<Rename>,
 }
 
 impl Definition {
     /// The one that the table's next build goes by.
     pub async fn read(session: &Session, table: TableId) -> Result<Definition> {
-        Ok(Definition::of(&match session.query_opt(ACCEPTED, &[&table]).await? {
+        let definition = Definition::of(&match session.query_opt(ACCEPTED, &[&table]).await? {
             Some(row) => row,
             None => session.query_one(REQUESTED, &[&table]).await?,
-        }))
+        });
+        if definition.body.is_empty() {
+            bail!(ErrorKind::Invalid.because(
+                "its last body was given while the connector was down, and the restored dump has no \
+                 comment with it; give snapdex.rebuild_index a body"
+            ));
+        }
+        Ok(definition)
     }
 
     fn of(row: &tokio_postgres::Row) -> Definition {
@@ -93,6 +103,7 @@ impl Definition {
             columns: row.get(3),
             present_columns: row.get(4),
             is_accepted: row.get(5),
+            renames: row.get::<_, Vec<String>>(6).as_chunks().0.to_vec(),
         }
     }
 

@@ -18,6 +18,7 @@ const SCRIPT: &str = concat!(
     include_str!("../sql/definitions.sql"),
     include_str!("../sql/standbys.sql"),
     include_str!("../sql/publishing.sql"),
+    include_str!("../sql/dumped_bodies.sql"),
     include_str!("../sql/indexes.sql"),
     include_str!("../sql/own_edits.sql"),
     include_str!("../sql/searches.sql"),

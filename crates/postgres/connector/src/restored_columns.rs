@@ -27,7 +27,7 @@ impl Definition {
         let mut recorded = Vec::from_iter(self.present_columns.iter().map(String::as_str));
         let doubtful = if self.is_accepted {
             // Its table alone may have been restored, from before the record.
-            doubtful_columns(&self.present_columns, names)
+            doubtful_columns(&self.present_columns, &self.renames, names)
         } else {
             drop_replaced(&mut recorded, names, may_be_swapped);
             let replaced = self.present_columns.iter().zip(&recorded).filter(|(was, is)| was != is);

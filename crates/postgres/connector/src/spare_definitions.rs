@@ -3,6 +3,9 @@
 //! A `--schema-only --clean` restore replaces our tables with empty ones, and nothing in a stock
 //! database outlives that unless dumps have it too. So a new installation starts from this copy. Each
 //! of its definitions then awaits a table that has its name and our triggers.
+//!
+//! The copy lacks a body that was given while we were down. It lists all those that it knows of, so any
+//! other in the dump is newer, and replaces the copy's.
 
 use std::io::ErrorKind::NotFound;
 use std::path::{Path, PathBuf};
@@ -15,22 +18,25 @@ use crate::login::Session;
 
 const VERSION: &str = "
     SELECT coalesce(md5(string_agg(concat(id, d.xmin, ' ', r.xmin), ' ' ORDER BY r.request)), '')
+        || (SELECT coalesce(sum(times), 0) FROM snapdex.given_bodies)
     FROM snapdex.definitions d JOIN snapdex.request_details r USING (id)";
 
-/// There is no row while our tables have been emptied.
+/// There is no row while our tables have been emptied. The array has a pair for each index, and then an
+/// object for each body.
 const READ: &str = "
-    SELECT (SELECT coalesce(json_agg(json_build_array(d, r)), '[]')::text
-        FROM snapdex.definitions d JOIN snapdex.request_details r USING (id))
+    SELECT array_to_json(
+        ARRAY(SELECT json_build_array(d, r) FROM snapdex.definitions d JOIN snapdex.request_details r USING (id))
+        || ARRAY(SELECT to_json(given) FROM snapdex.given_bodies given))::text
     FROM snapdex.installation";
 
-/// It leaves out a table whose dump had another body, which may have been given while we were down.
 const RESTORE: &str = "
-    WITH pairs AS (
-        SELECT pair FROM json_array_elements($1::text::json) pair WHERE NOT EXISTS (TABLE snapdex.indexes)
-            AND NOT EXISTS (
-                SELECT FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-                WHERE nspname = pair #>> '{0,schema_and_table,0}' AND relname = pair #>> '{0,schema_and_table,1}'
-                    AND snapdex.recorded_digest(c.oid) <> snapdex.body_digest(pair #>> '{1,asked,body}'))
+    WITH items AS (
+        SELECT item FROM json_array_elements($1::text::json) item WHERE NOT EXISTS (TABLE snapdex.indexes)
+    ), pairs AS (
+        SELECT item AS pair FROM items WHERE json_typeof(item) = 'array'
+    ), bodies AS (
+        INSERT INTO snapdex.given_bodies SELECT item ->> 'digest', (item ->> 'times')::integer
+        FROM items WHERE json_typeof(item) = 'object' ON CONFLICT DO NOTHING
     ), definitions AS (
         INSERT INTO snapdex.definitions
         SELECT it.* FROM pairs, json_populate_record(NULL::snapdex.definitions, pair -> 0) it ON CONFLICT DO NOTHING
@@ -70,11 +76,12 @@ impl SpareDefinitions {
 
     /// Gives the copy to a new installation, unless that has indexes.
     pub async fn restore(&self, session: &Session) -> Result<()> {
+        session.batch_execute("BEGIN").await?;
         match read_checksummed(&self.path) {
             Ok(bytes) => _ = session.execute(RESTORE, &[&str::from_utf8(&bytes)?]).await?,
             Err(error) if error.kind() == NotFound => {}
             Err(error) => tracing::warn!("cannot read {}: {error}", self.path.display()),
         }
-        Ok(())
+        Ok(session.batch_execute("SELECT snapdex.recover_bodies(); COMMIT").await?)
     }
 }

@@ -4,9 +4,17 @@
 //! another's name, that name means the other column, which may never have been meant for the index.
 //! PostgreSQL never reorders columns, so their places show this. A name is trusted only if the columns
 //! on either side fit better around its place than around any other.
+//!
+//! A restored table has forgotten its dropped columns, so the next dump can seem to fit when it does not.
+//! A name is therefore also doubted if another that its column has had turns up where it is not expected.
+
+use std::collections::BTreeSet;
 
 /// How PostgreSQL's name for a dropped column begins.
 pub const DROPPED: &str = "........pg.dropped.";
+
+/// The former and the new name of a column that an index read.
+pub type Rename = [String; 2];
 
 /// The cost of a column that has another name in the dump.
 const RENAMED: usize = 1;
@@ -15,12 +23,24 @@ const UNEXPLAINED: usize = 2;
 
 /// The `recorded` columns whose names may mean others among the `restored` ones. Both lists are in
 /// the tables' order, and the first includes the dropped columns.
-pub fn doubtful_columns<'a>(recorded: &'a [String], restored: &[&str]) -> Vec<&'a str> {
+pub fn doubtful_columns<'a>(
+    recorded: &'a [String],
+    renames: &[Rename],
+    restored: &[&str],
+) -> Vec<&'a str> {
     let before = edit_distances(recorded.iter(), restored.iter().copied(), UNEXPLAINED);
     // The last columns may have been added since the dump.
     let after = edit_distances(recorded.iter().rev(), restored.iter().copied().rev(), 0);
     let is_doubtful = |&(at, name): &(usize, &String)| {
         let Some(named) = restored.iter().position(|it| it == name) else { return false };
+        let is_unexpected = |other: &str| {
+            let is_before = restored.iter().position(|&it| it == other).map(|it| it < named);
+            let was_before = recorded.iter().position(|it| it == other).map(|it| it < at);
+            is_before.is_some() && is_before != was_before
+        };
+        if all_names(name, renames).into_iter().any(is_unexpected) {
+            return true;
+        }
         let cost = |place: usize| {
             before[at][place] + after[recorded.len() - 1 - at][restored.len() - 1 - place]
         };
@@ -33,6 +53,17 @@ pub fn doubtful_columns<'a>(recorded: &'a [String], restored: &[&str]) -> Vec<&'
         })
     };
     recorded.iter().enumerate().filter(is_doubtful).map(|(_, name)| name.as_str()).collect()
+}
+
+/// All the names that a column may have had. A restore can undo a rename, so each counts both ways.
+fn all_names<'a>(name: &'a str, renames: &'a [Rename]) -> BTreeSet<&'a str> {
+    let mut names = BTreeSet::from([name]);
+    while let Some(pair) =
+        renames.iter().find(|[a, b]| names.contains(&**a) != names.contains(&**b))
+    {
+        names.extend(pair.iter().map(String::as_str));
+    }
+    names
 }
 
 /// The edit distance between each beginning of one list and each of the other. Each of the first
@@ -63,6 +94,25 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_name_is_doubted_if_another_of_its_columns_names_is_not_where_it_was() {
+        let renames = [["public", "next"], ["next", "note"]].map(|it| it.map(String::from));
+        for (recorded, restored, expected) in [
+            ("id note", "id note public", &["note"][..]),
+            ("id public", "id note public", &["public"]),
+            ("id note", "id note later", &[]),
+            ("id note public", "id note public", &[]),
+        ] {
+            let columns = Vec::from_iter(recorded.split(' ').map(String::from));
+            let names = Vec::from_iter(restored.split(' '));
+            assert_eq!(
+                doubtful_columns(&columns, &renames, &names),
+                expected,
+                "{recorded}: {restored}"
+            );
+        }
+    }
+
+    #[test]
     fn a_name_is_doubted_only_where_another_column_may_have_had_it() {
         for (recorded, restored, is_doubtful) in [
             ("id note private", "id note private", false),
@@ -79,7 +129,7 @@ mod tests {
             ("id private note", "id note", true),
         ] {
             let columns = Vec::from_iter(recorded.split(' ').map(|it| it.replace('-', DROPPED)));
-            let doubtful = doubtful_columns(&columns, &Vec::from_iter(restored.split(' ')));
+            let doubtful = doubtful_columns(&columns, &[], &Vec::from_iter(restored.split(' ')));
             assert_eq!(doubtful.contains(&"note"), is_doubtful, "{recorded}: {restored}");
             assert!(!doubtful.contains(&"id"), "{recorded}: {restored}");
         }

@@ -51,7 +51,7 @@ impl Table {
     }
 
     /// A copy of its query. The relation cache frees the original whenever the view's rules change.
-    fn view_query(&self) -> Option<Node> {
+    pub(super) fn view_query(&self) -> Option<Node> {
         let has_query = self.is_view() && !self.relation().rd_rules.is_null();
         // SAFETY: it is an open view.
         has_query.then(|| unsafe {
