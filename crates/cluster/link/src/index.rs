@@ -75,11 +75,6 @@ impl Index {
         self.streams.iter().any(|stream| stream.is_down())
     }
 
-    /// Whether one of its shards refuses every new row for want of disk space.
-    pub fn lacks_room(&self) -> bool {
-        self.streams.iter().any(|stream| stream.disk_gate.refuses_all())
-    }
-
     /// The generation.
     pub fn generation(&self) -> Generation {
         self.generation

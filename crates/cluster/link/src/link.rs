@@ -110,7 +110,7 @@ impl Link {
             let index = link.open(generation, definition);
             index.inherit_backfill();
             // Its writers do not wait for the nodes' first reports, as a build does.
-            index.streams().iter().for_each(|stream| stream.disk_gate.set(u64::MAX, None));
+            index.streams().iter().for_each(|stream| stream.disk_gate.open_wide());
         }
         let group_commit = link.0.group_commit.clone();
         link.spawn(async move { group_commit.run().await });

@@ -164,8 +164,10 @@ impl<'a> Decoder<'a> {
     /// Takes the current writer from among the others, and brings the table's `targets` up to date.
     fn take_writer(&mut self, subtransaction: Option<u32>, table: u32) -> Result<Writer> {
         let Tenure { link, state, captures_version, .. } = self.tenure;
-        let mut writer =
-            self.writers.remove(&self.current).unwrap_or_else(|| Writer::new(self.current, link));
+        let mut writer = self
+            .writers
+            .remove(&self.current)
+            .unwrap_or_else(|| Writer::new(self.current, link, self.is_streamed));
         if let Some(subtransaction) = subtransaction {
             // This comes first, so a build either learns of the writer or is sent this change.
             if !writer.streamed_tables.contains(&table) {

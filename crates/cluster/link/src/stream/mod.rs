@@ -36,6 +36,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use self::bulk_pacing::BulkPacer;
 use self::disk_gate::DiskGate;
+pub use self::disk_gate::LastRoom;
 pub use self::encoded_changes::{EncodedChanges, encode};
 use self::outage::OutageDetector;
 pub use self::queue::{ChangeQueue, FlushUrgency};
@@ -180,6 +181,21 @@ impl ChangeStream {
         self.admit(is_bulk, || self.as_writer(self.room(is_bulk))).await
     }
 
+    /// The same for a row whose refusal costs its index.
+    pub async fn admit_costly_row(&self, is_bulk: bool) -> Result<()> {
+        if self.disk_gate.is_open(is_bulk) {
+            return Ok(());
+        }
+        Box::pin(async {
+            tokio::select! {
+                biased;
+                () = self.ended() => Ok(()),
+                outcome = self.disk_gate.admit_costly(is_bulk) => outcome.map_err(|it| self.no_room(&it)),
+            }
+        })
+        .await
+    }
+
     /// The wait for `room` in the queue is part of this, since a shard without disk space may never make any.
     async fn admit<F>(&self, is_bulk: bool, room: impl FnOnce() -> F) -> Result<()>
     where
@@ -206,7 +222,10 @@ impl ChangeStream {
 
     /// Waits until the shard must refuse rows for want of disk space, and returns the error for them.
     pub async fn disk_refusal(&self, is_bulk: bool) -> Error {
-        let reason = self.disk_gate.refusal(is_bulk).await;
+        self.no_room(&self.disk_gate.refusal(is_bulk).await)
+    }
+
+    fn no_room(&self, reason: &str) -> Error {
         ErrorKind::Overloaded.because(format!("{} {reason}", self.label))
     }
 
