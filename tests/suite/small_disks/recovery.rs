@@ -26,9 +26,18 @@ fn exhaust(cluster: &Cluster, disks: &[SmallDisk], node: usize) -> Result<()> {
 
 #[test]
 fn a_rollback_frees_its_space_although_every_replica_abstains() -> Result<()> {
+    roll_back_on_exhausted_disks("")
+}
+
+#[test]
+fn so_does_the_rollback_of_a_load_that_has_searched() -> Result<()> {
+    roll_back_on_exhausted_disks("SELECT snapdex.search('notes', '{}')")
+}
+
+fn roll_back_on_exhausted_disks(after_load: &str) -> Result<()> {
     let (cluster, disks, mut sql) = start(10)?;
     let cluster = cluster.forbidding_rebuilds();
-    sql.run(&format!("BEGIN; {}", insert(100..=12_000)))?;
+    sql.run(&format!("BEGIN; {}; {after_load}", insert(100..=12_000)))?;
     settle(&cluster)?;
     (0..3).try_for_each(|node| exhaust(&cluster, &disks, node))?;
     sql.run("ROLLBACK")?;

@@ -6,7 +6,6 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Instant;
 
 use snapdex_mvcc::{
@@ -44,7 +43,6 @@ pub struct Transaction {
     paced_marks: Vec<(Arc<ChangeStream>, Serial)>,
     /// What it has sent since. A costly row counts as more.
     in_flight_bytes: usize,
-    has_searched: AtomicBool,
     refusal_cost: RefusalCost,
 }
 
@@ -115,7 +113,6 @@ impl Transaction {
             sent_bytes: 0,
             paced_marks: Vec::new(),
             in_flight_bytes: 0,
-            has_searched: AtomicBool::new(false),
             refusal_cost: RefusalCost::Statement,
         }
     }
@@ -262,7 +259,6 @@ impl Transaction {
     /// are flushed at once, and a replica answers only when it has them.
     pub fn own(&self, command: Command) -> Option<OwnChanges> {
         let Commit { writer, marks, .. } = self.commit()?;
-        self.has_searched.store(true, Relaxed);
         let rolled_back = self.rolled_back.clone();
         self.touched.values().for_each(|(stream, serial)| stream.flush_for_read(*serial));
         let rewinds = Vec::from_iter(self.rewind);
@@ -333,9 +329,7 @@ impl Drop for Transaction {
     fn drop(&mut self) {
         for (stream, _) in self.touched.values() {
             let serial = stream.push(Change::Abort(self.writer));
-            // A replica that hears of the abort early may then take more of the writer's changes. A search
-            // that was still under way would see only those.
-            if self.is_bulk() && !self.has_searched.load(Relaxed) {
+            if self.is_bulk() {
                 stream.remember_abort(serial, self.writer);
             }
         }

@@ -137,8 +137,8 @@ pub struct GetNodeReport {
     /// Replicas get a short time to catch up to this snapshot, so that a busy one is not reported
     /// as lagging.
     pub expected: Option<Snapshot>,
-    /// Large writers that have aborted without ever searching. A replica that has no room to reach the
-    /// abort in its stream learns of it here.
+    /// Large writers that have aborted. A replica that has no room to reach the abort in its stream
+    /// learns of it here.
     pub aborted: Vec<(ShardId, Writer)>,
 }
 

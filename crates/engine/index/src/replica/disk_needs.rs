@@ -34,10 +34,11 @@ impl Replica {
             || self.state.all_parts().any(|part| part.version_counts().removable > 0)
     }
 
-    /// Discards the changes that it has of a writer whose abort is further on in the stream. No search may
-    /// ever see that writer's own changes.
+    /// Discards the changes that it has of a writer whose abort is further on in the stream, and those that
+    /// are still to come.
     pub fn abort_early(&mut self, writer: Writer) {
-        if writer.incarnation == self.stream().0 {
+        if writer.incarnation == self.stream().0 && self.state.is_unresolved(writer) {
+            self.state.aborted_early.insert(writer);
             self.state.forget(writer);
         }
     }

@@ -35,6 +35,8 @@ enum ScriptCommand {
     Rollback,
     Commit,
     Abort,
+    /// Tells the replica of the abort, ahead of the stream.
+    Announce,
     /// Crashes the database, and starts its next incarnation.
     Restart,
 
