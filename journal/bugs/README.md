@@ -412,7 +412,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [A commit of 200 KB cost the connector its index on a disk that was not even low](connector-lost-its-index-on-a-short-disk.md)
 - [On low disks, one commit cost the connector its index, or held up every deletion](connector-stopped-at-the-reserve.md)
 - [One costly row keeps the connector's index stale](costly-row-keeps-the-connectors-index-stale.md) **(open)**
-- [Deletions can wait behind work that needs disk space](deletions-wait-on-low-disks.md) **(open)**
+- [Deletions can wait behind work that needs disk space](deletions-wait-on-low-disks.md) **(partly fixed)**
 - [`snapdex drain` never ended beside a full disk](drain-never-ended-beside-a-full-disk.md)
 
 ## Other broken promises

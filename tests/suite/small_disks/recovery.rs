@@ -117,3 +117,32 @@ fn health_is_red_while_a_majority_needs_a_replica_that_is_being_copied() -> Resu
     cluster.kill("node-2")?;
     wait_for_health(&cluster, "red", "until a shard has been copied to node-3")
 }
+
+#[test]
+fn deleting_a_views_rows_gets_past_a_commit_whose_documents_have_no_room() -> Result<()> {
+    let mut cluster = Cluster::options().postgres().nodes(1).start()?;
+    let disks = cluster.give_small_disks(DISK_MIB)?;
+    let cluster = cluster.forbidding_rebuilds();
+    let mut sql = cluster.sql()?;
+    sql.run(&format!(
+        "CREATE TABLE notes (id bigint PRIMARY KEY, note text, book bigint); {};
+         UPDATE notes SET book = id % 4000;
+         CREATE TABLE books (id bigint PRIMARY KEY); INSERT INTO books SELECT generate_series(0, 3999);
+         CREATE VIEW v AS SELECT id, ARRAY(SELECT note FROM notes WHERE book = b.id) AS notes FROM books b",
+        insert(1..=8000)
+    ))?;
+    create_index(&mut sql, "v", 1, json!({"notes": {"type": "keyword"}}))?;
+    settle(&cluster)?;
+    squeeze(&cluster, &disks, 0, LOW_MIB)?;
+    sql.run("DELETE FROM notes WHERE id <= 4000")?;
+    wait_for("the commit to be paused", || {
+        let status = cluster.status()?;
+        ensure!(replicas(&status).any(|it| it["report"]["lacks_room"] == "documents"), "{status}");
+        Ok(())
+    })?;
+    sql.run("DELETE FROM books WHERE id >= 10")?;
+    wait_for("a search", || cluster.http(0).search("v", "{}"))?;
+    cluster.wait_for_green()?;
+    cluster.verify("v")?;
+    expect_no_failed_disk(&cluster)
+}

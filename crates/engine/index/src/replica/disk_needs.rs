@@ -23,6 +23,14 @@ impl Replica {
         parts.map(|part| bytes_of(part, part.unresolved.versions())).sum()
     }
 
+    /// Discards the documents of a commit that has no room, if it can be assembled together with many
+    /// later changes instead. Those may delete the very documents.
+    pub fn take_in_later_commits(&mut self) {
+        if let Some(assembler) = &mut self.assembler {
+            assembler.take_in_later_commits(&mut self.state, &self.outcomes, &self.run_long);
+        }
+    }
+
     /// Whether its backfill has yet to end.
     pub fn is_building(&self) -> bool {
         self.state.progress.is_building()
