@@ -405,6 +405,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [A returning connector needed an operator if its successor had died](returning-connector-needs-an-operator.md)
 - [A rolled-back load kept the disks full](rolled-back-load-kept-the-disks-full.md)
 - [The rollback of a load that had searched freed no exhausted disk](searched-load-kept-the-disks-full.md)
+- [A view's rebuild replaced its index although it did not fit](views-rebuild-committed-before-it-fitted.md)
 - [Searches on a new standby stopped the replay that they waited for](searches-stop-a-new-standbys-replay.md)
 - [A second failover soon after the first needed an operator](second-failover-needs-an-operator.md)
 - [Searches in SQL failed while one node was cut off from its peers](sql-searches-go-to-a-cut-off-node.md)

@@ -189,6 +189,9 @@ impl RelaySession {
                 frame(number, created.await)
             }
             Call::CompleteBackfill(scanned) => frame(number, self.complete_backfill(scanned).await),
+            Call::AwaitDocuments(generation, most) => {
+                frame(number, self.await_documents(generation, most).await)
+            }
             Call::CompleteCatalogue { snapshot, committing } => {
                 let rows = std::mem::take(&mut self.catalogue);
                 let complete = move |main_thread: &mut MainThread| {
@@ -468,6 +471,18 @@ impl RelaySession {
         let builder = self.xid;
         self.relay.ask(move |it| it.generations.expect_no_failed_build(builder)).await?;
         Ok((snapshot, self.link()?.rewind_allowance()))
+    }
+
+    async fn await_documents(&mut self, generation: Generation, most: Duration) -> Result<bool> {
+        if let Some(index) = self.link()?.index(generation) {
+            let Ok(outcome) = tokio::time::timeout(most, index.await_documents()).await else {
+                return Ok(false);
+            };
+            outcome?;
+        }
+        let builder = self.xid;
+        self.relay.ask(move |it| it.generations.expect_no_failed_build(builder)).await?;
+        Ok(true)
     }
 
     fn link(&self) -> Result<&Link> {

@@ -135,3 +135,25 @@ fn wait_until_builds_are_refused(sql: &mut Sql, reason: &str) -> Result<()> {
         Ok(())
     })
 }
+
+#[test]
+fn a_views_rebuild_fails_if_its_rows_fit_and_its_documents_do_not() -> Result<()> {
+    const OFFERS: u64 = 1000;
+    let (cluster, disks, mut sql) = start(10)?;
+    let cluster = cluster.forbidding_rebuilds();
+    create_offers(&mut sql, OFFERS, 1)?;
+    let rebuild = |fields: Value| {
+        format!(
+            "SELECT snapdex.rebuild_index('offers', '{}')",
+            json!({"mappings": {"properties": fields}})
+        )
+    };
+    sql.run(&rebuild(json!({"name": {"type": "keyword"}})))?;
+    sql.run("UPDATE sellers SET terms = (SELECT string_agg(md5(n::text), ' ') FROM generate_series(1, 600) n)")?;
+    settle(&cluster)?;
+    squeeze_all(&cluster, &disks, &[15; 3])?;
+    expect_no_room(sql.run(&rebuild(json!({"terms": {"type": "text"}}))))?;
+    assert_eq!(total(&cluster.http(0).search("offers", "{}")?), OFFERS);
+    expect_recovery(&cluster)?;
+    expect_no_failed_disk(&cluster)
+}
