@@ -252,6 +252,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [A node passed its memory while its disk hung](lagging-node-passed-the-memory-limit.md)
 - [A node that was short of disk passed its memory](queued-feed-passed-the-memory-limit.md)
 - [Segments used up the open files, and every node restarted in a loop](segments-used-up-the-open-files.md)
+- [A node took its disk to have failed when its log had no descriptor](log-took-no-descriptor-for-a-failed-disk.md)
 - [A store of the stand-in passed `--session-memory`](stand-in-step-was-charged-late.md)
 - [A build of hundreds of shards took a small node past its memory](replicas-threads-passed-the-memory-limit.md)
 
