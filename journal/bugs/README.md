@@ -247,6 +247,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [One update of a row that many documents share took every node past its memory](shared-row-of-a-view-exhausted-the-nodes.md)
 - [One update of a view's shared row fills every disk](view-assembly-fills-every-disk.md)
 - [N-grams, or one large row, took a node past its memory](analysis-passed-the-memory-limit.md) (partly fixed)
+- [One document of a view took a node past its memory](views-document-passed-the-memory-limit.md)
 - [A node passed its memory while it caught up](catching-up-passed-the-memory-limit.md)
 - [Text fields times shards took a node past its memory](compressors-passed-the-memory-limit.md)
 - [A node passed its memory while its disk hung](lagging-node-passed-the-memory-limit.md)
@@ -413,6 +414,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [A stale view took a row that stopped its rebuild](stale-view-took-a-row-that-stopped-its-rebuild.md) (partly fixed)
 - [A commit of 200 KB cost the connector its index on a disk that was not even low](connector-lost-its-index-on-a-short-disk.md)
 - [On low disks, one commit cost the connector its index, or held up every deletion](connector-stopped-at-the-reserve.md)
+- [A row of 80 KB that a node could index kept the connector's index stale](row-limit-refused-rows-that-fit.md)
 - [One costly row keeps the connector's index stale](costly-row-keeps-the-connectors-index-stale.md) **(open)**
 - [Deletions can wait behind work that needs disk space](deletions-wait-on-low-disks.md) **(partly fixed)**
 - [`snapdex drain` never ended beside a full disk](drain-never-ended-beside-a-full-disk.md)

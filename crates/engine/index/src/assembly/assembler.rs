@@ -102,7 +102,8 @@ impl Assembler {
             if table == TableId::ROOT {
                 self.has_backfilled_roots = true;
                 let mut batch = DocumentBatch::default();
-                rows.assemble(Rc::new(row), &mut batch).map_err(|it| it.to_string())?;
+                rows.assemble(Rc::new(row), state.limits.indexing_bytes, &mut batch)
+                    .map_err(|it| it.to_string())?;
                 self.backfill_work += rows.work();
                 if !batch.oversized.is_empty() {
                     self.record_sizes(state, &batch, Position(0));
@@ -160,7 +161,8 @@ impl Assembler {
     ) -> Result<(), AssemblyError> {
         let stamp = Stamp { writer, command: Command(0) };
         while self.slice_rows > 0 && !roots.is_done() {
-            let batch = roots.next_batch(&self.mapping, self.slice_rows)?;
+            let batch =
+                roots.next_batch(&self.mapping, self.slice_rows, state.limits.indexing_bytes)?;
             self.slice_rows = self.slice_rows.saturating_sub(batch.work);
             self.assembled_keys += batch.keys.len();
             self.record_sizes(state, &batch, position);
