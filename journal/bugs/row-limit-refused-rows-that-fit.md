@@ -8,7 +8,7 @@ Found by: an independent tester of the fixes to disks and memory (a model)
 
 **Cause.** One row could take only a third of a node. We first blamed the estimate, but that is no overestimate: indexing and sealing the row grew a node by 136 MiB, and 500,000 different words by 148.
 
-**Fix.** A row may take half, and [the caches give way first](large-rows-passed-the-memory-limit.md). A larger one is still refused, since every replica would pass its limit again at each restart.
+**Fix.** A row may take half. A larger one is still refused, since every replica would pass its limit again at each restart.
 
 **Test.** `rows_that_take_nearly_half_of_a_node_are_indexed` in `node_budget::analysis`.
 
