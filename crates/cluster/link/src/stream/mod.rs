@@ -320,11 +320,11 @@ impl ChangeStream {
     }
 
     /// The remembered aborts that some replica has yet to apply.
-    pub fn unapplied_aborts(&self) -> Vec<(ShardId, Writer)> {
+    pub fn unapplied_aborts(&self) -> Vec<(ShardId, Serial, Writer)> {
         let everywhere = self.replicated.borrow().everywhere;
         let mut aborts = self.unapplied_aborts.lock();
         aborts.retain(|&(serial, _)| serial > everywhere);
-        aborts.iter().map(|&(_, writer)| (self.shard, writer)).collect()
+        aborts.iter().map(|&(serial, writer)| (self.shard, serial, writer)).collect()
     }
 
     /// Sends the changes up to `serial` without waiting for [`LINGER`].

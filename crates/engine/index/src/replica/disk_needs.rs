@@ -1,7 +1,7 @@
 //! What the node must know of a replica to keep it within its disk. The sizes are estimates, which take
 //! all the versions in a part to be equally large.
 
-use snapdex_mvcc::Writer;
+use snapdex_mvcc::{Serial, Writer};
 use snapdex_segment::Part;
 
 use super::Replica;
@@ -42,10 +42,13 @@ impl Replica {
             || self.state.all_parts().any(|part| part.version_counts().removable > 0)
     }
 
-    /// Discards the changes that it has of a writer whose abort is further on in the stream, and those that
-    /// are still to come.
-    pub fn abort_early(&mut self, writer: Writer) {
-        if writer.incarnation == self.stream().0 && self.state.is_unresolved(writer) {
+    /// Discards the changes that the abort at `serial` will discard, including those that are still to come.
+    /// Any after it must stay: a prepared transaction is sent again, as the same writer, for each attempt
+    /// to commit it.
+    pub fn abort_early(&mut self, writer: Writer, serial: Serial) {
+        let (incarnation, applied) = self.stream();
+        if writer.incarnation == incarnation && applied < serial && self.state.is_unresolved(writer)
+        {
             self.state.aborted_early.insert(writer);
             self.state.forget(writer);
         }
