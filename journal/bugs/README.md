@@ -53,6 +53,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 
 ## Wrong answers
 
+- [A `STABLE` function read other partitions than its statement's search](function-read-other-partitions.md)
 - [A view's index missed a function that was called without its name](view-missed-an-unnamed-function.md)
 - [An old voter forgets a move of the map](old-voter-forgets-a-move-of-the-map.md)
 - [Cloned nodes that name the original database run a second map](cloned-nodes-run-a-second-map.md) (partly fixed)
@@ -169,6 +170,8 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 
 ## Open doors
 
+- [The connector's replication connection ignored `channel_binding=require`](replication-ignored-channel-binding.md)
+- [A key for an empty name opened every tenant through a query string or a range](key-with-a-blank-part-of-a-query-string.md)
 - [The HTTP port and the stand-in's SQL port served anybody](clients-needed-no-credentials.md)
 - [Any local user could read the rows in a member's folder](data-folders-were-readable-by-all.md)
 - [A table's owner had its functions run as the connector's role](owners-code-ran-as-the-connector.md)
@@ -422,6 +425,8 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 
 ## Other broken promises
 
+- [A certificate that is signed with RSA-PSS and SHA-384 failed searches in SQL with no reason](pss-certificate-cannot-be-bound.md)
+- [The connector refused searches in Moldova's time zone](connector-refused-a-time-zone.md)
 - [`snapdex status` showed the old addresses of stores that had moved](status-showed-old-addresses.md)
 - [A folder from when a node was alone could cost a cluster of two its index](only-voter-costs-two-nodes-their-index.md)
 - [A tie between two histories of a shard was decided by the nodes' ids](tie-between-shards-decided-by-id.md)

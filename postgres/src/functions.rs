@@ -36,7 +36,7 @@ pub extern "C-unwind" fn _PG_init() {
     );
     pg::surgery::install_hooks(backend::stale_indexes::before_surgery);
     pg::install_planner_hook();
-    pg::started_queries::install_hook(backend::redefinitions::expect_not_overtaken);
+    pg::started_queries::install_hook(backend::searches::expect_agreement);
     pg::after_commit::install();
     pg::listen_for_invalidations();
     pg::install_hooks(Hooks {

@@ -17,8 +17,11 @@ use super::{
 use crate::catalogue;
 use crate::error::{OrRaise, no_index, raise, refuse, stale, too_early};
 use crate::index_projection::{IndexProjection, Unindexable};
+use crate::pg::started_queries::FinishedSearch;
 use crate::pg::transaction::{self, Isolation};
-use crate::pg::{self, ImportError, LockMode, PlannedSearch, Snapshot, Table, TableId};
+use crate::pg::{
+    self, ImportError, LockMode, PartitionIdentity, PlannedSearch, Snapshot, Table, TableId,
+};
 use crate::wire::{Call, NewMapping, Request, SearchTarget, StatementSnapshot};
 use crate::xid::PgSnapshot;
 
@@ -260,15 +263,7 @@ fn view(
              transaction had just changed; try again, or search in a statement of its own",
         ));
     }
-    let misplanned = pg::started_queries::misplanned_tables(snapshot, is_asked).into_iter();
-    if let Some(name) =
-        misplanned.filter(|&it| pg::triggers::are_in_catalogue(it)).find_map(TableId::name)
-    {
-        raise(ErrorKind::NoIndex.because(format!(
-            "could not search, because this statement was planned with other partitions or \
-             constraints of \"{name}\" than its snapshot has; try again"
-        )));
-    }
+    expect_planned_for(snapshot, is_asked);
     if session.transaction.index_changes.replaced().next().is_some() {
         refuse!(
             NOT_SUPPORTED,
@@ -295,5 +290,37 @@ fn view(
         command,
         hidden,
         rewinds,
+    }
+}
+
+fn expect_planned_for(snapshot: &Snapshot, is_asked: impl Fn(TableId) -> bool) {
+    let misplanned = pg::started_queries::misplanned_tables(snapshot, is_asked).into_iter();
+    if let Some(name) =
+        misplanned.filter(|&it| pg::triggers::are_in_catalogue(it)).find_map(TableId::name)
+    {
+        raise(ErrorKind::NoIndex.because(format!(
+            "could not search, because this statement was planned with other partitions or \
+             constraints of \"{name}\" than its snapshot has; try again"
+        )));
+    }
+}
+
+/// Fails a statement whose SQL may have read other rows or values than its search had.
+pub fn expect_agreement(search: FinishedSearch) {
+    redefinitions::expect_not_overtaken(search.index, search.planned);
+    if !search.has_late_notes {
+        return;
+    }
+    let snapshot = Snapshot::executing();
+    // A search has locked its table. A token has not, and is judged by the index when it is used.
+    let is_locked = search.index.is_locked(LockMode::Read);
+    let table = is_locked.then(|| Table::open(search.index, LockMode::Read)).flatten();
+    let base_tables = table.as_ref().map(Table::base_tables).unwrap_or_default();
+    expect_planned_for(&snapshot, |it| it == search.index || base_tables.contains(&it));
+    let partitions = |at: &Snapshot| PartitionIdentity::read_all(search.index, at);
+    // The function may have read the latest partitions. The index knows whether their rows differ.
+    if let Some(table) = table.filter(|_| partitions(&snapshot) != partitions(&Snapshot::latest()))
+    {
+        with_session(|session| ask(session, &table, r#"{"query": {"match_none": {}}}"#)).or_raise();
     }
 }

@@ -13,7 +13,7 @@ use super::table_identity::{self, PG_CONSTRAINT, PG_CONSTRAINT_TABLE_INDEX};
 use super::version::{self, CONRELID_COLUMN};
 use super::{Snapshot, TableId, elements, transaction};
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum ConstraintKind {
     Check,
     NotNull,

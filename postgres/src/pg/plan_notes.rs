@@ -30,7 +30,7 @@ const SEARCHED: c_int = -9303;
 const READS_INDEXED: c_int = -9304;
 const PLANNED: c_int = -9305;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum PlanNote {
     /// The table's own partitions have this checksum.
     Partitions(TableId, u32),
@@ -112,6 +112,11 @@ pub(super) fn note_search(planner: &pg_sys::PlannerInfo, table: TableId) {
 }
 
 impl PlanNote {
+    /// Whether it decides which rows the plan reads.
+    pub fn is_about_rows(&self) -> bool {
+        matches!(self, PlanNote::Partitions(..) | PlanNote::Constraints(..))
+    }
+
     fn add_to(self, planner: &pg_sys::PlannerInfo) {
         // SAFETY: the planner's global state is null or valid.
         if let Some(global) = unsafe { planner.glob.as_mut() } {

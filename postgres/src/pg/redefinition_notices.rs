@@ -22,7 +22,7 @@ use crate::xid::Xid;
 const MAX_NOTICES: usize = 4096;
 
 /// When a plan was made.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 #[repr(C)]
 pub struct PlanTime {
     /// How many notices had been received.

@@ -20,7 +20,10 @@ struct StartedQuery {
     /// Both are only compared.
     memory: pg_sys::MemoryContext,
     snapshot: pg_sys::Snapshot,
-    notes: Vec<PlanNote>,
+    /// Those of its own plan, and of its functions' plans.
+    notes: BTreeSet<PlanNote>,
+    /// Whether a function has added one since a search.
+    has_late_notes: bool,
     start: PlanTime,
     /// The time of the oldest plan by which it or its functions read a table with our triggers.
     planned: Option<PlanTime>,
@@ -28,7 +31,15 @@ struct StartedQuery {
     searched: BTreeSet<TableId>,
 }
 
-type SearchCheck = fn(TableId, PlanTime);
+/// A search by a query that also reads a table with our triggers.
+pub struct FinishedSearch {
+    pub index: TableId,
+    pub planned: PlanTime,
+    /// Whether a function of the query has since begun to rely on partitions or constraints.
+    pub has_late_notes: bool,
+}
+
+type SearchCheck = fn(FinishedSearch);
 
 static INSTALLED: OnceLock<(SearchCheck, pg_sys::ExecutorRun_hook_type)> = OnceLock::new();
 
@@ -149,8 +160,7 @@ pub(super) unsafe extern "C-unwind" fn query_starts(query: *mut QueryDesc) {
 pub(super) unsafe extern "C-unwind" fn query_started(query: *mut QueryDesc) {
     // SAFETY: the query has a plan and a state. The callback lives in the memory that calls it.
     unsafe {
-        let mut notes = PlanNote::all_of((*(*query).plannedstmt).invalItems);
-        notes.retain(|it| !matches!(it, PlanNote::Searched(_)));
+        let notes = PlanNote::all_of((*(*query).plannedstmt).invalItems);
         let memory = (*(*query).estate).es_query_cxt;
         let callback: *mut pg_sys::MemoryContextCallback =
             pg_sys::MemoryContextAllocZero(memory, size_of::<pg_sys::MemoryContextCallback>())
@@ -165,7 +175,8 @@ pub(super) unsafe extern "C-unwind" fn query_started(query: *mut QueryDesc) {
         let started = StartedQuery {
             memory,
             snapshot: (*query).snapshot,
-            notes,
+            notes: notes.into_iter().filter(PlanNote::is_about_rows).collect(),
+            has_late_notes: false,
             start: PlanTime::now(),
             planned,
             searched: BTreeSet::new(),
@@ -175,6 +186,10 @@ pub(super) unsafe extern "C-unwind" fn query_started(query: *mut QueryDesc) {
                 // The function's query may have been planned long after the caller took its snapshot.
                 let times = [caller.planned, planned, planned.and(Some(caller.start))];
                 caller.planned = times.into_iter().flatten().min_by_key(|it| it.notices);
+                for &note in &started.notes {
+                    caller.has_late_notes |=
+                        caller.notes.insert(note) && !caller.searched.is_empty();
+                }
             }
             all.push(started);
         });
@@ -185,12 +200,14 @@ pub(super) unsafe extern "C-unwind" fn query_started(query: *mut QueryDesc) {
 unsafe extern "C-unwind" fn query_has_run(query: *mut QueryDesc, _rows: u64) {
     // SAFETY: a query that has run has its state.
     let memory = unsafe { (*(*query).estate).es_query_cxt };
-    let searches = QUERIES.with_borrow(|all| {
-        let own = all.iter().find(|it| it.memory == memory && !it.searched.is_empty())?;
-        Some((own.searched.clone(), own.planned?))
+    let searches = QUERIES.with_borrow_mut(|all| {
+        let own = all.iter_mut().find(|it| it.memory == memory && !it.searched.is_empty())?;
+        Some((own.searched.clone(), own.planned?, std::mem::take(&mut own.has_late_notes)))
     });
-    if let Some(((indexes, planned), (check, _))) = searches.zip(INSTALLED.get()) {
-        indexes.into_iter().for_each(|index| check(index, planned));
+    if let Some(((indexes, planned, has_late_notes), (check, _))) = searches.zip(INSTALLED.get()) {
+        indexes
+            .into_iter()
+            .for_each(|index| check(FinishedSearch { index, planned, has_late_notes }));
     }
 }
 

@@ -135,6 +135,20 @@ fn a_search_in_sql_gives_no_token_to_an_impostor_at_the_connectors_address() -> 
 }
 
 #[test]
+fn a_search_in_sql_says_that_the_connectors_certificate_cannot_be_bound() -> Result<()> {
+    let cluster = start_secure(Cluster::options().nodes(1).managed())?;
+    let issue = "req -x509 -newkey rsa:2048 -sha384 -sigopt rsa_padding_mode:pss -nodes -keyout tls.key \
+                 -out tls.crt -subj /CN=new";
+    printed(Command::new("openssl").args(issue.split(' ')).current_dir(cluster.dir()).output()?)?;
+    wait_for("the reason", || {
+        let outcome =
+            format!("{:?}", Client::of(&cluster)?.sql("SELECT snapdex.search('notes', '{}')"));
+        ensure!(outcome.contains("certificate must be signed with"), "{outcome}");
+        Ok(())
+    })
+}
+
+#[test]
 fn clients_need_tls_and_its_certificate_is_replaced_without_a_restart() -> Result<()> {
     let cluster = start_secure(Cluster::options().nodes(1).stores(1))?;
     expect_tls_and_credentials(&cluster)?;

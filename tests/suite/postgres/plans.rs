@@ -184,3 +184,46 @@ fn a_prepared_search_that_waits_for_a_migration_sees_its_outcome() -> Result<()>
     }
     Ok(())
 }
+
+const COUNT_IN_A_FUNCTION: &str =
+    "CREATE FUNCTION count_items() RETURNS bigint STABLE LANGUAGE plpgsql
+    AS $$BEGIN RETURN (SELECT count(*) FROM items); END$$";
+
+#[test]
+fn a_search_is_refused_if_a_function_of_its_statement_has_read_other_partitions() -> Result<()> {
+    let (cluster, mut sql) = with_partitions()?;
+    let mut reader = cluster.sql()?;
+    sql.run(COUNT_IN_A_FUNCTION)?;
+    sql.run("ALTER TABLE items DETACH PARTITION second")?;
+    reader.run(&format!("BEGIN; PREPARE totals AS SELECT count_items() || ' ' || ({TOTAL})"))?;
+    assert_eq!(reader.value("EXECUTE totals")?, "10 10");
+    sql.run("ALTER TABLE items ATTACH PARTITION second FOR VALUES FROM (10) TO (20)")?;
+    assert_fails(reader.value("EXECUTE totals"), "42P01", "planned with other partitions");
+    reader.run("ROLLBACK")?;
+    assert_eq!(reader.value("EXECUTE totals")?, "15 15");
+    Ok(())
+}
+
+#[test]
+fn a_statement_fails_if_its_function_reads_other_partitions_after_its_search() -> Result<()> {
+    let (cluster, mut sql) = with_partitions()?;
+    sql.run(COUNT_IN_A_FUNCTION)?;
+    sql.run("ALTER TABLE items DETACH PARTITION second")?;
+    sql.run("CREATE TABLE later (LIKE items INCLUDING ALL)")?;
+    let search_then_read = format!("{TOTAL}, pg_advisory_xact_lock(1), count_items()");
+    for (command, changes_rows) in [
+        ("ALTER TABLE items ATTACH PARTITION later FOR VALUES FROM (30) TO (40)", false),
+        ("ALTER TABLE items ATTACH PARTITION second FOR VALUES FROM (10) TO (20)", true),
+        ("TRUNCATE second", true),
+    ] {
+        sql.run("SELECT pg_advisory_lock(1)")?;
+        let reader = start(&cluster, &search_then_read)?;
+        sql.run(command)?;
+        sql.run("SELECT pg_advisory_unlock(1)")?;
+        match changes_rows {
+            true => assert_fails(reader.join().unwrap(), "42P01", "partitions"),
+            false => _ = reader.join().unwrap()?,
+        }
+    }
+    Ok(())
+}

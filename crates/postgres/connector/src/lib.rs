@@ -17,6 +17,7 @@
 mod backfill;
 mod build;
 mod catalogue;
+mod channel_binding;
 mod check;
 mod committer;
 mod database;

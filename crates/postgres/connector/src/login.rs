@@ -3,6 +3,7 @@
 use std::net::IpAddr;
 use std::ops::Deref;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -14,6 +15,8 @@ use tokio_postgres::config::{Host, SslMode};
 use tokio_postgres::tls::MakeTlsConnect;
 use tokio_postgres::{Client, Config};
 use tokio_postgres_rustls::MakeRustlsConnect;
+use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
 use tokio_util::task::AbortOnDropHandle;
 
 pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -45,7 +48,7 @@ pub struct Server {
     password_file: Option<PathBuf>,
     host: String,
     port: u16,
-    tls: MakeRustlsConnect,
+    tls: Arc<ClientConfig>,
 }
 
 /// A session, whose connection is closed when it is dropped, even in the middle of a statement.
@@ -72,7 +75,7 @@ impl Login {
         if config.get_ssl_mode() == SslMode::Prefer && is_tls_expected {
             config.ssl_mode(SslMode::Require);
         }
-        let tls = MakeRustlsConnect::new(tls);
+        let tls = Arc::new(tls);
         let ports = config.get_ports();
         let server = |(at, host): (usize, &Host)| {
             let Host::Tcp(host) = host else { bail!("the database must be reached by TCP") };
@@ -172,8 +175,15 @@ impl Server {
         Ok(socket)
     }
 
-    pub fn tls(&self) -> Result<<MakeRustlsConnect as MakeTlsConnect<TcpStream>>::TlsConnect> {
-        Ok(MakeTlsConnect::<TcpStream>::make_tls_connect(&mut self.tls.clone(), &self.host)?)
+    fn tls(&self) -> Result<<MakeRustlsConnect as MakeTlsConnect<TcpStream>>::TlsConnect> {
+        let mut tls = MakeRustlsConnect::new(ClientConfig::clone(&self.tls));
+        Ok(MakeTlsConnect::<TcpStream>::make_tls_connect(&mut tls, &self.host)?)
+    }
+
+    /// The handshake, once the server has agreed to TLS.
+    pub async fn encrypt(&self, socket: TcpStream) -> Result<TlsStream<TcpStream>> {
+        let name = self.host.clone().try_into()?;
+        Ok(TlsConnector::from(self.tls.clone()).connect(name, socket).await?)
     }
 }
 

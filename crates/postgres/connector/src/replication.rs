@@ -1,7 +1,7 @@
 //! A logical replication connection.
 //!
 //! `tokio-postgres` has no such mode, so this drives the libraries under it: `postgres-protocol` for
-//! the messages and SCRAM, and the same TLS connector.
+//! the messages and SCRAM, and `rustls`.
 
 use std::time::{Duration, SystemTime};
 
@@ -14,13 +14,14 @@ use postgres_protocol::message::frontend;
 use snapdex_relay::sql_type::EPOCH_MICROS;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::time::timeout;
-use tokio_postgres::config::{Config, SslMode};
+use tokio_postgres::config::{ChannelBinding as BindingMode, Config, SslMode};
 use tokio_postgres::fallible_iterator::FallibleIterator;
-use tokio_postgres::tls::TlsConnect;
 
+use crate::channel_binding;
 use crate::login::{CONNECT_TIMEOUT, SETTINGS, Server};
 
 const COPY_BOTH_RESPONSE: u8 = b'W';
+const NO_BINDING: &str = "the server did not use channel binding";
 const READ_BYTES: usize = 256 << 10;
 
 /// A position in the WAL.
@@ -88,6 +89,7 @@ impl Connection {
     async fn log_in(server: &Server) -> Result<Connection> {
         let config = server.config()?;
         let mut plain = server.dial().await?;
+        let mut end_point = None;
         let socket: Box<dyn Socket> = match config.get_ssl_mode() {
             SslMode::Disable => Box::new(plain),
             _ => {
@@ -95,18 +97,21 @@ impl Connection {
                 frontend::ssl_request(&mut request);
                 plain.write_all(&request).await?;
                 ensure!(plain.read_u8().await? == b'S', "the server does not support TLS");
-                Box::new(server.tls()?.connect(plain).await?)
+                let encrypted = server.encrypt(plain).await?;
+                let chain = encrypted.get_ref().1.peer_certificates().unwrap_or_default();
+                end_point = chain.first().and_then(|it| channel_binding::end_point(it));
+                Box::new(encrypted)
             }
         };
         let (read, write) = tokio::io::split(socket);
         let receiver = Receiver { socket: read, buffer: BytesMut::new() };
         let mut connection = Connection { receiver, sender: Sender(write) };
-        connection.authenticate(&config).await?;
+        connection.authenticate(&config, end_point).await?;
         connection.value(SETTINGS).await?;
         Ok(connection)
     }
 
-    async fn authenticate(&mut self, config: &Config) -> Result<()> {
+    async fn authenticate(&mut self, config: &Config, end_point: Option<Vec<u8>>) -> Result<()> {
         let Connection { receiver, sender } = self;
         let user = config.get_user().expect("a login has a user");
         let parameters = [
@@ -120,10 +125,26 @@ impl Connection {
         sender.send(|out| frontend::startup_message(parameters, out)).await?;
         let password = config.get_password().unwrap_or_default();
         let mut scram = ScramSha256::new(password, ChannelBinding::unsupported());
+        let mut end_point =
+            end_point.filter(|_| config.get_channel_binding() != BindingMode::Disable);
+        let mut owes_binding = config.get_channel_binding() == BindingMode::Require;
         loop {
             match receiver.message().await? {
-                Some(Message::AuthenticationSasl(_)) => {
-                    let (mechanism, first) = (sasl::SCRAM_SHA_256, scram.message());
+                Some(Message::AuthenticationSasl(body)) => {
+                    let is_offered =
+                        body.mechanisms().any(|it| Ok(it == sasl::SCRAM_SHA_256_PLUS))?;
+                    let mechanism = match end_point.take().filter(|_| is_offered) {
+                        Some(hash) => {
+                            scram = ScramSha256::new(
+                                password,
+                                ChannelBinding::tls_server_end_point(hash),
+                            );
+                            sasl::SCRAM_SHA_256_PLUS
+                        }
+                        None if owes_binding => bail!(NO_BINDING),
+                        None => sasl::SCRAM_SHA_256,
+                    };
+                    let first = scram.message();
                     sender
                         .send(|out| frontend::sasl_initial_response(mechanism, first, out))
                         .await?
@@ -132,7 +153,11 @@ impl Connection {
                     scram.update(body.data())?;
                     sender.send(|out| frontend::sasl_response(scram.message(), out)).await?;
                 }
-                Some(Message::AuthenticationSaslFinal(body)) => scram.finish(body.data())?,
+                Some(Message::AuthenticationSaslFinal(body)) => {
+                    scram.finish(body.data())?;
+                    owes_binding = false;
+                }
+                Some(_) if owes_binding => bail!(NO_BINDING),
                 Some(Message::AuthenticationMd5Password(body)) => {
                     let hash = md5_hash(user.as_bytes(), password, body.salt());
                     sender.send(|out| frontend::password_message(hash.as_bytes(), out)).await?;
@@ -252,5 +277,31 @@ impl Sender {
         // It asks for a reply, which says how far the server has decoded.
         update.put_u8(1);
         self.send(|out| frontend::CopyData::new(&update[..]).map(|it| it.write(out))).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_login_that_must_be_bound_takes_no_other_method() {
+        let config = "user=u password=hunter2 channel_binding=require".parse().unwrap();
+        let requests: [&[u8]; 4] = [
+            b"R\0\0\0\x08\0\0\0\0Z\0\0\0\x05I",
+            b"R\0\0\0\x08\0\0\0\x03",
+            b"R\0\0\0\x0c\0\0\0\x05salt",
+            b"R\0\0\0\x17\0\0\0\x0aSCRAM-SHA-256\0\0",
+        ];
+        for request in requests {
+            let (ours, mut server) = tokio::io::duplex(1024);
+            server.write_all(request).await.unwrap();
+            server.shutdown().await.unwrap();
+            let (socket, write) = tokio::io::split(Box::new(ours) as Box<dyn Socket>);
+            let receiver = Receiver { socket, buffer: BytesMut::new() };
+            let mut connection = Connection { receiver, sender: Sender(write) };
+            let outcome = connection.authenticate(&config, Some(vec![0; 32])).await;
+            assert_eq!(outcome.unwrap_err().to_string(), NO_BINDING);
+        }
     }
 }

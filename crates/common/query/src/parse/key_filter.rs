@@ -132,7 +132,7 @@ fn lets_in_any_value(query: &Query, is_negated: bool) -> bool {
 }
 
 /// It tries a short and a long text of each character that names are made of. Unlike a proof, that
-/// also finds `.+`, and a range from the empty text up to some last character.
+/// also finds `.+`, and a range from the empty text up to some last character, or to a run of `z`.
 fn passes_any_value(leaf: &Query) -> bool {
     let mut samples =
         ('!'..='z').flat_map(|it| SAMPLE_CHARS.map(|chars| it.to_string().repeat(chars)));
@@ -141,7 +141,9 @@ fn passes_any_value(leaf: &Query) -> bool {
         Query::Pattern { pattern, .. } => samples.all(|it| pattern.matches(&it)),
         Query::Range { range, .. } => {
             range.from.iter().chain(&range.to).all(|bound| matches!(bound, Scalar::Text(_)))
-                && samples.all(|it| range.contains(&Scalar::Text(it)))
+                && samples
+                    .filter(|it| !it.starts_with('z') || range.from.is_none())
+                    .all(|it| range.contains(&Scalar::Text(it)))
         }
         _ => false,
     }

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::BytesMut;
 use pgwire::api::auth::sasl::scram::{ScramSecret, ScramServerAuth, gen_salted_password};
 use pgwire::messages::Message;
-use pgwire::messages::response::{ReadyForQuery, TransactionStatus};
+use pgwire::messages::response::{ErrorResponse, ReadyForQuery, TransactionStatus};
 use pgwire::messages::startup::{Authentication, ParameterStatus};
 use snapdex_protocol::ServerCertificate;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
@@ -23,6 +23,8 @@ use crate::database::Connector;
 const MAX_STARTUP_BYTES: usize = 1024;
 const SSL_REQUEST: [u8; 4] = 80_877_103_u32.to_be_bytes();
 const MECHANISM: &str = "SCRAM-SHA-256-PLUS";
+const NO_BINDING: &str = "channel binding has failed: no proxy may end the connector's TLS, and its \
+    certificate must be signed with ECDSA, with plain RSA, or with RSA-PSS and SHA-256";
 /// A token is random, so stretching it would gain nothing.
 const ITERATIONS: usize = 1;
 
@@ -119,7 +121,12 @@ async fn exchange_proofs(
     let secret = ScramSecret::SaltedPassword { salt, salted_password };
     let (reply, scram) = scram.on_client_first_message_with_secret(first, secret)?;
     let last = challenge(socket, Authentication::SASLContinue(reply.into())).await?;
-    Ok(Authentication::SASLFinal(scram.on_client_final_message(&last)?.into()))
+    let proof = scram.on_client_final_message(&last);
+    if proof.is_err() {
+        let fields = [(b'S', "FATAL".into()), (b'C', "28000".into()), (b'M', NO_BINDING.into())];
+        send(socket, ErrorResponse::new(fields.into())).await?;
+    }
+    Ok(Authentication::SASLFinal(proof?.into()))
 }
 
 async fn challenge(socket: &mut Socket, message: Authentication) -> Result<Vec<u8>> {
@@ -128,7 +135,7 @@ async fn challenge(socket: &mut Socket, message: Authentication) -> Result<Vec<u
     read_packet(socket, MAX_STARTUP_BYTES).await?.context("the response is too long")
 }
 
-async fn send(socket: &mut Socket, message: Authentication) -> Result<()> {
+async fn send(socket: &mut Socket, message: impl Message) -> Result<()> {
     let out = &mut BytesMut::new();
     message.encode(out)?;
     socket.write_all_buf(out).await?;

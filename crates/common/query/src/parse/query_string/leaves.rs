@@ -84,7 +84,12 @@ impl<'a> LeafBuilder<'a> {
 
     /// The query for some words, unless they have no terms.
     pub fn words(&self, scope: Scope, words: &str) -> Result<Option<Query>> {
-        in_targets(self.context, self.search, self.targets(scope)?, &words.into())
+        self.unless_blank(in_targets(
+            self.context,
+            self.search,
+            self.targets(scope)?,
+            &words.into(),
+        )?)
     }
 
     pub fn phrase(&self, scope: Scope, words: &str, slop: u32) -> Result<Option<Query>> {
@@ -98,7 +103,7 @@ impl<'a> LeafBuilder<'a> {
         }
         let analyzer = self.quote_analyzer;
         let search = TextOptions { kind: MatchKind::Phrase, slop, analyzer, ..self.search };
-        in_targets(self.context, search, targets, &words.into())
+        self.unless_blank(in_targets(self.context, search, targets, &words.into())?)
     }
 
     pub fn fuzzy(&self, scope: Scope, word: &str, max_edits: u8) -> Result<Option<Query>> {
@@ -214,6 +219,17 @@ impl<'a> LeafBuilder<'a> {
         let queries = targets.iter().filter_map(|target| query(target).transpose());
         let queries = queries.collect::<Result<Vec<_>>>()?;
         let is_blank = queries.is_empty() && !targets.is_empty();
-        Ok((!is_blank).then(|| dis_max(queries, self.search.tie_breaker)))
+        self.unless_blank((!is_blank).then(|| dis_max(queries, self.search.tie_breaker)))
+    }
+
+    /// A search leaves out a part that has no terms. A key's filter would then hide fewer rows.
+    pub fn unless_blank(&self, part: Option<Query>) -> Result<Option<Query>> {
+        if part.is_none() && self.context.is_of_key {
+            refuse!(
+                "a part of a query string in the key's filter has no terms, so it would hide no row; \
+                 give it a value, or leave it out"
+            );
+        }
+        Ok(part)
     }
 }

@@ -92,6 +92,7 @@ impl Parser<'_> {
                         rest
                     }
                     Some(("", after)) => {
+                        clause.query = self.leaves.unless_blank(None)?;
                         next_is_required = None;
                         after
                     }
