@@ -53,6 +53,10 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 
 ## Wrong answers
 
+- [A `STABLE` function that no query calls can differ from its own search](function-called-by-an-expression-differs.md) **(open)**
+- [On PostgreSQL 18, a writer and a view changed each other's meaning of `IST`](cached-abbreviations-crossed-into-a-view.md)
+- [After a role's grant, a statement and its search obeyed different policies](statement-and-search-had-other-policies.md)
+- [After a swap of schemas, a statement read one table and searched another](statement-searched-another-table.md)
 - [A `STABLE` function read other partitions than its statement's search](function-read-other-partitions.md)
 - [A view's index missed a function that was called without its name](view-missed-an-unnamed-function.md)
 - [An old voter forgets a move of the map](old-voter-forgets-a-move-of-the-map.md)
@@ -425,6 +429,8 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 
 ## Other broken promises
 
+- [Going back to 0a4003d0 by the manual lost every scoped key](going-back-lost-the-keys.md)
+- [A standby's search waited for a dead primary once for each time zone](standby-waited-for-each-time-zone.md)
 - [A certificate that is signed with RSA-PSS and SHA-384 failed searches in SQL with no reason](pss-certificate-cannot-be-bound.md)
 - [The connector refused searches in Moldova's time zone](connector-refused-a-time-zone.md)
 - [`snapdex status` showed the old addresses of stores that had moved](status-showed-old-addresses.md)

@@ -10,6 +10,6 @@ Found by: an independent tester of the clients (a model)
 
 **Fix.** A caller takes over all the notes of its functions' plans. If one arrives after a search, the statement is checked again before it ends. If the partitions have changed by then, the index is asked whether it still answers that snapshot, so an empty partition costs no refusal.
 
-**Test.** The last two tests of `postgres::plans`. Both fail without the fix.
+**Test.** The two tests of `postgres::plans` that have `function` in their names. Both fail without the fix.
 
 **Cost.** Such a statement reads the list of its table's partitions twice more.

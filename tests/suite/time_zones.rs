@@ -80,6 +80,14 @@ fn a_standby_searches_in_a_zone_without_its_primary() -> Result<()> {
     wait_for("the standby to answer", || standby.search("t", "{}"))?;
     cluster.kill("store-1")?;
     assert_eq!(standby.search("t", IN_PARIS)?["hits"]["total"]["value"], 1);
+    let cities = "Rome Oslo Riga Kyiv Sofia Malta Minsk Vaduz Berlin Dublin Lisbon London";
+    let in_city = |city| {
+        let body: serde_json::Value = serde_json::from_str(&IN_PARIS.replace("Paris", city))?;
+        Ok(body["query"].clone())
+    };
+    let all = cities.split(' ').map(in_city).collect::<Result<Vec<_>>>()?;
+    let body = serde_json::json!({"query": {"bool": {"should": all}}}).to_string();
+    assert_eq!(standby.search("t", &body)?["hits"]["total"]["value"], 1);
     Ok(())
 }
 

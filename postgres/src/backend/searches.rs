@@ -47,9 +47,18 @@ pub fn search(name: &str, body: &str) -> String {
     expect_readable(id, name);
     table.expect_view_privileges();
     let search = |body: &str| with_session(|session| ask(session, &table, body));
-    row_security::search_visible_rows(&table, body, search)
+    let response = row_security::search_visible_rows(&table, body, search)
         .map_err(|error| explain_staleness(&table, error))
-        .or_raise()
+        .or_raise();
+    if pg::started_queries::has_other_meaning(&Snapshot::executing(), &table, name) {
+        pg::started_queries::forget_cached_plans();
+        refuse!(
+            UNDEFINED_TABLE,
+            "could not search, because \"{name}\" was another table, or had other policies for this role, \
+             when this statement was planned; try again"
+        );
+    }
+    response
 }
 
 /// Says why a view's stale index cannot be rebuilt, if the view has a form that is refused.
@@ -71,6 +80,7 @@ fn explain_staleness(table: &Table, error: Error) -> Error {
 pub fn planning(search: &PlannedSearch) {
     let id = TableId::find(&search.table_name).filter(|id| id.may_select());
     let Some(table) = id.and_then(|id| Table::open(id, LockMode::Read)) else { return };
+    search.resolve_to(table.id());
     for id in [table.id()].into_iter().chain(table.base_tables()) {
         _ = Table::open(id, LockMode::Read);
         search.depend_on(id);

@@ -29,6 +29,8 @@ const CONSTRAINTS: c_int = -9302;
 const SEARCHED: c_int = -9303;
 const READS_INDEXED: c_int = -9304;
 const PLANNED: c_int = -9305;
+const NAMED: c_int = -9306;
+const POLICIES: c_int = -9307;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum PlanNote {
@@ -42,6 +44,10 @@ pub(super) enum PlanNote {
     ReadsIndexed,
     /// Such a plan has the labels and the functions of this time.
     Planned(PlanTime),
+    /// A search names the table by a text with this checksum.
+    Named(TableId, u32),
+    /// The table's policies that apply to the role have this checksum.
+    Policies(TableId, u32),
 }
 
 /// What [`on_plan`] keeps while the planner runs.
@@ -83,6 +89,11 @@ pub(super) unsafe fn note_table(
             return;
         }
         PlanNote::ReadsIndexed.add_to(planner);
+        if let Some(checksum) =
+            Table::open(id, LockMode::Held).and_then(|it| it.policies_checksum())
+        {
+            PlanNote::Policies(id, checksum).add_to(planner);
+        }
         let kept = (has_one_snapshot() && pg_sys::ActiveSnapshotSet()).then(Snapshot::executing);
         for kind in ConstraintKind::ALL {
             if !kind.matters(planner, info) {
@@ -111,6 +122,11 @@ pub(super) fn note_search(planner: &pg_sys::PlannerInfo, table: TableId) {
     PlanNote::Searched(table).add_to(planner);
 }
 
+/// Notes which table a search's name means to the rest of its statement.
+pub(super) fn note_name(planner: &pg_sys::PlannerInfo, table: TableId, name: &str) {
+    PlanNote::Named(table, super::dependencies::checksum(&name)).add_to(planner);
+}
+
 impl PlanNote {
     /// Whether it decides which rows the plan reads.
     pub fn is_about_rows(&self) -> bool {
@@ -131,6 +147,8 @@ impl PlanNote {
             PlanNote::Searched(table) => (SEARCHED, table.0, 0),
             PlanNote::ReadsIndexed => (READS_INDEXED, 0, 0),
             PlanNote::Planned(PlanTime { notices, xmin }) => (PLANNED, notices, xmin),
+            PlanNote::Named(table, checksum) => (NAMED, table.0, checksum),
+            PlanNote::Policies(table, checksum) => (POLICIES, table.0, checksum),
         };
         for (cache, value) in [(FIRST, first), (kind, second)] {
             // SAFETY: the planner adds its own items in the same way.
@@ -161,6 +179,8 @@ impl PlanNote {
                 SEARCHED => PlanNote::Searched(TableId(first)),
                 READS_INDEXED => PlanNote::ReadsIndexed,
                 PLANNED => PlanNote::Planned(PlanTime { notices: first, xmin: second }),
+                NAMED => PlanNote::Named(TableId(first), second),
+                POLICIES => PlanNote::Policies(TableId(first), second),
                 _ => return None,
             })
         };

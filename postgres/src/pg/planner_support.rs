@@ -30,6 +30,13 @@ impl PlannedSearch {
         }
     }
 
+    /// Records the table that has the name now.
+    pub fn resolve_to(&self, table: TableId) {
+        // SAFETY: the planner is null, or is the caller of the support function.
+        unsafe { self.planner.as_ref() }
+            .inspect(|planner| plan_notes::note_name(planner, table, &self.table_name));
+    }
+
     /// Has the plan lock a table whenever it is used again.
     pub fn depend_on(&self, table: TableId) {
         // SAFETY: the planner is null, or is the caller of the support function.

@@ -14,13 +14,14 @@ use super::plan_notes::{PlanNote, checksum};
 use super::redefinition_notices::PlanTime;
 use super::running_commands::with_innermost;
 use super::transaction::{self, Isolation};
-use super::{Snapshot, TableId, elements, partitions, version};
+use super::{LockMode, Snapshot, Table, TableId, dependencies, elements, partitions, version};
 
 struct StartedQuery {
     /// Both are only compared.
     memory: pg_sys::MemoryContext,
     snapshot: pg_sys::Snapshot,
-    /// Those of its own plan, and of its functions' plans.
+    role: pg_sys::Oid,
+    /// Those of its own plan, and those of its functions' plans that are about rows.
     notes: BTreeSet<PlanNote>,
     /// Whether a function has added one since a search.
     has_late_notes: bool,
@@ -96,6 +97,27 @@ pub fn misplanned_tables(snapshot: &Snapshot, is_asked: impl Fn(TableId) -> bool
         forget_cached_plans();
     }
     tables
+}
+
+/// Whether the query that searches a table by this name was planned when another table had the name, or when
+/// other policies applied to its role. Neither a schema's renaming nor a role's grant locks the table.
+pub fn has_other_meaning(snapshot: &Snapshot, table: &Table, name: &str) -> bool {
+    let caller = QUERIES.with_borrow(|all| {
+        let caller = all.iter().rfind(|it| it.snapshot == snapshot.0)?;
+        caller.planned.map(|_| (caller.role, caller.notes.clone()))
+    });
+    let Some((role, notes)) = caller else { return false };
+    // SAFETY: it is this process's own variable.
+    let is_same_role = role == unsafe { pg_sys::GetUserId() };
+    notes.into_iter().any(|note| match note {
+        PlanNote::Named(id, text) => id != table.id() && text == dependencies::checksum(&name),
+        PlanNote::Policies(id, planned) if is_same_role => {
+            (id == table.id() || table.base_tables().contains(&id))
+                && Table::open(id, LockMode::Read).and_then(|it| it.policies_checksum())
+                    != Some(planned)
+        }
+        _ => false,
+    })
 }
 
 /// Makes sure that a statement which is tried again gets a new plan.
@@ -175,7 +197,8 @@ pub(super) unsafe extern "C-unwind" fn query_started(query: *mut QueryDesc) {
         let started = StartedQuery {
             memory,
             snapshot: (*query).snapshot,
-            notes: notes.into_iter().filter(PlanNote::is_about_rows).collect(),
+            role: pg_sys::GetUserId(),
+            notes: notes.into_iter().collect(),
             has_late_notes: false,
             start: PlanTime::now(),
             planned,
@@ -186,7 +209,7 @@ pub(super) unsafe extern "C-unwind" fn query_started(query: *mut QueryDesc) {
                 // The function's query may have been planned long after the caller took its snapshot.
                 let times = [caller.planned, planned, planned.and(Some(caller.start))];
                 caller.planned = times.into_iter().flatten().min_by_key(|it| it.notices);
-                for &note in &started.notes {
+                for &note in started.notes.iter().filter(|it| it.is_about_rows()) {
                     caller.has_late_notes |=
                         caller.notes.insert(note) && !caller.searched.is_empty();
                 }

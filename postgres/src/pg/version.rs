@@ -503,3 +503,14 @@ pub fn is_invalidated(slot: &pg_sys::ReplicationSlot) -> bool {
         _ => slot.data.invalidated != pg_sys::ReplicationSlotInvalidationCause::RS_INVAL_NONE,
     }
 }
+
+/// From 18, the meanings of abbreviations depend on the session's time zone, and are cached.
+pub fn forget_zone_abbreviations() {
+    #[cfg(feature = "pg18")]
+    {
+        unsafe extern "C" {
+            safe fn ClearTimeZoneAbbrevCache();
+        }
+        ClearTimeZoneAbbrevCache();
+    }
+}

@@ -227,3 +227,46 @@ fn a_statement_fails_if_its_function_reads_other_partitions_after_its_search() -
     }
     Ok(())
 }
+
+#[test]
+fn a_search_is_refused_if_its_name_has_moved_since_its_statement_was_planned() -> Result<()> {
+    let (cluster, mut sql) = with_partitions()?;
+    sql.run(
+        r#"CREATE SCHEMA next; CREATE TABLE next.items (id int PRIMARY KEY);
+           SELECT snapdex.create_index('next.items', '{"settings": {"index_name": "next"}}')"#,
+    )?;
+    let mut reader = cluster.sql()?;
+    reader.run(&format!("BEGIN; DECLARE totals CURSOR FOR {}", both_totals()))?;
+    sql.run("ALTER SCHEMA public RENAME TO former; ALTER SCHEMA next RENAME TO public")?;
+    assert_fails(reader.run("TABLE items; FETCH totals"), "42P01", "was another table");
+    reader.run("ROLLBACK")?;
+    assert_eq!(reader.value(&both_totals())?, "0 0");
+    Ok(())
+}
+
+#[test]
+fn a_search_is_refused_if_its_role_has_other_policies_than_its_statements_plan() -> Result<()> {
+    let (cluster, mut sql) = with_partitions()?;
+    sql.run(
+        "CREATE ROLE clerk; CREATE ROLE manager; CREATE ROLE cook; GRANT SELECT ON items TO clerk;
+         ALTER TABLE items ENABLE ROW LEVEL SECURITY; CREATE POLICY few ON items USING (id < 3);
+         CREATE POLICY more ON items TO manager USING (id < 7)",
+    )?;
+    let mut reader = cluster.sql()?;
+    reader.run("SET ROLE clerk")?;
+    for (command, totals) in [
+        ("GRANT cook TO clerk", "3 3"),
+        ("GRANT manager TO clerk", "7 7"),
+        ("ALTER ROLE clerk BYPASSRLS", "15 15"),
+    ] {
+        reader.run(&format!("BEGIN; DECLARE totals CURSOR FOR {}", both_totals()))?;
+        sql.run(command)?;
+        match totals {
+            "3 3" => assert_eq!(reader.value("FETCH totals")?, totals),
+            _ => assert_fails(reader.value("FETCH totals"), "42P01", "other policies"),
+        }
+        reader.run("ROLLBACK")?;
+        assert_eq!(reader.value(&both_totals())?, totals);
+    }
+    Ok(())
+}

@@ -10,6 +10,7 @@ mod evaluation;
 
 use std::ptr::{null, null_mut};
 
+use pgrx::FromDatum;
 use pgrx::pg_sys::{self, Node, NodeTag};
 use snapdex_query::{ColumnTest, RowCondition};
 use snapdex_schema::Value;
@@ -34,6 +35,24 @@ impl TableId {
 }
 
 impl Table {
+    /// Tells which policies apply to the current role, if the table has row-level security.
+    pub(super) fn policies_checksum(&self) -> Option<u32> {
+        // SAFETY: the table is open. The roles, which are OIDs and never NULL, are copied before any lookup
+        // can rebuild its policies.
+        unsafe {
+            let policies =
+                elements::<pg_sys::RowSecurityPolicy>(self.relation().rd_rsdesc.as_ref()?.policies);
+            let roles = |it: *mut pg_sys::RowSecurityPolicy| {
+                Vec::<pg_sys::Oid>::from_datum((*it).roles.into(), false)
+            };
+            let roles = Vec::from_iter(policies.into_iter().filter_map(roles));
+            let is_member = |&role: &_| pg_sys::has_privs_of_role(pg_sys::GetUserId(), role);
+            let memberships = Vec::from_iter(roles.iter().map(|it| it.iter().any(is_member)));
+            let state = pg_sys::check_enable_rls(self.id().oid(), pg_sys::Oid::INVALID, true);
+            Some(super::dependencies::checksum(&(state, memberships)))
+        }
+    }
+
     /// The rows that the current role's policies let it see, unless it is subject to none.
     pub fn visible_rows(&self) -> Option<PolicyResult> {
         let id = self.id();

@@ -268,6 +268,7 @@ fn with_errors_explained<T>(table: &Table, work: impl FnOnce() -> T) -> T {
 impl Settings {
     /// Exchanges them with the session's.
     fn swap(&mut self) {
+        crate::pg::version::forget_zone_abbreviations();
         // SAFETY: they are this process's own variables.
         unsafe {
             (&raw mut pg_sys::session_timezone).swap(&mut self.zone);

@@ -267,6 +267,21 @@ fn a_zones_abbreviation_has_one_meaning() -> Result<()> {
 }
 
 #[test]
+fn a_writers_time_zone_and_a_views_abbreviation_leave_each_other_alone() -> Result<()> {
+    let (cluster, mut sql) = with_shop()?;
+    sql.run("ALTER TABLE tags ADD zone text DEFAULT 'IST'")?;
+    let query = "SELECT id, date_part('hour', to_timestamp(id) AT TIME ZONE zone)::int FROM tags";
+    create_indexed_view(&mut sql, "v", query, SHARDS)?;
+    let mut in_india = cluster.sql()?;
+    in_india.run("SET timezone = 'Asia/Kolkata'")?;
+    let own = "SELECT to_timestamp(0) AT TIME ZONE 'IST'";
+    let before = in_india.value(own)?;
+    in_india.run("INSERT INTO tags VALUES (9, 'lamp')")?;
+    assert_eq!(in_india.value(own)?, before);
+    expect_same_rows(&mut sql, "v")
+}
+
+#[test]
 fn the_functions_of_citext_can_be_used() -> Result<()> {
     let (cluster, mut sql) = with_shop()?;
     sql.run("CREATE EXTENSION citext")?;

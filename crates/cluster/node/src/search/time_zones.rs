@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use parking_lot::Mutex;
 use snapdex_query::{Body, ZoneRules};
 use snapdex_schema::Result;
@@ -67,12 +68,17 @@ impl Coordinator {
         body: &Body,
         deadline: Deadline,
     ) -> Result<Option<Body>> {
-        let mut all = BTreeMap::new();
-        for given in body.time_zones() {
-            let Some(name) = ZoneRules::proper_name(&given) else { continue };
-            let rules = deadline.database(Box::pin(self.zones.get(name, &self.database))).await?;
-            all.extend(rules.map(|rules| (given, rules)));
+        let lookups = body.time_zones().into_iter().filter_map(|given| {
+            let name = ZoneRules::proper_name(&given)?;
+            Some(async {
+                Ok(self.zones.get(name, &self.database).await?.map(|rules| (given, rules)))
+            })
+        });
+        let lookups = Vec::from_iter(lookups);
+        if lookups.is_empty() {
+            return Ok(body.with_zone_rules(&BTreeMap::new()));
         }
-        Ok(body.with_zone_rules(&all))
+        let all = deadline.database(try_join_all(lookups)).await?;
+        Ok(body.with_zone_rules(&all.into_iter().flatten().collect()))
     }
 }
