@@ -34,7 +34,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [A copy that lacked a reload, a truncation or a drop took over without `--accept-loss`](copy-that-lacked-a-reload-took-over.md)
 - [A deposed primary acknowledged writes to a stale index](deposed-primary-writes-to-a-stale-index.md)
 - [An `adopt` that had reported failure ran later, and deposed a promoted standby](failed-adopt-ran-later.md)
-- [A lone store whose log is cut loses commits silently](lone-store-with-a-cut-log.md) **(open)**
+- [A lone store whose log was cut lost commits silently](lone-store-with-a-cut-log.md)
 - [A server that `adopt` had replaced acknowledged a `TRUNCATE`](replaced-server-acknowledged-a-truncation.md)
 - [A restore on new hosts lost every scoped key](restore-lost-the-scoped-keys.md)
 - [Searches omitted a detached standby's commits](searches-omit-a-detached-standbys-commits.md)

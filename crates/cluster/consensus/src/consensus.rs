@@ -31,7 +31,7 @@ use crate::events;
 use crate::folder_id::{self, Birthmark};
 use crate::format6::LogWithoutNonces;
 use crate::group::{Events, Group};
-use crate::log_store::{LogFailure, LogStore};
+use crate::log_store::{LogFailure, LogStore, Redundancy};
 use crate::member::{Lineage, Member, MemberConfig, StoredLog, TICK_MS};
 use crate::types::{Error, GroupId, Options, StartMode};
 
@@ -194,8 +194,11 @@ impl Consensus {
         lineage: Lineage,
     ) -> Result<(Group, Events), Error> {
         let dir = &self.0.dir;
-        let birthmark =
-            Birthmark::open(dir).map_err(|source| Error::Log { dir: dir.clone(), source })?;
+        let failed = |source| Error::Log { dir: dir.clone(), source };
+        let redundancy =
+            if members.len() == 1 { Redundancy::OnlyCopy } else { Redundancy::Replicated };
+        self.0.disk.record_acknowledgements(redundancy).map_err(failed)?;
+        let birthmark = Birthmark::open(dir).map_err(failed)?;
         let folder = self.0.birthmark.get_or_init(|| birthmark).id;
         // An empty folder may mean that the data was lost, so it never claims to be a new member.
         self.join_with(group, members, applied, StartMode::Unknown, Some((lineage, folder)))

@@ -136,6 +136,7 @@ impl LogStore {
             purging,
             batches,
             reach,
+            acknowledged: Arc::default(),
             failure,
             timing,
             has_read: Arc::default(),
