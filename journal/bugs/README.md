@@ -275,7 +275,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [The only store at a new address, or an emptied store at a new address, is not found](moved-store-is-not-found.md)
 - [Two disks from before a move left their shard broken](old-disks-from-before-a-move.md) **(partly fixed)**
 - [Any role could stop the relay by filling PostgreSQL's lock table](postgres-full-lock-table.md) **(partly fixed)**
-- [A backend that is stopped within its commit keeps a new relay from starting](postgres-stopped-committer-keeps-the-relay-down.md) (partly fixed)
+- [A backend that is stopped within its commit keeps a new relay from starting](postgres-stopped-committer-keeps-the-relay-down.md)
 - [Searches fail while a new relay cannot read a locked catalogue](postgres-searches-wait-for-a-locked-catalogue.md) (partly fixed)
 - [The relay was not restarted for up to a minute if it exited while a client connected](postgres-postmaster-sleeps-through-a-relay-exit.md)
 - [Rebuilds that followed each other held up a large commit on the stand-in](rebuilds-hold-up-a-large-commit.md)

@@ -2,7 +2,7 @@
 //! committing.
 //!
 //! ```text
-//!   last change ─► close tokens ─► shards have the changes ─► fence ─► WAL record ─► commit
+//!   last change ─► close tokens ─► shards have the changes ─► WAL record ─► fence ─► commit
 //! ```
 //!
 //! Any failure before the last step is an abort, which needs no cleanup: a writer with no commit in

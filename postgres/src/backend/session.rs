@@ -282,9 +282,9 @@ impl BackendSession {
         {
             refuse!(IO_ERROR, "cannot keep this transaction's changes to indexed tables: {error}");
         }
-        let fence = shared().fence(incarnation, xid).ok_or_else(lost)?;
+        // The record comes first, so that a new relay knows what any holder of a fence has changed.
         wal::write(&WalRecord::IfCommitted(xid, commit));
-        Ok(Some(fence))
+        shared().fence(incarnation, xid).ok_or_else(lost).map(Some)
     }
 
     /// As [`BackendSession::prepare`], for a transaction that was prepared earlier.

@@ -226,7 +226,7 @@ fn serve(cluster: &Cluster) -> Result<std::convert::Infallible, Box<dyn Error>> 
     spool::sweep(|xid| latest.includes(xid) || xid >= transaction::next_xid());
     let mut folder = Folder::open(&cluster.stores[0].address)?;
     let mut log = DurableFeedLog::open(&mut folder, shared)?;
-    fences::revoke(&overdue, &mut log)?;
+    fences::revoke(&overdue, &mut log);
     let recovery_check = RecoveryCheck::due(shared, &mut log)?;
     if run_marker::is_copied()? {
         log.lose_every_index();
