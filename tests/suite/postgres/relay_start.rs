@@ -207,6 +207,36 @@ fn it_starts_and_answers_searches_although_the_lock_table_was_filled() -> Result
     Ok(())
 }
 
+/// The relay connects to no database, for which PostgreSQL takes no lock.
+#[test]
+fn it_takes_commits_although_the_lock_table_was_filled_between_two_relays() -> Result<()> {
+    let (cluster, mut sql) = with_items(10)?;
+    let cluster = cluster.forbidding_rebuilds();
+    create_index(&mut sql)?;
+    sql.run(LONG_TIMEOUT)?;
+    sql.run("DELETE FROM items WHERE id = 1")?;
+    let mut guest = cluster.sql()?;
+    let relay = cluster.relay_pid()?;
+    let postmaster = Pid::from_raw(cluster.process("store-1")?.pid()?);
+
+    kill(postmaster, Signal::SIGSTOP)?;
+    wait_for_state(postmaster.as_raw(), "T")?;
+    kill(Pid::from_raw(relay), Signal::SIGTERM)?;
+    wait_for_state(relay, "Z")?;
+    guest.run(
+        "DO $$ BEGIN PERFORM pg_advisory_lock(n) FROM generate_series(1, 1000000) n;
+         EXCEPTION WHEN out_of_memory THEN PERFORM pg_advisory_unlock(1), pg_advisory_unlock(2);
+         END $$",
+    )?;
+    kill(postmaster, Signal::SIGCONT)?;
+
+    // Any statement can fail meanwhile, if another process has the two entries that are free.
+    wait_for("a write", || sql.run("DELETE FROM items WHERE id = 2"))?;
+    wait_for("room", || guest.run("SELECT pg_advisory_unlock_all()"))?;
+    assert_eq!(sql.checked_search("items", "{}")?["hits"]["total"]["value"], 8);
+    Ok(())
+}
+
 /// To take entries from such a table, even for a moment, could fail another session's statement.
 #[test]
 fn it_reserves_no_locks_while_the_lock_table_is_crowded() -> Result<()> {
