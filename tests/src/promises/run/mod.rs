@@ -114,7 +114,7 @@ pub fn run(plan: &RunPlan) -> Result<(Cluster, RunHistory)> {
     if plan.is_managed() {
         postgres_maintenance::set_up_managed(&cluster)?;
     } else if plan.postgres {
-        postgres_maintenance::set_up(&mut cluster.sql()?, plan.has_patroni())?;
+        postgres_maintenance::set_up(&mut cluster.sql()?, plan)?;
     }
     cluster.kill_all()?;
     let mut founders = cluster.processes().to_vec();
@@ -125,7 +125,8 @@ pub fn run(plan: &RunPlan) -> Result<(Cluster, RunHistory)> {
     let mut network = ProxyNetwork::between(cluster.processes(), &machines)?;
     if plan.has_patroni() {
         founders.retain(|process| !process.is_postgres());
-        patroni::take_charge(&cluster, &mut network, &machines).with_context(|| cluster.logs())?;
+        patroni::take_charge(&cluster, plan, &mut network, &machines)
+            .with_context(|| cluster.logs())?;
     }
     founders.iter().try_for_each(|process| cluster.restart(&process.name))?;
     let shared = SharedRunState::new(&cluster, plan, spare);

@@ -21,6 +21,8 @@ const FIRST_PIPELINE_SEED: u64 = 300_000;
 const FIRST_REMAP_SEED: u64 = 500_000;
 /// And those below this, the meaning that they had before there were rolling restarts.
 const FIRST_ROLLING_SEED: u64 = 1_000_000;
+/// And those below this, the meaning that they had before Patroni's failovers came in pairs.
+const FIRST_PAIRED_SEED: u64 = 1_300_000;
 /// More than 12, above which only some nodes lead shards.
 const MANY_NODES: usize = 14;
 
@@ -368,6 +370,17 @@ impl RunPlan {
     /// Whether Patroni is in charge of the database.
     pub(super) fn has_patroni(&self) -> bool {
         self.faults().into_iter().any(Fault::needs_patroni)
+    }
+
+    /// Whether Patroni's failovers may have links cut in one direction, and may be followed by another
+    /// that does not wait for any enrolment.
+    pub(super) fn has_paired_failovers(&self) -> bool {
+        self.seed >= FIRST_PAIRED_SEED && self.has_patroni()
+    }
+
+    /// Whether commits wait for a real standby, which is slow to apply them.
+    pub(super) fn has_synchronous_standby(&self) -> bool {
+        self.is_managed() || (self.has_paired_failovers() && self.seed / 2 % 2 == 1)
     }
 
     pub(super) fn needs_a_spare(&self) -> bool {

@@ -12,7 +12,7 @@ use anyhow::Result;
 use rand::RngExt;
 
 use super::client::{Client, SharedRunState};
-use super::{HASTY, PATIENT};
+use super::{HASTY, PATIENT, RunPlan};
 use crate::managed::{PRIMARY, STANDBY};
 use crate::promises::history::{
     Micros, RequestKind, RunHistory, TimeSpan, Transaction, TransactionNumber, TransactionOutcome,
@@ -25,7 +25,11 @@ const STALLED: &str = "FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
 const LONGEST_STALL: Duration = Duration::from_secs(5);
 
 /// The settings hold from the next start. The log is short, so that its files are soon used again.
-pub fn set_up(sql: &mut Sql, has_patroni: bool) -> Result<()> {
+pub fn set_up(sql: &mut Sql, plan: &RunPlan) -> Result<()> {
+    if !plan.has_synchronous_standby() {
+        sql.run("ALTER SYSTEM SET synchronous_commit = local")?;
+        sql.run("ALTER SYSTEM SET synchronous_standby_names = 'nobody'")?;
+    }
     let statements = [
         "CREATE EXTENSION pg_walinspect",
         &create_tables(),
@@ -33,9 +37,7 @@ pub fn set_up(sql: &mut Sql, has_patroni: bool) -> Result<()> {
         "ALTER DATABASE template0 IS_TEMPLATE false; ALTER DATABASE template1 IS_TEMPLATE false",
         "DROP DATABASE template0",
         // Patroni uses this one to finish a crash recovery.
-        if has_patroni { "" } else { "DROP DATABASE template1" },
-        "ALTER SYSTEM SET synchronous_commit = local",
-        "ALTER SYSTEM SET synchronous_standby_names = 'nobody'",
+        if plan.has_patroni() { "" } else { "DROP DATABASE template1" },
         "ALTER SYSTEM SET min_wal_size = '32MB'",
         "ALTER SYSTEM SET max_wal_size = '64MB'",
         "ALTER SYSTEM SET checkpoint_warning = 0",

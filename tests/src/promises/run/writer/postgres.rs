@@ -67,7 +67,8 @@ impl Writer<'_, '_> {
             }
             8 if !two_phase => {
                 let name = format!("SET LOCAL application_name = '{stamp}'");
-                let level = if shared.plan.is_managed() { "remote_apply" } else { "on" };
+                let level =
+                    if shared.plan.has_synchronous_standby() { "remote_apply" } else { "on" };
                 self.run(&format!("{name}; SET LOCAL synchronous_commit = {level}"))?;
             }
             _ => {}
