@@ -49,6 +49,8 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [A passed-over standby deposed the primary after a switch back](passed-over-standby-after-a-switch-back.md)
 - [A server that had lost its folder took commits if its successor had the same address](server-without-folder-commits-at-a-shared-address.md)
 - [A deposed primary took commands on the partitions of a stale index](stale-index-took-partition-commands-unconfirmed.md)
+- [A deposed primary acknowledged writes to indexed tables that had no triggers](tables-without-triggers-took-writes-unconfirmed.md)
+- [After `suspend_index`, a server that `adopt` had replaced acknowledged commits](waiver-counted-beside-a-map-that-answers.md)
 - [A promoted standby that was never enrolled took commits](unenrolled-standby-commits.md)
 
 ## Wrong answers
@@ -545,6 +547,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [On the stand-in, a pin outlived its index or an upgrade](stand-in-pin-outlived-its-index.md)
 - [A standby never synced a prepared transaction's file](standby-never-synced-spools.md)
 - [Restarting a standby before its promotion rebuilt every index](standby-restart-rebuilds.md)
+- [A restart through standby mode under writes rebuilt the index](restart-through-standby-mode-under-writes.md)
 - [A restart of a standby's worker ends its reports](standby-worker-restart-ends-reports.md) **(open)**
 - [The status advised adopting a detached copy](status-advises-adopting-a-detached-copy.md)
 - [`TRUNCATE` of a view's table deadlocked with a writer](truncate-of-a-views-table-deadlocked.md)

@@ -3,7 +3,7 @@
 //! A writer is bound to the connection on which it began. If that connection is lost, its changes
 //! are lost too, and it can only abort. Between writers, a lost connection is simply reopened.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
@@ -51,6 +51,8 @@ pub struct BackendSession {
 pub struct TransactionState {
     stage: WriterState,
     pub written: WrittenTables,
+    /// Tables that it may have written with no trigger to say so.
+    pub targets: BTreeSet<TableId>,
     pub commands: CommandNumbering,
     pub index_changes: IndexChanges,
     /// Its open tokens, each with the first command that it does not see.

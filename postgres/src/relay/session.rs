@@ -4,6 +4,7 @@
 //! the socket closes, for whatever reason, its tokens are closed and then its writer aborts.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use serde::Serialize;
@@ -241,6 +242,7 @@ impl RelaySession {
         }
         let waive = move |it: &mut MainThread| {
             let earlier = *it.relay.waiver.borrow();
+            it.relay.is_map_silent.fetch_or(waiver.is_some(), SeqCst);
             it.set_waiver(waiver.max(earlier))
         };
         let saved = self.relay.ask(waive).await;

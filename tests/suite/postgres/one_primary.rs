@@ -3,6 +3,7 @@
 use std::{fs, thread};
 
 use anyhow::{Context, Result, ensure};
+use nix::sys::signal::{Signal, kill};
 use snapdex_tests::promises::ProxyNetwork;
 use snapdex_tests::{Cluster, FaultShim, Sql, postgres_command, wait_for};
 
@@ -137,6 +138,45 @@ fn expect_refusal_after_adopt(change: &str) -> Result<()> {
     assert_fails(old.run("COMMIT"), "57014", "");
     old.run("SET snapdex.timeout = '500ms'")?;
     assert_fails(old.run("UPDATE items SET price = price"), "57014", "");
+    Ok(())
+}
+
+/// The relay is paused meanwhile, so the commits reach it before any news of the adoption.
+#[test]
+fn a_suspension_waives_nothing_on_a_replaced_server_that_reaches_the_map() -> Result<()> {
+    const WRITERS: usize = 16;
+    let (mut cluster, mut old) = with_standbys(0)?;
+    let own = twin_address(&cluster)?;
+    let _new = start_backup(&mut cluster, &own, &[], "")?;
+    let mut maintenance = cluster.sql_on("store-1")?;
+    maintenance.run("BEGIN; LOCK items IN SHARE UPDATE EXCLUSIVE MODE")?;
+    old.run("SELECT snapdex.suspend_index('items')")?;
+    // This shows that the map has answered since.
+    old.run("CREATE TABLE live (id int PRIMARY KEY); SELECT snapdex.create_index('live')")?;
+    old.run("INSERT INTO live VALUES (1)")?;
+    old.run("ALTER SYSTEM SET synchronous_standby_names = 'absent'")?;
+    old.run("SELECT pg_reload_conf()")?;
+    wait_until(&mut old, "SELECT current_setting('synchronous_standby_names') = 'absent'")?;
+    // It is the checkpointer that makes the setting count.
+    old.run("CHECKPOINT")?;
+    let mut commits = Vec::new();
+    for id in 1..=WRITERS {
+        let mut sql = cluster.sql_on("store-1")?;
+        sql.run("SET snapdex.timeout = '100s'")?;
+        commits.push(thread::spawn(move || sql.run(&format!("DELETE FROM items WHERE id = {id}"))));
+    }
+    let waiting = "FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND query LIKE 'DELETE%'";
+    wait_until(&mut old, &format!("SELECT count(*) = {WRITERS} {waiting}"))?;
+
+    let relay = cluster.pause_relay()?;
+    wait_for("the adoption", || printed(cluster.command(&["adopt", &own, "--accept-loss"])?))?;
+    old.run("ALTER SYSTEM RESET synchronous_standby_names")?;
+    old.run("SELECT pg_reload_conf()")?;
+    wait_until(&mut old, &format!("SELECT count(*) = 0 {waiting}"))?;
+    kill(relay, Signal::SIGCONT)?;
+    for commit in commits {
+        assert!(commit.join().expect("it does not panic").is_err(), "a commit was acknowledged");
+    }
     Ok(())
 }
 
