@@ -92,6 +92,13 @@ fn a_standby_stays_enrolled_through_a_failover() {
 }
 
 #[test]
+fn neither_of_two_failovers_loses_commits_silently() {
+    let committing = || two_standbys(THREE, 2).with(|it| (it.losses, it.raises) = (0, 1));
+    holds(committing());
+    breaks(committing().without(Safeguard::ReportsLoss), NO_LOSS);
+}
+
+#[test]
 fn a_standby_stays_enrolled_through_an_absence() {
     holds(absence(THREE, 2));
     holds(absence(THREE, 1).with(|it| it.uncommitted = 1));
