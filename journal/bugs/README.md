@@ -44,6 +44,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [With the connector, a `--schema-only --clean` restore lost every definition](connector-schema-only-restore-dropped-every-definition.md)
 - [A deposed primary took commits after `start_over` or `detach`](deposed-primary-commits-after-start-over.md)
 - [A forgotten standby enrolled again](forgotten-standby-enrolled-again.md)
+- [A forgotten standby enrolled again after `adopt`](forgotten-standby-enrolled-after-adopt.md)
 - [A restore that ended just after its `DROP EXTENSION` lost every definition](interrupted-restore-dropped-every-definition.md)
 - [A word from an earlier outage let a refused primary commit again](old-word-counts-again.md)
 - [A passed-over standby deposed the primary after a switch back](passed-over-standby-after-a-switch-back.md)
@@ -547,6 +548,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [On the stand-in, a pin outlived its index or an upgrade](stand-in-pin-outlived-its-index.md)
 - [A standby never synced a prepared transaction's file](standby-never-synced-spools.md)
 - [Restarting a standby before its promotion rebuilt every index](standby-restart-rebuilds.md)
+- [A paused node undid later settings and drains](paused-node-undid-later-commands.md)
 - [A restart through standby mode under writes rebuilt the index](restart-through-standby-mode-under-writes.md)
 - [A restart of a standby's worker ends its reports](standby-worker-restart-ends-reports.md) **(open)**
 - [The status advised adopting a detached copy](status-advises-adopting-a-detached-copy.md)
