@@ -11,6 +11,7 @@ mod feed_follower;
 mod feedback;
 pub mod newer_tables;
 mod searches;
+mod snapshot_handover;
 
 use std::error::Error;
 use std::sync::Arc;

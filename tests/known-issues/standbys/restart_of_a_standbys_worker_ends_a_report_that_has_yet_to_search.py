@@ -1,10 +1,10 @@
-"""A restart of a standby's own worker ends the reports that are open there, though the primary's relay never stopped.
+"""A restart of a standby's own worker ends the reports that have yet to search, though the primary's relay never stopped.
 
-1. A REPEATABLE READ report on a standby searches.
+1. A REPEATABLE READ report on a standby takes its snapshot.
 2. The primary commits a row. The standby's worker gets SIGTERM, and PostgreSQL starts another.
-3. The report searches again.
+3. The report searches.
 
-Expected: the same count. The standby is neither behind nor out of reach, and the snapshot is later than the relay's start.
+Expected: its snapshot's count. The standby is neither behind nor out of reach, and the snapshot is later than the relay's start.
 Got: 72000, which says that the snapshot is from before the relay started.
 CONTROL=1 leaves the worker alone.
 """
@@ -28,7 +28,7 @@ def check(c):
     wait_for("the standby", lambda: connect().execute(COUNT).fetchone() == ("1",))
     report = connect()
     report.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
-    report.execute(COUNT)
+    report.execute("SELECT 1")
     c.execute("INSERT INTO t VALUES (2)")
     wait_for("the second row", lambda: connect().execute(COUNT).fetchone() == ("2",))
     if not os.environ.get("CONTROL"):
