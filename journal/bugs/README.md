@@ -7,7 +7,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 
 ## Lost commits
 
-- [Stores that are rolled back by snapshots can lose commits silently](stores-rolled-back-by-snapshots.md)
+- [Stores that are rolled back by snapshots can lose commits silently](stores-rolled-back-by-snapshots.md) **(open)**
 - [A retried `COMMIT PREPARED` lost rows from the index beside a short disk](retried-commit-prepared-lost-rows.md)
 - [`accept-loss` discarded the latest folder if its store was still starting](loss-accepted-before-a-store-had-started.md)
 - [A disk from a copy of the database could overwrite the original's last commit](a-copy-overwrites-the-last-commit.md)
@@ -65,7 +65,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [An old voter forgets a move of the map](old-voter-forgets-a-move-of-the-map.md)
 - [Cloned nodes that name the original database run a second map](cloned-nodes-run-a-second-map.md) (partly fixed)
 - [A table that Citus distributes was counted wrongly](postgres-rows-kept-by-another-extension.md)
-- [Backups at the old addresses of moved stores took the nodes from the live ones](backups-at-old-addresses-took-the-nodes.md)
+- [Backups at the old addresses of moved stores took the nodes from the live ones](backups-at-old-addresses-took-the-nodes.md) **(open)**
 - [Empty stores and stale copies unseated the live stores](newcomers-unseated-the-live-stores.md)
 - [Stores that moved in quick succession recorded none of their moves](quick-moves-were-not-recorded.md)
 - [Searches differ from a table that was copied after its WAL](postgres-copy-newer-than-its-wal.md) **(partly fixed)**
@@ -287,6 +287,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [A store with a damaged checkpoint did not help to outvote an abandoned folder](damaged-checkpoint-outvoted-nobody.md)
 - [Two stores waited for an operator when one came back with a backup from before the upgrade](two-stores-wait-for-a-folder-without-nonces.md)
 - [Two intact stores of three wait for the third, or for an operator](stores-wait-for-a-third.md) **(open)**
+- [After a restart, two nodes of three wait for a dead standby](dead-standby-holds-up-two-nodes.md) **(open)**
 - [A store that moves back waits for another, which cannot catch up without it](store-that-moves-back-waits-for-one-that-needs-it.md)
 - [Backups from before the stores moved back do not start at the present addresses](backups-from-before-a-move-back-do-not-start.md)
 - [One row that was written while an index was stale made every rebuild fail](a-row-kept-a-lost-index-from-being-rebuilt.md)
@@ -565,6 +566,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 ## Faults of tests
 
 - [The checker notes Patroni's promotion late, and calls a right answer stale](test-checker-notes-a-promotion-late.md)
+- [The checker took the old primary's answers for its successor's](test-checker-took-the-old-primarys-answer-for-the-successors.md)
 - [The promise checker blamed a relay that took a higher incarnation late](test-checker-blamed-a-late-incarnation.md)
 - [The promise checker expected the database's leader to last through two lost disks](test-checker-expected-the-leader-to-last.md) **(partly fixed)**
 - [A test hung up, and still expected its statements to be answered](test-hung-up-before-its-reply.md)
