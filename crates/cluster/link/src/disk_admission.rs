@@ -15,6 +15,7 @@ use snapdex_protocol::map::{ClusterMap, ReplicaGroup};
 use snapdex_protocol::status::{DiskReport, DiskState};
 use snapdex_protocol::to_node::GetNodeReport;
 use snapdex_runtime::disk_budget::{DiskSpace, DiskUse};
+use tokio::time::Instant;
 
 use crate::Index;
 use crate::node_client::NodeClient;
@@ -32,6 +33,7 @@ pub async fn set_gates(nodes: &NodeClient, indexes: &[Index]) {
         return;
     }
     let map = nodes.map.get();
+    let polled_at = Instant::now();
     let disks = nodes.network.call_all(&map.nodes(), &CheckDisk, INTERVAL).await;
     let copying = match disks.values().any(|disk| disk.is_short) {
         true => announce_aborts(nodes, indexes).await,
@@ -58,7 +60,7 @@ pub async fn set_gates(nodes: &NodeClient, indexes: &[Index]) {
                 let names = shortage.nodes.iter().map(|&node| nodes.network.name_of(node));
                 (shortage.refused, Vec::from_iter(names).join(", "))
             });
-            stream.disk_gate.set(bulk_bytes, last_room, shortage);
+            stream.disk_gate.set(polled_at, bulk_bytes, last_room, shortage);
         }
     }
 }

@@ -117,7 +117,7 @@ impl Index {
             tokio::select! {
                 biased;
                 outcome = stream.durable(serial) => outcome?,
-                refusal = stream.disk_refusal(true) => return Err(refusal),
+                refusal = stream.disk_refusal(true, Instant::now()) => return Err(refusal),
             }
         }
         self.backfill_ends.get_or_init(|| serials);
@@ -132,7 +132,7 @@ impl Index {
             tokio::select! {
                 biased;
                 () = stream.applied_or_stalled(serial, began, &self.poll_wanted) => {}
-                refusal = stream.disk_refusal(true) => return Err(refusal),
+                refusal = stream.disk_refusal(true, began) => return Err(refusal),
             }
         }
         Ok(())

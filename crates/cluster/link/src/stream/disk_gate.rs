@@ -8,7 +8,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 /// Rows wait for this long after a shortage has begun, since nodes that run short first free what they
-/// can. From then on they are refused at once.
+/// can. From then on they wait only for the next round.
 const PATIENCE: Duration = Duration::from_secs(6);
 /// The same for a row whose refusal costs its index.
 const COSTLY_PATIENCE: Duration = Duration::from_secs(60);
@@ -35,6 +35,8 @@ pub enum LastRoom {
 }
 
 struct Round {
+    /// When the nodes were asked.
+    polled_at: Instant,
     bulk_bytes: u64,
     /// Since when there has been no room for bulk work, and none for any row.
     short_since: Option<Instant>,
@@ -49,6 +51,7 @@ struct Round {
 impl Default for DiskGate {
     fn default() -> Self {
         let round = Round {
+            polled_at: Instant::now(),
             bulk_bytes: MIN_BULK_BYTES,
             short_since: None,
             low_since: None,
@@ -102,6 +105,7 @@ impl DiskGate {
     /// Begins a round. A shortage comes with the names of its nodes.
     pub fn set(
         &self,
+        polled_at: Instant,
         bulk_bytes: u64,
         last_room: LastRoom,
         shortage: Option<(RefusedRows, String)>,
@@ -115,6 +119,7 @@ impl DiskGate {
         self.round.send_modify(|round| {
             let unchanged_since = round.exhausted_since.filter(|_| round.last_room == last_room);
             *round = Round {
+                polled_at,
                 bulk_bytes: bulk_bytes.max(MIN_BULK_BYTES),
                 short_since: since(RefusedRows::Bulk, round.short_since),
                 low_since: since(RefusedRows::All, round.low_since),
@@ -128,7 +133,7 @@ impl DiskGate {
 
     /// Admits everything, until the next round.
     pub fn open_wide(&self) {
-        self.set(u64::MAX, LastRoom::Bytes(u64::MAX), None);
+        self.set(Instant::now(), u64::MAX, LastRoom::Bytes(u64::MAX), None);
     }
 
     /// How much bulk work may be queued in a round, and how much may be on its way at once.
@@ -187,10 +192,12 @@ impl DiskGate {
         self.round.borrow().refuses(false)
     }
 
-    /// Waits until a row must be refused, and says why.
-    pub async fn refusal(&self, is_bulk: bool) -> String {
+    /// Waits until a row must be refused, and says why. Reports from before it `arrived` do not count,
+    /// since its writer may have seen already that there is room again.
+    pub async fn refusal(&self, is_bulk: bool, arrived: Instant) -> String {
         let mut rounds = self.round.subscribe();
-        let round = rounds.wait_for(|round| round.refuses(is_bulk)).await;
+        let round =
+            rounds.wait_for(|round| round.polled_at >= arrived && round.refuses(is_bulk)).await;
         round.expect("the gate owns the sender").reason()
     }
 }
@@ -203,9 +210,19 @@ mod tests {
 
     /// Whether a small and a large transaction pass after so long with `room`, unless they wait.
     async fn passes(gate: &DiskGate, room: LastRoom, seconds: u64) -> [Option<bool>; 2] {
-        gate.set(0, room, Some((RefusedRows::All, "a".into())));
+        gate.set(Instant::now(), 0, room, Some((RefusedRows::All, "a".into())));
         tokio::time::sleep(Duration::from_secs(seconds)).await;
         [false, true].map(|is_bulk| gate.admit_costly(is_bulk).now_or_never().map(|it| it.is_ok()))
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_row_is_refused_only_by_reports_from_after_it_arrived() {
+        let gate = DiskGate::default();
+        passes(&gate, LastRoom::Nothing, 100).await;
+        let arrived = Instant::now();
+        assert!(gate.refusal(false, arrived).now_or_never().is_none());
+        passes(&gate, LastRoom::Nothing, 0).await;
+        assert!(gate.refusal(false, arrived).now_or_never().is_some());
     }
 
     #[tokio::test(start_paused = true)]

@@ -217,15 +217,15 @@ impl ChangeStream {
                 biased;
                 () = self.ended() => Ok(()),
                 outcome = admitted => outcome,
-                refusal = self.disk_refusal(is_bulk) => Err(refusal),
+                refusal = self.disk_refusal(is_bulk, Instant::now()) => Err(refusal),
             }
         })
         .await
     }
 
     /// Waits until the shard must refuse rows for want of disk space, and returns the error for them.
-    pub async fn disk_refusal(&self, is_bulk: bool) -> Error {
-        self.no_room(&self.disk_gate.refusal(is_bulk).await)
+    pub async fn disk_refusal(&self, is_bulk: bool, arrived: Instant) -> Error {
+        self.no_room(&self.disk_gate.refusal(is_bulk, arrived).await)
     }
 
     fn no_room(&self, reason: &str) -> Error {
