@@ -288,6 +288,8 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [Two stores waited for an operator when one came back with a backup from before the upgrade](two-stores-wait-for-a-folder-without-nonces.md)
 - [Two intact stores of three wait for the third, or for an operator](stores-wait-for-a-third.md) **(open)**
 - [After a restart, two nodes of three wait for a dead standby](dead-standby-holds-up-two-nodes.md) **(open)**
+- [After a failover, nodes that all move or all lose their folders do not rejoin](nodes-look-for-the-former-primary.md) **(open)**
+- [`detach` was refused while the map was down](detach-was-refused-while-the-map-was-down.md)
 - [A store that moves back waits for another, which cannot catch up without it](store-that-moves-back-waits-for-one-that-needs-it.md)
 - [Backups from before the stores moved back do not start at the present addresses](backups-from-before-a-move-back-do-not-start.md)
 - [One row that was written while an index was stale made every rebuild fail](a-row-kept-a-lost-index-from-being-rebuilt.md)

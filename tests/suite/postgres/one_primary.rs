@@ -12,7 +12,7 @@ use super::failover::{
     wait_for_standbys, with_standbys,
 };
 use super::{assert_fails, wait_until};
-use crate::command_line::printed;
+use crate::command_line::{assert_refused, printed};
 use crate::map_histories::{copy, restart};
 
 pub(super) const NODES: [&str; 3] = ["node-1", "node-2", "node-3"];
@@ -241,6 +241,18 @@ fn a_promoted_standby_is_detached_only_on_an_operators_word_and_then_ends_the_ol
         Ok(())
     })?;
     assert_fails(old.run("DELETE FROM items WHERE id = 99"), "57014", "");
+    expect_only_count(&cluster, 60)
+}
+
+#[test]
+fn the_holder_can_be_detached_only_while_the_map_is_down() -> Result<()> {
+    let (cluster, mut sql) = with_standbys(0)?;
+    let detach = ["detach", &address(&cluster, "store-1")?];
+    assert_refused(cluster.command(&detach)?, "holds the epoch");
+    NODES[..2].iter().try_for_each(|node| cluster.kill(node))?;
+    printed(cluster.command(&detach)?)?;
+    sql.run("SET snapdex.timeout = '100s'; DELETE FROM items WHERE id <= 40")?;
+    NODES[..2].iter().try_for_each(|node| cluster.restart(node))?;
     expect_only_count(&cluster, 60)
 }
 
