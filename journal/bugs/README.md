@@ -141,6 +141,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [A pattern passed over a restored index](pattern-passed-over-a-restored-index.md)
 - [A row that `pg_surgery` removed stayed in the index](pg-surgery-goes-unnoticed.md) (partly fixed)
 - [At a pin or a token, an alias or a pattern silently lost an index](pin-lost-a-member-of-its-alias.md)
+- [A pin took a name with a comma for two others](pin-split-a-name-at-its-comma.md)
 - [A pin or scroll of a pattern saw half a transaction](pin-of-a-pattern-saw-half-a-transaction.md)
 - [A range filter highlighted every word](range-filter-highlighted-every-word.md)
 - [A label or a function that changed during a first build was missed](redefinition-during-a-build-was-missed.md)
@@ -425,7 +426,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [Searches on a new standby stopped the replay that they waited for](searches-stop-a-new-standbys-replay.md)
 - [A second failover soon after the first needed an operator](second-failover-needs-an-operator.md)
 - [Searches in SQL failed while one node was cut off from its peers](sql-searches-go-to-a-cut-off-node.md)
-- [A stale view took a row that stopped its rebuild](stale-view-took-a-row-that-stopped-its-rebuild.md) (partly fixed)
+- [A stale view took a row that stopped its rebuild](stale-view-took-a-row-that-stopped-its-rebuild.md)
 - [A commit of 200 KB cost the connector its index on a disk that was not even low](connector-lost-its-index-on-a-short-disk.md)
 - [On low disks, one commit cost the connector its index, or held up every deletion](connector-stopped-at-the-reserve.md)
 - [A row of 80 KB that a node could index kept the connector's index stale](row-limit-refused-rows-that-fit.md)
@@ -566,6 +567,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [`verify` reached a deposed primary, and advised adopting it](verify-reached-a-deposed-primary.md)
 - [`verify` could not read an index with `copy_to`](verify-selected-a-copy-to-field.md)
 - [With `hot_standby = off`, prepared transactions' files were kept, or deleted too soon](warm-standby-sweeps-spools-wrongly.md)
+- [An automatic rebuild aborted the writer that it waited for](automatic-rebuild-aborted-a-writer.md)
 - [Commands that rebuild nothing wait for the writers of a view's other tables](early-locks-of-commands-that-rebuild-nothing.md) (partly fixed)
 
 ## Faults of tests

@@ -8,7 +8,7 @@ mod privileges;
 mod random_definitions;
 mod reloaded_log;
 mod restarts;
-mod restores;
+pub(crate) mod restores;
 mod setup;
 mod snapshots;
 mod standbys;

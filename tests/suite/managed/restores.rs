@@ -23,7 +23,7 @@ fn with_shop() -> Result<(Cluster, Sql)> {
 }
 
 /// Waits until the connector has looked at the tables, which is when it deletes a row that has none.
-pub(super) fn await_upkeep(sql: &mut Sql) -> Result<()> {
+pub(crate) fn await_upkeep(sql: &mut Sql) -> Result<()> {
     (0..2).try_for_each(|_| {
         sql.run("INSERT INTO snapdex.indexes VALUES (0, '', NULL, '{}', '{}', '')")?;
         wait_until(sql, "SELECT count(*) = 0 FROM snapdex.indexes WHERE relation = 0")

@@ -72,7 +72,7 @@ fn create_index(sql: &mut Sql) -> Result<()> {
     sql.run(&format!("SELECT snapdex.create_index('items', '{BODY}')")).map(drop)
 }
 
-fn restart_with(cluster: &Cluster, setting: &str) -> Result<()> {
+pub(crate) fn restart_with(cluster: &Cluster, setting: &str) -> Result<()> {
     let mut sql = cluster.sql()?;
     sql.run(&format!("ALTER SYSTEM SET {setting}"))?;
     // It would first sync its files one by one, which can take minutes on a busy disk.

@@ -151,6 +151,30 @@ fn a_stale_view_takes_no_row_that_would_stop_its_rebuild() -> Result<()> {
 }
 
 #[test]
+fn nor_does_one_that_has_changed_while_it_was_stale() -> Result<()> {
+    let cluster = Cluster::options().nodes(1).postgres().start()?;
+    let mut sql = cluster.sql()?;
+    let inverse = "CREATE OR REPLACE FUNCTION inverse(int) RETURNS int IMMUTABLE RETURN";
+    sql.run(&format!(
+        "CREATE TABLE t (id serial PRIMARY KEY, a int); CREATE VIEW w AS TABLE t; {inverse} 1 / $1;
+         SELECT snapdex.create_index('w')"
+    ))?;
+    cluster.kill("node-1")?;
+    sql.run("SELECT snapdex.suspend_index('w')")?;
+    let mut writer = cluster.sql()?;
+    let mut insert = |a: i32| writer.run(&format!("INSERT INTO t (a) VALUES ({a})"));
+    insert(5)?;
+    sql.run("CREATE OR REPLACE VIEW w AS SELECT id, inverse(a) AS a FROM t")?;
+    assert_fails(insert(0), "22012", "A view that Snapdex indexes");
+    sql.run(&format!("{inverse} 1 / ($1 - 1)"))?;
+    assert_fails(insert(1), "22012", "A view that Snapdex indexes");
+    insert(0)?;
+    cluster.restart("node-1")?;
+    snapdex_tests::wait_for("the rebuild", || sql.search("w", "{}"))?;
+    expect_same_rows(&mut sql, "w")
+}
+
+#[test]
 fn surgery_has_the_indexes_of_its_table_rebuilt_even_after_a_rollback() -> Result<()> {
     let (_cluster, mut sql) = with_items(3)?;
     sql.run("CREATE EXTENSION pg_surgery; CREATE VIEW w AS TABLE items; CREATE TABLE plain AS TABLE items")?;
