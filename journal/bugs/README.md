@@ -141,7 +141,6 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [A pattern passed over a restored index](pattern-passed-over-a-restored-index.md)
 - [A row that `pg_surgery` removed stayed in the index](pg-surgery-goes-unnoticed.md) (partly fixed)
 - [At a pin or a token, an alias or a pattern silently lost an index](pin-lost-a-member-of-its-alias.md)
-- [A pin took a name with a comma for two others](pin-split-a-name-at-its-comma.md)
 - [A pin or scroll of a pattern saw half a transaction](pin-of-a-pattern-saw-half-a-transaction.md)
 - [A range filter highlighted every word](range-filter-highlighted-every-word.md)
 - [A label or a function that changed during a first build was missed](redefinition-during-a-build-was-missed.md)
