@@ -142,6 +142,7 @@ in the history, at the commit that its page names. Many things have since been r
 - [Nearest neighbours without a graph](exact-neighbours.md)
 - [One primary at a time](one-primary.md)
 - [One stored definition for each index](stored-definitions.md)
+- [Seeded tests of DDL and restores](seeded-migrations.md)
 - [Where the connector keeps an index's definition](connector-definitions.md)
 - [What an index depends on besides its tables](dependencies-of-an-index.md)
 - [Names as they were at a snapshot](names-at-a-snapshot.md)

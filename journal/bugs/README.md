@@ -41,6 +41,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [A server that `adopt` had replaced acknowledged a commit](server-replaced-by-adopt-acknowledges-a-commit.md)
 - [An operator's word outlived the map's refusal](waiver-outlived-the-maps-refusal.md)
 - [With the connector, partial restores lost definitions](connector-lost-definitions-in-partial-restores.md)
+- [With the connector, one index's failed rebuild made a restore lose another](failed-rebuild-displaced-an-aliases-sharer.md)
 - [With the connector, a `--schema-only --clean` restore lost every definition](connector-schema-only-restore-dropped-every-definition.md)
 - [A deposed primary took commits after `start_over` or `detach`](deposed-primary-commits-after-start-over.md)
 - [A forgotten standby enrolled again](forgotten-standby-enrolled-again.md)

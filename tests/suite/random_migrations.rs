@@ -289,6 +289,13 @@ impl Run {
                 "SELECT bool_and(srsubstate IN ('s', 'r')) FROM pg_subscription_rel",
             )?;
         }
+        // On one server, a slot that is being created and the command that drops it wait for each other.
+        sql.run(&format!("ALTER SUBSCRIPTION {copy} DISABLE"))?;
+        wait_until(
+            &mut publisher,
+            "SELECT count(*) = 0 FROM pg_stat_activity WHERE backend_type ~ '^logical replication.* worker'
+                OR backend_type = 'walsender' AND datname = current_database()",
+        )?;
         sql.run(&format!("DROP SUBSCRIPTION {copy}")).map(drop)
     }
 

@@ -71,7 +71,10 @@ fn a_failed_rebuild_does_not_make_an_aliases_sharer_pass_for_its_successor() -> 
     sql.run(r#"SELECT snapdex.rebuild_index('a', '{"mappings": {"properties": {"id": {"type": "lnog"}}}}')"#)?;
     assert_fails(sql.run("SELECT snapdex.wait_for_index('a')"), "22023", "lnog");
     await_upkeep(&mut sql)?;
-    run(&cluster, r#"pg_dump -Fc -t b "$DB" -f b; pg_restore -d "$DB" --clean --section=pre-data b"#)?;
+    run(
+        &cluster,
+        r#"pg_dump -Fc -t b "$DB" -f b; pg_restore -d "$DB" --clean --section=pre-data b"#,
+    )?;
     sql.run("SELECT snapdex.rebuild_index('a')")?;
     await_upkeep(&mut sql)?;
     run(&cluster, r#"pg_restore -1 -d "$DB" --section=data --section=post-data b"#)?;
