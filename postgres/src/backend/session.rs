@@ -317,10 +317,12 @@ impl BackendSession {
         captured_counts.roll_back(subtransaction);
         concurrent_overwrites.roll_back(subtransaction);
         let from = commands.roll_back(subtransaction);
+        let undoes_changes = commands.has_sent_since(from);
         let builds = index_changes.roll_back(subtransaction);
         let has_closed = self.close(Some(from), builds, short_timeout());
         let is_creating = std::mem::take(&mut self.transaction.is_creating);
-        if let Some(connection) = self.connection.as_mut().filter(|_| has_closed || is_creating) {
+        let concerns_relay = has_closed || is_creating || undoes_changes;
+        if let Some(connection) = self.connection.as_mut().filter(|_| concerns_relay) {
             connection.queue(&Request::RolledBack(from));
             // Only the relay knows that generation. It must be gone before the table is unlocked,
             // since it may read columns that the rollback takes away.

@@ -30,6 +30,7 @@ mod policy_types;
 mod procedures;
 mod random_ddl;
 mod redefinitions;
+mod refused_changes;
 mod relay_limits;
 mod relay_start;
 mod renames;
