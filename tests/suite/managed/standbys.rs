@@ -69,7 +69,7 @@ fn a_promotion_keeps_the_index_if_the_slot_fails_over_and_rebuilds_it_otherwise(
     let mut standby = cluster.administrator("store-2")?;
     let keeps_slot = postgres_version() >= 17;
     if keeps_slot {
-        cluster.synchronize_slot()?;
+        cluster.synchronize_slot("store-1", "store-2")?;
     } else {
         cluster.configure("store-1", "synchronous_standby_names", "walreceiver")?;
     }

@@ -84,6 +84,8 @@ const BULK: WriterProfile = WriterProfile {
 };
 /// Searches again and again between large edits and rollbacks of them.
 const LONG_BULK: WriterProfile = WriterProfile { steps: 14, think_ms: 50, searches: 0.9, ..BULK };
+/// Each step rewrites all its keys, so the server streams it to a connector while it is open.
+const HUGE: WriterProfile = WriterProfile { steps: 6, think_ms: 0, ventures: false, ..BULK };
 const PROBE: WriterProfile =
     WriterProfile { steps: 1, searches: 0.0, mishaps: 0.0, ventures: false, ..SHORT };
 
@@ -121,6 +123,9 @@ pub fn run(plan: &RunPlan) -> Result<(Cluster, RunHistory)> {
     let spare = plan.needs_a_spare().then(|| cluster.spare_node(None)).transpose()?;
     if plan.needs_sites() {
         sites::add_to(&mut cluster)?;
+    }
+    if plan.faults().into_iter().any(Fault::needs_a_connector) {
+        cluster.add_successors()?;
     }
     let mut network = ProxyNetwork::between(cluster.processes(), &machines)?;
     if plan.has_patroni() {
@@ -306,10 +311,12 @@ fn sabotage(mut injector: FaultInjector) -> Result<()> {
             }
         }
         FaultSchedule::Managed(length) => {
-            let deadline = Instant::now() + *length;
             let mut faults = plan.faults();
             faults[..3].iter().try_for_each(|fault| injector.inject(*fault))?;
             faults.shuffle(&mut injector.rng);
+            let mut own = faults.iter().filter(|fault| fault.needs_a_connector());
+            own.try_for_each(|fault| injector.inject(*fault))?;
+            let deadline = Instant::now() + *length;
             let mut drawn = faults.iter().cycle().take_while(|_| Instant::now() < deadline);
             drawn.try_for_each(|fault| injector.inject(*fault))?;
             // Commits can stall only while there is a standby.

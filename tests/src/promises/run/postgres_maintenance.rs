@@ -46,20 +46,28 @@ pub fn set_up(sql: &mut Sql, plan: &RunPlan) -> Result<()> {
     statements.iter().try_for_each(|statement| sql.run(statement).map(drop))
 }
 
-/// The standby is real, since the connector's own commits wait for it. It is slow to apply the WAL, so
-/// the commits that ask for that stall.
 pub fn set_up_managed(cluster: &Cluster) -> Result<()> {
     cluster.choose_stores(&[cluster.process(PRIMARY)?]);
     cluster.sql()?.run(&create_tables())?;
-    cluster.configure(STANDBY, "wal_retrieve_retry_interval", "100ms")?;
+    set_up_primary(cluster, PRIMARY)?;
+    set_up_standby(cluster, PRIMARY, STANDBY)
+}
+
+pub fn set_up_primary(cluster: &Cluster, primary: &str) -> Result<()> {
+    cluster.configure(primary, "wal_keep_size", "512MB")?;
+    cluster.configure(primary, "log_min_error_statement", "panic")
+}
+
+/// The standby is real, since the connector's own commits wait for it. It is slow to apply the WAL, so
+/// the commits that ask for that stall.
+pub fn set_up_standby(cluster: &Cluster, primary: &str, standby: &str) -> Result<()> {
+    cluster.configure(standby, "wal_retrieve_retry_interval", "100ms")?;
     if postgres_version() >= 17 {
-        cluster.synchronize_slot()?;
+        cluster.synchronize_slot(primary, standby)?;
     }
-    cluster.configure(STANDBY, "recovery_min_apply_delay", "3s")?;
-    cluster.configure(STANDBY, "max_standby_streaming_delay", "-1")?;
-    cluster.configure(PRIMARY, "wal_keep_size", "512MB")?;
-    cluster.configure(PRIMARY, "log_min_error_statement", "panic")?;
-    cluster.configure(PRIMARY, "synchronous_standby_names", "walreceiver")
+    cluster.configure(standby, "recovery_min_apply_delay", "3s")?;
+    cluster.configure(standby, "max_standby_streaming_delay", "-1")?;
+    cluster.configure(primary, "synchronous_standby_names", "walreceiver")
 }
 
 fn create_tables() -> String {
