@@ -163,7 +163,10 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [Local days differed from PostgreSQL's](built-in-time-zones-differ-from-the-databases.md)
 - [A view's index missed the cast to `text` behind `||`](cast-behind-a-concatenation-was-missed.md)
 - [The connector's upgrade took a failed body's aliases, and kept a former label](connector-upgrade-kept-wrong-aliases-and-labels.md)
-- [Under the connector, one statement has two names for a renamed label](connectors-search-and-sql-have-different-labels.md) **(open)**
+- [Under the connector, one statement had two names for a renamed label](connectors-search-and-sql-have-different-labels.md)
+- [Under the connector, a search had a partition that its statement's plan lacked](connectors-search-had-a-partition-that-sql-lacked.md) (partly fixed)
+- [Under the connector, a report's SQL and search differed after a new `CHECK`](connectors-report-differed-after-a-new-check.md)
+- [The connector never asked a former primary again](former-primary-was-promoted-unnoticed.md) (partly fixed)
 - [After a restart of the relay, an alias at a token lost an index](new-relay-gave-a-token-later-aliases.md)
 - [The disks of all the voters go back, and revive a replaced server](old-disks-revive-a-replaced-server.md) **(open)**
 - [Paging several indexes skipped the twin of a deleted row](paging-skips-a-deleted-rows-twin.md)
@@ -402,7 +405,8 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [Stalled searches made every indexed commit fail](commits-wait-for-searches.md)
 - [With the connector, a dump without privileges stopped the writes of other roles](connector-dump-without-privileges.md)
 - [The connector's upgrade waited for reports, and stopped the restore of earlier dumps](connector-upgrade-altered-released-objects.md) (partly fixed)
-- [The connector's rebuilds wait for writers that may not concern them](connector-waits-for-unrelated-writers.md) **(open)**
+- [The connector missed a partitioned table's column list, and waited for unrelated tables](connector-misjudged-other-publications.md)
+- [The connector's rebuilds waited for writers that did not concern them](connector-waits-for-unrelated-writers.md) (partly fixed)
 - [Dropping an index freed no full disk](dropping-an-index-freed-no-full-disk.md)
 - [Two emptied nodes never rejoined after a failover](emptied-nodes-after-a-failover.md)
 - [A connector that froze in a build kept its table's lock](frozen-connector-kept-its-tables-lock.md)
@@ -440,6 +444,10 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [A standby's search waited for a dead primary once for each time zone](standby-waited-for-each-time-zone.md)
 - [A certificate that is signed with RSA-PSS and SHA-384 failed searches in SQL with no reason](pss-certificate-cannot-be-bound.md)
 - [The connector refused searches in Moldova's time zone](connector-refused-a-time-zone.md)
+- [The connector's slot stopped `pg_upgrade`](connectors-slot-stopped-pg-upgrade.md)
+- [Under the connector, an idle transaction held back all cleanup](idle-transaction-held-the-connectors-cleanup.md)
+- [The connector's tokens could fill the lock table](connectors-tokens-filled-the-lock-table.md)
+- [One lost packet failed a search in SQL under the connector](lost-packet-failed-a-search-through-dblink.md)
 - [`snapdex status` showed the old addresses of stores that had moved](status-showed-old-addresses.md)
 - [A folder from when a node was alone could cost a cluster of two its index](only-voter-costs-two-nodes-their-index.md)
 - [A tie between two histories of a shard was decided by the nodes' ids](tie-between-shards-decided-by-id.md)

@@ -2,8 +2,10 @@
 
 mod change_memory;
 pub(crate) mod definitions;
+mod open_transactions;
 mod outages;
 mod own_edits;
+mod pg_upgrade;
 mod privileges;
 mod random_definitions;
 mod reloaded_log;

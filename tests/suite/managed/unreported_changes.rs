@@ -244,3 +244,29 @@ fn an_empty_partition_joins_the_index_while_a_report_is_open() -> Result<()> {
     sql.run("CREATE TABLE rest (LIKE items); ALTER TABLE items ATTACH PARTITION rest DEFAULT")?;
     wait_until_exact(&cluster, &mut sql)
 }
+
+#[test]
+fn the_index_gives_way_to_a_column_list_of_its_partitioned_table() -> Result<()> {
+    let cluster = Cluster::options().nodes(1).managed().start()?;
+    let mut sql = cluster.sql()?;
+    sql.run(
+        "CREATE TABLE items (id bigint PRIMARY KEY, name text, price bigint) PARTITION BY RANGE (id);
+         CREATE TABLE rest PARTITION OF items DEFAULT; INSERT INTO items VALUES (1)",
+    )?;
+    create_index(&mut sql, BODY)?;
+    sql.run("CREATE PUBLICATION other FOR TABLE items (id) WITH (publish_via_partition_root)")?;
+    wait_for("an update", || sql.run("UPDATE items SET price = 1")).map(drop)
+}
+
+#[test]
+fn a_generated_column_makes_no_build_wait_for_another_publications_table() -> Result<()> {
+    let (cluster, mut sql) = with_items(20)?;
+    sql.run(
+        "ALTER TABLE items ADD twice bigint GENERATED ALWAYS AS (2 * price) STORED;
+         CREATE TABLE orders (); CREATE PUBLICATION other FOR TABLE orders",
+    )?;
+    let mut migration = cluster.sql()?;
+    migration.run("BEGIN; LOCK orders")?;
+    sql.run("SET lock_timeout = '20s'; SELECT snapdex.rebuild_index('items')")?;
+    sql.run("SELECT snapdex.wait_for_index('items')").map(drop)
+}

@@ -30,6 +30,18 @@ BEGIN
     RETURN nonce || snapdex.hmac_sha256(substring(derived FOR 32), ciphertext) || ciphertext;
 END $$;
 
+-- Whether a transaction with this many tokens' locks may take another. A full lock table fails everybody's SQL.
+CREATE OR REPLACE FUNCTION snapdex.has_room_for_lock(own_locks integer) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    share bigint := current_setting('max_locks_per_transaction');
+    holders bigint := current_setting('max_connections')::bigint + current_setting('max_prepared_transactions')::bigint;
+BEGIN
+    IF own_locks < share / 4 THEN
+        RETURN true;
+    END IF;
+    RETURN (SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND classid = 1936613477) < share * holders / 2;
+END $$;
+
 -- Tells the connector, through the WAL, what a new token stands for. It is STABLE so that it has the
 -- calling statement's snapshot. `searched` is the table that the token may search through dblink.
 -- A writer can make `edits` up, which changes only what its own token sees.
@@ -63,6 +75,9 @@ BEGIN
     ELSIF locks >= 1000 THEN
         RAISE insufficient_resources USING MESSAGE =
             'a transaction can search after at most 1000 separate edits; split it into several';
+    ELSIF NOT snapdex.has_room_for_lock(locks) THEN
+        RAISE insufficient_resources USING HINT = 'Try again, or raise max_locks_per_transaction.',
+            MESSAGE = 'too many open transactions have searched after many separate edits';
     ELSIF edits IS NOT NULL AND NOT snapdex.has_written(edits) THEN
         RAISE insufficient_privilege USING MESSAGE = 'these are not the edits of this transaction';
     ELSE
@@ -86,6 +101,7 @@ BEGIN
             SELECT relation::bigint FROM snapdex.indexes, snapdex.members(relation)
             WHERE class_kind = 'r' AND file IS DISTINCT FROM pg_relation_filenode(member)
         ) END,
+        'outdated', snapdex.outdated_tables(),
         'edits_id', CASE WHEN last[4]::boolean THEN lock || digest END,
         'edits', edits
     )::text)) FROM snapdex.installation;

@@ -19,6 +19,7 @@ const SCRIPT: &str = concat!(
     include_str!("../sql/standbys.sql"),
     include_str!("../sql/publishing.sql"),
     include_str!("../sql/dumped_bodies.sql"),
+    include_str!("../sql/cached.sql"),
     include_str!("../sql/indexes.sql"),
     include_str!("../sql/own_edits.sql"),
     include_str!("../sql/searches.sql"),
@@ -200,6 +201,11 @@ impl Slot {
         let row = session.query_one(&query, &[]).await?;
         let server = (row.get(1), row.get::<_, i32>(2) as u32);
         Ok(Slot { name: row.get(0), confirmed: Lsn::of(&row, 3).ok(), server })
+    }
+
+    /// Where a connector has left it [at rest](Lsn::at_rest), if one has.
+    pub fn resting_place(&self) -> Option<Lsn> {
+        self.confirmed.filter(|&confirmed| confirmed == confirmed.at_rest())
     }
 
     /// Whether it has every commit of this `system` after the position that has been `decoded`.

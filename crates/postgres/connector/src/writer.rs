@@ -186,8 +186,12 @@ impl Writer {
     }
 
     pub fn spoil(&mut self, index: &Index, retirement: Retirement, reason: &str) {
-        let reason = format!("index [{}] is stale: {reason}", index.definition().name);
         let generation = index.generation();
+        if self.spoiled.iter().any(|it| it.generation == generation && it.retirement == retirement)
+        {
+            return;
+        }
+        let reason = format!("index [{}] is stale: {reason}", index.definition().name);
         self.spoiled.push(Spoilage { command: self.command, generation, retirement, reason });
     }
 

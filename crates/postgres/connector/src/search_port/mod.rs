@@ -7,6 +7,7 @@
 mod keepalives;
 mod login;
 
+use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -72,8 +73,9 @@ pub async fn serve(listener: TcpListener, tls: Option<Tls>, connector: Arc<Conne
 
 async fn converse(socket: TcpStream, tls: Option<Tls>, connector: &Connector) -> Result<()> {
     socket.set_nodelay(true)?;
-    let (mut socket, token) =
-        timeout(LOGIN_TIMEOUT, login::log_in(socket, tls, connector)).await??;
+    let duplicate = socket.as_fd().try_clone_to_owned()?;
+    let login = keepalives::answer_after(duplicate, login::log_in(socket, tls, connector));
+    let (mut socket, token) = timeout(LOGIN_TIMEOUT, login).await??;
     let resolved =
         timeout(SNAPSHOT_TIMEOUT, resolve(connector, &token)).await.unwrap_or_else(|_| {
             Err(ErrorKind::Unavailable

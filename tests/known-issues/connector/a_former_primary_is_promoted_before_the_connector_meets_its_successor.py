@@ -1,7 +1,7 @@
 """The connector answers from the old primary although the promoted server is among its hosts, and is silent.
 
-A host that has answered once, as the primary, never has to answer again.
-Steps: a switchover from A to B, which the connector follows. While the connector is down, A becomes B's standby, and is promoted
+The connector lets a former primary be silent when it first meets the successor, or no failover could do without an operator.
+Steps: while the connector is down, there is a switchover from A to B. A becomes B's standby, and is promoted
 while B lives on. A row is deleted on A. The connector starts, and reaches only B.
 Expected: 503, since a host that is named in --database is silent.
 Got: 200, with the deleted row. CONTROL=1 lets the connector reach A.
@@ -29,11 +29,10 @@ def check(c):
     create_index(db, "t")
     wait_for("a search", lambda: answer(c, "t"))
     login = value(session(c, second, "administrator"), "SHOW primary_conninfo")
+    c.kill(process)
     shut_down(c, first)
     session(c, second, "administrator").execute("SELECT pg_promote()")
-    wait_for("a search after the switchover", lambda: answer(c, "t"))
 
-    c.kill(process)
     (data(first) / "standby.signal").touch()
     start(c, first)
     host, port = second["sql"].split(":")
