@@ -406,6 +406,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [With the connector, a dump without privileges stopped the writes of other roles](connector-dump-without-privileges.md)
 - [The connector's upgrade waited for reports, and stopped the restore of earlier dumps](connector-upgrade-altered-released-objects.md) (partly fixed)
 - [The connector missed a partitioned table's column list, and waited for unrelated tables](connector-misjudged-other-publications.md)
+- [A new slot waited for writers whose searches waited for it](new-slot-and-searches-waited-for-each-other.md)
 - [The connector's rebuilds waited for writers that did not concern them](connector-waits-for-unrelated-writers.md) (partly fixed)
 - [Dropping an index freed no full disk](dropping-an-index-freed-no-full-disk.md)
 - [Two emptied nodes never rejoined after a failover](emptied-nodes-after-a-failover.md)

@@ -215,6 +215,20 @@ fn the_status_says_what_a_new_slot_waits_for() -> Result<()> {
 }
 
 #[test]
+fn a_writers_search_does_not_wait_for_the_new_slot_that_waits_for_it() -> Result<()> {
+    let (cluster, mut sql) = with_items(20)?;
+    cluster.kill(CONNECTOR)?;
+    wait_until(&mut sql, "SELECT NOT active FROM pg_replication_slots")?;
+    sql.run("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots")?;
+    sql.run("BEGIN; DELETE FROM items WHERE id = 1")?;
+    cluster.restart(CONNECTOR)?;
+    wait_for_status(&cluster, "creating its slot")?;
+    assert_fails(compare(&mut sql), "57014", "waits for the open writers");
+    sql.run("ROLLBACK")?;
+    wait_until_exact(&cluster, &mut sql)
+}
+
+#[test]
 fn the_index_gives_way_if_its_old_rows_would_stop_the_tables_updates() -> Result<()> {
     let (cluster, mut sql) = with_items(20)?;
     let mut changes =

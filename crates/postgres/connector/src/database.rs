@@ -25,6 +25,8 @@ use crate::{backfill, build};
 
 /// How long a caller that only wants to know the indexes waits for the latest ones.
 const CATALOGUE_PATIENCE: Duration = Duration::from_millis(50);
+/// How long searches with tokens wait for a new slot.
+const NEW_SLOT_PATIENCE: Duration = Duration::from_secs(2);
 
 pub struct Connector {
     pub me: MemberId,
@@ -46,11 +48,24 @@ pub struct Standing {
     pub last_incarnation: Incarnation,
     /// Why there is no tenure.
     pub problem: Option<String>,
+    /// Since when it has been creating its slot.
+    pub creating_slot: Option<Instant>,
 }
 
 impl Connector {
     pub fn tenure(&self) -> Result<Arc<Tenure>, Ended> {
         self.standing.lock().tenure.clone().ok_or(Ended)
+    }
+
+    /// A new slot waits for the open writers, so a token's transaction must not wait for the slot.
+    pub fn tenure_for_token(&self) -> Result<Arc<Tenure>, DatabaseError> {
+        let since = self.standing.lock().creating_slot;
+        if since.is_some_and(|since| since.elapsed() >= NEW_SLOT_PATIENCE) {
+            let reason = "every index is stale, and the connector's new slot waits for the open \
+                          writers; try again in another transaction";
+            return Err(snapdex_schema::ErrorKind::Unavailable.because(reason).into());
+        }
+        Ok(self.tenure()?)
     }
 
     async fn retire(&self, generation: Generation, why: Retirement) {
@@ -98,7 +113,7 @@ impl Database for Connector {
         token: &str,
         keep_alive: Option<Duration>,
     ) -> Result<SearchSnapshot, DatabaseError> {
-        Ok(self.tenure()?.resolve(token, keep_alive.unwrap_or_default()).await?.snapshot)
+        Ok(self.tenure_for_token()?.resolve(token, keep_alive.unwrap_or_default()).await?.snapshot)
     }
 
     async fn pin(&self, request: PinSnapshot) -> Result<String, DatabaseError> {

@@ -205,7 +205,10 @@ impl Supervisor {
             );
             tracing::info!("{wait}");
             self.connector.standing.lock().problem = Some(wait);
-            let (start, highest) = slot.create(&log.session).await?;
+            self.connector.standing.lock().creating_slot = Some(Instant::now());
+            let created = slot.create(&log.session).await;
+            self.connector.standing.lock().creating_slot = None;
+            let (start, highest) = created?;
             log.state.decoded = Some(start);
             log.state.highest_visible = highest;
             log.state.unseen_commits.clear();

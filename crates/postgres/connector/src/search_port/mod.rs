@@ -145,7 +145,7 @@ async fn search(
 /// The token's snapshot, with only the index that it names.
 async fn resolve(connector: &Connector, token: &str) -> Result<SearchSnapshot, Error> {
     let grant = loop {
-        match async { connector.tenure()?.resolve(token, Duration::ZERO).await }.await {
+        match async { connector.tenure_for_token()?.resolve(token, Duration::ZERO).await }.await {
             Ok(grant) => break grant,
             Err(DatabaseError::Failed(error)) => return Err(error),
             Err(DatabaseError::NotLeading) => sleep(RETRY_PAUSE).await,

@@ -151,7 +151,11 @@ impl Writer<'_, '_> {
                 _ => Ok(()),
             }
         });
-        let Err(failure) = resolved else { return (outcome, true) };
+        // The order may have gone to a successor, while the connector follows the server that has it prepared.
+        let is_left_behind = |record: &RunHistory| {
+            record.has_connector() && record.home_of(&self.transaction) < record.restores.len()
+        };
+        let Err(failure) = resolved else { return (outcome, !is_left_behind(&shared.record())) };
         shared.record().failures.push(format!("{failure:#}"));
         (
             if outcome == TransactionOutcome::Aborted {
