@@ -33,7 +33,23 @@ impl Cluster {
         self.configure(primary, "synchronized_standby_slots", "standby")?;
         self.wait_for_copy_of_slot(primary, standby)?;
         // Each of those settings made the standby connect again, perhaps too briefly to be recognised.
-        sql.run("SELECT snapdex.forget_standbys()").map(drop)
+        self.forget_other_standbys(primary)
+    }
+
+    /// It also waits until the connector has recognised the one standby that is there.
+    pub(crate) fn forget_other_standbys(&self, primary: &str) -> Result<()> {
+        let mut sql = self.administrator(primary)?;
+        let is_gone = "kind = 'sender' AND split_part(name, ' ', 1) NOT IN (SELECT pid::text FROM pg_stat_replication)";
+        sql.run("SELECT snapdex.forget_standbys()")?;
+        wait_for("the standby to be recognised", || {
+            sql.run(&format!(
+                "SELECT snapdex.forget_standbys() FROM snapdex.roster WHERE NOT is_explained AND {is_gone}"
+            ))?;
+            sql.value(
+                "SELECT 1 FROM snapdex.roster HAVING bool_and(is_explained) AND bool_or(kind = 'sender')",
+            )
+        })
+        .map(drop)
     }
 
     /// Waits until the standby's copy has got as far as the slot is now.
@@ -43,7 +59,10 @@ impl Cluster {
             sql.value("SELECT confirmed_flush_lsn FROM pg_replication_slots WHERE failover")?;
         wait_for("the standby to have the slot", || {
             sql.run("SELECT pg_current_xact_id(), pg_log_standby_snapshot()")?;
-            self.administrator(standby)?.value(&format!(
+            // This wakes the worker, which may nap for 30 s.
+            let mut standby = self.administrator(standby)?;
+            standby.run("SELECT pg_reload_conf()")?;
+            standby.value(&format!(
                 "SELECT 1 FROM pg_replication_slots
                  WHERE synced AND NOT temporary AND confirmed_flush_lsn >= '{reached}'"
             ))

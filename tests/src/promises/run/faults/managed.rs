@@ -183,7 +183,7 @@ impl FaultInjector<'_> {
         self.cluster.wipe(old)?;
         self.restart(old)?;
         postgres_maintenance::set_up_standby(self.cluster, new, old)?;
-        self.cluster.sql()?.run("SELECT snapdex.forget_standbys()").map(drop)
+        self.cluster.forget_other_standbys(new)
     }
 
     fn judge_promotion(&mut self, promote: fn(&mut Self) -> Result<()>) -> Result<()> {
