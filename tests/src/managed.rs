@@ -46,7 +46,8 @@ impl Cluster {
                 "SELECT snapdex.forget_standbys() FROM snapdex.roster WHERE NOT is_explained AND {is_gone}"
             ))?;
             sql.value(
-                "SELECT 1 FROM snapdex.roster HAVING bool_and(is_explained) AND bool_or(kind = 'sender')",
+                "SELECT 1 FROM snapdex.roster WHERE kind <> 'standby'
+                 HAVING bool_and(is_explained) AND bool_or(kind = 'sender')",
             )
         })
         .map(drop)

@@ -223,6 +223,8 @@ fn a_writers_search_does_not_wait_for_the_new_slot_that_waits_for_it() -> Result
     sql.run("BEGIN; DELETE FROM items WHERE id = 1")?;
     cluster.restart(CONNECTOR)?;
     wait_for_status(&cluster, "creating its slot")?;
+    let token = sql.value("SELECT snapdex.snapshot()")?;
+    assert_refused(over_http(&cluster, Some(&token)), 503, "waits for the open writers");
     assert_fails(compare(&mut sql), "57014", "waits for the open writers");
     sql.run("ROLLBACK")?;
     wait_until_exact(&cluster, &mut sql)

@@ -57,17 +57,6 @@ impl Connector {
         self.standing.lock().tenure.clone().ok_or(Ended)
     }
 
-    /// A new slot waits for the open writers, so a token's transaction must not wait for the slot.
-    pub fn tenure_for_token(&self) -> Result<Arc<Tenure>, DatabaseError> {
-        let since = self.standing.lock().creating_slot;
-        if since.is_some_and(|since| since.elapsed() >= NEW_SLOT_PATIENCE) {
-            let reason = "every index is stale, and the connector's new slot waits for the open \
-                          writers; try again in another transaction";
-            return Err(snapdex_schema::ErrorKind::Unavailable.because(reason).into());
-        }
-        Ok(self.tenure()?)
-    }
-
     async fn retire(&self, generation: Generation, why: Retirement) {
         if let Ok(tenure) = self.tenure() {
             _ = tenure.commit(Step::Retire(generation, why)).await;
@@ -108,12 +97,22 @@ impl Database for Connector {
         Ok(logged)
     }
 
+    fn admit_tokens(&self) -> Result<(), DatabaseError> {
+        let since = self.standing.lock().creating_slot;
+        if since.is_some_and(|since| since.elapsed() >= NEW_SLOT_PATIENCE) {
+            let reason = "every index is stale, and the connector's new slot waits for the open \
+                          writers; try again in another transaction";
+            return Err(snapdex_schema::ErrorKind::Unavailable.because(reason).into());
+        }
+        Ok(())
+    }
+
     async fn resolve(
         &self,
         token: &str,
         keep_alive: Option<Duration>,
     ) -> Result<SearchSnapshot, DatabaseError> {
-        Ok(self.tenure_for_token()?.resolve(token, keep_alive.unwrap_or_default()).await?.snapshot)
+        Ok(self.tenure()?.resolve(token, keep_alive.unwrap_or_default()).await?.snapshot)
     }
 
     async fn pin(&self, request: PinSnapshot) -> Result<String, DatabaseError> {

@@ -18,7 +18,7 @@ use pgwire::messages::data::{DataRow, FieldDescription, RowDescription};
 use pgwire::messages::response::{
     CommandComplete, ErrorResponse, ReadyForQuery, TransactionStatus,
 };
-use snapdex_link::Token;
+use snapdex_link::{Database, Token};
 use snapdex_protocol::to_database::{DatabaseError, SearchSnapshot};
 use snapdex_query::limits::MAX_BODY_BYTES;
 use snapdex_schema::{Error, ErrorKind};
@@ -145,7 +145,11 @@ async fn search(
 /// The token's snapshot, with only the index that it names.
 async fn resolve(connector: &Connector, token: &str) -> Result<SearchSnapshot, Error> {
     let grant = loop {
-        match async { connector.tenure_for_token()?.resolve(token, Duration::ZERO).await }.await {
+        let resolving = async {
+            connector.admit_tokens()?;
+            connector.tenure()?.resolve(token, Duration::ZERO).await
+        };
+        match resolving.await {
             Ok(grant) => break grant,
             Err(DatabaseError::Failed(error)) => return Err(error),
             Err(DatabaseError::NotLeading) => sleep(RETRY_PAUSE).await,
