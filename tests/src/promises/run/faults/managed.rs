@@ -14,7 +14,7 @@ use crate::managed::{CONNECTORS, PRIMARY, STANDBY};
 use crate::promises::history::{ProcessFaultState, ReadChannel};
 use crate::promises::run::client::Client;
 use crate::promises::run::{BULK_LANE, Fault, HASTY, HUGE, postgres_maintenance};
-use crate::{Role, TIMEOUT, postgres_version, wait_for};
+use crate::{Role, Signal, TIMEOUT, postgres_version, wait_for};
 
 impl FaultInjector<'_> {
     pub(super) fn strike_managed(&mut self, fault: Fault) -> Result<()> {
@@ -105,7 +105,13 @@ impl FaultInjector<'_> {
         let [_, standby] = self.servers();
         let is_killed = self.rng.random();
         self.note(Fault::StandbyAway, &[if is_killed { "kill" } else { "pause" }, standby]);
-        if is_killed { self.cluster.kill(standby) } else { self.cluster.pause(standby) }?;
+        self.cluster.pause(standby)?;
+        if is_killed {
+            // While the worker that copies slots waits for replay, it would outlive its postmaster.
+            let standby = self.cluster.process(standby)?;
+            standby.signal_children(Signal::SIGKILL);
+            self.cluster.kill(&standby.name)?;
+        }
         self.idle(3000);
         if is_killed { self.restart(standby) } else { self.resume(standby) }
     }
