@@ -458,7 +458,6 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [A replica took its abandoned checkpoint for the copy that was to replace it](abandoned-checkpoint-passed-for-its-replacement.md)
 - [An aborted transaction's side records stayed on disk](aborted-side-records-stayed-on-disk.md)
 - [A row was refused for want of disk space after health had turned green](row-refused-by-an-old-report.md)
-- [A row that a low disk refuses closes its transaction's tokens, and outlives its savepoint](refused-row-outlives-its-savepoint.md) **(open)**
 - [Suspicions about a node's memory, copies and health](suspicions-about-nodes.md) **(open in part)**
 - [A REPEATABLE READ transaction could not search its own new index](builder-could-not-search-its-index.md)
 - [A builder's search was refused with the wrong error](builder-got-the-wrong-error.md)
