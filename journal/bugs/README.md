@@ -335,7 +335,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [Any role could stop searches by holding the lock on `snapdex.indexes`](postgres-held-lock-on-the-catalogue.md)
 - [One role could use up the replicas, and so stop `TRUNCATE` for everybody](postgres-one-role-uses-up-replicas.md)
 - [A prepared transaction and a lost index waited for each other](postgres-prepared-beside-a-lost-index.md)
-- [After a promotion on another host, indexed tables could not be written](postgres-promoted-standby-cannot-write.md)
+- [After a promotion on another host, indexed tables could not be written](postgres-promoted-standby-cannot-write.md) **(open)**
 - [Any role could stop searches by queueing for the lock on `snapdex.indexes`](postgres-queued-lock-on-the-catalogue.md)
 - [A starting relay waited without limit for things that a running one ignores](postgres-relay-start-waits.md)
 - [A relay that waited to start kept all WAL](postgres-waiting-relay-keeps-wal.md)
@@ -441,6 +441,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 
 ## Other broken promises
 
+- [A refusal closed its connection without saying so](refusal-closed-a-connection-unannounced.md)
 - [Going back to 0a4003d0 by the manual lost every scoped key](going-back-lost-the-keys.md)
 - [A standby's search waited for a dead primary once for each time zone](standby-waited-for-each-time-zone.md)
 - [A certificate that is signed with RSA-PSS and SHA-384 failed searches in SQL with no reason](pss-certificate-cannot-be-bound.md)

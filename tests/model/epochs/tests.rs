@@ -156,6 +156,12 @@ fn wider_scopes_with_moves_follow_one_server() {
 
 #[test]
 #[ignore = "takes minutes"]
+fn three_voters_that_shrink_to_one_follow_one_server() {
+    holds(failover(SHRINKING, 2).with(|it| it.hints = 1));
+}
+
+#[test]
+#[ignore = "takes minutes"]
 fn wider_scopes_with_fewer_voters_follow_one_server() {
     holds(failover(ONE_LEFT, 2).with(|it| it.hints = 1));
     holds(enrolment(ONE_LEFT, 1));
