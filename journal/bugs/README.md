@@ -123,6 +123,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [Own edits within `REFRESH MATERIALIZED VIEW` were missed](connector-missed-edits-within-a-refresh.md)
 - [Under the connector, a moved alias had both indexes](connector-moved-an-alias-in-two-steps.md)
 - [Under the connector, another table's name took over an alias](connector-name-took-over-an-alias.md)
+- [Under the connector, a statement read one table and searched another after a swap of schemas](connector-searched-a-namesake-after-a-swap.md)
 - [Under the connector, a token disagreed with its SQL after a swap of names or a rewrite](connector-token-outlived-a-swap-or-a-rewrite.md)
 - [The connector took a commit's return for proof that no standby was promoted](connector-took-a-commits-return-for-proof.md)
 - [The console rounded long decimals](console-rounds-decimals.md)
@@ -379,6 +380,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [Any role could take the connector's lock](any-role-could-take-the-connectors-lock.md)
 - [`snapdex cleanup` never ends beside a full disk](cleanup-never-ends-beside-a-full-disk.md)
 - [The status did not say that a new slot waited for a transaction](connector-did-not-say-what-its-slot-waited-for.md)
+- [A restarted connector stood by for its own dead session](connector-stood-by-for-its-dead-session.md)
 - [Dropping an index whose shard was down did not free the others](connector-ignored-a-drop-behind-a-dead-shard.md)
 - [`wait_for_index` never returned if an idle session had been closed](connector-lost-the-end-of-a-build.md)
 - [WAL that could not be decoded stopped every index for good](connector-retried-undecodable-wal-for-ever.md)
@@ -395,6 +397,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [One seller's searches filled `--change-memory`](searches-of-own-edits-filled-the-change-memory.md)
 - [Small `regexp` searches stopped a node](small-regexps-stopped-a-node.md)
 - [A search in SQL waited for ever for a frozen connector](sql-search-waited-for-a-frozen-connector.md)
+- [A search through `dblink` outlasted `statement_timeout` by 9 s](dblink-outlasted-the-statement-timeout.md)
 - [One node whose disk hung stopped every move in the cluster](stalled-disk-stopped-every-move.md)
 - [After a restart, a view replayed a burst of commits one at a time](view-replayed-a-burst-commit-by-commit.md)
 - [A new virtual column stopped the application's updates](virtual-column-stopped-updates.md)
@@ -515,6 +518,8 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [The connector's cleanup overtook an imported snapshot](connector-cleanup-overtook-an-imported-snapshot.md)
 - [Under the connector, searches in SQL failed as a rebuild took over](connector-rebuild-failed-searches-in-sql.md)
 - [Asking for a rebuild refused an open transaction's own edits](connector-rebuild-refused-own-edits.md)
+- [Under the connector, `VACUUM FULL` ended a report's searches](vacuum-full-ended-a-connectors-report.md) (partly fixed)
+- [`rebuild_index` deadlocked with the connector](rebuild-deadlocked-with-the-connector.md)
 - [The connector refused a deferred trigger's search of its own write](connector-refused-a-deferred-triggers-search.md)
 - [A transaction's search of its edits still failed after an outage](connector-remembered-an-outage-for-own-edits.md)
 - [Copies of a template came without their indexes](copies-came-without-their-indexes.md)

@@ -2,6 +2,7 @@
 
 mod change_memory;
 pub(crate) mod definitions;
+mod migrations;
 mod open_transactions;
 mod outages;
 mod own_edits;

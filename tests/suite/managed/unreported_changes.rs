@@ -210,6 +210,12 @@ fn the_status_says_what_a_new_slot_waits_for() -> Result<()> {
     sql.run("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots")?;
     cluster.restart(CONNECTOR)?;
     wait_for_status(&cluster, "pg_prepared_xacts")?;
+    // The session that waits has the connector's lock, and must not outlive the connector.
+    wait_until(&mut sql, "SELECT EXISTS (SELECT FROM pg_locks WHERE NOT granted)")?;
+    cluster.kill(CONNECTOR)?;
+    wait_until(&mut sql, "SELECT NOT EXISTS (SELECT FROM pg_locks WHERE NOT granted)")?;
+    cluster.restart(CONNECTOR)?;
+    wait_for_status(&cluster, "pg_prepared_xacts")?;
     sql.run("COMMIT PREPARED 'forgotten'")?;
     wait_until_exact(&cluster, &mut sql)
 }

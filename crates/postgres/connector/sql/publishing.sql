@@ -115,6 +115,17 @@ CREATE OR REPLACE FUNCTION snapdex.open_writers() RETURNS xid[] LANGUAGE sql AS 
         UNION ALL SELECT transaction FROM pg_prepared_xacts WHERE database = current_database())
 $$;
 
+-- To avoid deadlocks, a table is always locked before its row of snapdex.indexes.
+CREATE OR REPLACE FUNCTION snapdex.lock_to_prepare(root regclass) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM snapdex.expect_indexable(root);
+    -- An empty partition that has joined an indexed table concerns none of that one's readers.
+    PERFORM snapdex.lock_table(root, CASE WHEN EXISTS (
+        SELECT FROM snapdex.members(root) WHERE class_kind = 'r' AND replica_identity <> 'f'
+            AND (member = root OR NOT snapdex.is_marked(root) OR pg_relation_size(member) > 0)
+    ) THEN 'ACCESS EXCLUSIVE' ELSE 'SHARE ROW EXCLUSIVE' END);
+END $$;
+
 -- Publishes a table's leaves with their old rows. The lock ensures that no transaction has changes
 -- from before that, which it would commit afterwards. But a cursor that fails releases its locks and keeps
 -- its earlier writes, so unless a new leaf is empty, the build must rule out that an open writer has any there.
@@ -127,12 +138,7 @@ DECLARE
     key text;
     event text;
 BEGIN
-    PERFORM snapdex.expect_indexable(root);
-    -- An empty partition that has joined an indexed table concerns none of that one's readers.
-    PERFORM snapdex.lock_table(root, CASE WHEN EXISTS (
-        SELECT FROM snapdex.members(root) WHERE class_kind = 'r' AND replica_identity <> 'f'
-            AND (member = root OR NOT snapdex.is_marked(root) OR pg_relation_size(member) > 0)
-    ) THEN 'ACCESS EXCLUSIVE' ELSE 'SHARE ROW EXCLUSIVE' END);
+    PERFORM snapdex.lock_to_prepare(root);
     -- The table may have changed while we waited. Adding a trigger evaluates the expressions of
     -- partition keys, which only a table without a primary key can have.
     PERFORM snapdex.expect_indexable(root), snapdex.prepare_publication();

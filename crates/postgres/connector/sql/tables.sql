@@ -69,7 +69,7 @@ CREATE TABLE IF NOT EXISTS snapdex.new_leaves (
     earlier_writers xid[] NOT NULL
 );
 
--- The labels that each table's index reads, and its partitions, whose `label` is 0. See `cached.sql`.
+-- The labels that each table's index reads, its partitions, whose `label` is 0, and its name, whose `label` is 1. See `cached.sql`.
 -- `earlier_writers` were open when `version` was first seen, and `changed_before` is that time if it replaced another.
 CREATE TABLE IF NOT EXISTS snapdex.cached (
     relation oid,

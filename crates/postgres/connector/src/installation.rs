@@ -38,6 +38,11 @@ pub const CALLED_ADDRESSES: i32 = TOKEN_LOCKS + 3;
 const LOCK_TIMEOUT: &str = "10s";
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
+/// A session that waits, as for a new slot, would otherwise keep the lock of a connector that has died.
+/// A server on Windows refuses this setting.
+const NOTICE_CLOSED_SOCKET: &str = "
+    DO $$ BEGIN SET client_connection_check_interval = '500ms'; EXCEPTION WHEN invalid_parameter_value THEN END $$";
+
 /// A connector that froze in a build has its table's lock, behind which the application may be queued.
 const END_FORMER_TRANSACTIONS: &str = "
     SELECT pg_terminate_backend(pid) FROM pg_stat_activity
@@ -157,6 +162,7 @@ impl LockedServer {
             session.batch_execute("SELECT pg_advisory_unlock_all()").await?;
             return Ok(None);
         }
+        session.batch_execute(NOTICE_CLOSED_SOCKET).await?;
         session.batch_execute(END_FORMER_TRANSACTIONS).await?;
         Ok(Some(LockedServer { server: server.clone(), mark }))
     }
