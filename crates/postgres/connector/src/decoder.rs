@@ -15,7 +15,6 @@ use snapdex_relay::projection::Projection;
 use snapdex_relay::xid::Xid;
 use tokio::sync::{Semaphore, mpsc};
 
-use crate::generations::Capture;
 use crate::login::Session;
 use crate::pgoutput::{self, Event, RelationColumn};
 use crate::replication::{Lsn, Receiver, Streamed};
@@ -34,7 +33,7 @@ pub struct Decoder<'a> {
     token_memory: Arc<Semaphore>,
     relations: HashMap<u32, Vec<RelationColumn>>,
     /// The generations that read each table, as of `captures_version`.
-    targets: HashMap<u32, Vec<(Index, Projection, Arc<Capture>)>>,
+    targets: HashMap<u32, Vec<(Index, Projection)>>,
     captures_version: u64,
     /// The transactions that have changed a published table, and have not ended.
     writers: HashMap<Xid, Writer>,
@@ -117,11 +116,7 @@ impl<'a> Decoder<'a> {
                     steps: &self.steps,
                     writers: &mut self.writers,
                 };
-                for (index, projection, capture) in &self.targets[&change.table] {
-                    if capture.labels.may_be_outdated(self.current, projection, &change) {
-                        let reason = "a label that was written to it may have been renamed";
-                        writer.spoil(index, Retirement::TableChanged, reason);
-                    }
+                for (index, projection) in &self.targets[&change.table] {
                     writer.apply(index, projection, &change, others).await;
                 }
                 self.writers.insert(self.current, writer);
@@ -131,7 +126,7 @@ impl<'a> Decoder<'a> {
             Event::Truncate(tables) => {
                 for table in tables {
                     let mut writer = self.take_writer(subtransaction, table)?;
-                    for (index, ..) in &self.targets[&table] {
+                    for (index, _) in &self.targets[&table] {
                         writer.spoil(index, Retirement::TableChanged, "its table was truncated");
                     }
                     self.writers.insert(self.current, writer);
@@ -169,10 +164,8 @@ impl<'a> Decoder<'a> {
     /// Takes the current writer from among the others, and brings the table's `targets` up to date.
     fn take_writer(&mut self, subtransaction: Option<u32>, table: u32) -> Result<Writer> {
         let Tenure { link, state, captures_version, .. } = self.tenure;
-        let mut writer = self
-            .writers
-            .remove(&self.current)
-            .unwrap_or_else(|| Writer::new(self.current, link, self.is_streamed));
+        let mut writer =
+            self.writers.remove(&self.current).unwrap_or_else(|| Writer::new(self.current, link));
         if let Some(subtransaction) = subtransaction {
             // This comes first, so a build either learns of the writer or is sent this change.
             if !writer.streamed_tables.contains(&table) {
@@ -192,7 +185,7 @@ impl<'a> Decoder<'a> {
             let readers = captures.filter(|it| it.layout.leaves.contains(&table));
             let place = |wanted: &RelationColumn| columns.iter().position(|it| it == wanted);
             let target = readers.filter_map(|it| {
-                Some((link.index(it.generation)?, it.layout.projection_by(place), it.clone()))
+                Some((link.index(it.generation)?, it.layout.projection_by(place)))
             });
             target.collect()
         });

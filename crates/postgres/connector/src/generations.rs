@@ -13,7 +13,6 @@ use snapdex_schema::{Error, ErrorKind, IndexDefinition};
 
 use crate::catalogue::{Catalogue, CatalogueRow, TableId};
 use crate::definition::mapping_digest;
-use crate::labels::Labels;
 use crate::layout::Layout;
 
 /// A search waits for a build that began less than this long ago, as that of a small table does after
@@ -28,9 +27,6 @@ pub struct Capture {
     pub layout: Layout,
     /// The [request](CatalogueRow::request) that it was built for.
     pub request: String,
-    /// They are kept in a table of their own.
-    #[serde(skip)]
-    pub labels: Labels,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -27,7 +27,6 @@ mod earlier_writers;
 mod generations;
 mod installation;
 mod key_table;
-mod labels;
 mod layout;
 mod log;
 mod login;

@@ -8,7 +8,7 @@ use std::collections::HashMap;
 use std::ops::Range;
 
 use anyhow::{Context, Result};
-use snapdex_link::{Index, Link, RefusalCost, Transaction};
+use snapdex_link::{Index, Link, Transaction};
 use snapdex_mvcc::{Command, Generation};
 use snapdex_relay::projection::Projection;
 use snapdex_relay::xid::Xid;
@@ -89,10 +89,9 @@ impl Others<'_> {
 }
 
 impl Writer {
-    pub fn new(xid: Xid, link: &Link, is_streamed: bool) -> Writer {
-        let cost = if is_streamed { RefusalCost::IndexIfCommitted } else { RefusalCost::Index };
+    pub fn new(xid: Xid, link: &Link) -> Writer {
         Writer {
-            transaction: link.transaction(xid.0).with_refusal_cost(cost),
+            transaction: link.transaction(xid.0).with_costly_refusals(),
             command: Command(0),
             subtransactions: HashMap::new(),
             rolled_back: Vec::new(),
@@ -109,8 +108,7 @@ impl Writer {
         let streamed_tables = std::mem::take(&mut self.streamed_tables);
         let indexes = std::mem::take(&mut self.indexes);
         let spoiled = std::mem::take(&mut self.spoiled);
-        *self =
-            Writer { streamed_tables, spoiled, is_given_up: true, ..Writer::new(xid, link, true) };
+        *self = Writer { streamed_tables, spoiled, is_given_up: true, ..Writer::new(xid, link) };
         self.spoiled.iter_mut().for_each(|it| it.command = Command(0));
         indexes.iter().for_each(|index| self.spoil(index, Retirement::Failed, TOO_LARGE));
     }
@@ -171,6 +169,15 @@ impl Writer {
                     Err(error) if error.kind == ErrorKind::Unavailable => {
                         tokio::time::sleep(RETRY_PAUSE).await
                     }
+                    // A large transaction may be what has filled the disks, and its rollback would be
+                    // further on in the stream. So only a small one waits for room.
+                    Err(error)
+                        if error.kind == ErrorKind::Overloaded
+                            && !transaction.is_bulk()
+                            && index.lacks_room() =>
+                    {
+                        tokio::time::sleep(RETRY_PAUSE).await
+                    }
                     Err(error) if error.kind == ErrorKind::Overloaded => {
                         refusals += 1;
                         if !others.make_room(*changes, refusals).await {
@@ -186,12 +193,8 @@ impl Writer {
     }
 
     pub fn spoil(&mut self, index: &Index, retirement: Retirement, reason: &str) {
-        let generation = index.generation();
-        if self.spoiled.iter().any(|it| it.generation == generation && it.retirement == retirement)
-        {
-            return;
-        }
         let reason = format!("index [{}] is stale: {reason}", index.definition().name);
+        let generation = index.generation();
         self.spoiled.push(Spoilage { command: self.command, generation, retirement, reason });
     }
 

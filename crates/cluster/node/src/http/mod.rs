@@ -18,7 +18,6 @@ mod nodes;
 mod pins;
 mod rate_limit;
 mod request;
-mod request_body;
 mod rights;
 mod scroll;
 mod search;

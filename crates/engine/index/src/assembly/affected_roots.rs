@@ -53,7 +53,6 @@ impl AffectedRoots {
         &mut self,
         mapping: &Mapping,
         max_work: usize,
-        max_indexing_bytes: usize,
     ) -> Result<DocumentBatch, AssemblyError> {
         let mut rows = StoredRows::new(mapping, &self.views);
         let mut batch = DocumentBatch::default();
@@ -87,7 +86,7 @@ impl AffectedRoots {
                         true => row.clone(),
                         false => Rc::new(rows.read(at, visible)?.1),
                     };
-                    rows.assemble(root, max_indexing_bytes, &mut batch)?;
+                    rows.assemble(root, &mut batch)?;
                 }
                 batch.keys.push(row.key.clone());
             }

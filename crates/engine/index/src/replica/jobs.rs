@@ -85,7 +85,6 @@ impl Replica {
             progress: self.state.progress.clone(),
             outcomes: self.outcomes.clone(),
             part_states: Vec::new(),
-            aborted_early: self.state.aborted_early.iter().copied().collect(),
         };
         let input = CheckpointInput {
             manifest,

@@ -67,8 +67,7 @@ impl Writer<'_, '_> {
             }
             8 if !two_phase => {
                 let name = format!("SET LOCAL application_name = '{stamp}'");
-                let level =
-                    if shared.plan.has_synchronous_standby() { "remote_apply" } else { "on" };
+                let level = if shared.plan.is_managed() { "remote_apply" } else { "on" };
                 self.run(&format!("{name}; SET LOCAL synchronous_commit = {level}"))?;
             }
             _ => {}
@@ -151,11 +150,7 @@ impl Writer<'_, '_> {
                 _ => Ok(()),
             }
         });
-        // The order may have gone to a successor, while the connector follows the server that has it prepared.
-        let is_left_behind = |record: &RunHistory| {
-            record.has_connector() && record.home_of(&self.transaction) < record.restores.len()
-        };
-        let Err(failure) = resolved else { return (outcome, !is_left_behind(&shared.record())) };
+        let Err(failure) = resolved else { return (outcome, true) };
         shared.record().failures.push(format!("{failure:#}"));
         (
             if outcome == TransactionOutcome::Aborted {
