@@ -111,7 +111,6 @@ in the history, at the commit that its page names. Many things have since been r
 - [On the way to two billion rows](full-size.md)
 - [Where searches and commits wait on forty machines](waits-at-full-size.md)
 - [Two billion rows with default settings](full-size-with-defaults.md)
-- [Overload with many roots, and a second run at full size](overload-at-full-size.md)
 - Every run before `86db9f1a`: [the benchmarks](benchmark-runs.md), and [those on many machines](scaling-runs.md)
 - [Bugs that fault checks found](bugs-found.md)
 - [Long runs of the checks before `86db9f1a`](check-runs.md), and [a verdict on each promise](promise-verdicts.md)
@@ -142,6 +141,7 @@ in the history, at the commit that its page names. Many things have since been r
 - [Nearest neighbours without a graph](exact-neighbours.md)
 - [One primary at a time](one-primary.md)
 - [One stored definition for each index](stored-definitions.md)
+- [Seeded tests of DDL and restores](seeded-migrations.md)
 - [Where the connector keeps an index's definition](connector-definitions.md)
 - [What an index depends on besides its tables](dependencies-of-an-index.md)
 - [Names as they were at a snapshot](names-at-a-snapshot.md)
@@ -152,4 +152,3 @@ in the history, at the commit that its page names. Many things have since been r
 - [The locks of builds, rebuilds and redefinitions](locks-of-a-build.md)
 - [One budget for a node's disk](disk-budget.md)
 - [A node's replicas share its memory](replicas-share-memory.md)
-- [Fixes that are held back](held-back-fixes.md)

@@ -29,8 +29,8 @@ The traces are WAL senders and used slots on any server, and the hosts in the co
 Take a standby that is not among the hosts, has no slot, and was fed from the WAL archive, or streamed only while no connector ran. All that the connector can read is then the same as if there had been only a backup.
 To refuse in that run, it would have to refuse every search without a token on every server. The same goes for a copy of a standby's folder that never streams. `a_standby_that_left_no_trace_is_promoted_unnoticed` in `tests/known-issues` shows it. Naming the host cures it, with one exception.
 
-A former primary can rejoin and be promoted while no connector runs, and then stay out of its reach (`a_listed_host_that_was_once_the_primary_is_promoted_unnoticed`). The connector reads just what it would after an ordinary failover and its own restart.
-Refusing there would make every failover wait for an operator, sooner or later, so it answers. A slot for each standby closes that gap.
+A former primary can rejoin and be promoted while no connector runs. So it [may be silent only while a connector watches](bugs/former-primary-was-promoted-unnoticed.md), which leaves the time before one has met its successor.
+The connector then reads just what it would after any failover from a dead primary. Refusing there would make each of those wait for an operator, so it answers. A slot for each standby closes that gap.
 
 ## The cost
 

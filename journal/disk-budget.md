@@ -36,4 +36,9 @@ The old documents must stay until all the new ones exist. Pausing keeps the node
 
 `tests/suite/small_disks/seeded.rs` takes loads, rollbacks, rebuilds, pins, updates of a shared row, drains and deaths in random order, on disks of 48 MiB and with `--memory 256`. With the space that the manual asks for, nothing may be refused. With 7 to 18 MiB free, the only error allowed is the plain refusal, no write may find a disk full, and the cluster must be green once the space is back. Both forms passed with 13 seeds on four nodes, and with one on 40. The second fails on 0a4003d0, where the log runs out of space and a shard goes down.
 
-What the budget costs a build and `slice` has not been measured. On a disk with ample room, it adds a few lock operations to each row, and a `statvfs` to each checkpoint.
+## What it costs
+
+On a disk with ample room, it adds a few lock operations to each row, and a `statvfs` to each checkpoint. What that costs `slice` has not been measured.
+
+Three nodes built a million short rows in three shards and ran `snapdex cleanup`, three times in turn with each commit, on a machine with a load of about 100. Together they took 21.2, 21.0 and 17.0 CPU seconds
+with 0a4003d0, and 16.9, 16.4 and 15.8 with 352c1006, which has every other change of the meantime too. PostgreSQL's CPU was not counted.

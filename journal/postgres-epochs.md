@@ -60,7 +60,7 @@ Two cases were first thought to leave no trace, and both do:
 - *A commit that is only in `pg_xact`.* The relay now tracks the transactions that have logged a change to a table and no outcome, and after a crash none of them may be marked as committed. A hint bit on a page with an old LSN turned out to be a third case, of the same kind.
 - *A page whose only trace was its LSN, and that is written again.* PostgreSQL logs a page's image with its first change after a checkpoint, unless the page's LSN is later than that checkpoint. So the missing image is the trace.
   There is none without `full_page_writes`, or after a promotion, which makes no checkpoint first.
-  In those cases the table now fails if such a page reached its file before the check read it. That needs a flush within the check, so it is far rarer than rebuilding after every such crash, which we considered first.
+  In those cases the table now fails if such a page reached its file before the check read it, unless [the recovery had overwritten it](bugs/restart-through-standby-mode-under-writes.md). That needs a flush within the check, so it is far rarer than rebuilding after every such crash, which we considered first.
 
 ## Which standby is not enrolled
 

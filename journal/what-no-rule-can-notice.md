@@ -1,7 +1,7 @@
 # What no rule can notice
 
-Two scripts showed a lost commit or a stale answer, and were kept as known issues. They are now deleted, because no program can pass them.
-The argument is the same for both. A process acts only on its disk and on the messages that it gets. If a harmful run gives every running process the same
+Each of these cases has a script in `tests/known-issues`, which is expected to fail.
+The argument is the same for all. A process acts only on its disk and on the messages that it gets. If a harmful run gives every running process the same
 disks and messages as a harmless run that must be served, then a rule that refuses the first refuses the second too.
 
 **Every disk with a trace of a commit goes back.** The nodes and one store are down. The other two stores commit, and are then rolled back by snapshots of their file systems, which keep birth times.
@@ -54,4 +54,9 @@ The harmless run is a restart of everything. To refuse it, every restart of a lo
 | the restarted node | has a disk from before that grant | has its own disk |
 | the standby and the third node | silent | dead |
 
-Going on is safe only if a grant needs every voter, or the old primary. That would end failover with a node down.
+Going on is safe only if the grant could not have been made without the node that stayed up, or without the old primary. To require either always would end failover with a node down.
+
+The script has one more fact: the restarted node had given the other a [pairing promise](two-of-three.md). That proves nothing today, for two reasons. A voter of the map breaks its promise to a silent partner once the third is back, and a voter that restarts can rejoin through the witnesses without learning of its promise. `a_promise_to_a_silent_partner_is_broken_and_that_partner_cannot_answer_alone` is the harmful run.
+Promises that always bound would pass this script safely. But the map would then lose both of those ways, and would wait for an operator whenever one node failed to come back from a power cut, even without a standby. That outage takes one dead process, and this one takes two.
+
+A rule that keeps both may exist: a map that has gone on without a partner grants no epoch to another server until the holder has saved that fact. It would be a fifth way to rejoin, and has been neither modelled nor built.

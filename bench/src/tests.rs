@@ -163,7 +163,8 @@ fn full_runs_and_its_judge_notices_a_commit_that_was_not_recorded() {
         last_line(&run(&options(&arguments)).unwrap())
     };
     let figures = full("--shards 3");
-    assert!(figures["wrong"] == 0 && figures["failed_searches"] == 0, "{figures}");
+    assert_eq!(figures["wrong"], 0, "wrong answers: {figures}");
+    assert_eq!(figures["failed_searches"], 0, "failed searches: {figures}");
     let kinds = ["fresh_searches", "pinned_searches", "reports", "seller_totals"];
     assert!(kinds.iter().all(|kind| figures["checks"][kind].as_u64() > Some(0)), "{figures}");
     assert!(figures["faults"].as_array().is_some_and(|faults| !faults.is_empty()), "{figures}");

@@ -7,7 +7,8 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 
 ## Lost commits
 
-- [Stores that are rolled back by snapshots can lose commits silently](stores-rolled-back-by-snapshots.md)
+- [Stores that are rolled back by snapshots can lose commits silently](stores-rolled-back-by-snapshots.md) **(open)**
+- [A retried `COMMIT PREPARED` lost rows from the index beside a short disk](retried-commit-prepared-lost-rows.md)
 - [`accept-loss` discarded the latest folder if its store was still starting](loss-accepted-before-a-store-had-started.md)
 - [A disk from a copy of the database could overwrite the original's last commit](a-copy-overwrites-the-last-commit.md)
 - [A disk from another history could rejoin through a partner that was behind](abandoned-disk-rejoined-through-a-partner.md)
@@ -33,21 +34,25 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [A copy that lacked a reload, a truncation or a drop took over without `--accept-loss`](copy-that-lacked-a-reload-took-over.md)
 - [A deposed primary acknowledged writes to a stale index](deposed-primary-writes-to-a-stale-index.md)
 - [An `adopt` that had reported failure ran later, and deposed a promoted standby](failed-adopt-ran-later.md)
-- [A lone store whose log is cut loses commits silently](lone-store-with-a-cut-log.md) **(open)**
+- [A lone store whose log was cut lost commits silently](lone-store-with-a-cut-log.md)
 - [A server that `adopt` had replaced acknowledged a `TRUNCATE`](replaced-server-acknowledged-a-truncation.md)
 - [A restore on new hosts lost every scoped key](restore-lost-the-scoped-keys.md)
 - [Searches omitted a detached standby's commits](searches-omit-a-detached-standbys-commits.md)
 - [A server that `adopt` had replaced acknowledged a commit](server-replaced-by-adopt-acknowledges-a-commit.md)
 - [An operator's word outlived the map's refusal](waiver-outlived-the-maps-refusal.md)
 - [With the connector, partial restores lost definitions](connector-lost-definitions-in-partial-restores.md)
+- [With the connector, one index's failed rebuild made a restore lose another](failed-rebuild-displaced-an-aliases-sharer.md)
 - [With the connector, a `--schema-only --clean` restore lost every definition](connector-schema-only-restore-dropped-every-definition.md)
 - [A deposed primary took commits after `start_over` or `detach`](deposed-primary-commits-after-start-over.md)
 - [A forgotten standby enrolled again](forgotten-standby-enrolled-again.md)
+- [A forgotten standby enrolled again after `adopt`](forgotten-standby-enrolled-after-adopt.md)
 - [A restore that ended just after its `DROP EXTENSION` lost every definition](interrupted-restore-dropped-every-definition.md)
 - [A word from an earlier outage let a refused primary commit again](old-word-counts-again.md)
 - [A passed-over standby deposed the primary after a switch back](passed-over-standby-after-a-switch-back.md)
 - [A server that had lost its folder took commits if its successor had the same address](server-without-folder-commits-at-a-shared-address.md)
 - [A deposed primary took commands on the partitions of a stale index](stale-index-took-partition-commands-unconfirmed.md)
+- [A deposed primary acknowledged writes to indexed tables that had no triggers](tables-without-triggers-took-writes-unconfirmed.md)
+- [After `suspend_index`, a server that `adopt` had replaced acknowledged commits](waiver-counted-beside-a-map-that-answers.md)
 - [A promoted standby that was never enrolled took commits](unenrolled-standby-commits.md)
 
 ## Wrong answers
@@ -61,7 +66,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [An old voter forgets a move of the map](old-voter-forgets-a-move-of-the-map.md)
 - [Cloned nodes that name the original database run a second map](cloned-nodes-run-a-second-map.md) (partly fixed)
 - [A table that Citus distributes was counted wrongly](postgres-rows-kept-by-another-extension.md)
-- [Backups at the old addresses of moved stores took the nodes from the live ones](backups-at-old-addresses-took-the-nodes.md)
+- [Backups at the old addresses of moved stores took the nodes from the live ones](backups-at-old-addresses-took-the-nodes.md) **(open)**
 - [Empty stores and stale copies unseated the live stores](newcomers-unseated-the-live-stores.md)
 - [Stores that moved in quick succession recorded none of their moves](quick-moves-were-not-recorded.md)
 - [Searches differ from a table that was copied after its WAL](postgres-copy-newer-than-its-wal.md) **(partly fixed)**
@@ -118,6 +123,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [Own edits within `REFRESH MATERIALIZED VIEW` were missed](connector-missed-edits-within-a-refresh.md)
 - [Under the connector, a moved alias had both indexes](connector-moved-an-alias-in-two-steps.md)
 - [Under the connector, another table's name took over an alias](connector-name-took-over-an-alias.md)
+- [Under the connector, a statement read one table and searched another after a swap of schemas](connector-searched-a-namesake-after-a-swap.md)
 - [Under the connector, a token disagreed with its SQL after a swap of names or a rewrite](connector-token-outlived-a-swap-or-a-rewrite.md)
 - [The connector took a commit's return for proof that no standby was promoted](connector-took-a-commits-return-for-proof.md)
 - [The console rounded long decimals](console-rounds-decimals.md)
@@ -158,7 +164,10 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [Local days differed from PostgreSQL's](built-in-time-zones-differ-from-the-databases.md)
 - [A view's index missed the cast to `text` behind `||`](cast-behind-a-concatenation-was-missed.md)
 - [The connector's upgrade took a failed body's aliases, and kept a former label](connector-upgrade-kept-wrong-aliases-and-labels.md)
-- [Under the connector, one statement has two names for a renamed label](connectors-search-and-sql-have-different-labels.md) **(open)**
+- [Under the connector, one statement had two names for a renamed label](connectors-search-and-sql-have-different-labels.md)
+- [Under the connector, a search had a partition that its statement's plan lacked](connectors-search-had-a-partition-that-sql-lacked.md) (partly fixed)
+- [Under the connector, a report's SQL and search differed after a new `CHECK`](connectors-report-differed-after-a-new-check.md)
+- [The connector never asked a former primary again](former-primary-was-promoted-unnoticed.md) (partly fixed)
 - [After a restart of the relay, an alias at a token lost an index](new-relay-gave-a-token-later-aliases.md)
 - [The disks of all the voters go back, and revive a replaced server](old-disks-revive-a-replaced-server.md) **(open)**
 - [Paging several indexes skipped the twin of a deleted row](paging-skips-a-deleted-rows-twin.md)
@@ -254,11 +263,13 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [One update of a row that many documents share took every node past its memory](shared-row-of-a-view-exhausted-the-nodes.md)
 - [One update of a view's shared row fills every disk](view-assembly-fills-every-disk.md)
 - [N-grams, or one large row, took a node past its memory](analysis-passed-the-memory-limit.md) (partly fixed)
+- [One document of a view took a node past its memory](views-document-passed-the-memory-limit.md)
 - [A node passed its memory while it caught up](catching-up-passed-the-memory-limit.md)
 - [Text fields times shards took a node past its memory](compressors-passed-the-memory-limit.md)
 - [A node passed its memory while its disk hung](lagging-node-passed-the-memory-limit.md)
 - [A node that was short of disk passed its memory](queued-feed-passed-the-memory-limit.md)
 - [Segments used up the open files, and every node restarted in a loop](segments-used-up-the-open-files.md)
+- [A node took its disk to have failed when its log had no descriptor](log-took-no-descriptor-for-a-failed-disk.md)
 - [A store of the stand-in passed `--session-memory`](stand-in-step-was-charged-late.md)
 - [A build of hundreds of shards took a small node past its memory](replicas-threads-passed-the-memory-limit.md)
 
@@ -272,15 +283,18 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [The only store at a new address, or an emptied store at a new address, is not found](moved-store-is-not-found.md)
 - [Two disks from before a move left their shard broken](old-disks-from-before-a-move.md) **(partly fixed)**
 - [Any role could stop the relay by filling PostgreSQL's lock table](postgres-full-lock-table.md) **(partly fixed)**
-- [A backend that is stopped within its commit keeps a new relay from starting](postgres-stopped-committer-keeps-the-relay-down.md) (partly fixed)
+- [A backend that is stopped within its commit keeps a new relay from starting](postgres-stopped-committer-keeps-the-relay-down.md)
 - [Searches fail while a new relay cannot read a locked catalogue](postgres-searches-wait-for-a-locked-catalogue.md) (partly fixed)
 - [The relay was not restarted for up to a minute if it exited while a client connected](postgres-postmaster-sleeps-through-a-relay-exit.md)
 - [Rebuilds that followed each other held up a large commit on the stand-in](rebuilds-hold-up-a-large-commit.md)
 - [A node lost a SIGTERM if it restarted itself while saving its bookmark](sigterm-lost-in-a-restart.md)
 - [Stalls that simulations met once each](stalls-seen-once-in-simulations.md) **(partly fixed)**
-- [A store with a damaged checkpoint did not help to outvote an abandoned folder](damaged-checkpoint-outvoted-nobody.md) **(partly fixed)**
+- [A store with a damaged checkpoint did not help to outvote an abandoned folder](damaged-checkpoint-outvoted-nobody.md)
 - [Two stores waited for an operator when one came back with a backup from before the upgrade](two-stores-wait-for-a-folder-without-nonces.md)
 - [Two intact stores of three wait for the third, or for an operator](stores-wait-for-a-third.md) **(open)**
+- [After a restart, two nodes of three wait for a dead standby](dead-standby-holds-up-two-nodes.md) **(open)**
+- [After a failover, nodes that all move or all lose their folders do not rejoin](nodes-look-for-the-former-primary.md) **(open)**
+- [`detach` was refused while the map was down](detach-was-refused-while-the-map-was-down.md)
 - [A store that moves back waits for another, which cannot catch up without it](store-that-moves-back-waits-for-one-that-needs-it.md)
 - [Backups from before the stores moved back do not start at the present addresses](backups-from-before-a-move-back-do-not-start.md)
 - [One row that was written while an index was stale made every rebuild fail](a-row-kept-a-lost-index-from-being-rebuilt.md)
@@ -322,7 +336,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [Any role could stop searches by holding the lock on `snapdex.indexes`](postgres-held-lock-on-the-catalogue.md)
 - [One role could use up the replicas, and so stop `TRUNCATE` for everybody](postgres-one-role-uses-up-replicas.md)
 - [A prepared transaction and a lost index waited for each other](postgres-prepared-beside-a-lost-index.md)
-- [After a promotion on another host, indexed tables could not be written](postgres-promoted-standby-cannot-write.md)
+- [After a promotion on another host, indexed tables could not be written](postgres-promoted-standby-cannot-write.md) **(open)**
 - [Any role could stop searches by queueing for the lock on `snapdex.indexes`](postgres-queued-lock-on-the-catalogue.md)
 - [A starting relay waited without limit for things that a running one ignores](postgres-relay-start-waits.md)
 - [A relay that waited to start kept all WAL](postgres-waiting-relay-keeps-wal.md)
@@ -366,6 +380,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [Any role could take the connector's lock](any-role-could-take-the-connectors-lock.md)
 - [`snapdex cleanup` never ends beside a full disk](cleanup-never-ends-beside-a-full-disk.md)
 - [The status did not say that a new slot waited for a transaction](connector-did-not-say-what-its-slot-waited-for.md)
+- [A restarted connector stood by for its own dead session](connector-stood-by-for-its-dead-session.md)
 - [Dropping an index whose shard was down did not free the others](connector-ignored-a-drop-behind-a-dead-shard.md)
 - [`wait_for_index` never returned if an idle session had been closed](connector-lost-the-end-of-a-build.md)
 - [WAL that could not be decoded stopped every index for good](connector-retried-undecodable-wal-for-ever.md)
@@ -382,6 +397,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [One seller's searches filled `--change-memory`](searches-of-own-edits-filled-the-change-memory.md)
 - [Small `regexp` searches stopped a node](small-regexps-stopped-a-node.md)
 - [A search in SQL waited for ever for a frozen connector](sql-search-waited-for-a-frozen-connector.md)
+- [A search through `dblink` outlasted `statement_timeout` by 9 s](dblink-outlasted-the-statement-timeout.md)
 - [One node whose disk hung stopped every move in the cluster](stalled-disk-stopped-every-move.md)
 - [After a restart, a view replayed a burst of commits one at a time](view-replayed-a-burst-commit-by-commit.md)
 - [A new virtual column stopped the application's updates](virtual-column-stopped-updates.md)
@@ -392,7 +408,9 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [Stalled searches made every indexed commit fail](commits-wait-for-searches.md)
 - [With the connector, a dump without privileges stopped the writes of other roles](connector-dump-without-privileges.md)
 - [The connector's upgrade waited for reports, and stopped the restore of earlier dumps](connector-upgrade-altered-released-objects.md) (partly fixed)
-- [The connector's rebuilds wait for writers that may not concern them](connector-waits-for-unrelated-writers.md) **(open)**
+- [The connector missed a partitioned table's column list, and waited for unrelated tables](connector-misjudged-other-publications.md)
+- [A new slot waited for writers whose searches waited for it](new-slot-and-searches-waited-for-each-other.md)
+- [The connector's rebuilds waited for writers that did not concern them](connector-waits-for-unrelated-writers.md) (partly fixed)
 - [Dropping an index freed no full disk](dropping-an-index-freed-no-full-disk.md)
 - [Two emptied nodes never rejoined after a failover](emptied-nodes-after-a-failover.md)
 - [A connector that froze in a build kept its table's lock](frozen-connector-kept-its-tables-lock.md)
@@ -411,21 +429,30 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [Loading a dump of the data damaged the connector's log](reloaded-dump-damages-the-connectors-log.md)
 - [A returning connector needed an operator if its successor had died](returning-connector-needs-an-operator.md)
 - [A rolled-back load kept the disks full](rolled-back-load-kept-the-disks-full.md)
+- [The rollback of a load that had searched freed no exhausted disk](searched-load-kept-the-disks-full.md)
+- [A view's rebuild replaced its index although it did not fit](views-rebuild-committed-before-it-fitted.md)
 - [Searches on a new standby stopped the replay that they waited for](searches-stop-a-new-standbys-replay.md)
 - [A second failover soon after the first needed an operator](second-failover-needs-an-operator.md)
 - [Searches in SQL failed while one node was cut off from its peers](sql-searches-go-to-a-cut-off-node.md)
-- [A stale view took a row that stopped its rebuild](stale-view-took-a-row-that-stopped-its-rebuild.md) (partly fixed)
+- [A stale view took a row that stopped its rebuild](stale-view-took-a-row-that-stopped-its-rebuild.md)
 - [A commit of 200 KB cost the connector its index on a disk that was not even low](connector-lost-its-index-on-a-short-disk.md)
+- [On low disks, one commit cost the connector its index, or held up every deletion](connector-stopped-at-the-reserve.md)
+- [A row of 80 KB that a node could index kept the connector's index stale](row-limit-refused-rows-that-fit.md)
 - [One costly row keeps the connector's index stale](costly-row-keeps-the-connectors-index-stale.md) **(open)**
-- [Deletions can wait behind work that needs disk space](deletions-wait-on-low-disks.md) **(open)**
+- [Deletions can wait behind work that needs disk space](deletions-wait-on-low-disks.md) **(partly fixed)**
 - [`snapdex drain` never ended beside a full disk](drain-never-ended-beside-a-full-disk.md)
 
 ## Other broken promises
 
+- [A refusal closed its connection without saying so](refusal-closed-a-connection-unannounced.md)
 - [Going back to 0a4003d0 by the manual lost every scoped key](going-back-lost-the-keys.md)
 - [A standby's search waited for a dead primary once for each time zone](standby-waited-for-each-time-zone.md)
 - [A certificate that is signed with RSA-PSS and SHA-384 failed searches in SQL with no reason](pss-certificate-cannot-be-bound.md)
 - [The connector refused searches in Moldova's time zone](connector-refused-a-time-zone.md)
+- [The connector's slot stopped `pg_upgrade`](connectors-slot-stopped-pg-upgrade.md)
+- [Under the connector, an idle transaction held back all cleanup](idle-transaction-held-the-connectors-cleanup.md)
+- [The connector's tokens could fill the lock table](connectors-tokens-filled-the-lock-table.md)
+- [One lost packet failed a search in SQL under the connector](lost-packet-failed-a-search-through-dblink.md)
 - [`snapdex status` showed the old addresses of stores that had moved](status-showed-old-addresses.md)
 - [A folder from when a node was alone could cost a cluster of two its index](only-voter-costs-two-nodes-their-index.md)
 - [A tie between two histories of a shard was decided by the nodes' ids](tie-between-shards-decided-by-id.md)
@@ -434,6 +461,8 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [A search in a rule got 40001, which is not among a search's errors](postgres-search-in-a-rule-got-40001.md)
 - [A replica took its abandoned checkpoint for the copy that was to replace it](abandoned-checkpoint-passed-for-its-replacement.md)
 - [An aborted transaction's side records stayed on disk](aborted-side-records-stayed-on-disk.md)
+- [A row was refused for want of disk space after health had turned green](row-refused-by-an-old-report.md)
+- [Suspicions about a node's memory, copies and health](suspicions-about-nodes.md) **(open in part)**
 - [A REPEATABLE READ transaction could not search its own new index](builder-could-not-search-its-index.md)
 - [A builder's search was refused with the wrong error](builder-got-the-wrong-error.md)
 - [An index that could never answer again was yellow, and took commits](dead-index-is-yellow.md)
@@ -482,12 +511,15 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [One rolled-back disk and a partition cost an index](witness-cost-an-index-in-a-simulation.md)
 - [A build called a table corrupt that a failed cursor had rewritten](postgres-build-refused-after-a-failed-rewrite.md)
 - [One old disk can cost a rebuild if a deposed leader attests](attested-entry-was-overwritten.md) **(open)**
-- [The death of a node can make a new cluster's leading store hand over](needless-handover-in-a-new-cluster.md) (partly fixed)
+- [The death of a node can make a new cluster's leading store hand over](needless-handover-in-a-new-cluster.md)
+- [A refused row closed its transaction's earlier tokens, and outlived its savepoint](refused-row-closed-an-earlier-token.md)
 - [Changing the keys of 12,000 rows passed the limit of 20,000 rows](changed-keys-counted-twice.md)
 - [`rebuild` and `verify` failed under the database's settings](commands-obeyed-the-databases-settings.md)
 - [The connector's cleanup overtook an imported snapshot](connector-cleanup-overtook-an-imported-snapshot.md)
 - [Under the connector, searches in SQL failed as a rebuild took over](connector-rebuild-failed-searches-in-sql.md)
 - [Asking for a rebuild refused an open transaction's own edits](connector-rebuild-refused-own-edits.md)
+- [Under the connector, `VACUUM FULL` ended a report's searches](vacuum-full-ended-a-connectors-report.md) (partly fixed)
+- [`rebuild_index` deadlocked with the connector](rebuild-deadlocked-with-the-connector.md)
 - [The connector refused a deferred trigger's search of its own write](connector-refused-a-deferred-triggers-search.md)
 - [A transaction's search of its edits still failed after an outage](connector-remembered-an-outage-for-own-edits.md)
 - [Copies of a template came without their indexes](copies-came-without-their-indexes.md)
@@ -538,6 +570,8 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [On the stand-in, a pin outlived its index or an upgrade](stand-in-pin-outlived-its-index.md)
 - [A standby never synced a prepared transaction's file](standby-never-synced-spools.md)
 - [Restarting a standby before its promotion rebuilt every index](standby-restart-rebuilds.md)
+- [A paused node undid later settings and drains](paused-node-undid-later-commands.md)
+- [A restart through standby mode under writes rebuilt the index](restart-through-standby-mode-under-writes.md)
 - [A restart of a standby's worker ends its reports](standby-worker-restart-ends-reports.md) **(open)**
 - [The status advised adopting a detached copy](status-advises-adopting-a-detached-copy.md)
 - [`TRUNCATE` of a view's table deadlocked with a writer](truncate-of-a-views-table-deadlocked.md)
@@ -548,11 +582,13 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [`verify` reached a deposed primary, and advised adopting it](verify-reached-a-deposed-primary.md)
 - [`verify` could not read an index with `copy_to`](verify-selected-a-copy-to-field.md)
 - [With `hot_standby = off`, prepared transactions' files were kept, or deleted too soon](warm-standby-sweeps-spools-wrongly.md)
+- [An automatic rebuild aborted the writer that it waited for](automatic-rebuild-aborted-a-writer.md)
 - [Commands that rebuild nothing wait for the writers of a view's other tables](early-locks-of-commands-that-rebuild-nothing.md) (partly fixed)
 
 ## Faults of tests
 
 - [The checker notes Patroni's promotion late, and calls a right answer stale](test-checker-notes-a-promotion-late.md)
+- [The checker took the old primary's answers for its successor's](test-checker-took-the-old-primarys-answer-for-the-successors.md)
 - [The promise checker blamed a relay that took a higher incarnation late](test-checker-blamed-a-late-incarnation.md)
 - [The promise checker expected the database's leader to last through two lost disks](test-checker-expected-the-leader-to-last.md) **(partly fixed)**
 - [A test hung up, and still expected its statements to be answered](test-hung-up-before-its-reply.md)

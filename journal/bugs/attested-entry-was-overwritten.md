@@ -16,7 +16,7 @@ Seed 200181 at `1b18cd80` also cost a rebuild after one old disk, while a second
 It has not been established whether that has the same cause, or whether the database had not yet relied on those changes, for which the documents allow a rebuild.
 
 **Fix.** None was made. A vote would have to need a log that contains the attested entry, and not one that merely ends later. That changes who may vote, and the model would first need a witness that sends a change twice.
-The group would then wait for the silent member, where it now recomputes the index. The stores have no witness, so their commits are not at risk.
+The group would then wait for the silent member, where it now recomputes the index. So one dead node could stop writes until an operator came, to spare a rebuild that needs none. The stores have no witness, so their commits are not at risk.
 
 **Test.** `a_log_of_a_later_term_gets_no_vote_if_it_lacks_the_attested_entry` in the consensus crate, which is expected to fail.
 

@@ -1,7 +1,7 @@
 # Backups at the old addresses of moved stores took the nodes from the live ones
 
 Harm: wrong answer
-State: fixed
+State: partly fixed
 
 **How it showed.** Three stores moved one at a time, and every member was given the new addresses. Backups from before the move were then started at the old addresses, beside the live stores.
 When the live stores next restarted, one at a time, all three nodes counted 1 row of 2. With the old folders in place of the backups, as when the old machines are switched on again, every search was refused.
@@ -49,4 +49,4 @@ An emptied store that returns to an address which it had left is found only by m
 The second fix raises the peer protocol's version, and adds a request and the file `store-moves`. With several stores, each new connection to or from one costs a second handshake. A node uses it up to 0.1 s later
 while another node is down, and up to 1 s later while most are silent. At first it also let [newcomers unseat the live stores](newcomers-unseated-the-live-stores.md).
 
-**Later.** The code above is gone, and so are the scripts: the map now [records which stores it follows](../stand-in-and-the-epoch.md). The tests are in `tests/suite/addresses/strays.rs`. The first remaining case [cannot be noticed](../what-no-rule-can-notice.md).
+**Later.** The code above is gone, and so are the last two scripts: the map now [records which stores it follows](../stand-in-and-the-epoch.md). The tests are in `tests/suite/addresses/strays.rs`. The first remaining case [cannot be noticed](../what-no-rule-can-notice.md).

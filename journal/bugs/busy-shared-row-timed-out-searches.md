@@ -12,4 +12,4 @@ Found by: an independent tester of the known issues (a model)
 
 **Test.** `the_lease_reaches_back_to_the_oldest_search_and_no_further` in `cluster/node`.
 
-**Cost.** None. Searches that overlap still each need an assembly at their own snapshot, and so can still time out.
+**Cost.** None. Searches that overlap still each need an assembly at their own snapshot, and so can still time out. Eight that take 3 s each cannot all end within 10 s. They would have to move to one later snapshot while they wait, which has not been tried.

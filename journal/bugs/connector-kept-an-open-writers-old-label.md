@@ -12,4 +12,4 @@ A transaction inserted a label, another renamed that, the index was rebuilt, and
 
 **Test.** `managed::unreported_changes::a_rebuild_waits_for_the_writers_of_a_renamed_label_and_for_no_others`.
 
-**Cost.** After any change to an enum, the index is stale until the writers that were open have ended.
+**Cost.** After a renaming, the index is stale until the writers that were open have ended. [An addition no longer waits.](connector-waits-for-unrelated-writers.md)

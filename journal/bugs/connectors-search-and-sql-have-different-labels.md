@@ -1,13 +1,15 @@
-# Under the connector, one statement has two names for a renamed label
+# Under the connector, one statement had two names for a renamed label
 
 Harm: wrong answer
-State: open
+State: fixed
 Found by: an independent tester of clients (a model)
 
 **How it showed.** A READ COMMITTED transaction ran a prepared statement after another had renamed a label. Its SQL printed the old name, and its search the new one.
 
-**Cause.** The search follows the statement's snapshot. PostgreSQL prints labels from a cache that it refreshes only at a new lock.
+**Cause.** The search follows the statement's snapshot. PostgreSQL prints labels from a cache that it refreshes only at a new lock or transaction.
 
-**Fix.** None yet. The extension can see the invalidations, but a function in SQL cannot tell what that cache held before it was called.
+**Fix.** A function in SQL cannot tell what that cache held before it was called. So the connector records in `snapdex.cached` when it first saw each renaming, and refuses the searches of a transaction that began earlier. A label that is added, read and renamed between two of its looks passes for a new one. The search then still has the snapshot's name.
 
-**Test.** `a_readers_sql_and_search_have_different_labels_under_the_connector` in `tests/known-issues` is expected to fail.
+**Test.** `managed::open_transactions::a_reader_that_may_print_a_former_label_cannot_search`.
+
+**Cost.** Such a transaction must begin again, even if its cache is fresh. That includes one that began up to half a second after the renaming. Each token looks up every mapped label once more.

@@ -1,7 +1,7 @@
 # A store with a damaged checkpoint did not help to outvote an abandoned folder
 
 Harm: hang
-State: partly fixed
+State: fixed
 Found by: an independent tester of the fixes to the stores' histories
 
 **How it showed.** One of three stores came back with its folder from before a restore, while another restarted with a damaged checkpoint. The two other logs agreed, but the database stayed down.
@@ -11,10 +11,18 @@ Found by: an independent tester of the fixes to the stores' histories
 **Fix.** Such a store counts if a sound store of the same history has committed at least as much. That one replays the same entries, and so answers for both.
 It is not enough that the sound store *has* the entries: it does not apply a note of a loss until it knows that to be committed. The model shows the latest log being outvoted then.
 
-**Still open.** The stores wait if the damaged one has committed more than the sound one, or if their history has noted a loss. To end the first wait, move the abandoned folder away and start that store with an empty one.
+The stores still waited if the damaged one had committed more than the sound one (`a_store_with_a_damaged_checkpoint_is_ahead_of_the_only_sound_one`). But a store can read entries that it cannot apply.
+So it now looks through its log as it starts, and tells its peers the last entry that notes or accepts a loss, or else where its log begins. The sound store need only have committed that one.
+The damaged store then counts exactly when it would have after a replay, which is a step that the model already allows.
+
+Two waits are right, and stay. In both, acknowledged commits are at stake.
+
+- The history has noted a loss, so the third folder may have what it lacks.
+- The sound store ends before the damaged one's log begins. The commits between were only in the damaged checkpoint and the replaced folder.
+
 Letting the damaged store copy a checkpoint while the histories are rivals was considered. But a store's checkpoint can become the base of its log, so a copy could make a majority for the wrong history.
 
-**Test.** `a_member_that_cannot_replay_its_log_counts_if_a_sound_one_has_its_commits` and `a_member_that_cannot_replay_its_log_does_not_count_if_it_has_committed_more` in `consensus`, and `a_rollback_that_some_know_of` in the model.
-`a_store_with_a_damaged_checkpoint_is_ahead_of_the_only_sound_one` in `tests/known-issues` is expected to fail.
+**Test.** `store_histories::a_store_without_its_checkpoint_helps_one_that_is_behind_it_to_outvote_the_third`, three tests named `a_member_that_cannot_replay_its_log_…` in `consensus`, and `a_rollback_that_some_know_of` in the model.
 
-**Cost.** A running store is sound until it has applied the note of a loss, which is a moment after it has committed it. In that moment it now answers for a peer that is replaying, too. A latest folder that comes back just then is set aside, like one that comes before the loss is found.
+**Cost.** A store without its checkpoint reads its log once more as it starts.
+A running store is sound until it has applied the note of a loss, which is a moment after it has committed it. In that moment it now answers for a peer that is replaying, too. A latest folder that comes back just then is set aside, like one that comes before the loss is found.

@@ -11,6 +11,12 @@ The old three formed the shard again, and it took no commit even after the intac
 
 **Fix.** Such a shard is given up, and its index is [rebuilt with no operator](lost-index-is-never-rebuilt.md). The old three can still form a group, as the [limits](../../crates/cluster/LIMITS.md#availability-and-placement) say.
 
+**Still open.** In the logs of one run, the old three elected a leader while the map had none. The intact replica then resumed, was outvoted as being of another history, and copied one of them. These were considered, and neither has been built:
+
+- *Elect nobody until the map is known to be current.* A shard could then not restart while the map has no leader, and here its commits would wait for the one silent node.
+- *Let the log with the map's latest membership outvote a majority.* If the database could resend what the old three lacked, they have taken commits since. Giving way to the one would then cost the rebuild.
+  So it would have to depend on which side can attest, which is a new rule of recovery.
+
 **Test.** `a_shard_that_is_formed_again_by_disks_from_before_a_move_is_rebuilt`.
 `tests/known-issues/histories/disks_from_before_a_move_cost_a_rebuild.py` shows the needless rebuild, and is expected to fail.
 

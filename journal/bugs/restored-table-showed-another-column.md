@@ -10,9 +10,9 @@ Found by: an independent tester of the fixes (a model)
 
 **Fix.** A definition that awaits its table keeps the dropped table's columns in order. PostgreSQL never reorders columns, so a name is trusted only if its neighbours fit better around it than around any other place. Otherwise the index is not built until it is given a body, or a dump that fits is restored. The connector applies the same rule. Demanding the very same list would have refused the commonest restore, which brings a dropped column back.
 
-`managed::random_definitions` then found that a first restore forgets the dropped columns, so that a second dump seemed to fit. A definition now also keeps each renaming of a mapped column. A name is doubted if another that its column has had is in the dump, unless the table had that on the same side.
+`managed::random_definitions` then found that a first restore forgets the dropped columns, so that a second dump seemed to fit. A definition now also keeps each renaming of a mapped column. A name is doubted if another that its column has had is in the dump, unless the dump has just the columns that the table last had. At first it was enough that the table had that name on the same side, and seed 6 defeated that.
 
 **Test.** `a_second_restore_from_before_a_replaced_column_does_not_show_it`, `postgres::definitions::a_table_from_before_a_swap_of_names_does_not_show_the_other_column`, `managed::restores`, and the table of cases in `column_places.rs`.
 
-**Cost.** A dump whose columns fit in two ways needs a body. A column that was replaced by one of the same name in the same place still passes for its successor, since both dumps are then alike. So does one whose name went to the mapped column, if after a first restore a new column took that one's former name: `a_restore_from_before_two_names_moved_along_shows_another_column` in `tests/known-issues` shows it.
+**Cost.** A dump whose columns fit in two ways needs a body, and so does an older one that has two names of a mapped column. A column that was replaced by one of the same name in the same place still passes for its successor, since both dumps are then alike. So does one whose name went to the mapped column, if after a first restore a new column took that one's former name: `a_restore_from_before_two_names_moved_along_shows_another_column` in `tests/known-issues` shows it.
 To doubt every dump that has a former name would cure that, but would refuse even a fresh dump for good after the usual rename and reuse of a name. To record dropped names too would make each `DROP COLUMN` a change of the catalogue, which cannot be prepared.

@@ -12,4 +12,4 @@ Found by: an independent tester of the core (a model)
 
 **Test.** `node_budget::open_files`.
 
-**Cost.** Three more system calls for each miss in such a segment. The log's engine opens its own files, so a shortage there still counts as a failed disk; it has the last eighth to itself, but for brief uses.
+**Cost.** Three more system calls for each miss in such a segment. [The log](log-took-no-descriptor-for-a-failed-disk.md) was fixed later.

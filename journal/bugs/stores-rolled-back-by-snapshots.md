@@ -1,7 +1,7 @@
 # Stores that are rolled back by snapshots can lose commits silently
 
 Harm: lost commit
-State: fixed
+State: partly fixed
 
 **How it showed.** A majority of the stores is rolled back by snapshots of their file systems or disks, and any other store was behind. The nodes restart too, or had not read the later commits. The database goes on without those commits, and health is green.
 
@@ -40,4 +40,4 @@ The first remaining case is shown by `tests/known-issues/histories/snapshots_rol
 **Cost.** One request and two fsyncs on each node every 0.5 s while the feed moves, for which nothing waits, and one request a second otherwise. The first commit after the stores have started waits for half of the nodes, for up to 5 s.
 A node takes two fsyncs longer to end on SIGTERM, and at most 10 s. Two system calls for each batch of a store's log. A new request, and up to 60 kB more in a store's checkpoint.
 
-**Later.** The script is gone. The map now [records which stores it follows](../stand-in-and-the-epoch.md). Its floor shows a loss too. What remains [cannot be noticed](../what-no-rule-can-notice.md).
+**Later.** The map now [records which stores it follows](../stand-in-and-the-epoch.md). Its floor shows a loss too. What remains [cannot be noticed](../what-no-rule-can-notice.md).

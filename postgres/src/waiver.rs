@@ -1,9 +1,9 @@
 //! Somebody's word that this server is the only primary.
 //!
 //! Every commit to an indexed table has the map confirm that no other server has replaced this one.
-//! A waiver lets the tables of stale indexes be written without that. It is kept in a file, so that it
-//! lasts through an outage, and ends once the cluster follows this server again. No waiver counts on a
-//! server that has heard of its replacement.
+//! A waiver lets the tables of stale indexes be written without that, while the map is silent. It is kept
+//! in a file, so that it lasts through an outage, and ends once the cluster follows this server again.
+//! No waiver counts on a server that has heard of its replacement.
 
 use std::io;
 use std::path::Path;

@@ -4,6 +4,8 @@
 //! relay cannot forward a change, it reports that at the next [`Call`] that depends on it. Any
 //! later request cancels a pending call, and a late reply is recognised by its number.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use snapdex_link::{BackfillChunk, Token};
 use snapdex_mvcc::{Command, Generation, Incarnation, RolledBackCommands, Snapshot};
@@ -102,6 +104,8 @@ pub enum Call {
     },
     /// Completes the backfill, as this snapshot saw it: `(Snapshot, RewindAllowance)`.
     CompleteBackfill(PgSnapshot),
+    /// Waits at most so long for the documents of a view's backfill, and says whether that is over: `bool`.
+    AwaitDocuments(Generation, Duration),
     /// Says that the rows so far are the whole catalogue at this snapshot: `()`.
     CompleteCatalogue {
         snapshot: PgSnapshot,

@@ -54,6 +54,16 @@ fn a_node_may_answer_from_the_successor_once_it_may_have_been_promoted_and_no_so
     });
 }
 
+#[test]
+fn a_node_may_lack_what_only_the_successor_shows_until_that_has_committed_and_no_longer() {
+    let record = blameless(scripted::with_failover_during_a_commit());
+    let mut later = record.answers().filter(|(read, _)| record.restores[0].at < read.span.from);
+    let (_, answer) = later.find(|(read, _)| is_fresh(read)).unwrap();
+    expect_of(&record, Promise::Fresh, "in history 1", |record| {
+        last(record, is_fresh).reply = Ok(answer.clone())
+    });
+}
+
 /// The deposed database's last commit, which it made just before its successor's first.
 fn lost_commit(record: &mut RunHistory) -> &mut Transaction {
     record.transactions.iter_mut().rfind(|it| RECORD.deposed.contains_key(&it.stamp)).unwrap()

@@ -27,6 +27,12 @@ fn they_hold_beside_a_connector_through_crashes_and_a_promotion() {
 }
 
 #[test]
+fn they_hold_when_connectors_and_servers_take_over_from_each_other() {
+    let record = check(30_003, &[LargeOpenTransaction, SwapWithAlive, LoseSlot]);
+    assert_eq!(RunStatistics::of(&record).get("failovers"), 1);
+}
+
+#[test]
 fn they_hold_when_backends_the_relay_and_the_postmaster_are_killed() {
     let faults = [KillCommitter, KillRelay, StopBackends, KillLeader, KillBackend, DatabasePower];
     assert!(RunStatistics::of(&check(30_003, &faults)).get("backends struck within a commit") > 0);

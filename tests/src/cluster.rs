@@ -221,7 +221,11 @@ impl Cluster {
 
     /// The connector, if the database is a managed one.
     pub fn connector(&self) -> Option<&Process> {
-        self.processes.iter().find(|process| process.role == Role::Connector)
+        self.connectors().next()
+    }
+
+    pub(crate) fn connectors(&self) -> impl Iterator<Item = &Process> {
+        self.processes.iter().filter(|process| process.role == Role::Connector)
     }
 
     /// The replicas of the database.

@@ -300,3 +300,37 @@ fn verify_keeps_to_one_snapshot_while_the_table_changes() -> Result<()> {
         verify.join().expect("verify does not panic")
     })
 }
+
+/// A paused node would carry its copy out when it resumed, and so undo later commands.
+#[test]
+fn no_command_leaves_a_change_with_a_silent_node() -> Result<()> {
+    let cluster = Cluster::options().nodes(1).stores(1).start()?;
+    let check = |command: &str| {
+        let silent = TcpListener::bind("127.0.0.1:0")?;
+        let nodes = format!("{},{}", silent.local_addr()?, cluster.nodes()[0].address);
+        // The running node refuses some of these, which does not matter here.
+        snapdex(&Vec::from_iter(command.split(' ').chain(["--http", &nodes])))?;
+        silent.set_nonblocking(true)?;
+        let mut requests = Vec::new();
+        while let Ok((socket, _)) = silent.accept() {
+            requests.extend(BufReader::new(socket).lines().next().transpose()?);
+        }
+        ensure!(!requests.is_empty(), "{command} has not tried the silent node");
+        requests.retain(|it| !it.starts_with("GET "));
+        Ok(requests)
+    };
+    let commands = [
+        "settings --replace-after 20m",
+        "drain node-1 --no-wait",
+        "drain node-1 --undo",
+        "remove node-1 --no-wait",
+        "cleanup --off",
+        &format!("detach 127.0.0.1:{}", cluster.stores()[0].peer_port()?),
+    ];
+    let left = std::thread::scope(|scope| {
+        let checks = commands.map(|command| scope.spawn(move || check(command)));
+        Result::<Vec<_>>::from_iter(checks.map(|it| it.join().expect("it does not panic")))
+    })?;
+    assert_eq!(left.concat(), [""; 0]);
+    Ok(())
+}

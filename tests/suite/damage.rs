@@ -364,6 +364,55 @@ fn a_majority_of_the_stores_never_give_up_their_logs() -> Result<()> {
 }
 
 #[test]
+fn a_lone_store_notices_that_its_last_commit_is_cut_from_its_log() -> Result<()> {
+    notice_that_the_last_commit_is_cut_off(1)
+}
+
+#[test]
+fn three_stores_notice_that_the_last_commit_is_cut_from_all_their_logs() -> Result<()> {
+    notice_that_the_last_commit_is_cut_off(3)
+}
+
+/// The node is down, so nothing outside the stores' folders knows of that commit.
+fn notice_that_the_last_commit_is_cut_off(stores: usize) -> Result<()> {
+    const NOTE: &str = "the last order";
+    let cluster = Cluster::options().nodes(1).stores(stores).start()?;
+    cluster.wait_for_green()?;
+    let mut sql = cluster.sql()?;
+    sql.run("CREATE TABLE orders (id bigint PRIMARY KEY, note text)")?;
+    cluster.kill("node-1")?;
+    sql.run(&format!("INSERT INTO orders VALUES (1, '{NOTE}')"))?;
+    cluster.stores().iter().try_for_each(|store| cluster.kill(&store.name))?;
+
+    let mut sound = Vec::new();
+    for store in cluster.stores() {
+        let path = files(&store.dir, ".raftlog").into_iter().max().context("it has no log")?;
+        let bytes = fs::read(&path)?;
+        if let Some(at) = bytes.windows(NOTE.len()).position(|it| it == NOTE.as_bytes()) {
+            fs::write(&path, &bytes[..at])?;
+            sound.push((store.name.clone(), path, bytes));
+        }
+    }
+    ensure!(sound.len() > stores / 2, "most logs have the commit");
+    for (name, ..) in &sound {
+        cluster.restart(name)?;
+        wait_for("the cut to be found", || {
+            ensure!(cluster.log(name)?.contains("and had reached"));
+            Ok(())
+        })?;
+    }
+
+    for (name, path, bytes) in sound {
+        cluster.kill(&name)?;
+        fs::write(path, bytes)?;
+    }
+    cluster.stores().iter().try_for_each(|store| cluster.restart(&store.name))?;
+    cluster.restart("node-1")?;
+    assert_eq!(wait_for("a session", || cluster.sql()?.value("SELECT note FROM orders"))?, NOTE);
+    Ok(())
+}
+
+#[test]
 fn a_file_that_cannot_be_read_is_replaced_from_a_peer() -> Result<()> {
     let machines = FaultShim::new()?;
     let cluster = machines.host(Cluster::options().stores(1)).start()?.forbidding_rebuilds();

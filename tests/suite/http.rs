@@ -280,3 +280,21 @@ fn status_and_health_follow_the_cluster() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn a_refusal_that_leaves_the_body_unread_says_that_the_connection_closes() -> Result<()> {
+    use std::io::{Read, Write};
+
+    let cluster = Cluster::options().nodes(1).stores(1).start()?;
+    let mut socket = std::net::TcpStream::connect(&cluster.nodes()[0].address)?;
+    socket.write_all(
+        b"POST /none/_search HTTP/1.1\r\nhost: localhost\r\ncontent-length: 2\r\n\r\n{}",
+    )?;
+    socket
+        .write_all(b"PUT /_cat/indices HTTP/1.1\r\nhost: localhost\r\ncontent-length: 2\r\n\r\n")?;
+    let mut replies = String::new();
+    socket.read_to_string(&mut replies)?;
+    let closes = replies.split("HTTP/1.1 ").skip(1).map(|it| it.contains("connection: close"));
+    assert!(closes.eq([false, true]), "{replies}");
+    Ok(())
+}

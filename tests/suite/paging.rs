@@ -133,7 +133,9 @@ fn expect_each_hit_once(
         // A tie at a page's end adds the index's name to the sort values, from that hit on.
         let last = page.len().saturating_sub(1);
         for (place, (hit, expected)) in page.iter_mut().zip(rest).enumerate() {
-            let is_tied = rest.get(place + 1).is_some_and(|it| it["sort"] == expected["sort"]);
+            let is_tied = rest.get(place + 1).is_some_and(|it| {
+                it["sort"] == expected["sort"] && it["_index"] != expected["_index"]
+            });
             may_be_marked |= place == last && is_tied;
             let marked = [items(&expected["sort"]), vec![expected["_index"].clone()]].concat();
             if may_be_marked && hit["sort"] == json!(marked) {

@@ -661,6 +661,39 @@ fn a_store_with_a_damaged_log_rejoins_its_partner_while_the_third_is_down() -> R
     expect_keys(&cluster, "2,10")
 }
 
+#[test]
+fn a_store_without_its_checkpoint_helps_one_that_is_behind_it_to_outvote_the_third() -> Result<()> {
+    let cluster = start()?;
+    restart(&cluster, &STORES, |name| back_up(&cluster, name, "monday"))?;
+    insert(&cluster, 1)?;
+    cluster.wait_for_green()?;
+    restart(&cluster, &STORES, |name| {
+        back_up(&cluster, name, "tuesday")?;
+        put_back(&cluster, name, "monday")
+    })?;
+    accept_reported_loss(&cluster)?;
+    insert(&cluster, 10)?;
+    let mut sql = cluster.sql()?;
+    sql.run("INSERT INTO orders SELECT n, repeat('x', 1000) FROM generate_series(100, 5000) n")?;
+    sql.run("DELETE FROM orders WHERE id >= 100")?;
+    cluster.wait_for_green()?;
+    let checkpoint = cluster.process("store-2")?.dir.join("checkpoint");
+    wait_for("a checkpoint", || {
+        ensure!(cluster.command(&["cleanup"])?.status.success() && checkpoint.is_file());
+        Ok(())
+    })?;
+
+    leave_the_third_behind(&cluster)?;
+    restart(&cluster, &STORES[..2], |name| match name {
+        "store-1" => put_back(&cluster, name, "tuesday"),
+        _ => Ok(fs::write(&checkpoint, [0xff; 4096])?),
+    })?;
+    cluster.restart("store-3")?;
+    cluster.wait_for_green()?;
+    ensure!(cluster.process("store-1")?.dir.join("abandoned/1").is_dir());
+    expect_keys(&cluster, "2,10")
+}
+
 fn start() -> Result<Cluster> {
     let cluster = Cluster::options().nodes(1).start()?;
     cluster.sql()?.run("CREATE TABLE orders (id bigint PRIMARY KEY, note text)")?;

@@ -145,12 +145,13 @@ impl ClusterHttpClient {
         futures::future::join_all(self.nodes.iter().map(ask)).await
     }
 
+    /// Changes the map. As with [`ClusterHttpClient::delete`], a late copy would undo a later command.
     pub async fn put(&self, path: &str, body: &Value) -> Result<Value> {
-        self.ask_any(Method::PUT, path, &body.to_string()).await
+        self.send_once(LEADER_PROBE, Method::PUT, path, &body.to_string()).await
     }
 
     pub async fn delete(&self, path: &str) -> Result<Value> {
-        self.ask_any(Method::DELETE, path, "").await
+        self.send_once(LEADER_PROBE, Method::DELETE, path, "").await
     }
 
     /// Sends a request that must not be repeated, and so goes to one node only: the first that can

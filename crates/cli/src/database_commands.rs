@@ -85,7 +85,10 @@ pub async fn detach(
     DetachArguments { address, only_primary, location }: DetachArguments,
 ) -> Result<()> {
     let body = json!({"address": address, "only_primary": only_primary});
-    location.client()?.post("/_database/detach", &body).await?;
+    location
+        .client()?
+        .send_once("/_status", Method::POST, "/_database/detach", &body.to_string())
+        .await?;
     say(format_args!("The database at {address} takes writes, and its indexes are stale."));
     Ok(())
 }

@@ -140,7 +140,8 @@ pub async fn cleanup(CleanupArguments { off, on, location }: CleanupArguments) -
 }
 
 pub async fn set_cleanup(client: &ClusterHttpClient, automatic: bool) -> Result<()> {
-    client.put("/_cleanup", &json!({"automatic": automatic})).await.map(drop)
+    let body = json!({"automatic": automatic}).to_string();
+    client.send_once("/_pins", Method::PUT, "/_cleanup", &body).await.map(drop)
 }
 
 pub async fn pins(PinsArguments { release, json, location }: PinsArguments) -> Result<()> {

@@ -88,6 +88,13 @@ impl IndexBuild<'_> {
         backfill::send(connection, &heaps, &snapshot, &definition, &progress)?;
         let scanned = snapshot.to_pg_snapshot();
         let (backfill, allowance) = connection.call(Call::CompleteBackfill(scanned.clone()))?;
+        if definition.mapping.joins.is_some() {
+            // This can take longer than any one call may.
+            while !connection
+                .call::<bool>(Call::AwaitDocuments(generation, crate::settings::timeout() / 4))?
+            {
+            }
+        }
         let rebuilt_at = predecessor.map(|_| scanned.clone());
         let (rewind, rewind_refusal) = match Difference::find(table, &heaps, &snapshot, allowance) {
             Ok(None) => (None, None),

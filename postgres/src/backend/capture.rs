@@ -28,7 +28,7 @@ pub fn before_writing(id: TableId) {
     guard_catalogue(&table);
     // Of the partitioned tables in a tree, only the topmost has our triggers.
     if !triggers::are_in_catalogue(if id.is_partitioned() { id.root() } else { id }) {
-        return;
+        return super::epoch_confirmation::note_target(id);
     }
     // The change could go to the old storage after that has been copied.
     if pg::is_moving_rows()

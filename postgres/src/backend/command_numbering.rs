@@ -79,11 +79,16 @@ impl CommandNumbering {
         let range = (self.runs.len() - inside.count()) as u32..self.runs.len() as u32;
         while self.undone.pop_if(|inner| inner.start >= range.start).is_some() {}
         self.undone.extend(Some(range.clone()).filter(|range| !range.is_empty()));
-        if self.last_sent >= Some(Command(range.start)) {
+        if self.has_sent_since(Command(range.start)) {
             while self.undone_changes.pop_if(|inner| inner.start >= range.start).is_some() {}
             self.undone_changes.push(range.clone());
         }
         Command(range.start)
+    }
+
+    /// Whether `first` or a later command has sent a change.
+    pub fn has_sent_since(&self, first: Command) -> bool {
+        self.last_sent >= Some(first)
     }
 
     /// The commands that the commit leaves out.

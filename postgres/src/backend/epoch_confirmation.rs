@@ -12,13 +12,14 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use snapdex_protocol::discovery::NodeDiscovery;
+use snapdex_protocol::map::ClusterMap;
 use snapdex_schema::Result;
 
 use super::connection::{await_deposition, shared};
 use super::session::BackendSession;
-use super::with_session;
+use super::{triggerless_tables, with_session, with_session_if_free};
 use crate::epoch_obstacle::EpochObstacle;
-use crate::pg::{self, after_commit, shared_memory, transaction};
+use crate::pg::{self, ChangedRowCounts, TableId, after_commit, shared_memory, transaction};
 use crate::relay::promotion::Promotion;
 use crate::waiver::{Waiver, may_have_rival, word_needed};
 use crate::wire::Call;
@@ -47,11 +48,12 @@ impl BackendSession {
             // Dropping an index is a way out of an outage, as suspending it is.
             _ if self.transaction.index_changes.has_any() && !has_rival() => false,
             _ if self.transaction.index_changes.has_any() => true,
+            WrittenTables::Indexed => true,
+            _ if self.has_written_without_triggers() => true,
             WrittenTables::Unindexed => false,
             WrittenTables::WithTriggers => {
                 self.call_any_relay(|| Call::MayHaveStaleIndex, deadline)?
             }
-            WrittenTables::Indexed => true,
         };
         if is_indexed {
             self.confirm_epoch(deadline)?;
@@ -59,9 +61,23 @@ impl BackendSession {
         Ok(is_indexed)
     }
 
+    fn has_written_without_triggers(&self) -> bool {
+        // A subscription names no targets, and with `track_counts` off nothing is counted.
+        let mut written = self.transaction.targets.clone();
+        written.extend(ChangedRowCounts::written_tables());
+        // A lone server's restore must not fail between dropping a table and loading it.
+        triggerless_tables::include_any(written)
+            && if pg::is_restoring_a_dump() { has_rival() } else { is_member(&known_map()) }
+    }
+
     fn confirm_epoch(&mut self, deadline: Instant) -> Result<()> {
         self.call_any_relay(|| Call::ConfirmEpoch, deadline)
     }
+}
+
+/// Notes that a statement is about to write or empty the table.
+pub fn note_target(table: TableId) {
+    with_session_if_free(|session| _ = session.transaction.targets.insert(table));
 }
 
 /// Has the second confirmation made, if the current transaction commits.
@@ -112,11 +128,19 @@ pub fn confirm_if_promoted() -> Result<()> {
 }
 
 fn has_rival() -> bool {
-    let map = NodeDiscovery::known_map(Path::new(folder::DIR));
-    let is_member = || match settings::cluster() {
-        Ok(_) => true,
-        Err(settings::SettingsError::SecretFile(_)) => !map.is_placeholder(),
-        Err(settings::SettingsError::Invalid(_)) => false,
-    };
-    shared_memory::get().is_some() && is_member() && may_have_rival(&map, &settings::address())
+    let map = known_map();
+    is_member(&map) && may_have_rival(&map, &settings::address())
+}
+
+fn known_map() -> ClusterMap {
+    NodeDiscovery::known_map(Path::new(folder::DIR))
+}
+
+fn is_member(known_map: &ClusterMap) -> bool {
+    shared_memory::get().is_some()
+        && match settings::cluster() {
+            Ok(_) => true,
+            Err(settings::SettingsError::SecretFile(_)) => !known_map.is_placeholder(),
+            Err(settings::SettingsError::Invalid(_)) => false,
+        }
 }

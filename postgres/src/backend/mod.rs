@@ -2,7 +2,7 @@
 //! committing.
 //!
 //! ```text
-//!   last change ─► close tokens ─► shards have the changes ─► fence ─► WAL record ─► commit
+//!   last change ─► close tokens ─► shards have the changes ─► WAL record ─► fence ─► commit
 //! ```
 //!
 //! Any failure before the last step is an abort, which needs no cleanup: a writer with no commit in
@@ -41,6 +41,7 @@ pub mod stale_indexes;
 mod stale_views;
 mod standby_searches;
 pub mod trigger_installer;
+mod triggerless_tables;
 mod uncaptured_rows;
 pub mod uncaptured_write_check;
 pub mod view_changes;
@@ -197,6 +198,7 @@ pub fn between_commands() {
 /// Records that the running command truncates or rewrites a table.
 pub fn record_replaced(table: TableId) {
     Table::open(table, LockMode::Held).inspect(capture::guard_catalogue);
+    epoch_confirmation::note_target(table);
     // Without the triggers there is no index, and nothing would settle this replacement.
     let has_triggers = |table: Table| triggers::state(&table) != TriggerState::Absent;
     if Table::open(table, LockMode::Held).is_some_and(has_triggers) {

@@ -31,6 +31,7 @@ enum TableLocks {
 /// The entry point of the worker that the relay starts for one table.
 pub fn run() {
     let [table] = connect_for_task();
+    worker::give_way_in_deadlocks();
     rebuild(TableId(table), TableLocks::Timed);
 }
 
@@ -65,6 +66,7 @@ pub fn created_database(name: &str) {
 /// The entry point of the worker that `CREATE DATABASE` starts.
 pub fn build_copies() {
     let [] = connect_for_task();
+    worker::give_way_in_deadlocks();
     let rows = worker::in_transaction(|| catalogue::read(&Snapshot::executing()));
     // From now on a dump has the copy's own names, even if the builds fail.
     for row in rows.iter().filter(|it| it.definition.name.naming == Naming::SettingOfCopy) {

@@ -3,7 +3,7 @@
 //! A writer is bound to the connection on which it began. If that connection is lost, its changes
 //! are lost too, and it can only abort. Between writers, a lost connection is simply reopened.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
@@ -51,6 +51,8 @@ pub struct BackendSession {
 pub struct TransactionState {
     stage: WriterState,
     pub written: WrittenTables,
+    /// Tables that it may have written with no trigger to say so.
+    pub targets: BTreeSet<TableId>,
     pub commands: CommandNumbering,
     pub index_changes: IndexChanges,
     /// Its open tokens, each with the first command that it does not see.
@@ -282,9 +284,9 @@ impl BackendSession {
         {
             refuse!(IO_ERROR, "cannot keep this transaction's changes to indexed tables: {error}");
         }
-        let fence = shared().fence(incarnation, xid).ok_or_else(lost)?;
+        // The record comes first, so that a new relay knows what any holder of a fence has changed.
         wal::write(&WalRecord::IfCommitted(xid, commit));
-        Ok(Some(fence))
+        shared().fence(incarnation, xid).ok_or_else(lost).map(Some)
     }
 
     /// As [`BackendSession::prepare`], for a transaction that was prepared earlier.
@@ -315,10 +317,12 @@ impl BackendSession {
         captured_counts.roll_back(subtransaction);
         concurrent_overwrites.roll_back(subtransaction);
         let from = commands.roll_back(subtransaction);
+        let undoes_changes = commands.has_sent_since(from);
         let builds = index_changes.roll_back(subtransaction);
         let has_closed = self.close(Some(from), builds, short_timeout());
         let is_creating = std::mem::take(&mut self.transaction.is_creating);
-        if let Some(connection) = self.connection.as_mut().filter(|_| has_closed || is_creating) {
+        let concerns_relay = has_closed || is_creating || undoes_changes;
+        if let Some(connection) = self.connection.as_mut().filter(|_| concerns_relay) {
             connection.queue(&Request::RolledBack(from));
             // Only the relay knows that generation. It must be gone before the table is unlocked,
             // since it may read columns that the rollback takes away.

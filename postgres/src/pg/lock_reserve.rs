@@ -1,6 +1,6 @@
 //! Entries of PostgreSQL's lock table that a relay keeps for its successor.
 //!
-//! PostgreSQL needs a few to connect a new relay, which needs some 30 more to read the catalogue.
+//! A new relay's worker needs a few to connect, and some 30 more to read the catalogue.
 //! Any role can take all that are free. So the relay holds some advisory locks that protect nothing,
 //! and their entries become free when it exits.
 

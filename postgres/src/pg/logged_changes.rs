@@ -27,6 +27,8 @@ pub struct LoggedChange<'a> {
     pub pages: &'a [(TableFile, u32)],
     /// How many versions it makes or ends on each of those.
     pub versions: u32,
+    /// Those of them that its replay overwrites, whatever their files had.
+    pub overwritten: &'a [(TableFile, u32)],
     /// Those of them that it changes without logging their images.
     pub without_image: &'a [(TableFile, u32)],
     /// If so, a page's first change since `start` lacks an image only if its LSN was beyond `start`
@@ -39,6 +41,7 @@ impl LoggedChange<'_> {
     pub fn read_all(start: Lsn, mut take: impl FnMut(LoggedChange)) -> Result<(), String> {
         let near = next_xid();
         let mut pages = Vec::new();
+        let mut overwritten = Vec::new();
         let mut without_image = Vec::new();
         let mut logs_images = false;
         WalReader::new(start).read_raw(|record| {
@@ -53,11 +56,15 @@ impl LoggedChange<'_> {
             // Marking a page as all visible may leave its LSN as it was.
             let is_change = kind != (RmgrIds::RM_HEAP2_ID, XLOG_HEAP2_VISIBLE);
             pages.clear();
+            overwritten.clear();
             without_image.clear();
             for block in blocks.iter().filter(is_main) {
                 let page = (TableFile::at(block), block.blkno);
                 let is_new = u32::from(block.flags) & pg_sys::BKPBLOCK_WILL_INIT != 0;
                 pages.push(page);
+                if is_new || (block.has_image && block.apply_image) {
+                    overwritten.push(page);
+                }
                 if is_change && !block.has_image && !is_new {
                     without_image.push(page);
                 }
@@ -81,6 +88,7 @@ impl LoggedChange<'_> {
                 xid,
                 pages: &pages,
                 versions,
+                overwritten: &overwritten,
                 without_image: &without_image,
                 logs_images,
             });

@@ -33,6 +33,10 @@ pub struct RelaySharedCounters {
     /// Whether a relay has durably noted the recovery with which this memory began, or that needs no check.
     pub has_noted_recovery: AtomicBool,
     pub has_standby_worker: AtomicBool,
+    /// Whether the standby's last worker has saved its registered snapshots.
+    pub has_saved_snapshots: AtomicBool,
+    /// The redo point of the last restartpoint before this server's promotion, or 0.
+    pub standby_redo: AtomicU64,
     /// The pid of the WAL sender to which this standby last connected.
     pub upstream_sender: AtomicI32,
     /// Whether this is a standby that may be enrolled, or was promoted from one and has since neither

@@ -120,6 +120,30 @@ pub fn set_lock_timeout(timeout: Duration) {
     set(c"lock_timeout", &c_string(&timeout.as_millis().to_string()));
 }
 
+/// Makes this worker the one that fails in a deadlock. PostgreSQL aborts whoever notices it, and each
+/// waiter looks only once, after `deadlock_timeout`. The worker looks several times in each such period.
+pub fn give_way_in_deadlocks() {
+    const CHECKS_PER_TIMEOUT: c_int = 5;
+    const MIN_INTERVAL_MS: c_int = 10;
+    /// Any id beyond PostgreSQL's own timers asks for a free one.
+    const NEW_TIMER: c_int = c_int::MAX;
+    unsafe extern "C-unwind" {
+        fn CheckDeadLockAlert();
+        fn RegisterTimeout(id: c_int, handler: unsafe extern "C-unwind" fn()) -> c_int;
+        fn enable_timeout_every(id: c_int, first: pg_sys::TimestampTz, interval_ms: c_int);
+    }
+    // Each check would be logged.
+    set(c"log_lock_waits", c"off");
+    // SAFETY: that is PostgreSQL's own handler. It sets a flag, which only a wait for a lock reads.
+    unsafe {
+        let interval_ms = (pg_sys::DeadlockTimeout / CHECKS_PER_TIMEOUT).max(MIN_INTERVAL_MS);
+        let now = pg_sys::GetCurrentTimestamp();
+        pg_sys::ffi::pg_guard_ffi_boundary(|| {
+            enable_timeout_every(RegisterTimeout(NEW_TIMER, CheckDeadLockAlert), now, interval_ms)
+        });
+    }
+}
+
 /// Connects the relay to the shared catalogues alone. It fails instead of waiting long for a lock,
 /// since it cannot release the WAL while it waits.
 pub fn begin_relay() {

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use snapdex_link::Database;
@@ -18,6 +19,9 @@ use crate::waiver::{Waiver, may_have_rival};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 const WAIVER_INTERVAL: Duration = Duration::from_millis(200);
+/// The map is silent once it has answered no question for this many times [`WAIVER_INTERVAL`]. They
+/// are counted one by one, so that a pause of this process does not pass for silence.
+const SILENT_INTERVALS: usize = 5;
 
 impl Relay {
     /// Succeeds if the map had not replaced this server when it was called, or if that is waived.
@@ -33,9 +37,11 @@ impl Relay {
     fn is_waived_by(&self, waiver: Option<Waiver>) -> bool {
         let address = &self.network.cluster().stores[0].address;
         waiver.is_some_and(|waiver| match waiver {
+            Waiver::Apart => true,
+            // This server may have been replaced, and have yet to hear of it.
+            _ if !self.is_map_silent.load(SeqCst) => false,
             Waiver::WhileAlone => !may_have_rival(&self.claimant.discovery().saved.get(), address),
             Waiver::UntilRefused => self.claimant.standing() != Standing::NotEnrolled,
-            Waiver::Apart => true,
         })
     }
 
@@ -68,6 +74,26 @@ impl Relay {
     async fn is_holder_with_new_folder(&self) -> bool {
         let is_new = self.incarnation().epoch() == 0 || self.promotion.lock().is_some();
         is_new && self.claimant.is_in_holders_place().await
+    }
+
+    /// Keeps track of whether the map is silent, while there is a waiver that depends on it.
+    pub(super) async fn watch_for_silence(self: Arc<Self>) -> Option<()> {
+        let needs_silence = |waiver: &Option<Waiver>| waiver.is_some_and(|it| it != Waiver::Apart);
+        loop {
+            self.waiver.subscribe().wait_for(needs_silence).await.ok()?;
+            let silence = async {
+                for _ in 0..SILENT_INTERVALS {
+                    sleep(WAIVER_INTERVAL).await;
+                }
+                self.waiver.send_modify(|_| self.is_map_silent.store(true, SeqCst));
+                std::future::pending().await
+            };
+            tokio::select! {
+                _ = self.ask_map() => self.is_map_silent.store(false, SeqCst),
+                () = silence => {}
+            }
+            sleep(WAIVER_INTERVAL).await;
+        }
     }
 
     /// Ends each waiver once the outage is over, since it says nothing of later failovers.

@@ -2,7 +2,7 @@
 //!
 //! The shards forget those when the next begins, so it waits for them. But a process that is stopped or
 //! hangs must not stop all others for good. So in the end its fence is revoked, after the generations
-//! that it has changed have been given up. Its outcome then concerns no index.
+//! that it has changed or built have been given up. Its outcome then concerns no index.
 
 use std::io;
 use std::time::{Duration, Instant};
@@ -33,7 +33,7 @@ pub fn await_holders() -> io::Result<Vec<Xid>> {
         let polled = Instant::now();
         let holders = undecided_holders();
         let Some(first) = holders.first() else { return Ok(Vec::new()) };
-        if waited >= FENCE_TIMEOUT && !holders.iter().any(changes_catalogue) {
+        if waited >= FENCE_TIMEOUT {
             // If they only wait for a slow disk, then this does too.
             wal::flush(wal::write(&WalRecord::CaptureStopped(Vec::new())));
             std::thread::sleep(MAX_POLL_TIME);
@@ -61,14 +61,12 @@ pub fn await_holders() -> io::Result<Vec<Xid>> {
 }
 
 /// Revokes their fences, if they still hold them. Call it before the incarnation begins.
-pub fn revoke(overdue: &[Xid], log: &mut DurableFeedLog) -> Result<(), String> {
+pub fn revoke(overdue: &[Xid], log: &mut DurableFeedLog) {
     for holder in undecided_holders().into_iter().filter(|it| overdue.contains(&it.xid)) {
         let FenceHolder { xid, pid, .. } = holder;
-        // Without its record, it is not known what it has changed. The next relay waits again.
-        let commit = log.wal_state.pending_commits(xid).filter(|_| !changes_catalogue(&holder));
-        let commit = commit.ok_or_else(|| format!("process {pid} is still committing"))?;
-        let mut changed = Vec::from_iter(commit.marks.iter().map(|mark| mark.shard.generation));
-        changed.dedup();
+        // It wrote its record before it took the fence, and that has been flushed.
+        log.read(|_, _| {});
+        let changed = log.wal_state.generations_changed_by(xid);
         changed.into_iter().for_each(|generation| _ = wal::write(&WalRecord::Lost(generation)));
         wal::flush(wal::write(&WalRecord::IfCommitted(xid, None)));
         log.read(|_, _| {});
@@ -79,7 +77,6 @@ pub fn revoke(overdue: &[Xid], log: &mut DurableFeedLog) -> Result<(), String> {
             xid.0
         );
     }
-    Ok(())
 }
 
 /// A holder that has logged its outcome may go on waiting for a standby.
@@ -87,8 +84,4 @@ fn undecided_holders() -> Vec<FenceHolder> {
     let mut holders = shared_memory::fence_holders();
     holders.retain(|it| !it.waits_for_standby && !transaction::has_committed(it.xid));
     holders
-}
-
-fn changes_catalogue(holder: &FenceHolder) -> bool {
-    shared_memory::catalogue_editors().contains(&holder.xid)
 }

@@ -100,16 +100,22 @@ impl PendingBuild {
 }
 
 impl GenerationRegistry {
-    /// Takes over from earlier incarnations, whose builders have all logged their commits.
+    /// Takes over from earlier incarnations, whose builders have all logged their commits, or have had
+    /// their fences revoked and their generations `lost`.
     pub fn inherit(
         capturing: &BTreeMap<Generation, Capture>,
         lost: &BTreeMap<Generation, Capture>,
+        latest: &PgSnapshot,
     ) -> GenerationRegistry {
         let builds = capturing.iter().map(|(&generation, it)| {
             PendingBuild::new(generation, it, BackfillSnapshot::Released, BuildStage::Committing)
         });
+        let revoked = lost.iter().filter(|(_, it)| !latest.includes(it.builder));
+        let revoked = revoked.map(|(&generation, it)| {
+            PendingBuild::new(generation, it, BackfillSnapshot::Released, BuildStage::Failed)
+        });
         GenerationRegistry {
-            builds: builds.collect(),
+            builds: builds.chain(revoked).collect(),
             lost: lost.values().map(|it| (it.server_table(), it.projection.clone())).collect(),
             ..GenerationRegistry::default()
         }
@@ -123,7 +129,7 @@ impl GenerationRegistry {
 
     /// Applies a database's catalogue as `latest` sees it. There is no `copy` if it has been dropped.
     /// Only a generation that has received every change can serve. It forgets the lost generations
-    /// that no row names.
+    /// that no row names, once their builders have ended.
     pub fn follow(
         &mut self,
         database: DatabaseId,
@@ -139,6 +145,11 @@ impl GenerationRegistry {
         let mut own_lost: BTreeMap<_, _> =
             lost.extract_if(.., |_, it| it.database == database).collect();
         let Some(copy) = copy else { return };
+        // Such a builder may yet commit, and its index must then be able to hold every row.
+        for (generation, capture) in own_lost.extract_if(.., |_, it| !latest.includes(it.builder)) {
+            self.lost.insert(capture.server_table(), capture.projection.clone());
+            lost.insert(generation, capture);
+        }
         for (&table, row) in copy.rows.iter().flatten() {
             let table = ServerTable { database, table };
             if let Some(descriptor) = row.descriptor.as_ref().filter(|it| it.feed_id == *feed_id)

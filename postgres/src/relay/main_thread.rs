@@ -105,7 +105,7 @@ impl MainThread {
         // Those have no generations to inherit, and a later database may have the OID of one.
         log.announcements.take_dropped_databases();
         let generations =
-            GenerationRegistry::inherit(&log.wal_state.capturing, &log.wal_state.lost);
+            GenerationRegistry::inherit(&log.wal_state.capturing, &log.wal_state.lost, &latest);
         let mut main_thread = MainThread {
             linked: log.wal_state.capturing.keys().copied().collect(),
             recovery_check,

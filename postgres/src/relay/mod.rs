@@ -38,6 +38,7 @@ mod writer;
 
 use std::collections::BTreeMap;
 use std::error::Error;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock, mpsc};
 use std::time::{Duration, Instant};
@@ -47,6 +48,7 @@ use parking_lot::Mutex;
 use snapdex_link::{Claimant, CommitFeed, HorizonLeases, Link, Transaction};
 use snapdex_mvcc::Incarnation;
 use snapdex_protocol::maintenance::CheckDisk;
+use snapdex_protocol::record::Standing;
 use snapdex_protocol::{Cluster, Network, Router, essential};
 use snapdex_runtime::memory::MemoryBudget;
 use snapdex_runtime::priority::Priority;
@@ -60,6 +62,7 @@ use self::feed_log::DurableFeedLog;
 use self::main_thread::{MainThread, MainThreadJob};
 use self::promotion::Promotion;
 use self::recovery_check::RecoveryCheck;
+use self::wal_state::ClusterOwnership;
 use crate::folder::Folder;
 use crate::membership::{self, Membership, start_runtime};
 use crate::pg::shared_memory::{self, RelaySharedCounters};
@@ -91,6 +94,8 @@ pub struct Relay {
     /// There is one if this server was a standby.
     promotion: Mutex<Option<Promotion>>,
     waiver: watch::Sender<Option<Waiver>>,
+    /// A command that gives a waiver is taken to show this too, until the map answers.
+    is_map_silent: AtomicBool,
     /// The claimant learns of this only once the server's address is bound, which may be never.
     began_detached: bool,
     unsent_replies: MemoryBudget,
@@ -226,7 +231,7 @@ fn serve(cluster: &Cluster) -> Result<std::convert::Infallible, Box<dyn Error>> 
     spool::sweep(|xid| latest.includes(xid) || xid >= transaction::next_xid());
     let mut folder = Folder::open(&cluster.stores[0].address)?;
     let mut log = DurableFeedLog::open(&mut folder, shared)?;
-    fences::revoke(&overdue, &mut log)?;
+    fences::revoke(&overdue, &mut log);
     let recovery_check = RecoveryCheck::due(shared, &mut log)?;
     if run_marker::is_copied()? {
         log.lose_every_index();
@@ -254,6 +259,7 @@ fn serve(cluster: &Cluster) -> Result<std::convert::Infallible, Box<dyn Error>> 
         link: OnceLock::new(),
         promotion: Mutex::default(),
         waiver: watch::Sender::new(Waiver::read()),
+        is_map_silent: AtomicBool::new(false),
         began_detached: keeper.role() == snapdex_link::Role::Detached,
         committing: Mutex::default(),
         resuming: Default::default(),
@@ -264,9 +270,14 @@ fn serve(cluster: &Cluster) -> Result<std::convert::Infallible, Box<dyn Error>> 
     shared.reset_starts();
 
     let epoch = keeper.begin_incarnation(&mut log, recovery_check.as_ref())?;
+    let is_without_cluster =
+        epoch.is_none() || log.wal_state.ownership != ClusterOwnership::Adopted;
+    let is_refused = relay.claimant.standing() == Standing::NotEnrolled;
+    relay.is_map_silent.store(is_without_cluster && !is_refused, SeqCst);
     let main_thread = MainThread::new(relay.clone(), log, recovery_check, epoch);
     *relay.promotion.lock() = Promotion::read();
     runtime.spawn(promotion::count_lost_commits(relay.clone()));
+    runtime.spawn(relay.clone().watch_for_silence());
     runtime.spawn(relay.clone().end_waivers());
     let serving = relay.clone();
     runtime.spawn(essential(accept(backends, move |it| session::serve(serving.clone(), it))));

@@ -11,7 +11,8 @@
 //! has its index rebuilt, and the build refuses it for as long as its rows could still change.
 //!
 //! Two traces remain where no LSN is late. A page whose LSN a new write has replaced has no image in
-//! that write's record. Where a sound page may lack one too, both fail.
+//! that write's record. After a promotion, so has a page that was changed since the last checkpoint, but
+//! the recovery has overwritten that with an image. Where a sound page may otherwise lack one, both fail.
 //! And a transaction that the crash ended may be called committed, by `pg_xact` or
 //! by a hint bit.
 //!
@@ -51,6 +52,8 @@ const READ_BYTES: usize = 1 << 20;
 /// A check that is due or under way.
 pub struct RecoveryCheck {
     recovery: Recovery,
+    /// The pages that the recovery is known to have made from the WAL alone.
+    overwritten: BTreeMap<TableFile, BTreeSet<u32>>,
     reading: Option<Receiver<Vec<CheckedTable>>>,
 }
 
@@ -73,7 +76,7 @@ struct CheckedTable {
     file: TableFile,
     /// Or why the table has failed.
     findings: Result<Findings, String>,
-    /// The pages that have been changed since the recovery.
+    /// The pages that the recovery has overwritten, or that have been changed since.
     changed: BTreeSet<u32>,
 }
 
@@ -123,7 +126,11 @@ impl RecoveryCheck {
         }
         SingleUserRecovery::forget();
         shared.has_noted_recovery.store(true, SeqCst);
-        Ok(recovery.map(|recovery| RecoveryCheck { recovery, reading: None }))
+        Ok(recovery.map(|recovery| RecoveryCheck {
+            overwritten: overwritten_pages(Lsn(shared.standby_redo.load(SeqCst)), recovery.end),
+            recovery,
+            reading: None,
+        }))
     }
 
     /// Spares a standby the check at its promotion. Call it once its WAL has caught up with its files.
@@ -165,6 +172,7 @@ impl RecoveryCheck {
         let tables: Vec<_> = earlier.flat_map(describe).collect();
         let (done, reading) = mpsc::channel();
         self.reading = Some(reading);
+        let overwritten = std::mem::take(&mut self.overwritten);
         let read = move |(name, generation, file, path): (_, _, _, PathBuf)| {
             let is_spared = |path: &Path| time.is_some_and(|time| times.is_spared(path, time));
             let findings = match recovery.unlogged_commit {
@@ -172,7 +180,8 @@ impl RecoveryCheck {
                 None => examine(&path, &recovery, is_spared)
                     .map_err(|it| format!("it cannot be read: {it}")),
             };
-            CheckedTable { name, generation, file, findings, changed: BTreeSet::new() }
+            let changed = overwritten.get(&file).cloned().unwrap_or_default();
+            CheckedTable { name, generation, file, findings, changed }
         };
         let read_all = move || done.send(tables.into_iter().map(read).collect());
         // A thread that this one started would take PostgreSQL's signals.
@@ -265,6 +274,21 @@ impl CheckedTable {
         }
         Ok(())
     }
+}
+
+/// The pages that a replay from `start` to `end` overwrites. If that WAL is gone there are fewer,
+/// which can only cost a rebuild.
+fn overwritten_pages(start: Lsn, end: Lsn) -> BTreeMap<TableFile, BTreeSet<u32>> {
+    let mut pages = BTreeMap::<_, BTreeSet<_>>::new();
+    if Lsn(0) < start && start < end {
+        let read = LoggedChange::read_all(start, |change| {
+            for &(file, number) in change.overwritten.iter().filter(|_| change.end <= end) {
+                pages.entry(file).or_default().insert(number);
+            }
+        });
+        read.unwrap_or_else(|problem| pgrx::log!("{problem}"));
+    }
+    pages
 }
 
 /// A transaction that `pg_xact` calls committed, although the WAL has no such record.

@@ -4,6 +4,7 @@
 //! the socket closes, for whatever reason, its tokens are closed and then its writer aborts.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use serde::Serialize;
@@ -30,7 +31,7 @@ use crate::pg::transaction::RoleId;
 use crate::pg::{BackendTransaction, DatabaseId, ServerTable, TableId};
 use crate::waiver::Waiver;
 use crate::wal_record::{Capture, WalRecord};
-use crate::wire::{self, Call, Request, SearchTarget, StatementSnapshot};
+use crate::wire::{self, Call, Change, Request, SearchTarget, StatementSnapshot};
 use crate::xid::{PgSnapshot, Xid};
 
 const MAX_TOKENS: usize = 10_000;
@@ -51,8 +52,11 @@ struct RelaySession {
     xid: Xid,
     /// The last of its transactions that began a build.
     builder: Option<Xid>,
-    /// Its writer, once that has changed something; or why a change could not be passed on.
+    /// Its writer, once that has changed something; or why it has been given up.
     writer: Result<Option<Writer>>,
+    /// The first command of which the writer lacks a change, and why. It takes no more changes, and can
+    /// neither search nor commit, until that command has been rolled back.
+    refusal: Option<(Command, Error)>,
     /// The build whose backfill it is sending, or why that failed.
     backfill: Result<Option<Index>>,
 }
@@ -72,6 +76,7 @@ pub async fn serve(relay: Arc<Relay>, socket: UnixStream) {
         xid: Xid(0),
         builder: None,
         writer: Ok(None),
+        refusal: None,
         backfill: Ok(None),
     };
     // A backend that has given a call up may write instead of reading, so we never only write.
@@ -110,16 +115,9 @@ pub async fn serve(relay: Arc<Relay>, socket: UnixStream) {
 impl RelaySession {
     async fn take(&mut self, request: Request) {
         match request {
-            Request::Begin(xid) => (self.xid, self.writer) = (xid, Ok(None)),
+            Request::Begin(xid) => (self.xid, self.writer, self.refusal) = (xid, Ok(None), None),
             Request::Change(generation, command, change) => {
-                let (Ok(writer), Some(link)) = (&mut self.writer, self.relay.link.get()) else {
-                    return;
-                };
-                let writer = writer.get_or_insert_with(|| Writer::new(link, self.xid));
-                if let Err(error) = writer.send(generation, command, change).await {
-                    self.release(None);
-                    self.writer = Err(error);
-                }
+                self.send(generation, command, change).await
             }
             Request::Backfill(chunk) => {
                 if let Ok(Some(index)) = &self.backfill
@@ -134,6 +132,7 @@ impl RelaySession {
             Request::CatalogueRow(row) => _ = self.catalogue.insert(row.table, *row),
             Request::RolledBack(from) => {
                 self.release(Some(from));
+                self.refusal.take_if(|(first, _)| from <= *first);
                 self.abandon_backfill();
             }
             Request::Release => self.release(None),
@@ -141,8 +140,34 @@ impl RelaySession {
                 self.release(None);
                 self.abandon_backfill();
                 self.writer = Ok(None);
+                self.refusal = None;
             }
             Request::Hello { .. } | Request::GiveUp | Request::Call(..) => {}
+        }
+    }
+
+    async fn send(&mut self, generation: Generation, command: Command, change: Change) {
+        if let Some((first, _)) = &mut self.refusal {
+            *first = command.min(*first);
+            return;
+        }
+        let (Ok(writer), Some(link)) = (&mut self.writer, self.relay.link.get()) else { return };
+        let writer = writer.get_or_insert_with(|| Writer::new(link, self.xid));
+        match writer.send(generation, command, change).await {
+            Ok(()) => {}
+            // Its memory is freed at once, or the writers that it competes with would fail too.
+            Err(error) if error.kind == ErrorKind::Overloaded && self.tokens.is_empty() => {
+                self.writer = Err(error)
+            }
+            Err(error) => self.refusal = Some((command, error)),
+        }
+    }
+
+    /// The writer, if any. It fails if that lacks a change which has not been rolled back.
+    fn complete_writer(&self) -> Result<Option<&Writer>> {
+        match (&self.refusal, &self.writer) {
+            (Some((_, error)), _) | (None, Err(error)) => Err(error.clone()),
+            (None, Ok(writer)) => Ok(writer.as_ref()),
         }
     }
 
@@ -189,6 +214,9 @@ impl RelaySession {
                 frame(number, created.await)
             }
             Call::CompleteBackfill(scanned) => frame(number, self.complete_backfill(scanned).await),
+            Call::AwaitDocuments(generation, most) => {
+                frame(number, self.await_documents(generation, most).await)
+            }
             Call::CompleteCatalogue { snapshot, committing } => {
                 let rows = std::mem::take(&mut self.catalogue);
                 let complete = move |main_thread: &mut MainThread| {
@@ -238,6 +266,7 @@ impl RelaySession {
         }
         let waive = move |it: &mut MainThread| {
             let earlier = *it.relay.waiver.borrow();
+            it.relay.is_map_silent.fetch_or(waiver.is_some(), SeqCst);
             it.set_waiver(waiver.max(earlier))
         };
         let saved = self.relay.ask(waive).await;
@@ -245,7 +274,8 @@ impl RelaySession {
     }
 
     fn check(&self) -> Result<()> {
-        self.writer.as_ref().and(self.backfill.as_ref()).map(|_| ()).map_err(Error::clone)
+        self.complete_writer()?;
+        self.backfill.as_ref().map(|_| ()).map_err(Error::clone)
     }
 
     async fn prepare(&mut self, rolled_back: RolledBackCommands) -> Result<Option<Commit>> {
@@ -254,6 +284,7 @@ impl RelaySession {
                 .ask(move |main_thread| main_thread.generations.begin_commit(builder))
                 .await?;
         }
+        self.complete_writer()?;
         match std::mem::replace(&mut self.writer, Ok(None))? {
             Some(writer) => writer.prepare(&self.relay, rolled_back).await,
             None => Ok(None),
@@ -268,7 +299,7 @@ impl RelaySession {
     ) -> Result<impl FnOnce(&mut MainThread) -> Result<Snapshot> + use<>> {
         let StatementSnapshot { pg_snapshot, only_snapshot_of, instead, command, hidden, rewinds } =
             view.clone();
-        let writer = self.writer.as_ref().map_err(Error::clone)?.as_ref();
+        let writer = self.complete_writer()?;
         let own = writer.and_then(|writer| writer.own(command, hidden, rewinds));
         let builder = self.builder;
         Ok(move |main_thread: &mut MainThread| {
@@ -468,6 +499,18 @@ impl RelaySession {
         let builder = self.xid;
         self.relay.ask(move |it| it.generations.expect_no_failed_build(builder)).await?;
         Ok((snapshot, self.link()?.rewind_allowance()))
+    }
+
+    async fn await_documents(&mut self, generation: Generation, most: Duration) -> Result<bool> {
+        if let Some(index) = self.link()?.index(generation) {
+            let Ok(outcome) = tokio::time::timeout(most, index.await_documents()).await else {
+                return Ok(false);
+            };
+            outcome?;
+        }
+        let builder = self.xid;
+        self.relay.ask(move |it| it.generations.expect_no_failed_build(builder)).await?;
+        Ok(true)
     }
 
     fn link(&self) -> Result<&Link> {

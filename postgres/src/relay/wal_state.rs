@@ -7,7 +7,7 @@
 //!
 //! A checkpoint, in the file `snapdex/feed`, says where to begin.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
@@ -130,6 +130,13 @@ impl WalReplayState {
     /// What the feed will say if `xid` commits.
     pub fn pending_commits(&self, xid: Xid) -> Option<&Commit> {
         self.pending_commits.get(&xid).map(|pending_commits| &pending_commits.commit)
+    }
+
+    /// The generations that `xid` has written to or built, unless it has logged its commit.
+    pub fn generations_changed_by(&self, xid: Xid) -> BTreeSet<Generation> {
+        let marks = self.pending_commits(xid).into_iter().flat_map(|commit| commit.marks.iter());
+        let built = self.uncommitted_builds.iter().filter(|&(_, &builder)| builder == xid);
+        marks.map(|mark| mark.shard.generation).chain(built.map(|(&it, _)| it)).collect()
     }
 
     /// The transactions that will be in the feed if they commit.

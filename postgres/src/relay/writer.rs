@@ -113,7 +113,10 @@ async fn send_again(relay: Arc<Relay>, xid: Xid) -> Result<()> {
     while let Some(Request::Change(generation, command, change)) =
         frames.next().await.map_err(unreadable)?
     {
-        writer.send(generation, command, change).await?;
+        // A change that was rolled back may be one that the link refuses.
+        if !earlier.rolled_back.contains(command) {
+            writer.send(generation, command, change).await?;
+        }
     }
     let commit = writer.prepare(&relay, earlier.rolled_back).await?;
     relay

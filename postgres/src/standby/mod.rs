@@ -11,6 +11,7 @@ mod feed_follower;
 mod feedback;
 pub mod newer_tables;
 mod searches;
+mod snapshot_handover;
 
 use std::error::Error;
 use std::sync::Arc;
@@ -67,6 +68,7 @@ fn serve() -> Result<(), Box<dyn Error>> {
     while wal::recovery_end().is_none() && transaction::is_standby() {
         pause();
     }
+    note_redo_start();
     // No relay runs here, so the slot of a former primary would keep all WAL.
     if transaction::is_standby() && ReplicationSlot::exists() {
         ReplicationSlot::acquire().into_iter().for_each(ReplicationSlot::remove);
@@ -112,6 +114,7 @@ fn serve() -> Result<(), Box<dyn Error>> {
     let mut feedback = FeedbackSender::new(runtime.clone(), claimant.clone());
     let mut searches = StandbySearches::listen(claimant.clone())?;
     while transaction::is_standby() {
+        note_redo_start();
         follower.fetch_if_due();
         // A follower that lacks a checkpoint will skip the WAL before the one that it gets.
         let may_skip = follower.feed().is_none();
@@ -173,6 +176,14 @@ fn serve() -> Result<(), Box<dyn Error>> {
         worker::handle_signals();
     }
     Ok(follower.hand_over()?)
+}
+
+/// [`RecoveryCheck`] needs it, and the checkpoint that follows a promotion moves it at once.
+fn note_redo_start() {
+    let start = wal::redo_start();
+    if let Some(shared) = shared_memory::get().filter(|_| transaction::is_standby()) {
+        shared.standby_redo.store(start.0, SeqCst);
+    }
 }
 
 /// Writes `record` to its spool, if it is part of one. Without that, committing the prepared transaction

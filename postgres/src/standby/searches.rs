@@ -4,8 +4,10 @@
 //! position in the feed. The replicas prove that they have that very history, as for any other snapshot.
 //! Only the primary can hold cleanup back, so the worker reports what the backends may still search at.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::io;
+use std::rc::Rc;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
@@ -24,7 +26,7 @@ use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::oneshot;
 
 use super::feed_follower::FeedFollower;
-use super::newer_tables;
+use super::{newer_tables, snapshot_handover};
 use crate::catalogue::FeedId;
 use crate::error::stale;
 use crate::pg::{self, transaction};
@@ -61,7 +63,7 @@ pub struct StandbySearches {
     are_tables_trusted: bool,
     /// The highest id of any commit in the feed.
     highest: Xid,
-    backends: BackendSnapshots,
+    backends: Rc<RefCell<BackendSnapshots>>,
 }
 
 impl StandbySearches {
@@ -78,7 +80,7 @@ impl StandbySearches {
             served: Instant::now(),
             are_tables_trusted: !newer_tables::are_suspected(),
             highest: Xid(0),
-            backends: Default::default(),
+            backends: snapshot_handover::take_over(),
         })
     }
 
@@ -97,13 +99,13 @@ impl StandbySearches {
             self.served = Instant::now();
         }
         match follower.feed().filter(|_| self.are_tables_trusted).map(|replay| &replay.wal_state) {
-            None => (self.commit_order, self.backends) = Default::default(),
+            None if self.commit_order.take().is_some() => _ = self.backends.take(),
             Some(state) if self.commit_order.is_none() => {
                 self.highest =
                     state.unseen_commits.keys().fold(state.highest_visible, |a, &b| a.max(b));
                 self.begin(state.incarnation_start, state.head());
             }
-            Some(_) => {}
+            None | Some(_) => {}
         }
         Ok(())
     }
@@ -129,14 +131,15 @@ impl StandbySearches {
 
     /// What cleanup must keep, given that no snapshot has an `xmin` before `latest`'s.
     pub fn needs(&mut self, state: &WalReplayState, latest: &PgSnapshot) -> Horizon {
+        let mut backends = self.backends.borrow_mut();
         if let Some(order) = &mut self.commit_order {
             let processes = pg::processes(&state.indexed_databases().collect());
-            self.backends
+            backends
                 .record_poll(&processes, order.settled(latest), |xmin| order.before_any_from(xmin));
             order.forget(latest.xmin, latest);
         }
-        let position = self.backends.floor().into_iter().fold(state.last_change, Position::min);
-        Horizon::new(position, self.backends.spans())
+        let position = backends.floor().into_iter().fold(state.last_change, Position::min);
+        Horizon::new(position, backends.spans())
     }
 
     fn place(
@@ -156,14 +159,14 @@ impl StandbySearches {
         {
             return Some(Err(stale(name)));
         }
-        let snapshot = match self.backends.to_feed_snapshot(pg_snapshot) {
+        let snapshot = match self.backends.borrow().to_feed_snapshot(pg_snapshot) {
             Some(registered) => Ok(registered),
             None => {
                 self.commit_order.as_ref()?.to_feed_snapshot(pg_snapshot, &all_replayed(Xid(0)))
             }
         };
         if let (Some(backend), Ok(snapshot)) = (*only_snapshot_of, &snapshot) {
-            self.backends.register(backend, pg_snapshot, snapshot);
+            self.backends.borrow_mut().register(backend, pg_snapshot, snapshot);
         }
         Some(snapshot.map(|it| (it, state.incarnation_start.incarnation.epoch())))
     }

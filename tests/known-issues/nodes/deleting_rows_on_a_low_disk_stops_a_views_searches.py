@@ -1,10 +1,10 @@
-"""On a low disk, deleting rows as the status advises frees nothing of a view, and stops its searches.
+"""On a low disk, deleting only rows that a view gathers frees nothing, and stops its searches.
 
 Steps: a view gathers each listing's two reviews. Another program's file leaves the node low. Searches work.
-The operator deletes each listing's older review, and then all but ten of the listings.
+The operator deletes each listing's older review.
 Expected (docs/disk-space.md): deleting rows frees space, and the cluster recovers. At the least, searches still work.
-Got: the first commit's documents are paused for want of room, and the second waits behind it. Searches get 503.
-CONTROL=1 deletes only the listings.
+Got: the commit's documents are paused for want of room. Searches get 503.
+CONTROL=1 then deletes all but ten of the listings.
 """
 import shutil
 import subprocess
@@ -40,9 +40,9 @@ def check(c):
     wait_for("a search on the low disk", answers, 10)
     db.execute("SET snapdex.timeout = '8s'")
     with suppress(psycopg.errors.QueryCanceled):
-        if not IS_CONTROL:
-            db.execute("DELETE FROM reviews WHERE id < 10000")
-        db.execute("DELETE FROM listings WHERE id >= 10")
+        db.execute("DELETE FROM reviews WHERE id < 10000")
+        if IS_CONTROL:
+            db.execute("DELETE FROM listings WHERE id >= 10")
     with suppress(TimeoutError):
         wait_for("a search", answers, 40)
     assert answers(), f"searches fail, and {shutil.disk_usage(node['dir']).free >> 20} MiB are free: {health(c)['reasons']}"

@@ -39,6 +39,8 @@ const NO_LOSS: &str = "nothing below a floor is lost silently";
 enum Safeguard {
     CheckFloor,
     CompareAndSwap,
+    /// A grant to a standby that lacks the holder's floor says that commits were lost.
+    ReportsLoss,
     /// Step 3 of a claim.
     SaveGrant,
     /// Step 4.
@@ -100,9 +102,9 @@ struct Cluster {
     is_primary_displaced: bool,
     nonces: u8,
     budget: Budget,
-    /// By address, what the log of the next server to hold the epoch there must contain.
-    promised: [ServerLog; SERVERS],
-    /// By address, whether an operator has waived that.
+    /// What the log of the next server to hold the epoch must contain.
+    promised: ServerLog,
+    /// By address, whether an operator has waived that, or a failover has reported the loss.
     is_loss_accepted: [bool; SERVERS],
     has_lost_silently: bool,
     has_late_successor: bool,
@@ -160,7 +162,7 @@ impl Model for Scope {
             is_primary_displaced: false,
             nonces: 0,
             budget: self.budget,
-            promised: [1; SERVERS],
+            promised: 1,
             is_loss_accepted: [false; SERVERS],
             has_lost_silently: false,
             has_late_successor: false,
@@ -199,10 +201,7 @@ impl Model for Scope {
             Property::always(ONE_PRIMARY, |scope, it: &Cluster| {
                 !it.deposed_holder_acknowledges(scope)
             }),
-            // A standby's loss is reported.
-            Property::always(NO_LOSS, |scope: &Scope, it: &Cluster| {
-                !it.has_lost_silently || scope.has_second_standby
-            }),
+            Property::always(NO_LOSS, |_, it: &Cluster| !it.has_lost_silently),
             Property::always(IN_TURN, |_, it: &Cluster| !it.has_late_successor),
             Property::sometimes("a restarted primary serves", |scope, it: &Cluster| {
                 it.has_recovered(scope, PRIMARY)

@@ -238,6 +238,11 @@ impl Cluster {
                     server.is_overtaken = server.phase != Phase::Streaming;
                 }
             }
+            let holder = Address::from(entry.record.holder);
+            let is_failover = now.is_enrolled && address != holder;
+            self.is_loss_accepted[address] |= is_failover
+                && scope.has(Safeguard::ReportsLoss)
+                && !contains(log, entry.record.floors[holder]);
             self.edit(round, |record| record.grant(now, address, nonce, log))
         };
         if let Some(map) = reply {
@@ -258,14 +263,12 @@ impl Cluster {
         server.served |= 1 << epoch.number;
         server.predecessor = address as u8;
         self.has_lost_silently |=
-            !contains(server.log, self.promised[address]) && !self.is_loss_accepted[address];
+            !contains(server.log, self.promised) && !self.is_loss_accepted[address];
         self.rely_on(at);
     }
 
-    /// The map has committed the holder's floor. Its successor must have that, unless it is the
-    /// standby, whose loss a failover reports.
+    /// The map has committed the holder's floor. Its successor must have that.
     fn rely_on(&mut self, at: usize) {
-        self.promised[PRIMARY] = self.servers[at].log;
-        self.promised[COPY] = self.servers[at].log;
+        self.promised = self.servers[at].log;
     }
 }

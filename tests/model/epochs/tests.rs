@@ -92,6 +92,13 @@ fn a_standby_stays_enrolled_through_a_failover() {
 }
 
 #[test]
+fn neither_of_two_failovers_loses_commits_silently() {
+    let committing = || two_standbys(THREE, 2).with(|it| (it.losses, it.raises) = (0, 1));
+    holds(committing());
+    breaks(committing().without(Safeguard::ReportsLoss), NO_LOSS);
+}
+
+#[test]
 fn a_standby_stays_enrolled_through_an_absence() {
     holds(absence(THREE, 2));
     holds(absence(THREE, 1).with(|it| it.uncommitted = 1));
@@ -145,6 +152,12 @@ fn wider_scopes_with_moves_follow_one_server() {
     holds(failover(ONE_REPLACED, 1).with(|it| it.uncommitted = 1));
     holds(failover(ONE_REMOVED, 2).with(|it| it.hints = 1));
     holds(failover(GROWING, 2));
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn three_voters_that_shrink_to_one_follow_one_server() {
+    holds(failover(SHRINKING, 2).with(|it| it.hints = 1));
 }
 
 #[test]

@@ -113,8 +113,7 @@ fn walk_routes(cluster: &Cluster, clients: &[Http]) -> Result<()> {
             for (path, body) in
                 paths.iter().flat_map(|it| bodies.iter().map(move |body| (it, body)))
             {
-                // A node may close the connection after refusing a request whose body it has not read.
-                let answer = wait_for("a reply", || client.request(method, path, body))?.text;
+                let answer = client.request(method, path, body)?.text;
                 if has_mark(&answer) {
                     return anyhow::Ok(Some(answer));
                 }

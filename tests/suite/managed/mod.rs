@@ -2,13 +2,16 @@
 
 mod change_memory;
 pub(crate) mod definitions;
+mod migrations;
+mod open_transactions;
 mod outages;
 mod own_edits;
+mod pg_upgrade;
 mod privileges;
 mod random_definitions;
 mod reloaded_log;
 mod restarts;
-mod restores;
+pub(crate) mod restores;
 mod setup;
 mod snapshots;
 mod standbys;

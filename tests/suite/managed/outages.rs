@@ -104,3 +104,19 @@ fn a_search_in_sql_ends_although_the_connector_was_frozen_before_it() -> Result<
     assert_fails(sql.search("items", "{}"), "57014", "does not answer");
     cluster.resume(CONNECTOR)
 }
+
+#[test]
+fn the_waits_that_cannot_be_cancelled_end_with_the_statement_timeout() -> Result<()> {
+    let (cluster, mut sql) = with_items(10)?;
+    cluster.pause(CONNECTOR)?;
+    sql.run("SET statement_timeout = '1s'")?;
+    // No attempt can end this soon if the connection has its usual timeout.
+    wait_for("a search to end within 10 s", || {
+        let began = std::time::Instant::now();
+        assert_fails(sql.search("items", "{}"), "57014", "");
+        ensure!(began.elapsed().as_secs() < 9);
+        Ok(())
+    })?;
+    assert_eq!(sql.value("RESET statement_timeout; SELECT dblink_get_connections() IS NULL")?, "t");
+    cluster.resume(CONNECTOR)
+}

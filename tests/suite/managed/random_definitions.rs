@@ -6,7 +6,7 @@
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
-use snapdex_tests::Options;
+use snapdex_tests::{Options, seeds};
 
 use super::restores::{await_upkeep, run};
 use super::*;
@@ -57,9 +57,6 @@ impl History {
             await_upkeep(&mut self.sql)?;
         }
         let dump = *self.dumps.choose(&mut self.rng).expect("the first step makes one");
-        // A restored table has forgotten its dropped columns, so other dumps can no longer be compared
-        // with it. `tests/known-issues` shows that.
-        self.dumps = vec![dump];
         if let Some(line) = ["CREATE TABLE", "COPY"].get(self.rng.random_range(0..4)) {
             run(&self.cluster, &format!("sed '/^{line}/,$d' {dump}.sql | {RESTORE}"))?;
         }
@@ -102,9 +99,8 @@ impl History {
     }
 }
 
-/// `SEED` chooses another history.
-fn check(options: Options) -> Result<()> {
-    let seed = std::env::var("SEED").map_or(Ok(1), |it| it.parse())?;
+fn check(options: Options, seed: u64) -> Result<()> {
+    println!("seed {seed}");
     let cluster = options.nodes(1).start()?;
     let sql = cluster.sql()?;
     let mut history = History { cluster, sql, rng: StdRng::seed_from_u64(seed), dumps: Vec::new() };
@@ -125,10 +121,10 @@ fn check(options: Options) -> Result<()> {
 
 #[test]
 fn the_extension_keeps_a_definition_through_a_random_history() -> Result<()> {
-    check(Cluster::options().postgres())
+    seeds(1..2).try_for_each(|seed| check(Cluster::options().postgres(), seed))
 }
 
 #[test]
 fn the_connector_keeps_a_definition_through_a_random_history() -> Result<()> {
-    check(Cluster::options().managed())
+    seeds(1..2).try_for_each(|seed| check(Cluster::options().managed(), seed))
 }

@@ -23,7 +23,7 @@ fn with_shop() -> Result<(Cluster, Sql)> {
 }
 
 /// Waits until the connector has looked at the tables, which is when it deletes a row that has none.
-pub(super) fn await_upkeep(sql: &mut Sql) -> Result<()> {
+pub(crate) fn await_upkeep(sql: &mut Sql) -> Result<()> {
     (0..2).try_for_each(|_| {
         sql.run("INSERT INTO snapdex.indexes VALUES (0, '', NULL, '{}', '{}', '')")?;
         wait_until(sql, "SELECT count(*) = 0 FROM snapdex.indexes WHERE relation = 0")
@@ -61,6 +61,23 @@ fn an_aliases_tables_can_be_restored_side_by_side() -> Result<()> {
             await_upkeep(&mut sql)?;
         }
     }
+    assert_eq!(first_total(&cluster)?, 2);
+    Ok(())
+}
+
+#[test]
+fn a_failed_rebuild_does_not_make_an_aliases_sharer_pass_for_its_successor() -> Result<()> {
+    let (cluster, mut sql) = with_shop()?;
+    sql.run(r#"SELECT snapdex.rebuild_index('a', '{"mappings": {"properties": {"id": {"type": "lnog"}}}}')"#)?;
+    assert_fails(sql.run("SELECT snapdex.wait_for_index('a')"), "22023", "lnog");
+    await_upkeep(&mut sql)?;
+    run(
+        &cluster,
+        r#"pg_dump -Fc -t b "$DB" -f b; pg_restore -d "$DB" --clean --section=pre-data b"#,
+    )?;
+    sql.run("SELECT snapdex.rebuild_index('a')")?;
+    await_upkeep(&mut sql)?;
+    run(&cluster, r#"pg_restore -1 -d "$DB" --section=data --section=post-data b"#)?;
     assert_eq!(first_total(&cluster)?, 2);
     Ok(())
 }

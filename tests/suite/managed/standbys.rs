@@ -69,7 +69,7 @@ fn a_promotion_keeps_the_index_if_the_slot_fails_over_and_rebuilds_it_otherwise(
     let mut standby = cluster.administrator("store-2")?;
     let keeps_slot = postgres_version() >= 17;
     if keeps_slot {
-        cluster.synchronize_slot()?;
+        cluster.synchronize_slot("store-1", "store-2")?;
     } else {
         cluster.configure("store-1", "synchronous_standby_names", "walreceiver")?;
     }
@@ -302,5 +302,25 @@ fn a_standby_may_stream_by_an_address_that_the_connector_cannot_reach() -> Resul
     )?;
     assert_refused(over_http(&cluster, None), 503, "forget_standbys");
     sql.run("SELECT snapdex.forget_standbys()")?;
+    wait_until_exact(&cluster, &mut sql)
+}
+
+#[test]
+fn a_former_primary_may_be_silent_only_while_the_connector_watches() -> Result<()> {
+    let (cluster, mut sql) = with_standby()?;
+    cluster.configure("store-1", "synchronous_standby_names", "walreceiver")?;
+    sql.run("DELETE FROM items WHERE id = 1")?;
+    wait_until(&mut cluster.sql_on("store-2")?, "SELECT count(*) = 99 FROM items")?;
+    cluster.kill("store-1")?;
+    cluster.administrator("store-2")?.run("SELECT pg_promote()")?;
+    let mut sql = cluster.sql_on("store-2")?;
+    wait_until_exact(&cluster, &mut sql)?;
+
+    // For all that the connector can see, it has rejoined and been promoted meanwhile.
+    cluster.kill(CONNECTOR).and_then(|()| cluster.restart(CONNECTOR))?;
+    wait_for("the connector to return", || compare(&mut sql))?;
+    assert_refused(over_http(&cluster, None), 503, "the former primary");
+    sql.run("SELECT snapdex.forget_standbys()")?;
+    cluster.kill(CONNECTOR).and_then(|()| cluster.restart(CONNECTOR))?;
     wait_until_exact(&cluster, &mut sql)
 }

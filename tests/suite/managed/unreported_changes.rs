@@ -210,7 +210,29 @@ fn the_status_says_what_a_new_slot_waits_for() -> Result<()> {
     sql.run("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots")?;
     cluster.restart(CONNECTOR)?;
     wait_for_status(&cluster, "pg_prepared_xacts")?;
+    // The session that waits has the connector's lock, and must not outlive the connector.
+    wait_until(&mut sql, "SELECT EXISTS (SELECT FROM pg_locks WHERE NOT granted)")?;
+    cluster.kill(CONNECTOR)?;
+    wait_until(&mut sql, "SELECT NOT EXISTS (SELECT FROM pg_locks WHERE NOT granted)")?;
+    cluster.restart(CONNECTOR)?;
+    wait_for_status(&cluster, "pg_prepared_xacts")?;
     sql.run("COMMIT PREPARED 'forgotten'")?;
+    wait_until_exact(&cluster, &mut sql)
+}
+
+#[test]
+fn a_writers_search_does_not_wait_for_the_new_slot_that_waits_for_it() -> Result<()> {
+    let (cluster, mut sql) = with_items(20)?;
+    cluster.kill(CONNECTOR)?;
+    wait_until(&mut sql, "SELECT NOT active FROM pg_replication_slots")?;
+    sql.run("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots")?;
+    sql.run("BEGIN; DELETE FROM items WHERE id = 1")?;
+    cluster.restart(CONNECTOR)?;
+    wait_for_status(&cluster, "creating its slot")?;
+    let token = sql.value("SELECT snapdex.snapshot()")?;
+    assert_refused(over_http(&cluster, Some(&token)), 503, "waits for the open writers");
+    assert_fails(compare(&mut sql), "57014", "waits for the open writers");
+    sql.run("ROLLBACK")?;
     wait_until_exact(&cluster, &mut sql)
 }
 
@@ -243,4 +265,30 @@ fn an_empty_partition_joins_the_index_while_a_report_is_open() -> Result<()> {
     report.run("BEGIN; TABLE items")?;
     sql.run("CREATE TABLE rest (LIKE items); ALTER TABLE items ATTACH PARTITION rest DEFAULT")?;
     wait_until_exact(&cluster, &mut sql)
+}
+
+#[test]
+fn the_index_gives_way_to_a_column_list_of_its_partitioned_table() -> Result<()> {
+    let cluster = Cluster::options().nodes(1).managed().start()?;
+    let mut sql = cluster.sql()?;
+    sql.run(
+        "CREATE TABLE items (id bigint PRIMARY KEY, name text, price bigint) PARTITION BY RANGE (id);
+         CREATE TABLE rest PARTITION OF items DEFAULT; INSERT INTO items VALUES (1)",
+    )?;
+    create_index(&mut sql, BODY)?;
+    sql.run("CREATE PUBLICATION other FOR TABLE items (id) WITH (publish_via_partition_root)")?;
+    wait_for("an update", || sql.run("UPDATE items SET price = 1")).map(drop)
+}
+
+#[test]
+fn a_generated_column_makes_no_build_wait_for_another_publications_table() -> Result<()> {
+    let (cluster, mut sql) = with_items(20)?;
+    sql.run(
+        "ALTER TABLE items ADD twice bigint GENERATED ALWAYS AS (2 * price) STORED;
+         CREATE TABLE orders (); CREATE PUBLICATION other FOR TABLE orders",
+    )?;
+    let mut migration = cluster.sql()?;
+    migration.run("BEGIN; LOCK orders")?;
+    sql.run("SET lock_timeout = '20s'; SELECT snapdex.rebuild_index('items')")?;
+    sql.run("SELECT snapdex.wait_for_index('items')").map(drop)
 }

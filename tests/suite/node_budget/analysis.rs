@@ -57,3 +57,15 @@ fn a_row_is_refused_only_if_its_terms_would_not_fit_a_node() -> Result<()> {
     assert_fails(sql.run("SELECT snapdex.create_index('v')"), "53000", "t] in [v]");
     expect_within_memory(&cluster)
 }
+
+#[test]
+fn rows_that_take_nearly_half_of_a_node_are_indexed() -> Result<()> {
+    let (cluster, mut sql) = start()?;
+    create_index(&mut sql, 1, json!({"body": {"type": "text"}}))?;
+    sql.run(
+        "INSERT INTO t SELECT id, string_agg('w' || n, ' ')
+         FROM generate_series(1, 3) id, generate_series(1, 450000) n GROUP BY id",
+    )?;
+    assert_eq!(count(&cluster, json!({"match": {"body": "w1"}}))?, 3);
+    expect_within_memory(&cluster)
+}

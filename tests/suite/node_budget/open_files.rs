@@ -61,3 +61,29 @@ fn segments_that_were_copied_from_a_peer_can_be_opened_again() -> Result<()> {
     ensure!(cluster.log("node-1")?.contains("installed a peer's checkpoint"));
     update_and_clean_up(&cluster)
 }
+
+#[test]
+fn the_log_waits_for_a_descriptor_when_it_begins_a_file() -> Result<()> {
+    let mut cluster = Cluster::options().postgres().nodes(1).start()?;
+    // The log's files are small on such a disk.
+    let _disks = cluster.give_small_disks(150)?;
+    let mut sql = cluster.sql()?;
+    sql.run("CREATE TABLE t (id bigint PRIMARY KEY, v text)")?;
+    create_index(&mut sql, 1, json!({"v": {"type": "keyword"}}))?;
+    let insert = "INSERT INTO t SELECT n, md5(n::text) FROM generate_series(1, 100000) n";
+    let pid = cluster.process("node-1")?.pid()?;
+    let limit_files = |most: u16| {
+        let arguments = [format!("--pid={pid}"), format!("--nofile={most}:")];
+        ensure!(Command::new("prlimit").args(arguments).status()?.success());
+        Ok(())
+    };
+    limit_files(3)?;
+    sql.run("SET statement_timeout = '3s'")?;
+    ensure!(sql.run(insert).is_err(), "the log needed no new file");
+    limit_files(1024)?;
+    wait_for("a commit", || cluster.sql()?.run(insert))?;
+    assert_eq!(count(&cluster, json!({"match_all": {}}))?, 100_000);
+    let log = cluster.log("node-1")?;
+    ensure!(!log.contains("until the disk works again"), "{log}");
+    Ok(())
+}

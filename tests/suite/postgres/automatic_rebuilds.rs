@@ -27,3 +27,21 @@ fn it_waits_for_a_writer_until_another_index_is_stale() -> Result<()> {
     assert!(!cluster.log("store-1")?.contains("lock timeout"), "it gave up by the clock");
     Ok(())
 }
+
+#[test]
+fn it_gives_way_to_a_writer_that_needs_its_lock() -> Result<()> {
+    let (cluster, mut sql) = with_items(10)?;
+    create_index(&mut sql)?;
+    let mut seller = cluster.sql()?;
+    seller.run("SET deadlock_timeout = '20s'; BEGIN; DELETE FROM items WHERE id = 1")?;
+    sql.run("SELECT snapdex.suspend_index('items')")?;
+    // By then it has made the only check that PostgreSQL would.
+    wait_until(
+        &mut sql,
+        "SELECT count(*) = 1 FROM pg_locks WHERE waitstart < now() - interval '2s'",
+    )?;
+    seller.run("ANALYZE items; COMMIT")?;
+    let found = wait_for("the index to be rebuilt", || sql.search("items", "{}"))?;
+    assert_eq!(found["hits"]["total"]["value"], 9);
+    Ok(())
+}

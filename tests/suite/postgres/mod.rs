@@ -30,6 +30,7 @@ mod policy_types;
 mod procedures;
 mod random_ddl;
 mod redefinitions;
+mod refused_changes;
 mod relay_limits;
 mod relay_start;
 mod renames;
@@ -72,7 +73,7 @@ fn create_index(sql: &mut Sql) -> Result<()> {
     sql.run(&format!("SELECT snapdex.create_index('items', '{BODY}')")).map(drop)
 }
 
-fn restart_with(cluster: &Cluster, setting: &str) -> Result<()> {
+pub(crate) fn restart_with(cluster: &Cluster, setting: &str) -> Result<()> {
     let mut sql = cluster.sql()?;
     sql.run(&format!("ALTER SYSTEM SET {setting}"))?;
     // It would first sync its files one by one, which can take minutes on a busy disk.

@@ -134,12 +134,17 @@ fn a_write_after_the_recovery_does_not_hide_what_a_copy_has_on_the_same_page() -
 /// The rows were deleted and vacuumed away, so the page names no later transaction.
 #[test]
 fn a_page_whose_only_trace_was_its_lsn_is_found_out_although_it_is_written_again() -> Result<()> {
-    expect_replaced_lsn_found("on", "page 0 had a change that the WAL lacks")
+    expect_replaced_lsn_found("on", false, "page 0 had a change that the WAL lacks")
 }
 
 #[test]
 fn such_a_page_is_distrusted_without_full_page_writes() -> Result<()> {
-    expect_replaced_lsn_found("off", "page 0 may have had a change that the WAL lacks")
+    expect_replaced_lsn_found("off", false, "page 0 may have had a change that the WAL lacks")
+}
+
+#[test]
+fn such_a_page_is_distrusted_after_a_promotion() -> Result<()> {
+    expect_replaced_lsn_found("on", true, "page 0 may have had a change that the WAL lacks")
 }
 
 #[test]
@@ -195,7 +200,11 @@ fn vacuum_rows_away(sql: &mut Sql) -> Result<()> {
     })
 }
 
-fn expect_replaced_lsn_found(full_page_writes: &str, warning: &str) -> Result<()> {
+fn expect_replaced_lsn_found(
+    full_page_writes: &str,
+    is_promoted: bool,
+    warning: &str,
+) -> Result<()> {
     let (cluster, mut sql) = with_quiet_items()?;
     sql.run(&format!("ALTER SYSTEM SET full_page_writes = {full_page_writes}"))?;
     create_index(&mut sql)?;
@@ -205,10 +214,15 @@ fn expect_replaced_lsn_found(full_page_writes: &str, warning: &str) -> Result<()
         sql.run("ROLLBACK PREPARED 'check'")?;
         vacuum_rows_away(sql)
     };
-    start_copy_with(&cluster, change, restore_keeping_marker)?;
+    start_copy_with(&cluster, change, |cluster, copy, data| {
+        if is_promoted {
+            fs::write(copy.join("standby.signal"), "")?;
+        }
+        restore_keeping_marker(cluster, copy, data)
+    })?;
     cluster.nodes().iter().try_for_each(|node| cluster.restart(&node.name))?;
 
-    let mut sql = cluster.sql()?;
+    let mut sql = if is_promoted { promote_once_following(&cluster)? } else { cluster.sql()? };
     sql.run("SET snapdex.timeout = '100s'")?;
     for statement in [WAL_GAP, "INSERT INTO items VALUES (11)", "REINDEX TABLE items", "CHECKPOINT"]
     {
@@ -253,6 +267,40 @@ fn writes_between_a_real_crash_and_its_check_cost_no_index() -> Result<()> {
     assert_eq!(sql.checked_search("items", "{}")?["hits"]["total"]["value"], 901);
     assert!(!cluster.log("store-1")?.contains(CHECK_WARNING));
     Ok(())
+}
+
+/// Patroni restarts a leader in this way. A write that precedes the next checkpoint logs no image.
+#[test]
+fn nor_do_they_if_the_server_has_come_back_through_standby_mode() -> Result<()> {
+    let (cluster, mut sql) = with_quiet_items()?;
+    let cluster = cluster.forbidding_rebuilds();
+    create_index(&mut sql)?;
+    sql.run("CHECKPOINT")?;
+    sql.run("DELETE FROM items WHERE id = 1")?;
+    sql.run(HOLD_CHECK_BACK)?;
+    cluster.kill("store-1")?;
+    fs::write(cluster.process("store-1")?.dir.join("data/standby.signal"), "")?;
+    cluster.restart("store-1")?;
+
+    let checkpointer = "SELECT pid FROM pg_stat_activity WHERE backend_type = 'checkpointer'";
+    let checkpointer = Pid::from_raw(cluster.sql_on("store-1")?.value(checkpointer)?.parse()?);
+    kill(checkpointer, Signal::SIGSTOP)?;
+    let mut sql = promote_once_following(&cluster)?;
+    sql.run("DELETE FROM items WHERE id = 2")?;
+    kill(checkpointer, Signal::SIGCONT)?;
+    sql.run("CHECKPOINT")?;
+    sql.run("ROLLBACK PREPARED 'check'")?;
+    assert_eq!(sql.checked_search("items", "{}")?["hits"]["total"]["value"], 8);
+    assert!(!cluster.log("store-1")?.contains(CHECK_WARNING));
+    Ok(())
+}
+
+fn promote_once_following(cluster: &Cluster) -> Result<Sql> {
+    wait_for("the standby's worker", || {
+        ensure!(cluster.log("store-1")?.contains("this standby follows Snapdex's feed"));
+        Ok(())
+    })?;
+    promote(cluster, "store-1")
 }
 
 /// `rsync` leaves a file alone if it has the same size and modification time, in seconds.

@@ -3,6 +3,7 @@
 use std::{fs, thread};
 
 use anyhow::{Context, Result, ensure};
+use nix::sys::signal::{Signal, kill};
 use snapdex_tests::promises::ProxyNetwork;
 use snapdex_tests::{Cluster, FaultShim, Sql, postgres_command, wait_for};
 
@@ -11,7 +12,7 @@ use super::failover::{
     wait_for_standbys, with_standbys,
 };
 use super::{assert_fails, wait_until};
-use crate::command_line::printed;
+use crate::command_line::{assert_refused, printed};
 use crate::map_histories::{copy, restart};
 
 pub(super) const NODES: [&str; 3] = ["node-1", "node-2", "node-3"];
@@ -140,6 +141,45 @@ fn expect_refusal_after_adopt(change: &str) -> Result<()> {
     Ok(())
 }
 
+/// The relay is paused meanwhile, so the commits reach it before any news of the adoption.
+#[test]
+fn a_suspension_waives_nothing_on_a_replaced_server_that_reaches_the_map() -> Result<()> {
+    const WRITERS: usize = 16;
+    let (mut cluster, mut old) = with_standbys(0)?;
+    let own = twin_address(&cluster)?;
+    let _new = start_backup(&mut cluster, &own, &[], "")?;
+    let mut maintenance = cluster.sql_on("store-1")?;
+    maintenance.run("BEGIN; LOCK items IN SHARE UPDATE EXCLUSIVE MODE")?;
+    old.run("SELECT snapdex.suspend_index('items')")?;
+    // This shows that the map has answered since.
+    old.run("CREATE TABLE live (id int PRIMARY KEY); SELECT snapdex.create_index('live')")?;
+    old.run("INSERT INTO live VALUES (1)")?;
+    old.run("ALTER SYSTEM SET synchronous_standby_names = 'absent'")?;
+    old.run("SELECT pg_reload_conf()")?;
+    wait_until(&mut old, "SELECT current_setting('synchronous_standby_names') = 'absent'")?;
+    // It is the checkpointer that makes the setting count.
+    old.run("CHECKPOINT")?;
+    let mut commits = Vec::new();
+    for id in 1..=WRITERS {
+        let mut sql = cluster.sql_on("store-1")?;
+        sql.run("SET snapdex.timeout = '100s'")?;
+        commits.push(thread::spawn(move || sql.run(&format!("DELETE FROM items WHERE id = {id}"))));
+    }
+    let waiting = "FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND query LIKE 'DELETE%'";
+    wait_until(&mut old, &format!("SELECT count(*) = {WRITERS} {waiting}"))?;
+
+    let relay = cluster.pause_relay()?;
+    wait_for("the adoption", || printed(cluster.command(&["adopt", &own, "--accept-loss"])?))?;
+    old.run("ALTER SYSTEM RESET synchronous_standby_names")?;
+    old.run("SELECT pg_reload_conf()")?;
+    wait_until(&mut old, &format!("SELECT count(*) = 0 {waiting}"))?;
+    kill(relay, Signal::SIGCONT)?;
+    for commit in commits {
+        assert!(commit.join().expect("it does not panic").is_err(), "a commit was acknowledged");
+    }
+    Ok(())
+}
+
 #[test]
 fn a_commit_that_was_in_flight_at_a_failover_is_in_doubt() -> Result<()> {
     let (cluster, mut old) = with_standbys(1)?;
@@ -201,6 +241,18 @@ fn a_promoted_standby_is_detached_only_on_an_operators_word_and_then_ends_the_ol
         Ok(())
     })?;
     assert_fails(old.run("DELETE FROM items WHERE id = 99"), "57014", "");
+    expect_only_count(&cluster, 60)
+}
+
+#[test]
+fn the_holder_can_be_detached_only_while_the_map_is_down() -> Result<()> {
+    let (cluster, mut sql) = with_standbys(0)?;
+    let detach = ["detach", &address(&cluster, "store-1")?];
+    assert_refused(cluster.command(&detach)?, "holds the epoch");
+    NODES[..2].iter().try_for_each(|node| cluster.kill(node))?;
+    printed(cluster.command(&detach)?)?;
+    sql.run("SET snapdex.timeout = '100s'; DELETE FROM items WHERE id <= 40")?;
+    NODES[..2].iter().try_for_each(|node| cluster.restart(node))?;
     expect_only_count(&cluster, 60)
 }
 

@@ -1,7 +1,7 @@
 //! Random migrations of tables, partitions, types, functions and views, beside writers and builds. Each search
 //! must equal SQL or be refused, and no index may end up wrong or stale.
 //!
-//! `SNAPDEX_SEEDS=100..200` chooses the seeds.
+//! The connector indexes no view, so it gets a plain table instead. `SNAPDEX_SEEDS=100..200` chooses the seeds.
 
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
@@ -11,7 +11,7 @@ use anyhow::{Context, Result};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
-use snapdex_tests::{Cluster, Sql, seeds, sqlstate};
+use snapdex_tests::{Cluster, Sql, seeds, sqlstate, wait_for};
 
 use super::views::expect_same_rows;
 
@@ -24,7 +24,8 @@ const SCHEMA: &str = "
     CREATE TABLE sales0 PARTITION OF sales FOR VALUES FROM (0) TO (100);
     CREATE TABLE sales1 PARTITION OF sales FOR VALUES FROM (100) TO (200);
     CREATE FUNCTION styled(text) RETURNS text IMMUTABLE RETURN $1;
-    CREATE FUNCTION shown(text) RETURNS text IMMUTABLE RETURN styled($1);
+    CREATE FUNCTION shown(text) RETURNS text IMMUTABLE RETURN styled($1)";
+const SETTINGS: &str = "
     ALTER DATABASE postgres SET deadlock_timeout = '50ms';
     ALTER DATABASE postgres SET jit = off";
 const VIEW: &str = "CREATE OR REPLACE VIEW v AS
@@ -32,7 +33,6 @@ const VIEW: &str = "CREATE OR REPLACE VIEW v AS
 /// PostgreSQL does not lock a domain, so two such commands at once can fail with an internal error. So does
 /// a `SAVEPOINT` after a `DROP CONSTRAINT IF EXISTS` that found nothing, even without the extension.
 const ALTER_DOMAIN: &str = "SELECT pg_advisory_xact_lock(1); ALTER DOMAIN amount";
-const INDEXES: [&str; 2] = ["sales", "v"];
 const BODY: &str = r#"{"settings": {"number_of_shards": 1}}"#;
 
 const MIGRATIONS_PER_SESSION: usize = 12;
@@ -40,30 +40,72 @@ const MIGRATIONS_PER_SESSION: usize = 12;
 const CONFLICTS: [&str; 8] =
     ["23514", "40001", "40P01", "42701", "42704", "42710", "42809", "42P01"];
 
+/// How the connector also refuses: a search of a stale index or of a table that the transaction has altered,
+/// and a request for a table that has just changed.
+const CONNECTOR_REFUSALS: [&str; 4] = ["57014", "72000", "22023", "55006"];
+
+type Draw = fn(&mut StdRng, &[&str]) -> String;
+
 #[test]
 fn searches_agree_with_sql_during_random_migrations() -> Result<()> {
-    let cluster = &Cluster::options().postgres().start()?;
+    let cluster = Cluster::options().postgres().start()?;
+    cluster.sql()?.run(&format!("{SCHEMA}; {VIEW}; {SETTINGS}"))?;
+    check(&cluster, &["sales", "v"])
+}
+
+#[test]
+#[ignore = "some seeds meet a known issue: SQL and a search can have different labels"]
+fn so_do_the_connectors() -> Result<()> {
+    let cluster = Cluster::options().nodes(1).managed().start()?;
+    // No field can have the composite type.
+    let schema = SCHEMA.replace("place place DEFAULT ROW('Lyon')", "place amount DEFAULT 1");
+    cluster.sql()?.run(&format!("{schema}; {VIEW}"))?;
+    cluster.administrator("store-1")?.run(SETTINGS)?;
+    check(&cluster, &["sales", "items"])
+}
+
+fn check(cluster: &Cluster, indexes: &[&str]) -> Result<()> {
     let mut sql = cluster.sql()?;
-    sql.run(&format!("{SCHEMA}; {VIEW}"))?;
-    for index in INDEXES {
+    for index in indexes {
         sql.run(&format!("SELECT snapdex.create_index('{index}', '{BODY}')"))?;
     }
+    expect_exact(cluster, indexes)?;
     for seed in seeds(0..1) {
-        run_sessions(cluster, seed)
-            .and_then(|()| INDEXES.iter().try_for_each(|index| expect_same_rows(&mut sql, index)))
+        run_sessions(cluster, indexes, seed)
+            .and_then(|()| expect_exact(cluster, indexes))
             .with_context(|| format!("SNAPDEX_SEEDS={seed}..{}", seed + 1))?;
     }
     Ok(())
 }
 
-fn run_sessions(cluster: &Cluster, seed: u64) -> Result<()> {
+/// The connector may refuse until it has rebuilt an index, but its first answer must be right.
+fn expect_exact(cluster: &Cluster, indexes: &[&str]) -> Result<()> {
+    let mut sql = cluster.sql()?;
+    indexes.iter().try_for_each(|index| {
+        wait_for("an answer", || match expect_same_rows(&mut sql, index) {
+            Err(error) if cluster.connector().is_some() && is_conflict(cluster, &error) => {
+                Err(error)
+            }
+            outcome => Ok(outcome),
+        })?
+    })
+}
+
+fn run_sessions(cluster: &Cluster, indexes: &[&str], seed: u64) -> Result<()> {
     let is_over = &AtomicBool::new(false);
-    let session = |number: u64, draw: fn(&mut StdRng) -> String, transactions: usize| {
+    let session = |number: u64, draw: Draw, transactions: usize| {
         let random = &mut StdRng::seed_from_u64(seed * 100 + number);
         let mut sql = cluster.sql()?;
-        (0..transactions)
-            .take_while(|_| !is_over.load(SeqCst))
-            .try_for_each(|_| run_transaction(&mut sql, random, draw))
+        // Otherwise the connector's indexes would be stale throughout.
+        let awaits_rebuilds =
+            cluster.connector().is_some() && transactions == MIGRATIONS_PER_SESSION;
+        (0..transactions).take_while(|_| !is_over.load(SeqCst)).try_for_each(|_| {
+            match run_transaction(&mut sql, indexes, random, draw) {
+                Err(error) if is_conflict(cluster, &error) => sql.run("ROLLBACK").map(drop)?,
+                outcome => outcome?,
+            }
+            if awaits_rebuilds { expect_exact(cluster, indexes) } else { Ok(()) }
+        })
     };
     thread::scope(|scope| {
         let writers = [0, 1].map(|it| scope.spawn(move || session(it, draw_write, usize::MAX)));
@@ -75,11 +117,7 @@ fn run_sessions(cluster: &Cluster, seed: u64) -> Result<()> {
     })
 }
 
-fn run_transaction(
-    sql: &mut Sql,
-    random: &mut StdRng,
-    draw: fn(&mut StdRng) -> String,
-) -> Result<()> {
+fn run_transaction(sql: &mut Sql, indexes: &[&str], random: &mut StdRng, draw: Draw) -> Result<()> {
     let level = ["READ COMMITTED", "REPEATABLE READ"].choose(random).unwrap();
     let end = if random.random_ratio(1, 6) { "ROLLBACK" } else { "COMMIT" };
     let mut steps = vec![(format!("BEGIN ISOLATION LEVEL {level}; SAVEPOINT s"), None)];
@@ -87,30 +125,30 @@ fn run_transaction(
         let statement = match random.random_range(0..12) {
             0 => "SAVEPOINT s".into(),
             1 => "ROLLBACK TO s".into(),
-            _ => draw(random),
+            _ => draw(random, indexes),
         };
-        steps.push((statement, INDEXES.get(random.random_range(0..4))));
+        steps.push((statement, indexes.get(random.random_range(0..4))));
     }
-    steps.push((end.into(), INDEXES.choose(random)));
+    steps.push((end.into(), indexes.choose(random)));
 
     let outcome = steps.iter().try_for_each(|(statement, searched)| {
         sql.run(statement)?;
         searched.map_or(Ok(()), |index| expect_same_rows(sql, index))
     });
-    match outcome {
-        Err(error) if is_conflict(&error) => sql.run("ROLLBACK").map(drop),
-        outcome => outcome.with_context(|| format!("{steps:#?}")),
-    }
+    outcome.with_context(|| format!("{steps:#?}"))
 }
 
 /// A search at a snapshot from before a rebuild counts too, with 42P01.
-fn is_conflict(error: &anyhow::Error) -> bool {
-    sqlstate(error).is_some_and(|it| CONFLICTS.contains(&it))
+fn is_conflict(cluster: &Cluster, error: &anyhow::Error) -> bool {
+    let is_refusal = |it| cluster.connector().is_some() && CONNECTOR_REFUSALS.contains(&it);
+    sqlstate(error).is_some_and(|it| CONFLICTS.contains(&it) || is_refusal(it))
         // PostgreSQL has no code for two replacements of one function.
         || format!("{:?}", error.root_cause()).contains("tuple concurrently updated")
+        // A stock server can fail so after a `SAVEPOINT` that follows a domain's `DROP CONSTRAINT`.
+        || (cluster.connector().is_some() && format!("{:?}", error.root_cause()).contains("unprocessed inval messages"))
 }
 
-fn draw_write(random: &mut StdRng) -> String {
+fn draw_write(random: &mut StdRng, _indexes: &[&str]) -> String {
     let id = random.random_range(0..200);
     let partition = format!("sales{}", id / 100);
     let table = *["items", "items", "sales", &partition].choose(random).unwrap();
@@ -125,9 +163,9 @@ fn draw_write(random: &mut StdRng) -> String {
     )
 }
 
-fn draw_command(random: &mut StdRng) -> String {
+fn draw_command(random: &mut StdRng, indexes: &[&str]) -> String {
     let number = random.random_range(2..1000);
-    let index = INDEXES.choose(random).unwrap();
+    let index = indexes.choose(random).unwrap();
     let style = ["upper", "lower", "initcap", "reverse"].choose(random).unwrap();
     let [one, other] = [["a", "b"], ["b", "c"], ["c", "a"]].choose(random).unwrap();
     let rename = "ALTER TYPE grade RENAME VALUE";
@@ -157,6 +195,6 @@ fn draw_command(random: &mut StdRng) -> String {
         15 => format!(
             "SELECT snapdex.drop_index('{index}'); SELECT snapdex.create_index('{index}', '{BODY}')"
         ),
-        _ => draw_write(random),
+        _ => draw_write(random, indexes),
     }
 }

@@ -3,9 +3,10 @@
 use anyhow::Result;
 use snapdex_tests::{Cluster, wait_for};
 
-use super::databases::total;
+use super::databases::{connect, total};
+use super::dumps::shell;
 use super::failover::promote;
-use super::one_primary::{NODES, cut, with_proxies};
+use super::one_primary::{NODES, cut, isolate, with_proxies};
 use super::views::expect_same_rows;
 use super::{assert_fails, with_items};
 
@@ -72,6 +73,56 @@ fn a_deposed_primary_takes_no_command_on_a_partition() -> Result<()> {
 }
 
 #[test]
+fn a_deposed_primary_takes_no_write_to_an_indexed_table_that_lacks_triggers() -> Result<()> {
+    let (cluster, mut old, network, _machines) = with_proxies(1)?;
+    // This session must notice the later changes of the catalogue.
+    let mut writer = cluster.sql_on("store-1")?;
+    writer.run("INSERT INTO other VALUES (1)")?;
+    // Neither index can be built: the view has lost a unique index, and the restored table has no key yet.
+    old.run(
+        "CREATE TABLE s (id int PRIMARY KEY, code int); CREATE UNIQUE INDEX code ON s (code);
+         CREATE TABLE t (id int PRIMARY KEY, a int); CREATE TABLE added (id int PRIMARY KEY);
+         CREATE VIEW w AS SELECT t.id, s.id AS b FROM t LEFT JOIN s ON code = a;
+         SELECT snapdex.create_index('w')",
+    )?;
+    old.run("DROP INDEX CONCURRENTLY code")?;
+    old.run(
+        "CREATE OR REPLACE VIEW w AS SELECT t.id, s.id AS b, added.id AS c
+         FROM t LEFT JOIN s ON code = a LEFT JOIN added ON added.id = a",
+    )?;
+    old.run(PARTED)?;
+    old.run("CREATE DATABASE restored")?;
+    shell(
+        &cluster,
+        r#"pg_dump --section=pre-data --section=data "$DB" | psql -X "$DB dbname=restored""#,
+    )?;
+    let mut restored = connect(&cluster, "restored")?;
+    writer.run("INSERT INTO added VALUES (1)")?;
+    restored.run("DELETE FROM items WHERE id = 100")?;
+    isolate(&network, "store-1");
+    promote(&cluster, "store-2")?.run("DELETE FROM items WHERE id <= 40")?;
+
+    let mut acknowledged = Vec::new();
+    for (sql, commands) in [
+        (&mut writer, ["INSERT INTO added VALUES (2)", "SET track_counts = off; TRUNCATE added"]),
+        (
+            &mut restored,
+            ["SET track_counts = off; DELETE FROM items", "INSERT INTO first VALUES (1)"],
+        ),
+    ] {
+        sql.run("SET snapdex.timeout = '500ms'; INSERT INTO other VALUES (2)")?;
+        for command in commands {
+            match sql.run(command) {
+                Ok(_) => acknowledged.push(command),
+                refusal => assert_fails(refusal, "57014", ""),
+            }
+        }
+    }
+    assert!(acknowledged.is_empty(), "{acknowledged:?}");
+    Ok(())
+}
+
+#[test]
 fn a_stale_view_takes_no_row_that_would_stop_its_rebuild() -> Result<()> {
     let cluster = Cluster::options().nodes(1).postgres().start()?;
     let mut sql = cluster.sql()?;
@@ -96,6 +147,30 @@ fn a_stale_view_takes_no_row_that_would_stop_its_rebuild() -> Result<()> {
     sql.run(&format!("{}; DROP FUNCTION inverse", view("-a")))?;
     writer.run("INSERT INTO t VALUES (2, 0)")?;
     sql.run("CREATE UNIQUE INDEX ON s (code); SELECT snapdex.rebuild_index('w')")?;
+    expect_same_rows(&mut sql, "w")
+}
+
+#[test]
+fn nor_does_one_that_has_changed_while_it_was_stale() -> Result<()> {
+    let cluster = Cluster::options().nodes(1).postgres().start()?;
+    let mut sql = cluster.sql()?;
+    let inverse = "CREATE OR REPLACE FUNCTION inverse(int) RETURNS int IMMUTABLE RETURN";
+    sql.run(&format!(
+        "CREATE TABLE t (id serial PRIMARY KEY, a int); CREATE VIEW w AS TABLE t; {inverse} 1 / $1;
+         SELECT snapdex.create_index('w')"
+    ))?;
+    cluster.kill("node-1")?;
+    sql.run("SELECT snapdex.suspend_index('w')")?;
+    let mut writer = cluster.sql()?;
+    let mut insert = |a: i32| writer.run(&format!("INSERT INTO t (a) VALUES ({a})"));
+    insert(5)?;
+    sql.run("CREATE OR REPLACE VIEW w AS SELECT id, inverse(a) AS a FROM t")?;
+    assert_fails(insert(0), "22012", "A view that Snapdex indexes");
+    sql.run(&format!("{inverse} 1 / ($1 - 1)"))?;
+    assert_fails(insert(1), "22012", "A view that Snapdex indexes");
+    insert(0)?;
+    cluster.restart("node-1")?;
+    snapdex_tests::wait_for("the rebuild", || sql.search("w", "{}"))?;
     expect_same_rows(&mut sql, "w")
 }
 

@@ -26,9 +26,18 @@ fn exhaust(cluster: &Cluster, disks: &[SmallDisk], node: usize) -> Result<()> {
 
 #[test]
 fn a_rollback_frees_its_space_although_every_replica_abstains() -> Result<()> {
+    roll_back_on_exhausted_disks("")
+}
+
+#[test]
+fn so_does_the_rollback_of_a_load_that_has_searched() -> Result<()> {
+    roll_back_on_exhausted_disks("SELECT snapdex.search('notes', '{}')")
+}
+
+fn roll_back_on_exhausted_disks(after_load: &str) -> Result<()> {
     let (cluster, disks, mut sql) = start(10)?;
     let cluster = cluster.forbidding_rebuilds();
-    sql.run(&format!("BEGIN; {}", insert(100..=12_000)))?;
+    sql.run(&format!("BEGIN; {}; {after_load}", insert(100..=12_000)))?;
     settle(&cluster)?;
     (0..3).try_for_each(|node| exhaust(&cluster, &disks, node))?;
     sql.run("ROLLBACK")?;
@@ -107,4 +116,33 @@ fn health_is_red_while_a_majority_needs_a_replica_that_is_being_copied() -> Resu
     wait_for_replica(&cluster, "node-3", "/needs_copy", true)?;
     cluster.kill("node-2")?;
     wait_for_health(&cluster, "red", "until a shard has been copied to node-3")
+}
+
+#[test]
+fn deleting_a_views_rows_gets_past_a_commit_whose_documents_have_no_room() -> Result<()> {
+    let mut cluster = Cluster::options().postgres().nodes(1).start()?;
+    let disks = cluster.give_small_disks(DISK_MIB)?;
+    let cluster = cluster.forbidding_rebuilds();
+    let mut sql = cluster.sql()?;
+    sql.run(&format!(
+        "CREATE TABLE notes (id bigint PRIMARY KEY, note text, book bigint); {};
+         UPDATE notes SET book = id % 4000;
+         CREATE TABLE books (id bigint PRIMARY KEY); INSERT INTO books SELECT generate_series(0, 3999);
+         CREATE VIEW v AS SELECT id, ARRAY(SELECT note FROM notes WHERE book = b.id) AS notes FROM books b",
+        insert(1..=8000)
+    ))?;
+    create_index(&mut sql, "v", 1, json!({"notes": {"type": "keyword"}}))?;
+    settle(&cluster)?;
+    squeeze(&cluster, &disks, 0, LOW_MIB)?;
+    sql.run("DELETE FROM notes WHERE id <= 4000")?;
+    wait_for("the commit to be paused", || {
+        let status = cluster.status()?;
+        ensure!(replicas(&status).any(|it| it["report"]["lacks_room"] == "documents"), "{status}");
+        Ok(())
+    })?;
+    sql.run("DELETE FROM books WHERE id >= 10")?;
+    wait_for("a search", || cluster.http(0).search("v", "{}"))?;
+    cluster.wait_for_green()?;
+    cluster.verify("v")?;
+    expect_no_failed_disk(&cluster)
 }

@@ -97,14 +97,63 @@ fn the_connector_keeps_its_index_through_a_commit_that_fits_a_short_disk() -> Re
     // The reserve is 50 MiB.
     cluster.nodes().iter().try_for_each(|node| machines.set_free(&node.name, 70))?;
     sql.run("CREATE TABLE other (id int PRIMARY KEY); INSERT INTO other VALUES (1)")?;
-    wait_for("the link to refuse builds", || {
-        create_index(&mut sql, "other", 1, json!({}))?;
-        let outcome = sql.run("SELECT snapdex.wait_for_index('other')");
-        sql.run("SELECT snapdex.drop_index('other')").ok();
-        ensure!(outcome.is_err_and(|error| format!("{error:#}").contains("no disk space")));
-        Ok(())
-    })?;
+    wait_until_builds_are_refused(&mut sql, "no disk space")?;
     sql.run(&insert(11..=300))?;
     assert_eq!(total(&cluster.http(0).search("notes", "{}")?), 300);
     Ok(())
+}
+
+#[test]
+fn the_connector_takes_commits_on_low_disks_and_then_the_deletions_behind_them() -> Result<()> {
+    let mut cluster = Cluster::options().managed().start()?;
+    let disks = cluster.give_small_disks(DISK_MIB)?;
+    let cluster = cluster.forbidding_rebuilds();
+    let mut sql = cluster.sql()?;
+    create_notes(&mut sql, 10_000, 1)?;
+    sql.run("SELECT snapdex.wait_for_index('notes')")?;
+    settle(&cluster)?;
+    squeeze_all(&cluster, &disks, &[LOW_MIB; 3])?;
+    wait_for_health(&cluster, "red", "refuses new rows")?;
+    // The link has seen the shortage once it refuses a build.
+    sql.run("CREATE TABLE other (id int PRIMARY KEY); INSERT INTO other VALUES (1)")?;
+    wait_until_builds_are_refused(&mut sql, "no disk space for new rows")?;
+    sql.run(&insert(10_001..=10_001))?;
+    sql.run(&insert(10_002..=10_200))?;
+    assert_eq!(total(&wait_for("a search", || cluster.http(0).search("notes", "{}"))?), 10_200);
+    sql.run("DELETE FROM notes WHERE id > 10")?;
+    expect_recovery(&cluster)?;
+    expect_no_failed_disk(&cluster)
+}
+
+/// Has the connector index the table `other`, until that fails with `reason`.
+fn wait_until_builds_are_refused(sql: &mut Sql, reason: &str) -> Result<()> {
+    wait_for("the link to refuse builds", || {
+        create_index(sql, "other", 1, json!({}))?;
+        let outcome = sql.run("SELECT snapdex.wait_for_index('other')");
+        sql.run("SELECT snapdex.drop_index('other')").ok();
+        ensure!(outcome.is_err_and(|error| format!("{error:#}").contains(reason)));
+        Ok(())
+    })
+}
+
+#[test]
+fn a_views_rebuild_fails_if_its_rows_fit_and_its_documents_do_not() -> Result<()> {
+    const OFFERS: u64 = 1000;
+    let (cluster, disks, mut sql) = start(10)?;
+    let cluster = cluster.forbidding_rebuilds();
+    create_offers(&mut sql, OFFERS, 1)?;
+    let rebuild = |fields: Value| {
+        format!(
+            "SELECT snapdex.rebuild_index('offers', '{}')",
+            json!({"mappings": {"properties": fields}})
+        )
+    };
+    sql.run(&rebuild(json!({"name": {"type": "keyword"}})))?;
+    sql.run("UPDATE sellers SET terms = (SELECT string_agg(md5(n::text), ' ') FROM generate_series(1, 600) n)")?;
+    settle(&cluster)?;
+    squeeze_all(&cluster, &disks, &[15; 3])?;
+    expect_no_room(sql.run(&rebuild(json!({"terms": {"type": "text"}}))))?;
+    assert_eq!(total(&cluster.http(0).search("offers", "{}")?), OFFERS);
+    expect_recovery(&cluster)?;
+    expect_no_failed_disk(&cluster)
 }

@@ -31,9 +31,9 @@ use crate::events;
 use crate::folder_id::{self, Birthmark};
 use crate::format6::LogWithoutNonces;
 use crate::group::{Events, Group};
-use crate::log_store::{LogFailure, LogStore};
+use crate::log_store::{LogFailure, LogStore, Redundancy};
 use crate::member::{Lineage, Member, MemberConfig, StoredLog, TICK_MS};
-use crate::types::{Error, GroupId, Options, StartMode};
+use crate::types::{Completeness, Error, GroupId, Options, StartMode};
 
 /// Long enough for a heartbeat to report what every member has, and for the resulting log
 /// compactions to be written.
@@ -194,8 +194,11 @@ impl Consensus {
         lineage: Lineage,
     ) -> Result<(Group, Events), Error> {
         let dir = &self.0.dir;
-        let birthmark =
-            Birthmark::open(dir).map_err(|source| Error::Log { dir: dir.clone(), source })?;
+        let failed = |source| Error::Log { dir: dir.clone(), source };
+        let redundancy =
+            if members.len() == 1 { Redundancy::OnlyCopy } else { Redundancy::Replicated };
+        self.0.disk.record_acknowledgements(redundancy).map_err(failed)?;
+        let birthmark = Birthmark::open(dir).map_err(failed)?;
         let folder = self.0.birthmark.get_or_init(|| birthmark).id;
         // An empty folder may mean that the data was lost, so it never claims to be a new member.
         self.join_with(group, members, applied, StartMode::Unknown, Some((lineage, folder)))
@@ -261,6 +264,27 @@ impl Consensus {
         let Some(GroupState::Stored) = groups.lock().get(&group).copied() else { return Ok(None) };
         let damaged = |reason| Error::Damaged { dir: dir.clone(), reason };
         Ok(LogWithoutNonces::find(disk, group, disk.load(group).map_err(damaged)?))
+    }
+
+    /// What the log of a group that has not been joined shows, if it begins too late to be replayed
+    /// from `applied`. `may_change` says whether an entry may change the caller's completeness.
+    pub fn completeness_without_replay(
+        &self,
+        group: GroupId,
+        applied: u64,
+        may_change: impl Fn(&[u8]) -> bool,
+    ) -> Option<Completeness> {
+        let SharedRaftResources { disk, groups, .. } = &*self.0;
+        let Some(GroupState::Stored) = groups.lock().get(&group).copied() else { return None };
+        let stored = disk.load(group).ok().filter(|stored| applied < stored.meta.base.index)?;
+        let mut since = stored.meta.base.index;
+        let through = stored.hard.commit.max(since);
+        let read = disk.read_all(group, |entry| {
+            if entry.index <= through && may_change(&entry.data) {
+                since = since.max(entry.index);
+            }
+        });
+        read.is_ok().then_some(Completeness::Unchanged { since, through })
     }
 
     /// Stops this process's member of `group`, if it runs, and deletes its log.

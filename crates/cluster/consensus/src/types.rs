@@ -134,6 +134,14 @@ pub enum Completeness {
         /// The last of those that must not be given up, or 0.
         needed: u64,
     },
+    /// It cannot replay its log, but has looked through it. No entry between these two changes the
+    /// answer, so a peer that has applied the first can give it.
+    Unchanged {
+        /// The last entry that may have changed it.
+        since: u64,
+        /// The last entry that was looked at. It is committed.
+        through: u64,
+    },
 }
 
 /// Marks the moment after which the witness must be asked, for one attestation.

@@ -53,6 +53,12 @@ pub trait Database: Send + Sync + 'static {
         self.logged().await.map(drop)
     }
 
+    /// Fails while this process waits for open transactions before it can lead, so that their searches
+    /// do not wait for it in turn.
+    fn admit_tokens(&self) -> Result<(), DatabaseError> {
+        Ok(())
+    }
+
     /// The snapshot behind an open token. A pin is kept for at least `keep_alive` longer.
     async fn resolve(
         &self,
@@ -172,6 +178,7 @@ pub fn routes(router: Router, database: Arc<dyn Database>, claimant: &Claimant) 
         .request_with(&holder, async |it, GetFreshSnapshot| it.serve(it.0.fresh()).await)
         .request_with(&holder, async |it, GetLoggedSnapshot| it.serve(it.0.logged()).await)
         .request_with(&holder, async |it, ResolveToken { token, keep_alive }| {
+            it.0.admit_tokens()?;
             Ok(it.serve(it.0.resolve(&token, keep_alive)).await?.1)
         })
         .request_with(&holder, async |it, request: PinSnapshot| it.serve(it.0.pin(request)).await)

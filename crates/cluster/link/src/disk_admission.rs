@@ -12,11 +12,14 @@ use snapdex_protocol::MemberId;
 use snapdex_protocol::disk_shortage::DiskShortage;
 use snapdex_protocol::maintenance::CheckDisk;
 use snapdex_protocol::map::{ClusterMap, ReplicaGroup};
-use snapdex_protocol::status::DiskState;
+use snapdex_protocol::status::{DiskReport, DiskState};
 use snapdex_protocol::to_node::GetNodeReport;
+use snapdex_runtime::disk_budget::{DiskSpace, DiskUse};
+use tokio::time::Instant;
 
 use crate::Index;
 use crate::node_client::NodeClient;
+use crate::stream::LastRoom;
 
 /// The time between two rounds, and the longest that one waits for a node.
 pub const INTERVAL: Duration = Duration::from_millis(500);
@@ -30,6 +33,7 @@ pub async fn set_gates(nodes: &NodeClient, indexes: &[Index]) {
         return;
     }
     let map = nodes.map.get();
+    let polled_at = Instant::now();
     let disks = nodes.network.call_all(&map.nodes(), &CheckDisk, INTERVAL).await;
     let copying = match disks.values().any(|disk| disk.is_short) {
         true => announce_aborts(nodes, indexes).await,
@@ -42,23 +46,43 @@ pub async fn set_gates(nodes: &NodeClient, indexes: &[Index]) {
         let sharers = count_replicas(&map, others.chain([index]));
         let share = |node: &MemberId| {
             let disk = disks.get(node).filter(|disk| disk.state != DiskState::Failed)?;
-            Some(disk.free_bytes.saturating_sub(disk.reserve_bytes) / ROOM_DIVISOR / sharers[node])
+            Some(share_of(disk, sharers[node]))
         };
         for stream in index.streams() {
             let shard = stream.shard();
             let hosts = map.replica_nodes(ReplicaGroup::Shard(shard));
-            let mut shares = Vec::from_iter(hosts.iter().filter_map(share));
-            shares.sort_unstable();
+            let (bulk, last) = hosts.iter().filter_map(share).unzip();
             // A shard most of whose nodes are silent holds its writers back by itself.
-            let bulk_bytes = shares.into_iter().nth_back(hosts.len() / 2).unwrap_or(u64::MAX);
+            let bulk_bytes = of_majority(bulk, hosts).unwrap_or(u64::MAX);
+            let last_room = of_majority(last, hosts).unwrap_or(LastRoom::Bytes(u64::MAX));
             let shortage = DiskShortage::of(hosts, &disks, |node| copying.contains(&(shard, node)));
             let shortage = shortage.map(|shortage| {
                 let names = shortage.nodes.iter().map(|&node| nodes.network.name_of(node));
                 (shortage.refused, Vec::from_iter(names).join(", "))
             });
-            stream.disk_gate.set(bulk_bytes, shortage);
+            stream.disk_gate.set(polled_at, bulk_bytes, last_room, shortage);
         }
     }
+}
+
+/// What one of so many replicas on `disk` may be sent in a round: of bulk work, and at the very most.
+fn share_of(disk: &DiskReport, replicas: u64) -> (u64, LastRoom) {
+    let space = DiskSpace::unreserved(disk.free_bytes, disk.reserve_bytes);
+    let share = |purpose| space.room_for(purpose) / ROOM_DIVISOR / replicas;
+    let last_room = if space.is_short_for(DiskUse::Log) {
+        LastRoom::Nothing
+    } else if space.is_short_for(DiskUse::CommittedRows) {
+        LastRoom::OnlyDeletions
+    } else {
+        LastRoom::Bytes(share(DiskUse::CommittedRows))
+    };
+    (share(DiskUse::Rows), last_room)
+}
+
+/// The most that a majority of `hosts` has, if so many have reported their `shares`.
+fn of_majority<T: Ord>(mut shares: Vec<T>, hosts: &[MemberId]) -> Option<T> {
+    shares.sort_unstable();
+    shares.into_iter().nth_back(hosts.len() / 2)
 }
 
 /// Tells the nodes of the aborts that some have yet to apply. Returns the replicas that need a copy.

@@ -8,6 +8,8 @@ use snapdex_mvcc::{Change, Generation, Serial, ShardId, Snapshot};
 use snapdex_protocol::shard_of;
 use snapdex_protocol::status::BackfillProgress;
 use snapdex_schema::{Document, ErrorKind, IndexDefinition, Key, Result, Row, Value};
+use tokio::sync::Notify;
+use tokio::time::Instant;
 
 use crate::node_memory::{NodeMemory, RowLimit};
 use crate::stream::ChangeStream;
@@ -31,6 +33,9 @@ pub struct Index {
     pub(crate) row_limit: RowLimit,
     /// How much of the backfill may not be durable yet.
     backfill_bytes: Arc<AtomicUsize>,
+    documents_awaited_since: Arc<OnceLock<Instant>>,
+    /// Has the link ask the nodes at once how far their replicas have got.
+    poll_wanted: Arc<Notify>,
 }
 
 impl Index {
@@ -38,6 +43,7 @@ impl Index {
         generation: Generation,
         definition: Arc<IndexDefinition>,
         memory: NodeMemory,
+        poll_wanted: Arc<Notify>,
     ) -> Self {
         let capacity_bytes =
             (WINDOW_BYTES / usize::from(definition.shards)).clamp(256 << 10, 4 << 20);
@@ -57,6 +63,8 @@ impl Index {
             backfill_ends: Arc::default(),
             progress: Arc::default(),
             backfill_bytes: Arc::default(),
+            documents_awaited_since: Arc::default(),
+            poll_wanted,
         }
     }
 
@@ -73,11 +81,6 @@ impl Index {
     /// Whether one of its shards has kept writers waiting for so long that they are refused.
     pub fn is_down(&self) -> bool {
         self.streams.iter().any(|stream| stream.is_down())
-    }
-
-    /// Whether one of its shards refuses every new row for want of disk space.
-    pub fn lacks_room(&self) -> bool {
-        self.streams.iter().any(|stream| stream.disk_gate.refuses_all())
     }
 
     /// The generation.
@@ -114,10 +117,24 @@ impl Index {
             tokio::select! {
                 biased;
                 outcome = stream.durable(serial) => outcome?,
-                refusal = stream.disk_refusal(true) => return Err(refusal),
+                refusal = stream.disk_refusal(true, Instant::now()) => return Err(refusal),
             }
         }
         self.backfill_ends.get_or_init(|| serials);
+        Ok(())
+    }
+
+    /// Waits until the shards have made a view's documents of its completed backfill. It fails if they
+    /// do not fit on the disks, which a few small rows can bring about.
+    pub async fn await_documents(&self) -> Result<()> {
+        let began = *self.documents_awaited_since.get_or_init(Instant::now);
+        for (stream, &serial) in self.streams.iter().zip(self.backfill_ends().unwrap_or_default()) {
+            tokio::select! {
+                biased;
+                () = stream.applied_or_stalled(serial, began, &self.poll_wanted) => {}
+                refusal = stream.disk_refusal(true, began) => return Err(refusal),
+            }
+        }
         Ok(())
     }
 

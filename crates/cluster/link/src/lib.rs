@@ -76,4 +76,4 @@ pub use orphaned_pins::{ORPHANED_PIN_TIMEOUT, is_orphaned_pin};
 pub use pin_deadlines::PinDeadlines;
 pub use stream::{AckOutcome, ChangeQueue, EncodedChanges, FlushUrgency, SendWindow, SentBatch};
 pub use token::Token;
-pub use transaction::{PendingCommit, Transaction};
+pub use transaction::{PendingCommit, RefusalCost, Transaction};

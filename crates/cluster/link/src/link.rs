@@ -60,7 +60,7 @@ struct SharedLinkState {
     /// map.
     indexes: Mutex<BTreeMap<Generation, Index>>,
     created_one: Notify,
-    dropped_one: Notify,
+    maintenance_wanted: Arc<Notify>,
     /// Each clone keeps unwanted generations in the cluster, so that their lost commits can be counted.
     counting: Arc<()>,
     rebuilds: Mutex<RebuildSchedule>,
@@ -100,7 +100,7 @@ impl Link {
             stopped: CancellationToken::new(),
             indexes: Mutex::default(),
             created_one: Notify::new(),
-            dropped_one: Notify::new(),
+            maintenance_wanted: Arc::default(),
             counting: Arc::default(),
             rebuilds: Mutex::default(),
             divergence: DivergenceDetector::default(),
@@ -110,7 +110,7 @@ impl Link {
             let index = link.open(generation, definition);
             index.inherit_backfill();
             // Its writers do not wait for the nodes' first reports, as a build does.
-            index.streams().iter().for_each(|stream| stream.disk_gate.set(u64::MAX, None));
+            index.streams().iter().for_each(|stream| stream.disk_gate.open_wide());
         }
         let group_commit = link.0.group_commit.clone();
         link.spawn(async move { group_commit.run().await });
@@ -306,7 +306,7 @@ impl Link {
     pub fn drop_generation(&self, generation: Generation) {
         if let Some(index) = self.0.indexes.lock().remove(&generation) {
             index.streams().iter().for_each(|stream| stream.close_dropped());
-            self.0.dropped_one.notify_one();
+            self.0.maintenance_wanted.notify_one();
         }
     }
 
@@ -371,7 +371,12 @@ impl Link {
     }
 
     fn open(&self, generation: Generation, definition: Arc<IndexDefinition>) -> Index {
-        let index = Index::new(generation, definition, self.0.node_memory.clone());
+        let index = Index::new(
+            generation,
+            definition,
+            self.0.node_memory.clone(),
+            self.0.maintenance_wanted.clone(),
+        );
         self.0.indexes.lock().insert(generation, index.clone());
         self.0.created_one.notify_one();
         for stream in index.streams() {
@@ -432,7 +437,7 @@ impl SharedLinkState {
         let network = &self.nodes.network;
         let report = GetNodeReport::default();
         loop {
-            let _ = timeout(MAINTENANCE_INTERVAL, self.dropped_one.notified()).await;
+            let _ = timeout(MAINTENANCE_INTERVAL, self.maintenance_wanted.notified()).await;
             // These were all in the map before the nodes are asked, so none can be too new for them.
             let indexes: Vec<_> = self.indexes.lock().values().cloned().collect();
             let reports = network

@@ -11,8 +11,6 @@ use snapdex_schema::{Document, ErrorKind, IndexDefinition, Result, Row};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-/// One row may take one part in this many of a node's memory.
-const ROW_DIVISOR: usize = 3;
 /// A shard's leader holds each batch until it has been applied, and one node may lead every shard. So
 /// one writer or build may have only one part in this many of its memory on the way.
 const IN_FLIGHT_DIVISOR: usize = 16;
@@ -101,7 +99,7 @@ impl RowLimit {
             None => format!("row {} of", mapping.key.print(&row.key)),
         };
         Err(ErrorKind::Overloaded.because(format!(
-            "{subject} [{}] would take over {} MiB to index, which is a third of the smallest \
+            "{subject} [{}] would take over {} MiB to index, which is half of the smallest \
              search node's memory; give it less text or fewer n-grams, or raise --memory on every node",
             self.definition.name,
             self.bytes() >> 20
@@ -109,6 +107,6 @@ impl RowLimit {
     }
 
     fn bytes(&self) -> usize {
-        self.memory.bytes() / ROW_DIVISOR
+        Document::max_indexing_bytes(self.memory.bytes())
     }
 }

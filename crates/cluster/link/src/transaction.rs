@@ -6,7 +6,6 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Instant;
 
 use snapdex_mvcc::{
@@ -15,7 +14,7 @@ use snapdex_mvcc::{
 };
 use snapdex_planted_bugs::Bug;
 use snapdex_protocol::latency::CommitStage;
-use snapdex_schema::{Key, Result, Row, Value};
+use snapdex_schema::{Error, ErrorKind, Key, Result, Row, Value};
 
 use crate::Index;
 use crate::change_budget::ChangeReservation;
@@ -44,8 +43,18 @@ pub struct Transaction {
     paced_marks: Vec<(Arc<ChangeStream>, Serial)>,
     /// What it has sent since. A costly row counts as more.
     in_flight_bytes: usize,
-    has_searched: AtomicBool,
-    is_refusal_costly: bool,
+    refusal_cost: RefusalCost,
+}
+
+/// What is lost if one of a writer's rows is refused.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum RefusalCost {
+    /// The database passes the error on.
+    Statement,
+    /// The database gives the index up, unless the writer is rolled back.
+    IndexIfCommitted,
+    /// The writer has committed already.
+    Index,
 }
 
 /// A commit that is waiting for its changes to become durable on the shards.
@@ -104,8 +113,7 @@ impl Transaction {
             sent_bytes: 0,
             paced_marks: Vec::new(),
             in_flight_bytes: 0,
-            has_searched: AtomicBool::new(false),
-            is_refusal_costly: false,
+            refusal_cost: RefusalCost::Statement,
         }
     }
 
@@ -115,10 +123,10 @@ impl Transaction {
         self.replica_memory.may_be_refused = false;
     }
 
-    /// The same writer, for a database that gives up the index if a row is refused. On a disk that is
-    /// short but not low, it may go on while it is small beside the room that is left.
-    pub fn with_costly_refusals(mut self) -> Self {
-        self.is_refusal_costly = true;
+    /// The same writer, for a database that gives up the index if a row is refused. Its rows may use
+    /// part of the disks' reserves. It is `Overloaded` only by what other writers' changes hold.
+    pub fn with_refusal_cost(mut self, cost: RefusalCost) -> Self {
+        self.refusal_cost = cost;
         self
     }
 
@@ -133,7 +141,7 @@ impl Transaction {
     ) -> Result<()> {
         index.admit(&row)?;
         if self.replica_memory.may_be_refused {
-            let extra_bytes = index.row_limit.admit(&row).await?;
+            let extra_bytes = index.row_limit.admit(&row).await.map_err(|it| self.refusal(it))?;
             if self.in_flight_bytes >= index.row_limit.memory.in_flight_bytes() / 2 {
                 Box::pin(self.pace()).await?;
             }
@@ -196,12 +204,13 @@ impl Transaction {
         // Each range that is added later needs a change, so this bounds the list.
         self.rolled_back.expect_short()?;
         if matches!(change, Change::Version(..)) && self.replica_memory.may_be_refused {
-            let is_spared = self.is_refusal_costly
-                && (self.sent_bytes as u64) / 2 < stream.disk_gate.bulk_bytes();
-            stream.admit_row(self.is_bulk() && !is_spared).await?;
+            self.wait_for_disks(stream).await.map_err(|it| self.refusal(it))?;
         }
         self.replica_memory.add(&change)?;
         let (serial, bytes) = stream.send(change, self.is_bulk()).await?;
+        if self.refusal_cost != RefusalCost::Statement {
+            stream.disk_gate.spend_costly(bytes);
+        }
         self.sent_bytes += bytes;
         self.in_flight_bytes += bytes;
         let (_, mark) =
@@ -209,6 +218,29 @@ impl Transaction {
         assert!(serial >= *mark, "a writer's mark must cover all its earlier changes");
         *mark = serial;
         Ok(())
+    }
+
+    async fn wait_for_disks(&self, stream: &ChangeStream) -> Result<()> {
+        let may_use_reserve = match self.refusal_cost {
+            RefusalCost::Statement => false,
+            // It must leave room for the commits that come before its rollback.
+            RefusalCost::IndexIfCommitted => {
+                !self.is_bulk() || (self.sent_bytes as u64) / 2 < stream.disk_gate.last_bytes()
+            }
+            RefusalCost::Index => true,
+        };
+        match may_use_reserve {
+            true => stream.admit_costly_row(self.is_bulk()).await,
+            false => stream.admit_row(self.is_bulk()).await,
+        }
+    }
+
+    /// Keeps the database from giving up other writers for a row that would be refused all the same.
+    fn refusal(&self, mut error: Error) -> Error {
+        if self.refusal_cost != RefusalCost::Statement && error.kind == ErrorKind::Overloaded {
+            error.kind = ErrorKind::Invalid;
+        }
+        error
     }
 
     /// Records a rollback to a savepoint.
@@ -227,7 +259,6 @@ impl Transaction {
     /// are flushed at once, and a replica answers only when it has them.
     pub fn own(&self, command: Command) -> Option<OwnChanges> {
         let Commit { writer, marks, .. } = self.commit()?;
-        self.has_searched.store(true, Relaxed);
         let rolled_back = self.rolled_back.clone();
         self.touched.values().for_each(|(stream, serial)| stream.flush_for_read(*serial));
         let rewinds = Vec::from_iter(self.rewind);
@@ -298,9 +329,7 @@ impl Drop for Transaction {
     fn drop(&mut self) {
         for (stream, _) in self.touched.values() {
             let serial = stream.push(Change::Abort(self.writer));
-            // A replica that hears of the abort early may then take more of the writer's changes. A search
-            // that was still under way would see only those.
-            if self.is_bulk() && !self.has_searched.load(Relaxed) {
+            if self.is_bulk() {
                 stream.remember_abort(serial, self.writer);
             }
         }

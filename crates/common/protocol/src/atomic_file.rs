@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 
 use nix::libc::EIO;
@@ -42,9 +42,18 @@ pub fn write_checksummed_with(
 ) -> io::Result<()> {
     let new = path.with_added_extension("new");
     let file = wait_for_descriptor(|| File::create(&new))?;
-    let mut bytes = contents(&file)?;
-    bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+    let bytes = with_checksum(contents(&file)?);
     replace(path, &new, file, &bytes)
+}
+
+/// Overwrites what [`write_checksummed`] wrote with as many bytes. A power cut may leave it damaged.
+pub fn overwrite_checksummed(file: &File, bytes: &[u8]) -> io::Result<()> {
+    file.write_all_at(&with_checksum(bytes.into()), 0)
+}
+
+fn with_checksum(mut bytes: Vec<u8>) -> Vec<u8> {
+    bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+    bytes
 }
 
 /// Whether an error from *reading* a file shows that its contents are lost. Any other error, such as

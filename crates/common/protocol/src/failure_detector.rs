@@ -30,6 +30,8 @@ const ROUND: Duration = Duration::from_millis(250);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A link is broken once a probe has had no reply for this many rounds.
 const BROKEN_ROUNDS: u64 = 3;
+/// A process has noticed a death once so many of its rounds have ended since.
+pub const NOTICE_ROUNDS: u64 = BROKEN_ROUNDS + 1;
 /// Health reports a broken link only after this many rounds, because brief outages need no
 /// operator.
 const REPORTED_ROUNDS: u64 = 8;
@@ -286,6 +288,7 @@ impl DetectorState {
             ) + median(peers.filter_map(PeerConnectionHealth::round_trip)),
             disk_latency: self.writes.lower_quartile().unwrap_or_default(),
             stolen_percent: snapdex_runtime::stolen_time::percent(),
+            probe_round: map.map(|_| self.round as u8),
         };
         self.fitness
     }

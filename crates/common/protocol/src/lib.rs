@@ -36,8 +36,8 @@ pub mod to_node;
 mod transport;
 
 pub use atomic_file::{
-    is_damage, read_checksummed, write_atomically, write_checksummed, write_checksummed_with,
-    write_privately,
+    is_damage, overwrite_checksummed, read_checksummed, write_atomically, write_checksummed,
+    write_checksummed_with, write_privately,
 };
 pub use cached_map::CachedMap;
 pub use certificate::{CertificateError, ServerCertificate, crypto_provider, tls_client_config};

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use snapdex_mvcc::{FeedCursor, Generation, ShardId, Snapshot, Writer};
+use snapdex_mvcc::{FeedCursor, Generation, Serial, ShardId, Snapshot, Writer};
 use snapdex_schema::{IndexDefinition, Result};
 
 use crate::map::record::Epoch;
@@ -137,9 +137,9 @@ pub struct GetNodeReport {
     /// Replicas get a short time to catch up to this snapshot, so that a busy one is not reported
     /// as lagging.
     pub expected: Option<Snapshot>,
-    /// Large writers that have aborted without ever searching. A replica that has no room to reach the
-    /// abort in its stream learns of it here.
-    pub aborted: Vec<(ShardId, Writer)>,
+    /// Large writers that have aborted. A replica that has no room to reach the abort in its stream
+    /// learns of it here. Each has the serial of its abort.
+    pub aborted: Vec<(ShardId, Serial, Writer)>,
 }
 
 /// Runs a search at a snapshot that the database holds open. The reply is the response's JSON.

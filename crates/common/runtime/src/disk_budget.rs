@@ -34,6 +34,8 @@ pub enum DiskUse {
     Assembly,
     /// The rows of small transactions, and copies of a peer's files.
     Rows,
+    /// The rows of a database that cannot be made to refuse them. They leave five eighths of the reserve.
+    CommittedRows,
     /// Entries of the Raft log, among which are aborts and deletions.
     Log,
     /// Rewriting a segment without its removable versions. It leaves half of the reserve, or half of what
@@ -72,6 +74,11 @@ pub struct DiskReservation {
 }
 
 impl DiskSpace {
+    /// A disk on which no job has reserved anything.
+    pub fn unreserved(free_bytes: u64, reserve_bytes: u64) -> DiskSpace {
+        DiskSpace { free_bytes, reserve_bytes, ..DiskSpace::default() }
+    }
+
     /// How much may be written for `purpose`.
     pub fn room_for(self, purpose: DiskUse) -> u64 {
         self.free_bytes.saturating_sub(self.kept_from(purpose))
@@ -89,6 +96,7 @@ impl DiskSpace {
             DiskUse::Bulk => 6 * quarter_bytes,
             DiskUse::Assembly => 5 * quarter_bytes,
             DiskUse::Rows => 4 * quarter_bytes,
+            DiskUse::CommittedRows => 5 * quarter_bytes / 2,
             DiskUse::Log => 2 * quarter_bytes,
             DiskUse::Cleanup => self.reserve_bytes.min(self.free_bytes) / 2,
             DiskUse::Checkpoint => LAST_BYTES + self.checkpoint_bytes,

@@ -34,6 +34,11 @@ impl Mapping {
 }
 
 impl Document<'_> {
+    /// The most that indexing one row, or one document of a view, may take of a node's memory.
+    pub fn max_indexing_bytes(node_bytes: usize) -> usize {
+        node_bytes / 2
+    }
+
     /// What indexing the row would take. This analyses it, but stops beyond `most_bytes`.
     pub fn indexing_bytes(&self, most_bytes: usize) -> usize {
         let mut bytes = self.row.size_bytes() * COPIES_OF_ROW;

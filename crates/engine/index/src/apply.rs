@@ -85,7 +85,7 @@ impl ReplicaState {
         self.all_parts().map(|it| it.unresolved.count_of(writer)).sum()
     }
 
-    /// Whether the feed overtook the stream, and has said that the writer will never commit.
+    /// Whether the feed or the link overtook the stream, and has said that the writer will never commit.
     fn discard_if_late(&mut self, change: &Change) -> bool {
         let writer = match *change {
             Change::Version(stamp, _) | Change::SideRecord(stamp, _) => stamp.writer,
@@ -96,7 +96,11 @@ impl ReplicaState {
         if is_late {
             self.note_doubt(writer, !matches!(change, Change::Abort(_)));
         }
-        is_late
+        let is_aborted = self.aborted_early.contains(&writer);
+        if is_aborted && matches!(change, Change::Abort(_)) {
+            self.aborted_early.remove(&writer);
+        }
+        is_late || is_aborted
     }
 
     fn add(
@@ -215,6 +219,8 @@ impl ReplicaState {
     fn begin_incarnation(&mut self, incarnation: Incarnation) {
         self.progress.incarnation = self.progress.incarnation.max(incarnation);
         self.progress.streams.forget_before(incarnation);
+        let aborted = self.aborted_early.iter().copied();
+        self.aborted_early = aborted.filter(|writer| writer.incarnation >= incarnation).collect();
         let unresolved = self.part_states.iter().flat_map(|it| it.unresolved.writers());
         Vec::from_iter(unresolved).into_iter().for_each(|writer| self.note_doubt(writer, true));
         for part_state in &mut self.part_states {

@@ -7,8 +7,8 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
-use snapdex_mvcc::{FeedCursor, Position, ShardId};
+use serde::{Deserialize, Deserializer, Serialize};
+use snapdex_mvcc::{FeedCursor, Position, ShardId, Writer};
 use snapdex_schema::Mapping;
 
 use crate::assembly::DocumentOverlays;
@@ -42,6 +42,13 @@ pub(crate) struct Manifest {
     pub outcomes: PendingFeedEventQueue,
     /// Oldest first.
     pub part_states: Vec<SavedPartState>,
+    #[serde(deserialize_with = "unless_absent")]
+    pub aborted_early: Vec<Writer>,
+}
+
+/// Older manifests end before this list. The checksum has shown that the file is whole.
+fn unless_absent<'a, D: Deserializer<'a>>(rest: D) -> Result<Vec<Writer>, D::Error> {
+    Ok(Vec::deserialize(rest).unwrap_or_default())
 }
 
 impl Manifest {
@@ -54,6 +61,7 @@ impl Manifest {
             progress: ReplicaProgress::new(start),
             outcomes: PendingFeedEventQueue::new(start.position),
             part_states: Vec::new(),
+            aborted_early: Vec::new(),
         }
     }
 
@@ -79,6 +87,7 @@ impl Manifest {
         Ok(ReplicaState {
             overlays: Default::default(),
             lost_commits: None,
+            aborted_early: self.aborted_early.iter().copied().collect(),
             shard: self.shard,
             limits: ReplicaSizeThresholds::default(),
             progress: self.progress.clone(),

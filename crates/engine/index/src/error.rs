@@ -40,7 +40,7 @@ pub enum CatchUpError {
     InvalidDocument(String),
     /// In an index of a view, the snapshot sees a document that is too large. This is its `_id`.
     #[error(
-        "the view's document [{0}] or its rows have more than {mib} MiB in all, or too many tokens; \
+        "the view's document [{0}] or its rows have more than {mib} MiB in all, or too many tokens for a node; \
          delete some of the rows that it gathers, or leave it out of the view, since the answer may depend on it",
         mib = Joins::MAX_DOCUMENT_BYTES >> 20
     )]

@@ -175,6 +175,11 @@ impl Replica {
         self.state.limits = self.state.limits.with_tail_bytes(tail_bytes);
     }
 
+    /// From now on, leaves out the documents of a view that would take more memory than this to index.
+    pub fn limit_indexing_bytes(&mut self, bytes: usize) {
+        self.state.limits.indexing_bytes = bytes;
+    }
+
     /// From now on, has `run_long` run the replay of each large commit.
     pub fn set_long_step_runner(&mut self, run_long: LongStepRunner) {
         self.run_long = run_long;

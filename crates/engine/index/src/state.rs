@@ -56,6 +56,9 @@ pub struct ReplicaState {
     /// Only an index of a view has these.
     pub(crate) document_overlays: Option<Arc<DocumentOverlays>>,
     pub(crate) lost_commits: Option<Arc<LostCommits>>,
+    /// The writers that it has forgotten before their aborts came in the stream. It takes no more of
+    /// their changes, or a search would take those for all.
+    pub(crate) aborted_early: imbl::OrdSet<Writer>,
 }
 
 /// How far the stream and the feed have been applied to the shard as a whole.

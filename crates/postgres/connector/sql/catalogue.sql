@@ -1,9 +1,14 @@
 -- What the connector reads from PostgreSQL's catalogues.
 
+-- The 64-bit id of a recent transaction.
+CREATE OR REPLACE FUNCTION snapdex.full_id(id xid) RETURNS bigint LANGUAGE sql STABLE AS $$
+    SELECT recent + (id::text::bigint - recent)::bit(32)::integer
+    FROM CAST(pg_snapshot_xmax(pg_current_snapshot())::text AS bigint) recent
+$$;
+
 -- Whether a recent transaction is 'in progress', 'committed' or 'aborted'.
 CREATE OR REPLACE FUNCTION snapdex.status_of(id xid) RETURNS text LANGUAGE sql AS $$
-    SELECT pg_xact_status((recent + (id::text::bigint - recent)::bit(32)::integer)::text::xid8)
-    FROM CAST(pg_snapshot_xmax(pg_current_snapshot())::text AS bigint) recent
+    SELECT pg_xact_status(snapdex.full_id(id)::text::xid8)
 $$;
 
 -- Given the `xmax` of a row that the snapshot sees, whether another transaction has replaced it since.
@@ -74,6 +79,9 @@ BEGIN
             'structure', md5(concat_ws(' ', m.membership, i.prepared, m.has_old_rows, c.relrowsecurity)),
             'table_name', c.relname,
             'files', m.files,
+            'checks', ARRAY(
+                SELECT DISTINCT xmin::text FROM pg_constraint
+                WHERE conrelid = ANY (m.members) AND contype = 'c' AND convalidated ORDER BY 1),
             'columns', (
                 SELECT json_agg(a.xmin::text || CASE WHEN a.atttypid < 16384 THEN '' ELSE (
                     SELECT coalesce(md5(string_agg(e.oid || ' ' || e.xmin::text, ' ' ORDER BY e.oid)), '')
@@ -87,25 +95,28 @@ BEGIN
             LATERAL (
                 SELECT md5(string_agg(membership, ',' ORDER BY member)) AS membership,
                     bool_and(class_kind = 'p' OR replica_identity = 'f') AS has_old_rows,
-                    md5(string_agg(file::text, ',' ORDER BY member)) AS files
+                    md5(string_agg(file::text, ',' ORDER BY member)) AS files, array_agg(member) AS members
                 FROM snapdex.members(c.oid)
             ) m
     );
 END $$;
 
 -- Why REPLICA IDENTITY FULL would make the application's own updates of a table fail, if it would.
+-- It avoids pg_publication_tables, which would wait for a lock on any published table.
 CREATE OR REPLACE FUNCTION snapdex.conflict_with_old_rows(member oid) RETURNS text LANGUAGE sql STABLE AS $$
+    WITH lineage (id) AS (SELECT member UNION SELECT pg_partition_ancestors(member)::oid)
     SELECT CASE
         WHEN EXISTS (SELECT FROM pg_attribute WHERE attrelid = member AND attgenerated = 'v' AND NOT attisdropped)
             THEN 'has a virtual generated column, which rules out REPLICA IDENTITY FULL'
         WHEN EXISTS (
-            SELECT FROM pg_publication_rel r JOIN pg_publication p ON p.oid = r.prpubid
-            WHERE r.prrelid = member AND r.prattrs IS NOT NULL AND (pubupdate OR pubdelete) AND p.pubname <> 'snapdex'
+            SELECT FROM pg_publication_rel r JOIN pg_publication p ON p.oid = r.prpubid JOIN lineage ON id = r.prrelid
+            WHERE (id = member OR pubviaroot) AND r.prattrs IS NOT NULL AND (pubupdate OR pubdelete) AND p.pubname <> 'snapdex'
         ) THEN 'is published with a column list, which rules out REPLICA IDENTITY FULL'
         WHEN EXISTS (SELECT FROM pg_attribute WHERE attrelid = member AND attgenerated = 's' AND NOT attisdropped) AND EXISTS (
-            SELECT FROM pg_publication p JOIN pg_publication_tables USING (pubname)
-                JOIN pg_namespace n ON nspname = schemaname JOIN pg_class t ON t.relnamespace = n.oid AND t.relname = tablename
-            WHERE t.oid = member AND (pubupdate OR pubdelete) AND to_jsonb(p) ->> 'pubgencols' = 'n' AND pubname <> 'snapdex'
+            SELECT FROM pg_publication p, lineage JOIN pg_class t ON t.oid = id
+            WHERE (pubupdate OR pubdelete) AND to_jsonb(p) ->> 'pubgencols' = 'n' AND pubname <> 'snapdex' AND (puballtables
+                OR EXISTS (SELECT FROM pg_publication_rel WHERE prpubid = p.oid AND prrelid = id)
+                OR EXISTS (SELECT FROM pg_publication_namespace WHERE pnpubid = p.oid AND pnnspid = t.relnamespace))
         ) THEN 'is published without its generated columns, which rules out REPLICA IDENTITY FULL; see publish_generated_columns'
     END
 $$;

@@ -31,11 +31,14 @@ CREATE OR REPLACE FUNCTION snapdex.renames_to(d snapdex.definitions, names text[
         WHERE read IS NOT NULL AND former <> present AND NOT starts_with(present, '........pg.dropped.'))
 $$;
 
--- The other indexes that have one of these names or aliases.
+-- The other indexes that have one of these names or aliases, or have asked for it.
 CREATE OR REPLACE FUNCTION snapdex.namesakes(own uuid, names text[]) RETURNS uuid[] LANGUAGE sql STABLE AS $$
     SELECT ARRAY(
-        SELECT id FROM snapdex.requests() JOIN pg_class c ON c.oid = relation
-        WHERE id <> own AND (aliases || coalesce(name, relname::text COLLATE "default")) && names COLLATE "default" ORDER BY id)
+        SELECT id FROM snapdex.requests() i JOIN pg_class c ON c.oid = relation
+        WHERE id <> own AND ((aliases || coalesce(name, relname::text COLLATE "default")) && names COLLATE "default"
+            OR former_aliases IS NOT NULL AND (former_aliases || coalesce(former_name, relname::text COLLATE "default")) && names COLLATE "default"
+                AND NOT EXISTS (SELECT FROM snapdex.definitions d WHERE d.id = i.id AND d.request = i.request))
+        ORDER BY id)
 $$;
 
 -- The definitions that no table's row of snapdex.indexes has, although their indexes were never dropped.
@@ -109,7 +112,8 @@ BEGIN
 
     UPDATE snapdex.definitions d SET namesakes = sharing
     FROM snapdex.requests() i JOIN snapdex.definitions former USING (id), LATERAL (SELECT ARRAY(
-        SELECT unnest(snapdex.namesakes(i.id, i.aliases || coalesce(i.name, former.schema_and_table[2]::text)))
+        SELECT unnest(snapdex.namesakes(i.id, i.aliases || coalesce(i.name, former.schema_and_table[2]::text)
+            || CASE WHEN i.request <> former.request THEN i.former_aliases END))
         UNION SELECT it FROM unnest(former.namesakes) it WHERE it IN (SELECT id FROM snapdex.awaiting_definitions())
         ORDER BY 1
     ) OFFSET 0) it (sharing)

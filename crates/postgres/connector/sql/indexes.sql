@@ -86,6 +86,10 @@ BEGIN
         RAISE invalid_parameter_value USING MESSAGE = 'the body is not valid JSON';
     END;
     new_name := coalesce(settings ->> 'index_name', settings ->> 'index.index_name', settings #>> '{index,index_name}');
+    -- A second create_index is refused below, and need not hold up the table's writers for that.
+    IF NOT is_new OR NOT EXISTS (SELECT FROM snapdex.current_indexes() WHERE relation = root) THEN
+        PERFORM snapdex.lock_to_prepare(root);
+    END IF;
     PERFORM snapdex.reinstate(root);
     PERFORM FROM snapdex.indexes WHERE relation = root FOR UPDATE;
     former_body := snapdex.described_body(root);

@@ -115,16 +115,8 @@ CREATE OR REPLACE FUNCTION snapdex.open_writers() RETURNS xid[] LANGUAGE sql AS 
         UNION ALL SELECT transaction FROM pg_prepared_xacts WHERE database = current_database())
 $$;
 
--- Publishes a table's leaves with their old rows. The lock ensures that no transaction has changes
--- from before that, which it would commit afterwards. But a cursor that fails releases its locks and keeps
--- its earlier writes, so unless a new leaf is empty, the build also waits for all open writers.
-CREATE OR REPLACE FUNCTION snapdex.prepare(root regclass) RETURNS void LANGUAGE plpgsql AS $$
-DECLARE
-    leaf record;
-    leaf_name text;
-    has_earlier_rows boolean := false;
-    key text;
-    event text;
+-- To avoid deadlocks, a table is always locked before its row of snapdex.indexes.
+CREATE OR REPLACE FUNCTION snapdex.lock_to_prepare(root regclass) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
     PERFORM snapdex.expect_indexable(root);
     -- An empty partition that has joined an indexed table concerns none of that one's readers.
@@ -132,6 +124,21 @@ BEGIN
         SELECT FROM snapdex.members(root) WHERE class_kind = 'r' AND replica_identity <> 'f'
             AND (member = root OR NOT snapdex.is_marked(root) OR pg_relation_size(member) > 0)
     ) THEN 'ACCESS EXCLUSIVE' ELSE 'SHARE ROW EXCLUSIVE' END);
+END $$;
+
+-- Publishes a table's leaves with their old rows. The lock ensures that no transaction has changes
+-- from before that, which it would commit afterwards. But a cursor that fails releases its locks and keeps
+-- its earlier writes, so unless a new leaf is empty, the build must rule out that an open writer has any there.
+CREATE OR REPLACE FUNCTION snapdex.prepare(root regclass) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    leaf record;
+    leaf_name text;
+    filled_leaves oid[];
+    writers xid[];
+    key text;
+    event text;
+BEGIN
+    PERFORM snapdex.lock_to_prepare(root);
     -- The table may have changed while we waited. Adding a trigger evaluates the expressions of
     -- partition keys, which only a table without a primary key can have.
     PERFORM snapdex.expect_indexable(root), snapdex.prepare_publication();
@@ -152,7 +159,9 @@ BEGIN
         IF leaf.is_partial OR leaf.is_missing THEN
             EXECUTE format('ALTER PUBLICATION snapdex ADD TABLE ONLY %s', leaf_name);
         END IF;
-        has_earlier_rows := has_earlier_rows OR pg_relation_size(leaf.member) > 0;
+        IF pg_relation_size(leaf.member) > 0 THEN
+            filled_leaves := filled_leaves || leaf.member::oid;
+        END IF;
     END LOOP;
 
     FOREACH event IN ARRAY '{insert, update, delete}'::text[] LOOP
@@ -173,13 +182,28 @@ BEGIN
     END LOOP;
     UPDATE snapdex.indexes SET prepared = (SELECT md5(string_agg(membership, ',' ORDER BY member)) FROM snapdex.members(root))
     WHERE relation = root;
+    IF filled_leaves IS NOT NULL THEN
+        writers := snapdex.open_writers();
+        INSERT INTO snapdex.new_leaves (leaves, earlier_writers) SELECT filled_leaves, writers WHERE cardinality(writers) > 0;
+    END IF;
     INSERT INTO snapdex.request_details AS r (request, id, labels, earlier_writers)
-    SELECT request, request, snapdex.labels(root), CASE WHEN has_earlier_rows THEN snapdex.open_writers() END
+    SELECT request, request, snapdex.labels(root), writers
     FROM snapdex.indexes WHERE relation = root
     ON CONFLICT (request) DO UPDATE SET labels = excluded.labels, earlier_writers = coalesce(excluded.earlier_writers, r.earlier_writers);
     PERFORM snapdex.tidy();
 END $$;
 
+-- Fails if an open transaction has changed one of the leaf's rows. It holds up the leaf's writers meanwhile.
+--
+-- No query shows an uncommitted row, but the build of a unique index waits for the writer of each that it meets.
+CREATE OR REPLACE FUNCTION snapdex.expect_no_open_writes(leaf regclass) RETURNS void
+LANGUAGE plpgsql SET lock_timeout = '200ms' SET max_parallel_maintenance_workers = 0 AS $$
+BEGIN
+    EXECUTE format('CREATE UNIQUE INDEX %I ON %s ((true)) WHERE false', gen_random_uuid(), snapdex.held_name(leaf, 'SHARE'));
+    -- This takes the index away again, without the stronger lock that dropping it would need.
+    RAISE SQLSTATE 'SX000';
+EXCEPTION WHEN SQLSTATE 'SX000' THEN
+END $$;
 
 -- Gives up the old rows of a table whose updates PostgreSQL has begun to refuse. Its index is then stale.
 CREATE OR REPLACE FUNCTION snapdex.unblock_updates() RETURNS void LANGUAGE plpgsql SET lock_timeout = '100ms' AS $$

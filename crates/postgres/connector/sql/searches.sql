@@ -30,6 +30,18 @@ BEGIN
     RETURN nonce || snapdex.hmac_sha256(substring(derived FOR 32), ciphertext) || ciphertext;
 END $$;
 
+-- Whether a transaction with this many tokens' locks may take another. A full lock table fails everybody's SQL.
+CREATE OR REPLACE FUNCTION snapdex.has_room_for_lock(own_locks integer) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    share bigint := current_setting('max_locks_per_transaction');
+    holders bigint := current_setting('max_connections')::bigint + current_setting('max_prepared_transactions')::bigint;
+BEGIN
+    IF own_locks < share / 4 THEN
+        RETURN true;
+    END IF;
+    RETURN (SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND classid = 1936613477) < share * holders / 2;
+END $$;
+
 -- Tells the connector, through the WAL, what a new token stands for. It is STABLE so that it has the
 -- calling statement's snapshot. `searched` is the table that the token may search through dblink.
 -- A writer can make `edits` up, which changes only what its own token sees.
@@ -63,6 +75,9 @@ BEGIN
     ELSIF locks >= 1000 THEN
         RAISE insufficient_resources USING MESSAGE =
             'a transaction can search after at most 1000 separate edits; split it into several';
+    ELSIF NOT snapdex.has_room_for_lock(locks) THEN
+        RAISE insufficient_resources USING HINT = 'Try again, or raise max_locks_per_transaction.',
+            MESSAGE = 'too many open transactions have searched after many separate edits';
     ELSIF edits IS NOT NULL AND NOT snapdex.has_written(edits) THEN
         RAISE insufficient_privilege USING MESSAGE = 'these are not the edits of this transaction';
     ELSE
@@ -81,11 +96,14 @@ BEGIN
         'searched', searched::bigint,
         'is_single_use', is_single_use,
         'catalogue', snapdex.catalogue(),
-        -- A rewrite can make a table look empty to an earlier snapshot.
+        -- A rewrite by ALTER TABLE makes a table look empty to an earlier snapshot. It also drops the TOAST table,
+        -- which VACUUM FULL and CLUSTER keep. So does TRUNCATE, but that is decoded.
         'rewritten', CASE WHEN current_setting('transaction_isolation') = 'read committed' THEN '{}' ELSE ARRAY(
             SELECT relation::bigint FROM snapdex.indexes, snapdex.members(relation)
             WHERE class_kind = 'r' AND file IS DISTINCT FROM pg_relation_filenode(member)
+                AND pg_relation_filenode((SELECT reltoastrelid FROM pg_class WHERE oid = member)) IS NULL
         ) END,
+        'outdated', snapdex.outdated_tables(),
         'edits_id', CASE WHEN last[4]::boolean THEN lock || digest END,
         'edits', edits
     )::text)) FROM snapdex.installation;
@@ -110,6 +128,19 @@ EXCEPTION WHEN data_exception THEN
     RETURN '10s';
 END $$;
 
+-- Options that shorten dblink's timeouts to what is left of statement_timeout. No cancellation interrupts
+-- the sending of a search or, on PostgreSQL 15, the login.
+CREATE OR REPLACE FUNCTION snapdex.shorter_timeouts() RETURNS text LANGUAGE plpgsql AS $$
+DECLARE
+    allowed float := date_part('epoch', current_setting('statement_timeout')::interval);
+    used float := date_part('epoch', clock_timestamp() - statement_timestamp());
+    -- The statements of one message share a timestamp, but each has its own time. libpq can be a second early.
+    seconds integer := ceil(CASE WHEN used < allowed THEN allowed - used ELSE allowed END) + 1;
+BEGIN
+    RETURN CASE WHEN allowed > 0 AND seconds < 10
+        THEN format(' connect_timeout=%s tcp_user_timeout=%s', seconds, seconds * 1000) ELSE '' END;
+END $$;
+
 -- It polls, because dblink's own wait has no timeout, and goes on even after the statement is cancelled.
 CREATE OR REPLACE FUNCTION snapdex.call_connector(dblink regnamespace, address text, body text) RETURNS json
 LANGUAGE plpgsql STABLE AS $$
@@ -125,7 +156,8 @@ DECLARE
     response json;
     cause text;
 BEGIN
-    EXECUTE format('SELECT %1$s.dblink_connect($1, $2), %1$s.dblink_send_query($1, $3)', dblink) USING connection, address, body;
+    EXECUTE format('SELECT %1$s.dblink_connect($1, $2), %1$s.dblink_send_query($1, $3)', dblink)
+    USING connection, address || snapdex.shorter_timeouts(), body;
     LOOP
         waited := clock_timestamp() - began;
         PERFORM pg_sleep(least(date_part('epoch', waited) / 20, 0.01));
@@ -165,7 +197,7 @@ BEGIN
     IF NOT snapdex.may_read(snapdex.caller(), root) THEN
         RAISE insufficient_privilege USING MESSAGE = format('permission denied for table %s', root);
     END IF;
-    PERFORM snapdex.expect_index(root);
+    PERFORM snapdex.expect_index(root), snapdex.expect_settled_name(root);
     IF current_setting('transaction_isolation') = 'serializable'
         AND 'off' IN (current_setting('transaction_read_only'), current_setting('transaction_deferrable'))
     THEN

@@ -49,7 +49,7 @@ CREATE TABLE IF NOT EXISTS snapdex.indexes (
 -- `has_new_body` is false if the request is for the definition that has been accepted.
 -- Until the request's build succeeds, the index keeps the former name and aliases, unless those aliases are NULL.
 -- No open transaction has written to the table with other labels in its enums than `labels`.
--- Only `earlier_writers` can have written to it before it was published.
+-- Only `earlier_writers` can have written to it before it was published, and only to its snapdex.new_leaves.
 -- `asked` is a copy of the row of snapdex.indexes, which goes with its table, and which a restore may fail to load.
 CREATE TABLE IF NOT EXISTS snapdex.request_details (
     request uuid PRIMARY KEY,
@@ -60,6 +60,24 @@ CREATE TABLE IF NOT EXISTS snapdex.request_details (
     labels text,
     earlier_writers xid[],
     asked jsonb
+);
+
+-- The leaves that were published while these transactions were writing.
+CREATE TABLE IF NOT EXISTS snapdex.new_leaves (
+    id uuid PRIMARY KEY DEFAULT gen_random_uuid(),
+    leaves oid[] NOT NULL,
+    earlier_writers xid[] NOT NULL
+);
+
+-- The labels that each table's index reads, its partitions, whose `label` is 0, and its name, whose `label` is 1. See `cached.sql`.
+-- `earlier_writers` were open when `version` was first seen, and `changed_before` is that time if it replaced another.
+CREATE TABLE IF NOT EXISTS snapdex.cached (
+    relation oid,
+    label oid,
+    version text NOT NULL,
+    earlier_writers bigint[] NOT NULL,
+    changed_before timestamptz,
+    PRIMARY KEY (relation, label)
 );
 
 -- What each index was last built from. It is written with the log, which must never wait for the

@@ -18,6 +18,7 @@ use crate::catalogue::{CatalogueRow, TableId};
 use crate::definition::record_failure;
 use crate::earlier_writers::await_writers;
 use crate::generations::{Build, BuiltGeneration, Capture};
+use crate::labels::Labels;
 use crate::layout::Layout;
 use crate::login::Session;
 use crate::tenure::{Retirement, State, Step, Tenure};
@@ -134,13 +135,14 @@ async fn attempt(tenure: &Arc<Tenure>, row: &mut CatalogueRow) -> Result<bool> {
     let (definition, layout, stored) = Layout::read(&session, row).await?;
     ensure!(row.is_prepared, "the table's partitions or its publication keep changing");
     session.batch_execute("COMMIT").await?;
+    let labels = Labels::read(&session, table, &layout).await?;
     drop(session);
 
     let index = tenure.link.create_generation(definition, None).await?;
     let generation = index.generation();
     let definition = index.definition().clone();
     let capture =
-        Arc::new(Capture { generation, definition, layout, request: row.request.clone() });
+        Arc::new(Capture { generation, definition, layout, request: row.request.clone(), labels });
     tenure.state.lock().generations.build_mut(table).capture = Some(capture.clone());
     tenure.captures_version.fetch_add(1, SeqCst);
 
@@ -174,7 +176,7 @@ async fn fill(
     index: &Index,
 ) -> Result<Option<Snapshot>> {
     let Layout { leaves, fingerprint, .. } = &capture.layout;
-    await_writers(tenure, table, &capture.layout).await?;
+    await_writers(tenure, table, capture).await?;
     let _turn = tenure.backfills.acquire().await?;
     // Closing the session is what ends a `COPY` that is no longer wanted.
     let session = &tenure.server.connect().await?;

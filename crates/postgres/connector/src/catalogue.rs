@@ -33,6 +33,9 @@ pub struct CatalogueRow {
     table_name: String,
     /// A digest of the numbers of its leaves' files.
     files: String,
+    /// The `xmin`s of its valid `CHECK` constraints.
+    #[serde(default)]
+    checks: Vec<String>,
     structure: String,
     /// A text for each column, by its index.
     columns: Option<Vec<String>>,
@@ -86,6 +89,12 @@ impl CatalogueRow {
         self.structure == latest.structure
             && self.files != latest.files
             && self.columns != latest.columns
+    }
+
+    /// Whether the planner may rely on a constraint that the rows of this row's snapshot need not meet.
+    pub fn has_new_check_in(&self, latest: &CatalogueRow) -> bool {
+        self.structure == latest.structure
+            && latest.checks.iter().any(|it| !self.checks.contains(it))
     }
 
     fn column(&self, index: u16) -> Option<&String> {

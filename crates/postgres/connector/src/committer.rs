@@ -87,6 +87,9 @@ pub async fn run(tenure: &Tenure, mut log: Log, mut steps: mpsc::Receiver<Step>)
         let mut state = tenure.state.lock();
         commits.into_iter().for_each(|(xid, position)| state.order.push(position, xid));
         effects.apply(&mut state, &log, tenure);
+        if state.echo.is_some_and(|echo| echo.floor.position == log.sequence()) {
+            state.resting_place = decoded.at_rest();
+        }
         drop(state);
         tenure.applied.send_replace(decoded);
     }

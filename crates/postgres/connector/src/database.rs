@@ -25,6 +25,8 @@ use crate::{backfill, build};
 
 /// How long a caller that only wants to know the indexes waits for the latest ones.
 const CATALOGUE_PATIENCE: Duration = Duration::from_millis(50);
+/// How long searches with tokens wait for a new slot.
+const NEW_SLOT_PATIENCE: Duration = Duration::from_secs(2);
 
 pub struct Connector {
     pub me: MemberId,
@@ -46,6 +48,8 @@ pub struct Standing {
     pub last_incarnation: Incarnation,
     /// Why there is no tenure.
     pub problem: Option<String>,
+    /// Since when it has been creating its slot.
+    pub creating_slot: Option<Instant>,
 }
 
 impl Connector {
@@ -91,6 +95,16 @@ impl Database for Connector {
         logged.snapshot.position = logged.snapshot.position.max(state.last_change);
         logged.snapshot.running = None;
         Ok(logged)
+    }
+
+    fn admit_tokens(&self) -> Result<(), DatabaseError> {
+        let since = self.standing.lock().creating_slot;
+        if since.is_some_and(|since| since.elapsed() >= NEW_SLOT_PATIENCE) {
+            let reason = "every index is stale, and the connector's new slot waits for the open \
+                          writers; try again in another transaction";
+            return Err(snapdex_schema::ErrorKind::Unavailable.because(reason).into());
+        }
+        Ok(())
     }
 
     async fn resolve(

@@ -15,6 +15,7 @@ use snapdex_relay::projection::Projection;
 use snapdex_relay::xid::Xid;
 use tokio::sync::{Semaphore, mpsc};
 
+use crate::generations::Capture;
 use crate::login::Session;
 use crate::pgoutput::{self, Event, RelationColumn};
 use crate::replication::{Lsn, Receiver, Streamed};
@@ -33,7 +34,7 @@ pub struct Decoder<'a> {
     token_memory: Arc<Semaphore>,
     relations: HashMap<u32, Vec<RelationColumn>>,
     /// The generations that read each table, as of `captures_version`.
-    targets: HashMap<u32, Vec<(Index, Projection)>>,
+    targets: HashMap<u32, Vec<(Index, Projection, Arc<Capture>)>>,
     captures_version: u64,
     /// The transactions that have changed a published table, and have not ended.
     writers: HashMap<Xid, Writer>,
@@ -116,7 +117,11 @@ impl<'a> Decoder<'a> {
                     steps: &self.steps,
                     writers: &mut self.writers,
                 };
-                for (index, projection) in &self.targets[&change.table] {
+                for (index, projection, capture) in &self.targets[&change.table] {
+                    if capture.labels.may_be_outdated(self.current, projection, &change) {
+                        let reason = "a label that was written to it may have been renamed";
+                        writer.spoil(index, Retirement::TableChanged, reason);
+                    }
                     writer.apply(index, projection, &change, others).await;
                 }
                 self.writers.insert(self.current, writer);
@@ -126,7 +131,7 @@ impl<'a> Decoder<'a> {
             Event::Truncate(tables) => {
                 for table in tables {
                     let mut writer = self.take_writer(subtransaction, table)?;
-                    for (index, _) in &self.targets[&table] {
+                    for (index, ..) in &self.targets[&table] {
                         writer.spoil(index, Retirement::TableChanged, "its table was truncated");
                     }
                     self.writers.insert(self.current, writer);
@@ -164,8 +169,10 @@ impl<'a> Decoder<'a> {
     /// Takes the current writer from among the others, and brings the table's `targets` up to date.
     fn take_writer(&mut self, subtransaction: Option<u32>, table: u32) -> Result<Writer> {
         let Tenure { link, state, captures_version, .. } = self.tenure;
-        let mut writer =
-            self.writers.remove(&self.current).unwrap_or_else(|| Writer::new(self.current, link));
+        let mut writer = self
+            .writers
+            .remove(&self.current)
+            .unwrap_or_else(|| Writer::new(self.current, link, self.is_streamed));
         if let Some(subtransaction) = subtransaction {
             // This comes first, so a build either learns of the writer or is sent this change.
             if !writer.streamed_tables.contains(&table) {
@@ -185,7 +192,7 @@ impl<'a> Decoder<'a> {
             let readers = captures.filter(|it| it.layout.leaves.contains(&table));
             let place = |wanted: &RelationColumn| columns.iter().position(|it| it == wanted);
             let target = readers.filter_map(|it| {
-                Some((link.index(it.generation)?, it.layout.projection_by(place)))
+                Some((link.index(it.generation)?, it.layout.projection_by(place), it.clone()))
             });
             target.collect()
         });

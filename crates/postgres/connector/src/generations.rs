@@ -13,6 +13,7 @@ use snapdex_schema::{Error, ErrorKind, IndexDefinition};
 
 use crate::catalogue::{Catalogue, CatalogueRow, TableId};
 use crate::definition::mapping_digest;
+use crate::labels::Labels;
 use crate::layout::Layout;
 
 /// A search waits for a build that began less than this long ago, as that of a small table does after
@@ -27,6 +28,9 @@ pub struct Capture {
     pub layout: Layout,
     /// The [request](CatalogueRow::request) that it was built for.
     pub request: String,
+    /// They are kept in a table of their own.
+    #[serde(skip)]
+    pub labels: Labels,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

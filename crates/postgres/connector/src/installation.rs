@@ -19,6 +19,7 @@ const SCRIPT: &str = concat!(
     include_str!("../sql/standbys.sql"),
     include_str!("../sql/publishing.sql"),
     include_str!("../sql/dumped_bodies.sql"),
+    include_str!("../sql/cached.sql"),
     include_str!("../sql/indexes.sql"),
     include_str!("../sql/own_edits.sql"),
     include_str!("../sql/searches.sql"),
@@ -36,6 +37,11 @@ pub const CALLED_ADDRESSES: i32 = TOKEN_LOCKS + 3;
 /// A connector that is silent for this long loses the lock, so that another can take over.
 const LOCK_TIMEOUT: &str = "10s";
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// A session that waits, as for a new slot, would otherwise keep the lock of a connector that has died.
+/// A server on Windows refuses this setting.
+const NOTICE_CLOSED_SOCKET: &str = "
+    DO $$ BEGIN SET client_connection_check_interval = '500ms'; EXCEPTION WHEN invalid_parameter_value THEN END $$";
 
 /// A connector that froze in a build has its table's lock, behind which the application may be queued.
 const END_FORMER_TRANSACTIONS: &str = "
@@ -156,6 +162,7 @@ impl LockedServer {
             session.batch_execute("SELECT pg_advisory_unlock_all()").await?;
             return Ok(None);
         }
+        session.batch_execute(NOTICE_CLOSED_SOCKET).await?;
         session.batch_execute(END_FORMER_TRANSACTIONS).await?;
         Ok(Some(LockedServer { server: server.clone(), mark }))
     }
@@ -200,6 +207,11 @@ impl Slot {
         let row = session.query_one(&query, &[]).await?;
         let server = (row.get(1), row.get::<_, i32>(2) as u32);
         Ok(Slot { name: row.get(0), confirmed: Lsn::of(&row, 3).ok(), server })
+    }
+
+    /// Where a connector has left it [at rest](Lsn::at_rest), if one has.
+    pub fn resting_place(&self) -> Option<Lsn> {
+        self.confirmed.filter(|&confirmed| confirmed == confirmed.at_rest())
     }
 
     /// Whether it has every commit of this `system` after the position that has been `decoded`.

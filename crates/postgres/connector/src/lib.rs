@@ -27,6 +27,7 @@ mod earlier_writers;
 mod generations;
 mod installation;
 mod key_table;
+mod labels;
 mod layout;
 mod log;
 mod login;

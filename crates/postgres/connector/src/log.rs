@@ -6,6 +6,9 @@
 //!
 //! Each entry also emits a message, its *echo*. With a failover slot, that is decoded only once the
 //! standbys have the entry. So the slot, the horizon and the map's floor all stay behind the last echo.
+//!
+//! No entry can say that it has been decoded itself, yet `pg_upgrade` refuses a slot that is behind any
+//! commit. So once the last entry's echo has come, the slot goes on, to a position that is [`Lsn::at_rest`].
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -38,12 +41,13 @@ const DAMAGED: &str =
 
 /// Entries have consecutive numbers, so any before a gap are trimmed ones that a dump has put back.
 const ENTRIES: &str = "
-    SELECT * FROM snapdex.log WHERE sequence >= (
+    SELECT *, substring(entry FROM length(entry) - 3) = xidsend(xmin) FROM snapdex.log WHERE sequence >= (
         SELECT max(sequence) FROM snapdex.log it WHERE NOT EXISTS (SELECT FROM snapdex.log WHERE sequence = it.sequence - 1))
     ORDER BY sequence";
 
+/// An entry ends with its transaction's id, which tells it from a copy that a dump has put back.
 const APPEND: &str = "
-    WITH entry AS (INSERT INTO snapdex.log VALUES ($1, $2, $3, $4))
+    WITH entry AS (INSERT INTO snapdex.log VALUES ($1, $2, $3 || xidsend(pg_current_xact_id()::xid), $4))
     SELECT pg_logical_emit_message(true, $5, $6::bytea)";
 
 /// The log, and the entry that is being made.
@@ -54,6 +58,8 @@ pub struct Log {
     pub echo_prefix: String,
     /// The last entry that has a checkpoint. None from there on may be deleted.
     pub last_checkpoint: u64,
+    /// Whether the last entry that was read is no copy. Later entries may be missing after a copy.
+    pub is_original: bool,
     sequence: u64,
     append: Statement,
     entry: Entry,
@@ -124,6 +130,7 @@ impl Log {
             state: LogState { head: now, last_change: now, ..LogState::default() },
             echo_prefix: format!("snapdex {:x}", rand::random::<u128>()),
             last_checkpoint: 0,
+            is_original: false,
             sequence: 0,
             entry: Entry::default(),
             accepted: Vec::new(),
@@ -144,6 +151,7 @@ impl Log {
             }
             ensure!(feed.end() == entry.after, DAMAGED);
             log.sequence = sequence;
+            log.is_original = row.get(4);
             log.state.head = Position(head);
             log.state.apply(&entry);
             if let Some(checkpoint) = row.get(3) {

@@ -44,6 +44,12 @@ impl Lsn {
     pub fn of(row: &tokio_postgres::Row, column: usize) -> Result<Lsn> {
         Ok(Lsn(row.try_get::<_, tokio_postgres::types::PgLsn>(column)?.into()))
     }
+
+    /// The last byte before this position. Records end at multiples of 8, so no other reader of the
+    /// slot leaves it there. It thus says that the log had every commit up to here when it was confirmed.
+    pub fn at_rest(self) -> Lsn {
+        Lsn(self.0.saturating_sub(1) | 7)
+    }
 }
 
 trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}

@@ -41,7 +41,7 @@ impl Tenure {
     /// The snapshot behind an open token. A pin is kept for at least `keep_alive` longer.
     pub async fn resolve(&self, token: &str, keep_alive: Duration) -> Result<Grant, DatabaseError> {
         let probe = self.catch_up(Vec::from_iter(lock_of(token))).await?;
-        let Sight { catalogue, edits, mut rewritten, searched, is_single_use } =
+        let Sight { catalogue, edits, mut rewritten, mut outdated, searched, is_single_use } =
             self.state.lock().tokens.sight(token, &probe.held_locks)?;
         self.await_placement(searched).await;
 
@@ -56,6 +56,10 @@ impl Tenure {
                 // A transaction's SQL goes by the latest catalogues, and must agree with its searches.
                 for seen in &catalogue.0 {
                     let Some(latest) = state.latest.catalogue.get(seen.table) else { continue };
+                    // A lone statement is planned before it takes its snapshot.
+                    if !is_single_use && seen.has_new_check_in(latest) {
+                        outdated.push(seen.table);
+                    }
                     if seen.is_rewritten_in(latest) {
                         rewritten.push(seen.table);
                     } else if searched.is_none() && seen.is_renamed_in(latest) {
@@ -79,6 +83,11 @@ impl Tenure {
             });
             (grant, BTreeMap::from_iter(captures))
         };
+        for table in outdated {
+            let reason = "the table's partitions, labels or constraints changed during this \
+                          transaction, or just before it; begin it again";
+            grant.refuse(table, ErrorKind::SnapshotClosed.because(reason));
+        }
         for table in rewritten {
             let reason = "the table has been rewritten since this snapshot was taken; try again";
             grant.refuse(table, ErrorKind::SnapshotClosed.because(reason));

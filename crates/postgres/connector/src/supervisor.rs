@@ -21,6 +21,7 @@ use crate::database::Connector;
 use crate::decoder::Decoder;
 use crate::generations::Generations;
 use crate::installation::{Installation, LockedServer, Slot};
+use crate::labels::Labels;
 use crate::log::{self, Log};
 use crate::login::{Login, Server, Session};
 use crate::probe::{self, MAX_WAITING, Probe, Prober};
@@ -168,6 +169,9 @@ impl Supervisor {
         let feed = &self.connector.feed;
         Slot::read(&log.session).await?.free(&log.session).await?;
         let slot = Slot::read(&log.session).await?;
+        if log.is_original && log.state.decoded.is_some() {
+            log.state.decoded = log.state.decoded.max(slot.resting_place());
+        }
         let is_intact = slot.continues(log.state.server.0, log.state.decoded)
             && !failures.is_stuck_at(log.state.decoded);
         let has_moved = std::mem::replace(&mut log.state.server, slot.server) != slot.server;
@@ -179,8 +183,10 @@ impl Supervisor {
             }
             log.state.serving.clear();
         }
-        for (&table, built) in &log.state.serving {
+        for (&table, built) in &mut log.state.serving {
             definition::migrate(&log.session, table, &built.capture).await?;
+            let capture = Arc::get_mut(&mut built.capture).expect("it has just been read");
+            capture.labels = Labels::read(&log.session, table, &capture.layout).await?;
         }
         log.state.serving.retain(|_, it| it.capture.definition.mapping.is_current());
 
@@ -199,7 +205,10 @@ impl Supervisor {
             );
             tracing::info!("{wait}");
             self.connector.standing.lock().problem = Some(wait);
-            let (start, highest) = slot.create(&log.session).await?;
+            self.connector.standing.lock().creating_slot = Some(Instant::now());
+            let created = slot.create(&log.session).await;
+            self.connector.standing.lock().creating_slot = None;
+            let (start, highest) = created?;
             log.state.decoded = Some(start);
             log.state.highest_visible = highest;
             log.state.unseen_commits.clear();
@@ -342,6 +351,7 @@ fn first_state(log: &mut Log, latest: Arc<Probe>) -> State {
         held_by: None,
         history: log.history(),
         echo: None,
+        resting_place: Default::default(),
         last_checkpoint: log.last_checkpoint,
         trimmed: Default::default(),
         warning: None,

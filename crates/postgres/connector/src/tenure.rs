@@ -80,6 +80,8 @@ pub struct State {
     pub held_by: Option<OpenSnapshot>,
     pub history: LogHistory,
     pub echo: Option<Echo>,
+    /// How far the WAL had been applied when the log last had no entry without an echo.
+    pub resting_place: Lsn,
     pub last_checkpoint: u64,
     /// No replica needs the feed up to here.
     pub trimmed: Position,

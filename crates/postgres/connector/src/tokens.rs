@@ -39,6 +39,8 @@ pub struct TokenMessage {
     is_single_use: bool,
     catalogue: Catalogue,
     rewritten: Vec<TableId>,
+    #[serde(default)]
+    outdated: Vec<TableId>,
     edits_id: Option<String>,
     edits: Option<BTreeMap<TableId, TableEdits>>,
     #[serde(skip)]
@@ -52,6 +54,8 @@ pub struct Sight {
     pub edits: Option<Arc<OwnEdits>>,
     /// The tables that have been rewritten since the snapshot.
     pub rewritten: Vec<TableId>,
+    /// Those of which its transaction's SQL may still have former partitions or labels.
+    pub outdated: Vec<TableId>,
     /// The table that it may search through `dblink`.
     pub searched: Option<TableId>,
     /// Whether it is for the first search at its snapshot, and for no other.
@@ -121,7 +125,8 @@ impl Tokens {
         self.holds.add(token, pg_snapshot, feed_snapshot, owner);
         let is_latest = catalogue == *latest.catalogue;
         let catalogue = if is_latest { latest.catalogue.clone() } else { Arc::new(catalogue) };
-        Ok(Sight { catalogue, edits, rewritten, searched, is_single_use: message.is_single_use })
+        let TokenMessage { outdated, is_single_use, .. } = message;
+        Ok(Sight { catalogue, edits, rewritten, outdated, searched, is_single_use })
     }
 
     /// Only the first token with a state of the edits carries them.

@@ -1,6 +1,7 @@
 //! What a tenure does twice a second: horizons, ended tokens, the log's tail and the slot.
 
-use std::time::{Duration, Instant};
+use std::collections::HashMap;
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Result, ensure};
 use snapdex_mvcc::{Horizon, Position};
@@ -11,14 +12,17 @@ use crate::installation::CALLED_ADDRESSES;
 use crate::log;
 use crate::replication::{Lsn, Sender};
 use crate::spare_definitions::SpareDefinitions;
-use crate::tenure::{Retirement, Step, Tenure};
+use crate::tenure::{Retirement, State, Step, Tenure};
 use crate::token_cipher::TokenKey;
 
 pub const INTERVAL: Duration = Duration::from_millis(500);
+/// The server may be shut down for `pg_upgrade` at any moment, so the slot comes to rest this soon.
+const REST_INTERVAL: Duration = Duration::from_millis(20);
 
-/// Any role may read these columns. Autovacuum has no user.
+/// The last column says since when a backend has been idle, if our role may know. Autovacuum has no user.
 const BACKENDS: &str = "
-    SELECT pid, backend_xmin::text::bigint FROM pg_stat_activity
+    SELECT pid, backend_xmin::text::bigint, CASE WHEN state ^@ 'idle in transaction' THEN state_change END
+    FROM pg_stat_activity
     WHERE datname = current_database() AND backend_xmin IS NOT NULL AND usesysid IS NOT NULL
         AND pid <> pg_backend_pid()";
 
@@ -42,10 +46,15 @@ const REBUILD_PATIENCE: Duration = Duration::from_secs(20);
 
 /// Tells the slot how far the log has got. It also shows the server that the stream is alive.
 pub async fn confirm(tenure: &Tenure, mut sender: Sender) -> Result<()> {
+    let mut last_sent = (Lsn(0), Instant::now());
     loop {
-        let echo = tenure.state.lock().echo;
-        sender.confirm(echo.map_or(Lsn(0), |echo| echo.decoded)).await?;
-        sleep(INTERVAL).await;
+        let State { echo, resting_place, .. } = *tenure.state.lock();
+        if resting_place > last_sent.0 || last_sent.1.elapsed() >= INTERVAL {
+            let position = echo.map_or(Lsn(0), |echo| echo.decoded).max(resting_place);
+            sender.confirm(position).await?;
+            last_sent = (position, Instant::now());
+        }
+        sleep(REST_INTERVAL).await;
     }
 }
 
@@ -100,6 +109,7 @@ pub async fn watch_server(tenure: &Tenure, slot: &str, mut spare: SpareDefinitio
     let mut trimmed = Default::default();
     loop {
         session.batch_execute("SELECT snapdex.follow_tables()").await?;
+        session.batch_execute("SELECT snapdex.follow_cached()").await?;
         spare.save(session).await?;
         session.batch_execute("SELECT snapdex.unblock_updates()").await?;
         session.execute(CANCEL_STRANDED_SEARCHES, &[&CALLED_ADDRESSES.cast_unsigned()]).await?;
@@ -130,8 +140,11 @@ pub async fn watch_server(tenure: &Tenure, slot: &str, mut spare: SpareDefinitio
 ///
 /// A snapshot that is older than `before` is either still held by a backend when those are polled, or
 /// has written its last token by then, which the second catch-up brings in.
+///
+/// An idle backend takes no snapshots, so it needs no position after the poll that first found it so.
 pub async fn advance_horizons(tenure: &Tenure) -> Result<()> {
     let session = tenure.server.connect().await?;
+    let mut idle = HashMap::<(i32, SystemTime), Position>::new();
     loop {
         let before = tenure.catch_up(Vec::new()).await?;
         let backends = session.query(BACKENDS, &[]).await?;
@@ -159,8 +172,19 @@ pub async fn advance_horizons(tenure: &Tenure) -> Result<()> {
             // After a failover, the replicas may have to undo whatever has had no echo.
             let echoed = state.echo.map_or(Position(0), |echo| echo.head);
             let leased = tenure.leases.oldest(Instant::now()).map(|lease| lease.oldest);
-            let bounds = [settled, echoed].into_iter().chain(state.backends.floor()).chain(leased);
-            let open = state.tokens.holds.iter().map(|hold| hold.feed_snapshot.span());
+            let bounds = [settled, echoed].into_iter().chain(leased);
+            let tokens = state.tokens.holds.iter().map(|hold| hold.feed_snapshot.span());
+            let mut open = Vec::from_iter(tokens);
+            let were_idle = std::mem::take(&mut idle);
+            let head = tenure.feed.head();
+            for (row, xmin) in backends.iter().zip(processes.iter().filter_map(|it| it.xmin)) {
+                let mut last = head;
+                if let Some(since) = row.get(2) {
+                    last = were_idle.get(&(row.get(0), since)).copied().unwrap_or(head);
+                    idle.insert((row.get(0), since), last);
+                }
+                open.push(state.order.before_any_from(xmin)..=last);
+            }
             let horizon = Horizon::new(bounds.fold(state.last_change, Ord::min), open);
             let horizon = horizon.intersection(&state.horizon).limited(&state.horizon);
             let oldest = state.open_snapshots().min_by_key(|it| it.position);

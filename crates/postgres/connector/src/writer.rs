@@ -8,7 +8,7 @@ use std::collections::HashMap;
 use std::ops::Range;
 
 use anyhow::{Context, Result};
-use snapdex_link::{Index, Link, Transaction};
+use snapdex_link::{Index, Link, RefusalCost, Transaction};
 use snapdex_mvcc::{Command, Generation};
 use snapdex_relay::projection::Projection;
 use snapdex_relay::xid::Xid;
@@ -89,9 +89,10 @@ impl Others<'_> {
 }
 
 impl Writer {
-    pub fn new(xid: Xid, link: &Link) -> Writer {
+    pub fn new(xid: Xid, link: &Link, is_streamed: bool) -> Writer {
+        let cost = if is_streamed { RefusalCost::IndexIfCommitted } else { RefusalCost::Index };
         Writer {
-            transaction: link.transaction(xid.0).with_costly_refusals(),
+            transaction: link.transaction(xid.0).with_refusal_cost(cost),
             command: Command(0),
             subtransactions: HashMap::new(),
             rolled_back: Vec::new(),
@@ -108,7 +109,8 @@ impl Writer {
         let streamed_tables = std::mem::take(&mut self.streamed_tables);
         let indexes = std::mem::take(&mut self.indexes);
         let spoiled = std::mem::take(&mut self.spoiled);
-        *self = Writer { streamed_tables, spoiled, is_given_up: true, ..Writer::new(xid, link) };
+        *self =
+            Writer { streamed_tables, spoiled, is_given_up: true, ..Writer::new(xid, link, true) };
         self.spoiled.iter_mut().for_each(|it| it.command = Command(0));
         indexes.iter().for_each(|index| self.spoil(index, Retirement::Failed, TOO_LARGE));
     }
@@ -169,15 +171,6 @@ impl Writer {
                     Err(error) if error.kind == ErrorKind::Unavailable => {
                         tokio::time::sleep(RETRY_PAUSE).await
                     }
-                    // A large transaction may be what has filled the disks, and its rollback would be
-                    // further on in the stream. So only a small one waits for room.
-                    Err(error)
-                        if error.kind == ErrorKind::Overloaded
-                            && !transaction.is_bulk()
-                            && index.lacks_room() =>
-                    {
-                        tokio::time::sleep(RETRY_PAUSE).await
-                    }
                     Err(error) if error.kind == ErrorKind::Overloaded => {
                         refusals += 1;
                         if !others.make_room(*changes, refusals).await {
@@ -193,8 +186,12 @@ impl Writer {
     }
 
     pub fn spoil(&mut self, index: &Index, retirement: Retirement, reason: &str) {
-        let reason = format!("index [{}] is stale: {reason}", index.definition().name);
         let generation = index.generation();
+        if self.spoiled.iter().any(|it| it.generation == generation && it.retirement == retirement)
+        {
+            return;
+        }
+        let reason = format!("index [{}] is stale: {reason}", index.definition().name);
         self.spoiled.push(Spoilage { command: self.command, generation, retirement, reason });
     }
 

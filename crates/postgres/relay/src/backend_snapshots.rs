@@ -88,6 +88,13 @@ impl BackendSnapshots {
         }
     }
 
+    /// What each registered transaction was registered with.
+    pub fn registrations(
+        &self,
+    ) -> impl Iterator<Item = (BackendTransaction, &PgSnapshot, &Snapshot)> {
+        self.registered.values().map(|it| (it.backend, &it.pg_snapshot, &it.feed_snapshot))
+    }
+
     /// The feed snapshot for a registered snapshot. The commit order may no longer be able to
     /// compute it.
     pub fn to_feed_snapshot(&self, pg_snapshot: &PgSnapshot) -> Option<Snapshot> {

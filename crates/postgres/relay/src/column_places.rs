@@ -6,7 +6,8 @@
 //! on either side fit better around its place than around any other.
 //!
 //! A restored table has forgotten its dropped columns, so the next dump can seem to fit when it does not.
-//! A name is therefore also doubted if another that its column has had turns up where it is not expected.
+//! A name is therefore also doubted if the dump has another that its column has had, unless all the
+//! columns are just as they last were.
 
 use std::collections::BTreeSet;
 
@@ -31,14 +32,11 @@ pub fn doubtful_columns<'a>(
     let before = edit_distances(recorded.iter(), restored.iter().copied(), UNEXPLAINED);
     // The last columns may have been added since the dump.
     let after = edit_distances(recorded.iter().rev(), restored.iter().copied().rev(), 0);
+    let is_unchanged = recorded.iter().filter(|it| !it.starts_with(DROPPED)).eq(restored);
     let is_doubtful = |&(at, name): &(usize, &String)| {
         let Some(named) = restored.iter().position(|it| it == name) else { return false };
-        let is_unexpected = |other: &str| {
-            let is_before = restored.iter().position(|&it| it == other).map(|it| it < named);
-            let was_before = recorded.iter().position(|it| it == other).map(|it| it < at);
-            is_before.is_some() && is_before != was_before
-        };
-        if all_names(name, renames).into_iter().any(is_unexpected) {
+        let is_rival = |other: &str| other != name && restored.contains(&other);
+        if !is_unchanged && all_names(name, renames).into_iter().any(is_rival) {
             return true;
         }
         let cost = |place: usize| {
@@ -94,11 +92,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_name_is_doubted_if_another_of_its_columns_names_is_not_where_it_was() {
+    fn a_name_is_doubted_if_another_of_its_columns_names_is_in_a_table_that_differs() {
         let renames = [["public", "next"], ["next", "note"]].map(|it| it.map(String::from));
         for (recorded, restored, expected) in [
             ("id note", "id note public", &["note"][..]),
             ("id public", "id note public", &["public"]),
+            ("id public note next", "id public note", &["public", "note"]),
             ("id note", "id note later", &[]),
             ("id note public", "id note public", &[]),
         ] {

@@ -100,7 +100,7 @@ fn commits_of(record: &RunHistory, history: usize) -> HashMap<TransactionNumber,
 
 /// The history that each answer's snapshot was taken in. A request that was under way during a restore, or
 /// before a successor's first commit, may be answered by either side. It is of the earlier if it shows a
-/// commit that the later discarded.
+/// commit that the later discarded, or lacks one that the later began with.
 fn homes_of_answers(
     record: &RunHistory,
     model: &ReferenceModel,
@@ -116,6 +116,17 @@ fn homes_of_answers(
         }
         kept
     }));
+    let outdated = Vec::from_iter(kept.iter().zip(1..).map(|(kept, history)| {
+        let at = record.restores[history - 1].at;
+        // The successor may itself have committed a transaction that was prepared earlier.
+        let is_prepared = |stamp| record.postgres.iter().any(|it| it.prepared.contains_key(&stamp));
+        let is_inherited = |it: &&Transaction| {
+            record.home_of(it) < history && (it.end.until < at || !is_prepared(it.stamp))
+        };
+        let kept = kept.iter().filter(|_| record.restores[history - 1].is_failover);
+        let inherited = kept.map(|stamp| &commits[history][stamp]).filter(is_inherited);
+        HashSet::<_>::from_iter(inherited.flat_map(|it| &it.parents))
+    }));
     let home = |(read, answer): (&RecordedRead, &ReadAnswer)| {
         let taken = read.snapshot.taken;
         let is_taken_by_node = matches!(read.via, ReadChannel::Http(_))
@@ -129,7 +140,10 @@ fn homes_of_answers(
         }
         let first = ends.partition_point(|end| *end < taken.from);
         let fits = |history: &usize| {
-            answer.lanes.values().all(|it| it.head == 0 || kept[history - 1].contains(&it.head))
+            answer.lanes.iter().all(|(lane, it)| {
+                (it.head == 0 || kept[history - 1].contains(&it.head))
+                    && !(is_taken_by_node && outdated[history - 1].contains(&(lane, &it.head)))
+            })
         };
         (first + 1..=last).rfind(fits).unwrap_or(first)
     };

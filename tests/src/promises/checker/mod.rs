@@ -92,8 +92,10 @@ pub fn judge(record: &RunHistory) -> Vec<Violation> {
     for shortfall in RunStatistics::shortfalls(record) {
         verdict.broken(Promise::Enough, shortfall);
     }
-    // Beside a connector, no commit waits for the shards. `Durable` and `Fresh` hold all the same.
-    verdict.0.retain(|it| it.promise != Promise::Majority || !record.has_connector());
+    // Beside a connector, no commit waits for the shards, and so none is refused by a deposed server.
+    // `Durable` and `Fresh` hold all the same.
+    let need_the_extension = [Promise::Majority, Promise::OneDatabase];
+    verdict.0.retain(|it| !need_the_extension.contains(&it.promise) || !record.has_connector());
     verdict.0.sort_by_key(|violation| violation.promise);
     verdict.0
 }

@@ -84,6 +84,8 @@ const BULK: WriterProfile = WriterProfile {
 };
 /// Searches again and again between large edits and rollbacks of them.
 const LONG_BULK: WriterProfile = WriterProfile { steps: 14, think_ms: 50, searches: 0.9, ..BULK };
+/// Each step rewrites all its keys, so the server streams it to a connector while it is open.
+const HUGE: WriterProfile = WriterProfile { steps: 6, think_ms: 0, ventures: false, ..BULK };
 const PROBE: WriterProfile =
     WriterProfile { steps: 1, searches: 0.0, mishaps: 0.0, ventures: false, ..SHORT };
 
@@ -114,7 +116,7 @@ pub fn run(plan: &RunPlan) -> Result<(Cluster, RunHistory)> {
     if plan.is_managed() {
         postgres_maintenance::set_up_managed(&cluster)?;
     } else if plan.postgres {
-        postgres_maintenance::set_up(&mut cluster.sql()?, plan.has_patroni())?;
+        postgres_maintenance::set_up(&mut cluster.sql()?, plan)?;
     }
     cluster.kill_all()?;
     let mut founders = cluster.processes().to_vec();
@@ -122,10 +124,14 @@ pub fn run(plan: &RunPlan) -> Result<(Cluster, RunHistory)> {
     if plan.needs_sites() {
         sites::add_to(&mut cluster)?;
     }
+    if plan.faults().into_iter().any(Fault::needs_a_connector) {
+        cluster.add_successors()?;
+    }
     let mut network = ProxyNetwork::between(cluster.processes(), &machines)?;
     if plan.has_patroni() {
         founders.retain(|process| !process.is_postgres());
-        patroni::take_charge(&cluster, &mut network, &machines).with_context(|| cluster.logs())?;
+        patroni::take_charge(&cluster, plan, &mut network, &machines)
+            .with_context(|| cluster.logs())?;
     }
     founders.iter().try_for_each(|process| cluster.restart(&process.name))?;
     let shared = SharedRunState::new(&cluster, plan, spare);
@@ -305,10 +311,12 @@ fn sabotage(mut injector: FaultInjector) -> Result<()> {
             }
         }
         FaultSchedule::Managed(length) => {
-            let deadline = Instant::now() + *length;
             let mut faults = plan.faults();
             faults[..3].iter().try_for_each(|fault| injector.inject(*fault))?;
             faults.shuffle(&mut injector.rng);
+            let mut own = faults.iter().filter(|fault| fault.needs_a_connector());
+            own.try_for_each(|fault| injector.inject(*fault))?;
+            let deadline = Instant::now() + *length;
             let mut drawn = faults.iter().cycle().take_while(|_| Instant::now() < deadline);
             drawn.try_for_each(|fault| injector.inject(*fault))?;
             // Commits can stall only while there is a standby.

@@ -14,7 +14,7 @@ use nix::unistd::{Pid, Uid, User};
 use serde_json::{Value, json};
 
 use super::network::ProxyNetwork;
-use super::sites;
+use super::{RunPlan, sites};
 use crate::{Cluster, FaultShim, Http, Process, pg_config, sql_password, wait_for};
 
 /// The name by which links to etcd are cut.
@@ -28,6 +28,7 @@ pub fn members(cluster: &Cluster) -> Vec<&Process> {
 /// Hands the first site's stopped server to Patroni, which makes the others its standbys.
 pub fn take_charge(
     cluster: &Cluster,
+    plan: &RunPlan,
     network: &mut ProxyNetwork,
     machines: &FaultShim,
 ) -> Result<()> {
@@ -57,7 +58,7 @@ pub fn take_charge(
     for dir in [cluster.dir(), &cluster.dir().join("logs")] {
         fs::set_permissions(dir, Permissions::from_mode(0o755))?;
     }
-    members.iter().rev().try_for_each(|member| prepare(cluster, members[0], member))?;
+    members.iter().rev().try_for_each(|member| prepare(cluster, plan, members[0], member))?;
     start(cluster, members[0])?;
     wait_for("Patroni to take the first server over", || ask(members[0], "GET", "/primary", ""))?;
     members[1..].iter().try_for_each(|member| start(cluster, member))
@@ -100,7 +101,7 @@ pub fn daemon_name(member: &Process) -> String {
 }
 
 /// Gives a site its settings, and the extension and the secret that `dev` gave the `founder`.
-fn prepare(cluster: &Cluster, founder: &Process, member: &Process) -> Result<()> {
+fn prepare(cluster: &Cluster, plan: &RunPlan, founder: &Process, member: &Process) -> Result<()> {
     let dir = &member.dir;
     if member.name != founder.name {
         fs::create_dir_all(dir)?;
@@ -129,7 +130,7 @@ fn prepare(cluster: &Cluster, founder: &Process, member: &Process) -> Result<()>
     );
     fs::write(dir.join("postgres"), script)?;
     fs::set_permissions(dir.join("postgres"), Permissions::from_mode(0o755))?;
-    fs::write(dir.join("patroni.yml"), configuration(cluster, member, bin_dir)?.to_string())?;
+    fs::write(dir.join("patroni.yml"), configuration(cluster, plan, member, bin_dir)?.to_string())?;
     if let Some(User { uid, gid, .. }) = server_user()? {
         let mut chown = Command::new("chown");
         ensure!(chown.args(["-R", &format!("{uid}:{gid}")]).args([dir, &log]).status()?.success());
@@ -138,9 +139,15 @@ fn prepare(cluster: &Cluster, founder: &Process, member: &Process) -> Result<()>
 }
 
 /// Its timeouts are the shortest that Patroni allows.
-fn configuration(cluster: &Cluster, member: &Process, bin_dir: &str) -> Result<Value> {
+fn configuration(
+    cluster: &Cluster,
+    plan: &RunPlan,
+    member: &Process,
+    bin_dir: &str,
+) -> Result<Value> {
     let api = format!("127.0.0.1:{}", api_port(member)?);
     let login = json!({"username": "postgres", "password": sql_password()});
+    let apply_delay_ms = if plan.has_synchronous_standby() { 3000 } else { 0 };
     Ok(json!({
         "scope": "snapdex",
         "name": daemon_name(member),
@@ -153,6 +160,8 @@ fn configuration(cluster: &Cluster, member: &Process, bin_dir: &str) -> Result<V
             "retry_timeout": 9,
             "primary_start_timeout": 0,
             "maximum_lag_on_failover": 1 << 30,
+            "synchronous_mode": plan.has_synchronous_standby(),
+            "synchronous_node_count": sites::HOMES - 1,
             "ignore_slots": [{"name": "snapdex", "type": "physical"}],
             "postgresql": {
                 "use_pg_rewind": true,
@@ -167,6 +176,7 @@ fn configuration(cluster: &Cluster, member: &Process, bin_dir: &str) -> Result<V
             "bin_name": {"postgres": member.dir.join("postgres")},
             "pgpass": member.dir.join("pgpass"),
             "authentication": {"superuser": login, "replication": login},
+            "recovery_conf": {"recovery_min_apply_delay": apply_delay_ms},
             "basebackup": [{"checkpoint": "fast"}, "no-sync"],
             "remove_data_directory_on_rewind_failure": true,
         },

@@ -21,6 +21,10 @@ const FIRST_PIPELINE_SEED: u64 = 300_000;
 const FIRST_REMAP_SEED: u64 = 500_000;
 /// And those below this, the meaning that they had before there were rolling restarts.
 const FIRST_ROLLING_SEED: u64 = 1_000_000;
+/// And those below this, the meaning that they had before Patroni's failovers came in pairs.
+const FIRST_PAIRED_SEED: u64 = 1_300_000;
+/// And those below this, the meaning that they had before a connector had faults of its own.
+const FIRST_SUCCESSOR_SEED: u64 = 2_000_000;
 /// More than 12, above which only some nodes lead shards.
 const MANY_NODES: usize = 14;
 
@@ -49,7 +53,7 @@ pub enum FaultSchedule {
     /// The faults that Patroni answers: one of each, and more for this long.
     Patroni(Duration),
     /// Faults of a server without the extension, of its connector and of nodes for this long, and then
-    /// a promotion.
+    /// a promotion. One of each fault that needs a connector comes first.
     Managed(Duration),
 }
 
@@ -209,6 +213,19 @@ pub enum Fault {
     Rewrite,
     /// One of the relay's files is damaged while transactions are prepared, and `snapdex rebuild` is run.
     DamageRelay,
+    /// A second connector takes over from one that is killed or paused, and is then killed itself. This
+    /// and the next five give the server a connector, and can be mixed only with the faults of such a run.
+    SecondConnector,
+    /// The standby is killed or paused for a while.
+    StandbyAway,
+    /// The connector's slot is dropped or moved on while it is down.
+    LoseSlot,
+    /// A transaction that is large enough to be streamed stays open through another fault.
+    LargeOpenTransaction,
+    /// The primary is killed beside two connectors, and comes back as its successor's standby.
+    SwapWithDead,
+    /// The same, and it outlives the promotion by some seconds.
+    SwapWithAlive,
     /// Patroni is asked for a switchover. This and the rest put Patroni in charge of three servers, and
     /// cannot be mixed with other faults of the database.
     PatroniSwitchover,
@@ -271,6 +288,10 @@ impl Fault {
         }
     }
 
+    pub(super) fn needs_a_connector(self) -> bool {
+        (Fault::SecondConnector..=Fault::SwapWithAlive).contains(&self)
+    }
+
     pub(super) fn needs_patroni(self) -> bool {
         self >= Fault::PatroniSwitchover
     }
@@ -324,7 +345,12 @@ impl RunPlan {
     pub(super) fn faults(&self) -> Vec<Fault> {
         let mut faults = match &self.schedule {
             FaultSchedule::Listed(faults) => return faults.clone(),
-            FaultSchedule::Managed(_) => return Fault::MANAGED.to_vec(),
+            FaultSchedule::Managed(_) => {
+                let all = Fault::value_variants().iter().copied();
+                let own =
+                    all.filter(|it| it.needs_a_connector() && self.seed >= FIRST_SUCCESSOR_SEED);
+                return Fault::MANAGED.into_iter().chain(own).collect();
+            }
             FaultSchedule::Histories(_) => return vec![Fault::Restore, Fault::Reload],
             FaultSchedule::Failovers(_) => {
                 let all = Fault::value_variants().iter().copied();
@@ -351,6 +377,7 @@ impl RunPlan {
         let own = Fault::value_variants().iter().filter(|fault| **fault >= Fault::KillBackend);
         faults.extend(own);
         faults.retain(|fault| fault.applies(self.postgres) && !fault.needs_patroni());
+        faults.retain(|fault| !fault.needs_a_connector());
         faults
     }
 
@@ -362,12 +389,26 @@ impl RunPlan {
 
     /// Whether PostgreSQL has a connector, and not the extension.
     pub(super) fn is_managed(&self) -> bool {
-        matches!(self.schedule, FaultSchedule::Managed(_))
+        match &self.schedule {
+            FaultSchedule::Listed(faults) => faults.iter().any(|fault| fault.needs_a_connector()),
+            schedule => matches!(schedule, FaultSchedule::Managed(_)),
+        }
     }
 
     /// Whether Patroni is in charge of the database.
     pub(super) fn has_patroni(&self) -> bool {
         self.faults().into_iter().any(Fault::needs_patroni)
+    }
+
+    /// Whether Patroni's failovers may have links cut in one direction, and may be followed by another
+    /// that does not wait for any enrolment.
+    pub(super) fn has_paired_failovers(&self) -> bool {
+        self.seed >= FIRST_PAIRED_SEED && self.has_patroni()
+    }
+
+    /// Whether commits wait for a real standby, which is slow to apply them.
+    pub(super) fn has_synchronous_standby(&self) -> bool {
+        self.is_managed() || (self.has_paired_failovers() && self.seed / 2 % 2 == 1)
     }
 
     pub(super) fn needs_a_spare(&self) -> bool {

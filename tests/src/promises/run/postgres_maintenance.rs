@@ -12,7 +12,7 @@ use anyhow::Result;
 use rand::RngExt;
 
 use super::client::{Client, SharedRunState};
-use super::{HASTY, PATIENT};
+use super::{HASTY, PATIENT, RunPlan};
 use crate::managed::{PRIMARY, STANDBY};
 use crate::promises::history::{
     Micros, RequestKind, RunHistory, TimeSpan, Transaction, TransactionNumber, TransactionOutcome,
@@ -25,7 +25,11 @@ const STALLED: &str = "FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
 const LONGEST_STALL: Duration = Duration::from_secs(5);
 
 /// The settings hold from the next start. The log is short, so that its files are soon used again.
-pub fn set_up(sql: &mut Sql, has_patroni: bool) -> Result<()> {
+pub fn set_up(sql: &mut Sql, plan: &RunPlan) -> Result<()> {
+    if !plan.has_synchronous_standby() {
+        sql.run("ALTER SYSTEM SET synchronous_commit = local")?;
+        sql.run("ALTER SYSTEM SET synchronous_standby_names = 'nobody'")?;
+    }
     let statements = [
         "CREATE EXTENSION pg_walinspect",
         &create_tables(),
@@ -33,9 +37,7 @@ pub fn set_up(sql: &mut Sql, has_patroni: bool) -> Result<()> {
         "ALTER DATABASE template0 IS_TEMPLATE false; ALTER DATABASE template1 IS_TEMPLATE false",
         "DROP DATABASE template0",
         // Patroni uses this one to finish a crash recovery.
-        if has_patroni { "" } else { "DROP DATABASE template1" },
-        "ALTER SYSTEM SET synchronous_commit = local",
-        "ALTER SYSTEM SET synchronous_standby_names = 'nobody'",
+        if plan.has_patroni() { "" } else { "DROP DATABASE template1" },
         "ALTER SYSTEM SET min_wal_size = '32MB'",
         "ALTER SYSTEM SET max_wal_size = '64MB'",
         "ALTER SYSTEM SET checkpoint_warning = 0",
@@ -44,20 +46,28 @@ pub fn set_up(sql: &mut Sql, has_patroni: bool) -> Result<()> {
     statements.iter().try_for_each(|statement| sql.run(statement).map(drop))
 }
 
-/// The standby is real, since the connector's own commits wait for it. It is slow to apply the WAL, so
-/// the commits that ask for that stall.
 pub fn set_up_managed(cluster: &Cluster) -> Result<()> {
     cluster.choose_stores(&[cluster.process(PRIMARY)?]);
     cluster.sql()?.run(&create_tables())?;
-    cluster.configure(STANDBY, "wal_retrieve_retry_interval", "100ms")?;
+    set_up_primary(cluster, PRIMARY)?;
+    set_up_standby(cluster, PRIMARY, STANDBY)
+}
+
+pub fn set_up_primary(cluster: &Cluster, primary: &str) -> Result<()> {
+    cluster.configure(primary, "wal_keep_size", "512MB")?;
+    cluster.configure(primary, "log_min_error_statement", "panic")
+}
+
+/// The standby is real, since the connector's own commits wait for it. It is slow to apply the WAL, so
+/// the commits that ask for that stall.
+pub fn set_up_standby(cluster: &Cluster, primary: &str, standby: &str) -> Result<()> {
+    cluster.configure(standby, "wal_retrieve_retry_interval", "100ms")?;
     if postgres_version() >= 17 {
-        cluster.synchronize_slot()?;
+        cluster.synchronize_slot(primary, standby)?;
     }
-    cluster.configure(STANDBY, "recovery_min_apply_delay", "3s")?;
-    cluster.configure(STANDBY, "max_standby_streaming_delay", "-1")?;
-    cluster.configure(PRIMARY, "wal_keep_size", "512MB")?;
-    cluster.configure(PRIMARY, "log_min_error_statement", "panic")?;
-    cluster.configure(PRIMARY, "synchronous_standby_names", "walreceiver")
+    cluster.configure(standby, "recovery_min_apply_delay", "3s")?;
+    cluster.configure(standby, "max_standby_streaming_delay", "-1")?;
+    cluster.configure(primary, "synchronous_standby_names", "walreceiver")
 }
 
 fn create_tables() -> String {

@@ -105,6 +105,29 @@ pub fn with_failover() -> RunHistory {
     script.finish()
 }
 
+/// A commit waits for its synchronous standby, which has it and is promoted. A node answers once more from
+/// the old primary, where it is not visible.
+pub fn with_failover_during_a_commit() -> RunHistory {
+    let mut script = Script::new(None);
+    script.play(ROUNDS / 2);
+    let from = script.tick();
+    let old_rows = script.rows.clone();
+    let waiting = script.put(&[0], 1..=4);
+    script.end(waiting, Acknowledged);
+    script.record.transactions.last_mut().expect("it has just ended").outcome = Unknown;
+    let at = script.tick();
+    let backup = Some(TimeSpan { from, until: at });
+    script.record.restores.push(Restore { backup, at, is_failover: true, promoted_after: None });
+    script.read_fresh(ReadChannel::Select);
+    let new_rows = std::mem::replace(&mut script.rows, old_rows);
+    script.read_fresh(ReadChannel::Http(0));
+    script.rows = new_rows;
+    let until = script.tick();
+    script.record.recoveries.push(TimeSpan { from, until });
+    script.play(ROUNDS / 2);
+    script.finish()
+}
+
 struct Script {
     record: RunHistory,
     /// What has committed.

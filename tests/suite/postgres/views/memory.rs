@@ -114,3 +114,21 @@ fn a_document_that_is_too_large_fails_only_the_searches_that_may_depend_on_it() 
     set_terms(&mut sql, 1)?;
     cluster.wait_for_green()
 }
+
+#[test]
+fn a_document_whose_terms_would_not_fit_the_node_is_too_large_until_it_shrinks() -> Result<()> {
+    let (cluster, mut sql) = with_listings(0)?;
+    sql.run("ALTER TABLE listings ADD title text")?;
+    let query = "SELECT id, ARRAY(SELECT title FROM listings WHERE seller_id = s.id) AS titles FROM sellers s";
+    let body = r#"{"mappings": {"properties": {"titles": {"type": "text"}}}}"#;
+    create_indexed_view(&mut sql, "v", query, body)?;
+    sql.run(
+        "BEGIN; INSERT INTO listings SELECT n % 2000, 1, string_agg(to_hex(n + (1 << 24)), ' ')
+         FROM generate_series(1, 2000000) n GROUP BY 1; SAVEPOINT loaded",
+    )?;
+    assert_fails(sql.search("v", "{}"), "22023", "document [1]");
+    sql.run("ROLLBACK TO loaded; COMMIT")?;
+    assert_fails(sql.search("v", "{}"), "22023", "document [1]");
+    sql.run("DELETE FROM listings WHERE id >= 100")?;
+    expect_documents(&cluster, 1)
+}

@@ -16,6 +16,7 @@
 //! batch that is known to have been synced cannot be torn, so that cut is refused as damage.
 
 use std::ffi::OsString;
+use std::fs::File;
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::ops::Deref;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -27,6 +28,7 @@ use nix::errno::Errno;
 use nix::libc::EIO;
 use parking_lot::Mutex;
 use raft_engine::env::{DefaultFileSystem, FileSystem, Handle, Permission, WriteExt};
+use snapdex_runtime::open_files::wait_for_descriptor;
 
 use super::rewrite_reach::RewriteReach;
 use super::zero_fill::ZeroFillWriter;
@@ -141,9 +143,11 @@ impl ErrorTrackingFileSystem {
     fn wrap(
         &self,
         path: &Path,
-        opened: io::Result<<DefaultFileSystem as FileSystem>::Handle>,
+        open: impl Fn() -> io::Result<<DefaultFileSystem as FileSystem>::Handle>,
         synced_bytes: u64,
     ) -> io::Result<LogFile> {
+        let numbered = |error| io::Error::from_raw_os_error(error_number(&error));
+        let opened = wait_for_descriptor(|| open().map_err(numbered));
         Ok(LogFile {
             plain: Arc::new(self.track(Call::Other, opened)?),
             name: path.file_name().unwrap_or_default().into(),
@@ -170,7 +174,13 @@ impl FileSystem for ErrorTrackingFileSystem {
     type Writer = LogFileWriter;
 
     fn create<P: AsRef<Path>>(&self, path: P) -> io::Result<LogFile> {
-        self.wrap(path.as_ref(), DefaultFileSystem.create(&path), 0)
+        let create = || {
+            let file = DefaultFileSystem.create(&path)?;
+            // The engine opens the folder next, to sync it, and panics if it cannot.
+            path.as_ref().parent().map(File::open).transpose()?;
+            Ok(file)
+        };
+        self.wrap(path.as_ref(), create, 0)
     }
 
     fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> io::Result<LogFile> {
@@ -182,7 +192,7 @@ impl FileSystem for ErrorTrackingFileSystem {
             }
             (Permission::ReadWrite, _) => 0,
         };
-        self.wrap(path.as_ref(), DefaultFileSystem.open(&path, permission), synced_bytes)
+        self.wrap(path.as_ref(), || DefaultFileSystem.open(&path, permission), synced_bytes)
     }
 
     fn delete<P: AsRef<Path>>(&self, path: P) -> io::Result<()> {

@@ -12,6 +12,7 @@
 //! reveal them. So the log *fails*: it writes and acknowledges nothing more until the process
 //! restarts.
 
+mod acknowledged;
 mod engine;
 mod failure;
 mod open;
@@ -21,9 +22,11 @@ mod record_file;
 mod rewrite_reach;
 mod zero_fill;
 
-use std::sync::Arc;
+use std::io;
+use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -34,6 +37,8 @@ use snapdex_planted_bugs::Bug;
 use snapdex_protocol::latency::CommitStage;
 use tokio::sync::watch;
 
+use self::acknowledged::AcknowledgedBatch;
+pub use self::acknowledged::Redundancy;
 use self::engine::Engine;
 pub use self::failure::LogFailure;
 use self::reach::Reach;
@@ -57,6 +62,7 @@ pub struct LogStore {
     /// The number of the last batch that was synced, in any run.
     batches: Arc<AtomicU64>,
     reach: Reach,
+    acknowledged: Arc<OnceLock<AcknowledgedBatch>>,
     failure: Arc<watch::Sender<Option<String>>>,
     timing: Arc<Mutex<WriteTiming>>,
     has_read: Arc<AtomicBool>,
@@ -104,6 +110,17 @@ impl LogStore {
         let stored = StoredLog { hard, meta, last };
         let starts_at_base = self.engine.first_index(group.0).is_none_or(|first| first == base + 1);
         if starts_at_base && stored.is_consistent() { Ok(stored) } else { Err(damaged(group)) }
+    }
+
+    /// From now on, records each batch outside the log before it is acknowledged.
+    pub fn record_acknowledgements(&self, redundancy: Redundancy) -> io::Result<()> {
+        let _writes = self.writes.lock();
+        if self.acknowledged.get().is_none() {
+            let dir = Path::new(self.engine.path());
+            let record = AcknowledgedBatch::create(dir, self.batches.load(SeqCst), redundancy)?;
+            self.acknowledged.get_or_init(|| record);
+        }
+        Ok(())
     }
 
     pub fn log_reader(&self, group: GroupId) -> Box<dyn LogReader> {
@@ -173,6 +190,7 @@ impl LogStore {
                     WriteTiming { running_since: None, latest: Some(start.elapsed()) };
                 written?;
                 self.batches.store(number, SeqCst);
+                self.acknowledged.get().map_or(Ok(()), |record| record.advance(number))?;
                 synced(std::mem::take(&mut tags));
                 self.reach.seal(&self.engine, number)?;
             }

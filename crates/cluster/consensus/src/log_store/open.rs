@@ -21,6 +21,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
 use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
+use raft::eraftpb::Entry;
 use raft_engine::ReadableSize;
 use raft_engine::internals::LogQueue;
 use snapdex_protocol::is_damage;
@@ -136,6 +137,7 @@ impl LogStore {
             purging,
             batches,
             reach,
+            acknowledged: Arc::default(),
             failure,
             timing,
             has_read: Arc::default(),
@@ -144,7 +146,7 @@ impl LogStore {
             .try_for_each(|group| disk.load(group).map(drop))
             .map_err(EngineError::Corruption)?;
         if dir.join(VERIFY_MARKER_FILE).exists() {
-            disk.groups().try_for_each(|group| disk.read_all(group))?;
+            disk.groups().try_for_each(|group| disk.read_all(group, |_| {}))?;
             fs::remove_file(dir.join(VERIFY_MARKER_FILE))?;
         }
         Ok(disk)
@@ -174,7 +176,12 @@ impl LogStore {
         let _ = File::create(Path::new(self.engine.path()).join(VERIFY_MARKER_FILE));
     }
 
-    fn read_all(&self, GroupId(id): GroupId) -> Result<(), EngineError> {
+    /// Passes each of a group's entries to `visit`, in order.
+    pub fn read_all(
+        &self,
+        GroupId(id): GroupId,
+        mut visit: impl FnMut(&Entry),
+    ) -> Result<(), EngineError> {
         let mut next = self.engine.first_index(id).unwrap_or(1);
         let end = self.engine.last_index(id).unwrap_or(0) + 1;
         while next < end {
@@ -183,6 +190,7 @@ impl LogStore {
             next +=
                 self.engine.fetch_entries_to::<EntryIndexAccessor>(id, next, end, most, entries)?
                     as u64;
+            entries.iter().for_each(&mut visit);
         }
         Ok(())
     }

@@ -7,6 +7,8 @@
 //!   found even behind a flaw at which the engine stops reading.
 //! - The file `reach` is written every few seconds. It survives when the log's end is cut off.
 //!
+//! A store has [a third](super::acknowledged), which is never behind.
+//!
 //! A seal begins with a random salt, so that no client can put one in a row.
 //!
 //! Each `reach` is a new file, and holds its own birth time. So one that was put back from a backup
@@ -21,6 +23,7 @@ use memchr::memmem;
 use raft_engine::LogBatch;
 use snapdex_protocol::write_checksummed_with;
 
+use super::acknowledged::AcknowledgedBatch;
 use super::engine::Engine;
 use super::record_file::read_record;
 
@@ -43,7 +46,7 @@ impl Reach {
     /// even if it is not news, so that the file differs from that of any earlier backup.
     pub fn find(dir: &Path, newest_file: &[u8]) -> io::Result<(Reach, u64)> {
         let saved = read_record(&dir.join(FILE))?;
-        let noted = number_in(&saved).unwrap_or(0);
+        let noted = number_in(&saved).unwrap_or(0).max(AcknowledgedBatch::read(dir)?);
         let salt = saved.get(size_of::<u64>()..).and_then(|rest| rest.first_chunk().copied());
         let reach = Reach { salt: salt.unwrap_or_else(rand::random) };
         let sealed = memmem::find_iter(newest_file, &reach.salt)

@@ -12,7 +12,8 @@
 //! A member that a majority of the voters contradicts is *foreign*. It stops for good, and its caller
 //! starts it again with nothing, which the rejoin rule allows for a minority. Without such a majority,
 //! neither side gives way. A history that has lost commits does not count (see `missing_commits.rs`).
-//! A peer that cannot tell yet counts if a sound one has committed all that it has.
+//! A peer that cannot tell yet counts if a sound one has committed all of its entries that may note a
+//! loss.
 
 use raft::StateRole;
 use snapdex_planted_bugs::Bug;
@@ -220,9 +221,14 @@ impl Member {
         let is_sound = |session: &PeerSession| session.standing() == HistoryStanding::Sound;
         let sound = Vec::from_iter(rivals.iter().filter(|(session, _)| is_sound(session)));
         let counted = rivals.iter().filter(|(session, theirs)| {
-            is_sound(session)
-                || session.standing() == HistoryStanding::Unknown
-                    && sound.iter().any(|(_, other)| other.covers_commits_of(theirs))
+            let answers_for = |other: &History| match session.standing() {
+                HistoryStanding::Unknown => other.covers_commits_of(theirs),
+                HistoryStanding::UnchangedSince(index) => {
+                    index <= other.commit && !other.conflicts_with(theirs)
+                }
+                _ => false,
+            };
+            is_sound(session) || sound.iter().any(|(_, other)| answers_for(other))
         });
         let counted = Vec::from_iter(counted.map(|&(_, theirs)| theirs));
         history::is_agreeing_majority(&counted, members.len())

@@ -14,6 +14,7 @@ use std::collections::{BTreeMap, VecDeque};
 use bytes::Bytes;
 use raft::eraftpb::{Entry, MessageType};
 use raft::{ProgressState, Raft};
+use snapdex_protocol::failure_detector::NOTICE_ROUNDS;
 use snapdex_protocol::{MemberId, Membership};
 use tokio::sync::oneshot;
 
@@ -86,6 +87,8 @@ struct FollowerState {
     /// The commit index that it was last sent.
     told: u64,
     fitness_report: LeaderFitnessReport,
+    /// How many rounds of probes it has reported since the present reason for a transfer arose.
+    probe_rounds: u64,
 }
 
 struct ReadIndexRound {
@@ -139,6 +142,7 @@ impl LeaderState {
                     round: 0,
                     told: 0,
                     fitness_report,
+                    probe_rounds: 0,
                 });
             }
         }
@@ -160,10 +164,20 @@ impl LeaderState {
     }
 
     pub fn note_fitness_report(&mut self, id: MemberId, fitness_report: LeaderFitnessReport) {
-        self.followers
-            .iter_mut()
-            .filter(|f| f.id == id)
-            .for_each(|f| f.fitness_report = fitness_report);
+        for follower in self.followers.iter_mut().filter(|f| f.id == id) {
+            let before = std::mem::replace(&mut follower.fitness_report, fitness_report);
+            follower.probe_rounds +=
+                u64::from(before.fitness.probe_round != fitness_report.fitness.probe_round);
+        }
+    }
+
+    /// Whether a store that seems fitter may only be late in noticing what this one has.
+    fn may_be_unaware(&self, id: MemberId) -> bool {
+        self.followers.iter().any(|follower| {
+            follower.id == id
+                && follower.fitness_report.fitness.probe_round.is_some()
+                && follower.probe_rounds < NOTICE_ROUNDS
+        })
     }
 
     pub fn fitness_report_of(&self, id: MemberId) -> Option<LeaderFitnessReport> {
@@ -428,18 +442,23 @@ impl Member {
 
     /// Advances the leadership transfer. Returns whether entries may be logged.
     fn tick_transfer(&mut self) -> bool {
-        let reason = self.successor().map(|(_, reason)| reason);
+        let successor = self.successor();
+        let reason = successor.map(|(_, reason)| reason);
         let Some(leadership) = &mut self.leadership else { return false };
+        let is_in_doubt = successor.is_some_and(|(id, reason)| {
+            matches!(reason, TransferReason::Unfit(_)) && leadership.may_be_unaware(id)
+        });
         let is_due = |reason: TransferReason, held_ticks| {
             let may_retry = |tick| self.ticks >= tick + u64::from(reason.retry_ticks());
             held_ticks >= reason.hold_ticks() && leadership.transfer_failed_at.is_none_or(may_retry)
         };
         leadership.transfer = match leadership.transfer {
             LeadershipTransfer::Watching(before, _) if before != reason => {
+                leadership.followers.iter_mut().for_each(|follower| follower.probe_rounds = 0);
                 LeadershipTransfer::Watching(reason, 0)
             }
             LeadershipTransfer::Watching(Some(reason), held_ticks)
-                if is_due(reason, held_ticks) =>
+                if is_due(reason, held_ticks) && !is_in_doubt =>
             {
                 LeadershipTransfer::Draining(reason.timeout_ticks())
             }

@@ -7,7 +7,9 @@
 //!
 //! Three rules keep leadership from flapping:
 //!
-//! - A reason must hold without a break for some time before the leader acts on it.
+//! - A reason must hold without a break for some time before the leader acts on it. A transfer between
+//!   stores ends every session, so it must also hold for some of the successor's own rounds of probes,
+//!   which take longer on a starved machine.
 //! - A member must be much worse than another to lose leadership, and nearly as good to get it
 //!   back.
 //! - A member may be unfit only while it leads, or only now and then. So one that has given up

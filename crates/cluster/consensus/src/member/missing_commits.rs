@@ -45,6 +45,12 @@ impl Member {
         match self.completeness {
             None => HistoryStanding::Unknown,
             Some(Completeness::Complete) => HistoryStanding::Sound,
+            Some(Completeness::Unchanged { since, through }) => {
+                match self.raft.raft_log.committed <= through {
+                    true => HistoryStanding::UnchangedSince(since),
+                    false => HistoryStanding::Unknown,
+                }
+            }
             Some(_) if self.superseding_history().is_some() => HistoryStanding::Superseded,
             Some(_) => HistoryStanding::LacksCommits,
         }
@@ -60,7 +66,9 @@ impl Member {
                     !theirs.conflicts_with(superseding)
                         || ahead.is_some_and(|ahead| ahead.covers_commits_of(theirs))
                 }),
-                HistoryStanding::Unknown | HistoryStanding::LacksCommits => false,
+                HistoryStanding::Unknown
+                | HistoryStanding::UnchangedSince(_)
+                | HistoryStanding::LacksCommits => false,
             };
             // An old greeting may be from before the fork.
             let has_greeted =

@@ -103,6 +103,8 @@ pub enum HistoryStanding {
     LacksCommits,
     /// It lacks commits, and would lose nothing by giving way to a peer's log.
     Superseded,
+    /// Its caller cannot replay the log. It is as sound as it was at the entry with this index.
+    UnchangedSince(u64),
 }
 
 /// How good a leader a member would be.

@@ -36,6 +36,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use self::bulk_pacing::BulkPacer;
 use self::disk_gate::DiskGate;
+pub use self::disk_gate::LastRoom;
 pub use self::encoded_changes::{EncodedChanges, encode};
 use self::outage::OutageDetector;
 pub use self::queue::{ChangeQueue, FlushUrgency};
@@ -57,6 +58,9 @@ const BLOCKED_WRITER_DELAY: Duration = Duration::from_secs(6);
 /// How often a waiting writer asks whether its shard is down. It waits this long even in an outage,
 /// which may just have ended.
 const OUTAGE_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// For so long, whoever waits for the replicas' reports has them fetched early.
+const EAGER_POLLING: Duration = Duration::from_millis(200);
 
 /// A queue is much shorter than the window, since a commit waits for all that is ahead of it.
 const QUEUES_PER_WINDOW: usize = 4;
@@ -180,6 +184,21 @@ impl ChangeStream {
         self.admit(is_bulk, || self.as_writer(self.room(is_bulk))).await
     }
 
+    /// The same for a row whose refusal costs its index.
+    pub async fn admit_costly_row(&self, is_bulk: bool) -> Result<()> {
+        if self.disk_gate.is_open(is_bulk) {
+            return Ok(());
+        }
+        Box::pin(async {
+            tokio::select! {
+                biased;
+                () = self.ended() => Ok(()),
+                outcome = self.disk_gate.admit_costly(is_bulk) => outcome.map_err(|it| self.no_room(&it)),
+            }
+        })
+        .await
+    }
+
     /// The wait for `room` in the queue is part of this, since a shard without disk space may never make any.
     async fn admit<F>(&self, is_bulk: bool, room: impl FnOnce() -> F) -> Result<()>
     where
@@ -198,15 +217,18 @@ impl ChangeStream {
                 biased;
                 () = self.ended() => Ok(()),
                 outcome = admitted => outcome,
-                refusal = self.disk_refusal(is_bulk) => Err(refusal),
+                refusal = self.disk_refusal(is_bulk, Instant::now()) => Err(refusal),
             }
         })
         .await
     }
 
     /// Waits until the shard must refuse rows for want of disk space, and returns the error for them.
-    pub async fn disk_refusal(&self, is_bulk: bool) -> Error {
-        let reason = self.disk_gate.refusal(is_bulk).await;
+    pub async fn disk_refusal(&self, is_bulk: bool, arrived: Instant) -> Error {
+        self.no_room(&self.disk_gate.refusal(is_bulk, arrived).await)
+    }
+
+    fn no_room(&self, reason: &str) -> Error {
         ErrorKind::Overloaded.because(format!("{} {reason}", self.label))
     }
 
@@ -298,11 +320,11 @@ impl ChangeStream {
     }
 
     /// The remembered aborts that some replica has yet to apply.
-    pub fn unapplied_aborts(&self) -> Vec<(ShardId, Writer)> {
+    pub fn unapplied_aborts(&self) -> Vec<(ShardId, Serial, Writer)> {
         let everywhere = self.replicated.borrow().everywhere;
         let mut aborts = self.unapplied_aborts.lock();
         aborts.retain(|&(serial, _)| serial > everywhere);
-        aborts.iter().map(|&(_, writer)| (self.shard, writer)).collect()
+        aborts.iter().map(|&(serial, writer)| (self.shard, serial, writer)).collect()
     }
 
     /// Sends the changes up to `serial` without waiting for [`LINGER`].
@@ -331,6 +353,21 @@ impl ChangeStream {
     /// Waits until a majority of the shard's replicas has the changes up to `serial` on disk.
     pub async fn durable(&self, serial: Serial) -> Result<()> {
         self.wait_until(serial, |durable| durable >= serial).await
+    }
+
+    /// Waits until the shard's leader reports having applied the changes up to `serial`, or has reported
+    /// no progress for a whole timeout since the caller `began` to wait.
+    pub async fn applied_or_stalled(&self, serial: Serial, began: Instant, poll_wanted: &Notify) {
+        while self.replicated.borrow().at_leader < Some(serial)
+            && matches!(*self.state.borrow(), StreamState::Durable(_))
+            && began.max(*self.applied_at.lock()).elapsed() < PROGRESS_TIMEOUT
+        {
+            // The link polls each second in any case, but a small build should not take so long.
+            if began.elapsed() < EAGER_POLLING {
+                poll_wanted.notify_one();
+            }
+            sleep(LINGER).await;
+        }
     }
 
     /// Counts `latch` down when the changes up to `serial` are durable. That is at once if they are

@@ -6,6 +6,7 @@ use std::time::Duration;
 use axum::extract::State;
 use serde::Deserialize;
 use serde_json::json;
+use snapdex_protocol::failover::ConfirmEpoch;
 use snapdex_protocol::record::{
     Adopt, ChangeEnrolment, Detach, DetachOnlyPrimary, Epoch, testimony_at,
 };
@@ -18,6 +19,7 @@ use crate::map::call_leader;
 use crate::node::Node;
 
 const TIMEOUT: Duration = Duration::from_secs(40);
+const CONFIRM_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -68,11 +70,13 @@ pub async fn detach(State(node): State<Arc<Node>>, call: HttpRequest) -> Handler
         ErrorKind::Invalid.because(format!("no database answers at {address}: {error}"))
     };
     let testimony = testimony_at(cluster, &address).await.map_err(|it| silent(it.to_string()))?;
-    // The nodes would go on answering from the snapshots of a holder that has stopped telling them.
-    if testimony.standing.epoch().is_some() {
+    // A server keeps its epoch while the map is down, and then takes no writes.
+    if let Some(epoch) = testimony.standing.epoch()
+        && is_confirmed(&node, epoch).await
+    {
         Err(ErrorKind::Invalid.because(format!(
-            "the database at {address} holds the epoch, so it takes writes already; to do without an \
-             index, drop it"
+            "the database at {address} holds the epoch, and the map is up; to write a table without \
+             its index, call snapdex.suspend_index"
         )))?;
     }
     let mut member = testimony.process.member;
@@ -86,4 +90,11 @@ pub async fn detach(State(node): State<Arc<Node>>, call: HttpRequest) -> Handler
     };
     reply.map_err(|it| silent(it.to_string()))?.map_err(|it| silent(it.to_string()))??;
     call.reply(json!({"detached": address}).to_string())
+}
+
+async fn is_confirmed(node: &Node, epoch: Epoch) -> bool {
+    let nodes = node.discovery.map.get().nodes();
+    let request = ConfirmEpoch(epoch);
+    let answers = node.discovery.network.call_all(&nodes, &request, CONFIRM_TIMEOUT).await;
+    answers.into_values().any(|is_current| is_current)
 }

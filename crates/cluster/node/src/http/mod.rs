@@ -18,6 +18,7 @@ mod nodes;
 mod pins;
 mod rate_limit;
 mod request;
+mod request_body;
 mod rights;
 mod scroll;
 mod search;

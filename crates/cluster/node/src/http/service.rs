@@ -23,6 +23,7 @@ use tokio::net::TcpStream;
 use super::access::AccessControl;
 use super::connections::{ConnectionPhase, ConnectionState};
 use super::request::{HttpError, HttpRequest};
+use super::request_body::{RequestBody, UnreadBody};
 use super::rights::Right;
 use super::search::search;
 use super::shared_socket::SharedSocket;
@@ -53,7 +54,9 @@ pub async fn serve(
     let (reader, writer) = stream.split();
     let socket = SharedSocket(writer.as_ref());
     let router = TowerToHyperService::new(router);
-    let service = service_fn(async |mut request: Request<Incoming>| {
+    let unread = UnreadBody::default();
+    let service = service_fn(async |request: Request<Incoming>| {
+        let mut request = request.map(|body| unread.watch(body));
         if let Some(client) = client {
             request.extensions_mut().insert(client);
         }
@@ -63,11 +66,15 @@ pub async fn serve(
             response = respond(&node, &router, &access, request, &state) => response,
             hang_up = socket.hung_up() => return Err(hang_up),
         };
-        Ok(response.unwrap_or_else(|error| {
+        let mut response = response.unwrap_or_else(|error| {
             node.metrics.searches.refuse(&error);
             state.enter(ConnectionPhase::Idle);
             HttpError::from(error).into_response()
-        }))
+        });
+        if unread.exists() || node.shutdown.has_begun() {
+            response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
+        }
+        Ok(response)
     });
     let mut builder = http1::Builder::new();
     // Vectored writes send a body from where it is. Otherwise hyper would copy it, uncounted.
@@ -87,17 +94,14 @@ async fn respond(
     node: &Arc<Node>,
     router: &TowerToHyperService<Router>,
     access: &AccessControl,
-    request: Request<Incoming>,
+    request: Request<RequestBody>,
     connection: &ConnectionState,
 ) -> Result<Response> {
     let budget = &node.coordinator.request_memory;
     let is_large = !is_small_search(&request, request.body().size_hint().upper());
     let routing = pin!(route(node, router, access, request).then(shaping::apply));
     let response = budget.track(offload_if(|| is_large, routing)).await.map_err(out_of_memory)?;
-    let (mut head, body) = response.into_parts();
-    if node.shutdown.has_begun() {
-        head.headers.insert(header::CONNECTION, HeaderValue::from_static("close"));
-    }
+    let (head, body) = response.into_parts();
     // Every handler makes its body in one piece, so this neither waits nor copies.
     let bytes = to_bytes(body, usize::MAX)
         .await
@@ -114,7 +118,7 @@ async fn route(
     node: &Arc<Node>,
     router: &TowerToHyperService<Router>,
     access: &AccessControl,
-    mut request: Request<Incoming>,
+    mut request: Request<RequestBody>,
 ) -> Response {
     let Some(index) = plainly_searched(&request).map(String::from) else {
         return router.call(request).await.into_response();

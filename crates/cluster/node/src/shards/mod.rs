@@ -26,7 +26,7 @@ use foldhash::{HashMap, HashSet};
 use parking_lot::RwLock;
 use snapdex_consensus::{Consensus, GroupId, StartMode};
 use snapdex_disk::DiskMonitor;
-use snapdex_mvcc::{Generation, ShardId, Writer};
+use snapdex_mvcc::{Generation, Serial, ShardId, Writer};
 use snapdex_protocol::map::{BootId, ClusterMap, ReplicaGroup};
 use snapdex_protocol::status::CleanupStatus;
 use snapdex_protocol::{CachedMap, MemberId, Network};
@@ -165,10 +165,12 @@ impl LocalReplicas {
     }
 
     /// Passes on the aborts that the link has announced ahead of their streams, shard by shard.
-    pub fn abort_early(&self, aborted: &[(ShardId, Writer)]) {
+    pub fn abort_early(&self, aborted: &[(ShardId, Serial, Writer)]) {
         for of_shard in aborted.chunk_by(|a, b| a.0 == b.0) {
             if let Some(handle) = self.get(of_shard[0].0) {
-                handle.aborted.send_replace(of_shard.iter().map(|&(_, writer)| writer).collect());
+                handle.aborted.send_replace(
+                    of_shard.iter().map(|&(_, serial, writer)| (serial, writer)).collect(),
+                );
             }
         }
     }

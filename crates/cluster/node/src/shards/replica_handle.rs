@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use snapdex_consensus::{Challenge, Entry, Group};
 use snapdex_index::{CatchUpError, CatchUpForecast, LongStepRunner, ReplicaState};
-use snapdex_mvcc::{LostCommits, Position, ShardId, Snapshot, Writer};
+use snapdex_mvcc::{LostCommits, Position, Serial, ShardId, Snapshot, Writer};
 use snapdex_protocol::latency::CommitStage;
 use snapdex_protocol::maintenance::CleanupProgress;
 use snapdex_protocol::map::{ClusterMap, ReplicaGroup};
@@ -47,7 +47,7 @@ pub struct ReplicaHandle {
     missed: AtomicU64,
     pub(super) cleanup_wanted: watch::Sender<Option<Position>>,
     /// Writers whose aborts the link has announced ahead of the stream.
-    pub(super) aborted: watch::Sender<Vec<Writer>>,
+    pub(super) aborted: watch::Sender<Vec<(Serial, Writer)>>,
     /// Has the replica deleted, to [start over](super::starting_over).
     pub(super) start_over: Notify,
 }
@@ -366,7 +366,7 @@ mod tests {
     use std::future::ready;
 
     use snapdex_index::Replica;
-    use snapdex_mvcc::{Change, ChangeBatch, FeedCursor, Generation, Incarnation, Serial};
+    use snapdex_mvcc::{Change, ChangeBatch, FeedCursor, Generation, Incarnation};
     use snapdex_schema::{KeyType, Mapping, PrimaryKey};
     use tokio::runtime::Builder;
     use tokio::time::timeout;

@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use snapdex_index::{ReplicaMemory, ReplicaSizeThresholds};
 use snapdex_runtime::memory::MemoryShare;
+use snapdex_schema::Document;
 
 use crate::memory::MemoryShares;
 
@@ -22,6 +23,8 @@ pub struct TailMemoryBudget {
     shared: Arc<SharedTailBudget>,
     counted: Option<Arc<()>>,
     pub memory: ReplicaMemory,
+    /// The most that indexing one document of a view may take.
+    pub max_indexing_bytes: usize,
 }
 
 struct SharedTailBudget {
@@ -41,7 +44,9 @@ impl TailMemoryBudget {
             segments: MemoryShare::new(shares.segment_heap_bytes),
         };
         let shared = Arc::new(SharedTailBudget { node_bytes, counter: Arc::default() });
-        TailMemoryBudget { shared, counted: None, memory }
+        let max_indexing_bytes =
+            shares.process_bytes.map_or(usize::MAX, Document::max_indexing_bytes);
+        TailMemoryBudget { shared, counted: None, memory, max_indexing_bytes }
     }
 
     /// Records how much this handle's replica holds in tails.

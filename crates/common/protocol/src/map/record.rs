@@ -238,7 +238,12 @@ impl DatabaseRecord {
         let deposed = self.holder.take().filter(|it| it.folder == holder.folder);
         standbys
             .extend(deposed.map(|it| EnrolledServer { enrolment: Enrolment::Absent(floor), ..it }));
-        standbys.retain(|it| terms.is_enrolled && it.seats != holder.seats);
+        // An adopted server's standbys enrol anew, which a forgotten one must not.
+        let stays_forgotten = |it: &EnrolledServer| {
+            it.enrolment == Enrolment::Forgotten && it.folder != holder.folder
+        };
+        standbys
+            .retain(|it| (terms.is_enrolled || stays_forgotten(it)) && it.seats != holder.seats);
         // Another connector must not claim the epoch for the server that the database has just left.
         for sharing in standbys.iter_mut().filter(|it| it.folder == holder.folder) {
             sharing.enrolment.replace_floor(floor);
@@ -351,6 +356,20 @@ mod tests {
         grant(&mut record, "standby", 2);
         assert_eq!(record.standbys, [server("new", 3, None)]);
         assert_eq!(record.terms(CLUSTER, &member("primary"), FolderId(1)), None);
+    }
+
+    #[test]
+    fn a_forgotten_standby_stays_so_through_any_adoption_but_its_own() {
+        let forgotten =
+            EnrolledServer { enrolment: Enrolment::Forgotten, ..server("staging", 4, None) };
+        let mut record = record();
+        record.standbys.push(forgotten.clone());
+        for (address, folder, kept) in [("moved", 1, vec![forgotten]), ("staging", 4, vec![])] {
+            let seats = vec![Seat::unconfigured(member(address))];
+            record.adoption = Some(Adoption { seats, accepts_loss: false, is_in_force: true });
+            grant(&mut record, address, folder);
+            assert_eq!(record.standbys, kept);
+        }
     }
 
     #[test]

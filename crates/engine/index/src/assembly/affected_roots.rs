@@ -53,6 +53,7 @@ impl AffectedRoots {
         &mut self,
         mapping: &Mapping,
         max_work: usize,
+        max_indexing_bytes: usize,
     ) -> Result<DocumentBatch, AssemblyError> {
         let mut rows = StoredRows::new(mapping, &self.views);
         let mut batch = DocumentBatch::default();
@@ -86,7 +87,7 @@ impl AffectedRoots {
                         true => row.clone(),
                         false => Rc::new(rows.read(at, visible)?.1),
                     };
-                    rows.assemble(root, &mut batch)?;
+                    rows.assemble(root, max_indexing_bytes, &mut batch)?;
                 }
                 batch.keys.push(row.key.clone());
             }

@@ -16,7 +16,7 @@ use snapdex_schema::Mapping;
 use snapdex_schema::joins::TableId;
 use snapdex_segment::{Doc, ReadError};
 
-use super::commit_run::CommitRun;
+use super::commit_run::{CommitRun, MAX_RUN_CHANGES};
 use super::document_batch::DocumentBatch;
 use super::stored_rows::StoredRows;
 use super::{AssemblyError, visible_docs};
@@ -78,6 +78,20 @@ impl Assembler {
         }
     }
 
+    /// Begins the partly assembled commits again, together with later ones, if enough of those wait.
+    pub fn take_in_later_commits(
+        &mut self,
+        state: &mut ReplicaState,
+        events: &PendingFeedEventQueue,
+        run_long: &LongStepRunner,
+    ) {
+        if self.unfinished.as_ref().is_some_and(|run| run.could_double(state, events)) {
+            self.abandon(state);
+            let run = CommitRun::next(state, events, usize::MAX, run_long);
+            state.fail_on(run.map(|run| self.unfinished = run));
+        }
+    }
+
     /// Makes the documents of the backfill's rows, which are `docs` of the tail. The database sends the
     /// root table last, so each root finds all its other rows.
     pub fn backfill(&mut self, state: &mut ReplicaState, docs: &[Doc]) -> Result<(), ApplyError> {
@@ -88,7 +102,8 @@ impl Assembler {
             if table == TableId::ROOT {
                 self.has_backfilled_roots = true;
                 let mut batch = DocumentBatch::default();
-                rows.assemble(Rc::new(row), &mut batch).map_err(|it| it.to_string())?;
+                rows.assemble(Rc::new(row), state.limits.indexing_bytes, &mut batch)
+                    .map_err(|it| it.to_string())?;
                 self.backfill_work += rows.work();
                 if !batch.oversized.is_empty() {
                     self.record_sizes(state, &batch, Position(0));
@@ -125,7 +140,9 @@ impl Assembler {
         run_long: &LongStepRunner,
     ) -> Result<(), ApplyError> {
         let run = match self.unfinished.take() {
-            None if events.applied() >= self.prepared => CommitRun::next(state, events, run_long)?,
+            None if events.applied() >= self.prepared => {
+                CommitRun::next(state, events, MAX_RUN_CHANGES, run_long)?
+            }
             unfinished => unfinished,
         };
         let Some(mut run) = run else { return Ok(()) };
@@ -140,11 +157,12 @@ impl Assembler {
     fn advance(
         &mut self,
         state: &mut ReplicaState,
-        &mut CommitRun { position, writer, ref mut roots }: &mut CommitRun,
+        &mut CommitRun { position, writer, ref mut roots, .. }: &mut CommitRun,
     ) -> Result<(), AssemblyError> {
         let stamp = Stamp { writer, command: Command(0) };
         while self.slice_rows > 0 && !roots.is_done() {
-            let batch = roots.next_batch(&self.mapping, self.slice_rows)?;
+            let batch =
+                roots.next_batch(&self.mapping, self.slice_rows, state.limits.indexing_bytes)?;
             self.slice_rows = self.slice_rows.saturating_sub(batch.work);
             self.assembled_keys += batch.keys.len();
             self.record_sizes(state, &batch, position);

@@ -67,6 +67,7 @@ struct Overlay {
     memory: Reservation,
     /// How many more rows may be read to move it to other rows.
     allowance_rows: usize,
+    max_indexing_bytes: usize,
     /// While there is one, the documents are not yet the join of the rows.
     step: Option<OverlayStep>,
 }
@@ -203,6 +204,7 @@ impl DocumentOverlays {
             oversized: state.progress.oversized.at(from.position).cloned().collect(),
             memory: budget.empty_reservation(),
             allowance_rows: state.limits.overlay_rows,
+            max_indexing_bytes: state.limits.indexing_bytes,
             step: None,
         }
     }
@@ -303,8 +305,11 @@ impl Overlay {
         if roots.is_done() {
             return Ok(());
         }
-        let batch =
-            roots.next_batch(self.assembled.part().mapping(), self.allowance_rows.max(1))?;
+        let batch = roots.next_batch(
+            self.assembled.part().mapping(),
+            self.allowance_rows.max(1),
+            self.max_indexing_bytes,
+        )?;
         let left = self.allowance_rows.checked_sub(batch.rows_read);
         self.allowance_rows = left.ok_or(CatchUpError::TooManyDocuments)?;
         self.replace(&batch)?;

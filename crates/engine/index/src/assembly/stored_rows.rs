@@ -23,6 +23,7 @@ pub struct StoredRows<'a> {
     /// The size of those, and of the terms of the documents that it has made.
     total_bytes: usize,
     text_growth: usize,
+    max_indexing_bytes_per_byte: usize,
     mapping: &'a Mapping,
     views: &'a [View],
     readers: Vec<PartReader<'a>>,
@@ -45,6 +46,7 @@ impl<'a> StoredRows<'a> {
             buffer: Vec::new(),
             total_bytes: 0,
             text_growth: mapping.text_growth().min(MAX_COUNTED_GROWTH),
+            max_indexing_bytes_per_byte: mapping.max_indexing_bytes_per_byte(),
             joined_bytes: 0,
             document_bytes: 0,
         }
@@ -95,9 +97,10 @@ impl<'a> StoredRows<'a> {
     pub fn assemble(
         &mut self,
         root: Rc<TableRow>,
+        max_indexing_bytes: usize,
         batch: &mut DocumentBatch,
     ) -> Result<(), AssemblyError> {
-        match self.document(root.clone()) {
+        match self.document(root.clone(), max_indexing_bytes) {
             Err(AssemblyError::Oversized) => batch.oversized.push(root.key.clone()),
             document => batch.documents.extend(document?),
         }
@@ -111,11 +114,20 @@ impl<'a> StoredRows<'a> {
         roots.into_iter().filter_map(outline).collect()
     }
 
-    fn document(&mut self, root: Rc<TableRow>) -> Result<Option<Row>, AssemblyError> {
+    fn document(
+        &mut self,
+        root: Rc<TableRow>,
+        max_indexing_bytes: usize,
+    ) -> Result<Option<Row>, AssemblyError> {
         self.joined_bytes = 0;
         self.document_bytes = 0;
         let Some(row) = self.joins.assemble(root, self)? else { return Ok(None) };
-        if Document::new(self.mapping, &row).has_more_tokens_than(Document::MAX_TOKENS) {
+        let document = Document::new(self.mapping, &row);
+        let worst_bytes = row.size_bytes().saturating_mul(self.max_indexing_bytes_per_byte);
+        if document.has_more_tokens_than(Document::MAX_TOKENS)
+            || worst_bytes > max_indexing_bytes
+                && document.indexing_bytes(max_indexing_bytes) > max_indexing_bytes
+        {
             return Err(AssemblyError::Oversized);
         }
         if self.mapping.fits(&row) { Ok(Some(row)) } else { Err(AssemblyError::Malformed) }

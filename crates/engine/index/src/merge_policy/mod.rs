@@ -55,6 +55,8 @@ pub struct ReplicaSizeThresholds {
     pub assembly_slice_rows: usize,
     /// A search is refused if assembling documents for it alone would read more rows than this.
     pub overlay_rows: usize,
+    /// A view's document is too large if indexing it would take more memory than this.
+    pub indexing_bytes: usize,
 }
 
 impl ReplicaSizeThresholds {
@@ -77,6 +79,7 @@ impl Default for ReplicaSizeThresholds {
             cached_writers: 32,
             assembly_slice_rows: 1024,
             overlay_rows: 2_000_000,
+            indexing_bytes: usize::MAX,
         }
     }
 }

@@ -1,7 +1,7 @@
 //! What the node must know of a replica to keep it within its disk. The sizes are estimates, which take
 //! all the versions in a part to be equally large.
 
-use snapdex_mvcc::Writer;
+use snapdex_mvcc::{Serial, Writer};
 use snapdex_segment::Part;
 
 use super::Replica;
@@ -23,6 +23,14 @@ impl Replica {
         parts.map(|part| bytes_of(part, part.unresolved.versions())).sum()
     }
 
+    /// Discards the documents of a commit that has no room, if it can be assembled together with many
+    /// later changes instead. Those may delete the very documents.
+    pub fn take_in_later_commits(&mut self) {
+        if let Some(assembler) = &mut self.assembler {
+            assembler.take_in_later_commits(&mut self.state, &self.outcomes, &self.run_long);
+        }
+    }
+
     /// Whether its backfill has yet to end.
     pub fn is_building(&self) -> bool {
         self.state.progress.is_building()
@@ -34,10 +42,14 @@ impl Replica {
             || self.state.all_parts().any(|part| part.version_counts().removable > 0)
     }
 
-    /// Discards the changes that it has of a writer whose abort is further on in the stream. No search may
-    /// ever see that writer's own changes.
-    pub fn abort_early(&mut self, writer: Writer) {
-        if writer.incarnation == self.stream().0 {
+    /// Discards the changes that the abort at `serial` will discard, including those that are still to come.
+    /// Any after it must stay: a prepared transaction is sent again, as the same writer, for each attempt
+    /// to commit it.
+    pub fn abort_early(&mut self, writer: Writer, serial: Serial) {
+        let (incarnation, applied) = self.stream();
+        if writer.incarnation == incarnation && applied < serial && self.state.is_unresolved(writer)
+        {
+            self.state.aborted_early.insert(writer);
             self.state.forget(writer);
         }
     }

@@ -85,6 +85,7 @@ impl Replica {
             progress: self.state.progress.clone(),
             outcomes: self.outcomes.clone(),
             part_states: Vec::new(),
+            aborted_early: self.state.aborted_early.iter().copied().collect(),
         };
         let input = CheckpointInput {
             manifest,

@@ -35,6 +35,8 @@ enum ScriptCommand {
     Rollback,
     Commit,
     Abort,
+    /// Tells the replica of the abort with this serial, outside the stream.
+    Announce(u64),
     /// Crashes the database, and starts its next incarnation.
     Restart,
 

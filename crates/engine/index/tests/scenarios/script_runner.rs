@@ -169,6 +169,7 @@ impl ScriptRunner {
                 self.record(FeedEvent::Commit(Commit { writer, rolled_back, marks }));
             }
             ScriptCommand::Abort => _ = self.push([Change::Abort(writer)]),
+            ScriptCommand::Announce(serial) => self.replica.abort_early(writer, Serial(*serial)),
             _ => unreachable!("it needs no writer"),
         }
         Ok(())

@@ -4,8 +4,16 @@
 //! the kernel accepts connections for a frozen process, and answers their keepalive probes. So until a
 //! login is complete, a socket filter drops the segments that carry nothing, as those probes do.
 
+use std::os::fd::OwnedFd;
+use std::pin::pin;
+use std::time::Duration;
+
 use socket2::{SockFilter, SockRef};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpListener;
+use tokio::time::timeout;
+
+/// A login that takes longer may have lost a packet.
+const LOGIN_PATIENCE: Duration = Duration::from_millis(100);
 
 /// A classic BPF program, whose input begins at the TCP header.
 const DROP_EMPTY_SEGMENTS: [SockFilter; 10] = [
@@ -31,7 +39,40 @@ pub fn ignore(listener: &TcpListener) {
     }
 }
 
-pub fn answer(socket: &TcpStream) {
+/// Takes the filter off once `login` has ended or is slow. It drops bare acknowledgements too, without
+/// which TCP cannot recover from a loss.
+pub async fn answer_after<T>(socket: OwnedFd, login: impl Future<Output = T>) -> T {
+    let mut login = pin!(login);
+    let outcome = timeout(LOGIN_PATIENCE, &mut login).await;
     // It fails only if there is no filter.
-    _ = SockRef::from(socket).detach_filter();
+    _ = SockRef::from(&socket).detach_filter();
+    drop(socket);
+    match outcome {
+        Ok(outcome) => outcome,
+        Err(_) => login.await,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::fd::AsFd;
+
+    use tokio::io::AsyncWriteExt;
+    use tokio::net::TcpStream;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_slow_login_gets_its_acknowledgements() -> anyhow::Result<()> {
+        let listener = TcpListener::bind("127.0.0.1:0").await?;
+        ignore(&listener);
+        let mut client = TcpStream::connect(listener.local_addr()?).await?;
+        client.write_all(b"hello").await?;
+        tokio::spawn(async move { tokio::io::copy(&mut client, &mut tokio::io::sink()).await });
+        let (mut socket, _) = listener.accept().await?;
+        let duplicate = socket.as_fd().try_clone_to_owned()?;
+        let more_than_any_buffer = vec![0; 64 << 20];
+        let login = answer_after(duplicate, socket.write_all(&more_than_any_buffer));
+        Ok(timeout(Duration::from_secs(60), login).await??)
+    }
 }

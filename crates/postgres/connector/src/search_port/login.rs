@@ -17,7 +17,7 @@ use tokio::time::sleep;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::either::Either;
 
-use super::{RETRY_PAUSE, Socket, keepalives, read_packet, read_text};
+use super::{RETRY_PAUSE, Socket, read_packet, read_text};
 use crate::database::Connector;
 
 const MAX_STARTUP_BYTES: usize = 1024;
@@ -72,10 +72,6 @@ pub async fn log_in(
     ReadyForQuery::new(TransactionStatus::Idle).encode(out)?;
     socket.write_all_buf(out).await?;
     socket.flush().await?;
-    keepalives::answer(match socket.get_ref() {
-        Either::Left(stream) => stream,
-        Either::Right(stream) => stream.get_ref().0,
-    });
     Ok((socket, token))
 }
 

@@ -7,6 +7,7 @@
 mod keepalives;
 mod login;
 
+use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,7 +18,7 @@ use pgwire::messages::data::{DataRow, FieldDescription, RowDescription};
 use pgwire::messages::response::{
     CommandComplete, ErrorResponse, ReadyForQuery, TransactionStatus,
 };
-use snapdex_link::Token;
+use snapdex_link::{Database, Token};
 use snapdex_protocol::to_database::{DatabaseError, SearchSnapshot};
 use snapdex_query::limits::MAX_BODY_BYTES;
 use snapdex_schema::{Error, ErrorKind};
@@ -72,8 +73,9 @@ pub async fn serve(listener: TcpListener, tls: Option<Tls>, connector: Arc<Conne
 
 async fn converse(socket: TcpStream, tls: Option<Tls>, connector: &Connector) -> Result<()> {
     socket.set_nodelay(true)?;
-    let (mut socket, token) =
-        timeout(LOGIN_TIMEOUT, login::log_in(socket, tls, connector)).await??;
+    let duplicate = socket.as_fd().try_clone_to_owned()?;
+    let login = keepalives::answer_after(duplicate, login::log_in(socket, tls, connector));
+    let (mut socket, token) = timeout(LOGIN_TIMEOUT, login).await??;
     let resolved =
         timeout(SNAPSHOT_TIMEOUT, resolve(connector, &token)).await.unwrap_or_else(|_| {
             Err(ErrorKind::Unavailable
@@ -143,7 +145,11 @@ async fn search(
 /// The token's snapshot, with only the index that it names.
 async fn resolve(connector: &Connector, token: &str) -> Result<SearchSnapshot, Error> {
     let grant = loop {
-        match async { connector.tenure()?.resolve(token, Duration::ZERO).await }.await {
+        let resolving = async {
+            connector.admit_tokens()?;
+            connector.tenure()?.resolve(token, Duration::ZERO).await
+        };
+        match resolving.await {
             Ok(grant) => break grant,
             Err(DatabaseError::Failed(error)) => return Err(error),
             Err(DatabaseError::NotLeading) => sleep(RETRY_PAUSE).await,

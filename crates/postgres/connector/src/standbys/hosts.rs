@@ -21,6 +21,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(200);
 pub struct Hosts {
     pub primary: Reporter,
     primary_address: String,
+    watch: String,
     listed: Vec<String>,
     others: BTreeMap<String, Host>,
 }
@@ -36,6 +37,9 @@ struct Host {
 /// What the servers said at about one moment.
 pub struct Survey {
     pub primary: Report,
+    pub primary_address: String,
+    /// It is the same for all the surveys of one tenure, which follow each other without a gap.
+    pub watch: String,
     /// The hosts that the connection string or a standby names, and whether each has answered.
     pub named: Vec<(String, bool)>,
     /// The other servers that follow the primary or have succeeded it. Each is here once, with the
@@ -49,6 +53,7 @@ impl Hosts {
         let mut hosts = Hosts {
             primary: Reporter::new(session).await?,
             primary_address: primary.address(),
+            watch: format!("{:x}", rand::random::<u64>()),
             listed: login.servers().iter().map(Server::address).collect(),
             others: BTreeMap::new(),
         };
@@ -113,7 +118,13 @@ impl Hosts {
             }
             others.insert(report.run.clone(), (report, upstream));
         }
-        Ok(Survey { primary, named, others: others.into_values().collect() })
+        Ok(Survey {
+            primary,
+            primary_address: self.primary_address.clone(),
+            watch: self.watch.clone(),
+            named,
+            others: others.into_values().collect(),
+        })
     }
 }
 

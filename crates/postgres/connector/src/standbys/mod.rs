@@ -97,7 +97,8 @@ pub async fn call_rolls(
         let doubt = roster.doubt(&hosts.failures());
         tenure.roll_calls.are_needless.store(doubt.is_none() && hosts.is_alone(), Relaxed);
         *tenure.roll_calls.warning.lock() = (doubt.as_ref().filter(|_| roster.has_stranger()))
-            .map(|doubt| format!("searches need a token, because {doubt}"));
+            .map(|doubt| format!("searches need a token, because {doubt}"))
+            .or_else(|| roster.former_primary_warning());
         roster.save(&hosts.primary.session, &recorded).await?;
         waiting.drain(..).for_each(|reply| _ = reply.send(doubt.clone()));
         _ = timeout(upkeep::INTERVAL, requests.recv_many(&mut waiting, MAX_WAITING)).await;

@@ -21,7 +21,7 @@ const SAVE: &str = "
             SELECT kind, name FROM json_populate_recordset(NULL::snapdex.roster, $1::text::json))
     )
     INSERT INTO snapdex.roster SELECT * FROM json_populate_recordset(NULL::snapdex.roster, $2::text::json)
-    ON CONFLICT (kind, name) DO UPDATE SET is_explained = excluded.is_explained";
+    ON CONFLICT (kind, name) DO UPDATE SET description = excluded.description, is_explained = excluded.is_explained";
 
 const COUNT_AND_COMMIT: &str = "
     UPDATE snapdex.installation SET standbys = seen
@@ -49,6 +49,10 @@ enum Kind {
     Receiver,
     /// A physical slot. It is explained once its user has been seen.
     Slot,
+    /// A host that is or was the primary. It could rejoin and be promoted while no connector watches,
+    /// so it may be silent only during one [watch](Survey::watch): the first after its deposition, or
+    /// the one in which it last answered. That is its description.
+    Primary,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -66,6 +70,8 @@ pub struct Roster {
     count: usize,
     /// The traces in the last survey. Of the standbys, it has only those that follow the primary.
     present: Vec<(Kind, String)>,
+    /// A former primary that did not answer it.
+    silent_primary: Option<String>,
 }
 
 impl Roster {
@@ -73,7 +79,12 @@ impl Roster {
         let row = session.query_typed_one(READ, &[]).await?;
         let traces = serde_json::from_str::<Vec<Trace>>(row.get(1))?.into_iter();
         let traces = traces.map(|it| ((it.kind, it.name.clone()), it)).collect();
-        Ok(Roster { traces, count: row.get::<_, i32>(0) as usize, present: Vec::new() })
+        Ok(Roster {
+            traces,
+            count: row.get::<_, i32>(0) as usize,
+            present: Vec::new(),
+            silent_primary: None,
+        })
     }
 
     /// Writes only what differs from `recorded`, so that it undoes no operator's change.
@@ -98,11 +109,12 @@ impl Roster {
     }
 
     pub fn updated(&self, survey: &Survey) -> Roster {
-        let Survey { primary, named, others } = survey;
+        let Survey { primary, named, others, .. } = survey;
         let mut next = Roster { present: Vec::new(), ..self.clone() };
         for (address, has_answered) in named {
             next.note(Kind::Host, address.clone(), address).is_explained |= has_answered;
         }
+        next.note_primaries(survey);
         for (at, (server, _)) in others.iter().enumerate() {
             // A copy of a standby's folder has its mark.
             let copies = others[..at].iter().filter(|(it, _)| it.mark == server.mark).count();
@@ -128,6 +140,25 @@ impl Roster {
             next.traces.retain(|key, it| it.kind == Kind::Host || next.present.contains(key));
         }
         next
+    }
+
+    fn note_primaries(&mut self, Survey { primary_address, named, watch, .. }: &Survey) {
+        for (address, has_answered) in named {
+            let key = (Kind::Primary, address.clone());
+            if let Some(former) = self.traces.get_mut(&key) {
+                if *has_answered || former.description.is_empty() {
+                    former.description.clone_from(watch);
+                }
+                former.is_explained = former.description == *watch;
+                self.present.push(key);
+                if !has_answered {
+                    self.silent_primary = Some(address.clone());
+                }
+            }
+        }
+        let primary = self.note(Kind::Primary, primary_address.clone(), "");
+        primary.description.clear();
+        primary.is_explained = true;
     }
 
     fn note(&mut self, kind: Kind, name: String, description: &str) -> &mut Trace {
@@ -165,6 +196,14 @@ impl Roster {
         self.strangers().next().is_some()
     }
 
+    pub fn former_primary_warning(&self) -> Option<String> {
+        Some(format!(
+            "the former primary {} is silent, so searches need a token once the connector has \
+             reconnected; if it will not be promoted, call snapdex.forget_standbys()",
+            self.silent_primary.as_ref()?
+        ))
+    }
+
     pub fn has_new_stranger(&self, earlier: &Roster) -> bool {
         self.strangers().any(|key| !earlier.traces.contains_key(key))
     }
@@ -181,6 +220,12 @@ impl Roster {
                 }
                 Kind::Standby | Kind::Receiver => return None,
                 _ if trace.is_explained => return None,
+                // It has been taken out of the connection string.
+                Kind::Primary if !self.present.contains(key) => return None,
+                Kind::Primary => format!(
+                    "the former primary {} is silent, and may have rejoined while no connector ran",
+                    trace.name
+                ),
                 Kind::Sender => format!("the connector cannot ask the standby {description}"),
                 Kind::Slot => format!("the standby of the slot {description} has not been seen"),
                 Kind::Host => format!(

@@ -106,6 +106,12 @@ impl LogOperation {
         }
     }
 
+    /// Whether an entry of the log may note a loss, or accept one.
+    pub(super) fn may_concern_a_loss(entry: &[u8]) -> bool {
+        let concerns = |it: &Self| matches!(it, Self::NoteLoss { .. } | Self::AcceptLoss { .. });
+        Self::decode(entry).map_or(true, |operations| operations.iter().any(concerns))
+    }
+
     /// Whether a log that has it must not be given up for one that lacks it.
     pub(super) fn is_irreplaceable(&self) -> bool {
         use LogOperation::{AcceptLoss, Commit, CommitLarge, CommitLater};

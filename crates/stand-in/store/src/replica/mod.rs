@@ -115,9 +115,14 @@ impl StoreReplica {
         }
         checkpoints.count_items(state.items());
         let members: Vec<_> = cluster.stores.iter().map(Member::id).collect();
+        let without_replay = block_in_place(|| {
+            let may_change = LogOperation::may_concern_a_loss;
+            consensus.completeness_without_replay(GROUP, state.log_index(), may_change)
+        });
         let (group, events) =
             consensus.join_irreplaceable(GROUP, &members, state.log_index(), state.lineage())?;
         group.checkpointed(state.log_index());
+        without_replay.inspect(|&completeness| group.set_completeness(completeness));
         let replay_end = group.progress().await.commit;
 
         let (shrinking, requests) = mpsc::channel(1);

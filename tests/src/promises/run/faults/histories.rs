@@ -233,7 +233,7 @@ impl FaultInjector<'_> {
         if shared.plan.postgres {
             let mut sql = self.cluster.sql()?;
             sql.run(oracle::FUNCTION)?;
-            postgres_maintenance::set_up(&mut sql, false)?;
+            postgres_maintenance::set_up(&mut sql, self.shared.plan)?;
             let server = self.store_leader()?;
             self.kill(server).and_then(|()| self.restart(server))?;
         }

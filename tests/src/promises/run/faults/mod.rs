@@ -167,6 +167,7 @@ impl<'a> FaultInjector<'a> {
             Fault::EarlierFolder => self.bring_back_a_folder(),
             Fault::RecycledAddress => self.recycle_address(),
             Fault::StagingCopy => self.stage_a_copy(),
+            _ if fault.needs_a_connector() => self.strike_managed(fault),
             _ if fault.needs_patroni() => self.strike_under_patroni(fault),
             _ if fault.is_promotion() => self.fail_over(fault),
             _ => self.strike_postgres(fault, leader, &all),
@@ -188,6 +189,7 @@ impl<'a> FaultInjector<'a> {
                 return Ok(());
             }
             let is_expected = matches!(fault, Fault::LoseShard | Fault::LoseNodes | Fault::Restore)
+                || matches!(fault, Fault::LoseSlot | Fault::SwapWithDead | Fault::SwapWithAlive)
                 || fault.is_promotion();
             ensure!(is_expected || losses == losses_before, "an index was lost: {losses:?}");
             Ok(())
@@ -198,11 +200,10 @@ impl<'a> FaultInjector<'a> {
     /// What the database has logged each time that it gave an index up.
     fn losses(&self) -> Result<Vec<String>> {
         let mut losses = Vec::new();
-        for store in self.cluster.stores().into_iter().chain(self.cluster.connector()) {
+        for store in self.cluster.stores().into_iter().chain(self.cluster.connectors()) {
             let log = self.cluster.log(&store.name)?;
-            let is_loss = |line: &&str| {
-                line.contains("] is lost: ") || line.contains("slot was lost or moved")
-            };
+            let is_loss =
+                |line: &&str| line.contains("] is lost: ") || line.contains("slot was lost");
             losses.extend(log.lines().filter(is_loss).map(String::from));
         }
         Ok(losses)

@@ -67,9 +67,12 @@ impl<'a> FaultInjector<'a> {
 
     /// Which process the relay is, if there is one, so that an end which nobody asked for shows.
     pub(super) fn sight_relay(&self) -> Result<Option<(Micros, i32)>> {
-        if let Some(connector) = self.cluster.connector() {
-            let tenures =
-                self.cluster.log(&connector.name)?.matches("serves as incarnation").count();
+        if self.shared.plan.is_managed() {
+            let mut tenures = 0;
+            for connector in self.cluster.connectors() {
+                let log = self.cluster.log(&connector.name)?;
+                tenures += log.matches("serves as incarnation").count();
+            }
             return Ok(Some((self.shared.now(), tenures as i32)));
         }
         let sight = || Ok((self.shared.now(), self.cluster.relay_pid()?));

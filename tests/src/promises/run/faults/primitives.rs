@@ -153,10 +153,7 @@ impl<'a> FaultInjector<'a> {
         if away.iter().any(|name| self.is_connector(name)) {
             return Ok(());
         } else if self.shared.plan.is_managed() {
-            wait_for("an answer in SQL", || {
-                self.probe.connect();
-                self.probe.read_fresh(ReadChannel::Search).map_err(|refusal| anyhow!("{refusal:?}"))
-            })?;
+            wait_for("an answer in SQL", || self.search_in_sql())?;
         }
         let now = self.shared.now();
         self.shared.postgres(|it| it.restarts.iter_mut().for_each(|it| it.back = it.back.min(now)));

@@ -14,25 +14,42 @@ use crate::promises::run::{Fault, HASTY, patroni};
 use crate::{Process, wait_for};
 
 impl<'a> FaultInjector<'a> {
-    pub(super) fn strike_under_patroni(&mut self, fault: Fault) -> Result<()> {
+    pub(super) fn strike_under_patroni(&mut self, mut fault: Fault) -> Result<()> {
         self.wait_for_standbys()?;
         let old = self.cluster.stores()[0];
         self.note(fault, &[&old.name]);
         if fault == Fault::PatroniRestart {
             return self.restart_through_standby_mode(old);
         }
-        self.beside_stragglers(|injector| injector.replace_primary(fault, old))?;
+        let mut standbys = self.standbys();
+        if self.shared.plan.has_paired_failovers() && self.rng.random() {
+            self.beside_stragglers(|injector| injector.replace_primary(fault, &standbys))?;
+            let new = self.cluster.stores()[0];
+            // The former primary is no candidate, since only an operator may let a server that is not
+            // enrolled take over.
+            standbys.retain(|it| it.name != new.name);
+            fault = Fault::PatroniSwitchover;
+            self.note(fault, &[&new.name, "at once"]);
+        }
+        self.beside_stragglers(|injector| {
+            injector.replace_primary(fault, &standbys)?;
+            injector.shared.wait_for_green()
+        })?;
         self.wait_for_standbys()
     }
 
-    fn replace_primary(&mut self, fault: Fault, old: &'a Process) -> Result<()> {
-        let standbys = self.standbys();
+    fn replace_primary(&mut self, fault: Fault, standbys: &[&'a Process]) -> Result<()> {
+        let old = self.cluster.stores()[0];
         let standby_names = names(standbys.iter().copied());
-        let node = self.pick(&self.nodes());
-        let from = self.wait_for_replay(&standbys)?;
+        let is_one_way = self.shared.plan.has_paired_failovers() && self.rng.random();
+        let node = if is_one_way { self.map_leader()? } else { self.pick(&self.nodes()) };
+        let from = self.wait_for_replay(standbys)?;
+        if is_one_way && fault != Fault::PatroniCutOff {
+            self.cut_one_way(&[node], &standby_names);
+        }
         match fault {
             Fault::PatroniSwitchover => {
-                let [leader, candidate] = [old, self.pick(&standbys)].map(patroni::daemon_name);
+                let [leader, candidate] = [old, self.pick(standbys)].map(patroni::daemon_name);
                 let body = json!({"leader": leader, "candidate": candidate}).to_string();
                 wait_for("Patroni to switch over", || {
                     // It may give up waiting for a switchover that then succeeds.
@@ -56,11 +73,14 @@ impl<'a> FaultInjector<'a> {
                 if self.rng.random() {
                     rest.extend(without(&self.members(), &side));
                 }
-                self.cut([ways(&side, &rest), ways(&rest, &side)].concat());
+                match is_one_way {
+                    true => self.cut_one_way(&side, &rest),
+                    false => self.cut([ways(&side, &rest), ways(&rest, &side)].concat()),
+                }
             }
         }
-        let promoted_after = self.wait_for_promotion(&standbys, from)?;
-        let new = self.wait_for_primary(&standbys)?;
+        let promoted_after = self.wait_for_promotion(standbys, from)?;
+        let new = self.wait_for_primary(standbys)?;
         self.turn_to(&[new], self.shared.since(from), Some(promoted_after));
         // This node dies during the repair.
         let is_node_killed = self.rng.random() && fault != Fault::PatroniCutOff;
@@ -76,9 +96,17 @@ impl<'a> FaultInjector<'a> {
             thread::sleep(HASTY);
             self.heal();
             patroni::signal(self.cluster, old, Signal::SIGCONT)?;
+        } else if is_one_way {
+            self.heal();
         }
         self.mark(&old.name, ProcessFaultState::Sound);
-        self.shared.wait_for_green()
+        Ok(())
+    }
+
+    fn cut_one_way(&mut self, some: &[&str], others: &[&str]) {
+        let (from, to) = if self.rng.random() { (some, others) } else { (others, some) };
+        self.note(Fault::OneWay, &[from, &["to"], to].concat());
+        self.cut(ways(from, to));
     }
 
     /// The machine restarts so soon that it still has the leader's lock. The other Patronis are paused

@@ -72,6 +72,27 @@ impl Client<'_> {
         })
     }
 
+    /// Rewrites a lane again and again, partly in savepoints, and stays open `meanwhile`. It then
+    /// goes on as any transaction does, and so may roll some of that back.
+    pub fn write_with_a_break(
+        &mut self,
+        lane: RowPartition,
+        habit: WriterProfile,
+        meanwhile: impl FnOnce(),
+    ) {
+        self.transact(&[lane], habit, |writer| {
+            for round in 1..=habit.steps as u64 {
+                if round % 3 == 0 {
+                    writer.save()?;
+                }
+                let keys = head_key(lane) + 1..=head_key(lane) + habit.keys;
+                writer.apply(RowEdit { keys, change: EditKind::Put(round, None, 0) })?;
+            }
+            meanwhile();
+            writer.work(&[lane])
+        });
+    }
+
     fn transact(
         &mut self,
         lanes: &[RowPartition],
@@ -192,8 +213,7 @@ impl Writer<'_, '_> {
             let lane = lanes[self.client.rng.random_range(0..lanes.len())];
             match (self.client.rng.random_range(0..20), self.savepoints.last().copied()) {
                 (0..3, _) => {
-                    self.step(TransactionStep::Savepoint, "SAVEPOINT s")?;
-                    self.savepoints.push(self.transaction.steps.len());
+                    self.save()?;
                     self.edit(lane)?;
                 }
                 (3..9, Some(steps)) => self.roll_back_to(steps)?,
@@ -209,6 +229,12 @@ impl Writer<'_, '_> {
             }
             self.client.think(self.habit.think_ms);
         }
+        Ok(())
+    }
+
+    fn save(&mut self) -> Result<(), RequestError> {
+        self.step(TransactionStep::Savepoint, "SAVEPOINT s")?;
+        self.savepoints.push(self.transaction.steps.len());
         Ok(())
     }
 

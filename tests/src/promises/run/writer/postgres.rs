@@ -67,7 +67,8 @@ impl Writer<'_, '_> {
             }
             8 if !two_phase => {
                 let name = format!("SET LOCAL application_name = '{stamp}'");
-                let level = if shared.plan.is_managed() { "remote_apply" } else { "on" };
+                let level =
+                    if shared.plan.has_synchronous_standby() { "remote_apply" } else { "on" };
                 self.run(&format!("{name}; SET LOCAL synchronous_commit = {level}"))?;
             }
             _ => {}
@@ -150,7 +151,11 @@ impl Writer<'_, '_> {
                 _ => Ok(()),
             }
         });
-        let Err(failure) = resolved else { return (outcome, true) };
+        // The order may have gone to a successor, while the connector follows the server that has it prepared.
+        let is_left_behind = |record: &RunHistory| {
+            record.has_connector() && record.home_of(&self.transaction) < record.restores.len()
+        };
+        let Err(failure) = resolved else { return (outcome, !is_left_behind(&shared.record())) };
         shared.record().failures.push(format!("{failure:#}"));
         (
             if outcome == TransactionOutcome::Aborted {

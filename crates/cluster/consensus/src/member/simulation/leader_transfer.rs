@@ -15,6 +15,7 @@ const fn slow(millis: u64) -> LeaderFitness {
         unreachable_groups: 0,
         unreachable_nodes: 0,
         stolen_percent: 0,
+        probe_round: None,
         unreachable_digest: None,
         network_latency: Duration::from_millis(millis),
         disk_latency: Duration::ZERO,
@@ -67,6 +68,19 @@ fn nothing_moves_when_all_are_unfit_or_one_is_only_briefly() {
     let bursts =
         |_: &SimulatedGroup, at, second| slow(if at == A && second % 4 < 3 { 500 } else { 1 });
     assert_eq!(elections(&mut group(), 60, bursts), 0);
+}
+
+/// B's rounds of probes take a second, so it notices the same death three seconds after the others.
+#[test]
+fn a_store_is_no_fitter_for_being_slow_to_notice_a_death() {
+    for (noticed_at, expected) in [(4, 0), (u64::MAX, 1)] {
+        let fitness = |_: &SimulatedGroup, at, second: u64| {
+            let has_noticed = second >= if at == B { noticed_at } else { 1 };
+            let fitness = if has_noticed { CUT_OFF } else { slow(0) };
+            LeaderFitness { probe_round: Some(second as u8), ..fitness }
+        };
+        assert_eq!(elections(&mut group(), 10, fitness), expected);
+    }
 }
 
 #[test]

@@ -387,6 +387,37 @@ fn a_member_that_cannot_replay_its_log_does_not_count_if_it_has_committed_more()
     assert_eq!(world.abandoned, 0);
 }
 
+/// B has looked through the entries that C lacks. It counts only if it has seen them all, and none may
+/// note a loss.
+#[test]
+fn a_member_that_cannot_replay_its_log_counts_if_its_further_commits_note_no_loss() {
+    for (has_note, has_seen_all) in [(false, true), (true, true), (false, false)] {
+        let mut world = stores();
+        let abandoned = abandon(&mut world, 1, false);
+        work(&mut world, 1);
+        world.run(1);
+        let shared = world.checker.commit();
+        split(&mut world, &[&[A, B]]);
+        world.commit();
+        world.put_back(A, &abandoned[A]);
+        restart_without_replaying(&mut world, B);
+        let last = world.member(B).unwrap().history().commit;
+        assert!(last > shared);
+        world.member(B).unwrap().set_completeness(Completeness::Unchanged {
+            since: if has_note { last } else { shared },
+            through: if has_seen_all { last } else { shared },
+        });
+        world.network = Box::new(|_| PacketFate::Arrives);
+        if has_seen_all && !has_note {
+            world.run_until(|world| world.abandoned == 1);
+            world.recover();
+        } else {
+            all_wait(&mut world, &[A], RejoinObstacle::RivalHistories);
+            assert_eq!(world.abandoned, 0);
+        }
+    }
+}
+
 /// A group that has been rolled back in place, and has committed since. Returns it with the latest
 /// disk of A, and with the commit index at the time of the snapshots.
 fn rolled_back() -> (SimulatedGroup, Disk, u64) {

@@ -79,6 +79,11 @@ impl ReplicaDriver {
             && room.last_freed.is_none_or(|it| it.elapsed() >= FREEING_INTERVAL)
         {
             room.last_freed = Some(Instant::now());
+            if matches!(room.lacks, Some(LackOfRoom::Documents | LackOfRoom::OldAndNewDocuments))
+                && !space.is_short_for(DiskUse::Log)
+            {
+                self.replica.take_in_later_commits();
+            }
             if self.replica.can_free_space() {
                 self.start_checkpoint();
                 self.start_merge();

@@ -10,6 +10,7 @@ impl ReplicaDriver {
     pub(super) fn follow_memory(&mut self) -> bool {
         // A repair or a peer's checkpoint may have replaced the replica.
         self.replica.share_memory(&self.node.tails.memory);
+        self.replica.limit_indexing_bytes(self.node.tails.max_indexing_bytes);
         self.node.tails.set_unsealed(self.replica.unsealed_bytes());
         let is_full = self.node.tails.memory.tails.is_full();
         self.replica.set_tail_bytes(self.tail_bytes());

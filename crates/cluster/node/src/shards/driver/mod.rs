@@ -20,7 +20,7 @@ use rand::seq::IteratorRandom;
 use snapdex_consensus::{Entry, Event, Events, Group};
 use snapdex_disk::DiskMonitor;
 use snapdex_index::{CleanupMode, FinishedJob, IndexError, LongStepRunner, Replica};
-use snapdex_mvcc::{ChangeBatch, FeedBatch, FeedCursor, Position, ShardId, Writer};
+use snapdex_mvcc::{ChangeBatch, FeedBatch, FeedCursor, Position, Serial, ShardId, Writer};
 use snapdex_protocol::MemberId;
 use snapdex_protocol::map::{ClusterMap, ReplicaGroup};
 use snapdex_protocol::status::{CleanupStatus, DiskState, LackOfRoom};
@@ -101,7 +101,7 @@ pub struct ReplicaDriver {
     /// An operator's request for a full cleanup, once the replica has reached this position.
     cleanup_wanted: watch::Sender<Option<Position>>,
     cleanup_phase: CleanupPhase,
-    aborted: watch::Receiver<Vec<Writer>>,
+    aborted: watch::Receiver<Vec<(Serial, Writer)>>,
     forecasts: mpsc::Receiver<ForecastRequest>,
     jobs: JoinSet<Result<FinishedJob>>,
     run_long: LongStepRunner,
@@ -240,7 +240,9 @@ impl ReplicaDriver {
                 _ = disk.changed() => {}
                 () = sleep(disk_room::CHECK_INTERVAL), if self.node.room.needs_watching() => {}
                 Ok(()) = self.aborted.changed() => {
-                    self.aborted.borrow().iter().for_each(|&it| self.replica.abort_early(it));
+                    for &(serial, writer) in self.aborted.borrow().iter() {
+                        self.replica.abort_early(writer, serial);
+                    }
                 }
                 found = &mut scrubbing => {
                     self.note_scrubbed(found);

@@ -1,0 +1,91 @@
+-- A table's partitions, its schema's name and the labels of its enums, which change without a lock that its readers would meet.
+--
+-- A backend caches these, and need not refresh them until its transaction ends. Its SQL may thus have the former
+-- ones while its snapshot sees the new. So a transaction that may have begun before such a change cannot search.
+
+CREATE OR REPLACE FUNCTION snapdex.cached_version(root oid, label oid) RETURNS text LANGUAGE sql STABLE AS $$
+    SELECT CASE label
+        WHEN 0 THEN (SELECT prepared FROM snapdex.indexes WHERE relation = root)
+        -- The xmin shows even a renaming that has been undone.
+        WHEN 1 THEN (
+            SELECT concat_ws(' ', n.oid, n.xmin, relname) COLLATE "default"
+            FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = root)
+        ELSE (SELECT xmin::text FROM pg_enum WHERE oid = label) END
+$$;
+
+CREATE OR REPLACE FUNCTION snapdex.follow_cached() RETURNS void LANGUAGE sql AS $$
+    DELETE FROM snapdex.cached WHERE (relation, label) IN (
+        SELECT relation, label FROM snapdex.cached
+        WHERE NOT EXISTS (SELECT FROM pg_class WHERE oid = relation) FOR UPDATE SKIP LOCKED);
+
+    UPDATE snapdex.cached SET version = snapdex.cached_version(relation, label), changed_before = clock_timestamp(),
+        earlier_writers = ARRAY(SELECT snapdex.full_id(unnest(snapdex.open_writers())))
+    WHERE (relation, label) IN (
+        SELECT relation, label FROM snapdex.cached WHERE version <> snapdex.cached_version(relation, label)
+        ORDER BY relation, label FOR UPDATE)
+$$;
+
+-- Records what is cached of a table, and returns the labels of these declared types. `labels.rs` uses those.
+CREATE OR REPLACE FUNCTION snapdex.record_cached(root oid, types oid[])
+RETURNS TABLE (type_id oid, name text, earlier_writers bigint[], is_renamed boolean) LANGUAGE sql AS $$
+    SELECT snapdex.follow_cached();
+
+    -- No writer was open when snapdex.prepare took its digest of the labels.
+    INSERT INTO snapdex.cached (relation, label, version, earlier_writers)
+    SELECT root, label, version, ARRAY(
+        SELECT snapdex.full_id(unnest(snapdex.open_writers()))
+        WHERE NOT EXISTS (SELECT FROM snapdex.requests() WHERE relation = root AND labels = snapdex.labels(root)))
+    FROM (
+        SELECT e.oid FROM unnest(types) declared, snapdex.base_type(declared, -1) b JOIN pg_enum e ON enumtypid = b.id
+        UNION SELECT 0 FROM pg_class WHERE oid = root AND relkind = 'p'
+        UNION SELECT 1
+    ) wanted (label), snapdex.cached_version(root, label) version
+    WHERE version IS NOT NULL
+    ON CONFLICT DO NOTHING;
+
+    SELECT declared, enumlabel::text, earlier_writers, changed_before IS NOT NULL
+    FROM unnest(types) declared, snapdex.base_type(declared, -1) b, pg_enum e, snapdex.cached
+    WHERE enumtypid = b.id AND relation = root AND label = e.oid AND version = e.xmin::text
+$$;
+
+-- The tables of which this transaction may have cached something that has changed since.
+-- It has no plan for partitions unless it has locked their table.
+CREATE OR REPLACE FUNCTION snapdex.outdated_tables() RETURNS bigint[] LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN ARRAY(
+        SELECT DISTINCT relation::bigint FROM snapdex.cached c
+        WHERE CASE WHEN label = 1 THEN false
+            WHEN changed_before > transaction_timestamp() OR version <> snapdex.cached_version(relation, label)
+            THEN label <> 0 OR EXISTS (SELECT FROM pg_locks WHERE pid = pg_backend_pid() AND relation = c.relation) END);
+END $$;
+
+-- A table's schema and name as this backend would look them up, whatever its snapshot.
+CREATE OR REPLACE FUNCTION snapdex.cached_name(id oid) RETURNS text[] LANGUAGE sql STABLE AS $$
+    SELECT (pg_identify_object_as_address('pg_class'::regclass, id, 0)).object_names
+$$;
+
+-- A plan has its tables' OIDs, but a search looks its name up at each call. If the two differ, the transaction
+-- has locked a table of that name in another schema, and one of the two has had another full name since it began.
+CREATE OR REPLACE FUNCTION snapdex.expect_settled_name(root regclass) RETURNS void LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    table_name name := (snapdex.cached_name(root))[2];
+    namesakes oid[] := ARRAY(SELECT oid FROM pg_class WHERE relname = table_name AND oid <> root AND relpersistence <> 't');
+BEGIN
+    IF namesakes = '{}' THEN
+        RETURN;
+    END IF;
+    IF EXISTS (
+        WITH locks AS MATERIALIZED (SELECT relation, transactionid FROM pg_locks WHERE pid = pg_backend_pid())
+        SELECT FROM pg_class t JOIN pg_namespace n ON n.oid = relnamespace
+            LEFT JOIN snapdex.cached ON relation = t.oid AND label = 1
+        WHERE t.oid = ANY (namesakes || root::oid) AND CASE
+            WHEN ARRAY[nspname, relname]::text[] <> snapdex.cached_name(t.oid) OR changed_before > transaction_timestamp()
+                -- A transaction's own renaming has made it plan again.
+                OR version <> snapdex.cached_version(t.oid, 1)
+                    AND NOT EXISTS (SELECT FROM locks WHERE transactionid IN (n.xmin, t.xmin))
+            THEN EXISTS (SELECT FROM locks l WHERE l.relation = ANY (namesakes) AND t.oid IN (root, l.relation)) END
+    ) THEN
+        RAISE SQLSTATE '72000' USING MESSAGE =
+            format('the name %s may have meant another table earlier in this transaction; begin it again', root);
+    END IF;
+END $$;

@@ -1,0 +1,72 @@
+//! Recognising writes to the indexed tables that lack our triggers, so that their commits are confirmed.
+//!
+//! A restored table gets its triggers only when its index is built. So does a table that was added to a
+//! view whose index was stale. Only the catalogue shows that these are indexed.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use crate::catalogue;
+use crate::pg::{self, IndexesTable, Snapshot, TableId, shared_memory, triggers};
+
+/// The tables that this database's indexes read, apart from partitions.
+#[derive(Default)]
+struct IndexedTables {
+    tables: BTreeSet<TableId>,
+    has_unbuilt_index: bool,
+    /// The version of the capture targets for which this is exact. Each change of a catalogue raises that.
+    as_of: Option<u64>,
+}
+
+thread_local! {
+    static CACHE: RefCell<Rc<IndexedTables>> = RefCell::default();
+}
+
+/// Whether any of the tables that the committing transaction has written is indexed, and has no triggers.
+pub fn include_any(mut written: BTreeSet<TableId>) -> bool {
+    written.retain(|&it| !triggers::are_in_catalogue(it));
+    if written.is_empty() {
+        return false;
+    }
+    let indexed = IndexedTables::current();
+    written.into_iter().any(|table| {
+        indexed.tables.contains(&table)
+            || (indexed.has_unbuilt_index && indexed.tables.contains(&table.root()))
+    })
+}
+
+impl IndexedTables {
+    /// While a catalogue is locked, this is the last that was read. Other tables' commits must not wait.
+    fn current() -> Rc<IndexedTables> {
+        // The variable is gone only while the process exits.
+        let cached = CACHE.try_with(|it| it.borrow().clone()).ok();
+        let Some((cached, shared)) = cached.zip(shared_memory::get()) else { return Rc::default() };
+        let version = Some(shared.captures_version());
+        if cached.as_of == version {
+            return cached;
+        }
+        // An editor raises the version before its change becomes visible.
+        let as_of = version.filter(|_| shared_memory::catalogue_editors().is_empty());
+        let read = pg::without_keeping_locks(|| IndexedTables::read(as_of));
+        read.map(Rc::new).inspect(|it| CACHE.set(it.clone())).unwrap_or(cached)
+    }
+
+    fn read(as_of: Option<u64>) -> Option<IndexedTables> {
+        let mut indexed = IndexedTables { as_of, ..Default::default() };
+        pg::try_lock_system_catalogues().then_some(())?;
+        if !pg::has_extension() {
+            return Some(indexed);
+        }
+        IndexesTable::try_lock().then_some(())?;
+        let snapshot = Snapshot::latest();
+        for row in catalogue::read(&snapshot) {
+            indexed.has_unbuilt_index |= row.descriptor.is_none();
+            indexed.tables.insert(row.table);
+            if row.table.is_view() {
+                indexed.tables.extend(row.table.selected_tables(&snapshot));
+            }
+        }
+        Some(indexed)
+    }
+}

@@ -1,0 +1,95 @@
+//! Migrations that run beside the application's statements and the connector's own.
+
+use super::*;
+
+const SWAP: &str = "ALTER SCHEMA live RENAME TO old; ALTER SCHEMA next RENAME TO live;
+    ALTER SCHEMA old RENAME TO next";
+const AGREE: &str = "SELECT (SELECT count(*) FROM live.t)::text
+    = snapdex.search('live.t', '{}') #>> '{hits,total,value}'";
+
+#[test]
+fn a_statement_never_searches_the_namesake_of_its_table() -> Result<()> {
+    let cluster = Cluster::options().nodes(1).managed().start()?;
+    let mut sql = cluster.sql()?;
+    let mut reader = cluster.sql()?;
+    for (schema, rows) in [("live", 1), ("next", 2)] {
+        sql.run(&format!(
+            r#"CREATE SCHEMA {schema}; CREATE TABLE {schema}.t (id int PRIMARY KEY);
+            INSERT INTO {schema}.t SELECT generate_series(1, {rows});
+            SELECT snapdex.create_index('{schema}.t', '{{"settings": {{"index_name": "t{rows}"}}}}')"#
+        ))?;
+        sql.run(&format!("SELECT snapdex.wait_for_index('{schema}.t')"))?;
+    }
+    let with_both = format!("{AGREE} FROM next.t LIMIT 1");
+    assert_eq!(reader.value(&with_both)?, "t");
+
+    reader.run(&format!("BEGIN; DECLARE older CURSOR FOR {AGREE}"))?;
+    sql.run(SWAP)?;
+    // A session hears of the swap when it takes a new lock.
+    reader.run("TABLE pg_am")?;
+    assert_fails(reader.run("FETCH older"), "72000", "another table");
+
+    // A plan can also be older than the swap while its snapshot is later.
+    reader.run("ROLLBACK; BEGIN; TABLE live.t")?;
+    sql.run(SWAP)?;
+    assert_eq!(wait_for("the connector to see the swap", || sql.value(&with_both))?, "t");
+    reader.run("TABLE pg_am")?;
+    assert_fails(reader.search("live.t", "{}"), "72000", "another table");
+    reader.run("ROLLBACK")?;
+
+    // Neither the migration nor a transaction that has not used the former table is refused.
+    reader.run("BEGIN; SELECT 1")?;
+    sql.run(&format!("BEGIN; TABLE live.t; {SWAP}"))?;
+    assert_eq!(sql.value(AGREE)?, "t");
+    sql.run("COMMIT")?;
+    assert_eq!(reader.value(AGREE)?, "t");
+    Ok(())
+}
+
+#[test]
+fn a_rebuild_queues_behind_the_connectors_own() -> Result<()> {
+    let (cluster, mut sql) = with_items(10)?;
+    let mut writer = cluster.sql()?;
+    let mut connector = cluster.sql()?;
+    let mut migration = cluster.sql()?;
+    let waiting =
+        "SELECT count(*) FROM pg_locks WHERE relation = 'items'::regclass AND NOT granted";
+    writer.run("BEGIN; DELETE FROM items WHERE id = 1")?;
+    // This is the connector's statement, without the timeout that would make the order a race.
+    let prepare = std::thread::spawn(move || connector.run("SELECT snapdex.prepare('items')"));
+    wait_until(&mut sql, &format!("SELECT ({waiting}) = 1"))?;
+    let rebuild =
+        std::thread::spawn(move || migration.run("SELECT snapdex.rebuild_index('items')"));
+    wait_until(&mut sql, &format!("SELECT ({waiting}) = 2"))?;
+    writer.run("COMMIT")?;
+    prepare.join().unwrap()?;
+    rebuild.join().unwrap()?;
+    wait_until_exact(&cluster, &mut sql)
+}
+
+#[test]
+fn a_report_outlasts_only_the_rewrites_that_hide_no_rows() -> Result<()> {
+    let (cluster, mut sql) = with_items(10)?;
+    let method = "CREATE ACCESS METHOD other TYPE TABLE HANDLER heap_tableam_handler";
+    cluster.administrator("store-1")?.run(method)?;
+    let mut report = cluster.sql()?;
+    for hiding in [
+        "ALTER TABLE items SET ACCESS METHOD other; ALTER TABLE items SET ACCESS METHOD heap",
+        "ALTER TABLE items ADD number serial",
+        "TRUNCATE items",
+    ] {
+        report.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")?;
+        sql.run("UPDATE items SET price = price + 1")?;
+        for harmless in ["VACUUM FULL items", "CLUSTER items USING items_pkey"] {
+            sql.run(harmless)?;
+            report.run("SAVEPOINT unlocked")?;
+            compare(&mut report)?;
+            report.run("ROLLBACK TO unlocked")?;
+        }
+        sql.run(hiding)?;
+        assert!(compare(&mut report).is_err(), "{hiding}");
+        report.run("ROLLBACK")?;
+        wait_until_exact(&cluster, &mut sql)?;
+    }
+    Ok(())
+}
