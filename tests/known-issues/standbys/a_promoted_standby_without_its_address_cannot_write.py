@@ -3,12 +3,14 @@
 Expected: it takes writes. Got: writes to an indexed table fail until an operator says that it is the only primary.
 """
 import os
+import re
 import shutil
 import signal
 import subprocess
 from pathlib import Path
 
 import psycopg
+
 from harness import run, wait_for
 
 PROGRAMS = "/usr/lib/postgresql/15/bin"
@@ -23,7 +25,9 @@ def check(c):
     db.execute("""SELECT snapdex.create_index('t', '{"mappings": {"properties": {"a": {"type": "keyword"}}}}')""")
     db.execute(f"ALTER SYSTEM SET snapdex.store = 'store-1={PRIMARYS_ADDRESS}:9650'")
 
+    # The primary reaches its folder through a descriptor, which the standby lacks.
     [libraries] = db.execute("SHOW dynamic_library_path").fetchone()
+    libraries = re.sub(r"/proc/self/fd/\d+", c.stores[0]["dir"], libraries)
     host, port = c.stores[0]["sql"].split(":")
     data = Path(c.stores[0]["dir"]) / "data"
     standby = data.with_name("standby")
