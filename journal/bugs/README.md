@@ -441,6 +441,8 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [One costly row keeps the connector's index stale](costly-row-keeps-the-connectors-index-stale.md) **(open)**
 - [Deletions can wait behind work that needs disk space](deletions-wait-on-low-disks.md) **(partly fixed)**
 - [`snapdex drain` never ended beside a full disk](drain-never-ended-beside-a-full-disk.md)
+- [A table that only a view's unmapped column reads took no write while the map was down](unmapped-columns-table-needed-the-cluster.md)
+- [`snapdex detach` always failed while the first node was cut off from the database](detach-asked-only-a-cut-off-node.md)
 
 ## Other broken promises
 

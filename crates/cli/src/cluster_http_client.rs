@@ -169,6 +169,11 @@ impl ClusterHttpClient {
         answer.context("the command may or may not have taken effect")?
     }
 
+    /// Asks the node that last answered no more.
+    pub fn leave_out_favourite(&mut self) {
+        self.nodes.remove(self.favourite.swap(0, Ordering::Relaxed));
+    }
+
     /// Opens a SQL session on the leading store.
     pub async fn session(&self) -> Result<tokio_postgres::Client> {
         let mut login = self.login.clone();

@@ -4,6 +4,7 @@ use anyhow::Result;
 use clap::Args;
 use reqwest::Method;
 use serde_json::json;
+use snapdex_protocol::record::SERVER_UNREACHED;
 
 use crate::cluster_http_client::LEADER_PROBE;
 use crate::cluster_location::ClusterLocation;
@@ -84,11 +85,18 @@ pub async fn adopt(
 pub async fn detach(
     DetachArguments { address, only_primary, location }: DetachArguments,
 ) -> Result<()> {
-    let body = json!({"address": address, "only_primary": only_primary});
-    location
-        .client()?
-        .send_once("/_status", Method::POST, "/_database/detach", &body.to_string())
-        .await?;
+    let body = json!({"address": address, "only_primary": only_primary}).to_string();
+    let mut client = location.client()?;
+    while let Err(error) =
+        client.send_once("/_status", Method::POST, "/_database/detach", &body).await
+    {
+        // Only a node that has sent the server nothing may be passed over.
+        if !error.to_string().starts_with(SERVER_UNREACHED) {
+            return Err(error);
+        }
+        client.leave_out_favourite();
+        client.get("/_status").await.map_err(|_| error)?;
+    }
     say(format_args!("The database at {address} takes writes, and its indexes are stale."));
     Ok(())
 }

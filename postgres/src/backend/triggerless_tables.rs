@@ -7,7 +7,7 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use crate::catalogue;
+use crate::catalogue::{self, CatalogueRow};
 use crate::pg::{self, IndexesTable, Snapshot, TableId, shared_memory, triggers};
 
 /// The tables that this database's indexes read, apart from partitions.
@@ -62,11 +62,22 @@ impl IndexedTables {
         let snapshot = Snapshot::latest();
         for row in catalogue::read(&snapshot) {
             indexed.has_unbuilt_index |= row.descriptor.is_none();
-            indexed.tables.insert(row.table);
-            if row.table.is_view() {
-                indexed.tables.extend(row.table.selected_tables(&snapshot));
+            match row.table.is_view() {
+                true => indexed.tables.extend(tables_of_view(&row, &snapshot)),
+                false => _ = indexed.tables.insert(row.table),
             }
         }
         Some(indexed)
+    }
+}
+
+/// The tables whose rows a view's index holds. Only a generation that still matches the view shows
+/// which of them serve nothing but unmapped columns.
+fn tables_of_view(row: &CatalogueRow, snapshot: &Snapshot) -> BTreeSet<TableId> {
+    let mut selected = row.table.selected_tables(snapshot);
+    selected.retain(|it| !it.is_view());
+    match row.descriptor.as_ref().map(|it| it.projection.base_tables()) {
+        Some(mapped) if mapped == selected || row.matches_table(snapshot) => mapped,
+        _ => selected,
     }
 }

@@ -257,6 +257,27 @@ fn the_holder_can_be_detached_only_while_the_map_is_down() -> Result<()> {
 }
 
 #[test]
+fn a_node_that_cannot_reach_the_server_leaves_detaching_it_to_another() -> Result<()> {
+    let machines = FaultShim::new()?;
+    let cluster = machines.host(Cluster::options().postgres()).start()?;
+    let mut sql = fill(&cluster, 0)?;
+    let nowhere = ["detach", &format!("127.0.0.1:{CLOSED_PORT}")];
+    assert_refused(cluster.command(&nowhere)?, "no database answers");
+
+    NODES.iter().try_for_each(|node| cluster.kill(node))?;
+    for member in ["store-1", "node-2"] {
+        machines.divert("node-1", cluster.process(member)?.peer_port()?, CLOSED_PORT)?;
+    }
+    machines.divert("node-2", cluster.process("node-1")?.peer_port()?, CLOSED_PORT)?;
+    for (number, node) in NODES[..2].iter().enumerate() {
+        cluster.restart(node)?;
+        wait_for("the node to serve", || cluster.http(number).get("/_status")?.ok())?;
+    }
+    printed(cluster.command(&["detach", &address(&cluster, "store-1")?])?)?;
+    sql.run("SET snapdex.timeout = '100s'; DELETE FROM items WHERE id <= 40").map(drop)
+}
+
+#[test]
 fn an_operators_word_lasts_through_a_restart_and_ends_with_the_outage() -> Result<()> {
     let (cluster, mut sql, network, _machines) = with_proxies(1)?;
     cut(&network, "store-1", &NODES);

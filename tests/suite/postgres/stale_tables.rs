@@ -123,6 +123,24 @@ fn a_deposed_primary_takes_no_write_to_an_indexed_table_that_lacks_triggers() ->
 }
 
 #[test]
+fn a_table_that_only_an_unmapped_column_reads_takes_writes_without_the_cluster() -> Result<()> {
+    let cluster = Cluster::options().nodes(1).postgres().start()?;
+    let mut sql = cluster.sql()?;
+    sql.run(
+        r#"CREATE TABLE products (id int PRIMARY KEY, name text); CREATE TABLE orders (product int);
+           CREATE VIEW v AS
+           SELECT id, name, (SELECT count(*) FROM orders WHERE product = p.id) AS sold FROM products p;
+           SELECT snapdex.create_index('v', '{"mappings": {"properties": {"name": {"type": "text"}}}}')"#,
+    )?;
+    cluster.kill("node-1")?;
+    sql.run("INSERT INTO orders VALUES (1)")?;
+    sql.run("BEGIN; TRUNCATE orders; EXPLAIN UPDATE v SET name = 'a'; COMMIT")?;
+    sql.run("SET snapdex.timeout = '500ms'")?;
+    assert_fails(sql.run("INSERT INTO products VALUES (1, 'a')"), "57014", "");
+    Ok(())
+}
+
+#[test]
 fn a_stale_view_takes_no_row_that_would_stop_its_rebuild() -> Result<()> {
     let cluster = Cluster::options().nodes(1).postgres().start()?;
     let mut sql = cluster.sql()?;

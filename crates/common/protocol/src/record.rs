@@ -252,6 +252,9 @@ pub struct ApplyForEnrolment {
 #[derive(Serialize, Deserialize)]
 pub struct JoinCluster(pub BootId, pub ClusterId);
 
+/// How a node's refusal begins if it cannot reach a server, and so has not sent it a [`Detach`].
+pub const SERVER_UNREACHED: &str = "no database answers at";
+
 /// An operator's decision that this process gives up its indexes, and takes writes without them.
 #[derive(Serialize, Deserialize)]
 pub struct Detach(pub BootId);

@@ -8,7 +8,7 @@ use serde::Deserialize;
 use serde_json::json;
 use snapdex_protocol::failover::ConfirmEpoch;
 use snapdex_protocol::record::{
-    Adopt, ChangeEnrolment, Detach, DetachOnlyPrimary, Epoch, testimony_at,
+    Adopt, ChangeEnrolment, Detach, DetachOnlyPrimary, Epoch, SERVER_UNREACHED, testimony_at,
 };
 use snapdex_protocol::{Cluster, Network};
 use snapdex_schema::{Error, ErrorKind, Result};
@@ -66,10 +66,9 @@ fn leaderless() -> Error {
 pub async fn detach(State(node): State<Arc<Node>>, call: HttpRequest) -> HandlerResult {
     let ServerBody { address, only_primary, .. } = read_body(&call)?;
     let cluster = node.discovery.network.cluster();
-    let silent = |error: String| {
-        ErrorKind::Invalid.because(format!("no database answers at {address}: {error}"))
-    };
-    let testimony = testimony_at(cluster, &address).await.map_err(|it| silent(it.to_string()))?;
+    let testimony = testimony_at(cluster, &address)
+        .await
+        .map_err(|it| ErrorKind::Invalid.because(format!("{SERVER_UNREACHED} {address}: {it}")))?;
     // A server keeps its epoch while the map is down, and then takes no writes.
     if let Some(epoch) = testimony.standing.epoch()
         && is_confirmed(&node, epoch).await
@@ -87,6 +86,10 @@ pub async fn detach(State(node): State<Arc<Node>>, call: HttpRequest) -> Handler
     let reply = match only_primary {
         true => timeout(TIMEOUT, client.call(member.id(), &DetachOnlyPrimary(boot))).await,
         false => timeout(TIMEOUT, client.call(member.id(), &Detach(boot))).await,
+    };
+    let silent = |error: String| {
+        ErrorKind::Unavailable
+            .because(format!("the database at {address} has not replied: {error}"))
     };
     reply.map_err(|it| silent(it.to_string()))?.map_err(|it| silent(it.to_string()))??;
     call.reply(json!({"detached": address}).to_string())
