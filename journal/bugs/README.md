@@ -275,6 +275,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 
 ## Hangs
 
+- [A power cut made the stores forget that they had been restored](power-cut-made-the-stores-forget-a-restore.md)
 - [A promoted standby that could not reach the map's leader never got the epoch](promoted-standby-cannot-reach-the-maps-leader.md)
 - [A member that is out of date does not find stores that have moved](members-do-not-pass-on-the-stores-addresses.md)
 - [A node that has joined does not follow a move while half of its seeds are dead](joined-node-waits-for-dead-seeds.md)
@@ -438,7 +439,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [A commit of 200 KB cost the connector its index on a disk that was not even low](connector-lost-its-index-on-a-short-disk.md)
 - [On low disks, one commit cost the connector its index, or held up every deletion](connector-stopped-at-the-reserve.md)
 - [A row of 80 KB that a node could index kept the connector's index stale](row-limit-refused-rows-that-fit.md)
-- [One costly row keeps the connector's index stale](costly-row-keeps-the-connectors-index-stale.md) **(open)**
+- [One costly row keeps the connector's index stale](costly-row-keeps-the-connectors-index-stale.md)
 - [Deletions can wait behind work that needs disk space](deletions-wait-on-low-disks.md) **(partly fixed)**
 - [`snapdex drain` never ended beside a full disk](drain-never-ended-beside-a-full-disk.md)
 - [A table that only a view's unmapped column reads took no write while the map was down](unmapped-columns-table-needed-the-cluster.md)

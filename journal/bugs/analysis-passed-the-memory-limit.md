@@ -8,8 +8,8 @@ Found by: an independent tester of the known issues (a model)
 
 **Cause.** An entry was bounded by its encoded size, and indexed in one step. A new term takes about 200 bytes in a tail. Merges were bounded by versions, but also hold something for each term.
 
-**Fix.** An entry is applied in steps, each of which reserves from [the tails' share](../replicas-share-memory.md). Batches are smaller for analysers that multiply text, and merges count terms. One row cannot be divided, so the link refuses a row that would take a third of the smallest node's memory. It analyses only rows that could.
+**Fix.** An entry is applied in steps, each of which reserves from [the tails' share](../replicas-share-memory.md). Batches are smaller for analysers that multiply text, and merges count terms. One row cannot be divided, so the link refuses a row that would take half of the smallest node's memory. It analyses only rows that could.
 
 **Test.** `node_budget::analysis`, and `an_entry_that_overfills_the_tails_is_applied_in_steps_across_a_restart` in `engine/index`.
 
-**Cost.** Such a row gets 53000, in a write or in a build. The link sees a view's rows one at a time, so a document that gathers many can still do it.
+**Cost.** Such a row gets 53000, in a write or in a build. A view's document has [the same limit](views-document-passed-the-memory-limit.md).

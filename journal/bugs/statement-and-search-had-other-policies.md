@@ -1,7 +1,7 @@
 # After a role's grant, a statement and its search obeyed different policies
 
 Harm: wrong answer
-State: fixed
+State: partly fixed
 Found by: an independent tester of the clients (a model)
 
 **How it showed.** An open transaction's prepared statement counted 25 rows in SQL, and 100 in its search.

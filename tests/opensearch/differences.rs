@@ -303,7 +303,8 @@ pub fn of_refusal(ours: &Value, theirs: &Value) -> Option<Difference> {
 /// OpenSearch does not count the inner hits that a sort lets it skip, and can skip too many.
 pub fn of_total(options: &Value, ours: &Value, theirs: &Value) -> Option<Difference> {
     let are_sorted_inner_hits = options.get("name").and(options.get("sort")).is_some();
-    (are_sorted_inner_hits && theirs["value"].as_u64() <= ours["value"].as_u64())
+    let totals = theirs["value"].as_u64().zip(ours["value"].as_u64());
+    (are_sorted_inner_hits && totals.is_some_and(|(theirs, ours)| theirs <= ours))
         .then_some(Difference::Counts)
 }
 
@@ -371,7 +372,12 @@ pub fn of_sort_value(name: &str, ours: &Value, theirs: &Value) -> Option<Differe
 
 /// OpenSearch's shortcuts for these aggregations count rows that score too little.
 pub fn of_min_score(comparison: &Comparison, pair: &AggregationPair) -> Option<Difference> {
-    let has_shortcut = matches!(pair.kind, "cardinality" | "composite" | "min" | "max");
+    let [ours, theirs] = pair.heads.each_ref().map(|it| it["value"].as_f64());
+    let has_shortcut = match pair.kind {
+        "cardinality" | "max" => ours < theirs,
+        "min" => theirs.is_some() && (ours.is_none() || theirs < ours),
+        kind => kind == "composite",
+    };
     (has_shortcut && comparison.body.get("min_score").is_some()).then_some(Difference::Counts)
 }
 
@@ -409,9 +415,15 @@ pub fn of_aggregation(pair: &AggregationPair, results: [&Value; 2]) -> Option<Di
     let is_unused_missing =
         |it: &&Value| it["key"] == pair.options["missing"] && it["doc_count"] == 0;
     let lists_unused_missing = buckets(results[1]).iter().any(is_unused_missing);
+    // An empty bucket can push the last ones out of `size`.
+    let with_rows = |result: &Value| {
+        let counts = buckets(result).into_iter().filter_map(|it| it["doc_count"].as_u64());
+        Vec::from_iter(counts.filter(|&count| count > 0))
+    };
     if pair.kind == "terms"
         && pair.options["min_doc_count"] == 0
         && (pair.has_no_rows || lists_unused_missing)
+        && with_rows(results[0]).starts_with(&with_rows(results[1]))
     {
         return Some(Difference::EmptyBuckets);
     }

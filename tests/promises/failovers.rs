@@ -62,6 +62,11 @@ fn a_node_may_lack_what_only_the_successor_shows_until_that_has_committed_and_no
     expect_of(&record, Promise::Fresh, "in history 1", |record| {
         last(record, is_fresh).reply = Ok(answer.clone())
     });
+    expect_of(&record, Promise::Fresh, "in history 0", |record| {
+        let at = record.restores[0].at;
+        let waiting = record.transactions.iter_mut().rfind(|it| it.end.until < at).unwrap();
+        waiting.outcome = TransactionOutcome::Acknowledged;
+    });
 }
 
 /// The deposed database's last commit, which it made just before its successor's first.

@@ -43,8 +43,10 @@ fn nodes_that_cannot_write_acknowledge_nothing_and_come_back_by_themselves() -> 
     wait_for("a restarted node to have no file of its log open twice", || {
         let descriptors = fs::read_dir(format!("/proc/{}/fd", pids_before[0]))?.flatten();
         let mut files = Vec::from_iter(descriptors.flat_map(|it| fs::read_link(it.path())));
-        files.retain(|file| file.extension().is_some_and(|it| it == "raftlog" || it == "rewrite"));
+        let has = |file: &std::path::Path, text: &str| file.to_string_lossy().contains(text);
+        files.retain(|file| has(file, ".raftlog") || has(file, ".rewrite"));
         files.sort();
+        ensure!(!files.iter().any(|file| has(file, "(deleted)")), "{files:?}");
         ensure!(!files.is_empty() && files.is_sorted_by(|a, b| a < b), "{files:?}");
         Ok(())
     })

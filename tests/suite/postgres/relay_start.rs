@@ -318,6 +318,8 @@ fn it_says_why_and_releases_the_wal_while_it_waits_for_a_stopped_process() -> Re
     // On a slow machine the wait may be over by now.
     if !cluster.log("store-1")?.contains(&format!("process {writer} is stuck")) {
         assert_fails(write, "57014", "log says why");
+    } else if write.is_err() {
+        assert_fails(write, "57014", "");
     }
     sql.run("ROLLBACK")?;
 

@@ -115,6 +115,9 @@ pub struct Status {
     pub is_superseded: bool,
     /// Whether it has rejoined a group that an operator restored, or told to accept a loss.
     pub went_back: bool,
+    /// If the group was restored when this folder was new: the entries of this term and of later
+    /// ones came after that. Unlike `went_back`, it outlives a restart.
+    pub restored_before_term: Option<u64>,
     /// Whether its log ends before the caller's checkpoint, or begins after it, or ends before the
     /// leader's begins. The caller can then not catch up until it has a peer's checkpoint.
     pub needs_checkpoint: bool,

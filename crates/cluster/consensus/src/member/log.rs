@@ -57,6 +57,18 @@ pub enum LogProvenance {
     Refilling,
     /// In the folder with this id. A copy of a folder has another id.
     WholeIn(u64),
+    /// The same, since the whole group was restored from logs that ended before `new_term`.
+    RestoredIn { folder: u64, new_term: u64 },
+}
+
+impl LogProvenance {
+    /// The id of the folder in which the log was whole.
+    pub fn folder(self) -> Option<u64> {
+        match self {
+            Self::Unrecorded | Self::Refilling => None,
+            Self::WholeIn(folder) | Self::RestoredIn { folder, .. } => Some(folder),
+        }
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -54,7 +54,6 @@ pub use self::history::{CheckpointOrigin, History, Lineage, TermStart, is_outvot
 use self::leader::{LeaderState, PendingRejections};
 pub use self::leader::{Proposal, ReadIndexWaiter};
 use self::leader_transfer::LeadershipBackoff;
-use self::log::LogProvenance;
 pub use self::log::{GroupLog, LogReader, LogWrite, RaftLogMetadata, StoredHardState, StoredLog};
 pub use self::log_id::LogId;
 pub use self::membership::known_membership;
@@ -255,6 +254,7 @@ impl Member {
             obstacle: self.obstacle(),
             is_superseded: self.is_superseded,
             went_back: self.provenance.went_back,
+            restored_before_term: self.provenance.restored_before_term,
             needs_checkpoint: self.needs_checkpoint(),
             needs_attestation: self.needs_attestation(),
         }
@@ -415,7 +415,7 @@ impl Member {
         // would wait for a member that it has removed.
         let newly_committed = log.store.hard.commit + 1..=hard.commit;
         let settles = log.store.memberships().iter().any(|m| newly_committed.contains(&m.index));
-        let is_whole = matches!(hard.provenance, LogProvenance::WholeIn(_));
+        let is_whole = hard.provenance.folder().is_some();
         let recovers = is_whole && hard.provenance != log.store.hard.provenance;
         let defends = saves_commits && !newly_committed.is_empty();
         if changes_vote || recovers || settles || defends || meta.is_some() || !entries.is_empty() {
@@ -512,7 +512,9 @@ impl Member {
         }
         let first_valid_round = self.rejoin.first_valid_round();
         update(&mut self.rejoin);
-        if self.rejoin.is_restored() {
+        if let Some(latest) = self.rejoin.restored_log() {
+            let latest = latest.max(self.log_id(self.raft.raft_log.last_index()));
+            self.provenance.restored_before_term.get_or_insert(latest.term + 1);
             self.provenance.went_back = true;
             self.sessions.note_restore();
         }

@@ -23,6 +23,8 @@ pub struct OwnProvenance {
     last_at_start: u64,
     /// Whether it has rejoined a group that an operator restored, or told to accept a loss.
     pub went_back: bool,
+    /// See [`crate::Status::restored_before_term`].
+    pub restored_before_term: Option<u64>,
 }
 
 impl OwnProvenance {
@@ -31,10 +33,17 @@ impl OwnProvenance {
             _ if folder.is_none() => LogCondition::Whole,
             LogProvenance::Unrecorded if stored.last > 0 => LogCondition::Whole,
             LogProvenance::Unrecorded | LogProvenance::Refilling => LogCondition::Lost,
-            LogProvenance::WholeIn(id) if Some(id) == folder => LogCondition::Whole,
-            LogProvenance::WholeIn(_) => LogCondition::Copied,
+            saved if saved.folder() == folder => LogCondition::Whole,
+            LogProvenance::WholeIn(_) | LogProvenance::RestoredIn { .. } => LogCondition::Copied,
         };
-        OwnProvenance { folder, at_start, last_at_start: stored.last, went_back: false }
+        let restored_before_term = match stored.hard.provenance {
+            LogProvenance::RestoredIn { folder: id, new_term } if Some(id) == folder => {
+                Some(new_term)
+            }
+            _ => None,
+        };
+        let last_at_start = stored.last;
+        OwnProvenance { folder, at_start, last_at_start, went_back: false, restored_before_term }
     }
 
     /// Whether the group's data cannot be recomputed.
@@ -49,7 +58,7 @@ impl OwnProvenance {
 
     /// Whether `hard` records a recovery in this folder, if that is needed.
     pub fn is_saved(&self, hard: StoredHardState) -> bool {
-        self.folder.is_none_or(|id| hard.provenance == LogProvenance::WholeIn(id))
+        self.folder.is_none() || hard.provenance.folder() == self.folder
     }
 }
 
@@ -72,7 +81,12 @@ impl Member {
     pub(super) fn provenance_to_save(&self) -> LogProvenance {
         let last = self.log_id(self.raft.raft_log.last_index());
         match (self.provenance.folder, self.raft.store().hard.provenance) {
-            (Some(id), _) if self.rejoin.reaches_min_log(last) => LogProvenance::WholeIn(id),
+            (Some(folder), _) if self.rejoin.reaches_min_log(last) => {
+                match self.provenance.restored_before_term {
+                    Some(new_term) => LogProvenance::RestoredIn { folder, new_term },
+                    None => LogProvenance::WholeIn(folder),
+                }
+            }
             (Some(_), LogProvenance::Unrecorded)
                 if self.provenance.at_start == LogCondition::Lost =>
             {

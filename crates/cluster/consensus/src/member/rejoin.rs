@@ -295,9 +295,10 @@ impl RejoinState {
         }
     }
 
-    /// Whether all have answered, and every folder is a copy.
-    pub fn is_restored(&self) -> bool {
-        self.poll.as_ref().is_some_and(|poll| poll.by_all().is_some() && poll.is_restored())
+    /// The end of the peers' latest log, if all have answered, and every folder is a copy.
+    pub fn restored_log(&self) -> Option<LogId> {
+        let (_, latest) = self.poll.as_ref().filter(|poll| poll.is_restored())?.by_all()?;
+        Some(latest)
     }
 
     /// Records that a tick has passed.

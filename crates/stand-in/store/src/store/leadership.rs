@@ -159,6 +159,8 @@ impl Store {
         if is_by_operator && due_since > Some(self.replica.state.loss().settled_in_term) {
             self.leadership.may_take_over.send_replace(true);
         }
+        // A crash may have come between a restore and its first incarnation.
+        let due_since = due_since.or(self.replica.group.status().borrow().restored_before_term);
         claimant.set_role(Role::Primary);
         let mut standing = claimant.subscribe();
         loop {

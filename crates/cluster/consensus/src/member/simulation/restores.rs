@@ -321,6 +321,26 @@ fn copies_of_every_disk_are_a_restore() {
     all_wait(&mut world, &[B, C], RejoinObstacle::MajorityLost);
 }
 
+#[test]
+fn a_restore_is_remembered_after_a_restart_but_not_by_a_copy() {
+    let restored_before =
+        |world: &mut SimulatedGroup, at| world.member(at).unwrap().status().restored_before_term;
+    let mut world = stores();
+    assert_eq!(restored_before(&mut world, A), None);
+    abandon(&mut world, 1, false);
+    world.recover();
+    let term = restored_before(&mut world, A).unwrap();
+    assert!(term <= world.disk(A).term());
+
+    restart_all(&mut world);
+    world.recover();
+    assert_eq!([A, B, C].map(|at| restored_before(&mut world, at)), [Some(term); 3]);
+
+    world.restart_with(B, world.disk(B).copied());
+    world.recover();
+    assert_eq!(restored_before(&mut world, B), None);
+}
+
 /// A and B commit while C is cut off, and then come back with copies from before that.
 fn lose_a_commit_behind_the_third(world: &mut SimulatedGroup, before: &GroupBackup) {
     let older = [A, B].map(|at| world.disk(at).copied());
