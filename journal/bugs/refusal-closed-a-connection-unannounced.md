@@ -8,8 +8,10 @@ Found by: an independent reviewer of the tests (a model)
 
 **Cause.** hyper closes a connection whose last body is unread, and adds no header.
 
-**Fix.** Any response to a request with an unread body has `Connection: close`. The test resends nothing again.
+**Fix.** The node reads and discards the rest of the body, up to 1 MiB and for up to a second. If more is left, the response has `Connection: close`. The test resends nothing again.
 
-**Test.** `http::a_refusal_that_leaves_the_body_unread_says_that_the_connection_closes`.
+The first fix closed after every such refusal. An independent tester of the clients (a model) found that a Java client which waits for the 401 challenge then lost 1 to 11% of its searches.
 
-**Cost.** None.
+**Test.** `http::a_refusal_keeps_its_connection_if_the_body_comes_and_otherwise_says_that_it_closes`.
+
+**Cost.** A refusal waits up to a second for a body that is slow to come.

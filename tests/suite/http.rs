@@ -282,7 +282,8 @@ fn status_and_health_follow_the_cluster() -> Result<()> {
 }
 
 #[test]
-fn a_refusal_that_leaves_the_body_unread_says_that_the_connection_closes() -> Result<()> {
+fn a_refusal_keeps_its_connection_if_the_body_comes_and_otherwise_says_that_it_closes() -> Result<()>
+{
     use std::io::{Read, Write};
 
     let cluster = Cluster::options().nodes(1).stores(1).start()?;
@@ -290,11 +291,11 @@ fn a_refusal_that_leaves_the_body_unread_says_that_the_connection_closes() -> Re
     socket.write_all(
         b"POST /none/_search HTTP/1.1\r\nhost: localhost\r\ncontent-length: 2\r\n\r\n{}",
     )?;
-    socket
-        .write_all(b"PUT /_cat/indices HTTP/1.1\r\nhost: localhost\r\ncontent-length: 2\r\n\r\n")?;
+    let refused = b"PUT /_cat/indices HTTP/1.1\r\nhost: localhost\r\ncontent-length: 2\r\n\r\n";
+    socket.write_all(&[refused.as_slice(), b"{}", refused].concat())?;
     let mut replies = String::new();
     socket.read_to_string(&mut replies)?;
     let closes = replies.split("HTTP/1.1 ").skip(1).map(|it| it.contains("connection: close"));
-    assert!(closes.eq([false, true]), "{replies}");
+    assert!(closes.eq([false, false, true]), "{replies}");
     Ok(())
 }

@@ -23,7 +23,7 @@ use tokio::net::TcpStream;
 use super::access::AccessControl;
 use super::connections::{ConnectionPhase, ConnectionState};
 use super::request::{HttpError, HttpRequest};
-use super::request_body::{RequestBody, UnreadBody};
+use super::request_body::{self, RequestBody, UnreadBody};
 use super::rights::Right;
 use super::search::search;
 use super::shared_socket::SharedSocket;
@@ -56,6 +56,7 @@ pub async fn serve(
     let router = TowerToHyperService::new(router);
     let unread = UnreadBody::default();
     let service = service_fn(async |request: Request<Incoming>| {
+        let waits_to_continue = request_body::waits_to_continue(&request);
         let mut request = request.map(|body| unread.watch(body));
         if let Some(client) = client {
             request.extensions_mut().insert(client);
@@ -71,7 +72,7 @@ pub async fn serve(
             state.enter(ConnectionPhase::Idle);
             HttpError::from(error).into_response()
         });
-        if unread.exists() || node.shutdown.has_begun() {
+        if node.shutdown.has_begun() || !unread.discard(waits_to_continue).await {
             response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
         }
         Ok(response)
