@@ -1,23 +1,13 @@
 //! What a node has yet to apply waits in its peers' logs, and not in its own memory.
 
-use std::process::Command;
-
 use anyhow::{Result, ensure};
 use serde_json::json;
 use snapdex_tests::{Cluster, DiskBehavior, FaultShim, wait_for};
 
-use super::{MEMORY_MIB, count, create_index, expect_within_memory};
+use super::{count, create_index, expect_within_memory, restart_with_little_memory};
 use crate::hostile::peak_memory_mib;
 
 const ROWS: u64 = 1000;
-
-fn restart_with_little_memory(cluster: &Cluster) -> Result<()> {
-    let command = &cluster.process("node-1")?.command;
-    let mut node = Command::new(&command[0]);
-    node.args(&command[1..]).args(["--memory", &MEMORY_MIB.to_string()]);
-    cluster.spawn("node-1", &mut node)?;
-    cluster.wait_for_green()
-}
 
 /// The first node misses more than its memory's worth of 60 shards' logs, and then catches up.
 #[test]

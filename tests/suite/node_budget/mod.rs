@@ -6,6 +6,8 @@ mod open_files;
 mod small_segments;
 mod threads;
 
+use std::process::Command;
+
 use anyhow::{Result, ensure};
 use serde_json::{Value, json};
 use snapdex_tests::{Cluster, Sql, wait_for};
@@ -20,6 +22,15 @@ fn expect_within_memory(cluster: &Cluster) -> Result<()> {
     println!("the node took {peak_mib} MiB");
     ensure!(peak_mib <= MEMORY_MIB, "the node took {peak_mib} MiB");
     Ok(())
+}
+
+/// Starts the first node, which is down, with [`MEMORY_MIB`].
+pub fn restart_with_little_memory(cluster: &Cluster) -> Result<()> {
+    let command = &cluster.process("node-1")?.command;
+    let mut node = Command::new(&command[0]);
+    node.args(&command[1..]).args(["--memory", &MEMORY_MIB.to_string()]);
+    cluster.spawn("node-1", &mut node)?;
+    cluster.wait_for_green()
 }
 
 /// Indexes the table `t`.

@@ -199,16 +199,38 @@ fn locked_catalogue(Member { name, .. }: &Member) -> ClusterProblem {
     ClusterProblem { kind: ProblemKind::Catalogue, members, health: Health::Red, message }
 }
 
+/// Searches fail only if every replica of a shard lacks a document.
 fn large_document(IndexStatus { name, shards, .. }: &IndexStatus) -> Option<ClusterProblem> {
-    let mut reports = shards.iter().flat_map(|shard| &shard.replicas).flat_map(|it| &it.report);
-    reports.any(|report| report.ready && report.oversized_documents > 0).then(|| ClusterProblem {
-        kind: ProblemKind::LargeDocument,
-        members: vec![],
-        health: Health::Red,
-        message: format!(
+    let mut members = Vec::new();
+    let mut searches_fail = false;
+    for shard in shards {
+        let reports = shard.replicas.iter().filter_map(|it| Some((&it.node, it.report.as_ref()?)));
+        let ready = reports.filter(|(_, report)| report.ready);
+        let (lacking, whole): (Vec<_>, Vec<_>) =
+            ready.partition(|(_, report)| report.oversized_documents > 0);
+        searches_fail |= !lacking.is_empty() && whole.is_empty();
+        members.extend(lacking.into_iter().map(|(node, _)| node.clone()));
+    }
+    members.sort();
+    members.dedup();
+    let kind = ProblemKind::LargeDocument;
+    if searches_fail {
+        let message = format!(
             "A document of the view {name} is too large, so searches that may depend on it fail. \
              Their errors and the nodes' logs give its id. Delete some of the rows that it gathers."
-        ),
+        );
+        return Some(ClusterProblem { kind, members: vec![], health: Health::Red, message });
+    }
+    let message = format!(
+        "A document of the view {name} is too large for {}, so other nodes answer for it. \
+         Raise --memory there and rebuild the index, or delete some of the rows that it gathers.",
+        members.join(", ")
+    );
+    (!members.is_empty()).then_some(ClusterProblem {
+        kind,
+        members,
+        health: Health::Yellow,
+        message,
     })
 }
 

@@ -6,6 +6,7 @@ use snapdex_tests::{Cluster, Sql, wait_for};
 
 use super::create_indexed_view;
 use crate::hostile::peak_memory_mib;
+use crate::node_budget::restart_with_little_memory;
 use crate::postgres::assert_fails;
 
 const MEMORY_MIB: u64 = 256;
@@ -131,4 +132,56 @@ fn a_document_whose_terms_would_not_fit_the_node_is_too_large_until_it_shrinks()
     assert_fails(sql.search("v", "{}"), "22023", "document [1]");
     sql.run("DELETE FROM listings WHERE id >= 100")?;
     expect_documents(&cluster, 1)
+}
+
+#[test]
+fn other_replicas_answer_for_a_document_that_one_node_cannot_hold() -> Result<()> {
+    let cluster = Cluster::options().postgres().env("SNAPDEX_MEMORY", "2048").start()?;
+    cluster.kill("node-1")?;
+    restart_with_little_memory(&cluster)?;
+    let mut sql = cluster.sql()?;
+    sql.run(
+        "CREATE TABLE sellers (id int PRIMARY KEY, terms text);
+         CREATE TABLE listings (id int PRIMARY KEY, seller_id int, title text);
+         INSERT INTO sellers VALUES (1), (2)",
+    )?;
+    let query = "SELECT id, ARRAY(SELECT title FROM listings WHERE seller_id = s.id) AS titles,
+        (SELECT jsonb_agg(jsonb_build_object('id', id, 'terms', s.terms))
+         FROM listings WHERE seller_id = s.id) AS listings FROM sellers s";
+    let body = r#"{"mappings": {"dynamic": true, "properties": {"titles": {"type": "text"}}}}"#;
+    create_indexed_view(&mut sql, "v", query, body)?;
+    sql.run(
+        "INSERT INTO listings SELECT n % 2000, 1, string_agg(to_hex(n + (1 << 24)), ' ')
+         FROM generate_series(1, 700000) n GROUP BY 1",
+    )?;
+    let wait_for_health = |color: &str, reason: &str| {
+        wait_for("the health to say so", || {
+            let health = cluster.http(0).get("/_cluster/health")?;
+            let says_so = health.json()?["status"] == color && health.text.contains(reason);
+            ensure!(says_so, "{}", health.text);
+            Ok(())
+        })
+    };
+    let search = r#"{"query": {"match": {"titles": "1000001"}}}"#;
+    let count = |node| {
+        wait_for("a replica that has caught up", || {
+            let reply = cluster.http(node).post("/v/_count", search)?;
+            ensure!(reply.status < 500, "{}", reply.text);
+            Ok(reply)
+        })
+    };
+    for node in [0, 1, 2].repeat(5) {
+        assert_eq!(count(node)?.ok()?["count"], 1);
+    }
+    wait_for_health("yellow", "too large for node-1,")?;
+
+    // No node can hold it now, and one that is down does not hide that.
+    sql.run("UPDATE sellers SET terms = repeat('a', 200000)")?;
+    wait_for_health("red", "view v is too large")?;
+    cluster.kill("node-3")?;
+    for node in [0, 1] {
+        let reply = count(node)?;
+        ensure!(reply.status == 400 && reply.text.contains("document [1]"), "{}", reply.text);
+    }
+    Ok(())
 }

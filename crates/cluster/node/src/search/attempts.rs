@@ -142,8 +142,7 @@ impl RoundAttempts<'_> {
         };
         let timer = LeafRequestTimer::start(attempt.id.0, node, plan.routing.generation, shards);
         let response = plan.leaves.search(node, request, plan.request, || plan.text()).await;
-        let (response, timings) =
-            response.map_err(|error| plan.failures.record(plan.routing, node, error))?;
+        let (response, timings) = response.map_err(|error| plan.record_failure(node, error))?;
         timer.succeed(timings);
         plan.record_execution(timings.execute());
 
@@ -198,7 +197,7 @@ impl RoundAttempts<'_> {
         tried: &[MemberId],
     ) -> Result<Option<Vec<SelectedNode>>, LeafError> {
         let LeafAssignment { node, ref shards, .. } = *stalled.assignment;
-        let SearchPlan { leaves, routing, failures, .. } = self.plan;
+        let leaves = self.plan.leaves;
         let waited = stalled.sent.elapsed();
         if stall == HedgeReason::Blocked {
             leaves.loads.record_delay(node, 2 * waited);
@@ -219,7 +218,7 @@ impl RoundAttempts<'_> {
         leaves.hedges.inc();
         match self.can_use(&backups) {
             true => Ok(Some(backups)),
-            false => Err(failures.record(routing, node, LeafError::Behind(shards.clone()))),
+            false => Err(self.plan.record_failure(node, LeafError::Behind(shards.clone()))),
         }
     }
 

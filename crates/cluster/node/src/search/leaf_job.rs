@@ -171,7 +171,7 @@ fn views_at(
             Ok(seen) => seen,
             Err(CatchUpError::Behind) => return Err(LeafError::Behind(vec![number])),
             Err(CatchUpError::OversizedDocument(id)) => {
-                return Err(oversized_error(id, bound).into());
+                return Err(oversized_error(number, id, bound));
             }
             Err(error) => {
                 return Err(searcher.refusal.take().unwrap_or_else(|| proof_error(error)).into());
@@ -180,7 +180,7 @@ fn views_at(
         views.extend(seen.views);
         if let Some(Outlines { first_id, view }) = seen.oversized {
             if !outlines_suffice(&bound.parsed, bound.mapping(), &view, permit.clone())? {
-                return Err(oversized_error(first_id, bound).into());
+                return Err(oversized_error(number, first_id, bound));
             }
             views.push(view);
         }
@@ -191,11 +191,12 @@ fn views_at(
     Ok(views)
 }
 
-fn oversized_error(id: String, bound: &ParsedIndexRequest) -> Error {
+/// The limit depends on the node's memory, so another replica may have the document.
+fn oversized_error(shard: u16, id: String, bound: &ParsedIndexRequest) -> LeafError {
     // The document may be one that the caller is not allowed to see.
     let is_restricted = bound.parsed.restriction.is_some();
     let id = if is_restricted { "whose id is in the nodes' logs".into() } else { id };
-    proof_error(CatchUpError::OversizedDocument(id))
+    LeafError::Broken(shard, proof_error(CatchUpError::OversizedDocument(id)))
 }
 
 pub fn proof_error(error: CatchUpError) -> Error {

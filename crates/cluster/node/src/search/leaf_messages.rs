@@ -55,7 +55,7 @@ pub type TimedResponse = (LeafResponse, LeafTimings);
 pub enum LeafError {
     /// These shards have not proved that they are caught up. Other replicas may.
     Behind(Vec<u16>),
-    /// This shard's replica has stopped answering. The search fails if they all have.
+    /// This shard's replica cannot answer, however long it is given. The search fails if none can.
     Broken(u16, Error),
     /// The search has failed.
     Failed(Error),

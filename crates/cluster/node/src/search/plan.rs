@@ -8,7 +8,7 @@ use snapdex_mvcc::Snapshot;
 use snapdex_protocol::MemberId;
 use snapdex_protocol::map::IndexRouting;
 use snapdex_query::Body;
-use snapdex_schema::Error;
+use snapdex_schema::{Error, ErrorKind};
 
 use super::leaf_client::LeafClient;
 use super::leaf_messages::LeafError;
@@ -69,6 +69,33 @@ impl<'a> SearchPlan<'a> {
         *longest = took.max(*longest);
     }
 
+    /// Remembers a leaf's error. It becomes the search's failure if a shard has no replica left.
+    pub fn record_failure(&self, node: MemberId, error: LeafError) -> LeafError {
+        let mut all = self.failures.all.lock();
+        match error {
+            LeafError::Behind(ref shards) => all.extend(shards.iter().map(|&shard| (node, shard))),
+            LeafError::Broken(shard, ref cause) => {
+                let mut broken = self.failures.broken.lock();
+                all.push((node, shard));
+                broken.push((node, shard));
+                // What the rows themselves cause is likely on every replica, so its error is more
+                // useful than a wait for a node that is down.
+                let is_left_out = |other| {
+                    cause.kind == ErrorKind::Invalid
+                        && other != self.leaves.me
+                        && self.leaves.network.is_down(other)
+                };
+                let mut replica_nodes =
+                    self.routing.shards.get(usize::from(shard)).into_iter().flatten();
+                if replica_nodes.all(|&it| broken.contains(&(it, shard)) || is_left_out(it)) {
+                    return cause.clone().into();
+                }
+            }
+            LeafError::Failed(_) => {}
+        }
+        error
+    }
+
     /// The error for when the time is up.
     pub fn timeout_error(&self) -> Error {
         let name = &self.routing.definition.name;
@@ -82,26 +109,6 @@ impl<'a> SearchPlan<'a> {
 }
 
 impl FailedReplicas {
-    /// Remembers a leaf's error. It becomes the search's failure if a shard has no replica left.
-    pub fn record(&self, routing: &IndexRouting, node: MemberId, error: LeafError) -> LeafError {
-        let mut all = self.all.lock();
-        match error {
-            LeafError::Behind(ref shards) => all.extend(shards.iter().map(|&shard| (node, shard))),
-            LeafError::Broken(shard, ref cause) => {
-                let mut broken = self.broken.lock();
-                all.push((node, shard));
-                broken.push((node, shard));
-                let mut replica_nodes =
-                    routing.shards.get(usize::from(shard)).into_iter().flatten();
-                if replica_nodes.all(|&replica_node| broken.contains(&(replica_node, shard))) {
-                    return cause.clone().into();
-                }
-            }
-            LeafError::Failed(_) => {}
-        }
-        error
-    }
-
     /// Each failure so far, as a node and a shard.
     pub fn list(&self) -> Vec<(MemberId, u16)> {
         self.all.lock().clone()
