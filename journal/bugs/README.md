@@ -517,6 +517,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [One old disk can cost a rebuild if a deposed leader attests](attested-entry-was-overwritten.md) **(open)**
 - [The death of a node can make a new cluster's leading store hand over](needless-handover-in-a-new-cluster.md)
 - [A refused row closed its transaction's earlier tokens, and outlived its savepoint](refused-row-closed-an-earlier-token.md)
+- [A row that a low disk refused outlived its savepoint, unless there was a token](refused-row-outlived-its-savepoint.md)
 - [Changing the keys of 12,000 rows passed the limit of 20,000 rows](changed-keys-counted-twice.md)
 - [`rebuild` and `verify` failed under the database's settings](commands-obeyed-the-databases-settings.md)
 - [The connector's cleanup overtook an imported snapshot](connector-cleanup-overtook-an-imported-snapshot.md)

@@ -156,7 +156,7 @@ impl RelaySession {
         match writer.send(generation, command, change).await {
             Ok(()) => {}
             // Its memory is freed at once, or the writers that it competes with would fail too.
-            Err(error) if error.kind == ErrorKind::Overloaded && self.tokens.is_empty() => {
+            Err(error) if writer.is_over_budget() && self.tokens.is_empty() => {
                 self.writer = Err(error)
             }
             Err(error) => self.refusal = Some((command, error)),

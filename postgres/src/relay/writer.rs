@@ -49,6 +49,11 @@ impl Writer {
         }
     }
 
+    /// See [`Transaction::is_over_budget`].
+    pub fn is_over_budget(&self) -> bool {
+        self.transaction.is_over_budget()
+    }
+
     /// The writer's own changes that a snapshot at `command` sees.
     pub fn own(
         &self,

@@ -47,6 +47,20 @@ fn low_disks_refuse_new_rows_under_red_health_and_take_deletions() -> Result<()>
 }
 
 #[test]
+fn a_row_that_a_low_disk_refuses_is_undone_with_its_savepoint() -> Result<()> {
+    let (cluster, disks, mut sql) = start(10)?;
+    squeeze_all(&cluster, &disks, &[LOW_MIB; 3])?;
+    wait_for("a refusal", || {
+        expect_no_room(sql.run("UPDATE notes SET note = random() WHERE id = 1"))
+    })?;
+    sql.run(&format!("BEGIN; DELETE FROM notes WHERE id = 1; SAVEPOINT a; {}", insert(11..=11)))?;
+    expect_no_room(sql.search("notes", "{}"))?;
+    sql.run("ROLLBACK TO a; COMMIT")?;
+    assert_eq!(total(&sql.search("notes", "{}")?), 9);
+    cluster.verify("notes")
+}
+
+#[test]
 fn a_view_is_rebuilt_if_its_old_and_new_documents_do_not_fit_together() -> Result<()> {
     const OFFERS: u64 = 10_000;
     let (cluster, disks, mut sql) = start(10)?;

@@ -30,6 +30,8 @@ pub struct ChangeReservation {
     budget: Arc<ChangeBudget>,
     bytes: u64,
     pub may_be_refused: bool,
+    /// Whether the budget had no room for its last change.
+    pub was_refused: bool,
 }
 
 /// What a builder may spend on rewinding a backfill to its own, older snapshot: half of the budget
@@ -59,7 +61,12 @@ impl ChangeBudget {
     }
 
     pub fn empty_reservation(self: &Arc<Self>) -> ChangeReservation {
-        ChangeReservation { budget: self.clone(), bytes: 0, may_be_refused: true }
+        ChangeReservation {
+            budget: self.clone(),
+            bytes: 0,
+            may_be_refused: true,
+            was_refused: false,
+        }
     }
 
     pub fn rewind_allowance(&self) -> RewindAllowance {
@@ -97,9 +104,9 @@ impl ChangeReservation {
         let ended = if let Change::SideRecord(_, key) = change { Some(key) } else { None };
         let bytes = self.bytes + change_bytes(ended);
         let units = bytes / UNIT_BYTES - self.bytes / UNIT_BYTES;
-        if units > 0 {
-            self.budget.take(units, self.may_be_refused)?;
-        }
+        let taken = if units > 0 { self.budget.take(units, self.may_be_refused) } else { Ok(()) };
+        self.was_refused = taken.is_err();
+        taken?;
         self.bytes = bytes;
         Ok(())
     }

@@ -123,6 +123,11 @@ impl Transaction {
         self.replica_memory.may_be_refused = false;
     }
 
+    /// Whether the nodes' memory for changes had no room for the last change that asked for some.
+    pub fn is_over_budget(&self) -> bool {
+        self.replica_memory.was_refused
+    }
+
     /// The same writer, for a database that gives up the index if a row is refused. Its rows may use
     /// part of the disks' reserves. It is `Overloaded` only by what other writers' changes hold.
     pub fn with_refusal_cost(mut self, cost: RefusalCost) -> Self {
