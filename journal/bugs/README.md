@@ -169,6 +169,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [Under the connector, a report's SQL and search differed after a new `CHECK`](connectors-report-differed-after-a-new-check.md)
 - [The connector never asked a former primary again](former-primary-was-promoted-unnoticed.md) (partly fixed)
 - [After a restart of the relay, an alias at a token lost an index](new-relay-gave-a-token-later-aliases.md)
+- [A report on a standby saw a later commit, after a restart of the relay](standby-report-saw-a-later-commit.md)
 - [The disks of all the voters go back, and revive a replaced server](old-disks-revive-a-replaced-server.md) **(open)**
 - [Paging several indexes skipped the twin of a deleted row](paging-skips-a-deleted-rows-twin.md)
 - [A report's SQL relied on a `NOT NULL` that its snapshot lacked](report-relied-on-a-later-not-null.md)
@@ -570,6 +571,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [`snapdex rebuild` did not find an index outside the database `postgres`](rebuild-did-not-find-its-index.md)
 - [`CREATE OR REPLACE VIEW` deadlocked with a writer](replacing-a-view-deadlocked.md)
 - [A restarted standby called a new snapshot too old](restarted-standby-calls-a-snapshot-too-old.md)
+- [A savepoint from before a restart made a standby call a new snapshot too old](savepoint-made-a-standbys-snapshot-too-old.md)
 - [A search during a failover was told to rebuild a sound index](search-during-a-failover-is-told-to-rebuild.md)
 - [A power cut under Patroni rebuilt every index](single-user-recovery-rebuilds.md)
 - [On the stand-in, a pin outlived its index or an upgrade](stand-in-pin-outlived-its-index.md)

@@ -56,7 +56,8 @@ pub struct Timeline {
 pub enum DecodedRecord {
     Snapdex(WalRecord),
     Prepared(Xid),
-    Committed(Xid),
+    /// A transaction, and those of its subtransactions that have committed with it.
+    Committed(Xid, Vec<Xid>),
     Aborted(Xid),
     /// A database's files were removed: it was dropped, or moved to another tablespace.
     DatabaseDropped(DatabaseId),
@@ -349,14 +350,20 @@ fn decode(record: &pg_sys::DecodedXLogRecord, near: Xid) -> Result<Option<Decode
         } else if manager != RmgrIds::RM_XACT_ID {
             return Ok(None);
         }
-        Ok(Some(match u32::from(info) & pg_sys::XLOG_XACT_OPMASK {
+        let operation = u32::from(info) & pg_sys::XLOG_XACT_OPMASK;
+        Ok(Some(match operation {
             pg_sys::XLOG_XACT_PREPARE => DecodedRecord::Prepared(own),
-            pg_sys::XLOG_XACT_COMMIT => DecodedRecord::Committed(own),
             pg_sys::XLOG_XACT_ABORT => DecodedRecord::Aborted(own),
-            pg_sys::XLOG_XACT_COMMIT_PREPARED => {
+            pg_sys::XLOG_XACT_COMMIT | pg_sys::XLOG_XACT_COMMIT_PREPARED => {
                 let mut parsed = Default::default();
                 pg_sys::ParseCommitRecord(info, data.cast(), &mut parsed);
-                DecodedRecord::Committed(widen(parsed.twophase_xid))
+                let is_prepared = operation == pg_sys::XLOG_XACT_COMMIT_PREPARED;
+                let xid = if is_prepared { widen(parsed.twophase_xid) } else { own };
+                let children = (0..parsed.nsubxacts as usize).map(|at| parsed.subxacts.add(at));
+                DecodedRecord::Committed(
+                    xid,
+                    children.map(|it| widen(it.read_unaligned())).collect(),
+                )
             }
             pg_sys::XLOG_XACT_ABORT_PREPARED => {
                 let mut parsed = Default::default();

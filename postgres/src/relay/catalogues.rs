@@ -80,7 +80,7 @@ impl Announcements {
             DecodedRecord::Snapdex(WalRecord::CatalogueChanged(xid, database, change)) => {
                 self.uncommitted.insert(*xid, (*database, CatalogueChange::decode(change)));
             }
-            DecodedRecord::Committed(xid) => {
+            DecodedRecord::Committed(xid, _) => {
                 self.committed.extend(self.uncommitted.remove_entry(xid))
             }
             DecodedRecord::DatabaseDropped(dropped) => {

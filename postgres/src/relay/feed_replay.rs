@@ -88,7 +88,7 @@ impl FeedReplay {
             }
             // A build, a truncation or a drop changes what searches find, but has no commit in the feed.
             let changes_catalogue = match record {
-                DecodedRecord::Committed(xid) => self.announcements.has_announced(xid),
+                DecodedRecord::Committed(xid, _) => self.announcements.has_announced(xid),
                 DecodedRecord::DatabaseDropped(it) => self.wal_state.has_generations(it),
                 _ => false,
             };

@@ -158,7 +158,7 @@ impl WalReplayState {
                 self.pending_commits.entry(xid).and_modify(|it| it.is_prepared = true);
                 None
             }
-            DecodedRecord::Committed(xid) => self.commit(xid)?,
+            DecodedRecord::Committed(xid, _) => self.commit(xid)?,
             DecodedRecord::Aborted(xid) => self.pending_commits.remove(&xid).and(None),
             // Another database can take its name, and even its OID.
             DecodedRecord::DatabaseDropped(dropped) => {
@@ -297,7 +297,7 @@ mod tests {
 
     #[test]
     fn a_record_counts_only_if_its_own_transaction_commits() {
-        let [a, b, c, d] = [7, 8, 9, 10].map(|id| DecodedRecord::Committed(Xid(id)));
+        let [a, b, c, d] = [7, 8, 9, 10].map(|id| DecodedRecord::Committed(Xid(id), Vec::new()));
         let records = [
             if_committed(1, 7),
             if_committed(1, 8),
@@ -317,7 +317,7 @@ mod tests {
     fn a_prepared_transaction_must_be_sent_again_after_a_restart() {
         let prepared =
             || [if_committed(1, 7), DecodedRecord::Prepared(Xid(7)), restart()].into_iter();
-        let committed = || DecodedRecord::Committed(Xid(7));
+        let committed = || DecodedRecord::Committed(Xid(7), Vec::new());
         assert_eq!(commits(prepared().chain([if_committed(2, 7), committed()])).unwrap(), ["2.7"]);
         assert!(commits(prepared().chain([committed()])).is_err());
         assert!(commits(prepared().chain([if_committed(2, 7), restart(), committed()])).is_err());

@@ -68,7 +68,8 @@ impl FeedFollower {
     }
 
     /// Reads all the WAL that has been replayed, and calls `appended` for each of the feed's records. It
-    /// also writes the spools of prepared transactions. Returns the transactions that have committed.
+    /// also writes the spools of prepared transactions. Returns the transactions and the
+    /// subtransactions that have committed.
     pub fn read(&mut self, mut appended: impl FnMut(&FeedRecord)) -> io::Result<Vec<Xid>> {
         let mut commits = Vec::new();
         loop {
@@ -89,7 +90,7 @@ impl FeedFollower {
         let mut nonces = Vec::new();
         let logged = |record: &DecodedRecord| match record {
             DecodedRecord::Snapdex(WalRecord::Checkpoint { nonce }) => nonces.push(*nonce),
-            DecodedRecord::Committed(xid) => commits.push(*xid),
+            DecodedRecord::Committed(xid, children) => commits.extend(children.iter().chain([xid])),
             other => super::replay_spool(other),
         };
         if let Err(reason) = replay.try_read(appended, logged) {

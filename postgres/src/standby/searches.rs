@@ -5,7 +5,7 @@
 //! Only the primary can hold cleanup back, so the worker reports what the backends may still search at.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::rc::Rc;
 use std::sync::{Arc, mpsc};
@@ -93,7 +93,15 @@ impl StandbySearches {
 
     /// Brings the feed up to the WAL that has been replayed.
     pub fn follow(&mut self, follower: &mut FeedFollower) -> io::Result<()> {
-        let commits = follower.read(|record| self.apply(record))?;
+        let mut in_feed = BTreeSet::new();
+        let mut commits = follower.read(|record| {
+            if let FeedEvent::Commit(commit) = &record.event {
+                in_feed.insert(Xid(commit.writer.id));
+            }
+            self.apply(record);
+        })?;
+        // If an incarnation has begun since one of the feed's commits, the order has forgotten that.
+        commits.retain(|xid| !in_feed.contains(xid));
         if let Some(order) = &mut self.commit_order {
             commits.into_iter().for_each(|xid| order.note_commit(xid));
             self.served = Instant::now();

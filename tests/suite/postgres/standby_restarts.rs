@@ -9,7 +9,7 @@ use snapdex_tests::{Cluster, FaultShim, wait_for};
 use super::failover::{expect_only_count, fill, promote, with_standbys};
 use super::hot_standby::count;
 use super::repair::await_replay;
-use super::{assert_fails, wait_until};
+use super::{assert_fails, restart_relay, wait_until};
 
 const PREPARE: &str = "BEGIN; DELETE FROM items WHERE id <= 40; PREPARE TRANSACTION 'open'";
 
@@ -108,6 +108,54 @@ fn a_transaction_that_spans_the_restart_makes_no_new_snapshot_too_old() -> Resul
     batch.run("COMMIT")?;
     await_replay(&mut primary, &mut standby)?;
     assert_eq!(count(&mut report)?, 60);
+    Ok(())
+}
+
+#[test]
+fn nor_do_the_savepoints_of_one_that_spans_a_restart_of_the_relay() -> Result<()> {
+    let (cluster, mut primary) = with_standbys(1)?;
+    let mut writers = [cluster.sql_on("store-1")?, cluster.sql_on("store-1")?];
+    for writer in &mut writers {
+        writer.run("BEGIN; SAVEPOINT a; INSERT INTO other VALUES (1)")?;
+    }
+    writers[1].run("PREPARE TRANSACTION 'open'")?;
+    primary.run("DELETE FROM items WHERE id = 100")?;
+    restart_relay(&mut primary)?;
+    primary.run("DELETE FROM items WHERE id = 99")?;
+    let mut report = cluster.sql_on("store-2")?;
+    let mut standby = cluster.sql_on("store-2")?;
+    await_replay(&mut primary, &mut standby)?;
+    assert_eq!(wait_for("the standby to answer", || count(&mut standby))?, 98);
+
+    report.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")?;
+    writers[0].run("COMMIT")?;
+    writers[1].run("COMMIT PREPARED 'open'")?;
+    await_replay(&mut primary, &mut standby)?;
+    assert_eq!(count(&mut report)?, 98);
+    Ok(())
+}
+
+#[test]
+fn a_report_sees_no_later_commit_that_is_replayed_together_with_a_relays_start() -> Result<()> {
+    let (cluster, mut primary) = with_standbys(1)?;
+    let mut writer = cluster.sql_on("store-1")?;
+    writer.run("BEGIN; DELETE FROM items WHERE id <= 40")?;
+    primary.run("DELETE FROM items WHERE id = 100")?;
+    let mut report = cluster.sql_on("store-2")?;
+    let mut standby = cluster.sql_on("store-2")?;
+    await_replay(&mut primary, &mut standby)?;
+    assert_eq!(wait_for("the standby to answer", || count(&mut standby))?, 99);
+    report.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")?;
+
+    standby.run("SELECT pg_wal_replay_pause()")?;
+    wait_until(&mut standby, "SELECT pg_get_wal_replay_pause_state() = 'paused'")?;
+    writer.run("COMMIT")?;
+    restart_relay(&mut primary)?;
+    wait_for("the new relay to answer", || count(&mut primary))?;
+    standby.run("SELECT pg_wal_replay_resume()")?;
+    await_replay(&mut primary, &mut standby)?;
+    assert_eq!(wait_for("the standby to answer", || count(&mut standby))?, 59);
+    assert_fails(report.search("items", "{}"), "72000", "too old");
     Ok(())
 }
 

@@ -86,7 +86,7 @@ impl CommitOrder {
         self.positions.insert(xid, position);
     }
 
-    /// Notes that `xid` has only now committed, in the feed or not, and so is not a forgotten commit.
+    /// Notes that `xid` has committed with no record in the feed, and so is not a forgotten commit.
     pub fn note_commit(&mut self, xid: Xid) {
         if xid <= self.highest_forgotten {
             self.survivors.insert(xid);
