@@ -76,6 +76,7 @@ struct WriteTiming {
     latest: Option<Duration>,
 }
 
+#[expect(clippy::large_enum_variant, reason = "nearly every change is a write")]
 pub enum LogChange {
     Write(LogWrite),
     Remove,
