@@ -57,7 +57,8 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 
 ## Wrong answers
 
-- [A `STABLE` function that no query calls can differ from its own search](function-called-by-an-expression-differs.md) **(open)**
+- [A `STABLE` function that no query called could differ from its own search](function-called-by-an-expression-differs.md)
+- [A search in a function followed a swap of schemas or a grant](search-in-a-function-followed-a-swap-or-grant.md)
 - [On PostgreSQL 18, a writer and a view changed each other's meaning of `IST`](cached-abbreviations-crossed-into-a-view.md)
 - [After a role's grant, a statement and its search obeyed different policies](statement-and-search-had-other-policies.md)
 - [After a swap of schemas, a statement read one table and searched another](statement-searched-another-table.md)
@@ -449,6 +450,8 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 
 ## Other broken promises
 
+- [A fresh dump of a table that had dropped a column restored a stale index](fresh-dump-with-a-dropped-column-stayed-stale.md)
+- [A retired column's names left a restored index stale](retired-columns-names-left-an-index-stale.md)
 - [A refusal closed its connection without saying so](refusal-closed-a-connection-unannounced.md)
 - [Going back to 0a4003d0 by the manual lost every scoped key](going-back-lost-the-keys.md)
 - [A standby's search waited for a dead primary once for each time zone](standby-waited-for-each-time-zone.md)

@@ -128,7 +128,10 @@ impl IndexBuild<'_> {
         };
         let is_secured = descriptor.identity.has_row_security;
         let stored = StoredDefinition::new(index_name, &descriptor.definition, is_secured);
-        announcements::write_row(table.id(), Some((&StoredRow::built(stored, &descriptor), body)));
+        announcements::write_row(
+            table.id(),
+            Some((&StoredRow::built(table, stored, &descriptor), body)),
+        );
         Ok(())
     }
 }

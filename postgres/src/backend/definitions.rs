@@ -5,6 +5,7 @@
 //! the command that renames or drops one.
 
 use snapdex_query::widen_fields;
+use snapdex_relay::column_places::Rename;
 use snapdex_relay::definition::StoredDefinition;
 
 use super::{announcements, naming, record_catalogue_change, refuse_change_of};
@@ -57,7 +58,10 @@ pub fn altered() {
         if let Some((from, to)) =
             pg::renamed_column(id).filter(|(from, _)| entry.definition.reads(from))
         {
-            announcements::amend_row(id, |row, _| row.header.renames.push([from, to]));
+            let columns = Table::open(id, LockMode::Held).map(|it| it.attributes());
+            let column = columns.into_iter().flatten().find(|it| it.column.name == to);
+            let rename = Rename { names: [from, to], place: column.map(|it| it.column_index) };
+            announcements::amend_row(id, |row, _| row.header.renames.push(rename));
         }
         if let Some(has_row_security) = changed_row_security(&entry) {
             update(&entry, |it| it.has_row_security = has_row_security);

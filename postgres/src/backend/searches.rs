@@ -50,15 +50,22 @@ pub fn search(name: &str, body: &str) -> String {
     let response = row_security::search_visible_rows(&table, body, search)
         .map_err(|error| explain_staleness(&table, error))
         .or_raise();
-    if pg::started_queries::has_other_meaning(&Snapshot::executing(), &table, name) {
-        pg::started_queries::forget_cached_plans();
-        refuse!(
-            UNDEFINED_TABLE,
-            "could not search, because \"{name}\" was another table, or had other policies for this role, \
-             when this statement was planned; try again"
-        );
+    let snapshot = Snapshot::executing();
+    if pg::started_queries::has_other_name(&snapshot, id, name) {
+        refuse_other_meaning(name);
     }
+    pg::started_queries::note_meanings(&snapshot, &table);
+    pg::started_queries::search_has_run(&snapshot);
     response
+}
+
+fn refuse_other_meaning(name: &str) -> ! {
+    pg::started_queries::forget_cached_plans();
+    refuse!(
+        UNDEFINED_TABLE,
+        "could not search, because \"{name}\" was another table, or had other policies for this role, \
+         when this statement was planned; try again"
+    );
 }
 
 /// Says why a view's stale index cannot be rebuilt, if the view has a form that is refused.
@@ -118,8 +125,8 @@ pub fn export() -> String {
     let token = with_session(|session| -> Result<Token> {
         let snapshot = Snapshot::executing();
         let view = view(session, &snapshot, None);
-        let all = || catalogue::read(&snapshot).iter().map(|row| row.table).collect();
-        pg::started_queries::note_search(&snapshot, all);
+        let all = Vec::from_iter(catalogue::read(&snapshot).iter().map(|row| row.table));
+        pg::started_queries::note_search(&snapshot, &all);
         session.transaction.captured_counts.expect_all_tables();
         let index_changes = &session.transaction.index_changes;
         let mut refused = Vec::new();
@@ -140,7 +147,9 @@ pub fn export() -> String {
         session.transaction.tokens.push((unseen, token));
         Ok(token)
     });
-    token.or_raise().to_string()
+    let token = token.or_raise();
+    pg::started_queries::search_has_run(&Snapshot::executing());
+    token.to_string()
 }
 
 /// `SET TRANSACTION SNAPSHOT`, with a token of either kind.
@@ -195,7 +204,7 @@ fn ask(session: &mut BackendSession, table: &Table, body: &str) -> Result<(Gener
     let snapshot = Snapshot::executing();
     let tables = BTreeSet::from_iter(table.base_tables().into_iter().chain([table.id()]));
     let mut view = view(session, &snapshot, Some(&tables));
-    pg::started_queries::note_search(&snapshot, || vec![table.id()]);
+    pg::started_queries::note_search(&snapshot, &[table.id()]);
     if transaction::is_standby() {
         return standby_searches::ask(table, view, body);
     }
@@ -317,6 +326,9 @@ fn expect_planned_for(snapshot: &Snapshot, is_asked: impl Fn(TableId) -> bool) {
 
 /// Fails a statement whose SQL may have read other rows or values than its search had.
 pub fn expect_agreement(search: FinishedSearch) {
+    if search.has_other_meaning {
+        refuse_other_meaning(&search.index.name().unwrap_or_default());
+    }
     redefinitions::expect_not_overtaken(search.index, search.planned);
     if !search.has_late_notes {
         return;

@@ -9,11 +9,11 @@
 
 use serde::{Deserialize, Serialize};
 use snapdex_mvcc::Generation;
-use snapdex_relay::column_places::Rename;
+use snapdex_relay::column_places::{Rename, renames_after_build};
 use snapdex_relay::definition::{Naming, StoredDefinition};
 
 use super::{FeedId, IndexDescriptor, format8};
-use crate::pg::{DatabaseId, IndexesRow, TableId, transaction};
+use crate::pg::{DatabaseId, IndexesRow, Table, TableId, transaction};
 
 /// The folder format of the releases whose descriptors mean what ours do.
 pub const FORMAT: u8 = 9;
@@ -32,7 +32,7 @@ pub struct RowHeader {
     pub awaited_table: Option<String>,
     /// The columns of the table that a restore dropped, until one has come back whose columns fit.
     pub awaited_columns: Vec<String>,
-    /// Each renaming of a column that the index read, since it was created.
+    /// Each renaming of a column that the index reads, since it was created.
     #[serde(default)]
     pub renames: Vec<Rename>,
     /// A column whose name may mean another in the restored table.
@@ -52,11 +52,23 @@ pub struct StoredRow {
 
 impl StoredRow {
     /// The row of an index that has just been built.
-    pub fn built(definition: StoredDefinition, descriptor: &IndexDescriptor) -> StoredRow {
-        let former = super::stored(descriptor.table);
+    pub fn built(
+        table: &Table,
+        definition: StoredDefinition,
+        descriptor: &IndexDescriptor,
+    ) -> StoredRow {
+        let columns = table.attributes();
+        let read = |place| {
+            let name = &columns.iter().find(|it| it.column_index == place)?.column.name;
+            definition.reads(name).then(|| name.clone())
+        };
+        let renames = super::stored(table.id()).map(|(former, _)| {
+            let is_restored = former.generation(table.id()).is_none();
+            renames_after_build(&former.header.renames, is_restored, read)
+        });
         let header = RowHeader {
             built_in: Some(transaction::database_name()),
-            renames: former.map(|(it, _)| it.header.renames).unwrap_or_default(),
+            renames: renames.unwrap_or_default(),
             ..RowHeader::new(definition, Some(FORMAT), DatabaseId::current())
         };
         let mut row = StoredRow { header, descriptor: Vec::new(), is_own: true };

@@ -145,6 +145,7 @@ unsafe extern "C-unwind" fn on_transaction(event: pg_sys::XactEvent::Type, _argu
         XACT_EVENT_PARALLEL_PRE_COMMIT => return,
         _ => {
             open_queries::transaction_ends();
+            super::started_queries::transaction_ends();
             TransactionEvent::Ended
         }
     });

@@ -31,6 +31,7 @@ const READS_INDEXED: c_int = -9304;
 const PLANNED: c_int = -9305;
 const NAMED: c_int = -9306;
 const POLICIES: c_int = -9307;
+const CALLED: c_int = -9308;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum PlanNote {
@@ -48,6 +49,8 @@ pub(super) enum PlanNote {
     Named(TableId, u32),
     /// The table's policies that apply to the role have this checksum.
     Policies(TableId, u32),
+    /// The table's qualified name has this checksum.
+    Called(TableId, u32),
 }
 
 /// What [`on_plan`] keeps while the planner runs.
@@ -89,11 +92,7 @@ pub(super) unsafe fn note_table(
             return;
         }
         PlanNote::ReadsIndexed.add_to(planner);
-        if let Some(checksum) =
-            Table::open(id, LockMode::Held).and_then(|it| it.policies_checksum())
-        {
-            PlanNote::Policies(id, checksum).add_to(planner);
-        }
+        PlanNote::meanings(id).for_each(|note| note.add_to(planner));
         let kept = (has_one_snapshot() && pg_sys::ActiveSnapshotSet()).then(Snapshot::executing);
         for kind in ConstraintKind::ALL {
             if !kind.matters(planner, info) {
@@ -128,6 +127,14 @@ pub(super) fn note_name(planner: &pg_sys::PlannerInfo, table: TableId, name: &st
 }
 
 impl PlanNote {
+    /// A locked table's name and policies, which can both change without a lock on it.
+    pub fn meanings(id: TableId) -> impl Iterator<Item = PlanNote> {
+        let name = super::dependencies::checksum(&id.qualified_name());
+        let policies = Table::open(id, LockMode::Held).and_then(|it| it.policies_checksum());
+        let policies = policies.map(|checksum| PlanNote::Policies(id, checksum));
+        policies.into_iter().chain([PlanNote::Called(id, name)])
+    }
+
     /// Whether it decides which rows the plan reads.
     pub fn is_about_rows(&self) -> bool {
         matches!(self, PlanNote::Partitions(..) | PlanNote::Constraints(..))
@@ -149,6 +156,7 @@ impl PlanNote {
             PlanNote::Planned(PlanTime { notices, xmin }) => (PLANNED, notices, xmin),
             PlanNote::Named(table, checksum) => (NAMED, table.0, checksum),
             PlanNote::Policies(table, checksum) => (POLICIES, table.0, checksum),
+            PlanNote::Called(table, checksum) => (CALLED, table.0, checksum),
         };
         for (cache, value) in [(FIRST, first), (kind, second)] {
             // SAFETY: the planner adds its own items in the same way.
@@ -181,6 +189,7 @@ impl PlanNote {
                 PLANNED => PlanNote::Planned(PlanTime { notices: first, xmin: second }),
                 NAMED => PlanNote::Named(TableId(first), second),
                 POLICIES => PlanNote::Policies(TableId(first), second),
+                CALLED => PlanNote::Called(TableId(first), second),
                 _ => return None,
             })
         };

@@ -1,5 +1,8 @@
 //! The running queries with their plans' [notes](super::plan_notes), and whether their searches agree
 //! with the rest of them. The queries of a `STABLE` function count as part of the one that calls it.
+//!
+//! `CALL` and PL/pgSQL's simple expressions call a function with a snapshot but no query. So what is done at
+//! each snapshot is also recorded by itself. Its end is never known, so it is checked after every step.
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -10,17 +13,23 @@ use std::sync::OnceLock;
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, NodeTag, QueryDesc};
 
+use super::meanings::Meanings;
 use super::plan_notes::{PlanNote, checksum};
 use super::redefinition_notices::PlanTime;
 use super::running_commands::with_innermost;
+use super::snapshot_records::SnapshotRecords;
 use super::transaction::{self, Isolation};
-use super::{LockMode, Snapshot, Table, TableId, dependencies, elements, partitions, version};
+use super::{Snapshot, Table, TableId, dependencies, elements, partitions, version};
 
 struct StartedQuery {
     /// Both are only compared.
     memory: pg_sys::MemoryContext,
     snapshot: pg_sys::Snapshot,
-    role: pg_sys::Oid,
+    reads: Reads,
+}
+
+/// What a query has done together with its functions, or what has been done at a snapshot.
+struct Reads {
     /// Those of its own plan, and those of its functions' plans that are about rows.
     notes: BTreeSet<PlanNote>,
     /// Whether a function has added one since a search.
@@ -30,6 +39,7 @@ struct StartedQuery {
     planned: Option<PlanTime>,
     /// The indexed tables and views that it has searched, or taken a token for.
     searched: BTreeSet<TableId>,
+    meanings: Meanings,
 }
 
 /// A search by a query that also reads a table with our triggers.
@@ -38,6 +48,41 @@ pub struct FinishedSearch {
     pub planned: PlanTime,
     /// Whether a function of the query has since begun to rely on partitions or constraints.
     pub has_late_notes: bool,
+    /// Whether a name has meant another table to a search than to a query, or a table had other policies.
+    pub has_other_meaning: bool,
+}
+
+impl Reads {
+    fn new() -> Reads {
+        Reads {
+            notes: BTreeSet::new(),
+            has_late_notes: false,
+            start: PlanTime::now(),
+            planned: None,
+            searched: BTreeSet::new(),
+            meanings: Meanings::default(),
+        }
+    }
+
+    /// Takes in a function's query that has just been started.
+    fn include(&mut self, query: &Reads) {
+        // It may have been planned long after the snapshot was taken.
+        let times = [self.planned, query.planned, query.planned.and(Some(self.start))];
+        self.planned = times.into_iter().flatten().min_by_key(|it| it.notices);
+        self.meanings.add_query(&query.notes);
+        for &note in query.notes.iter().filter(|it| it.is_about_rows()) {
+            self.has_late_notes |= self.notes.insert(note) && !self.searched.is_empty();
+        }
+    }
+
+    fn searches_to_check(&mut self) -> Vec<FinishedSearch> {
+        let Some(planned) = self.planned else { return Vec::new() };
+        let has_late_notes = std::mem::take(&mut self.has_late_notes);
+        let has_other_meaning = self.meanings.differ();
+        let finished =
+            |&index| FinishedSearch { index, planned, has_late_notes, has_other_meaning };
+        self.searched.iter().map(finished).collect()
+    }
 }
 
 type SearchCheck = fn(FinishedSearch);
@@ -46,6 +91,7 @@ static INSTALLED: OnceLock<(SearchCheck, pg_sys::ExecutorRun_hook_type)> = OnceL
 
 thread_local! {
     static QUERIES: RefCell<Vec<StartedQuery>> = const { RefCell::new(Vec::new()) };
+    static SNAPSHOTS: RefCell<SnapshotRecords<Reads>> = const { RefCell::new(SnapshotRecords::new()) };
 }
 
 version::run_hook!(on_run, query_has_run, INSTALLED.get().and_then(|it| it.1));
@@ -61,25 +107,58 @@ pub fn install_hook(check: SearchCheck) {
     }
 }
 
-/// Records that the queries which run at `snapshot` search the indexes that `find` returns.
-pub fn note_search(snapshot: &Snapshot, find: impl FnOnce() -> Vec<TableId>) {
-    if QUERIES.with_borrow(|all| all.iter().any(|it| it.snapshot == snapshot.0)) {
-        let indexes = find();
-        QUERIES.with_borrow_mut(|all| {
-            all.iter_mut()
-                .filter(|it| it.snapshot == snapshot.0)
-                .for_each(|it| it.searched.extend(&indexes));
-        });
+/// Records that `indexes` are searched at `snapshot`.
+pub fn note_search(snapshot: &Snapshot, indexes: &[TableId]) {
+    // SAFETY: it is registered.
+    unsafe {
+        SNAPSHOTS.with_borrow_mut(|all| all.add(snapshot.0, Reads::new));
+        for_reads_at(snapshot.0, |it| it.searched.extend(indexes));
+    }
+}
+
+/// Checks a search that has just ended against the queries that have run at its snapshot.
+pub fn search_has_run(snapshot: &Snapshot) {
+    // SAFETY: it is registered.
+    unsafe { check_at(snapshot.0, Vec::new()) }
+}
+
+pub(super) fn transaction_ends() {
+    // The variable is gone only while the process exits.
+    let _ = SNAPSHOTS.try_with(|all| all.borrow_mut().clear());
+}
+
+/// Visits each running query that has the snapshot, and that snapshot's own record.
+///
+/// # Safety
+/// The snapshot is null or registered.
+unsafe fn for_reads_at(snapshot: pg_sys::Snapshot, mut visit: impl FnMut(&mut Reads)) {
+    QUERIES.with_borrow_mut(|all| {
+        all.iter_mut().filter(|it| it.snapshot == snapshot).for_each(|it| visit(&mut it.reads));
+    });
+    // SAFETY: the caller guarantees this.
+    SNAPSHOTS.with_borrow_mut(|all| unsafe { all.get(snapshot) }.map(visit));
+}
+
+/// Checks these searches, and all that have been made at the snapshot.
+///
+/// # Safety
+/// The snapshot is null or registered.
+unsafe fn check_at(snapshot: pg_sys::Snapshot, mut searches: Vec<FinishedSearch>) {
+    SNAPSHOTS.with_borrow_mut(|all| {
+        // SAFETY: the caller guarantees this.
+        searches
+            .extend(unsafe { all.get(snapshot) }.into_iter().flat_map(Reads::searches_to_check));
+    });
+    if let Some((check, _)) = INSTALLED.get() {
+        searches.into_iter().for_each(check);
     }
 }
 
 /// The topmost tables of which a query that runs at `snapshot` may read other rows than that has.
 pub fn misplanned_tables(snapshot: &Snapshot, is_asked: impl Fn(TableId) -> bool) -> Vec<TableId> {
-    let notes = QUERIES.with_borrow(|all| {
-        Vec::from_iter(
-            all.iter().filter(|it| it.snapshot == snapshot.0).flat_map(|it| it.notes.clone()),
-        )
-    });
+    let mut notes = BTreeSet::new();
+    // SAFETY: it is registered.
+    unsafe { for_reads_at(snapshot.0, |it| notes.extend(&it.notes)) };
     let if_misplanned = |note| match note {
         // A plan with the latest partitions agrees with the index, which itself refuses older snapshots.
         PlanNote::Partitions(table, planned) if is_asked(table.root()) => {
@@ -99,25 +178,26 @@ pub fn misplanned_tables(snapshot: &Snapshot, is_asked: impl Fn(TableId) -> bool
     tables
 }
 
-/// Whether the query that searches a table by this name was planned when another table had the name, or when
-/// other policies applied to its role. Neither a schema's renaming nor a role's grant locks the table.
-pub fn has_other_meaning(snapshot: &Snapshot, table: &Table, name: &str) -> bool {
-    let caller = QUERIES.with_borrow(|all| {
-        let caller = all.iter().rfind(|it| it.snapshot == snapshot.0)?;
-        caller.planned.map(|_| (caller.role, caller.notes.clone()))
-    });
-    let Some((role, notes)) = caller else { return false };
-    // SAFETY: it is this process's own variable.
-    let is_same_role = role == unsafe { pg_sys::GetUserId() };
-    notes.into_iter().any(|note| match note {
-        PlanNote::Named(id, text) => id != table.id() && text == dependencies::checksum(&name),
-        PlanNote::Policies(id, planned) if is_same_role => {
-            (id == table.id() || table.base_tables().contains(&id))
-                && Table::open(id, LockMode::Read).and_then(|it| it.policies_checksum())
-                    != Some(planned)
-        }
+/// Whether the query that searches a table by this name was planned when that meant another table.
+pub fn has_other_name(snapshot: &Snapshot, table: TableId, name: &str) -> bool {
+    let is_other = |note: &PlanNote| match *note {
+        PlanNote::Named(id, text) => id != table && text == dependencies::checksum(&name),
         _ => false,
+    };
+    QUERIES.with_borrow(|all| {
+        let caller = all.iter().rfind(|it| it.snapshot == snapshot.0);
+        caller.is_some_and(|it| it.reads.planned.is_some() && it.reads.notes.iter().any(is_other))
     })
+}
+
+/// Records the present names and policies of a locked table or view that is being searched, and of its tables.
+pub fn note_meanings(snapshot: &Snapshot, table: &Table) {
+    let tables = table.base_tables().into_iter().chain([table.id()]);
+    let notes = Vec::from_iter(tables.flat_map(PlanNote::meanings));
+    SNAPSHOTS.with_borrow_mut(|all| {
+        // SAFETY: it is registered.
+        unsafe { all.get(snapshot.0) }.map(|it| it.meanings.add_search(notes))
+    });
 }
 
 /// Makes sure that a statement which is tried again gets a new plan.
@@ -194,43 +274,29 @@ pub(super) unsafe extern "C-unwind" fn query_started(query: *mut QueryDesc) {
             PlanNote::Planned(time) => Some(*time),
             _ => None,
         });
-        let started = StartedQuery {
-            memory,
-            snapshot: (*query).snapshot,
-            role: pg_sys::GetUserId(),
-            notes: notes.into_iter().collect(),
-            has_late_notes: false,
-            start: PlanTime::now(),
-            planned,
-            searched: BTreeSet::new(),
-        };
-        QUERIES.with_borrow_mut(|all| {
-            for caller in all.iter_mut().filter(|it| it.snapshot == started.snapshot) {
-                // The function's query may have been planned long after the caller took its snapshot.
-                let times = [caller.planned, planned, planned.and(Some(caller.start))];
-                caller.planned = times.into_iter().flatten().min_by_key(|it| it.notices);
-                for &note in started.notes.iter().filter(|it| it.is_about_rows()) {
-                    caller.has_late_notes |=
-                        caller.notes.insert(note) && !caller.searched.is_empty();
-                }
-            }
-            all.push(started);
-        });
+        let snapshot = (*query).snapshot;
+        let reads = Reads { notes: notes.into_iter().collect(), planned, ..Reads::new() };
+        if planned.is_some() {
+            SNAPSHOTS.with_borrow_mut(|all| all.add(snapshot, Reads::new));
+        }
+        for_reads_at(snapshot, |caller| caller.include(&reads));
+        let started = StartedQuery { memory, snapshot, reads };
+        QUERIES.with_borrow_mut(|all| all.push(started));
     }
 }
 
 #[pg_guard]
 unsafe extern "C-unwind" fn query_has_run(query: *mut QueryDesc, _rows: u64) {
-    // SAFETY: a query that has run has its state.
-    let memory = unsafe { (*(*query).estate).es_query_cxt };
-    let searches = QUERIES.with_borrow_mut(|all| {
-        let own = all.iter_mut().find(|it| it.memory == memory && !it.searched.is_empty())?;
-        Some((own.searched.clone(), own.planned?, std::mem::take(&mut own.has_late_notes)))
-    });
-    if let Some(((indexes, planned, has_late_notes), (check, _))) = searches.zip(INSTALLED.get()) {
-        indexes
-            .into_iter()
-            .for_each(|index| check(FinishedSearch { index, planned, has_late_notes }));
+    // SAFETY: a query that has run has its state, and has registered its snapshot.
+    unsafe {
+        let memory = (*(*query).estate).es_query_cxt;
+        let own = QUERIES.with_borrow_mut(|all| {
+            let own = all.iter_mut().find(|it| it.memory == memory)?;
+            Some(own.reads.searches_to_check())
+        });
+        if let Some(searches) = own {
+            check_at((*query).snapshot, searches);
+        }
     }
 }
 

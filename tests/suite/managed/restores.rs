@@ -249,3 +249,66 @@ fn a_second_restore_from_before_a_replaced_column_does_not_show_it() -> Result<(
     }
     Ok(())
 }
+
+#[test]
+fn a_fresh_dump_of_a_table_that_has_dropped_a_column_needs_no_body() -> Result<()> {
+    for options in [Cluster::options().postgres(), Cluster::options().managed()] {
+        let cluster = options.nodes(1).start()?;
+        cluster.sql()?.run(
+            "CREATE TABLE t (id int PRIMARY KEY, legacy text, title text, price int); ALTER TABLE t DROP legacy;
+            INSERT INTO t VALUES (1, 'lamp', 5); SELECT snapdex.create_index('t')",
+        )?;
+        await_build(&cluster, "t")?;
+        run(&cluster, r#"pg_dump -Fc -t t "$DB" -f dump; pg_restore -1 --clean -d "$DB" dump"#)?;
+        build_after(&cluster, "t", "", None)?;
+        assert_eq!(
+            definitions::first_source(&cluster, "t")?,
+            json!({"id": 1, "title": "lamp", "price": 5})
+        );
+    }
+    Ok(())
+}
+
+#[test]
+fn a_retired_columns_names_cast_no_doubt_on_its_successor() -> Result<()> {
+    // The connector doubts every column that follows a dropped one which has come back.
+    for (options, later) in [
+        (Cluster::options().postgres(), "DROP price_old"),
+        (Cluster::options().managed(), "ADD later int"),
+    ] {
+        let cluster = options.nodes(1).start()?;
+        let body = &mapping_of("price");
+        cluster.sql()?.run(&format!(
+            "CREATE TABLE t (id int PRIMARY KEY, price text, title text, price_new text);
+            INSERT INTO t VALUES (1, 'old', 'desk', 'new'); SELECT snapdex.create_index('t', {body})"
+        ))?;
+        await_build(&cluster, "t")?;
+        let swap =
+            "ALTER TABLE t RENAME price TO price_old; ALTER TABLE t RENAME price_new TO price;";
+        build_after(&cluster, "t", swap, Some(body))?;
+        run(&cluster, r#"pg_dump -Fc -t t "$DB" -f dump"#)?;
+        build_after(&cluster, "t", &format!("ALTER TABLE t {later};"), None)?;
+        run(&cluster, r#"pg_restore -1 --clean -d "$DB" dump"#)?;
+        build_after(&cluster, "t", "", None)?;
+        assert_eq!(definitions::first_source(&cluster, "t")?, json!({"price": "new"}));
+    }
+    Ok(())
+}
+
+/// The literal of a body that maps just this column.
+fn mapping_of(column: &str) -> String {
+    format!("'{}'", json!({"mappings": {"properties": {column: {"type": "keyword"}}}}))
+}
+
+fn build_after(cluster: &Cluster, table: &str, statements: &str, body: Option<&str>) -> Result<()> {
+    let body = body.map(|it| format!(", {it}")).unwrap_or_default();
+    cluster.sql()?.run(&format!("{statements} SELECT snapdex.rebuild_index('{table}'{body})"))?;
+    await_build(cluster, table)
+}
+
+fn await_build(cluster: &Cluster, table: &str) -> Result<()> {
+    if cluster.connector().is_some() {
+        cluster.sql()?.run(&format!("SELECT snapdex.wait_for_index('{table}')"))?;
+    }
+    Ok(())
+}

@@ -115,6 +115,47 @@ fn so_is_one_that_reads_the_table_in_a_function() -> Result<()> {
 }
 
 #[test]
+fn so_is_a_stable_function_that_no_query_calls() -> Result<()> {
+    let (cluster, mut sql) = with_three_indexes()?;
+    // Neither the search nor the wait is a query.
+    sql.run(&format!(
+        "CREATE FUNCTION report() RETURNS text STABLE LANGUAGE plpgsql AS $$
+         DECLARE hit text := {}; waited text := pg_advisory_xact_lock(1);
+         BEGIN RETURN hit || (SELECT grade FROM v); END $$;
+         CREATE FUNCTION job() RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN report(); END';
+         CREATE PROCEDURE keep(text) LANGUAGE sql AS 'SELECT'",
+        searched("grade")
+    ))?;
+    // A volatile function's statements each have a snapshot of their own, and need not agree.
+    let apart = format!(
+        "DO $$ DECLARE it text := {}; BEGIN it := pg_advisory_xact_lock(1); SELECT grade INTO it FROM v; END $$",
+        searched("grade")
+    );
+    let mut label = "new".to_owned();
+    for (statement, is_refused) in [
+        ("SELECT job()", true),
+        ("CALL keep(report())", true),
+        ("DO 'DECLARE it text; BEGIN it := report(); END'", true),
+        (&apart, false),
+        (&format!("BEGIN ISOLATION LEVEL REPEATABLE READ; {apart}; COMMIT"), false),
+    ] {
+        sql.run(statement)?;
+        sql.run("SELECT pg_advisory_lock(1)")?;
+        let slow = start(&cluster, statement)?;
+        sql.run(&format!("ALTER TYPE grade RENAME VALUE '{label}' TO '{label}x'"))?;
+        label.push('x');
+        sql.run("SELECT pg_advisory_unlock(1)")?;
+        match slow.join().unwrap() {
+            outcome if is_refused => {
+                assert_fails(outcome, "42P01", "since this statement was planned")
+            }
+            outcome => drop(outcome?),
+        }
+    }
+    Ok(())
+}
+
+#[test]
 fn a_rebuild_within_a_command_lets_an_open_writer_go_on_to_other_tables() -> Result<()> {
     let (cluster, mut writer) = with_three_indexes()?;
     for (written, command) in [

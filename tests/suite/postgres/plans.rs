@@ -270,3 +270,46 @@ fn a_search_is_refused_if_its_role_has_other_policies_than_its_statements_plan()
     }
     Ok(())
 }
+
+#[test]
+fn so_it_is_if_a_function_searches_or_reads() -> Result<()> {
+    let (cluster, mut sql) = with_partitions()?;
+    sql.run(&format!(
+        r#"CREATE SCHEMA next; CREATE TABLE next.items (id int PRIMARY KEY);
+           SELECT snapdex.create_index('next.items', '{{"settings": {{"index_name": "next"}}}}');
+           CREATE ROLE clerk; CREATE ROLE manager; GRANT USAGE ON SCHEMA next TO clerk; GRANT SELECT ON items, next.items TO clerk;
+           ALTER TABLE items ENABLE ROW LEVEL SECURITY; CREATE POLICY few ON items USING (id < 3);
+           CREATE POLICY more ON items TO manager USING (id < 7);
+           CREATE SCHEMA code; GRANT USAGE ON SCHEMA code TO clerk;
+           CREATE FUNCTION code.found() RETURNS text STABLE LANGUAGE plpgsql AS $$BEGIN RETURN ({TOTAL}); END$$;
+           CREATE FUNCTION code.counted() RETURNS text STABLE LANGUAGE plpgsql AS $$BEGIN RETURN (SELECT count(*) FROM items); END$$;
+           CREATE FUNCTION code.of_next() RETURNS text STABLE SET search_path = next LANGUAGE sql AS $${TOTAL}$$"#
+    ))?;
+    // A function's own path is no change of a name.
+    assert_eq!(
+        sql.value(&format!("SELECT code.of_next() || ' ' || ({})", both_totals()))?,
+        "0 15 15"
+    );
+
+    let swap = "ALTER SCHEMA public RENAME TO it; ALTER SCHEMA next RENAME TO public; ALTER SCHEMA it RENAME TO next";
+    let wait = "pg_advisory_xact_lock(1)";
+    for (change, undoing) in [(swap, swap), ("GRANT manager TO clerk", "REVOKE manager FROM clerk")]
+    {
+        for statement in [
+            format!("SELECT (SELECT count(*) FROM items), {wait}, code.found()"),
+            format!("SELECT code.found(), {wait}, code.counted()"),
+        ] {
+            sql.run("SELECT pg_advisory_lock(1)")?;
+            let reader = start(&cluster, &format!("SET ROLE clerk; {statement}"))?;
+            sql.run(change)?;
+            sql.run("SELECT pg_advisory_unlock(1)")?;
+            assert_fails(
+                reader.join().unwrap(),
+                "42P01",
+                "was another table, or had other policies",
+            );
+            sql.run(undoing)?;
+        }
+    }
+    Ok(())
+}

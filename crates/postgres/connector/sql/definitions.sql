@@ -27,7 +27,8 @@ $$;
 -- A definition's `renames`, once its table's columns have these names.
 CREATE OR REPLACE FUNCTION snapdex.renames_to(d snapdex.definitions, names text[]) RETURNS text[] LANGUAGE sql STABLE AS $$
     SELECT d.renames || ARRAY(
-        SELECT unnest(ARRAY[former, present]) FROM unnest(d.columns, d.present_columns, names) it (read, former, present)
+        SELECT unnest(ARRAY[former, present, (number - 1)::text])
+        FROM unnest(d.columns, d.present_columns, names) WITH ORDINALITY it (read, former, present, number)
         WHERE read IS NOT NULL AND former <> present AND NOT starts_with(present, '........pg.dropped.'))
 $$;
 

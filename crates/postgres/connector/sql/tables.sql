@@ -102,7 +102,8 @@ CREATE TABLE IF NOT EXISTS snapdex.definitions (
     missing_since timestamptz,
     namesakes uuid[]
 );
--- `renames` has the former and the new name, in turn, for each renaming of a column that the index read.
+-- `renames` has the former name, the new name and the column's place, in turn, for each renaming of a column
+-- that the index reads. The place is empty if a restore has moved the column.
 DO $$ BEGIN
     IF NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = 'snapdex.definitions'::regclass AND attname = 'renames') THEN
         ALTER TABLE snapdex.definitions ADD renames text[];

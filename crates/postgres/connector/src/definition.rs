@@ -9,7 +9,7 @@
 
 use anyhow::{Result, bail};
 use snapdex_protocol::stable_hash;
-use snapdex_relay::column_places::Rename;
+use snapdex_relay::column_places::{Rename, renames_after_build};
 use snapdex_schema::{ErrorKind, IndexDefinition};
 
 use crate::backfill::{RowsError, UnreadableValue};
@@ -44,7 +44,10 @@ const ACCEPT: &str = "
     VALUES ($3::uuid, $2::uuid, $4, $5, $6, $7, snapdex.schema_and_table($1), $8)
     ON CONFLICT (id) DO UPDATE SET request = excluded.request, body = $4, origin = $5, columns = $6,
         present_columns = $7, schema_and_table = excluded.schema_and_table, mapping = $8,
-        renames = CASE d.origin WHEN $5 THEN snapdex.renames_to(d, $7) ELSE d.renames END";
+        renames = CASE d.origin WHEN $5 THEN snapdex.renames_to(d, $7) ELSE d.renames END
+    RETURNING coalesce(renames, '{}'), EXISTS (SELECT FROM snapdex.definitions WHERE id = d.id AND origin <> $5)";
+
+const SET_RENAMES: &str = "UPDATE snapdex.definitions SET renames = $2 WHERE id = $1::text::uuid";
 
 const RECORD_FAILURE: &str = "
     WITH refusal AS (
@@ -103,7 +106,7 @@ impl Definition {
             columns: row.get(3),
             present_columns: row.get(4),
             is_accepted: row.get(5),
-            renames: row.get::<_, Vec<String>>(6).as_chunks().0.to_vec(),
+            renames: decode_renames(row.get(6)),
         }
     }
 
@@ -112,14 +115,36 @@ impl Definition {
         let Definition { id, body, origin, columns, present_columns, .. } = self;
         let mapping = &mapping_digest(&capture.definition);
         let request = &capture.request;
-        session
-            .execute(
+        let row = session
+            .query_one(
                 ACCEPT,
                 &[&table, request, id, body, origin, columns, present_columns, mapping],
             )
             .await?;
+        let read = |place| {
+            columns.get(usize::from(place))?.as_ref()?;
+            present_columns.get(usize::from(place)).cloned()
+        };
+        let renames = decode_renames(row.get(0));
+        let kept = renames_after_build(&renames, row.get(1), read);
+        if kept != renames {
+            session.execute(SET_RENAMES, &[id, &encode_renames(kept)]).await?;
+        }
         Ok(())
     }
+}
+
+fn decode_renames(texts: Vec<String>) -> Vec<Rename> {
+    let decode =
+        |[from, to, place]: [String; 3]| Rename { names: [from, to], place: place.parse().ok() };
+    texts.as_chunks().0.iter().cloned().map(decode).collect()
+}
+
+fn encode_renames(renames: Vec<Rename>) -> Vec<String> {
+    let encode = |Rename { names: [from, to], place }| {
+        [from, to, place.map(|it| it.to_string()).unwrap_or_default()]
+    };
+    renames.into_iter().flat_map(encode).collect()
 }
 
 /// Gives a definition to a generation of a release that stored only the request, unless a later request

@@ -7,15 +7,23 @@
 //!
 //! A restored table has forgotten its dropped columns, so the next dump can seem to fit when it does not.
 //! A name is therefore also doubted if the dump has another that its column has had, unless all the
-//! columns are just as they last were.
+//! columns are just as they last were. If they are, and it has no such name, the dump passes for a fresh one.
 
 use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
 
 /// How PostgreSQL's name for a dropped column begins.
 pub const DROPPED: &str = "........pg.dropped.";
 
-/// The former and the new name of a column that an index read.
-pub type Rename = [String; 2];
+/// A renaming of a column that an index read.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Rename {
+    /// The former and the new name.
+    pub names: [String; 2],
+    /// The column's index from 0, counting dropped columns, unless a restore has moved or renamed it since.
+    pub place: Option<u16>,
+}
 
 /// The cost of a column that has another name in the dump.
 const RENAMED: usize = 1;
@@ -36,8 +44,10 @@ pub fn doubtful_columns<'a>(
     let is_doubtful = |&(at, name): &(usize, &String)| {
         let Some(named) = restored.iter().position(|it| it == name) else { return false };
         let is_rival = |other: &str| other != name && restored.contains(&other);
-        if !is_unchanged && all_names(name, renames).into_iter().any(is_rival) {
-            return true;
+        match (all_names(name, renames).into_iter().any(is_rival), is_unchanged) {
+            (true, false) => return true,
+            (false, true) => return false,
+            _ => {}
         }
         let cost = |place: usize| {
             before[at][place] + after[recorded.len() - 1 - at][restored.len() - 1 - place]
@@ -53,11 +63,39 @@ pub fn doubtful_columns<'a>(
     recorded.iter().enumerate().filter(is_doubtful).map(|(_, name)| name.as_str()).collect()
 }
 
+/// What is kept of `renames` once the index has been built. `read` gives the name of the column at a
+/// place, if the index reads that.
+pub fn renames_after_build(
+    renames: &[Rename],
+    is_restored: bool,
+    read: impl Fn(u16) -> Option<String>,
+) -> Vec<Rename> {
+    let keep = |it: &Rename| {
+        if is_restored {
+            let place = it.place.filter(|_| is_in_place(it, renames, &read));
+            return Some(Rename { place, ..it.clone() });
+        }
+        // A retired column's names say nothing about the one that has succeeded it.
+        it.place.is_none_or(|place| read(place).is_some()).then(|| it.clone())
+    };
+    renames.iter().filter_map(keep).collect()
+}
+
+/// Whether the column is still where it was renamed, with the last name that it was given.
+fn is_in_place(
+    rename: &Rename,
+    renames: &[Rename],
+    name_at: impl Fn(u16) -> Option<String>,
+) -> bool {
+    let last = renames.iter().rfind(|it| it.place == rename.place);
+    last.zip(rename.place.and_then(name_at)).is_some_and(|(last, name)| last.names[1] == name)
+}
+
 /// All the names that a column may have had. A restore can undo a rename, so each counts both ways.
 fn all_names<'a>(name: &'a str, renames: &'a [Rename]) -> BTreeSet<&'a str> {
     let mut names = BTreeSet::from([name]);
-    while let Some(pair) =
-        renames.iter().find(|[a, b]| names.contains(&**a) != names.contains(&**b))
+    let pairs = renames.iter().map(|it| &it.names);
+    while let Some(pair) = pairs.clone().find(|[a, b]| names.contains(&**a) != names.contains(&**b))
     {
         names.extend(pair.iter().map(String::as_str));
     }
@@ -91,9 +129,31 @@ fn edit_distances<'a>(
 mod tests {
     use super::*;
 
+    fn rename(from: &str, to: &str, place: impl Into<Option<u16>>) -> Rename {
+        Rename { names: [from, to].map(String::from), place: place.into() }
+    }
+
+    #[test]
+    fn a_fresh_dump_is_doubted_only_if_it_has_a_former_name_of_the_column() {
+        let recorded = ["id", DROPPED, "note", "public"].map(String::from);
+        let doubtful = |renames| doubtful_columns(&recorded, renames, &["id", "note", "public"]);
+        assert!(doubtful(&[]).is_empty());
+        assert_eq!(doubtful(&[rename("public", "note", 2)]), ["note"]);
+    }
+
+    #[test]
+    fn a_build_forgets_retired_columns_and_marks_moved_ones() {
+        let renames = [rename("a", "b", 1), rename("b", "c", 1), rename("x", "y", 2)];
+        let read = |place| (place == 1).then(|| "c".to_owned());
+        assert_eq!(renames_after_build(&renames, false, read), renames[..2]);
+        let restored = renames_after_build(&renames, true, read);
+        assert_eq!(restored, [&renames[..2], &[rename("x", "y", None)]].concat());
+        assert_eq!(renames_after_build(&restored, false, read), restored);
+    }
+
     #[test]
     fn a_name_is_doubted_if_another_of_its_columns_names_is_in_a_table_that_differs() {
-        let renames = [["public", "next"], ["next", "note"]].map(|it| it.map(String::from));
+        let renames = [rename("public", "next", 1), rename("next", "note", 1)];
         for (recorded, restored, expected) in [
             ("id note", "id note public", &["note"][..]),
             ("id public", "id note public", &["public"]),
