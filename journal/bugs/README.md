@@ -450,6 +450,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 
 ## Other broken promises
 
+- [The connector's upgrade stopped the subscribers of a publication of all tables](connectors-upgrade-stopped-subscribers.md)
 - [A fresh dump of a table that had dropped a column restored a stale index](fresh-dump-with-a-dropped-column-stayed-stale.md)
 - [A retired column's names left a restored index stale](retired-columns-names-left-an-index-stale.md)
 - [A refusal closed its connection without saying so](refusal-closed-a-connection-unannounced.md)

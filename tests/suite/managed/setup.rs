@@ -39,6 +39,11 @@ fn the_check_says_what_to_change() -> Result<()> {
     ] {
         assert!(said.contains(advice), "{said}");
     }
+    let published = cluster.connection_string() + " user=administrator dbname=template1";
+    snapdex_tests::Sql::connect(&published)?
+        .run("SET synchronous_commit = local; CREATE PUBLICATION everything FOR ALL TABLES")?;
+    let (_, said) = check_database(&format!("{plain} dbname=template1"), &[])?;
+    assert!(said.contains("copy the schema snapdex to each subscriber"), "{said}");
     let (code, said) = check_database(&(plain + " sslmode=require"), &[])?;
     assert!(code == Some(2) && said.contains("TLS"), "{said}");
     Ok(())

@@ -88,7 +88,13 @@ const ESSENTIAL: [Check; 10] = [
     ),
 ];
 
-const OPTIONAL: [Check; 4] = [
+const OPTIONAL: [Check; 5] = [
+    (
+        "the connector adds no table that a subscriber would lack",
+        "to_regclass('snapdex.definitions') IS NOT NULL OR NOT EXISTS (SELECT FROM pg_publication WHERE puballtables)",
+        "a publication FOR ALL TABLES will include the connector's new tables. Once it has started, copy the \
+         schema snapdex to each subscriber, which stops until then",
+    ),
     (
         "dblink is installed",
         "EXISTS (SELECT FROM pg_extension WHERE extname = 'dblink')",
