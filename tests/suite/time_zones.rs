@@ -103,3 +103,30 @@ fn the_connector_needs_no_new_session_for_a_zone() -> Result<()> {
     assert_eq!(cluster.http(0).search("t", IN_PARIS)?["hits"]["total"]["value"], 1);
     Ok(())
 }
+
+#[test]
+fn a_search_does_not_queue_behind_all_the_zones_of_another() -> Result<()> {
+    let cluster = Cluster::options().nodes(1).managed().start()?;
+    let mut sql = cluster.sql()?;
+    sql.run(ONE_ROW)?;
+    sql.run("SELECT snapdex.create_index('t')")?;
+    sql.run("SELECT snapdex.wait_for_index('t')")?;
+    let many = sql.value(
+        "SELECT json_build_object('query', json_build_object('bool', json_build_object('should', json_agg(
+            format('{\"range\": {\"at\": {\"gte\": \"2020-01-05\", \"time_zone\": \"%s\"}}}', name)::json))))
+         FROM pg_timezone_names WHERE name ~ '^(Africa|America|Asia|Pacific)/'",
+    )?;
+    let client = cluster.http(0);
+    let other = std::thread::spawn(move || client.search("t", &many));
+    let mut administrator = cluster.administrator("store-1")?;
+    wait_for("the other search to read a zone", || {
+        administrator.value("SELECT 1 FROM pg_stat_activity WHERE query ^@ 'SET LOCAL jit'")
+    })?;
+    assert_eq!(cluster.http(0).search("t", IN_PARIS)?["hits"]["total"]["value"], 1);
+    let is_reading = "SELECT 1 FROM pg_stat_activity WHERE query ~ '^SET LOCAL jit.*timezone = .(Africa|America|Asia|Pacific)/'";
+    wait_for("the other search to read a further zone", || {
+        assert!(!other.is_finished(), "it has had all its turns first");
+        administrator.value(is_reading)
+    })
+    .map(drop)
+}

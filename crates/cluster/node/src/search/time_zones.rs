@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::try_join_all;
 use parking_lot::Mutex;
 use snapdex_query::{Body, ZoneRules};
 use snapdex_schema::Result;
@@ -26,15 +25,19 @@ struct CachedZone {
     turn: tokio::sync::Mutex<()>,
 }
 
-/// It has an entry for at most each of the IANA's names.
 #[derive(Default)]
-pub struct ZoneCache(Mutex<HashMap<String, Arc<CachedZone>>>);
+pub struct ZoneCache {
+    /// It has an entry for at most each of the IANA's names.
+    zones: Mutex<HashMap<String, Arc<CachedZone>>>,
+    /// When a refresh last timed out. The searches that were under way then wait for no other.
+    last_timeout: Mutex<Option<Instant>>,
+}
 
 impl ZoneCache {
     /// Takes a standby's TZif files for the zones of which nothing is known. The primary is still asked.
     pub fn offer(&self, files: Vec<(String, Vec<u8>)>) -> Result<()> {
         for (name, tzif) in files {
-            let entry = self.0.lock().entry(name.clone()).or_default().clone();
+            let entry = self.zones.lock().entry(name.clone()).or_default().clone();
             let mut known = entry.known.lock();
             if known.is_none() {
                 *known = Some((Instant::now(), ZoneRules::unless_built_in(&name, &tzif)?));
@@ -43,8 +46,13 @@ impl ZoneCache {
         Ok(())
     }
 
-    async fn get(&self, name: String, database: &DatabaseClient) -> Result<Option<ZoneRules>> {
-        let entry = self.0.lock().entry(name.clone()).or_default().clone();
+    async fn get(
+        &self,
+        name: String,
+        database: &DatabaseClient,
+        search_began: Instant,
+    ) -> Result<Option<ZoneRules>> {
+        let entry = self.zones.lock().entry(name.clone()).or_default().clone();
         let _turn = entry.turn.lock().await;
         let known = entry.known.lock().clone();
         let fetching = async {
@@ -54,7 +62,11 @@ impl ZoneCache {
         let rules = match known {
             None => fetching.await?,
             Some((due, rules)) if Instant::now() < due => return Ok(rules),
-            Some((_, rules)) => timeout(REFRESH_TIMEOUT, fetching).await.unwrap_or(Ok(rules))?,
+            Some((_, rules)) if *self.last_timeout.lock() > Some(search_began) => rules,
+            Some((_, rules)) => timeout(REFRESH_TIMEOUT, fetching).await.unwrap_or_else(|_| {
+                *self.last_timeout.lock() = Some(Instant::now());
+                Ok(rules)
+            })?,
         };
         *entry.known.lock() = Some((Instant::now() + REFRESH_AFTER, rules.clone()));
         Ok(rules)
@@ -68,17 +80,15 @@ impl Coordinator {
         body: &Body,
         deadline: Deadline,
     ) -> Result<Option<Body>> {
-        let lookups = body.time_zones().into_iter().filter_map(|given| {
-            let name = ZoneRules::proper_name(&given)?;
-            Some(async {
-                Ok(self.zones.get(name, &self.database).await?.map(|rules| (given, rules)))
-            })
-        });
-        let lookups = Vec::from_iter(lookups);
-        if lookups.is_empty() {
-            return Ok(body.with_zone_rules(&BTreeMap::new()));
+        let began = Instant::now();
+        let mut all = BTreeMap::new();
+        // One is asked for at a time, or other searches would queue behind all of them.
+        for given in body.time_zones() {
+            let Some(name) = ZoneRules::proper_name(&given) else { continue };
+            let lookup = Box::pin(self.zones.get(name, &self.database, began));
+            let rules = deadline.database(lookup).await?;
+            all.extend(rules.map(|rules| (given, rules)));
         }
-        let all = deadline.database(try_join_all(lookups)).await?;
-        Ok(body.with_zone_rules(&all.into_iter().flatten().collect()))
+        Ok(body.with_zone_rules(&all))
     }
 }
