@@ -607,6 +607,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [A property test could draw a search that took many minutes](test-drew-a-search-of-minutes.md)
 - [The tests of the promise checker falsified a run that differed every time](test-falsified-a-run-that-varied.md)
 - [A property test met a panic in the sampler of floats](test-float-sampler-panic.md)
+- [The promise checker killed a standby before the connector had recognised it](test-killed-a-standby-before-it-was-recognised.md)
 - [The promise checker took a lagging node to have missed commits of every shard](test-lagging-node-missed-every-shard.md)
 - [Tests paused the relay while it held PostgreSQL's lock on the WAL](test-paused-the-relay-within-a-lock.md)
 - [The benchmark of dead versions could wait for ever](test-released-pins-before-cleanup-was-off.md)

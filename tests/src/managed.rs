@@ -8,6 +8,10 @@ pub(crate) const PRIMARY: &str = "store-1";
 pub(crate) const STANDBY: &str = "store-2";
 pub(crate) const CONNECTORS: [&str; 2] = ["connector-1", "connector-2"];
 
+const IS_STANDBY_RECOGNISED: &str = "
+    SELECT 1 FROM snapdex.roster WHERE kind <> 'standby'
+    HAVING bool_and(is_explained) AND bool_or(kind = 'sender')";
+
 impl Cluster {
     /// Changes a setting of a managed server, and waits until that has taken effect.
     pub fn configure(&self, server: &str, name: &str, value: &str) -> Result<()> {
@@ -45,12 +49,15 @@ impl Cluster {
             sql.run(&format!(
                 "SELECT snapdex.forget_standbys() FROM snapdex.roster WHERE NOT is_explained AND {is_gone}"
             ))?;
-            sql.value(
-                "SELECT 1 FROM snapdex.roster WHERE kind <> 'standby'
-                 HAVING bool_and(is_explained) AND bool_or(kind = 'sender')",
-            )
+            sql.value(IS_STANDBY_RECOGNISED)
         })
         .map(drop)
+    }
+
+    /// Until then, the end of its connection would stop the searches that have no token.
+    pub(crate) fn wait_until_the_standby_is_recognised(&self, primary: &str) -> Result<()> {
+        let mut sql = self.administrator(primary)?;
+        wait_for("the standby to be recognised", || sql.value(IS_STANDBY_RECOGNISED)).map(drop)
     }
 
     /// Waits until the standby's copy has got as far as the slot is now.

@@ -50,7 +50,8 @@ pub fn set_up_managed(cluster: &Cluster) -> Result<()> {
     cluster.choose_stores(&[cluster.process(PRIMARY)?]);
     cluster.sql()?.run(&create_tables())?;
     set_up_primary(cluster, PRIMARY)?;
-    set_up_standby(cluster, PRIMARY, STANDBY)
+    set_up_standby(cluster, PRIMARY, STANDBY)?;
+    cluster.wait_until_the_standby_is_recognised(PRIMARY)
 }
 
 pub fn set_up_primary(cluster: &Cluster, primary: &str) -> Result<()> {
