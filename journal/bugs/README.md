@@ -125,6 +125,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [Under the connector, a moved alias had both indexes](connector-moved-an-alias-in-two-steps.md)
 - [Under the connector, another table's name took over an alias](connector-name-took-over-an-alias.md)
 - [Under the connector, a statement read one table and searched another after a swap of schemas](connector-searched-a-namesake-after-a-swap.md)
+- [Under the connector, a cursor read one schema's table and searched another's](connectors-cursor-searched-another-schema.md)
 - [Under the connector, a token disagreed with its SQL after a swap of names or a rewrite](connector-token-outlived-a-swap-or-a-rewrite.md)
 - [The connector took a commit's return for proof that no standby was promoted](connector-took-a-commits-return-for-proof.md)
 - [The console rounded long decimals](console-rounds-decimals.md)
@@ -168,6 +169,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [Under the connector, one statement had two names for a renamed label](connectors-search-and-sql-have-different-labels.md)
 - [Under the connector, a search had a partition that its statement's plan lacked](connectors-search-had-a-partition-that-sql-lacked.md) (partly fixed)
 - [Under the connector, a report's SQL and search differed after a new `CHECK`](connectors-report-differed-after-a-new-check.md)
+- [Under the connector, a report's SQL and search differed after a new unique index or `NOT NULL`](connectors-report-differed-after-a-unique-index.md)
 - [The connector never asked a former primary again](former-primary-was-promoted-unnoticed.md) (partly fixed)
 - [After a restart of the relay, an alias at a token lost an index](new-relay-gave-a-token-later-aliases.md)
 - [A report on a standby saw a later commit, after a restart of the relay](standby-report-saw-a-later-commit.md)
@@ -414,6 +416,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [The connector's upgrade waited for reports, and stopped the restore of earlier dumps](connector-upgrade-altered-released-objects.md) (partly fixed)
 - [The connector missed a partitioned table's column list, and waited for unrelated tables](connector-misjudged-other-publications.md)
 - [A new slot waited for writers whose searches waited for it](new-slot-and-searches-waited-for-each-other.md)
+- [Under the connector, a new partition's build and the table's searches waited for each other](new-partition-and-searches-waited-for-each-other.md)
 - [The connector's rebuilds waited for writers that did not concern them](connector-waits-for-unrelated-writers.md) (partly fixed)
 - [Dropping an index freed no full disk](dropping-an-index-freed-no-full-disk.md)
 - [Two emptied nodes never rejoined after a failover](emptied-nodes-after-a-failover.md)
@@ -529,6 +532,10 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [Under the connector, searches in SQL failed as a rebuild took over](connector-rebuild-failed-searches-in-sql.md)
 - [Asking for a rebuild refused an open transaction's own edits](connector-rebuild-refused-own-edits.md)
 - [Under the connector, `VACUUM FULL` ended a report's searches](vacuum-full-ended-a-connectors-report.md) (partly fixed)
+- [The connector blamed the triggers of an index that had been dropped](connector-blamed-the-triggers-of-a-dropped-index.md)
+- [Health was green while a dead standby stopped the connector's searches](green-while-a-standby-stopped-the-connectors-searches.md)
+- [Under the connector, a migration's searches failed with "more than one row"](connectors-search-met-two-versions-of-a-catalogues-row.md)
+- [Under the connector, an old snapshot was told for ever that a rebuilt index was stale](old-snapshot-was-told-that-the-index-is-stale.md)
 - [`rebuild_index` deadlocked with the connector](rebuild-deadlocked-with-the-connector.md)
 - [The connector refused a deferred trigger's search of its own write](connector-refused-a-deferred-triggers-search.md)
 - [A transaction's search of its edits still failed after an outage](connector-remembered-an-outage-for-own-edits.md)

@@ -7,11 +7,10 @@ const SWAP: &str = "ALTER SCHEMA live RENAME TO old; ALTER SCHEMA next RENAME TO
 const AGREE: &str = "SELECT (SELECT count(*) FROM live.t)::text
     = snapdex.search('live.t', '{}') #>> '{hits,total,value}'";
 
-#[test]
-fn a_statement_never_searches_the_namesake_of_its_table() -> Result<()> {
+/// A cluster with the indexed tables `live.t` and `next.t`.
+fn with_namesakes() -> Result<(Cluster, Sql)> {
     let cluster = Cluster::options().nodes(1).managed().start()?;
     let mut sql = cluster.sql()?;
-    let mut reader = cluster.sql()?;
     for (schema, rows) in [("live", 1), ("next", 2)] {
         sql.run(&format!(
             r#"CREATE SCHEMA {schema}; CREATE TABLE {schema}.t (id int PRIMARY KEY);
@@ -20,6 +19,35 @@ fn a_statement_never_searches_the_namesake_of_its_table() -> Result<()> {
         ))?;
         sql.run(&format!("SELECT snapdex.wait_for_index('{schema}.t')"))?;
     }
+    Ok((cluster, sql))
+}
+
+#[test]
+fn a_cursor_never_searches_what_its_tables_name_has_come_to_mean() -> Result<()> {
+    let (cluster, mut sql) = with_namesakes()?;
+    let mut reader = new_role(&cluster, "reader")?;
+    cluster.administrator("store-1")?.run("GRANT pg_read_all_data TO reader")?;
+    let by_path = AGREE.replace("live.", "");
+    reader.run(&format!("BEGIN; SET LOCAL search_path = live; DECLARE c CURSOR FOR {by_path}"))?;
+    assert_eq!(reader.value("FETCH c")?, "t");
+    reader.run(&format!("DECLARE d CURSOR FOR {by_path}; DECLARE qualified CURSOR FOR {AGREE}"))?;
+    reader.run("SET LOCAL search_path = next; TABLE t; SAVEPOINT s")?;
+    assert_fails(reader.run("FETCH d"), "72000", "another table");
+    assert_eq!(reader.value("ROLLBACK TO s; FETCH qualified")?, "t");
+    assert_eq!(reader.value(&format!("CLOSE ALL; {by_path}"))?, "t");
+    reader.run("ROLLBACK")?;
+
+    sql.run(&format!("BEGIN; DECLARE c CURSOR FOR {AGREE}; {SWAP}"))?;
+    assert_fails(sql.run("FETCH c"), "72000", "another table");
+    sql.run(&format!("ROLLBACK; BEGIN; SAVEPOINT s; TABLE live.t; {SWAP}; RELEASE s"))?;
+    assert_eq!(sql.value(AGREE)?, "t");
+    Ok(())
+}
+
+#[test]
+fn a_statement_never_searches_the_namesake_of_its_table() -> Result<()> {
+    let (cluster, mut sql) = with_namesakes()?;
+    let mut reader = cluster.sql()?;
     let with_both = format!("{AGREE} FROM next.t LIMIT 1");
     assert_eq!(reader.value(&with_both)?, "t");
 

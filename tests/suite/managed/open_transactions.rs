@@ -1,5 +1,7 @@
 //! Transactions that stay open while others change the table, and what they may cost those.
 
+use snapdex_tests::postgres_version;
+
 use super::*;
 
 const LABELLED: &str = "CREATE TYPE label AS ENUM ('old');
@@ -84,6 +86,93 @@ fn a_snapshot_from_before_a_check_constraint_cannot_search() -> Result<()> {
     sql.run("ALTER TABLE low VALIDATE CONSTRAINT cheap")?;
     assert_fails(report.search("items", "{}"), "72000", "constraints");
     compare(&mut sql)
+}
+
+#[test]
+fn a_snapshot_from_before_a_unique_index_or_a_not_null_cannot_search() -> Result<()> {
+    let (cluster, mut sql, mut report) = with_table(PARTITIONED)?;
+    let mut steps = vec![
+        ("CREATE INDEX ON items (price)", "CREATE UNIQUE INDEX sole ON low (price)"),
+        ("REINDEX INDEX sole; CLUSTER low USING sole", "ALTER TABLE low ALTER price SET NOT NULL"),
+        (
+            "ALTER TABLE items ADD stock int NOT NULL DEFAULT 0",
+            "CREATE UNIQUE INDEX ON items (name, id)",
+        ),
+    ];
+    if postgres_version() >= 18 {
+        sql.run("ALTER TABLE items ADD CONSTRAINT named NOT NULL name NOT VALID")?;
+        wait_until_exact(&cluster, &mut sql)?;
+        steps.push(("ANALYZE items", "ALTER TABLE items VALIDATE CONSTRAINT named"));
+    }
+    for (harmless, trusted) in steps {
+        report.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")?;
+        sql.run(harmless)?;
+        report.run("SAVEPOINT unlocked")?;
+        compare(&mut report)?;
+        report.run("ROLLBACK TO unlocked")?;
+        sql.run(trusted)?;
+        assert_fails(report.search("items", "{}"), "72000", "constraints");
+        report.run("ROLLBACK")?;
+    }
+    compare(&mut sql)
+}
+
+#[test]
+fn a_snapshot_that_sees_two_versions_of_a_catalogues_row_can_search_other_tables() -> Result<()> {
+    let (_cluster, mut sql, mut migration) = with_table(&format!(
+        "{PARTITIONED}; {ATTACH}; CREATE TYPE label AS ENUM ('a'); CREATE TABLE other (id int PRIMARY KEY);
+        CREATE TABLE labelled (id int PRIMARY KEY, name label); INSERT INTO other VALUES (1)"
+    ))?;
+    for table in ["other", "labelled"] {
+        sql.run(&format!("SELECT snapdex.create_index('{table}')"))?;
+        sql.run(&format!("SELECT snapdex.wait_for_index('{table}')"))?;
+    }
+    for (first, second) in [
+        ("ALTER TYPE label RENAME VALUE 'a' TO 'b'", "ALTER TYPE label RENAME VALUE 'b' TO 'c'"),
+        ("GRANT SELECT ON other TO PUBLIC", "GRANT INSERT ON other TO PUBLIC"),
+        ("ALTER TABLE items DETACH PARTITION high", ATTACH),
+    ] {
+        migration.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")?;
+        sql.run(first)?;
+        migration.run(second)?;
+        assert_eq!(migration.search("other", "{}")?["hits"]["total"]["value"], 1, "{second}");
+        migration.run("ROLLBACK")?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_writers_search_does_not_wait_for_the_build_that_waits_for_it() -> Result<()> {
+    let (cluster, mut sql, mut writer) = with_table(PARTITIONED)?;
+    writer.run("BEGIN; LOCK ONLY items IN ROW EXCLUSIVE MODE; SAVEPOINT s")?;
+    let attempt = "SELECT pid FROM pg_locks WHERE relation = 'items'::regclass AND NOT granted";
+    // A search that waits for a first attempt always outlasts it. One on a slow machine does so only now and then.
+    let mut id = 100;
+    wait_for("a search to end within one attempt to lock the table", || {
+        id += 1;
+        sql.run(&format!(
+            "CREATE TABLE p{id} (LIKE items); ALTER TABLE items ATTACH PARTITION p{id} FOR VALUES FROM ({id}) TO ({id} + 1)"
+        ))?;
+        let before = wait_for("an attempt", || sql.value(attempt))?;
+        assert_fails(writer.search("items", "{}"), "57014", "");
+        writer.run("ROLLBACK TO s")?;
+        ensure!(sql.value(attempt)? == before, "the attempt has timed out");
+        Ok(())
+    })?;
+    writer.run("COMMIT")?;
+    wait_until_exact(&cluster, &mut sql)
+}
+
+#[test]
+fn a_snapshot_from_before_a_column_was_altered_is_not_told_to_try_again() -> Result<()> {
+    let (cluster, mut sql, mut report) = with_table(LABELLED)?;
+    let token = report.value("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT snapdex.snapshot()")?;
+    sql.run("ALTER TABLE items ALTER price SET DEFAULT 1")?;
+    wait_until_exact(&cluster, &mut sql)?;
+    cluster.wait_for_green()?;
+    assert_refused(over_http(&cluster, Some(&token)), 404, "take a new one");
+    assert_fails(report.search("items", "{}"), "42P01", "take a new one");
+    Ok(())
 }
 
 #[test]

@@ -138,6 +138,16 @@ fn edits_that_are_too_many_or_unknown_are_refused_and_still_commit() -> Result<(
 }
 
 #[test]
+fn a_writer_whose_index_has_been_dropped_is_told_so() -> Result<()> {
+    let (cluster, mut sql) = with_items(10)?;
+    sql.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")?;
+    cluster.sql()?.run("SELECT snapdex.drop_index('items')")?;
+    sql.run(&insert(11, 11))?;
+    assert_fails(sql.search("items", "{}"), "42P01", "dropped");
+    Ok(())
+}
+
+#[test]
 fn edits_whose_notes_a_refresh_has_undone_are_refused() -> Result<()> {
     let (_cluster, mut sql) = with_items(10)?;
     sql.run(

@@ -229,6 +229,26 @@ fn a_standby_that_is_not_among_the_hosts_is_remembered_after_it_has_gone() -> Re
 }
 
 #[test]
+fn health_is_red_while_a_silent_standby_stops_searches() -> Result<()> {
+    let (cluster, mut sql) = with_standby()?;
+    wait_until(
+        &mut sql,
+        "SELECT bool_and(is_explained) FROM snapdex.roster WHERE kind = 'sender'",
+    )?;
+    cluster.kill("store-2")?;
+    wait_for("red health", || {
+        let status = cluster.status()?;
+        let is_named = status["problems"].to_string().contains("is silent");
+        ensure!(is_named && status["health"] == "red", "{status}");
+        Ok(())
+    })?;
+    assert_refused(over_http(&cluster, None), 503, "may have been promoted");
+    sql.run("SELECT snapdex.forget_standbys()")?;
+    cluster.wait_for_green()?;
+    wait_until_exact(&cluster, &mut sql)
+}
+
+#[test]
 fn a_standby_may_restart_but_a_new_one_at_its_address_does_not_pass_for_it() -> Result<()> {
     let (cluster, mut sql) = with_standby()?;
     cluster.configure("store-1", "synchronous_standby_names", "walreceiver")?;

@@ -142,9 +142,13 @@ async fn gather_groups(discovery: &NodeDiscovery, me: MemberId) -> ClusterStatus
     let broken = broken_indexes.iter().map(|name| broken_index(name, leader));
     let broken = broken.chain(Vec::from_iter(indexes.iter().filter_map(large_document)));
     let warnings = cluster.stores.iter().flat_map(|store| {
-        let warnings = stores.get(&store.id()).into_iter().flat_map(|report| &report.warnings);
-        warnings
-            .map(|it| database_status::problem(vec![store.name.clone()], Health::Green, it.clone()))
+        let remarks = stores.get(&store.id()).into_iter().flat_map(|report| {
+            let outage = report.outage.iter().map(|it| (Health::Red, it));
+            outage.chain(report.warnings.iter().map(|it| (Health::Green, it)))
+        });
+        remarks.map(|(health, it)| {
+            database_status::problem(vec![store.name.clone()], health, it.clone())
+        })
     });
     let awaited = database_status::witness_problem(nodes.values());
     let crowded = placement::node_without_room(&map, &node_reports);

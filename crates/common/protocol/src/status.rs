@@ -327,6 +327,9 @@ pub struct StoreReport {
     pub lock_waits: u64,
     /// Whether searches must wait until it can read its catalogue.
     pub awaits_catalogue: bool,
+    /// Why it refuses searches that it would otherwise answer, and what to do.
+    #[serde(default)]
+    pub outage: Option<String>,
     /// What else an operator should know, such as a standby that could not take over.
     pub warnings: Vec<String>,
     /// Its standbys, and its last failover.

@@ -8,9 +8,9 @@ CREATE OR REPLACE FUNCTION snapdex.cached_version(root oid, label oid) RETURNS t
         WHEN 0 THEN (SELECT prepared FROM snapdex.indexes WHERE relation = root)
         -- The xmin shows even a renaming that has been undone.
         WHEN 1 THEN (
-            SELECT concat_ws(' ', n.oid, n.xmin, relname) COLLATE "default"
+            SELECT string_agg(concat_ws(' ', n.oid, n.xmin, relname), ' ') COLLATE "default"
             FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = root)
-        ELSE (SELECT xmin::text FROM pg_enum WHERE oid = label) END
+        ELSE (SELECT string_agg(xmin::text, ' ') FROM pg_enum WHERE oid = label) END
 $$;
 
 CREATE OR REPLACE FUNCTION snapdex.follow_cached() RETURNS void LANGUAGE sql AS $$
@@ -64,8 +64,34 @@ CREATE OR REPLACE FUNCTION snapdex.cached_name(id oid) RETURNS text[] LANGUAGE s
     SELECT (pg_identify_object_as_address('pg_class'::regclass, id, 0)).object_names
 $$;
 
--- A plan has its tables' OIDs, but a search looks its name up at each call. If the two differ, the transaction
--- has locked a table of that name in another schema, and one of the two has had another full name since it began.
+-- Whether a row that this transaction sees, and that has this `xmin`, is its own. A very old one must not be looked up.
+CREATE OR REPLACE FUNCTION snapdex.is_own(id xid) RETURNS boolean LANGUAGE sql AS $$
+    SELECT CASE WHEN snapdex.full_id(id) - pg_current_xact_id_if_assigned()::text::bigint BETWEEN 0 AND 1e6
+        THEN snapdex.status_of(id) = 'in progress' ELSE false END
+$$;
+
+CREATE OR REPLACE FUNCTION snapdex.has_searching_cursor() RETURNS boolean LANGUAGE sql STABLE AS $$
+    SELECT EXISTS (SELECT FROM pg_catalog.pg_cursors WHERE name <> '' AND statement ~* '(search|hits)"?[[:space:]]*[(]')
+$$;
+
+-- The table that a search names. A cursor's plan outlasts a change of the search path, and keeps its tables locked.
+CREATE OR REPLACE FUNCTION snapdex.find_searched("table" text) RETURNS regclass LANGUAGE plpgsql STABLE STRICT AS $$
+DECLARE
+    root pg_catalog.regclass := snapdex.find("table");
+BEGIN
+    IF snapdex.has_searching_cursor() AND EXISTS (
+        SELECT FROM pg_catalog.pg_locks l JOIN pg_catalog.pg_class c ON c.oid = l.relation
+        WHERE l.pid = pg_catalog.pg_backend_pid() AND c.oid <> root
+            AND "table" IN (c.relname::pg_catalog.text, '"' || pg_catalog.replace(c.relname, '"', '""') || '"')
+    ) THEN
+        RAISE SQLSTATE '72000' USING HINT = 'Give the search the name of the schema too.',
+            MESSAGE = pg_catalog.format('the name %s may have meant another table when a cursor was opened', "table");
+    END IF;
+    RETURN root;
+END $$;
+
+-- A plan has its tables' OIDs, but a search looks its name up at each call. If the two differ under one search path, the
+-- transaction has locked a table of that name in another schema, and one of the two has had another full name since it began.
 CREATE OR REPLACE FUNCTION snapdex.expect_settled_name(root regclass) RETURNS void LANGUAGE plpgsql STABLE AS $$
 DECLARE
     table_name name := (snapdex.cached_name(root))[2];
@@ -74,16 +100,15 @@ BEGIN
     IF namesakes = '{}' THEN
         RETURN;
     END IF;
-    IF EXISTS (
-        WITH locks AS MATERIALIZED (SELECT relation, transactionid FROM pg_locks WHERE pid = pg_backend_pid())
+    namesakes := ARRAY(SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() INTERSECT SELECT unnest(namesakes));
+    IF namesakes <> '{}' AND EXISTS (
         SELECT FROM pg_class t JOIN pg_namespace n ON n.oid = relnamespace
             LEFT JOIN snapdex.cached ON relation = t.oid AND label = 1
-        WHERE t.oid = ANY (namesakes || root::oid) AND CASE
-            WHEN ARRAY[nspname, relname]::text[] <> snapdex.cached_name(t.oid) OR changed_before > transaction_timestamp()
-                -- A transaction's own renaming has made it plan again.
-                OR version <> snapdex.cached_version(t.oid, 1)
-                    AND NOT EXISTS (SELECT FROM locks WHERE transactionid IN (n.xmin, t.xmin))
-            THEN EXISTS (SELECT FROM locks l WHERE l.relation = ANY (namesakes) AND t.oid IN (root, l.relation)) END
+        WHERE t.oid = ANY (namesakes || root::oid) AND (
+            ARRAY[nspname, relname]::text[] <> snapdex.cached_name(t.oid) OR changed_before > transaction_timestamp()
+            -- A transaction's own renaming has made it plan again, except for its cursors.
+            OR version <> snapdex.cached_version(t.oid, 1)
+                AND (snapdex.has_searching_cursor() OR NOT (snapdex.is_own(n.xmin) OR snapdex.is_own(t.xmin))))
     ) THEN
         RAISE SQLSTATE '72000' USING MESSAGE =
             format('the name %s may have meant another table earlier in this transaction; begin it again', root);

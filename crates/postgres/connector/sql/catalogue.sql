@@ -1,4 +1,7 @@
 -- What the connector reads from PostgreSQL's catalogues.
+--
+-- A REPEATABLE READ transaction sees two versions of a row that it has changed after another did. So a search
+-- cannot take a subquery by a key to give one row.
 
 -- The 64-bit id of a recent transaction.
 CREATE OR REPLACE FUNCTION snapdex.full_id(id xid) RETURNS bigint LANGUAGE sql STABLE AS $$
@@ -27,10 +30,10 @@ LANGUAGE sql STABLE AS $$
         SELECT i.inhrelid, i.xmin::text FROM tree JOIN pg_catalog.pg_inherits i ON i.inhparent = member
     )
     SELECT member, c.relkind, c.relreplident, c.relrowsecurity, c.relfilenode, concat_ws(' ', member, link,
-        (SELECT r.oid || ' ' || p.xmin::text
+        (SELECT string_agg(r.oid || ' ' || p.xmin::text, ' ')
          FROM pg_catalog.pg_publication_rel r JOIN pg_catalog.pg_publication p ON p.oid = r.prpubid
          WHERE r.prrelid = member AND p.pubname = 'snapdex'),
-        (SELECT k.oid FROM pg_catalog.pg_constraint k WHERE k.conrelid = member AND k.contype = 'p'))
+        (SELECT string_agg(k.oid::text, ' ') FROM pg_catalog.pg_constraint k WHERE k.conrelid = member AND k.contype = 'p'))
     FROM tree, LATERAL (SELECT * FROM pg_catalog.pg_class WHERE oid = member OFFSET 0) c
 $$;
 
@@ -62,6 +65,21 @@ CREATE OR REPLACE FUNCTION snapdex.labels(root oid) RETURNS text LANGUAGE sql ST
     WHERE attrelid = root AND atttypid >= 16384
 $$;
 
+-- A text for each constraint of a table's members on which the planner relies, whatever the snapshot. The primary key,
+-- and the root's own NOT NULL, are in the fingerprint. A unique index keeps its text through REINDEX and CLUSTER.
+CREATE OR REPLACE FUNCTION snapdex.trusted_constraints(root oid, members oid[]) RETURNS SETOF text LANGUAGE sql STABLE AS $$
+    SELECT xmin::text FROM pg_constraint WHERE conrelid = ANY (members) AND contype = 'c' AND convalidated
+    UNION
+    SELECT md5(concat_ws(' ', keys, array_agg(DISTINCT indrelid)))
+    FROM pg_index, concat_ws(' ', indkey, indclass, indcollation, indexprs) keys
+    WHERE indrelid = ANY (members) AND indisunique AND indisvalid AND indimmediate AND NOT indisprimary AND indpred IS NULL
+    GROUP BY keys
+    UNION
+    SELECT 'not null ' || xmin::text FROM pg_attribute
+    WHERE attrelid = ANY (array_remove(members, root)) AND attnum > 0 AND attnotnull
+        AND attname NOT IN (SELECT attname FROM pg_attribute WHERE attrelid = root AND attnotnull)
+$$;
+
 -- Each indexed table as the caller's snapshot sees it, with a fingerprint of all that can change its
 -- rows without a word from logical decoding. The connector compares only the columns that it maps.
 CREATE OR REPLACE FUNCTION snapdex.catalogue() RETURNS json
@@ -79,9 +97,10 @@ BEGIN
             'structure', md5(concat_ws(' ', m.membership, i.prepared, m.has_old_rows, c.relrowsecurity)),
             'table_name', c.relname,
             'files', m.files,
-            'checks', ARRAY(
-                SELECT DISTINCT xmin::text FROM pg_constraint
-                WHERE conrelid = ANY (m.members) AND contype = 'c' AND convalidated ORDER BY 1),
+            'checks', ARRAY(SELECT it FROM snapdex.trusted_constraints(c.oid, m.members) it ORDER BY 1),
+            'unvalidated', ARRAY(
+                SELECT oid::bigint FROM pg_constraint
+                WHERE conrelid = ANY (m.members) AND contype = 'n' AND NOT convalidated ORDER BY 1),
             'columns', (
                 SELECT json_agg(a.xmin::text || CASE WHEN a.atttypid < 16384 THEN '' ELSE (
                     SELECT coalesce(md5(string_agg(e.oid || ' ' || e.xmin::text, ' ' ORDER BY e.oid)), '')

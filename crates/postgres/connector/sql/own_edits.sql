@@ -69,7 +69,7 @@ END $$;
 CREATE OR REPLACE FUNCTION snapdex.may_read(reader name, root regclass) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
     RETURN (has_table_privilege(reader, root, 'SELECT')
-        AND has_schema_privilege(reader, (SELECT relnamespace FROM pg_class WHERE oid = root), 'USAGE') IS NOT FALSE) IS TRUE;
+        AND NOT EXISTS (SELECT FROM pg_class WHERE oid = root AND NOT has_schema_privilege(reader, relnamespace, 'USAGE'))) IS TRUE;
 END $$;
 
 -- These keys, and the rows that the caller's snapshot sees under them, as texts.

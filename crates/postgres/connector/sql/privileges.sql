@@ -6,7 +6,8 @@ CREATE OR REPLACE FUNCTION snapdex.public_functions() RETURNS regproc[] LANGUAGE
         snapdex.search, snapdex.hits, snapdex.find, snapdex.request_build, snapdex.request_drop, snapdex.await_build,
         snapdex.search_table, snapdex.token_for_http, snapdex.note, snapdex.never_called, snapdex.own_edits,
         snapdex.rows_with_keys, snapdex.may_read, snapdex.status_of, snapdex.has_committed, snapdex.members,
-        snapdex.base_type, snapdex.is_security_restricted, snapdex.requests, snapdex.full_id}'::regproc[]
+        snapdex.base_type, snapdex.is_security_restricted, snapdex.requests, snapdex.full_id, snapdex.find_searched,
+        snapdex.has_searching_cursor}'::regproc[]
 $$;
 
 -- Takes from other roles whatever goes beyond the grants below. Default privileges give them more

@@ -101,7 +101,7 @@ BEGIN
         'rewritten', CASE WHEN current_setting('transaction_isolation') = 'read committed' THEN '{}' ELSE ARRAY(
             SELECT relation::bigint FROM snapdex.indexes, snapdex.members(relation)
             WHERE class_kind = 'r' AND file IS DISTINCT FROM pg_relation_filenode(member)
-                AND pg_relation_filenode((SELECT reltoastrelid FROM pg_class WHERE oid = member)) IS NULL
+                AND EXISTS (SELECT FROM pg_class WHERE oid = member AND pg_relation_filenode(reltoastrelid) IS NULL)
         ) END,
         'outdated', snapdex.outdated_tables(),
         'edits_id', CASE WHEN last[4]::boolean THEN lock || digest END,
@@ -216,7 +216,7 @@ BEGIN
 END $$;
 
 CREATE OR REPLACE FUNCTION snapdex.search("table" text, body text) RETURNS json
-LANGUAGE sql STABLE STRICT AS $$ SELECT snapdex.search_table(snapdex.find("table"), body, snapdex.own_edits()) $$;
+LANGUAGE sql STABLE STRICT AS $$ SELECT snapdex.search_table(snapdex.find_searched("table"), body, snapdex.own_edits()) $$;
 
 CREATE OR REPLACE FUNCTION snapdex.hits("table" text, body text) RETURNS TABLE (key text, score double precision)
 LANGUAGE plpgsql STABLE STRICT ROWS 10 AS $$

@@ -33,9 +33,12 @@ pub struct CatalogueRow {
     table_name: String,
     /// A digest of the numbers of its leaves' files.
     files: String,
-    /// The `xmin`s of its valid `CHECK` constraints.
+    /// A text for each constraint on which the planner relies.
     #[serde(default)]
     checks: Vec<String>,
+    /// The `NOT NULL` constraints on which it does not rely yet. Validating one changes no column.
+    #[serde(default)]
+    unvalidated: Vec<u32>,
     structure: String,
     /// A text for each column, by its index.
     columns: Option<Vec<String>>,
@@ -94,7 +97,8 @@ impl CatalogueRow {
     /// Whether the planner may rely on a constraint that the rows of this row's snapshot need not meet.
     pub fn has_new_check_in(&self, latest: &CatalogueRow) -> bool {
         self.structure == latest.structure
-            && latest.checks.iter().any(|it| !self.checks.contains(it))
+            && (latest.checks.iter().any(|it| !self.checks.contains(it))
+                || self.unvalidated.iter().any(|it| !latest.unvalidated.contains(it)))
     }
 
     fn column(&self, index: u16) -> Option<&String> {

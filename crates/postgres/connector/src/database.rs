@@ -258,6 +258,7 @@ impl Database for Connector {
                 .first_attempts(&latest.catalogue)
                 .chain(tenure.link.rebuilds())
                 .collect(),
+            outage: tenure.roll_calls.outage.lock().clone(),
             warnings: generations
                 .waits(&latest.catalogue)
                 .chain(state.warning.clone())

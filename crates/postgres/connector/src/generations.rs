@@ -163,10 +163,22 @@ impl Generations {
             )),
             false => being_built(&name),
         });
+        // The index is no longer stale, so trying this snapshot again cannot help.
+        let successor = self.answering(present, latest).map(|(it, _)| it.generation);
+        let successor =
+            successor.filter(|&it| answering.is_none() && !is_single_use && self.is_serving(it));
+        let refusal = refusal.or(successor.map(|_| {
+            ErrorKind::NoIndex.because(format!(
+                "index [{name}] was built for another version of its table than this snapshot sees; take a new one"
+            ))
+        }));
         IndexCatalogueEntry {
             name,
             aliases: seen.aliases.clone(),
-            generation: answering.map_or(NO_GENERATION, |(it, _)| it.generation),
+            generation: answering
+                .map(|(it, _)| it.generation)
+                .or(successor)
+                .unwrap_or(NO_GENERATION),
             since: Position(if is_covered && refusal.is_none() { 0 } else { u64::MAX }),
             instead: None,
             rewind_refusal: refusal.map(Box::new),

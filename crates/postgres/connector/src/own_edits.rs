@@ -116,6 +116,8 @@ impl OwnEdits {
             let mut refusals = BTreeMap::new();
             for (table, edits) in &self.tables {
                 let outcome = match (edits.rows(), captures.get(table)) {
+                    // The triggers go with their index, and the search is refused for that.
+                    (Err(_), None) if matches!(edits, TableEdits::Untracked) => continue,
                     (Err(refusal), _) => Err(refusal),
                     (Ok(_), None) => continue,
                     (Ok(_), Some(it)) if let Some(outcome) = outcomes.get(&it.generation) => {

@@ -10,7 +10,7 @@ use snapdex_relay::held_snapshots::SnapshotOwner;
 use snapdex_schema::{Error, ErrorKind};
 use tokio::time::{Instant, sleep};
 
-use crate::catalogue::{Catalogue, TableId};
+use crate::catalogue::{Catalogue, CatalogueRow, TableId};
 use crate::generations::being_built;
 use crate::tenure::{State, Tenure};
 use crate::tokens::{Sight, lock_of};
@@ -34,7 +34,7 @@ impl Tenure {
     pub async fn refresh(&self) -> Result<(), DatabaseError> {
         let catching_up = async { Ok(self.catch_up(Vec::new()).await?) };
         tokio::try_join!(catching_up, self.roll_calls.confirm_primary())?;
-        self.await_placement(None).await;
+        self.await_placement(None, None).await;
         Ok(())
     }
 
@@ -43,7 +43,7 @@ impl Tenure {
         let probe = self.catch_up(Vec::from_iter(lock_of(token))).await?;
         let Sight { catalogue, edits, mut rewritten, mut outdated, searched, is_single_use } =
             self.state.lock().tokens.sight(token, &probe.held_locks)?;
-        self.await_placement(searched).await;
+        self.await_placement(searched, Some(&catalogue)).await;
 
         let (mut grant, captures) = {
             let state = self.state.lock();
@@ -102,11 +102,18 @@ impl Tenure {
         Ok(grant)
     }
 
-    async fn await_placement(&self, only: Option<TableId>) {
+    /// `seen` is the catalogue of a snapshot that has been taken already. No generation will match that
+    /// if the table has had to be prepared since, and its transaction may hold the lock which that needs.
+    async fn await_placement(&self, only: Option<TableId>, seen: Option<&Catalogue>) {
         let patience = if only.is_some() { PLACEMENT_PATIENCE_IN_SQL } else { PLACEMENT_PATIENCE };
         let is_imminent = || {
             let State { generations, latest, .. } = &*self.state.lock();
-            let tables = latest.catalogue.0.iter().map(|row| row.table);
+            let may_match = |row: &&CatalogueRow| {
+                seen.is_none_or(|seen| {
+                    row.is_prepared && seen.get(row.table).is_some_and(|it| it.is_prepared)
+                })
+            };
+            let tables = latest.catalogue.0.iter().filter(may_match).map(|row| row.table);
             let mut awaited = tables.filter(|&table| only.is_none_or(|only| only == table));
             awaited.any(|table| generations.is_imminent(table, &latest.catalogue, patience))
         };

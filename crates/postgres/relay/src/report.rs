@@ -31,6 +31,7 @@ pub fn lone_store_report(me: MemberId, incarnation: Option<Incarnation>) -> Stor
         versions: TableVersionCounts { live: 0, pinned: 0, removable: 0 },
         lock_waits: 0,
         awaits_catalogue: false,
+        outage: None,
         warnings: Vec::new(),
         replication: Default::default(),
     }

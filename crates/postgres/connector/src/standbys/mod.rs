@@ -44,13 +44,20 @@ pub struct RollCalls {
     requests: mpsc::Sender<RollCallRequest>,
     /// Whether searches need none, as when the database has no other server.
     are_needless: AtomicBool,
-    /// What an operator should know of a standby that the connector cannot ask.
+    /// Why searches without a token were refused at the last roll call.
+    pub outage: Mutex<Option<String>>,
+    /// Why they may come to be.
     pub warning: Mutex<Option<String>>,
 }
 
 impl RollCalls {
     pub fn new(requests: mpsc::Sender<RollCallRequest>, is_old_primary_fenced: bool) -> RollCalls {
-        RollCalls { requests, are_needless: is_old_primary_fenced.into(), warning: None.into() }
+        RollCalls {
+            requests,
+            are_needless: is_old_primary_fenced.into(),
+            outage: None.into(),
+            warning: None.into(),
+        }
     }
 
     /// Fails unless no standby had been promoted before this call.
@@ -96,9 +103,10 @@ pub async fn call_rolls(
         }
         let doubt = roster.doubt(&hosts.failures());
         tenure.roll_calls.are_needless.store(doubt.is_none() && hosts.is_alone(), Relaxed);
-        *tenure.roll_calls.warning.lock() = (doubt.as_ref().filter(|_| roster.has_stranger()))
-            .map(|doubt| format!("searches need a token, because {doubt}"))
-            .or_else(|| roster.former_primary_warning());
+        *tenure.roll_calls.outage.lock() =
+            doubt.as_ref().map(|doubt| format!("searches need a token, because {doubt}"));
+        *tenure.roll_calls.warning.lock() =
+            roster.former_primary_warning().filter(|_| doubt.is_none());
         roster.save(&hosts.primary.session, &recorded).await?;
         waiting.drain(..).for_each(|reply| _ = reply.send(doubt.clone()));
         _ = timeout(upkeep::INTERVAL, requests.recv_many(&mut waiting, MAX_WAITING)).await;

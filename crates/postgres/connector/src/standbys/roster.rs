@@ -192,10 +192,6 @@ impl Roster {
         strangers.map(|(key, _)| key)
     }
 
-    pub fn has_stranger(&self) -> bool {
-        self.strangers().next().is_some()
-    }
-
     pub fn former_primary_warning(&self) -> Option<String> {
         Some(format!(
             "the former primary {} is silent, so searches need a token once the connector has \

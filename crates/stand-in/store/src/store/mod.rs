@@ -295,6 +295,7 @@ impl snapdex_link::Database for Store {
             versions: TableVersionCounts { live, pinned, removable },
             lock_waits: self.leader().map_or(0, |leader| leader.database.lock_waits() as u64),
             awaits_catalogue: false,
+            outage: None,
             replication: Default::default(),
             warnings: Vec::from_iter(self.leadership.takeover_error()),
         }
