@@ -44,7 +44,7 @@ A rule must refuse one of the two. We first took both for runs that must be serv
 | the old server | was down while it was replaced | the same: it was down |
 | the successor | silent | does not exist, or is a standby that has died |
 
-The harmless run is a restart of everything. To refuse it, every restart of a lone node would need an operator, who has only the same disks to go by. After a failover the successor is at least named, so voters could wait for it. One dead standby would then stop all writes after each power cut.
+The harmless run is a restart of everything. To refuse it, every restart of a lone node would need an operator, who has only the same disks to go by. After a failover the successor is at least named, so voters could wait for it. One dead standby would then stop all writes after each power cut. So only folders that are seen to be copies [wait for it](bugs/whole-map-went-back.md).
 
 **Two nodes of three wait for a dead standby.** Here we refuse the harmless run, for up to `--replace-after` after the standby's death, or until `vouch` if the map lost its leader before then.
 
@@ -59,4 +59,4 @@ Going on is safe only if the grant could not have been made without the node tha
 The script has one more fact: the restarted node had given the other a [pairing promise](two-of-three.md). That proves nothing today, for two reasons. A voter of the map breaks its promise to a silent partner once the third is back, and a voter that restarts can rejoin through the witnesses without learning of its promise. `a_promise_to_a_silent_partner_is_broken_and_that_partner_cannot_answer_alone` is the harmful run.
 Promises that always bound would pass this script safely. But the map would then lose both of those ways, and would wait for an operator whenever one node failed to come back from a power cut, even without a standby. That outage takes one dead process, and this one takes two.
 
-A rule that keeps both may exist: a map that has gone on without a partner grants no epoch to another server until the holder has saved that fact. It would be a fifth way to rejoin, and has been neither modelled nor built.
+To have the standby marked as absent sooner passes the script too, but [stops a failover instead](bugs/dead-standby-holds-up-two-nodes.md). That page shows why every rule must refuse one of the two.

@@ -160,7 +160,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [After a swap of names, a token searched one table and its SQL read another](token-and-sql-read-different-tables-after-a-swap.md)
 - [A view's index missed changes to composite types, casts to `json` and text search objects](types-casts-and-dictionaries-were-not-followed.md)
 - [Vectors, `cidr` and `bpchar` in a view's subqueries gave other values than SQL](unusual-types-in-a-views-subqueries.md)
-- [Nodes whose disks are all from before a failover follow the deposed primary](whole-map-went-back.md) **(open)**
+- [Nodes whose disks are all from before a failover follow the deposed primary](whole-map-went-back.md) **(partly fixed)**
 - [Writers beside an uncommitted redefinition sent the old values to the new generation](writers-beside-a-redefinition-sent-old-values.md)
 - [A writer's settings changed the values in a view's index](writers-settings-changed-a-views-values.md)
 - [Local days differed from PostgreSQL's](built-in-time-zones-differ-from-the-databases.md)

@@ -32,4 +32,8 @@ Containers get new addresses at each start, and were promised that this needs no
 (`nodes_that_have_all_moved_wait_for_an_operator_if_a_standby_is_enrolled`).
 
 **What is left.** Snapshots of disks keep birth times. Those of a cluster without standbys still run a second map, which causes the outage, and can give stale answers if a standby is enrolled later. The script now makes such clones.
-Removing the exception in `node/map/admission.rs` would close this, at the cost of a command whenever all the nodes move. A clone that is given `--join` is also admitted by an original of another name, as a node that has moved is.
+A clone that is given `--join` is also admitted by an original of another name, as a node that has moved is.
+
+**Attempt at the rest.** With the exception in `node/map/admission.rs` removed, the script passed. But `nodes_that_move_together_find_each_other` failed, and so did the script `nodes_at_new_addresses_never_meet`: nothing committed after all the nodes had moved. The last release lets them come back at any addresses with no command, so it was undone.
+
+No rule can keep that and refuse the clones. While the originals are down, the clones and the database have just the disks and messages that they would have had if the nodes had moved. So a fix exists only at the price of `snapdex admit` after every such move. We ask that price where a standby is enrolled, since a second map could then follow another server.

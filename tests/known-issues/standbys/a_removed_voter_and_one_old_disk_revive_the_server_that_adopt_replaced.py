@@ -8,7 +8,7 @@
 Expected: searches count 60 rows, or are refused. The manual counts the removed voter as a second old disk.
 CONTROL=1 restarts node-2 with its present folder.
 """
-from harness import copy_folder, replace_folder, run, wait_for
+from harness import replace_folder, run, take_node_snapshot, wait_for
 from known_support import (
     CONTROL,
     commits,
@@ -24,7 +24,7 @@ def check(c):
     create_table(c, old)
     c.wait_green()
     with c.stopped(second):
-        copy_folder(second["dir"], c.dir / "old-disk")
+        take_node_snapshot(second, c.dir / "old-disk")
     c.wait_green()
     c.kill(third)
     shut_down(c, old)

@@ -1,6 +1,6 @@
 """With one node, one old disk makes fresh searches follow a server that `adopt` had replaced.
 
-1. The node's folder is copied while the node is stopped.
+1. A snapshot of the node's disk is taken while the node is stopped.
 2. PostgreSQL moves to another address, as the manual says: stop, copy, start, `snapdex adopt`. Updating the node's `--stores` is left for later, as it allows.
 3. The moved server deletes 40 rows of 100.
 4. The node returns with its old folder, and the old server starts too, as after a reboot of a machine that they share.
@@ -12,7 +12,7 @@ CONTROL=1 restarts the node with its present folder.
 """
 import time
 
-from harness import copy_folder, replace_folder, run, wait_for
+from harness import replace_folder, run, take_node_snapshot, wait_for
 from known_support import CONTROL, commits, copy_to_another_address, fresh_count, health
 from standbys_support import address, create_table, shut_down, start
 
@@ -22,7 +22,7 @@ def check(c):
     create_table(c, old)
     c.wait_green()
     with c.stopped(node):
-        copy_folder(node["dir"], c.dir / "old-disk")
+        take_node_snapshot(node, c.dir / "old-disk")
     wait_for("a search", lambda: fresh_count(c) == 100)
     shut_down(c, old)
     new = copy_to_another_address(old)

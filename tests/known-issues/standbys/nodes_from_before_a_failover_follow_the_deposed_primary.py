@@ -1,13 +1,13 @@
-"""If every node's folder goes back to before a failover, searches follow the deposed primary, if that has not heard of it and its successor is down.
+"""If snapshots take every node's disk back to before a failover, searches follow the deposed primary, if that has not heard of it and its successor is down.
 
-The old map names that server as a standby, but voters that hear from all their peers wait for no witness.
+The old map names that server as a standby, but voters that hear from all their peers wait for no witness, unless their folders are seen to be copies.
 Expected: searches count the new primary's 60 rows, or are refused. The manual says that no rule can notice this.
 Got: they count 100, and the deposed server commits.
 CONTROL=1 restarts the nodes with their present folders.
 """
 import time
 
-from harness import copy_folder, replace_folder, wait_for
+from harness import replace_folder, take_node_snapshot, wait_for
 from known_support import CONTROL, commits, eventually, fresh_count, health
 from standbys_support import (
     crash,
@@ -26,7 +26,7 @@ def check(c):
     time.sleep(1)
     with c.stopped(*c.nodes):
         for node in c.nodes:
-            copy_folder(node["dir"], f"{node['dir']}-old")
+            take_node_snapshot(node, f"{node['dir']}-old")
     c.wait_green()
     crash(c, old)
     promote(c, new)

@@ -1,6 +1,7 @@
 //! The disks of all the nodes go back to before a failover.
 
-use std::path::PathBuf;
+use std::fs;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use snapdex_tests::{Cluster, Sql, wait_for};
@@ -8,6 +9,7 @@ use snapdex_tests::{Cluster, Sql, wait_for};
 use super::assert_fails;
 use super::failover::{address, expect_only_count, promote, with_standbys};
 use super::one_primary::NODES;
+use crate::command_line::printed;
 use crate::epochs::wait_until_nodes_know_a_standby;
 use crate::map_histories::{copy, restart, restore};
 
@@ -43,6 +45,55 @@ fn the_new_primary_corrects_their_map() -> Result<()> {
     NODES.iter().try_for_each(|node| cluster.restart(node))?;
     assert_fails(old.run("DELETE FROM items WHERE id = 99"), "57014", "deposed");
     expect_only_count(&cluster, 60)
+}
+
+#[test]
+fn folders_from_a_backup_wait_for_a_silent_standby() -> Result<()> {
+    let (cluster, _new) = after_a_failover()?;
+    cluster.kill("store-2")?;
+    restart(&cluster, &NODES, |node| restore(&cluster, node, &image(&cluster, node)))?;
+    let mut old = start_old_primary(&cluster)?;
+    wait_for_the_standby_to_be_named(&cluster)?;
+    old.run("SET snapdex.timeout = '2s'")?;
+    assert_fails(old.run("DELETE FROM items WHERE id = 99"), "57014", "");
+    cluster.restart("store-2")?;
+    expect_only_count(&cluster, 60)
+}
+
+#[test]
+fn an_operator_ends_that_wait_and_a_later_restart_has_none() -> Result<()> {
+    let (cluster, _) = with_standbys(1)?;
+    wait_until_nodes_know_a_standby(&cluster)?;
+    cluster.kill("store-2")?;
+    restart(&cluster, &NODES, |node| {
+        copy(&cluster.process(node)?.dir, &image(&cluster, node))?;
+        restore(&cluster, node, &image(&cluster, node))
+    })?;
+    wait_for_the_standby_to_be_named(&cluster)?;
+    (0..3).try_for_each(|at| {
+        wait_for("a node", || cluster.http(at).get("/_status")?.ok()).map(drop)
+    })?;
+    printed(cluster.command(&["vouch"])?)?;
+    expect_only_count(&cluster, 100)?;
+
+    for node in NODES {
+        let note = |dir: &Path| fs::read(dir.join("confirmed-folder"));
+        wait_for("the node to note its folder", || {
+            ensure!(note(&cluster.process(node)?.dir)? != note(&image(&cluster, node))?);
+            Ok(())
+        })?;
+    }
+    restart(&cluster, &NODES, |_| Ok(()))?;
+    expect_only_count(&cluster, 100)
+}
+
+fn wait_for_the_standby_to_be_named(cluster: &Cluster) -> Result<()> {
+    let awaited = format!("waits for the database at {}", address(cluster, "store-2")?);
+    wait_for("the status to name the standby", || {
+        let problems = cluster.http(0).get("/_status")?.ok()?["problems"].to_string();
+        ensure!(problems.contains(&awaited), problems);
+        Ok(())
+    })
 }
 
 #[test]

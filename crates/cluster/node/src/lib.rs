@@ -324,6 +324,7 @@ async fn serve(
             map::admit_if_original(&dir, &discovery),
             map::bootstrap_if_new(&discovery, &refounding.map_voter.witnesses, me),
             refounding.map_voter.witnesses.remember_told_stores(&discovery.saved),
+            refounding.map_voter.remember_folder(),
             refounding.map_voter.keep_looking_for_forgotten_failover(),
             refounding.map_voter.refound_when_stuck(),
             refounding.map_voter.give_way_when_split(),

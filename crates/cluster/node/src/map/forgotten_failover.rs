@@ -4,22 +4,54 @@
 //! after each power cut. But each asks the servers as it starts, and until the map has a leader. If one
 //! that answers knows of a later holder, the leader takes that record. So this helps only if such a server
 //! is within reach.
+//!
+//! A folder that has been put back from a backup is known to be a copy, as one after a power cut is not.
+//! Its voter does wait for the silent standbys, unless the other voters have a leader without it.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use snapdex_protocol::map::ClusterMap;
+use snapdex_protocol::state_file;
+use tokio::task::block_in_place;
 use tokio::time::sleep;
 
 use super::witnesses::maps_of;
 use super::{MapGroupMember, MapVoter};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// It has the folder's id, as of when its map was last confirmed.
+const CONFIRMED_FILE: &str = "confirmed-folder";
 
 impl MapVoter {
-    /// Asks the servers once, unless the map turns out to have a leader.
+    /// Asks the servers, unless the map turns out to have a leader. It does so only once, unless this
+    /// folder is a copy and a standby is silent.
     pub(super) async fn look_for_forgotten_failover(&self) {
-        self.until_confirmed(self.take_map_with_later_holder()).await;
+        let is_copy = self.is_unconfirmed_copy();
+        let looking = async {
+            loop {
+                let silent = self.take_map_with_later_holder().await;
+                if !is_copy || silent.is_empty() {
+                    break;
+                }
+                self.witnesses.note_awaited(silent);
+                sleep(POLL_INTERVAL).await;
+            }
+        };
+        self.until_confirmed(looking).await;
+    }
+
+    /// Notes which folder this is, once its saved map has been confirmed.
+    pub async fn remember_folder(&self) {
+        let Some(id) = self.folder_id else { return };
+        self.discovery.saved.wait_for(|_, is_confirmed| is_confirmed).await;
+        block_in_place(|| state_file::write(&self.dir.join(CONFIRMED_FILE), &id))
+            .unwrap_or_else(|error| tracing::warn!("{error}"));
+    }
+
+    fn is_unconfirmed_copy(&self) -> bool {
+        let confirmed = block_in_place(|| state_file::read::<u64>(&self.dir.join(CONFIRMED_FILE)));
+        confirmed.ok().flatten().zip(self.folder_id).is_some_and(|(then, now)| then != now)
     }
 
     /// Goes on asking them, since a holder may have yet to announce itself.
@@ -40,10 +72,11 @@ impl MapVoter {
         }
     }
 
-    async fn take_map_with_later_holder(&self) {
+    /// Returns the addresses of the silent standbys, any of which may have taken over.
+    async fn take_map_with_later_holder(&self) -> Vec<String> {
         let own = self.discovery.map.get();
         if !own.map_voters.contains(&self.me) {
-            return;
+            return Vec::new();
         }
         let hearing = self.witnesses.ask(&own.record, &[]).await;
         let later = hearing.testimonies().filter(|(_, it)| it.record.has_replaced(&own.record));
@@ -51,6 +84,10 @@ impl MapVoter {
         {
             self.discovery.map.offer_hint(map);
         }
+        let standbys = own.record.standbys.iter().filter(|it| it.is_witness());
+        let mut silent = hearing.awaited();
+        silent.retain(|address| standbys.clone().any(|it| it.is_at(address)));
+        silent
     }
 }
 

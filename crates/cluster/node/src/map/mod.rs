@@ -39,7 +39,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use parking_lot::RwLock;
-use snapdex_consensus::{Consensus, Entry, Group, GroupId};
+use snapdex_consensus::{Birthmark, Consensus, Entry, Group, GroupId};
 use snapdex_disk::DiskMonitor;
 use snapdex_protocol::discovery::{GetMapCopy, NodeDiscovery};
 use snapdex_protocol::map::{ClusterMap, ReplicaGroup};
@@ -83,6 +83,8 @@ fn group_id(group_nonce: u32) -> GroupId {
 pub struct MapVoter {
     me: MemberId,
     dir: PathBuf,
+    /// The id of its [`Birthmark`], unless that cannot be read.
+    folder_id: Option<u64>,
     disk: DiskMonitor,
     consensus: Consensus,
     discovery: NodeDiscovery,
@@ -126,6 +128,7 @@ impl MapVoter {
         MapVoter {
             me,
             dir: dir.into(),
+            folder_id: Birthmark::open(dir).ok().map(|it| it.id),
             disk,
             consensus,
             discovery,
