@@ -58,7 +58,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 ## Wrong answers
 
 - [A `STABLE` function that no query called could differ from its own search](function-called-by-an-expression-differs.md)
-- [A search in a function followed a swap of schemas or a grant](search-in-a-function-followed-a-swap-or-grant.md)
+- [A search in a function followed a swap of schemas or a grant](search-in-a-function-followed-a-swap-or-grant.md) (partly fixed)
 - [On PostgreSQL 18, a writer and a view changed each other's meaning of `IST`](cached-abbreviations-crossed-into-a-view.md)
 - [After a role's grant, a statement and its search obeyed different policies](statement-and-search-had-other-policies.md)
 - [After a swap of schemas, a statement read one table and searched another](statement-searched-another-table.md)
@@ -453,6 +453,8 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 
 ## Other broken promises
 
+- [With the connector, `integer` to `bigint` left the index stale](connector-did-not-widen-a-field.md)
+- [`snapdex rebuild DATABASE.TABLE` rebuilt another index](rebuild-took-a-database-for-a-schema.md)
 - [The connector's upgrade stopped the subscribers of a publication of all tables](connectors-upgrade-stopped-subscribers.md)
 - [A fresh dump of a table that had dropped a column restored a stale index](fresh-dump-with-a-dropped-column-stayed-stale.md)
 - [A retired column's names left a restored index stale](retired-columns-names-left-an-index-stale.md)

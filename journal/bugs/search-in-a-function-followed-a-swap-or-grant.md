@@ -1,7 +1,7 @@
 # A search in a function followed a swap of schemas or a grant
 
 Harm: wrong answer
-State: fixed
+State: partly fixed
 Found by: an independent tester of the clients (a model)
 
 **How it showed.** A statement counted a table, and called a `STABLE` function that searched it. Two schemas swapped names in between, or the role got another policy, and the counts differed.
@@ -10,7 +10,8 @@ Found by: an independent tester of the clients (a model)
 
 **Fix.** A plan notes each indexed table's qualified name too. All the queries and searches at one snapshot must agree on which table has a name, and on each role's policies, in whichever order they run.
 The text that a search is given is still compared only with its own query's plan, since a function may have its own `search_path`.
+With the connector, a function that reads after the search still follows a swap. The search was right when it returned, nothing of ours runs afterwards, and no lock that a reader can take keeps a schema from being renamed.
 
-**Test.** `postgres::plans::so_it_is_if_a_function_searches_or_reads`.
+**Test.** `postgres::plans::so_it_is_if_a_function_searches_or_reads`. `a_function_reads_the_namesake_of_its_statements_search` in `tests/known-issues` is expected to fail.
 
 **Cost.** A lookup of the name whenever an indexed table is planned or searched.

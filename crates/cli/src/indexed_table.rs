@@ -64,7 +64,8 @@ impl<'a> TableFinder<'a> {
         for database in homes.into_iter().flatten().take(2) {
             let Some(session) = self.session_with_catalogue(database).await? else { continue };
             if let Some(relation) = table_named(&session, name).await? {
-                return Ok(FoundTable { session, relation });
+                let found = FoundTable { session, relation };
+                return self.resolve_prefix(name, found).await;
             }
             home.get_or_insert(session);
         }
@@ -84,12 +85,32 @@ impl<'a> TableFinder<'a> {
         if self.tables.is_empty() || self.listed(name).is_some() {
             return Ok(name.into());
         }
-        let FoundTable { session, relation } = self.by_any_name(name).await?;
-        let query = "SELECT current_database()::text, coalesce(to_regclass($1)::oid, 0)";
-        let row = session.run(query, &[&relation]).await?.remove(0);
-        let found: (&str, u32) = (row.try_get(0)?, row.try_get(1)?);
-        let listed = self.tables.iter().find(|it| (it.database.as_str(), it.oid) == found);
+        let listed = self.listing_of(&self.by_any_name(name).await?).await?;
         Ok(listed.context("there is no such index")?.index.clone())
+    }
+
+    async fn listing_of(&self, table: &FoundTable) -> Result<Option<&IndexedTable>> {
+        let query = "SELECT current_database()::text, coalesce(to_regclass($1)::oid, 0)";
+        let row = table.session.run(query, &[&table.relation]).await?.remove(0);
+        let found: (&str, u32) = (row.try_get(0)?, row.try_get(1)?);
+        Ok(self.tables.iter().find(|it| (it.database.as_str(), it.oid) == found))
+    }
+
+    /// The first part of a name may be both a schema's, in which it has been `found`, and a database's.
+    async fn resolve_prefix(&self, name: &str, found: FoundTable) -> Result<FoundTable> {
+        let has_prefix = |it: &&IndexedTable| name.starts_with(&format!("{}.", it.database));
+        let Some(index) = self.listed(name).filter(has_prefix) else { return Ok(found) };
+        let listed = self.open_listed(index).await?;
+        if let Some(other) = self.listing_of(&found).await? {
+            ensure!(
+                other.index == name,
+                "that is both an index's name and the table of the index {}; give that name for the second, \
+                 or for the first set PGDATABASE={} and give its table's name with its schema",
+                other.index,
+                index.database
+            );
+        }
+        Ok(listed)
     }
 
     /// Where the nodes say that an index's table is.

@@ -45,6 +45,20 @@ fn rewrites_defaults_labels_and_renames() -> Result<()> {
 }
 
 #[test]
+fn a_field_widens_with_its_column() -> Result<()> {
+    let cluster = Cluster::options().nodes(1).managed().start()?;
+    let mut sql = cluster.sql()?;
+    sql.run("CREATE TABLE items (id int PRIMARY KEY, n int); INSERT INTO items VALUES (1, 1)")?;
+    let body = r#"{"mappings": {"properties": {"n": {"type": "integer"}}}}"#;
+    create_index(&mut sql, body)?;
+    sql.run(
+        "ALTER TABLE items ALTER n TYPE bigint USING 5000000000; ALTER TABLE items RENAME n TO m",
+    )?;
+    assert_eq!(definitions::first_source(&cluster, "items")?, json!({"m": 5_000_000_000_i64}));
+    Ok(())
+}
+
+#[test]
 fn a_moment_without_the_publication_or_the_old_rows() -> Result<()> {
     let (cluster, mut sql) = with_items(20)?;
     expect_exact_after_each(

@@ -155,3 +155,23 @@ fn verify_reads_no_column_for_a_field_that_only_copies_fill() -> Result<()> {
     )?;
     cluster.verify("items")
 }
+
+#[test]
+fn a_databases_name_is_not_taken_for_a_schemas() -> Result<()> {
+    let cluster = Cluster::options().nodes(1).postgres().start()?;
+    let mut sql = cluster.sql()?;
+    sql.run("CREATE SCHEMA shop")?;
+    sql.run("CREATE DATABASE shop")?;
+    snapdex_tests::Sql::connect(&format!("{} dbname=shop", cluster.connection_string()))?.run(
+        "CREATE EXTENSION snapdex; CREATE TABLE items (id int PRIMARY KEY); SELECT snapdex.create_index('items')",
+    )?;
+    printed(cluster.command(&["rebuild", "shop.items"])?)?;
+
+    sql.run(
+        "CREATE TABLE shop.items (id int PRIMARY KEY); SELECT snapdex.create_index('shop.items')",
+    )?;
+    let refusal = cluster.command(&["rebuild", "shop.items"])?;
+    let said = String::from_utf8(refusal.stderr)?;
+    assert!(!refusal.status.success() && said.contains("the table of the index items"), "{said}");
+    Ok(())
+}

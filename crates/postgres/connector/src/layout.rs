@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, bail};
 use serde::{Deserialize, Serialize};
+use snapdex_query::widen_fields;
 use snapdex_relay::collation::{self, BYTEWISE};
 use snapdex_relay::definition::{IndexName, Naming, StoredDefinition, doubtful_column_error};
 use snapdex_relay::projection::{Projection, infer_mapping};
@@ -78,7 +79,9 @@ impl Layout {
         let mut stored = Definition::read(session, row.table).await?;
         let origin: String = index.get(1);
         let then = table.as_defined(&stored, stored.origin != origin)?;
-        let body = then.present_body(&stored.body)?;
+        // A new body must fit as it is.
+        let widened = if stored.is_accepted { then.widened_body(&stored.body)? } else { None };
+        let body = then.present_body(widened.as_ref().unwrap_or(&stored.body))?;
         let table = then.with_present_names();
         let (definition, projection) = Projection::parse(&table, &body)?;
         if let Some(conflict) = collation::conflict(&table, &definition.mapping) {
@@ -166,6 +169,12 @@ impl Table {
             }
         }
         infer_mapping(&swapped, body).is_ok_and(|it| Projection::parse(&swapped, &it.body).is_ok())
+    }
+
+    /// The body with wider fields, if a column has outgrown its own.
+    fn widened_body(&self, body: &str) -> Result<Option<String>> {
+        let columns = Vec::from_iter(self.columns.iter().map(|it| it.attribute.column.clone()));
+        Ok(widen_fields(body, &columns)?)
     }
 
     /// What `body` means by the columns' present names, with its mapping inferred.
