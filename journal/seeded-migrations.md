@@ -17,7 +17,8 @@ These were on PostgreSQL 15, on a busy machine. Seeds 0 to 3 of both forms of `r
 
 ## What is left
 
-Those two look like the open bug in which a reader's SQL has other labels than its search. It was not established that the index was right afterwards.
+After the fix for labels, the connector's `random_ddl` ran seeds 0 to 42. Seed 20 met [two versions of a catalogue's row](bugs/connectors-search-met-two-versions-of-a-catalogues-row.md), and passed once that was fixed.
+In seed 42, SQL and the search had two labels swapped. The transaction's own edit, which its backend had printed, agreed with the search. That fits the [open bug](bugs/connectors-search-and-sql-have-different-labels.md) of a renaming just after a search, but the index was not checked afterwards.
 The connector's `random_ddl` is therefore ignored in CI. Run it with `--include-ignored so_do_the_connectors`.
 
 One run of `random_migrations` hung in `DROP SUBSCRIPTION`. The likely cause is that its publisher is on the same server, where a slot that is being created waits for that command. The test now stops the subscription's workers first.

@@ -166,7 +166,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [Local days differed from PostgreSQL's](built-in-time-zones-differ-from-the-databases.md)
 - [A view's index missed the cast to `text` behind `||`](cast-behind-a-concatenation-was-missed.md)
 - [The connector's upgrade took a failed body's aliases, and kept a former label](connector-upgrade-kept-wrong-aliases-and-labels.md)
-- [Under the connector, one statement had two names for a renamed label](connectors-search-and-sql-have-different-labels.md)
+- [Under the connector, one statement had two names for a renamed label](connectors-search-and-sql-have-different-labels.md) (partly fixed)
 - [Under the connector, a search had a partition that its statement's plan lacked](connectors-search-had-a-partition-that-sql-lacked.md) (partly fixed)
 - [Under the connector, a report's SQL and search differed after a new `CHECK`](connectors-report-differed-after-a-new-check.md)
 - [Under the connector, a report's SQL and search differed after a new unique index or `NOT NULL`](connectors-report-differed-after-a-unique-index.md)
@@ -535,6 +535,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [Asking for a rebuild refused an open transaction's own edits](connector-rebuild-refused-own-edits.md)
 - [Under the connector, `VACUUM FULL` ended a report's searches](vacuum-full-ended-a-connectors-report.md) (partly fixed)
 - [The connector blamed the triggers of an index that had been dropped](connector-blamed-the-triggers-of-a-dropped-index.md)
+- [The connector lacked the edits of a transaction that took a token while it was starting](connector-lacked-the-edits-of-a-token-before-its-slot.md)
 - [Health was green while a dead standby stopped the connector's searches](green-while-a-standby-stopped-the-connectors-searches.md)
 - [Under the connector, a migration's searches failed with "more than one row"](connectors-search-met-two-versions-of-a-catalogues-row.md)
 - [Under the connector, an old snapshot was told for ever that a rebuilt index was stale](old-snapshot-was-told-that-the-index-is-stale.md)

@@ -1,7 +1,7 @@
 # Under the connector, one statement had two names for a renamed label
 
 Harm: wrong answer
-State: fixed
+State: partly fixed
 Found by: an independent tester of clients (a model)
 
 **How it showed.** A READ COMMITTED transaction ran a prepared statement after another had renamed a label. Its SQL printed the old name, and its search the new one.
@@ -10,6 +10,8 @@ Found by: an independent tester of clients (a model)
 
 **Fix.** A function in SQL cannot tell what that cache held before it was called. So the connector records in `snapdex.cached` when it first saw each renaming, and refuses the searches of a transaction that began earlier. A label that is added, read and renamed between two of its looks passes for a new one. The search then still has the snapshot's name.
 
-**Test.** `managed::open_transactions::a_reader_that_may_print_a_former_label_cannot_search`.
+A label that is renamed after the search, and before the statement ends, can still be printed by its new name. Checking again as the search returns would only narrow that. No lock stops `RENAME VALUE`, short of one on `pg_enum`, which only a superuser may take, and [nothing of ours runs later](connectors-search-had-a-partition-that-sql-lacked.md).
+
+**Test.** `managed::open_transactions::a_reader_that_may_print_a_former_label_cannot_search`. `a_label_is_renamed_between_a_statements_search_and_its_sql` in `tests/known-issues` is expected to fail.
 
 **Cost.** Such a transaction must begin again, even if its cache is fresh. That includes one that began up to half a second after the renaming. Each token looks up every mapped label once more.

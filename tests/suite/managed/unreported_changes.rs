@@ -251,6 +251,39 @@ fn a_writers_search_does_not_wait_for_the_new_slot_that_waits_for_it() -> Result
 }
 
 #[test]
+fn a_writer_that_took_a_token_before_the_new_slot_can_search_afterwards() -> Result<()> {
+    let (cluster, mut sql) = with_items(20)?;
+    cluster.kill(CONNECTOR)?;
+    wait_until(&mut sql, "SELECT NOT active FROM pg_replication_slots")?;
+    sql.run("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots")?;
+    // Each writer ends once the next has begun, until the connector is in its last wait for them.
+    let [mut older, mut newer] = [cluster.sql()?, cluster.sql()?];
+    let mut awaited = older.value("BEGIN; SELECT pg_current_xact_id()::xid")?;
+    cluster.restart(CONNECTOR)?;
+    let mut administrator = cluster.administrator("store-1")?;
+    loop {
+        let is_last = wait_for("the connector to wait", || {
+            administrator.value(&format!(
+                "SELECT false FROM pg_locks WHERE transactionid = '{awaited}' AND NOT granted
+                 UNION ALL SELECT true FROM pg_stat_activity WHERE query ^@ 'SELECT WHERE pg_snapshot_xmin'"
+            ))
+        })?;
+        awaited = newer.value("BEGIN; SELECT pg_current_xact_id()::xid")?;
+        if is_last == "t" {
+            break;
+        }
+        older.run("COMMIT")?;
+        std::mem::swap(&mut older, &mut newer);
+    }
+    newer.run("DELETE FROM items WHERE id = 1")?;
+    let token = newer.value("SELECT snapdex.snapshot()")?;
+    older.run("COMMIT")?;
+    wait_until_exact(&cluster, &mut sql)?;
+    assert_refused(over_http(&cluster, Some(&token)), 404, "too old");
+    compare(&mut newer)
+}
+
+#[test]
 fn the_index_gives_way_if_its_old_rows_would_stop_the_tables_updates() -> Result<()> {
     let (cluster, mut sql) = with_items(20)?;
     let mut changes =

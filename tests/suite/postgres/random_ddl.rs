@@ -54,7 +54,7 @@ fn searches_agree_with_sql_during_random_migrations() -> Result<()> {
 }
 
 #[test]
-#[ignore = "some seeds meet a known issue: SQL and a search can have different labels"]
+#[ignore = "some seeds meet a known issue: a label that is renamed just after a search"]
 fn so_do_the_connectors() -> Result<()> {
     let cluster = Cluster::options().nodes(1).managed().start()?;
     // No field can have the composite type.

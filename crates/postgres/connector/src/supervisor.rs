@@ -239,6 +239,8 @@ impl Supervisor {
         let barrier_session = server.connect().await?;
         let shared_session = server.connect().await?;
         let state = first_state(&mut log, prober.probe(&[]).await?);
+        // Earlier tokens may be too old, or from before the slot. This has later ones carry their edits again.
+        log.session.batch_execute("UPDATE snapdex.installation SET cluster = cluster").await?;
 
         let (steps, step_queue) = mpsc::channel(MAX_STEPS);
         let (decoded, decoded_queue) = mpsc::channel(MAX_STEPS);
