@@ -37,6 +37,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [A lone store whose log was cut lost commits silently](lone-store-with-a-cut-log.md)
 - [A server that `adopt` had replaced acknowledged a `TRUNCATE`](replaced-server-acknowledged-a-truncation.md)
 - [A restore on new hosts lost every scoped key](restore-lost-the-scoped-keys.md)
+- [No dump had the values of `snapdex settings`](dump-lacked-the-settings.md)
 - [Searches omitted a detached standby's commits](searches-omit-a-detached-standbys-commits.md)
 - [A server that `adopt` had replaced acknowledged a commit](server-replaced-by-adopt-acknowledges-a-commit.md)
 - [An operator's word outlived the map's refusal](waiver-outlived-the-maps-refusal.md)

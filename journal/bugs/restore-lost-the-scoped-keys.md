@@ -12,7 +12,7 @@ They were also lost with a dump, with the connector if every folder was emptied,
 
 **Fix.** Every member and the database's tables have [a copy of the keys](../copies-of-the-keys.md), and all are merged.
 
-A restored server also reduces its copy of the map to a placeholder with only the keys and the settings. That has no record and no version, so it testifies to nothing. A first map inherits from it, and so does one that adopts a server of another cluster. That brings back the settings, and the keys in a backup of 0a4003d0. The two settings of placement are in no dump.
+A restored server also reduces its copy of the map to a placeholder with only the keys and the settings. That has no record and no version, so it testifies to nothing. A first map inherits from it, and so does one that adopts a server of another cluster. That brings back the settings, and the keys in a backup of 0a4003d0. The settings [are in dumps too](dump-lacked-the-settings.md).
 
 **Test.** `access::restored_keys`, `access::key_copies` and `upgrade::keys`.
 

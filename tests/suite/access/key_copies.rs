@@ -103,6 +103,50 @@ fn the_connectors_database_has_the_keys_when_every_folder_is_lost() -> Result<()
     Ok(())
 }
 
+fn set_replace_after(cluster: &Cluster, seconds: u64) -> Result<()> {
+    let body = json!({"replace_after_seconds": seconds}).to_string();
+    cluster.http(0).request("PUT", "/_placement?timeout=60s", &body)?.ok()?;
+    // This is acknowledged only once the tables are up to date.
+    issue_for_shop(&cluster.http(0), &format!("after-{seconds}")).map(drop)
+}
+
+fn await_replace_after(cluster: &Cluster, seconds: u64) -> Result<()> {
+    wait_for("the settings", || {
+        let settings = cluster.http(0).get("/_placement")?.ok()?;
+        ensure!(settings["replace_after_seconds"] == seconds, "they are {settings}");
+        Ok(())
+    })
+}
+
+#[test]
+fn it_has_the_settings_too_until_they_are_reset() -> Result<()> {
+    let cluster = Cluster::options().nodes(1).managed().start()?;
+    for seconds in [3600, 300] {
+        set_replace_after(&cluster, seconds)?;
+        empty(&cluster, &["node-1", &cluster.connector().unwrap().name])?;
+        wait_for("a new key", || {
+            issue_for_shop(&cluster.http(0), &format!("{:x}", rand::random::<u64>()))
+        })?;
+        await_replace_after(&cluster, seconds)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_dump_brings_back_the_settings() -> Result<()> {
+    let cluster = Cluster::options().nodes(1).postgres().start()?;
+    sample_table::create(&cluster, 0)?;
+    set_replace_after(&cluster, 3600)?;
+    let folder = tempfile::tempdir()?;
+    let dump = folder.path().join("dump").display().to_string();
+    shell(&cluster, &format!(r#"pg_dump "$DB" -f {dump}"#))?;
+    empty(&cluster, &["node-1", "store-1"])?;
+    await_replace_after(&cluster, 300)?;
+    wait_for("the new server", || cluster.sql())?.run("CREATE DATABASE restored")?;
+    shell(&cluster, &format!(r#"psql -X -v ON_ERROR_STOP=1 "$DB dbname=restored" -f {dump}"#))?;
+    await_replace_after(&cluster, 3600)
+}
+
 #[test]
 fn a_key_can_be_revoked_while_the_database_is_down() -> Result<()> {
     let cluster = Cluster::options().nodes(1).stores(1).start()?;

@@ -35,7 +35,7 @@ impl KeySync {
         let applied = applied.unwrap_or(Err("it is still writing its table of keys".into()));
         // The tables may have had keys that this member did not know.
         let after = self.discovery.keys.exchange(live).await;
-        Ok(KeyReport { missing: after.missing, obstacle: before.obstacle.or(applied.err()) })
+        Ok(KeyReport { obstacle: before.obstacle.or(applied.err()), ..after })
     }
 
     /// Once it has begun, it goes on even if the caller gives up.

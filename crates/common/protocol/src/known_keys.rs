@@ -16,7 +16,7 @@ use tokio::sync::{Mutex, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
-use crate::map::{KeyHash, MapId, ScopedKeys, merge_keys, missing_keys};
+use crate::map::{KeyHash, MapId, PlacementSettings, ScopedKeys, merge_keys, missing_keys};
 use crate::{CachedMap, requests, state_file};
 
 const FILE: &str = "known-keys";
@@ -36,6 +36,8 @@ requests! {
 pub struct KeyReport {
     /// At least those that the map lacks.
     pub missing: ScopedKeys,
+    /// The settings of an earlier map, which the database's tables have, if the live map has only the defaults.
+    pub settings: Option<PlacementSettings>,
     /// Why the member has not stored all those of the map, if so.
     pub obstacle: Option<String>,
 }
@@ -46,6 +48,8 @@ pub struct KnownKeys {
     keys: watch::Sender<Arc<ScopedKeys>>,
     /// What the file has. It is locked while that is written.
     saved: Arc<Mutex<Arc<ScopedKeys>>>,
+    /// Settings from the database's tables, and the `bootstrap_id` of the map that has yet to get them.
+    offer: watch::Sender<Option<(u32, PlacementSettings)>>,
     path: PathBuf,
     map: CachedMap,
 }
@@ -63,6 +67,7 @@ impl KnownKeys {
         KnownKeys {
             saved: Arc::new(keys.clone().into()),
             keys: watch::Sender::new(keys),
+            offer: watch::Sender::new(None),
             path,
             map,
         }
@@ -83,6 +88,11 @@ impl KnownKeys {
         self.keys.send_if_modified(|ours| merge_keys(ours, theirs, now_micros()));
     }
 
+    /// Offers settings to the map with this `bootstrap_id`, until that has any but the defaults.
+    pub fn offer_settings(&self, bootstrap_id: u32, settings: PlacementSettings) {
+        self.offer.send_replace(Some((bootstrap_id, settings)));
+    }
+
     /// Answers an [`ExchangeKeys`].
     pub async fn exchange(&self, live: MapId) -> KeyReport {
         let map = self.map.get();
@@ -97,7 +107,12 @@ impl KnownKeys {
             Some("it does not have the live map yet".into())
         };
         let theirs = if map.id() == live { &map.keys } else { &ScopedKeys::new() };
-        KeyReport { missing: missing_keys(theirs, &self.get(), now_micros()), obstacle }
+        if map.settings != PlacementSettings::default() {
+            self.offer.send_replace(None);
+        }
+        let offer = self.offer.borrow().filter(|it| it.0 == map.bootstrap_id && map.id() == live);
+        let missing = missing_keys(theirs, &self.get(), now_micros());
+        KeyReport { missing, settings: offer.map(|it| it.1), obstacle }
     }
 
     async fn save(&self) -> io::Result<()> {

@@ -6,15 +6,25 @@
 //!
 //! The table has no primary key, so a restore can add rows to it at any time. They are merged like any
 //! other copy of the keys.
+//!
+//! One more row has the settings of placement, unless those are the defaults. It names the map that they
+//! are of, so a new map takes them over, and one whose settings have been reset does not.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use ring::rand::{SystemRandom, generate};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use snapdex_protocol::discovery::NodeDiscovery;
-use snapdex_protocol::map::{KeyHash, ScopedKey, ScopedKeys, merge_keys};
+use snapdex_protocol::map::{KeyHash, PlacementSettings, ScopedKey, ScopedKeys, merge_keys};
+
+/// What the row of settings has in place of a key's hash.
+const SETTINGS: &[u8] = b"settings";
+
+/// A map's `bootstrap_id`, and its settings.
+type MapSettings = (u32, PlacementSettings);
 
 /// A row of the table.
 #[derive(Clone, Serialize, Deserialize)]
@@ -38,6 +48,8 @@ pub struct KeyTableEdit {
 #[derive(Clone)]
 pub struct KeyTableContents {
     keys: Arc<ScopedKeys>,
+    /// There are none until the member has a map.
+    settings: Option<MapSettings>,
     /// The newest is first, and seals every row.
     sealing_keys: Vec<[u8; 32]>,
 }
@@ -45,14 +57,43 @@ pub struct KeyTableContents {
 /// Has `member` learn the keys in a table's rows, and returns what that table needs in turn.
 pub fn merge_rows(rows: &[KeyRow], member: &NodeDiscovery) -> KeyTableEdit {
     member.keys.learn(&KeyTableContents::of(member).keys_in(rows));
-    KeyTableContents::of(member).edit(rows)
+    let contents = KeyTableContents::of(member);
+    let mut edit = contents.edit(rows);
+    if let Some((bootstrap_id, settings)) = contents.edit_settings(rows, &mut edit) {
+        member.keys.offer_settings(bootstrap_id, settings);
+    }
+    edit
 }
 
 impl KeyTableContents {
     /// By what `member` knows now.
     pub fn of(member: &NodeDiscovery) -> KeyTableContents {
         let sealing_keys = member.network.cluster().secret.sealing_keys();
-        KeyTableContents { keys: member.keys.get(), sealing_keys }
+        let map = member.map.get();
+        let settings = (!map.is_placeholder()).then_some((map.bootstrap_id, map.settings));
+        KeyTableContents { keys: member.keys.get(), settings, sealing_keys }
+    }
+
+    /// Adds what the rows of settings need to `edit`. Returns what the map should have instead of its defaults.
+    fn edit_settings(&self, rows: &[KeyRow], edit: &mut KeyTableEdit) -> Option<MapSettings> {
+        let own @ (bootstrap_id, settings) = self.settings?;
+        let rows = rows.iter().enumerate().filter(|(_, row)| row.hash == SETTINGS);
+        if settings != PlacementSettings::default() {
+            let newest = &self.sealing_keys[0];
+            let kept = rows.clone().find(|(_, row)| row.unseal(newest) == Some(own)).map(|it| it.0);
+            edit.deleted.extend(rows.map(|it| it.0).filter(|&at| Some(at) != kept));
+            edit.inserted.extend(kept.is_none().then(|| KeyRow::sealing(SETTINGS, &own, newest)));
+            return None;
+        }
+        let mut earlier = None;
+        for (at, row) in rows {
+            match self.sealing_keys.iter().find_map(|it| row.unseal::<MapSettings>(it)) {
+                Some((id, _)) if id == bootstrap_id => edit.deleted.push(at),
+                Some((_, settings)) => earlier = Some((bootstrap_id, settings)),
+                None => {}
+            }
+        }
+        earlier
     }
 
     fn open(&self, row: &KeyRow) -> Option<(KeyHash, Arc<ScopedKey>)> {
@@ -74,7 +115,7 @@ impl KeyTableContents {
         let mut present = BTreeSet::new();
         let mut deleted = Vec::new();
         let mut foreign = 0;
-        for (at, row) in rows.iter().enumerate() {
+        for (at, row) in rows.iter().enumerate().filter(|(_, row)| row.hash != SETTINGS) {
             let current =
                 row.open(sealing_key).filter(|(hash, key)| self.keys.get(hash) == Some(key));
             if current.is_some_and(|(hash, _)| present.insert(hash)) {
@@ -101,32 +142,42 @@ impl KeyTableContents {
 
 impl PartialEq for KeyTableContents {
     fn eq(&self, other: &KeyTableContents) -> bool {
-        Arc::ptr_eq(&self.keys, &other.keys) && self.sealing_keys == other.sealing_keys
+        Arc::ptr_eq(&self.keys, &other.keys)
+            && self.settings == other.settings
+            && self.sealing_keys == other.sealing_keys
     }
 }
 
 impl KeyRow {
     fn seal(hash: KeyHash, key: &ScopedKey, sealing_key: &[u8; 32]) -> KeyRow {
+        KeyRow::sealing(&hash.0, key, sealing_key)
+    }
+
+    fn sealing(hash: &[u8], value: &impl Serialize, sealing_key: &[u8; 32]) -> KeyRow {
         let nonce: [u8; NONCE_LEN] =
             generate(&SystemRandom::new()).expect("the system has random numbers").expose();
-        let mut text = postcard::to_stdvec(key).expect("plain data always encodes");
+        let mut text = postcard::to_stdvec(value).expect("plain data always encodes");
         cipher(sealing_key)
             .seal_in_place_append_tag(
                 Nonce::assume_unique_for_key(nonce),
-                Aad::from(hash.0),
+                Aad::from(hash),
                 &mut text,
             )
             .expect("a key is short");
-        KeyRow { hash: hash.0.into(), sealed: [&nonce, &text[..]].concat() }
+        KeyRow { hash: hash.into(), sealed: [&nonce, &text[..]].concat() }
     }
 
     fn open(&self, sealing_key: &[u8; 32]) -> Option<(KeyHash, Arc<ScopedKey>)> {
+        Some((self.key_hash()?, self.unseal(sealing_key)?))
+    }
+
+    fn unseal<T: DeserializeOwned>(&self, sealing_key: &[u8; 32]) -> Option<T> {
         let (&nonce, text) = self.sealed.split_first_chunk()?;
         let nonce = Nonce::assume_unique_for_key(nonce);
         let mut text = text.to_vec();
         let text =
             cipher(sealing_key).open_in_place(nonce, Aad::from(&self.hash), &mut text).ok()?;
-        Some((self.key_hash()?, postcard::from_bytes(text).ok()?))
+        postcard::from_bytes(text).ok()
     }
 
     fn key_hash(&self) -> Option<KeyHash> {
@@ -148,6 +199,34 @@ mod tests {
     const NEW: [u8; 32] = [2; 32];
 
     #[test]
+    fn settings_go_only_to_another_map_that_has_the_defaults() {
+        let default = PlacementSettings::default();
+        let [earlier, later] =
+            [7, 8].map(|it| PlacementSettings { replace_after_seconds: it, ..default });
+        let rows = [
+            KeyRow::sealing(SETTINGS, &(1_u32, earlier), &NEW),
+            KeyRow::sealing(SETTINGS, &(3_u32, later), &OLD),
+        ];
+        for (settings, offered, deleted, inserted) in [
+            (None, None, &[][..], 0),
+            (Some((1, earlier)), None, &[1], 0),
+            (Some((1, default)), None, &[0], 0),
+            (Some((2, default)), Some((2, earlier)), &[], 0),
+            (Some((2, later)), None, &[0, 1], 1),
+        ] {
+            let contents =
+                KeyTableContents { keys: Arc::default(), settings, sealing_keys: vec![NEW] };
+            let mut edit = contents.edit(&rows);
+            assert_eq!(contents.edit_settings(&rows, &mut edit), offered, "{settings:?}");
+            assert_eq!(
+                (&edit.deleted[..], edit.inserted.len()),
+                (deleted, inserted),
+                "{settings:?}"
+            );
+        }
+    }
+
+    #[test]
     fn a_table_ends_with_one_row_for_each_key_and_no_forged_row_counts() {
         let key = ScopedKey { rights: [KeyRight::Search].into(), ..ScopedKey::default() };
         let row = |number, key: &ScopedKey, with| KeyRow::seal(KeyHash([number; 32]), key, with);
@@ -161,7 +240,8 @@ mod tests {
             KeyRow { hash: vec![5; 32], ..row(2, &key, &NEW) },
             KeyRow { hash: Vec::new(), sealed: Vec::new() },
         ];
-        let mut contents = KeyTableContents { keys: Arc::default(), sealing_keys: vec![NEW, OLD] };
+        let mut contents =
+            KeyTableContents { keys: Arc::default(), settings: None, sealing_keys: vec![NEW, OLD] };
         contents.keys = contents.keys_in(&rows);
         let states = contents.keys.iter().map(|(hash, key)| (hash.0[0], key.is_tombstone()));
         assert_eq!(Vec::from_iter(states), [(1, true), (2, false), (3, false)]);

@@ -79,6 +79,10 @@ impl KeyGatherer {
         );
         let of_database = of_database.ok().and_then(Result::ok);
         let is_complete = of_database.is_some();
+        if let Some(settings) = of_database.as_ref().and_then(|it| it.settings) {
+            let earlier = ClusterMap { settings, ..ClusterMap::default() };
+            leader.edit(|it| it.inherit(&earlier)).await?;
+        }
 
         let now = now_micros();
         let mut missing = Arc::default();
