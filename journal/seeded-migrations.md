@@ -15,6 +15,8 @@ These were on PostgreSQL 15, on a busy machine. Seeds 0 to 3 of both forms of `r
 | `random_ddl`, extension | 1 | passed | Seed 0 fails: the view's search differs from SQL. |
 | `random_ddl`, connector | 30 | In two, SQL and the search had different labels. One met an internal error of PostgreSQL's own. | Seed 7 fails: a search differs from SQL. That may be the same bug. |
 
+With CI's seeds, and a load average of 60 to 340 on 32 cores, `random_migrations` later passed six times on 15, and four times on 18, where the extension's upgrade does not run. The extension's `random_ddl` passed 14 times on each, and the connector's passed seeds 0 to 7 once on 15.
+
 ## What is left
 
 After the fix for labels, the connector's `random_ddl` ran seeds 0 to 42. Seed 20 met [two versions of a catalogue's row](bugs/connectors-search-met-two-versions-of-a-catalogues-row.md), and passed once that was fixed.
