@@ -406,6 +406,8 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [A search in SQL waited for ever for a frozen connector](sql-search-waited-for-a-frozen-connector.md)
 - [A search through `dblink` outlasted `statement_timeout` by 9 s](dblink-outlasted-the-statement-timeout.md)
 - [One node whose disk hung stopped every move in the cluster](stalled-disk-stopped-every-move.md)
+- [A node whose disk hung was sent the same entries without end](hung-disk-was-sent-gigabytes.md)
+- [One node whose disk hung kept the other two from electing a leader](hung-disk-blocked-an-election.md)
 - [After a restart, a view replayed a burst of commits one at a time](view-replayed-a-burst-commit-by-commit.md)
 - [A new virtual column stopped the application's updates](virtual-column-stopped-updates.md)
 - [A server that lost its folder took no indexed commit](lost-folder-stopped-indexed-commits.md)

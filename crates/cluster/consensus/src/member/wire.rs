@@ -332,8 +332,17 @@ impl RaftMessage {
     }
 
     /// Whether it depends on the sender's disk, and so must wait until that is synced.
+    ///
+    /// A pre-vote is not saved, but it says that a vote could be. If a member whose disk hangs granted
+    /// them, a candidate that cannot win would begin term after term, and reset the others' timers.
     pub fn requires_sync(&self) -> bool {
-        matches!(self, Self::Appended { .. } | Self::Vote { .. } | Self::VoteReply { .. })
+        matches!(
+            self,
+            Self::Appended { .. }
+                | Self::Vote { .. }
+                | Self::VoteReply { .. }
+                | Self::PreVoteReply { granted: true }
+        )
     }
 
     /// Whether an honest member could send it in `term`, whatever the receiver's state.

@@ -1,5 +1,11 @@
 //! Particular histories: those too rare for chance to find, and those about simulated time.
 
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use snapdex_protocol::fitness::LeaderFitness;
+
 use super::machine::Disk;
 use super::simulated_group::{Packet, PacketFate, STEPS_PER_SECOND, SimulatedGroup, id};
 use crate::member::wire::{MessageBody, RaftMessage};
@@ -131,6 +137,44 @@ fn stalled_disks_hold_up_commits_but_not_read_index_or_heartbeats() {
     world.read_index(A);
     assert!(world.run_until(|world| world.checker.confirmed == 1) < 50);
     assert_eq!(world.checker.acknowledged, acknowledged);
+    world.recover();
+}
+
+/// B's timer fires before A's, but only A can be elected without C.
+#[test]
+fn a_member_whose_disk_hangs_does_not_keep_the_others_from_electing_a_leader() {
+    let mut world = settled(3);
+    world.set_target_members(&[B, A, C]);
+    world.disk_speeds[C] = 0.0;
+    world.commit();
+    split(&mut world, &[&[B, C]]);
+    world.propose(A);
+    world.run_until(|world| world.member(B).unwrap().status().leader.is_none());
+    (0..STEPS_PER_SECOND / 10).for_each(|_| world.step());
+    split(&mut world, &[&[A, B, C]]);
+    assert!(world.commit() < 5000);
+    world.recover();
+}
+
+#[test]
+fn a_follower_whose_disk_hangs_is_offered_one_entry_at_a_time() {
+    let mut world = settled(3);
+    let disk_latency = Duration::from_secs(5);
+    world.member(C).unwrap().set_fitness(LeaderFitness { disk_latency, ..Default::default() });
+    let most_entries = Rc::new(Cell::new(0));
+    let most = most_entries.clone();
+    world.network = Box::new(move |packet| match raft_message(packet) {
+        Some(RaftMessage::Append { entries, .. }) if packet.to == C && !entries.is_empty() => {
+            most.set(entries.len().max(most.get()));
+            PacketFate::Lost
+        }
+        _ => PacketFate::Arrives,
+    });
+    (0..20).for_each(|_| _ = world.commit());
+    world.run(1);
+    most_entries.set(0);
+    world.run(5);
+    assert_eq!(most_entries.get(), 1);
     world.recover();
 }
 
