@@ -269,6 +269,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [One update of a view's shared row fills every disk](view-assembly-fills-every-disk.md)
 - [N-grams, or one large row, took a node past its memory](analysis-passed-the-memory-limit.md) (partly fixed)
 - [One document of a view took a node past its memory](views-document-passed-the-memory-limit.md)
+- [Every search indexed the outline of a document that was too costly to index](outline-passed-the-memory-limit.md)
 - [One small node failed a view's searches that other replicas could answer](small-node-failed-a-views-searches.md)
 - [A node passed its memory while it caught up](catching-up-passed-the-memory-limit.md)
 - [Text fields times shards took a node past its memory](compressors-passed-the-memory-limit.md)

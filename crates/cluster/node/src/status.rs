@@ -221,13 +221,13 @@ fn large_document(IndexStatus { name, shards, .. }: &IndexStatus) -> Option<Clus
     if searches_fail {
         let message = format!(
             "A document of the view {name} is too large, so searches that may depend on it fail. \
-             Their errors and the nodes' logs give its id. Delete some of the rows that it gathers."
+             Their errors and the nodes' logs give its id. Give it fewer rows or less text."
         );
         return Some(ClusterProblem { kind, members: vec![], health: Health::Red, message });
     }
     let message = format!(
         "A document of the view {name} is too large for {}, so other nodes answer for it. \
-         Raise --memory there and rebuild the index, or delete some of the rows that it gathers.",
+         Raise --memory there and rebuild the index, or give the document fewer rows or less text.",
         members.join(", ")
     );
     (!members.is_empty()).then_some(ClusterProblem {

@@ -185,3 +185,27 @@ fn other_replicas_answer_for_a_document_that_one_node_cannot_hold() -> Result<()
     }
     Ok(())
 }
+
+#[test]
+fn searches_do_not_index_what_was_too_costly_for_the_replica() -> Result<()> {
+    let (cluster, mut sql) = with_listings(1)?;
+    sql.run("ALTER TABLE sellers ADD about text; ALTER TABLE listings ADD body text")?;
+    let text = json!({"type": "text", "analyzer": "grams"});
+    let body = json!({
+        "settings": {"max_ngram_diff": 7, "analysis": {
+            "analyzer": {"grams": {"tokenizer": "grams"}},
+            "tokenizer": {"grams": {"type": "ngram", "min_gram": 3, "max_gram": 10}},
+        }},
+        "mappings": {"properties": {"id": {"type": "long"}, "body": text, "about": text}},
+    });
+    let query = "SELECT l.id, body, about FROM listings l JOIN sellers s ON s.id = l.seller_id";
+    create_indexed_view(&mut sql, "v", query, &body.to_string())?;
+    // Either text fits the node, but not both. The document gathers nothing, so its outline is all of it.
+    let letters = "(SELECT string_agg(md5(n::text), '') FROM generate_series(1, 1900) n)";
+    sql.run(&format!(
+        "UPDATE sellers SET about = {letters}; UPDATE listings SET body = {letters}"
+    ))?;
+    assert_fails(sql.search("v", r#"{"query": {"term": {"id": 2}}}"#), "22023", "document [1]");
+    sql.run("UPDATE sellers SET about = NULL; UPDATE listings SET body = NULL")?;
+    expect_documents(&cluster, 1)
+}

@@ -18,7 +18,7 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::{Mutex, MutexGuard};
 use snapdex_mvcc::{Position, RunningWriters, Snapshot, Writer};
 use snapdex_runtime::memory::{MemoryBudget, Reservation};
-use snapdex_schema::{Key, Mapping, Row};
+use snapdex_schema::{Document, Key, Mapping, Row};
 use snapdex_segment::{Doc, Part, Tail, View};
 
 use super::affected_roots::AffectedRoots;
@@ -32,6 +32,9 @@ use crate::state::ReplicaState;
 
 /// Outlines are made for each search, so they may take only this much.
 const MAX_OUTLINE_BYTES: usize = 256 << 10;
+/// Indexing them may take this fraction of what one document may, and less than a node has for a core.
+const OUTLINE_INDEXING_DIVISOR: usize = 8;
+const MAX_OUTLINE_INDEXING_BYTES: usize = 64 << 20;
 
 /// The overlays of a replica's recent searches. All its states share them.
 pub struct DocumentOverlays {
@@ -104,7 +107,10 @@ impl DocumentOverlays {
             return Ok(SnapshotViews { views, oversized: None });
         };
         let first_id = self.mapping.key.print(first);
-        match self.outlines(&state.streamed_views(snapshot, searcher)?, &oversized) {
+        let indexing_bytes =
+            MAX_OUTLINE_INDEXING_BYTES.min(state.limits.indexing_bytes / OUTLINE_INDEXING_DIVISOR);
+        match self.outlines(&state.streamed_views(snapshot, searcher)?, &oversized, indexing_bytes)
+        {
             Err(AssemblyError::Oversized) => Err(CatchUpError::OversizedDocument(first_id)),
             view => {
                 Ok(SnapshotViews { views, oversized: Some(Outlines { first_id, view: view? }) })
@@ -112,7 +118,12 @@ impl DocumentOverlays {
         }
     }
 
-    fn outlines(&self, rows: &[View], keys: &[Key]) -> Result<View, AssemblyError> {
+    fn outlines(
+        &self,
+        rows: &[View],
+        keys: &[Key],
+        mut indexing_bytes: usize,
+    ) -> Result<View, AssemblyError> {
         let mut rows = StoredRows::new(&self.mapping, rows);
         let mut view = self.empty_tail();
         let mut bytes = 0;
@@ -121,6 +132,11 @@ impl DocumentOverlays {
             bytes += outlines.iter().map(Row::size_bytes).sum::<usize>();
             if bytes > MAX_OUTLINE_BYTES {
                 return Err(AssemblyError::Oversized);
+            }
+            for outline in &outlines {
+                let cost = Document::new(&self.mapping, outline).indexing_bytes(indexing_bytes);
+                indexing_bytes =
+                    indexing_bytes.checked_sub(cost).ok_or(AssemblyError::Oversized)?;
             }
             let docs = view.append(&outlines);
             view.set(docs.map(Doc), true);
