@@ -54,5 +54,5 @@ Such short holds are noisy, so they would hide a change of a fifth in searches. 
 
 - A replica that is being built waits for thirteen segments before it merges, however many replicas there are.
 - A row of 8 MB is larger than several of a small node's shares. One took a node to 132, and sixty in one statement to between 243 and 306. Keeping only one on its way did not help (295), nor did having the governor
-  shrink the caches ahead of such a row (306), so neither was kept. With no block cache, thirty took 205 and sixty about 300. So we suspect their merges, which are bounded by versions and terms, and not by the size of a row.
+  shrink the caches ahead of such a row (306), so neither was kept. With no block cache, thirty took 205 and sixty about 300. The cause was [what their merges pinned](bugs/merge-pinned-all-positions.md), and they now take 233 to 254.
 - The largest transaction that `--change-memory` admits, 36 MiB, grew a node by 60 MiB with its own search and its commit.

@@ -272,6 +272,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [Every search indexed the outline of a document that was too costly to index](outline-passed-the-memory-limit.md)
 - [One small node failed a view's searches that other replicas could answer](small-node-failed-a-views-searches.md)
 - [A node passed its memory while it caught up](catching-up-passed-the-memory-limit.md)
+- [Merging many large rows took a node past its memory](merge-pinned-all-positions.md)
 - [Text fields times shards took a node past its memory](compressors-passed-the-memory-limit.md)
 - [A node passed its memory while its disk hung](lagging-node-passed-the-memory-limit.md)
 - [A node that was short of disk passed its memory](queued-feed-passed-the-memory-limit.md)

@@ -12,4 +12,4 @@ Found by: an independent tester of the fixes to disks and memory (a model)
 
 **Test.** `rows_that_take_nearly_half_of_a_node_are_indexed` in `node_budget::analysis`.
 
-**Cost.** Searches beside such a row have less memory, and [many large rows](../replicas-share-memory.md#what-is-left) can still pass the limit.
+**Cost.** Searches beside such a row have less memory, and [many large rows](merge-pinned-all-positions.md) come close to the limit.

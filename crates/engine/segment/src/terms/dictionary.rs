@@ -333,6 +333,15 @@ impl<'a> TermDictionary<'a> {
         terms.prefetch_lists(ordinals);
     }
 
+    /// How much of a file is pinned by reading a term's [source](Self::source).
+    #[inline]
+    pub(crate) fn source_bytes(&self, ordinal: Ordinal) -> Result<usize, ReadError> {
+        match self.index {
+            TermIndex::Growing(_) => Ok(0),
+            TermIndex::Sealed { lists, .. } => lists.size_bytes(ordinal.index()),
+        }
+    }
+
     /// All of a term's postings, for the segment writer.
     #[inline]
     pub(crate) fn source(&self, ordinal: Ordinal) -> Result<PostingSource<'a>, ReadError> {

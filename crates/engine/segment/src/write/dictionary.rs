@@ -23,6 +23,8 @@ use crate::terms::{
 
 const LONG_LIST_DOCS: usize = 1 << 14;
 const POSTINGS_PER_READER: usize = 1 << 16;
+/// A posting of a long text can have thousands of positions, so their number is no bound by itself.
+const BYTES_PER_READER: usize = 1 << 20;
 const STRETCH_DOCS: usize = 1 << 16;
 
 /// From this many postings on, a radix sort is faster than a comparison sort.
@@ -42,6 +44,8 @@ struct PostingsMerger<'a> {
     writer: &'a mut PostingsWriter,
     /// How many postings the lists that it has opened have.
     read_postings: usize,
+    /// The size of those lists.
+    read_bytes: usize,
 }
 
 impl<'a> SegmentMergeInputs<'a> {
@@ -96,7 +100,7 @@ impl<'a> SegmentMergeInputs<'a> {
             let readers: Vec<_> = self.parts.iter().map(Part::bulk_reader).collect();
             let terms = readers.iter().map(|reader| reader.terms(field)).collect();
             let mut merger = PostingsMerger::new(self, terms, &mut writer);
-            while has_more && merger.read_postings < POSTINGS_PER_READER {
+            while has_more && !merger.has_read_enough() {
                 if merger.write(&input_terms, &mut lists)? {
                     for input_term in input_terms.iter().filter(|_| !is_text) {
                         ordinals[input_term.input()][input_term.ordinal.index()] =
@@ -139,9 +143,23 @@ impl<'a> PostingsMerger<'a> {
         terms: Vec<TermDictionary<'a>>,
         writer: &'a mut PostingsWriter,
     ) -> Self {
-        let (sources, batch, runs) = Default::default();
+        let (sources, batch, runs, read_postings, read_bytes) = Default::default();
         let decoder = DecodeBuffers::new();
-        PostingsMerger { plan, terms, sources, decoder, batch, runs, writer, read_postings: 0 }
+        PostingsMerger {
+            plan,
+            terms,
+            sources,
+            decoder,
+            batch,
+            runs,
+            writer,
+            read_postings,
+            read_bytes,
+        }
+    }
+
+    fn has_read_enough(&self) -> bool {
+        self.read_postings >= POSTINGS_PER_READER || self.read_bytes >= BYTES_PER_READER
     }
 
     /// Writes the merged postings of the term that `input_terms` refer to. It returns false, and
@@ -155,7 +173,9 @@ impl<'a> PostingsMerger<'a> {
         self.batch.clear();
         self.sources.clear();
         for it in input_terms {
-            self.sources.push((it.input(), self.terms[it.input()].source(it.ordinal)?));
+            let terms = &self.terms[it.input()];
+            self.sources.push((it.input(), terms.source(it.ordinal)?));
+            self.read_bytes += terms.source_bytes(it.ordinal)?;
         }
         let postings = self.sources.iter().map(|(_, source)| source.len()).sum::<usize>();
         self.read_postings += postings;

@@ -30,6 +30,11 @@ impl<'a> PostingLists<'a> {
         Ok(PostingsReader::new(bytes, list))
     }
 
+    /// The size of a list, with its positions.
+    pub fn size_bytes(&self, index: usize) -> Result<usize, ReadError> {
+        Ok(if index < self.len as usize { self.lists.spans.get(index)?.len() } else { 0 })
+    }
+
     /// How many docs a list has.
     #[inline]
     pub fn doc_count(&self, index: usize) -> Result<u32, ReadError> {
