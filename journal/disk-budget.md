@@ -36,6 +36,8 @@ The old documents must stay until all the new ones exist. Pausing keeps the node
 
 `tests/suite/small_disks/seeded.rs` takes loads, rollbacks, rebuilds, pins, updates of a shared row, drains and deaths in random order, on disks of 48 MiB and with `--memory 256`. With the space that the manual asks for, nothing may be refused. With 7 to 18 MiB free, the only error allowed is the plain refusal, no write may find a disk full, and the cluster must be green once the space is back. Both forms passed with 13 seeds on four nodes, and with one on 40. The second fails on 0a4003d0, where the log runs out of space and a shard goes down.
 
+After [the fixes for a disk that hangs](bugs/hung-disk-blocked-an-election.md), both forms passed again with seed 0 on 40 nodes, in 197 s together on a machine with a load of about 200. On 0a4003d0 the first form passed with that seed, and the second failed at its second step, a load, with "shard 0 of index [notes] is down".
+
 ## What it costs
 
 On a disk with ample room, it adds a few lock operations to each row, and a `statvfs` to each checkpoint. What that costs `slice` has not been measured.
