@@ -54,6 +54,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [A deposed primary took commands on the partitions of a stale index](stale-index-took-partition-commands-unconfirmed.md)
 - [A deposed primary acknowledged writes to indexed tables that had no triggers](tables-without-triggers-took-writes-unconfirmed.md)
 - [After `suspend_index`, a server that `adopt` had replaced acknowledged commits](waiver-counted-beside-a-map-that-answers.md)
+- [A primary that the last release had detached took commits after its deposition](detached-before-the-upgrade.md)
 - [A promoted standby that was never enrolled took commits](unenrolled-standby-commits.md)
 
 ## Wrong answers

@@ -13,6 +13,7 @@ use snapdex_protocol::state_file;
 use snapdex_relay::wal_history::WalHistory;
 
 use crate::spool;
+use crate::waiver::Waiver;
 
 /// The extension's own files are in here.
 pub const DIR: &str = "snapdex";
@@ -79,7 +80,20 @@ impl Folder {
             folder.address = Some(address.into());
             folder.save()?;
         }
+        if folder.was_detached_by_earlier_release() {
+            // It is now as `detach` would leave it today, with nobody's word that it is the only primary.
+            Waiver::save(Some(Waiver::WhileAlone))?;
+            folder.update(|it| it.attachment = Attachment::Attached)?;
+        }
         Ok(folder)
+    }
+
+    /// Earlier releases had `detach` mark a server as a backup is marked. But no map enrols a backup's id.
+    fn was_detached_by_earlier_release(&self) -> bool {
+        self.attachment == Attachment::Detached && !self.was_standby && {
+            let record = NodeDiscovery::known_map(Path::new(DIR)).record;
+            record.holder.iter().chain(&record.standbys).any(|it| it.folder == self.id)
+        }
     }
 
     /// Makes a change, durably.

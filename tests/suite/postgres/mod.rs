@@ -10,6 +10,7 @@ mod concurrent_reindex;
 pub(crate) mod databases;
 mod default_privileges;
 mod definitions;
+mod detached_before_upgrade;
 mod dev;
 pub(crate) mod dumps;
 mod enrolment;
