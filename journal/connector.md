@@ -74,6 +74,17 @@ The replication libraries that we looked at either speak only version 1 of `pgou
 - **Tokens carried every column.** An unmapped one of 16 kB put an edit of 5,000 rows beyond the limit.
 - Before 15.6 and 16.2, an old row has NULL for a column that was added with a default (PostgreSQL's commit 360392fa). Those releases are refused, and were not run.
 
+## The promise checker on new seeds
+
+These are runs of `check-promises --managed --seconds 20` with a debug build, on a machine with a load of about 200. Each has a second connector, lost slots, large open transactions, an absent standby and promotions.
+
+| PostgreSQL | seeds | outcome |
+|---|---|---|
+| 15 | 2004110 to 2004119 | Eight passed. Seed 2004110 met [a refusal with the wrong code](bugs/connector-blamed-the-triggers-of-a-dropped-index.md), and 2004112 [a needless one](bugs/connector-lacked-the-edits-of-a-token-before-its-slot.md). Both passed after those fixes. |
+| 18 | 2004210 to 2004219 | All passed. |
+
+No run had a wrong answer. The seeds up to 2004115 and 2004214 ran before those two fixes, and only the two that failed were repeated. A seed fixes the faults, but not their timing.
+
 ## Figures
 
 [The manual](../docs/performance.md#the-connector) has them.
