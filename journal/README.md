@@ -116,6 +116,7 @@ in the history, at the commit that its page names. Many things have since been r
 - [Long runs of the checks before `86db9f1a`](check-runs.md), and [a verdict on each promise](promise-verdicts.md)
 - [An independent check of keys, restarts and the shorter commit path](check-of-keys-and-restarts.md)
 - [What epochs, the block cache and the new types cost together](cost-of-epochs-and-blocks.md)
+- [Independent checks of the fixes since `0a4003d0`](check-after-0a4003d0.md), and [what those fixes cost](cost-of-one-primary.md)
 - [Bugs that reviews found, a page for each](bugs/README.md), and [what their fixes cost](cost-of-correctness.md)
 - [Measuring the requests that we did not tune for](varied.md)
 - [The peers, and being fair to them](peers.md)

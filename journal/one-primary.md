@@ -15,7 +15,7 @@
 
 An earlier page said that forwarding could not work, because the leader must call the claimant itself. That was wrong. The call only shows who is at an address, and the compare-and-swap orders the grants.
 
-**What it costs.** These are counted from the code, and have not been timed.
+**What it costs.** These are counted from the code. Only [the total with the stand-in](cost-of-one-primary.md) has been timed.
 
 - Each indexed commit has two rounds with the voters, without a disk write. The first runs beside the wait for the shards. The second adds a round trip to the relay, one to a node, and one from there to another voter. It runs after the locks are released, and waiting commits share it.
 - Indexed tables cannot be written while most voters are down, even without a standby, and even in unmapped columns. The stand-in has no waiver.

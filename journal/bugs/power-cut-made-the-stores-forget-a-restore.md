@@ -10,6 +10,8 @@ Found by: the simulation, in seed 13 of `a_restore_loses_only_what_its_backup_la
 
 **Fix.** The same write now saves the restore, with the first term after the restored logs. A leader notes it unless an incarnation has begun in that term or since. An operator's `accept-loss` is still kept in memory until it is logged, so a crash just then means that it is asked for again.
 
-**Test.** `a_restore_is_remembered_after_a_restart_but_not_by_a_copy` in `consensus`.
+**Test.** `a_restore_is_remembered_after_a_restart_but_not_by_a_copy` in `consensus`. It shows that the restore is saved, and not that a leader then notes it.
+The cause was read from the seed's log. A seed's run changes with the build, so this one could not be replayed: 284 other seeds passed without the fix, and 600 with it.
+The same test failed once more, at `f765ab24a`, on a machine whose disk was full. That log was not kept.
 
 **Cost.** A new kind of provenance in the log's hard state, in format 9.
