@@ -45,6 +45,51 @@ fn a_cursor_never_searches_what_its_tables_name_has_come_to_mean() -> Result<()>
 }
 
 #[test]
+fn nor_does_one_whose_search_is_in_a_view() -> Result<()> {
+    let (_cluster, mut sql) = with_namesakes()?;
+    sql.run(&format!(
+        "SET search_path = live; CREATE VIEW agree AS {}",
+        AGREE.replace("live.", "")
+    ))?;
+    for (hold, fetch) in [
+        ("", "FETCH c"),
+        ("", "DO $$DECLARE c refcursor := 'c'; it boolean; BEGIN FETCH c INTO it; END$$"),
+        ("WITH HOLD", "COMMIT"),
+    ] {
+        sql.run(&format!(
+            "BEGIN; DECLARE c CURSOR {hold} FOR TABLE agree; SET LOCAL search_path = next"
+        ))?;
+        assert_fails(sql.run(fetch), "72000", "another table");
+        sql.run("ROLLBACK")?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_loop_over_hits_is_not_refused_for_a_harmless_namesake() -> Result<()> {
+    let (_cluster, mut sql) = with_namesakes()?;
+    sql.run(
+        "CREATE TABLE definitions (id int PRIMARY KEY); SELECT snapdex.create_index('definitions');
+         CREATE SCHEMA api; CREATE VIEW api.t AS TABLE live.t; SET search_path = live, public",
+    )?;
+    sql.run("SELECT snapdex.wait_for_index('definitions')")?;
+    let twice = |rows: &str| {
+        let each = format!("FOR it IN SELECT * FROM {rows} LOOP END LOOP;");
+        format!("DO $$DECLARE it record; BEGIN {each} {each} END$$")
+    };
+    sql.run(&twice("snapdex.hits('definitions', '{}')"))?;
+    sql.run(&twice("api.t, snapdex.hits('t', '{}')"))?;
+    sql.run("DECLARE held CURSOR WITH HOLD FOR SELECT snapdex.search('t', '{}')")?;
+    // One transaction may also visit each schema in turn.
+    sql.run(
+        "DO $$DECLARE it text; BEGIN FOR it IN VALUES ('live'), ('next') LOOP
+             PERFORM set_config('search_path', it, true); PERFORM FROM t, snapdex.hits('t', '{}');
+         END LOOP; END$$",
+    )
+    .map(drop)
+}
+
+#[test]
 fn a_statement_never_searches_the_namesake_of_its_table() -> Result<()> {
     let (cluster, mut sql) = with_namesakes()?;
     let mut reader = cluster.sql()?;

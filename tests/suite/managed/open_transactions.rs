@@ -98,6 +98,7 @@ fn a_snapshot_from_before_a_unique_index_or_a_not_null_cannot_search() -> Result
             "ALTER TABLE items ADD stock int NOT NULL DEFAULT 0",
             "CREATE UNIQUE INDEX ON items (name, id)",
         ),
+        ("ANALYZE items", "CREATE UNIQUE INDEX ON low (price) NULLS NOT DISTINCT"),
     ];
     if postgres_version() >= 18 {
         sql.run("ALTER TABLE items ADD CONSTRAINT named NOT NULL name NOT VALID")?;
@@ -115,6 +116,24 @@ fn a_snapshot_from_before_a_unique_index_or_a_not_null_cannot_search() -> Result
         report.run("ROLLBACK")?;
     }
     compare(&mut sql)
+}
+
+#[test]
+fn a_report_outlasts_a_concurrent_reindex_of_an_expression() -> Result<()> {
+    let (cluster, mut sql) = with_items(10)?;
+    let mut older = cluster.sql()?;
+    let mut report = cluster.sql()?;
+    let mut migration = cluster.sql()?;
+    sql.run("CREATE UNIQUE INDEX negated ON items ((-id))")?;
+    older.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")?;
+    let reindex = std::thread::spawn(move || migration.run("REINDEX INDEX CONCURRENTLY negated"));
+    let waits = "SELECT count(*) = 1 FROM pg_stat_progress_create_index
+        WHERE phase = 'waiting for old snapshots' AND current_locker_pid <> 0";
+    wait_until(&mut sql, waits)?;
+    report.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")?;
+    older.run("COMMIT")?;
+    reindex.join().unwrap()?;
+    compare(&mut report)
 }
 
 #[test]

@@ -71,7 +71,8 @@ CREATE OR REPLACE FUNCTION snapdex.trusted_constraints(root oid, members oid[]) 
     SELECT xmin::text FROM pg_constraint WHERE conrelid = ANY (members) AND contype = 'c' AND convalidated
     UNION
     SELECT md5(concat_ws(' ', keys, array_agg(DISTINCT indrelid)))
-    FROM pg_index, concat_ws(' ', indkey, indclass, indcollation, indexprs) keys
+    FROM pg_index, regexp_replace(indexprs, ':location [-0-9]+', '', 'g') expressions,
+        concat_ws(' ', indkey, indclass, indcollation, indnullsnotdistinct, expressions) keys
     WHERE indrelid = ANY (members) AND indisunique AND indisvalid AND indimmediate AND NOT indisprimary AND indpred IS NULL
     GROUP BY keys
     UNION
