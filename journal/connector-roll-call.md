@@ -30,7 +30,7 @@ Take a standby that is not among the hosts, has no slot, and was fed from the WA
 To refuse in that run, it would have to refuse every search without a token on every server. The same goes for a copy of a standby's folder that never streams. `a_standby_that_left_no_trace_is_promoted_unnoticed` in `tests/known-issues` shows it. Naming the host cures it, with one exception.
 
 A former primary can rejoin and be promoted while no connector runs. So it [may be silent only while a connector watches](bugs/former-primary-was-promoted-unnoticed.md), which leaves the time before one has met its successor.
-The connector then reads just what it would after any failover from a dead primary. Refusing there would make each of those wait for an operator, so it answers. A slot for each standby closes that gap.
+The connector then reads just what it would after any failover from a dead primary. Refusing there would make each of those wait for an operator, so it answers. A slot for each standby closes that gap. Both refusals were [built and tried](connector-attempts.md#a-standby-that-left-no-trace).
 
 ## The cost
 

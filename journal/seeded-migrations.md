@@ -10,10 +10,13 @@ These were on PostgreSQL 15, on a busy machine. Seeds 0 to 3 of both forms of `r
 | test | seeds | outcome | on 0a4003d0 |
 |---|---|---|---|
 | `random_migrations`, extension | 15, and one after an upgrade | passed | Seed 0 fails: a pin changes its answer. |
-| `random_migrations`, connector | 4, and one after an upgrade | Seed 11 [lost an index](bugs/failed-rebuild-displaced-an-aliases-sharer.md). | Not shown. It stops at its first wait for upkeep, which that release lacks. |
+| `random_migrations`, connector | 4, and one after an upgrade | Seed 11 [lost an index](bugs/failed-rebuild-displaced-an-aliases-sharer.md). | Seed 0 fails: an index is lost in a restore. See below. |
 | `random_definitions` | 40 with the extension, 14 with the connector | Seed 6 [showed another column](bugs/restored-table-showed-another-column.md) with both. After the fix it passed with both, as did seeds 1 to 100 with the extension. | Not run. |
 | `random_ddl`, extension | 1 | passed | Seed 0 fails: the view's search differs from SQL. |
 | `random_ddl`, connector | 30 | In two, SQL and the search had different labels. One met an internal error of PostgreSQL's own. | Seed 7 fails: a search differs from SQL. That may be the same bug. |
+
+Unchanged, the connector's form fails on 0a4003d0 at its first wait for upkeep, which that release lacks, and that shows no bug. So it was also run with a pause of 2 s in place of that wait.
+Seed 0 then failed at its second step: after a `--schema-only` restore and the rows, the index `first` gave 404 for two minutes. With the same pause it passed on the present connector. Seed 1 was stopped after 150 s, with no result.
 
 With CI's seeds, and a load average of 60 to 340 on 32 cores, `random_migrations` later passed six times on 15, and four times on 18, where the extension's upgrade does not run. The extension's `random_ddl` passed 14 times on each, and the connector's passed seeds 0 to 7 once on 15.
 

@@ -127,7 +127,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [Under the connector, a moved alias had both indexes](connector-moved-an-alias-in-two-steps.md)
 - [Under the connector, another table's name took over an alias](connector-name-took-over-an-alias.md)
 - [Under the connector, a statement read one table and searched another after a swap of schemas](connector-searched-a-namesake-after-a-swap.md)
-- [Under the connector, a cursor read one schema's table and searched another's](connectors-cursor-searched-another-schema.md)
+- [Under the connector, a cursor read one schema's table and searched another's](connectors-cursor-searched-another-schema.md) (partly fixed)
 - [Under the connector, a token disagreed with its SQL after a swap of names or a rewrite](connector-token-outlived-a-swap-or-a-rewrite.md)
 - [The connector took a commit's return for proof that no standby was promoted](connector-took-a-commits-return-for-proof.md)
 - [The console rounded long decimals](console-rounds-decimals.md)
@@ -459,7 +459,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 
 ## Other broken promises
 
-- [With the connector, `integer` to `bigint` left the index stale](connector-did-not-widen-a-field.md)
+- [With the connector, `integer` to `bigint` left the index stale](connector-did-not-widen-a-field.md) (partly fixed)
 - [`snapdex rebuild DATABASE.TABLE` rebuilt another index](rebuild-took-a-database-for-a-schema.md)
 - [The connector's upgrade stopped the subscribers of a publication of all tables](connectors-upgrade-stopped-subscribers.md)
 - [A fresh dump of a table that had dropped a column restored a stale index](fresh-dump-with-a-dropped-column-stayed-stale.md)
@@ -540,6 +540,8 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [Under the connector, searches in SQL failed as a rebuild took over](connector-rebuild-failed-searches-in-sql.md)
 - [Asking for a rebuild refused an open transaction's own edits](connector-rebuild-refused-own-edits.md)
 - [Under the connector, `VACUUM FULL` ended a report's searches](vacuum-full-ended-a-connectors-report.md) (partly fixed)
+- [Under the connector, `REINDEX CONCURRENTLY` of an expression ended a report](concurrent-reindex-ended-a-connectors-report.md)
+- [The connector refused a loop over hits, though no name had changed](connector-refused-a-loop-over-hits.md)
 - [The connector blamed the triggers of an index that had been dropped](connector-blamed-the-triggers-of-a-dropped-index.md)
 - [The connector lacked the edits of a transaction that took a token while it was starting](connector-lacked-the-edits-of-a-token-before-its-slot.md)
 - [Health was green while a dead standby stopped the connector's searches](green-while-a-standby-stopped-the-connectors-searches.md)

@@ -10,7 +10,7 @@ Found by: an independent tester of clients (a model)
 
 **Fix.** A function in SQL cannot tell what that cache held before it was called. So the connector records in `snapdex.cached` when it first saw each renaming, and refuses the searches of a transaction that began earlier. A label that is added, read and renamed between two of its looks passes for a new one. The search then still has the snapshot's name.
 
-A label that is renamed after the search, and before the statement ends, can still be printed by its new name. Checking again as the search returns would only narrow that. No lock stops `RENAME VALUE`, short of one on `pg_enum`, which only a superuser may take, and [nothing of ours runs later](connectors-search-had-a-partition-that-sql-lacked.md).
+A label that is renamed after the search, and before the statement ends, can still be printed by its new name. Checking again as the search returns would only narrow that. [Nothing of ours runs later](connectors-search-had-a-partition-that-sql-lacked.md). In the [attempts](../connector-attempts.md#ddl-after-a-statements-search) to lock `RENAME VALUE` out, each lock that did so needed a superuser, or was a write that made other searches wait.
 
 **Test.** `managed::open_transactions::a_reader_that_may_print_a_former_label_cannot_search`. `a_label_is_renamed_between_a_statements_search_and_its_sql` in `tests/known-issues` is expected to fail.
 

@@ -14,8 +14,10 @@ If partitions change after the search has returned, a function that the same sta
 
 - Refusing afterwards needs our code to run when the function is planned or the statement ends. Without an extension there is only a deferred trigger, which needs a write and fires after the rows have been sent.
 - Refusing beforehand would have to refuse every search, since the change has yet to happen and SQL cannot see what the statement will call.
-- Locking the change out needs `SHARE UPDATE EXCLUSIVE` against `ATTACH PARTITION`, which would queue all of a table's searches behind each other and `VACUUM`, or `SHARE`, which stops its writers. No lock on a table stops the renaming of a schema.
+- Locking the change out needs `SHARE UPDATE EXCLUSIVE` against `ATTACH PARTITION`, which would queue all of a table's searches behind each other and `VACUUM`, or `SHARE`, which stops its writers. Both were run, with those results.
 
-**Test.** `managed::open_transactions::a_reader_whose_plan_may_lack_a_partition_cannot_search`. `a_function_reads_a_partition_that_was_attached_after_its_statements_search` in `tests/known-issues` is expected to fail.
+The search takes no lock on its table, so the same goes for `TRUNCATE` of any table, and for a swap of two tables. A connector that takes one was built, and its searches hung behind migrations. See the [attempts](../connector-attempts.md#ddl-after-a-statements-search).
+
+**Test.** `managed::open_transactions::a_reader_whose_plan_may_lack_a_partition_cannot_search`. `a_function_reads_a_partition_that_was_attached_after_its_statements_search` and `a_function_reads_a_table_that_was_truncated_after_its_statements_search` in `tests/known-issues` are expected to fail.
 
 **Cost.** Such a transaction must begin again.

@@ -8,7 +8,7 @@ Found by: an independent tester of the connector (a model)
 
 **Cause.** A host that had answered once, as the primary, never had to answer again.
 
-**Fix.** The roster lists each former primary. It may be silent only for as long as one tenure has watched since the failover, or since it last answered. The status says so in advance. [One gap remains](../connector-roll-call.md#what-no-rule-can-notice).
+**Fix.** The roster lists each former primary. It may be silent only for as long as one tenure has watched since the failover, or since it last answered. The status says so in advance. [One gap remains](../connector-roll-call.md#what-no-rule-can-notice). A rule that closes it was built, and made an ordinary failover wait for an operator. See the [attempts](../connector-attempts.md#a-former-primary-that-is-promoted-again).
 
 **Test.** `managed::standbys::a_former_primary_may_be_silent_only_while_the_connector_watches`. `a_former_primary_is_promoted_before_the_connector_meets_its_successor` in `tests/known-issues` is expected to fail.
 

@@ -10,7 +10,7 @@ Found by: an independent tester of the clients and the connector (a model)
 
 **Fix.** The extension hooks the calls of its two functions, and first makes the table's indexes stale. They are rebuilt when the transaction has ended. A rebuild within the call would not do, since no rollback undoes the surgery.
 
-The connector has only SQL and logical decoding, and the call leaves no trace in either: it needs no transaction id, and releases its lock as it returns. It could notice only by scanning each table again and again, and would still answer wrongly in between. So that stays open.
+The connector has only SQL and logical decoding, and the call leaves no trace in either: it needs no transaction id, and releases its lock as it returns. It could notice only by scanning each table again and again, and would still answer wrongly in between. So that stays open. The [attempts](../connector-attempts.md#pg_surgery) list the traces that were looked for.
 
 **Test.** `surgery_has_the_indexes_of_its_table_rebuilt_even_after_a_rollback`. For the connector, `pg_surgery_removes_a_row_unnoticed` in `tests/known-issues` is expected to fail.
 

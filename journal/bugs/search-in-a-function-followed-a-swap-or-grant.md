@@ -10,7 +10,7 @@ Found by: an independent tester of the clients (a model)
 
 **Fix.** A plan notes each indexed table's qualified name too. All the queries and searches at one snapshot must agree on which table has a name, and on each role's policies, in whichever order they run.
 The text that a search is given is still compared only with its own query's plan, since a function may have its own `search_path`.
-With the connector, a function that reads after the search still follows a swap. The search was right when it returned, nothing of ours runs afterwards, and no lock that a reader can take keeps a schema from being renamed.
+With the connector, a function that reads after the search still follows a swap. The search was right when it returned, and nothing of ours runs afterwards. A connector that locks the schema was built: it stopped the swap on 15.20 but not on 18.6, and its searches hung behind migrations. See the [attempts](../connector-attempts.md#ddl-after-a-statements-search).
 
 **Test.** `postgres::plans::so_it_is_if_a_function_searches_or_reads`. `a_function_reads_the_namesake_of_its_statements_search` in `tests/known-issues` is expected to fail.
 
