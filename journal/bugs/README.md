@@ -229,6 +229,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 
 ## Crashes
 
+- [A flipped bit in a log's header crashed its member at every start](flipped-alignment-crashed-a-start.md)
 - [The bodies of searches from SQL waited in a queue without being charged](bodies-of-sql-searches-were-not-charged.md)
 - [The feed grew without limit behind two followers that had lost their links with the database](feed-grew-behind-cut-off-followers.md)
 - [One request from a member could stop every node for good, or exhaust a process](members-requests-were-unchecked.md)

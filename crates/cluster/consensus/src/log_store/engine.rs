@@ -18,7 +18,7 @@
 use std::ffi::OsString;
 use std::fs::File;
 use std::io::{self, Read, Seek, SeekFrom, Write};
-use std::ops::Deref;
+use std::ops::{Deref, Range};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -37,6 +37,9 @@ use super::zero_fill::ZeroFillWriter;
 pub const APPEND_EXTENSION: &str = "raftlog";
 /// The extension of the files to which the engine moves old entries.
 pub const REWRITE_EXTENSION: &str = "rewrite";
+/// Where a file's header has the alignment of its batches, which is always written as zero. It has no
+/// checksum, and recovery would allocate as many bytes as it says, so it is also always read as zero.
+pub const ALIGNMENT_FIELD: Range<u64> = 61..69;
 
 type RaftEngine = raft_engine::Engine<ErrorTrackingFileSystem>;
 
@@ -254,10 +257,15 @@ impl WriteExt for LogFileWriter {
 
 impl Read for LogFileReader {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        match self.files.track(Call::Read, self.plain.read(buffer))? {
-            0 if self.must_fill && !buffer.is_empty() => Err(io::ErrorKind::UnexpectedEof.into()),
-            read => Ok(read),
+        let start = self.plain.stream_position()?;
+        let read = self.files.track(Call::Read, self.plain.read(buffer))?;
+        if read == 0 && self.must_fill && !buffer.is_empty() {
+            return Err(io::ErrorKind::UnexpectedEof.into());
         }
+        for at in ALIGNMENT_FIELD.start.max(start)..ALIGNMENT_FIELD.end.min(start + read as u64) {
+            buffer[(at - start) as usize] = 0;
+        }
+        Ok(read)
     }
 }
 

@@ -341,6 +341,20 @@ fn no_flipped_bit_in_the_latest_batches_silently_drops_an_entry() {
     }
 }
 
+/// The engine looks at the alignment only where it finds no batch, as in the zeros after the last.
+#[test]
+fn a_damaged_alignment_in_a_files_header_is_harmless() {
+    let dir = tempfile::tempdir().unwrap();
+    let sound = write_small_batches(dir.path(), &vec![b"an order".to_vec(); 3]);
+    for at in engine::ALIGNMENT_FIELD {
+        let mut flipped = [sound.as_slice(), &[0; 4096]].concat();
+        flipped[at as usize] ^= 0x10;
+        fs::write(dir.path().join(FIRST_FILE), flipped).unwrap();
+        let disk = LogStore::open(dir.path()).unwrap();
+        assert_eq!(disk.load(GroupId(0)).unwrap().last, 3, "byte {at}");
+    }
+}
+
 /// The log has older files, and a newest file of moved entries that exist nowhere else.
 #[test]
 fn a_flipped_bit_in_any_file_is_harmless_or_is_found_as_damage() {
