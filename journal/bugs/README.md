@@ -542,7 +542,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [Asking for a rebuild refused an open transaction's own edits](connector-rebuild-refused-own-edits.md)
 - [Under the connector, `VACUUM FULL` ended a report's searches](vacuum-full-ended-a-connectors-report.md) (partly fixed)
 - [Under the connector, `REINDEX CONCURRENTLY` of an expression ended a report](concurrent-reindex-ended-a-connectors-report.md)
-- [The connector refused a loop over hits, though no name had changed](connector-refused-a-loop-over-hits.md)
+- [The connector refused a loop over hits, though no name had changed](connector-refused-a-loop-over-hits.md) (partly fixed)
 - [The connector blamed the triggers of an index that had been dropped](connector-blamed-the-triggers-of-a-dropped-index.md)
 - [The connector lacked the edits of a transaction that took a token while it was starting](connector-lacked-the-edits-of-a-token-before-its-slot.md)
 - [Health was green while a dead standby stopped the connector's searches](green-while-a-standby-stopped-the-connectors-searches.md)
