@@ -457,6 +457,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [`snapdex drain` never ended beside a full disk](drain-never-ended-beside-a-full-disk.md)
 - [A table that only a view's unmapped column reads took no write while the map was down](unmapped-columns-table-needed-the-cluster.md)
 - [`snapdex detach` always failed while the first node was cut off from the database](detach-asked-only-a-cut-off-node.md)
+- [A connection that was reset during a replica's move stopped its shard's commits for good](new-voter-never-got-its-promotion.md)
 
 ## Other broken promises
 

@@ -14,5 +14,5 @@ Found by: a developer, who ran `node_budget::lagging` on two busy cores (a model
 
 **Cost.** Such a follower takes one more round trip to begin catching up.
 
-**A wrong guess.** At first every follower was probed so. The simulation then stuck (`one_member_survives_moves`, seed 24): a member that is being promoted is not counted until it has its promotion, so it was sent the same entry for ever. The same may be possible with full messages, if more than one lies before the promotion. That has not been tried.
-With that version, seed 254 of `three_members_survive_restores` also failed, with "a state has too much". We did not find out whether the checker or the group was wrong. The present version passes seeds 0 to 2,499.
+**A wrong guess.** At first every follower was probed so. The simulation then stuck (`one_member_survives_moves`, seed 24): a member that is being promoted is not counted until it has its promotion, so it was sent the same entry for ever. The same happened with full messages, which was [a bug of its own](new-voter-never-got-its-promotion.md), now fixed.
+With that version, seed 254 of `three_members_survive_restores` also failed, with "a state has too much". We did not find out whether the checker or the group was wrong. The fix above passed seeds 0 to 2,499.

@@ -188,8 +188,11 @@ impl Member {
         match message {
             _ if !allowed => {}
             RaftMessage::Appended { index } => {
-                let index = self.countable_index(from, index);
-                self.step(from, term, RaftMessage::Appended { index });
+                let countable = self.countable_index(from, index);
+                self.step(from, term, RaftMessage::Appended { index: countable });
+                if countable < index && term == self.raft.term {
+                    self.resume_sending_after(from, index);
+                }
             }
             // Raft answers each of these with entries, which a follower whose disk hangs only drops.
             // But one that is being promoted needs many, since it is not counted until it has them.

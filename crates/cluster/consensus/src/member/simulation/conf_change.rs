@@ -307,3 +307,48 @@ fn a_new_voter_helps_to_commit_nothing_until_it_has_its_promotion() {
         world.recover();
     }
 }
+
+/// Nothing commits without the new voter, and it is not counted until it has all those messages.
+#[test]
+fn a_lost_promotion_arrives_though_many_messages_lie_before_it() {
+    // The second group needs its new voter because C dies.
+    for (size, target) in [(1, &[A, B][..]), (3, &[A, B, C, D])] {
+        let newcomer = size;
+        let mut world = settled(size);
+        world.add_spares(1);
+        world.disk_speeds[newcomer] = 0.0;
+        world.set_target_members(target);
+        world.run_until(|world| world.checker.membership().learners == [id(newcomer)]);
+        world.disk_speeds[newcomer] = 1.0;
+        world.member(A).unwrap().target.is_named = false;
+        world.run(1);
+
+        world.network = Box::new(|packet| match raft_message(packet) {
+            Some(RaftMessage::Append { .. }) => PacketFate::Lost,
+            _ => PacketFate::Arrives,
+        });
+        world.disk_speeds[A] = 0.0;
+        // Each entry fills a message.
+        world.member(A).unwrap().raft.max_msg_size = 1;
+        (0..50).for_each(|_| world.propose(A));
+        world.step();
+        let leader = world.member(A).unwrap();
+        leader.target.is_named = true;
+        leader.advance_membership();
+        assert!(leader.is_voter(id(newcomer)));
+        let (term, promotion) = (leader.raft.term, leader.membership().index);
+        world.run(1);
+        assert!(world.checker.commit() + 50 < promotion);
+
+        world.end_faults();
+        if size == 3 {
+            world.machines[C].crash(0);
+        }
+        // Raft first waits out the lost messages, one for each heartbeat.
+        let last = world.member(newcomer).unwrap().progress().last;
+        world.run_until(|world| world.member(newcomer).unwrap().progress().last > last);
+        assert!(world.run_until(|world| world.checker.commit() >= promotion) < 1000);
+        assert_eq!(world.member(A).unwrap().raft.term, term);
+        world.recover();
+    }
+}
