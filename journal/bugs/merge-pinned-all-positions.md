@@ -1,7 +1,7 @@
 # Merging many large rows took a node past its memory
 
 Harm: crash
-State: fixed
+State: partly fixed
 Found by: a developer, while fixing [a node's memory](../replicas-share-memory.md) (a model)
 
 **How it showed.** Sixty rows of 8 MB took a node of 256 MiB to 309 and 324, even without a block cache.
@@ -15,3 +15,4 @@ Found by: a developer, while fixing [a node's memory](../replicas-share-memory.m
 **Cost.** A merge looks up the size of each list, which has not been measured.
 
 **What is left.** That is little room. The block cache fills the node to 213 MiB, and one such row takes most of the rest before the cache can shrink. One term's list is still pinned whole.
+That is the likely reason why rows of only two words took the node to about 320 MiB, as an independent tester of this fix (a model) found. `large_rows_of_few_words_take_a_small_node_past_its_memory_limit` in `tests/known-issues` is expected to fail.

@@ -8,7 +8,7 @@ Found by: an independent reviewer of the tests (a model)
 
 **Cause.** hyper closes a connection whose last body is unread, and adds no header.
 
-**Fix.** The node reads and discards the rest of the body, up to 1 MiB and for up to a second. If more is left, the response has `Connection: close`. The test resends nothing again.
+**Fix.** The node reads and discards the rest of the body, up to 1 MiB and for up to a second. If more is left, or the body is malformed, the response has `Connection: close`. The test resends nothing again.
 
 The first fix closed after every such refusal. An independent tester of the clients (a model) found that a Java client which waits for the 401 challenge then lost 1 to 11% of its searches.
 

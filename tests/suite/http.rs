@@ -297,5 +297,13 @@ fn a_refusal_keeps_its_connection_if_the_body_comes_and_otherwise_says_that_it_c
     socket.read_to_string(&mut replies)?;
     let closes = replies.split("HTTP/1.1 ").skip(1).map(|it| it.contains("connection: close"));
     assert!(closes.eq([false, false, true]), "{replies}");
+
+    let mut socket = std::net::TcpStream::connect(&cluster.nodes()[0].address)?;
+    socket.write_all(
+        b"POST /_search HTTP/1.1\r\nhost: localhost\r\ntransfer-encoding: chunked\r\n\r\nzz\r\n",
+    )?;
+    let mut reply = String::new();
+    socket.read_to_string(&mut reply)?;
+    assert!(reply.contains("connection: close"), "{reply}");
     Ok(())
 }

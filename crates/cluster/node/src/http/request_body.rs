@@ -20,20 +20,33 @@ const DISCARD_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// What is left of the body of a connection's latest request.
 #[derive(Clone, Default)]
-pub struct UnreadBody(Arc<Mutex<Option<Incoming>>>);
+pub struct UnreadBody(Arc<Mutex<Rest>>);
+
+#[derive(Default)]
+enum Rest {
+    #[default]
+    Nothing,
+    Unread(Incoming),
+    /// Reading failed, so its end cannot be found.
+    Broken,
+}
 
 pub struct RequestBody(UnreadBody);
 
 impl UnreadBody {
     pub fn watch(&self, body: Incoming) -> RequestBody {
-        *self.0.lock() = Some(body).filter(|body| !body.is_end_stream());
+        *self.0.lock() = if body.is_end_stream() { Rest::Nothing } else { Rest::Unread(body) };
         RequestBody(self.clone())
     }
 
     /// Reads the rest if that is cheap, and returns whether the connection can take another request.
     /// A client that `waits_to_continue` is not asked for a body that nobody wants.
     pub async fn discard(&self, waits_to_continue: bool) -> bool {
-        let Some(mut rest) = self.0.lock().take() else { return true };
+        let mut rest = match std::mem::take(&mut *self.0.lock()) {
+            Rest::Nothing => return true,
+            Rest::Unread(rest) => rest,
+            Rest::Broken => return false,
+        };
         if waits_to_continue || rest.size_hint().lower() > MAX_DISCARDED_BYTES {
             return false;
         }
@@ -65,19 +78,24 @@ impl Body for RequestBody {
         context: &mut Context,
     ) -> Poll<Option<hyper::Result<Frame<Bytes>>>> {
         let mut rest = self.0.0.lock();
-        let Some(body) = rest.as_mut() else { return Poll::Ready(None) };
+        let Rest::Unread(body) = &mut *rest else { return Poll::Ready(None) };
         let frame = ready!(Pin::new(&mut *body).poll_frame(context));
-        if frame.is_none() || body.is_end_stream() {
-            *rest = None;
+        if matches!(frame, Some(Err(_))) {
+            *rest = Rest::Broken;
+        } else if frame.is_none() || body.is_end_stream() {
+            *rest = Rest::Nothing;
         }
         Poll::Ready(frame)
     }
 
     fn is_end_stream(&self) -> bool {
-        self.0.0.lock().is_none()
+        matches!(*self.0.0.lock(), Rest::Nothing)
     }
 
     fn size_hint(&self) -> SizeHint {
-        self.0.0.lock().as_ref().map_or(SizeHint::with_exact(0), Body::size_hint)
+        match &*self.0.0.lock() {
+            Rest::Unread(body) => body.size_hint(),
+            Rest::Nothing | Rest::Broken => SizeHint::with_exact(0),
+        }
     }
 }
