@@ -28,6 +28,7 @@ use self::aggregations::Aggregation;
 use self::filters::Filter;
 use self::hits::Page;
 use self::table::{Rows, Table};
+use super::assert_fails;
 
 const TRANSACTIONS_PER_SEED: usize = 10;
 const REQUESTS_PER_TRANSACTION: usize = 50;
@@ -77,6 +78,15 @@ fn compare(cluster: &Cluster, seed: u64) -> Result<()> {
             partitions::replace_one(&table, &mut writer, transaction, random)?;
         }
         await_index(&mut writer)?;
+        if table.is_partitioned && has_connector {
+            // A connector cannot tell whether the reader had locked the table before that change.
+            reader.run(&format!("SELECT FROM {} LIMIT 1", table.name))?;
+            if let refused @ Err(_) = reader.search(&table.name, "{}") {
+                assert_fails(refused, "72000", "begin it again");
+                reader.run("ROLLBACK")?;
+                reader.run("BEGIN ISOLATION LEVEL REPEATABLE READ")?;
+            }
+        }
         table.edit(&mut reader, Rows::Even, random)?;
         let mut token = reader.value("SELECT snapdex.snapshot()")?;
         // The reader's locks would hold the writer up.
