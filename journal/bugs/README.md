@@ -61,6 +61,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 
 - [A `STABLE` function that no query called could differ from its own search](function-called-by-an-expression-differs.md)
 - [A search in a function followed a swap of schemas or a grant](search-in-a-function-followed-a-swap-or-grant.md) (partly fixed)
+- [A function read another view, or a table without an index, after a swap of schemas](namesake-view-followed-a-swap.md) (partly fixed)
 - [On PostgreSQL 18, a writer and a view changed each other's meaning of `IST`](cached-abbreviations-crossed-into-a-view.md)
 - [After a role's grant, a statement and its search obeyed different policies](statement-and-search-had-other-policies.md)
 - [After a swap of schemas, a statement read one table and searched another](statement-searched-another-table.md)
@@ -222,6 +223,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [An unbuilt index did not follow its columns, and showed another](unbuilt-index-did-not-follow-its-columns.md)
 - [A key whose pattern fitted any value read every tenant's rows](key-with-a-pattern-for-any-value.md)
 - [A table from before a swap of names showed a column that was never mapped](restored-table-showed-another-column.md) (partly fixed)
+- [One restore of a dump with the same names showed a dropped column](same-names-showed-a-dropped-column.md)
 - [A revoked key worked again after two nodes lost their folders](revoked-key-worked-again.md)
 - [A revoked key's pins went on holding back VACUUM](revoked-keys-pins-lived-on.md)
 - [Migrations passed for a restore, and a restore did not](sessions-were-mistaken-for-restores.md)
@@ -464,7 +466,9 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [With the connector, `integer` to `bigint` left the index stale](connector-did-not-widen-a-field.md) (partly fixed)
 - [`snapdex rebuild DATABASE.TABLE` rebuilt another index](rebuild-took-a-database-for-a-schema.md)
 - [The connector's upgrade stopped the subscribers of a publication of all tables](connectors-upgrade-stopped-subscribers.md)
-- [A fresh dump of a table that had dropped a column restored a stale index](fresh-dump-with-a-dropped-column-stayed-stale.md)
+- [A fresh dump of a table that had dropped a column restored a stale index](fresh-dump-with-a-dropped-column-stayed-stale.md) **(open)**
+- [A finished renaming of a label refuses each warm session once](finished-renaming-refuses-a-warm-session.md) **(open)**
+- [A cached plan of many partitions took three times as long](plans-noted-every-partitions-name.md)
 - [A retired column's names left a restored index stale](retired-columns-names-left-an-index-stale.md)
 - [A refusal closed its connection without saying so](refusal-closed-a-connection-unannounced.md)
 - [Going back to 0a4003d0 by the manual lost every scoped key](going-back-lost-the-keys.md)

@@ -8,7 +8,7 @@ Found by: an independent tester of the SQL fixes (a model)
 
 **Cause.** The definition [keeps each renaming](restored-table-showed-another-column.md) of a mapped column, but only by names. So `price_old` passed for a name that the new `price` had had.
 
-**Fix.** A renaming has its column's place. A build of a table that has not just been restored forgets those of the columns that it no longer reads.
+**Fix.** A renaming has its column's place. It casts no doubt on other columns while its own stands there under its last name. A build of a table that has not just been restored forgets those of dropped columns.
 To excuse a name that stands where a dropped column was would have been simpler, but after an earlier restore the mapped column can have stood there.
 
 **Test.** `managed::restores::a_retired_columns_names_cast_no_doubt_on_its_successor`.

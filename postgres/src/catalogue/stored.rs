@@ -32,7 +32,7 @@ pub struct RowHeader {
     pub awaited_table: Option<String>,
     /// The columns of the table that a restore dropped, until one has come back whose columns fit.
     pub awaited_columns: Vec<String>,
-    /// Each renaming of a column that the index reads, since it was created.
+    /// Each renaming of a column that the index read, until that column is dropped.
     #[serde(default)]
     pub renames: Vec<Rename>,
     /// A column whose name may mean another in the restored table.
@@ -58,13 +58,11 @@ impl StoredRow {
         descriptor: &IndexDescriptor,
     ) -> StoredRow {
         let columns = table.attributes();
-        let read = |place| {
-            let name = &columns.iter().find(|it| it.column_index == place)?.column.name;
-            definition.reads(name).then(|| name.clone())
-        };
+        let name_at =
+            |place| Some(columns.iter().find(|it| it.column_index == place)?.column.name.clone());
         let renames = super::stored(table.id()).map(|(former, _)| {
             let is_restored = former.generation(table.id()).is_none();
-            renames_after_build(&former.header.renames, is_restored, read)
+            renames_after_build(&former.header.renames, is_restored, name_at)
         });
         let header = RowHeader {
             built_in: Some(transaction::database_name()),

@@ -92,7 +92,11 @@ pub(super) unsafe fn note_table(
             return;
         }
         PlanNote::ReadsIndexed.add_to(planner);
-        PlanNote::meanings(id).for_each(|note| note.add_to(planner));
+        // A query does not name the partitions that it reads through their table, and there may be many.
+        let is_named = info.reloptkind != pg_sys::RelOptKind::RELOPT_OTHER_MEMBER_REL
+            || !pg_sys::get_rel_relispartition(id.oid());
+        let name = is_named.then(|| PlanNote::name(id));
+        PlanNote::policies(id).into_iter().chain(name).for_each(|note| note.add_to(planner));
         let kept = (has_one_snapshot() && pg_sys::ActiveSnapshotSet()).then(Snapshot::executing);
         for kind in ConstraintKind::ALL {
             if !kind.matters(planner, info) {
@@ -129,10 +133,15 @@ pub(super) fn note_name(planner: &pg_sys::PlannerInfo, table: TableId, name: &st
 impl PlanNote {
     /// A locked table's name and policies, which can both change without a lock on it.
     pub fn meanings(id: TableId) -> impl Iterator<Item = PlanNote> {
-        let name = super::dependencies::checksum(&id.qualified_name());
-        let policies = Table::open(id, LockMode::Held).and_then(|it| it.policies_checksum());
-        let policies = policies.map(|checksum| PlanNote::Policies(id, checksum));
-        policies.into_iter().chain([PlanNote::Called(id, name)])
+        PlanNote::policies(id).into_iter().chain([PlanNote::name(id)])
+    }
+
+    fn name(id: TableId) -> PlanNote {
+        PlanNote::Called(id, super::dependencies::checksum(&id.qualified_name()))
+    }
+
+    fn policies(id: TableId) -> Option<PlanNote> {
+        Some(PlanNote::Policies(id, Table::open(id, LockMode::Held)?.policies_checksum()?))
     }
 
     /// Whether it decides which rows the plan reads.
@@ -260,6 +269,14 @@ unsafe extern "C-unwind" fn end_planning(planning: Planning, plan: *mut pg_sys::
         let notes = PlanNote::all_of((*plan).invalItems);
         if notes.iter().any(|it| matches!(it, PlanNote::ReadsIndexed)) {
             PlanNote::Planned(planning.time).append(&mut (*plan).invalItems);
+            // The planner never looks a view up, but each leaves an entry, and is locked.
+            let entries = elements::<pg_sys::RangeTblEntry>((*plan).rtable);
+            for entry in entries.iter().map(|&it| &*it) {
+                if entry.relkind as u8 == pg_sys::RELKIND_VIEW && entry.relid != pg_sys::InvalidOid
+                {
+                    PlanNote::name(TableId(entry.relid.to_u32())).append(&mut (*plan).invalItems);
+                }
+            }
         }
         for note in notes {
             let PlanNote::Searched(table) = note else { continue };

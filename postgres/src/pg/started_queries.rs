@@ -70,9 +70,14 @@ impl Reads {
         let times = [self.planned, query.planned, query.planned.and(Some(self.start))];
         self.planned = times.into_iter().flatten().min_by_key(|it| it.notices);
         self.meanings.add_query(&query.notes);
-        for &note in query.notes.iter().filter(|it| it.is_about_rows()) {
-            self.has_late_notes |= self.notes.insert(note) && !self.searched.is_empty();
+        let notes = query.notes.iter().copied().filter(PlanNote::is_about_rows);
+        let known = self.notes.len();
+        match known {
+            // Each partition has some, and a whole set is built much faster than it is filled.
+            0 => self.notes = notes.collect(),
+            _ => self.notes.extend(notes),
         }
+        self.has_late_notes |= self.notes.len() > known && !self.searched.is_empty();
     }
 
     fn searches_to_check(&mut self) -> Vec<FinishedSearch> {

@@ -251,20 +251,44 @@ fn a_second_restore_from_before_a_replaced_column_does_not_show_it() -> Result<(
 }
 
 #[test]
-fn a_fresh_dump_of_a_table_that_has_dropped_a_column_needs_no_body() -> Result<()> {
+fn a_dump_from_before_names_moved_along_does_not_show_the_dropped_column() -> Result<()> {
     for options in [Cluster::options().postgres(), Cluster::options().managed()] {
         let cluster = options.nodes(1).start()?;
-        cluster.sql()?.run(
-            "CREATE TABLE t (id int PRIMARY KEY, legacy text, title text, price int); ALTER TABLE t DROP legacy;
-            INSERT INTO t VALUES (1, 'lamp', 5); SELECT snapdex.create_index('t')",
-        )?;
-        await_build(&cluster, "t")?;
-        run(&cluster, r#"pg_dump -Fc -t t "$DB" -f dump; pg_restore -1 --clean -d "$DB" dump"#)?;
-        build_after(&cluster, "t", "", None)?;
-        assert_eq!(
-            definitions::first_source(&cluster, "t")?,
-            json!({"id": 1, "title": "lamp", "price": 5})
-        );
+        let only_id = r#"'{"mappings": {"properties": {"id": {"type": "long"}}}}'"#;
+        for (table, first_body, is_restored_twice) in [
+            ("mapped_later", only_id, false),
+            ("remapped", &mapping_of("public"), false),
+            ("remapped_and_restored", &mapping_of("public"), true),
+        ] {
+            cluster.sql()?.run(&format!(
+                "CREATE TABLE {table} (id int PRIMARY KEY, note text, public text);
+                SELECT snapdex.create_index('{table}', {first_body})"
+            ))?;
+            await_build(&cluster, table)?;
+            let dump = |file| run(&cluster, &format!(r#"pg_dump -Fc -t {table} "$DB" -f {file}"#));
+            let restore = |file| {
+                run(&cluster, &format!(r#"pg_restore -1 --clean -d "$DB" {file}"#))?;
+                build_after(&cluster, table, "", None)
+            };
+            dump("first")?;
+            let renaming = format!(
+                "ALTER TABLE {table} DROP note; ALTER TABLE {table} RENAME public TO note;"
+            );
+            build_after(&cluster, table, &renaming, Some(only_id))?;
+            build_after(&cluster, table, "", Some(&mapping_of("note")))?;
+            if is_restored_twice {
+                dump("second")?;
+                restore("second")?;
+            } else {
+                build_after(
+                    &cluster,
+                    table,
+                    &format!("ALTER TABLE {table} ADD public text;"),
+                    None,
+                )?;
+            }
+            assert_fails(restore("first"), "22023", "not certain which column");
+        }
     }
     Ok(())
 }

@@ -313,3 +313,32 @@ fn so_it_is_if_a_function_searches_or_reads() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn so_it_is_if_the_name_is_a_views() -> Result<()> {
+    let (cluster, mut sql) = with_partitions()?;
+    for schema in ["live", "next"] {
+        sql.run(&format!(
+            r#"CREATE TABLE of_{schema} (id int PRIMARY KEY);
+               CREATE SCHEMA {schema}; CREATE VIEW {schema}.v AS SELECT id FROM of_{schema};
+               SELECT snapdex.create_index('{schema}.v', '{{"settings": {{"index_name": "{schema}"}}}}')"#
+        ))?;
+    }
+    sql.run(
+        "CREATE FUNCTION found() RETURNS text STABLE LANGUAGE plpgsql AS $$BEGIN RETURN snapdex.search('live.v', '{}'); END$$;
+         CREATE FUNCTION counted() RETURNS text STABLE LANGUAGE plpgsql AS $$BEGIN RETURN (SELECT count(*) FROM live.v); END$$",
+    )?;
+    let wait = "pg_advisory_xact_lock(1)";
+    for statement in [
+        format!("SELECT (SELECT count(*) FROM live.v), {wait}, found()"),
+        format!("SELECT found(), {wait}, counted()"),
+    ] {
+        sql.run(&statement)?;
+        sql.run("SELECT pg_advisory_lock(1)")?;
+        let reader = start(&cluster, &statement)?;
+        sql.run("ALTER SCHEMA live RENAME TO it; ALTER SCHEMA next RENAME TO live; ALTER SCHEMA it RENAME TO next")?;
+        sql.run("SELECT pg_advisory_unlock(1)")?;
+        assert_fails(reader.join().unwrap(), "42P01", "was another table");
+    }
+    Ok(())
+}

@@ -9,7 +9,7 @@
 
 use anyhow::{Result, bail};
 use snapdex_protocol::stable_hash;
-use snapdex_relay::column_places::{Rename, renames_after_build};
+use snapdex_relay::column_places::{DROPPED, Rename, renames_after_build};
 use snapdex_schema::{ErrorKind, IndexDefinition};
 
 use crate::backfill::{RowsError, UnreadableValue};
@@ -121,12 +121,11 @@ impl Definition {
                 &[&table, request, id, body, origin, columns, present_columns, mapping],
             )
             .await?;
-        let read = |place| {
-            columns.get(usize::from(place))?.as_ref()?;
-            present_columns.get(usize::from(place)).cloned()
+        let name_at = |place| {
+            present_columns.get(usize::from(place)).filter(|it| !it.starts_with(DROPPED)).cloned()
         };
         let renames = decode_renames(row.get(0));
-        let kept = renames_after_build(&renames, row.get(1), read);
+        let kept = renames_after_build(&renames, row.get(1), name_at);
         if kept != renames {
             session.execute(SET_RENAMES, &[id, &encode_renames(kept)]).await?;
         }

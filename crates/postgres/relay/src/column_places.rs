@@ -7,7 +7,7 @@
 //!
 //! A restored table has forgotten its dropped columns, so the next dump can seem to fit when it does not.
 //! A name is therefore also doubted if the dump has another that its column has had, unless all the
-//! columns are just as they last were. If they are, and it has no such name, the dump passes for a fresh one.
+//! columns are just as they last were.
 
 use std::collections::BTreeSet;
 
@@ -44,10 +44,14 @@ pub fn doubtful_columns<'a>(
     let is_doubtful = |&(at, name): &(usize, &String)| {
         let Some(named) = restored.iter().position(|it| it == name) else { return false };
         let is_rival = |other: &str| other != name && restored.contains(&other);
-        match (all_names(name, renames).into_iter().any(is_rival), is_unchanged) {
-            (true, false) => return true,
-            (false, true) => return false,
-            _ => {}
+        // A retired column's names say nothing about the one that has succeeded it.
+        let may_be_own = |it: &&Rename| {
+            it.place.map(usize::from) == Some(at)
+                || !is_in_place(it, renames, |place| recorded.get(usize::from(place)).cloned())
+        };
+        let own = Vec::from_iter(renames.iter().filter(may_be_own).cloned());
+        if !is_unchanged && all_names(name, &own).into_iter().any(is_rival) {
+            return true;
         }
         let cost = |place: usize| {
             before[at][place] + after[recorded.len() - 1 - at][restored.len() - 1 - place]
@@ -63,20 +67,20 @@ pub fn doubtful_columns<'a>(
     recorded.iter().enumerate().filter(is_doubtful).map(|(_, name)| name.as_str()).collect()
 }
 
-/// What is kept of `renames` once the index has been built. `read` gives the name of the column at a
-/// place, if the index reads that.
+/// What is kept of `renames` once the index has been built. `name_at` gives the name of the column at a
+/// place, unless that has been dropped.
 pub fn renames_after_build(
     renames: &[Rename],
     is_restored: bool,
-    read: impl Fn(u16) -> Option<String>,
+    name_at: impl Fn(u16) -> Option<String>,
 ) -> Vec<Rename> {
     let keep = |it: &Rename| {
         if is_restored {
-            let place = it.place.filter(|_| is_in_place(it, renames, &read));
+            let place = it.place.filter(|_| is_in_place(it, renames, &name_at));
             return Some(Rename { place, ..it.clone() });
         }
-        // A retired column's names say nothing about the one that has succeeded it.
-        it.place.is_none_or(|place| read(place).is_some()).then(|| it.clone())
+        // A column that is not mapped now may be mapped again.
+        it.place.is_none_or(|place| name_at(place).is_some()).then(|| it.clone())
     };
     renames.iter().filter_map(keep).collect()
 }
@@ -134,15 +138,15 @@ mod tests {
     }
 
     #[test]
-    fn a_fresh_dump_is_doubted_only_if_it_has_a_former_name_of_the_column() {
+    fn a_dump_with_the_same_names_is_doubted_if_they_may_have_moved_along() {
         let recorded = ["id", DROPPED, "note", "public"].map(String::from);
         let doubtful = |renames| doubtful_columns(&recorded, renames, &["id", "note", "public"]);
-        assert!(doubtful(&[]).is_empty());
+        assert_eq!(doubtful(&[]), ["note"]);
         assert_eq!(doubtful(&[rename("public", "note", 2)]), ["note"]);
     }
 
     #[test]
-    fn a_build_forgets_retired_columns_and_marks_moved_ones() {
+    fn a_build_forgets_dropped_columns_and_marks_moved_ones() {
         let renames = [rename("a", "b", 1), rename("b", "c", 1), rename("x", "y", 2)];
         let read = |place| (place == 1).then(|| "c".to_owned());
         assert_eq!(renames_after_build(&renames, false, read), renames[..2]);
