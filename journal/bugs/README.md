@@ -164,6 +164,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [A view's index missed changes to composite types, casts to `json` and text search objects](types-casts-and-dictionaries-were-not-followed.md)
 - [Vectors, `cidr` and `bpchar` in a view's subqueries gave other values than SQL](unusual-types-in-a-views-subqueries.md)
 - [Nodes whose disks are all from before a failover follow the deposed primary](whole-map-went-back.md) **(partly fixed)**
+- [Folders put back by `rsync`, or from before the upgrade, followed the deposed primary](some-backups-passed-for-original-folders.md)
 - [Writers beside an uncommitted redefinition sent the old values to the new generation](writers-beside-a-redefinition-sent-old-values.md)
 - [A writer's settings changed the values in a view's index](writers-settings-changed-a-views-values.md)
 - [Local days differed from PostgreSQL's](built-in-time-zones-differ-from-the-databases.md)
@@ -306,6 +307,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [Two stores waited for an operator when one came back with a backup from before the upgrade](two-stores-wait-for-a-folder-without-nonces.md)
 - [Two intact stores of three wait for the third, or for an operator](stores-wait-for-a-third.md) **(open)**
 - [After a restart, two nodes of three wait for a dead standby](dead-standby-holds-up-two-nodes.md) **(open)**
+- [One copied folder and a dead standby stopped all writes](one-copied-folder-stopped-all-writes.md)
 - [After a failover, nodes that all move or all lose their folders do not rejoin](nodes-look-for-the-former-primary.md) **(open)**
 - [`detach` was refused while the map was down](detach-was-refused-while-the-map-was-down.md)
 - [A store that moves back waits for another, which cannot catch up without it](store-that-moves-back-waits-for-one-that-needs-it.md)

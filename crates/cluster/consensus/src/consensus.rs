@@ -199,9 +199,15 @@ impl Consensus {
             if members.len() == 1 { Redundancy::OnlyCopy } else { Redundancy::Replicated };
         self.0.disk.record_acknowledgements(redundancy).map_err(failed)?;
         let birthmark = Birthmark::open(dir).map_err(failed)?;
-        let folder = self.0.birthmark.get_or_init(|| birthmark).id;
+        let folder = self.note_writes_on(birthmark);
         // An empty folder may mean that the data was lost, so it never claims to be a new member.
         self.join_with(group, members, applied, StartMode::Unknown, Some((lineage, folder)))
+    }
+
+    /// Has each write to the log change `birthmark`, so that `rsync` replaces that when it puts a backup
+    /// back. Only the first one counts. Returns its id.
+    pub fn note_writes_on(&self, birthmark: Birthmark) -> u64 {
+        self.0.birthmark.get_or_init(|| birthmark).id
     }
 
     fn join_with(

@@ -116,6 +116,12 @@ pub fn renew_if_restored(dir: &Path, log: &Path) -> io::Result<()> {
     File::open(dir)?.sync_all()
 }
 
+/// Whether the log that [`Consensus::open`](crate::Consensus::open) would find in `dir` is a copy. Opening
+/// it removes the evidence.
+pub fn is_log_copied(dir: &Path) -> io::Result<bool> {
+    is_copied(&dir.join("log"))
+}
+
 fn id_without_birth_time(dir: &Path, file: &File) -> io::Result<u64> {
     let now = SavedId::of(file)?;
     if let Some(saved) = read_id(dir)?.filter(|saved| saved.is_same_file(&now)) {

@@ -35,7 +35,7 @@ mod types;
 pub use checkpoint_transfer::{CheckpointExportRequest, FetchedCheckpoint};
 pub use consensus::Consensus;
 pub use events::{CheckpointImport, Event};
-pub use folder_id::Birthmark;
+pub use folder_id::{Birthmark, is_log_copied};
 pub use format6::LogWithoutNonces;
 pub use group::{Events, Group};
 pub use log_store::LogFailure;

@@ -194,6 +194,7 @@ async fn serve(
     let discovery = NodeDiscovery::open(folder.path(), network.clone());
     let options =
         Options { has_witness: true, memory_bytes: memory.log_bytes, ..Options::default() };
+    map::note_if_copied(folder.path());
     let consensus = disk.open_log(&network, options).await?;
     let map_voter =
         MapVoter::new(folder.path(), me, disk.clone(), consensus.clone(), discovery.clone());
@@ -269,7 +270,7 @@ async fn serve(
         })
         .message(move |announcement| witnesses.note_announcement(announcement))
         .request_with(&stranded, async |stranded, ReportStranded(address)| stranded.note(address));
-    let router = key_gatherer.routes(router);
+    let router = key_gatherer.routes(node.map_voter.folder_routes(router));
     parts.spawn(key_gatherer.run().map(Ok));
     let router = disk.routes(router).with_search_runtime(requests.clone());
     let detector = FailureDetector::new(me, discovery.clone());

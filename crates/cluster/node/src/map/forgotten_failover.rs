@@ -6,13 +6,17 @@
 //! is within reach.
 //!
 //! A folder that has been put back from a backup is known to be a copy, as one after a power cut is not.
-//! Its voter does wait for the silent standbys, unless the other voters have a leader without it.
+//! Its voter does wait for the silent standbys, unless the other voters have a leader without it,
+//! or so many of their folders are originals that one of those has taken part in any grant.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
+use snapdex_consensus::is_log_copied;
 use snapdex_protocol::map::ClusterMap;
-use snapdex_protocol::state_file;
+use snapdex_protocol::{Router, requests, state_file};
 use tokio::task::block_in_place;
 use tokio::time::sleep;
 
@@ -20,18 +24,42 @@ use super::witnesses::maps_of;
 use super::{MapGroupMember, MapVoter};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
+const POLL_TIMEOUT: Duration = Duration::from_secs(1);
 /// It has the folder's id, as of when its map was last confirmed.
 const CONFIRMED_FILE: &str = "confirmed-folder";
 
+/// Asks a node whether its folder is the very one whose map was last confirmed. An empty one is not.
+#[derive(Serialize, Deserialize)]
+struct IsFolderOriginal;
+
+requests! {
+    IsFolderOriginal = 183 => bool;
+}
+
+/// Marks a folder as a copy if its log is one. That also shows for a backup of folder format 8, which has
+/// no id of its own. Call it before the log is opened.
+pub fn note_if_copied(dir: &Path) {
+    const NO_FOLDERS_ID: u64 = 0;
+    if is_log_copied(&dir.join("log")).unwrap_or(false) {
+        state_file::write(&dir.join(CONFIRMED_FILE), &NO_FOLDERS_ID)
+            .unwrap_or_else(|error| tracing::warn!("{error}"));
+    }
+}
+
 impl MapVoter {
+    /// Adds the answer about this node's folder.
+    pub fn folder_routes(self: &Arc<Self>, router: Router) -> Router {
+        router.request_with(self, async |voter, IsFolderOriginal| voter.is_copy() == Some(false))
+    }
+
     /// Asks the servers, unless the map turns out to have a leader. It does so only once, unless this
     /// folder is a copy and a standby is silent.
     pub(super) async fn look_for_forgotten_failover(&self) {
-        let is_copy = self.is_unconfirmed_copy();
+        let is_copy = self.is_copy() == Some(true);
         let looking = async {
             loop {
                 let silent = self.take_map_with_later_holder().await;
-                if !is_copy || silent.is_empty() {
+                if !is_copy || silent.is_empty() || self.has_original_in_each_majority().await {
                     break;
                 }
                 self.witnesses.note_awaited(silent);
@@ -49,9 +77,18 @@ impl MapVoter {
             .unwrap_or_else(|error| tracing::warn!("{error}"));
     }
 
-    fn is_unconfirmed_copy(&self) -> bool {
+    /// Whether this folder has been copied since its map was last confirmed, if that is known.
+    fn is_copy(&self) -> Option<bool> {
         let confirmed = block_in_place(|| state_file::read::<u64>(&self.dir.join(CONFIRMED_FILE)));
-        confirmed.ok().flatten().zip(self.folder_id).is_some_and(|(then, now)| then != now)
+        confirmed.ok().flatten().zip(self.folder_id).map(|(then, now)| then != now)
+    }
+
+    async fn has_original_in_each_majority(&self) -> bool {
+        let voters = self.discovery.map.get().map_voters.clone();
+        let asked = self.members(&voters);
+        let answers =
+            self.discovery.network.call_all(&asked, &IsFolderOriginal, POLL_TIMEOUT).await;
+        2 * answers.values().filter(|&&is_original| is_original).count() >= voters.len()
     }
 
     /// Goes on asking them, since a holder may have yet to announce itself.

@@ -57,6 +57,7 @@ pub use self::bootstrap::bootstrap_if_new;
 pub use self::changes::ChangeRoster;
 use self::epoch_check::EpochStamp;
 pub use self::epoch_check::{EpochCheck, PendingEpoch};
+pub use self::forgotten_failover::note_if_copied;
 pub use self::joining::{ask_leader, call_leader, discover_cluster, stay_registered};
 pub use self::key_gathering::KeyGatherer;
 pub use self::keys::KeyRing;
@@ -125,10 +126,11 @@ impl MapVoter {
         // new cluster.
         discovery.map.offer_hint(MapApplier::peek(dir).unwrap_or_default());
         let witnesses = Witnesses::new(dir, discovery.network.clone());
+        let folder_id = Birthmark::open(dir).ok().map(|it| consensus.note_writes_on(it));
         MapVoter {
             me,
             dir: dir.into(),
-            folder_id: Birthmark::open(dir).ok().map(|it| it.id),
+            folder_id,
             disk,
             consensus,
             discovery,

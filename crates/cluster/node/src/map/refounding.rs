@@ -230,7 +230,7 @@ impl MapVoter {
         is_complete.then_some(shown)
     }
 
-    fn members(&self, voters: &[MemberId]) -> Vec<Member> {
+    pub(super) fn members(&self, voters: &[MemberId]) -> Vec<Member> {
         let nodes = self.discovery.network.nodes().into_iter();
         nodes.filter(|node| voters.contains(&node.id())).collect()
     }
