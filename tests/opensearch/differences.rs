@@ -415,7 +415,7 @@ pub fn of_aggregation(pair: &AggregationPair, results: [&Value; 2]) -> Option<Di
     let is_unused_missing =
         |it: &&Value| it["key"] == pair.options["missing"] && it["doc_count"] == 0;
     let lists_unused_missing = buckets(results[1]).iter().any(is_unused_missing);
-    // An empty bucket can push the last ones out of `size`.
+    // An empty bucket can push the last one out of `size`.
     let with_rows = |result: &Value| {
         let counts = buckets(result).into_iter().filter_map(|it| it["doc_count"].as_u64());
         Vec::from_iter(counts.filter(|&count| count > 0))
@@ -424,6 +424,7 @@ pub fn of_aggregation(pair: &AggregationPair, results: [&Value; 2]) -> Option<Di
         && pair.options["min_doc_count"] == 0
         && (pair.has_no_rows || lists_unused_missing)
         && with_rows(results[0]).starts_with(&with_rows(results[1]))
+        && with_rows(results[0]).len() <= with_rows(results[1]).len() + 1
     {
         return Some(Difference::EmptyBuckets);
     }

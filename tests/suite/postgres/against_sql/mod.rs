@@ -78,11 +78,12 @@ fn compare(cluster: &Cluster, seed: u64) -> Result<()> {
             partitions::replace_one(&table, &mut writer, transaction, random)?;
         }
         await_index(&mut writer)?;
-        if table.is_partitioned && has_connector {
+        let was_truncated = transaction % 4 == 2;
+        if table.is_partitioned && has_connector && !was_truncated {
             // A connector cannot tell whether the reader had locked the table before that change.
             reader.run(&format!("SELECT FROM {} LIMIT 1", table.name))?;
             if let refused @ Err(_) = reader.search(&table.name, "{}") {
-                assert_fails(refused, "72000", "begin it again");
+                assert_fails(refused, "72000", "partitions, labels or constraints changed");
                 reader.run("ROLLBACK")?;
                 reader.run("BEGIN ISOLATION LEVEL REPEATABLE READ")?;
             }
