@@ -59,11 +59,12 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 
 ## Wrong answers
 
+- [The connector tells a cursor's fetch by its text](connector-tells-a-cursor-by-its-text.md) **(open)**
 - [A `STABLE` function that no query called could differ from its own search](function-called-by-an-expression-differs.md)
 - [A search in a function followed a swap of schemas or a grant](search-in-a-function-followed-a-swap-or-grant.md) (partly fixed)
 - [A function read another view, or a table without an index, after a swap of schemas](namesake-view-followed-a-swap.md) (partly fixed)
 - [On PostgreSQL 18, a writer and a view changed each other's meaning of `IST`](cached-abbreviations-crossed-into-a-view.md)
-- [After a role's grant, a statement and its search obeyed different policies](statement-and-search-had-other-policies.md)
+- [After a role's grant, a statement and its search obeyed different policies](statement-and-search-had-other-policies.md) (partly fixed)
 - [After a swap of schemas, a statement read one table and searched another](statement-searched-another-table.md)
 - [A `STABLE` function read other partitions than its statement's search](function-read-other-partitions.md)
 - [A view's index missed a function that was called without its name](view-missed-an-unnamed-function.md)
@@ -277,7 +278,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [Every search indexed the outline of a document that was too costly to index](outline-passed-the-memory-limit.md)
 - [One small node failed a view's searches that other replicas could answer](small-node-failed-a-views-searches.md)
 - [A node passed its memory while it caught up](catching-up-passed-the-memory-limit.md)
-- [Merging many large rows took a node past its memory](merge-pinned-all-positions.md)
+- [Merging many large rows took a node past its memory](merge-pinned-all-positions.md) (partly fixed)
 - [Text fields times shards took a node past its memory](compressors-passed-the-memory-limit.md)
 - [A node passed its memory while its disk hung](lagging-node-passed-the-memory-limit.md)
 - [A node that was short of disk passed its memory](queued-feed-passed-the-memory-limit.md)
@@ -465,6 +466,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 
 ## Other broken promises
 
+- [A retired column's names count against its successor](retired-column-counts-against-its-successor.md) **(open)**
 - [With the connector, `integer` to `bigint` left the index stale](connector-did-not-widen-a-field.md) (partly fixed)
 - [`snapdex rebuild DATABASE.TABLE` rebuilt another index](rebuild-took-a-database-for-a-schema.md)
 - [The connector's upgrade stopped the subscribers of a publication of all tables](connectors-upgrade-stopped-subscribers.md)

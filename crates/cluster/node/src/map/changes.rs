@@ -71,6 +71,11 @@ impl MapGroupMember {
         &self,
         change: ChangeRoster,
     ) -> Result<Result<Arc<ClusterMap>>, NotLeader> {
+        // The tables must see the inherited settings, or they would offer them again after a reset.
+        let _turn = match change {
+            ChangeRoster::Set { .. } => Some(self.inheriting.lock().await),
+            _ => None,
+        };
         if let ChangeRoster::Assign(name, DesiredNodeState::Removing) = &change {
             self.group.read_index().await.map_err(|_| self.not_leader())?;
             let mut named = self.copy.get().nodes();

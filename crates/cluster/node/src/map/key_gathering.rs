@@ -81,7 +81,9 @@ impl KeyGatherer {
         let is_complete = of_database.is_some();
         if let Some(settings) = of_database.as_ref().and_then(|it| it.settings) {
             let earlier = ClusterMap { settings, ..ClusterMap::default() };
-            leader.edit(|it| it.inherit(&earlier)).await?;
+            let _turn = leader.inheriting.lock().await;
+            let (_, inherited) = leader.edit(|it| it.inherit(&earlier)).await?;
+            let _ = timeout(DATABASE_TIMEOUT, self.await_tables(inherited.id())).await;
         }
 
         let now = now_micros();
@@ -100,6 +102,13 @@ impl KeyGatherer {
             *self.gathered_term.lock() = term_of(&map);
         }
         Ok(())
+    }
+
+    /// Waits until the database's tables have what this map has.
+    async fn await_tables(&self, map: MapId) {
+        while !self.database.sync_keys(map).await.is_ok_and(|it| it.obstacle.is_none()) {
+            sleep(RETRY_PAUSE).await;
+        }
     }
 }
 
