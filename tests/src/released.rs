@@ -14,6 +14,8 @@ pub enum Release {
     Format7,
     /// The commit 0a4003d0.
     Format8,
+    /// The commit 15ecc4aa.
+    Format9,
 }
 
 impl Release {
@@ -22,6 +24,7 @@ impl Release {
         let commit = match self {
             Release::Format7 => "86db9f1a",
             Release::Format8 => "0a4003d0",
+            Release::Format9 => "15ecc4aa",
         };
         let mut build = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/build-released"));
         let output = build.arg(commit).env_remove("PG_CONFIG").stderr(Stdio::inherit()).output()?;
