@@ -154,3 +154,4 @@ in the history, at the commit that its page names. Many things have since been r
 - [The locks of builds, rebuilds and redefinitions](locks-of-a-build.md)
 - [One budget for a node's disk](disk-budget.md)
 - [A node's replicas share its memory](replicas-share-memory.md)
+- [What a rebuild's body leaves out](partial-bodies.md)

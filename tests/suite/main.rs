@@ -41,6 +41,7 @@ mod paging;
 mod postgres;
 mod random_migrations;
 mod rebuild;
+mod rebuild_bodies;
 mod relays;
 mod request_options;
 mod restores;

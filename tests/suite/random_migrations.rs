@@ -269,8 +269,9 @@ impl Run {
         let source = self.superuser(&copy);
         let mut publisher = Sql::connect(&source)?;
         let name = &self.tables[number].name;
+        let inferred = json!({"aliases": {}, "mappings": {"dynamic": true}});
         publisher.run(&format!(
-            "SELECT snapdex.rebuild_index('{name}', '{{}}'); CREATE PUBLICATION {copy} FOR ALL TABLES"
+            "SELECT snapdex.rebuild_index('{name}', '{inferred}'); CREATE PUBLICATION {copy} FOR ALL TABLES"
         ))?;
         publisher
             .run(&format!("SELECT pg_create_logical_replication_slot('{copy}', 'pgoutput')"))?;

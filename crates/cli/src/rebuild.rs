@@ -19,7 +19,7 @@ use crate::terminal::{say, spinner};
 pub struct Arguments {
     /// The table, which needs no schema, or the index's name over HTTP
     table: String,
-    /// A new create-index body, to change the mapping or the number of shards
+    /// A body with the mappings, aliases or settings to change. Whatever it leaves out stays as it is
     #[arg(long, value_name = "FILE")]
     body: Option<PathBuf>,
     #[command(flatten)]

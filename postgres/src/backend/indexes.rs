@@ -9,7 +9,7 @@
 //! longer has the [`TableIdentity`] that its index recorded, and the index is stale.
 
 use snapdex_mvcc::Generation;
-use snapdex_query::InferredBody;
+use snapdex_query::{InferredBody, MergedBody, merge_bodies};
 use snapdex_schema::IndexDefinition;
 
 use super::build::IndexBuild;
@@ -57,7 +57,7 @@ pub fn rebuild(name: &str, body: Option<&str>) {
     let is_untouched = !with_parts(id).into_iter().any(is_touched);
     let entry = || catalogue::find(id).unwrap_or_else(|| raise(no_index(name)));
     let body = |table: &Table| match body {
-        Some(body) => infer_mapping(table, body).or_raise(),
+        Some(body) => merged_body(table, SavedIndex::read(table, &entry()), body),
         None => InferredBody {
             body: checked_body(table, SavedIndex::read(table, &entry())),
             notices: Vec::new(),
@@ -78,6 +78,17 @@ fn checked_body(table: &Table, saved: SavedIndex) -> String {
     restores::expect_known_columns(table.id());
     saved.definition.expect_no_new_columns(&describe(table, &saved.body).0).or_raise();
     saved.body
+}
+
+/// The body for a build that is `given` one, which may leave the fields as they are.
+fn merged_body(table: &Table, saved: SavedIndex, given: &str) -> InferredBody {
+    let MergedBody { body, keeps_fields } = merge_bodies(&saved.body, given).or_raise();
+    if !keeps_fields {
+        return infer_mapping(table, &body).or_raise();
+    }
+    restores::expect_known_columns(table.id());
+    saved.definition.expect_no_new_fields(&describe(table, &body).0).or_raise();
+    InferredBody { body, notices: Vec::new() }
 }
 
 /// Tells the caller what was inferred, and returns the body.

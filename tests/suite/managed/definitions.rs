@@ -117,8 +117,9 @@ fn an_alias_moves_at_one_commit_and_no_name_takes_it_over() -> Result<()> {
 
     let mut locker = cluster.sql()?;
     cluster.pause(CONNECTOR)?;
+    let unaliased = json!({"aliases": {}});
     sql.run(&format!(
-        "SELECT snapdex.rebuild_index('items', '{{}}'), snapdex.rebuild_index('next', '{aliased}')"
+        "SELECT snapdex.rebuild_index('items', '{unaliased}'), snapdex.rebuild_index('next', '{aliased}')"
     ))?;
     locker.run("BEGIN; LOCK items")?;
     cluster.resume(CONNECTOR)?;

@@ -68,7 +68,7 @@ fn an_aliases_tables_can_be_restored_side_by_side() -> Result<()> {
 #[test]
 fn a_failed_rebuild_does_not_make_an_aliases_sharer_pass_for_its_successor() -> Result<()> {
     let (cluster, mut sql) = with_shop()?;
-    sql.run(r#"SELECT snapdex.rebuild_index('a', '{"mappings": {"properties": {"id": {"type": "lnog"}}}}')"#)?;
+    sql.run(r#"SELECT snapdex.rebuild_index('a', '{"aliases": {}, "mappings": {"properties": {"id": {"type": "lnog"}}}}')"#)?;
     assert_fails(sql.run("SELECT snapdex.wait_for_index('a')"), "22023", "lnog");
     await_upkeep(&mut sql)?;
     run(
@@ -201,7 +201,7 @@ fn a_schema_only_restore_keeps_a_body_that_was_given_after_the_dump() -> Result<
 
 #[test]
 fn a_schema_only_restore_keeps_a_body_that_was_given_while_the_connector_was_down() -> Result<()> {
-    let infer = r#"ALTER TABLE b DROP hash; SELECT snapdex.rebuild_index('b', '{"aliases": {"shop": {}}}');
+    let infer = r#"ALTER TABLE b DROP hash; SELECT snapdex.rebuild_index('b', '{"mappings": {"dynamic": true}}');
         ALTER TABLE b ADD later text DEFAULT 'private'"#;
     let (cluster, _) = with_restored_schema("", while_down(infer), |_, _| Ok(()))?;
     assert_eq!(first_source(&cluster, "b")?, json!({"id": 1, "note": "public"}));
@@ -215,6 +215,21 @@ fn a_dump_without_comments_brings_back_no_body_that_has_been_replaced() -> Resul
         with_restored_schema("--no-comments", while_down(REPLACE_BODY), |_, _| Ok(()))?;
     assert_fails(sql.run("SELECT snapdex.wait_for_index('b')"), "22023", "rebuild_index a body");
     assert_eq!(cluster.http(0).get("/shop/_count?timeout=1s")?.status, 503);
+    sql.run(REPLACE_BODY)?;
+    assert_eq!(first_source(&cluster, "b")?, json!({"note": "public"}));
+    Ok(())
+}
+
+#[test]
+fn a_dump_whose_last_body_kept_the_fields_brings_back_no_earlier_ones() -> Result<()> {
+    let more_shards =
+        r#"SELECT snapdex.rebuild_index('b', '{"settings": {"number_of_shards": 2}}')"#;
+    let both = format!("{REPLACE_BODY}; {more_shards}");
+    let (cluster, mut sql) = with_restored_schema("", while_down(&both), |_, _| Ok(()))?;
+    for statement in ["SELECT 1", more_shards, "SELECT snapdex.rebuild_index('b')"] {
+        sql.run(statement)?;
+        assert_fails(sql.run("SELECT snapdex.wait_for_index('b')"), "22023", "with mappings");
+    }
     sql.run(REPLACE_BODY)?;
     assert_eq!(first_source(&cluster, "b")?, json!({"note": "public"}));
     Ok(())
@@ -246,6 +261,9 @@ fn a_second_restore_from_before_a_replaced_column_does_not_show_it() -> Result<(
         build(rebuild)?;
         run(&cluster, r#"pg_restore -1 --clean -d "$DB" first"#)?;
         assert_fails(build(rebuild), "22023", "not certain which column");
+        let partial =
+            r#"SELECT snapdex.rebuild_index('t', '{"settings": {"number_of_shards": 2}}')"#;
+        assert_fails(build(partial), "22023", "not certain which column");
     }
     Ok(())
 }

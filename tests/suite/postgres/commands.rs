@@ -42,7 +42,7 @@ fn a_rebuild_that_is_interrupted_changes_nothing() -> Result<()> {
     let mut seller = cluster.sql()?;
     seller.run("BEGIN; UPDATE items SET price = 2")?;
     let body = cluster.dir().join("body.json");
-    fs::write(&body, "{}")?;
+    fs::write(&body, r#"{"mappings": {"dynamic": true}}"#)?;
     let mut command = Command::new(binary());
     command.args(["rebuild", "items", "--body"]).arg(body).arg("--dir").arg(cluster.dir());
     let mut command = command.stderr(Stdio::null()).spawn()?;

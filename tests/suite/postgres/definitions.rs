@@ -128,7 +128,7 @@ fn a_clean_restore_of_a_view_keeps_its_definition() -> Result<()> {
 fn a_full_restore_leaves_just_the_definitions_of_its_dump() -> Result<()> {
     let (cluster, mut sql) = with_people(ONLY_NAME)?;
     sql.run("CREATE TABLE later (id integer PRIMARY KEY)")?;
-    let change = "SELECT snapdex.rebuild_index('people', '{}'), snapdex.create_index('later')";
+    let change = r#"SELECT snapdex.rebuild_index('people', '{\"mappings\": {\"dynamic\": true}}'), snapdex.create_index('later')"#;
     let restore = r#"pg_restore --clean --jobs 2 -d "$DB" dump"#;
     shell(
         &cluster,

@@ -42,8 +42,8 @@ pub use analyze::analyze;
 pub use body::{Body, PointInTime, parse_duration};
 pub use calendar::{CalendarUnit, DateBucketing, DateInterval};
 pub use definition::{
-    InferredBody, check_definition, index_name_setting, infer_mapping, mapping_json,
-    parse_definition, rename_column, widen_fields,
+    InferredBody, MergedBody, body_json, check_definition, index_name_setting, infer_mapping,
+    mapping_json, merge_bodies, parse_definition, rename_column, widen_fields,
 };
 pub use explanation::{Explanation, ScoreEvidence, TermEvidence, explain};
 pub use format::{Format, iso_8601};

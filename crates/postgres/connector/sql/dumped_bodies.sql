@@ -9,9 +9,10 @@ $$;
 
 -- The table's last body, with the columns that it could mean.
 CREATE OR REPLACE FUNCTION snapdex.described_body(root regclass) RETURNS text LANGUAGE sql STABLE AS $$
-    SELECT jsonb_build_object('table', snapdex.schema_and_table(root), 'body', body, 'name', name, 'columns',
-        ARRAY(SELECT it FROM unnest(columns) it WHERE NOT starts_with(it, '........pg.dropped.')))::text
-    FROM snapdex.indexes WHERE relation = root
+    SELECT (jsonb_build_object('table', snapdex.schema_and_table(root), 'body', body, 'name', name, 'columns',
+        ARRAY(SELECT it FROM unnest(columns) it WHERE NOT starts_with(it, '........pg.dropped.')))
+        || CASE WHEN asked ? 'is_partial' THEN jsonb_build_object('is_partial', true, 'aliases', aliases) ELSE '{}' END)::text
+    FROM snapdex.indexes LEFT JOIN snapdex.request_details USING (request) WHERE relation = root
 $$;
 
 CREATE OR REPLACE FUNCTION snapdex.record_body(root regclass) RETURNS void LANGUAGE plpgsql AS $$
@@ -52,9 +53,15 @@ BEGIN
             UPDATE snapdex.request_details
             SET request = gen_random_uuid(), has_new_body = true, former_name = newer.name, former_aliases = newer.aliases,
                 asked = jsonb_build_object('body', concat(it ->> 'body'), 'name', it ->> 'name', 'origin', '',
-                    'aliases', ARRAY(SELECT json_object_keys((it ->> 'body')::json -> 'aliases')),
+                    'aliases', CASE WHEN it ? 'is_partial'
+                        THEN array_remove(ARRAY(SELECT jsonb_array_elements_text(it -> 'aliases')), NULL)
+                        ELSE ARRAY(SELECT json_object_keys((it ->> 'body')::json -> 'aliases')) END,
                     'columns', array_remove(ARRAY(SELECT jsonb_array_elements_text(it -> 'columns')), NULL))
+                    || CASE WHEN it ? 'is_partial' THEN jsonb_build_object('is_partial', true) ELSE '{}' END
             WHERE id = newer.id;
+            -- An earlier body, which the dump lacks, may have taken fields out. So only the settings can be kept.
+            UPDATE snapdex.definitions SET columns = '{}'
+            WHERE id = newer.id AND it ? 'is_partial' AND (it ->> 'body')::json #>> '{mappings,properties}' IS NULL;
             -- It may share an alias with any of the others, and must not displace them.
             UPDATE snapdex.definitions SET namesakes = CASE id
                 WHEN newer.id THEN ARRAY(SELECT id FROM snapdex.definitions) ELSE namesakes || newer.id END;

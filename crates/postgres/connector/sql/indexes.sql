@@ -63,17 +63,20 @@ BEGIN
     END IF;
 END $$;
 
--- Asks for a build. Without a body, the index keeps the one that it has.
+-- Asks for a build. The index keeps whatever the body leaves out. The connector merges the bodies, but
+-- the name and the aliases are needed at the commit.
 CREATE OR REPLACE FUNCTION snapdex.request_build(root regclass, new_body text, is_new boolean) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     settings json;
+    given_name json;
     new_name text;
     new_aliases text[];
     table_name text := (snapdex.schema_and_table(root))[2];
     present record;
     details snapdex.request_details;
     former_body text;
+    merging jsonb;
 BEGIN
     PERFORM snapdex.expect_owner(root);
     IF NOT is_new THEN
@@ -81,11 +84,14 @@ BEGIN
     END IF;
     BEGIN
         settings := new_body::json -> 'settings';
-        new_aliases := ARRAY(SELECT json_object_keys(new_body::json -> 'aliases'));
+        IF json_typeof(new_body::json -> 'aliases') <> 'null' THEN
+            new_aliases := ARRAY(SELECT json_object_keys(new_body::json -> 'aliases'));
+        END IF;
     EXCEPTION WHEN data_exception THEN
         RAISE invalid_parameter_value USING MESSAGE = 'the body is not valid JSON';
     END;
-    new_name := coalesce(settings ->> 'index_name', settings ->> 'index.index_name', settings #>> '{index,index_name}');
+    given_name := coalesce(settings -> 'index_name', settings -> 'index.index_name', settings #> '{index,index_name}');
+    new_name := given_name #>> '{}';
     -- A second create_index is refused below, and need not hold up the table's writers for that.
     IF NOT is_new OR NOT EXISTS (SELECT FROM snapdex.current_indexes() WHERE relation = root) THEN
         PERFORM snapdex.lock_to_prepare(root);
@@ -107,7 +113,17 @@ BEGIN
         details.former_aliases := NULL;
     ELSIF new_body IS NULL THEN
         UPDATE snapdex.indexes SET request = details.request WHERE relation = root;
+        merging := (SELECT jsonb_object_agg(key, value) FROM jsonb_each(details.asked) WHERE key IN ('is_partial', 'unbuilt'));
     ELSE
+        IF NOT is_new THEN
+            SELECT
+                CASE WHEN given_name IS NOT NULL THEN new_name WHEN present.is_accepted THEN present.name ELSE name END,
+                coalesce(new_aliases, CASE WHEN present.is_accepted THEN present.aliases ELSE aliases END),
+                jsonb_build_object('is_partial', true, 'unbuilt', CASE WHEN present.is_accepted THEN '[]' ELSE
+                    coalesce(details.asked -> 'unbuilt', '[]') || (coalesce(details.asked, to_jsonb(i) - 'relation') - 'unbuilt') END)
+            INTO new_name, new_aliases, merging FROM snapdex.indexes i WHERE relation = root;
+        END IF;
+        new_aliases := coalesce(new_aliases, '{}');
         IF snapdex.moves_names(root, new_aliases || coalesce(new_name, table_name)) THEN
             present.aliases := NULL;
         END IF;
@@ -119,7 +135,7 @@ BEGIN
         details.former_name := present.name;
         details.former_aliases := present.aliases;
     END IF;
-    details.asked := (SELECT to_jsonb(i) - 'relation' FROM snapdex.indexes i WHERE relation = root);
+    details.asked := (SELECT to_jsonb(i) - 'relation' FROM snapdex.indexes i WHERE relation = root) || coalesce(merging, '{}');
     INSERT INTO snapdex.request_details VALUES (details.*);
     PERFORM snapdex.prepare(root);
     IF snapdex.described_body(root) IS DISTINCT FROM former_body THEN

@@ -18,13 +18,30 @@ use crate::generations::Capture;
 use crate::login::Session;
 
 const ACCEPTED: &str = "
-    SELECT id::text, body, origin, columns, present_columns, true, coalesce(renames, '{}')
+    SELECT id::text, body, origin, columns, present_columns, true, coalesce(renames, '{}'), false
     FROM snapdex.definitions
     WHERE id = (SELECT id FROM snapdex.current_indexes() WHERE relation = $1::oid AND is_accepted)";
 
 const REQUESTED: &str = "
-    SELECT id::text, body, origin, columns, columns, false, '{}'::text[]
-    FROM snapdex.requests() WHERE relation = $1::oid";
+    SELECT id::text, body, origin, columns, columns, false, '{}'::text[],
+        EXISTS (SELECT FROM snapdex.request_details r WHERE r.request = i.request AND asked ? 'is_partial')
+    FROM snapdex.requests() i WHERE relation = $1::oid";
+
+/// What the request's body is merged into, oldest first.
+const AMENDED: &str = "
+    SELECT d.id::text, d.body, d.origin, d.columns, present_columns, true, coalesce(renames, '{}'), false, 0 AS place
+    FROM snapdex.definitions d JOIN snapdex.requests() USING (id) WHERE relation = $1::oid
+    UNION ALL
+    SELECT id::text, it.body, it.origin, it.columns, it.columns, false, '{}', earlier ? 'is_partial', place
+    FROM snapdex.indexes JOIN snapdex.request_details USING (request),
+        jsonb_array_elements(asked -> 'unbuilt') WITH ORDINALITY unbuilt (earlier, place),
+        jsonb_populate_record(NULL::snapdex.indexes, earlier) it
+    WHERE indexes.relation = $1::oid ORDER BY place";
+
+const NAMES: &str = "
+    SELECT json_build_object('settings', json_build_object('index_name', name),
+        'aliases', (SELECT coalesce(json_object_agg(alias, '{}'::json), '{}') FROM unnest(aliases) alias))::text
+    FROM snapdex.indexes WHERE relation = $1::oid";
 
 /// It also deletes the definitions of dropped indexes. Upkeep must not, since a restore may fill them
 /// before `snapdex.indexes`.
@@ -80,6 +97,31 @@ pub struct Definition {
     pub present_columns: Vec<String>,
     pub is_accepted: bool,
     pub renames: Vec<Rename>,
+    /// Whether its body is one of `rebuild_index`, which says only what changes.
+    pub is_partial: bool,
+}
+
+/// What a partial body is merged into.
+pub struct Amendments {
+    pub accepted: Option<Definition>,
+    /// The earlier requests that had yet to be built when it was given, oldest first.
+    pub unbuilt: Vec<Definition>,
+    /// A body with the name and the aliases that were reserved for the request.
+    pub names: String,
+}
+
+impl Amendments {
+    pub async fn read(session: &Session, table: TableId) -> Result<Amendments> {
+        let rows = session.query(AMENDED, &[&table]).await?;
+        let mut definitions = rows.iter().map(Definition::of).peekable();
+        let accepted = definitions.next_if(|it| it.is_accepted);
+        let unbuilt = definitions.collect();
+        Ok(Amendments {
+            accepted,
+            unbuilt,
+            names: session.query_one(NAMES, &[&table]).await?.get(0),
+        })
+    }
 }
 
 impl Definition {
@@ -89,13 +131,19 @@ impl Definition {
             Some(row) => row,
             None => session.query_one(REQUESTED, &[&table]).await?,
         });
-        if definition.body.is_empty() {
+        definition.expect_known()?;
+        Ok(definition)
+    }
+
+    /// Fails if `recover_bodies` has found that a later body may have had other fields.
+    pub fn expect_known(&self) -> Result<()> {
+        if self.body.is_empty() || self.columns.is_empty() {
             bail!(ErrorKind::Invalid.because(
                 "its last body was given while the connector was down, and the restored dump has no \
-                 comment with it; give snapdex.rebuild_index a body"
+                 comment with its fields; give snapdex.rebuild_index a body with mappings"
             ));
         }
-        Ok(definition)
+        Ok(())
     }
 
     fn of(row: &tokio_postgres::Row) -> Definition {
@@ -107,6 +155,7 @@ impl Definition {
             present_columns: row.get(4),
             is_accepted: row.get(5),
             renames: decode_renames(row.get(6)),
+            is_partial: row.get(7),
         }
     }
 

@@ -1,5 +1,7 @@
 //! What a generation reads from its table, as worked out from the system catalogues and the body.
 
+mod merging;
+
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, bail};
@@ -13,7 +15,7 @@ use snapdex_relay::table::{Attribute, TableColumns};
 use snapdex_schema::{Column, ColumnType, ErrorKind, IndexDefinition};
 
 use crate::catalogue::{CatalogueRow, Fingerprint};
-use crate::definition::Definition;
+use crate::definition::{Amendments, Definition};
 use crate::login::Session;
 use crate::pgoutput::RelationColumn;
 use crate::restored_columns::Restored;
@@ -78,6 +80,10 @@ impl Layout {
         };
         let mut stored = Definition::read(session, row.table).await?;
         let origin: String = index.get(1);
+        if stored.is_partial {
+            let amendments = Amendments::read(session, row.table).await?;
+            table.merge(&amendments, &mut stored, &origin, index.get(2))?;
+        }
         let then = table.as_defined(&stored, stored.origin != origin)?;
         // A new body must fit as it is.
         let widened = if stored.is_accepted { then.widened_body(&stored.body)? } else { None };

@@ -84,10 +84,19 @@ impl StoredDefinition {
     /// Fails if the stored body, which now means `found`, has come to name a column that it did not.
     /// That happens when a column gets the name of a field that only `copy_to` filled.
     pub fn expect_no_new_columns(&self, found: &IndexDefinition) -> Result<()> {
-        match named_columns(found).find(|it| !self.columns.is_empty() && !self.reads(it)) {
+        self.expect_to_read(named_columns(found))
+    }
+
+    /// The same for a body that keeps only the stored one's fields, and may have another routing column.
+    pub fn expect_no_new_fields(&self, found: &IndexDefinition) -> Result<()> {
+        self.expect_to_read(found.mapping.columns.iter().map(|it| &it.name))
+    }
+
+    fn expect_to_read<'a>(&self, mut columns: impl Iterator<Item = &'a String>) -> Result<()> {
+        match columns.find(|it| !self.columns.is_empty() && !self.reads(it)) {
             Some(column) => Err(ErrorKind::Invalid.because(format!(
                 "the column [{column}] has the name of a field, but was never mapped; rename it, or \
-                 give snapdex.rebuild_index a body"
+                 give snapdex.rebuild_index a body with mappings"
             ))),
             None => Ok(()),
         }
@@ -104,7 +113,7 @@ impl StoredDefinition {
 pub fn doubtful_column_error(column: &str) -> Error {
     ErrorKind::Invalid.because(format!(
         "the table has been restored, and it is not certain which column was [{column}]; give \
-         snapdex.rebuild_index a body"
+         snapdex.rebuild_index a body with mappings"
     ))
 }
 

@@ -156,6 +156,21 @@ pub fn parse_definition(schema: &Schema, body: &str) -> Result<IndexDefinition> 
     Ok(definition)
 }
 
+/// Reads the body of `rebuild_index`, for an index that has the definition `former`.
+pub fn merge_definition(
+    schema: &Schema,
+    former: &IndexDefinition,
+    body: &str,
+) -> Result<IndexDefinition> {
+    let printed = query::body_json(former).to_string();
+    let mut merged = parse_definition(schema, &query::merge_bodies(&printed, body)?.body)?;
+    // Printing may reorder the fields, and open snapshots can be searched only by an equal mapping.
+    if parse_definition(schema, &printed).is_ok_and(|it| it.mapping == merged.mapping) {
+        merged.mapping = former.mapping.clone();
+    }
+    Ok(merged)
+}
+
 fn column_type(kind: rows::ColumnType) -> ColumnType {
     use rows::ColumnType::*;
     match kind {

@@ -124,7 +124,7 @@ fn fill_members(path: &str, property: &mut Value, templates: &Templates) {
     }
 }
 
-fn says_dynamic(mappings: &Map<String, Value>) -> bool {
+pub(super) fn says_dynamic(mappings: &Map<String, Value>) -> bool {
     member(mappings, "dynamic").is_some_and(|it| it == true || it == "true")
 }
 

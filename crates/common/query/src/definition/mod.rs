@@ -1,10 +1,12 @@
 //! The body of `create_index`, checked against the table that it is for.
 
 mod analysis_options;
+mod body_json;
 mod date_format;
 mod fields;
 mod inference;
 mod mapping_json;
+mod merging;
 mod names;
 mod renaming;
 mod similarity;
@@ -17,14 +19,17 @@ use snapdex_schema::{
     Column, ColumnType, Field, FieldType, IndexDefinition, IndexSort, Mapping, PrimaryKey, Result,
 };
 
+pub use self::body_json::body_json;
 pub use self::inference::{InferredBody, infer_mapping};
 pub use self::mapping_json::mapping_json;
+pub use self::merging::{MergedBody, merge_bodies};
 pub use self::renaming::rename_column;
 pub use self::widening::widen_fields;
 use crate::json::read_object;
 use crate::limits::{MAX_FIELDS, MAX_KEYS, MAX_SHARDS};
 use crate::options::{JsonOptions, count, descending, fits, flag, object, text};
 
+const BODY_MEMBERS: &str = "settings mappings aliases";
 const SETTINGS: &str = "number_of_shards number_of_replicas routing_column sort.field sort.order \
     requests.cache.enable index_name";
 
@@ -54,7 +59,7 @@ pub fn parse_definition(
     body: &str,
 ) -> Result<IndexDefinition> {
     let body = read_object(body)?;
-    let body = JsonOptions::of("create_index", &body, "settings mappings aliases")?;
+    let body = JsonOptions::of("create_index", &body, BODY_MEMBERS)?;
     let mut flat = Map::new();
     if let Some(settings) = body.read("settings", object)? {
         flatten("", settings, &mut flat)?;

@@ -5,6 +5,7 @@ mod bodies;
 mod dates;
 mod definitions;
 mod mapping_options;
+mod merging;
 mod nested_and_vectors;
 mod parse_cache;
 mod queries;

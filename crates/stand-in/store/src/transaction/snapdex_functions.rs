@@ -13,7 +13,9 @@ use tokio::time::timeout;
 
 use super::index_build::IndexBuild;
 use super::{StoreTransaction, oracle_scan};
-use crate::index_descriptor::{IndexDescriptor, Projection, catalogue_entry, parse_definition};
+use crate::index_descriptor::{
+    IndexDescriptor, Projection, catalogue_entry, merge_definition, parse_definition,
+};
 use crate::leader::ExportedSnapshot;
 
 /// An automatic rebuild waits this long for its locks, while those of other indexes wait for it.
@@ -53,15 +55,12 @@ impl StoreTransaction {
     ) -> Result<()> {
         let table = transaction.open_to_attach(name).await?;
         let old = IndexDescriptor::of(&table).ok_or_else(|| no_index(name))?;
-        let definition = match body {
-            Some(body) => parse_definition(table.schema(), body)?,
-            None => {
-                let mut definition = IndexDefinition::clone(&old.definition);
-                definition.mapping.versions =
-                    IndexVersions::current(&definition.mapping.columns, &definition.mapping.fields);
-                definition
-            }
+        let mut definition = match body {
+            Some(body) => merge_definition(table.schema(), &old.definition, body)?,
+            None => IndexDefinition::clone(&old.definition),
         };
+        definition.mapping.versions =
+            IndexVersions::current(&definition.mapping.columns, &definition.mapping.fields);
         // A search at one snapshot must always give the same answer. So a generation with a
         // different mapping may not answer for every snapshot from before its commit.
         let answers_alike = definition.mapping == old.definition.mapping;
