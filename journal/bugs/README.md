@@ -8,6 +8,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 ## Lost commits
 
 - [Stores that are rolled back by snapshots can lose commits silently](stores-rolled-back-by-snapshots.md) **(open)**
+- [The demo's editor overwrote a committed change](demo-editor-overwrote-a-commit.md)
 - [A retried `COMMIT PREPARED` lost rows from the index beside a short disk](retried-commit-prepared-lost-rows.md)
 - [`accept-loss` discarded the latest folder if its store was still starting](loss-accepted-before-a-store-had-started.md)
 - [A disk from a copy of the database could overwrite the original's last commit](a-copy-overwrites-the-last-commit.md)

@@ -104,6 +104,19 @@ fn a_failed_edit_rolls_back_and_a_malformed_one_does_nothing() -> Result<()> {
 }
 
 #[test]
+fn a_commit_is_never_reported_as_anything_else() -> Result<()> {
+    let cluster = small().shop_demo(10).start()?;
+    let http = cluster.http(0);
+    http.post(SELLER, DELETE)?.ok()?;
+    for _ in 0..2 {
+        assert_eq!(http.post(SELLER, COMMIT)?.ok()?["last_end"], "committed");
+    }
+    assert!(http.post(SELLER, r#""rollback""#)?.text.contains("has been committed"));
+    assert_eq!(http.get("/listings/_count")?.ok()?["count"], 9);
+    Ok(())
+}
+
+#[test]
 fn an_abandoned_transaction_is_rolled_back() -> Result<()> {
     for options in [small(), small().postgres()] {
         let cluster = options.env("SNAPDEX_DEMO_IDLE_SECONDS", "1").shop_demo(10).start()?;
@@ -117,6 +130,7 @@ fn an_abandoned_transaction_is_rolled_back() -> Result<()> {
             ensure!(transaction(&http)?.is_null());
             Ok(())
         })?;
+        assert_eq!(http.get(SELLER)?.ok()?["last_end"], "abandoned");
         assert!(http.post(SELLER, COMMIT)?.text.contains("nothing was committed"));
     }
     Ok(())

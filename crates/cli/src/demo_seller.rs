@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use axum::Json;
 use axum::extract::State;
 use axum::extract::rejection::JsonRejection;
@@ -16,7 +16,7 @@ use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, get};
 use clap::Args;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tokio::sync::Mutex;
 use tokio_postgres::Client;
@@ -50,7 +50,8 @@ enum Command {
 #[derive(Deserialize)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 enum Write {
-    Edit { id: i64, title: String, price: i64 },
+    // What is left out is not written, since another transaction may have changed it.
+    Edit { id: i64, title: Option<String>, price: Option<i64> },
     Delete { id: i64 },
     HalvePrices { ids: Vec<i64> },
     CloseShop { seller_id: i64 },
@@ -59,7 +60,25 @@ enum Write {
 struct Seller {
     dev_folder: PathBuf,
     idle_seconds: u32,
-    transaction: Mutex<Option<Transaction>>,
+    state: Mutex<SellerState>,
+}
+
+#[derive(Default)]
+struct SellerState {
+    transaction: Option<Transaction>,
+    /// How the last transaction ended.
+    last_end: Option<TransactionEnd>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+enum TransactionEnd {
+    Committed,
+    RolledBack,
+    /// The database closed its session, as it does with an idle one.
+    Abandoned,
+    /// `COMMIT` was sent, and was not seen to succeed.
+    InDoubt,
 }
 
 /// Dropping it closes its session, which rolls it back.
@@ -79,19 +98,19 @@ impl DemoSellerArguments {
         let seller = Seller {
             dev_folder: self.demo_of.clone()?,
             idle_seconds: self.demo_idle_seconds,
-            transaction: Mutex::default(),
+            state: Mutex::default(),
         };
         Some(get(describe).post(obey).with_state(Arc::new(seller)))
     }
 }
 
 async fn describe(State(seller): State<Arc<Seller>>) -> Response {
-    let mut transaction = seller.transaction.lock().await;
-    transaction.take_if(|it| it.session.is_closed());
-    let open = transaction.as_ref().map(
+    let mut state = seller.state.lock().await;
+    state.notice_closed_session();
+    let open = state.transaction.as_ref().map(
         |it| json!({"token": it.token, "statements": it.statements, "updated_ids": it.updated_ids}),
     );
-    Json(json!({"transaction": open, "idle_seconds": seller.idle_seconds})).into_response()
+    Json(json!({"transaction": open, "last_end": state.last_end, "idle_seconds": seller.idle_seconds})).into_response()
 }
 
 async fn obey(
@@ -113,26 +132,48 @@ fn failure(status: StatusCode, reason: String) -> Response {
     (status, Json(json!({"error": error, "status": status.as_u16()}))).into_response()
 }
 
+impl SellerState {
+    fn notice_closed_session(&mut self) {
+        if self.transaction.take_if(|it| it.session.is_closed()).is_some() {
+            self.last_end = Some(TransactionEnd::Abandoned);
+        }
+    }
+}
+
 impl Seller {
     async fn run(&self, command: Command) -> Result<()> {
-        let mut slot = self.transaction.lock().await;
+        let mut state = self.state.lock().await;
+        state.notice_closed_session();
         // It is put back only after a successful write. So an error, or a client that hangs up
         // halfway, never leaves a transaction whose token lacks some of its edits.
-        match (command, slot.take().filter(|it| !it.session.is_closed())) {
+        match (command, state.transaction.take()) {
             (Command::Write(write), open) => {
                 let mut transaction = match open {
                     Some(transaction) => transaction,
                     None => self.begin().await?,
                 };
+                state.last_end = Some(TransactionEnd::RolledBack);
                 transaction.write(&write).await.context("the transaction was rolled back")?;
-                *slot = Some(transaction);
+                *state = SellerState { transaction: Some(transaction), last_end: None };
             }
-            (Command::Commit, open) => {
-                let open = open.context("nothing was committed, because no transaction is open")?;
+            (Command::Commit, Some(open)) => {
+                state.last_end = Some(TransactionEnd::InDoubt);
                 open.session.batch_execute("COMMIT").await?;
+                state.last_end = Some(TransactionEnd::Committed);
             }
-            (Command::Rollback, Some(open)) => open.session.batch_execute("ROLLBACK").await?,
-            (Command::Rollback, None) => {}
+            (Command::Rollback, Some(open)) => {
+                state.last_end = Some(TransactionEnd::RolledBack);
+                open.session.batch_execute("ROLLBACK").await?;
+            }
+            (command, None) => match (command, state.last_end) {
+                (_, Some(TransactionEnd::InDoubt)) => bail!("the last commit may have succeeded"),
+                (Command::Commit, Some(TransactionEnd::Committed)) => {}
+                (_, Some(TransactionEnd::Committed)) => bail!("the transaction has been committed"),
+                (Command::Commit, _) => {
+                    bail!("nothing was committed, because no transaction is open")
+                }
+                _ => {}
+            },
         }
         Ok(())
     }
@@ -157,7 +198,19 @@ impl Transaction {
         let (sql, parameters): (_, &[&(dyn ToSql + Sync)]) = match write {
             Write::Edit { id, title, price } => {
                 self.updated_ids.insert(*id);
-                ("UPDATE listings SET title = $1, price = $2 WHERE id = $3", &[title, price, id])
+                match (title, price) {
+                    (Some(_), Some(_)) => (
+                        "UPDATE listings SET title = $1, price = $2 WHERE id = $3",
+                        &[title, price, id],
+                    ),
+                    (Some(_), None) => {
+                        ("UPDATE listings SET title = $1 WHERE id = $2", &[title, id])
+                    }
+                    (None, Some(_)) => {
+                        ("UPDATE listings SET price = $1 WHERE id = $2", &[price, id])
+                    }
+                    (None, None) => bail!("an edit needs a title or a price"),
+                }
             }
             Write::Delete { id } => ("DELETE FROM listings WHERE id = $1", &[id]),
             Write::HalvePrices { ids } => {

@@ -63,11 +63,13 @@ try {
   await endWith("#rollback");
   await expectPanes({ seller: original, shopper: original, report: original });
 
-  await page.click("#halve");
+  // A double click counts once, even if another row has come under the pointer.
+  await page.dblclick("#halve");
   await expectPanes({ seller: halved });
   const deleted = await pressOnFirstHit("Delete");
   const rest = halved.filter(({ id }) => id !== deleted);
   await expectPanes({ seller: rest, shopper: original, report: original });
+  await page.locator("#seller .hit").first().getByRole("button", { name: "Delete" }).dispatchEvent("click", { detail: 2 });
   await endWith("#commit");
   await expectPanes({ seller: rest, shopper: vintageBoots(), report: original });
   await expectTexts(`#report [data-id="${deleted}"] .badge`, ["since removed"]);
@@ -93,6 +95,19 @@ try {
   await expectTexts("#shopper h3, #shopper .price", [MARKUP, "$19.99"]);
   await expectTexts("#shopper h3 *", ["unicorn"]);
   assert.equal(sql(`SELECT title FROM listings WHERE id = ${edited}`).trim(), MARKUP);
+
+  // The editor leaves alone a field that another transaction changes while it is open.
+  await pressOnFirstHit("Edit");
+  sql(`UPDATE listings SET title = 'unicorn lamp' WHERE id = ${edited}`);
+  await page.fill("#editor-price", "5");
+  await page.keyboard.press("Enter");
+  await expectTexts("#seller-state", ["open transaction"]);
+  // A commit that this page did not see succeed is not reported as a rollback.
+  const headers = adminKey ? { authorization: `Bearer ${adminKey}` } : {};
+  assert((await page.request.post(`${nodes[0]}/_demo/seller`, { headers: { ...headers, "content-type": "application/json" }, data: '"commit"' })).ok());
+  await expectTexts("#seller-state", ["nothing uncommitted"]);
+  await expectTexts("#demo-error", [""]);
+  assert.equal(sql(`SELECT title, price FROM listings WHERE id = ${edited}`).trim(), "unicorn lamp|500");
 
   sql(`DELETE FROM listings WHERE id = ${edited}`);
   await expectPanes({ seller: [], shopper: [], report: [] });

@@ -70,9 +70,15 @@ function openEditor(hit, write) {
   const price = byId("editor-price", HTMLInputElement);
   title.value = hit._source?.title;
   price.valueAsNumber = hit._source?.price / 100;
+  const shown = { title: title.value, price: price.value };
   byId("editor-cancel").onclick = () => editor.close();
   byId("editor-form").onsubmit = () => {
-    write({ edit: { id: Number(hit._id), title: title.value, price: Math.round(price.valueAsNumber * 100) } });
+    // A field that was not touched is not sent, since it may have changed while the editor was open.
+    const changes = {
+      ...(title.value !== shown.title && { title: title.value }),
+      ...(price.value !== shown.price && { price: Math.round(price.valueAsNumber * 100) }),
+    };
+    if (Object.keys(changes).length > 0) write({ edit: { id: Number(hit._id), ...changes } });
   };
   editor.showModal();
 }

@@ -12,6 +12,7 @@ import { search, searchBody } from "./search.js";
 /**
  * @typedef {object} Seller
  * @property {{token: string, statements: {sql: string, rows: number}[], updated_ids: number[]} | null} transaction
+ * @property {"committed" | "rolled_back" | "abandoned" | "in_doubt" | null} last_end
  * @property {number} idle_seconds
  *
  * @typedef {SearchResponse & {differences: Map<string, string>}} PaneResult
@@ -63,9 +64,21 @@ export function openDemoPage(index) {
   byId("commit").onclick = () => act(() => command("commit"));
   byId("rollback").onclick = () => act(() => command("rollback"));
   byId("pin").onclick = () => act(async () => unpin());
+  ignoreRepeatedPresses(byId("seller"));
   addEventListener("pagehide", unpin);
   // Commits from elsewhere, such as psql, show up too.
   poll(async () => (byId("demo-page").hidden ? undefined : refresh()));
+}
+
+/**
+ * Makes a double click or a held key press a button once. By the second click, another row's button may be under the pointer.
+ * @param {HTMLElement} pane
+ */
+function ignoreRepeatedPresses(pane) {
+  /** @param {Event} event */
+  const isOnControl = ({ target }) => target instanceof Element && target.closest(".controls, .actions");
+  pane.addEventListener("click", (event) => event.detail > 1 && isOnControl(event) && event.stopPropagation(), { capture: true });
+  pane.addEventListener("keydown", (event) => event.repeat && event.key === "Enter" && isOnControl(event) && event.preventDefault());
 }
 
 /**
@@ -81,8 +94,7 @@ async function act(action) {
 
 /** @param {string | object} body */
 async function command(body) {
-  // If this ends the transaction, no notice should say that it was left idle.
-  await request("POST", SELLER_PATH, body).finally(() => (hasTransaction = false));
+  await request("POST", SELLER_PATH, body);
   show(byId("demo-error"));
 }
 
@@ -144,9 +156,11 @@ async function compareWithPresent(hits, ownIds) {
 }
 
 /** @param {Seller} seller */
-function showTransaction({ transaction, idle_seconds }) {
-  if (hasTransaction && !transaction) {
-    show(byId("demo-error"), `The seller's transaction has ended. It is rolled back after ${duration(idle_seconds)} without an edit.`);
+function showTransaction({ transaction, last_end, idle_seconds }) {
+  if (hasTransaction && last_end === "abandoned") {
+    show(byId("demo-error"), `The seller's transaction was rolled back, as it is after ${duration(idle_seconds)} without an edit.`);
+  } else if (hasTransaction && last_end === "in_doubt") {
+    show(byId("demo-error"), "The commit was not confirmed. The shopper's results show whether it succeeded.");
   }
   hasTransaction = transaction !== null;
   for (const id of ["commit", "rollback"]) byId(id, HTMLButtonElement).disabled = !transaction;
