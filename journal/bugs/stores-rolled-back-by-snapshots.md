@@ -35,7 +35,7 @@ Where the evidence cannot be told from a loss, commits are refused: a node's dis
 
 **Test.** In `tests/suite/store_histories.rs`: `a_node_that_restarts_still_shows_a_rollback_of_a_table_without_an_index`, `a_node_shows_a_rollback_to_before_the_incarnation_that_it_has_read`,
 `a_node_that_is_terminated_saves_how_far_it_has_read`, `a_node_shows_a_rollback_although_the_database_has_moved_too`, `commits_wait_a_while_for_the_nodes_and_one_that_comes_later_still_shows_the_loss` and `a_bookmark_from_before_a_restore_or_from_another_cluster_stops_no_commit`. The unit tests of `ancestry.rs`, and the consensus crate's `tests/birthmark.rs`.
-The first remaining case is shown by `tests/known-issues/histories/snapshots_roll_back_a_commit_that_no_node_has_read.py`, which is expected to fail.
+The first remaining case is shown by `tests/known-issues/fault-model/snapshots_roll_back_a_commit_that_no_node_has_read.py`, which is expected to fail.
 
 **Cost.** One request and two fsyncs on each node every 0.5 s while the feed moves, for which nothing waits, and one request a second otherwise. The first commit after the stores have started waits for half of the nodes, for up to 5 s.
 A node takes two fsyncs longer to end on SIGTERM, and at most 10 s. Two system calls for each batch of a store's log. A new request, and up to 60 kB more in a store's checkpoint.
