@@ -6,7 +6,6 @@ use std::os::unix::fs::chown;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
-use std::sync::{Mutex, PoisonError};
 
 use anyhow::{Context, Result, ensure};
 use nix::unistd::Uid;
@@ -120,9 +119,6 @@ impl OpenSearch {
 
     /// Installs OpenSearch in `home`, unless it is there.
     pub fn install(home: &Path) -> Result<()> {
-        // Maven does not lock its cache.
-        static MAVEN: Mutex<()> = Mutex::new(());
-        let _alone = MAVEN.lock().unwrap_or_else(PoisonError::into_inner);
         let output = Command::new(INSTALL).arg(home).output()?;
         ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
         Ok(())
