@@ -149,6 +149,7 @@ in the history, at the commit that its page names. Many things have since been r
 - [A check of the promises after the faster commit path, and 40 runs under Patroni](check-of-failovers.md)
 - [Standbys stay enrolled](enrolment.md)
 - [How the connector proves that its primary is still the primary](connector-roll-call.md)
+- [A promoted server's writes are fenced, in place of that proof](connector-timeline-fence.md)
 - [Attempts at the connector's remaining wrong answers](connector-attempts.md)
 - [Where scoped keys are kept](copies-of-the-keys.md)
 - [The locks of builds, rebuilds and redefinitions](locks-of-a-build.md)

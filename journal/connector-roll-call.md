@@ -1,5 +1,7 @@
 # How the connector proves that its primary is still the primary
 
+The [timeline fence](connector-timeline-fence.md) has replaced all of this. The code and its tests are in the commit 15ecc4aa.
+
 ## The problem
 
 A search without a token must have every acknowledged commit, and a promoted standby takes commits that the old primary never hears of.

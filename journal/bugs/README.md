@@ -176,7 +176,8 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [Under the connector, a search had a partition that its statement's plan lacked](connectors-search-had-a-partition-that-sql-lacked.md) (partly fixed)
 - [Under the connector, a report's SQL and search differed after a new `CHECK`](connectors-report-differed-after-a-new-check.md)
 - [Under the connector, a report's SQL and search differed after a new unique index or `NOT NULL`](connectors-report-differed-after-a-unique-index.md)
-- [The connector never asked a former primary again](former-primary-was-promoted-unnoticed.md) (partly fixed)
+- [The connector never asked a former primary again](former-primary-was-promoted-unnoticed.md)
+- [The connector answered from the old primary of a standby that had left no trace](connector-missed-an-unseen-promotion.md)
 - [After a restart of the relay, an alias at a token lost an index](new-relay-gave-a-token-later-aliases.md)
 - [A report on a standby saw a later commit, after a restart of the relay](standby-report-saw-a-later-commit.md)
 - [The disks of all the voters go back, and revive a replaced server](old-disks-revive-a-replaced-server.md) **(open)**
@@ -593,6 +594,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [A deposed primary's standby was told to rebuild](deposed-primarys-standby-told-to-rebuild.md)
 - [An idle writer's finished portal stopped all cleanup](finished-portal-stopped-cleanup.md)
 - [Under the connector, a function's inserts took quadratic time](functions-inserts-take-quadratic-time.md)
+- [Under the connector, a long statement in a function took quadratic time](long-statements-take-quadratic-time.md)
 - [Health was yellow while every commit failed](health-was-yellow-while-every-commit-failed.md)
 - [Cleanup overtook a snapshot that was imported on a standby](imported-snapshot-on-a-standby.md)
 - [A node that was still joining called itself cut off](joining-node-calls-itself-cut-off.md)

@@ -13,3 +13,5 @@ After one failover, the second standby was promoted before it had attached. Sear
 **Test.** `managed::standbys::a_failover_forgets_only_the_standby_that_was_promoted`.
 
 **Cost.** After a failover or a restore, searches without a token are refused until the other standbys have attached or an operator has forgotten them. An agent that clears `primary_conninfo` and `primary_slot_name` when it promotes must call `snapdex.forget_standbys()` too.
+
+**Later.** The roll call and that test are gone. A promoted server's [writes are fenced](../connector-timeline-fence.md) instead, which `managed::standbys` tests.

@@ -13,3 +13,5 @@ A standby was promoted beside its live primary, and a search without a token wai
 **Test.** `managed::standbys::a_commit_whose_wait_is_cancelled_does_not_prove_that_no_standby_was_promoted` and `a_new_standby_does_not_stand_for_one_that_has_gone`.
 
 **Cost.** One more round trip for such a search, and each probe of a server with standbys reads `pg_stat_replication`. For a standby without a slot, the role needs `pg_monitor`. Such a standby needs `snapdex.forget_standbys()` if its address changes. One that replaces it under the same name and address still passes for it, since a restart looks just the same.
+
+**Later.** The roll call and that test are gone. A promoted server's [writes are fenced](../connector-timeline-fence.md) instead, which `managed::standbys` tests.

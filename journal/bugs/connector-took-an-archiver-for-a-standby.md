@@ -13,3 +13,5 @@ With `pg_receivewal --slot`, every search without a token was refused.
 **Test.** `managed::standbys::a_wal_archiver_is_no_standby`.
 
 **Cost.** An archiver under another application name still counts.
+
+**Later.** The roll call and that test are gone. A promoted server's [writes are fenced](../connector-timeline-fence.md) instead, which `managed::standbys` tests.

@@ -1,7 +1,7 @@
 # The connector never asked a former primary again
 
 Harm: wrong answer
-State: partly fixed
+State: fixed
 Found by: an independent tester of the connector (a model)
 
 **How it showed.** After a switchover, the former primary rejoined and was promoted while the connector was down. The connector could not reach it, and answered from the other server with a deleted row.
@@ -13,3 +13,5 @@ Found by: an independent tester of the connector (a model)
 **Test.** `managed::standbys::a_former_primary_may_be_silent_only_while_the_connector_watches`. `a_former_primary_is_promoted_before_the_connector_meets_its_successor` in `tests/known-issues` is expected to fail.
 
 **Cost.** If the connector restarts or reconnects while a former primary is still down and among its hosts, searches need a token until that returns or `snapdex.forget_standbys()` is called.
+
+**Later.** The roll call and that test are gone. A promoted server's [writes are fenced](../connector-timeline-fence.md) instead, which `managed::standbys` tests.

@@ -13,3 +13,5 @@ Found by: an independent tester of the clients and the connector (a model)
 **Test.** `managed::standbys::a_standby_may_restart_but_a_new_one_at_its_address_does_not_pass_for_it` and `a_standby_that_reconnects_beside_its_old_connection_counts_once`.
 
 **Cost.** One unused slot on each standby. A standby that is cloned again needs `snapdex.forget_standbys()`.
+
+**Later.** The roll call and that test are gone. A promoted server's [writes are fenced](../connector-timeline-fence.md) instead, which `managed::standbys` tests.

@@ -8,10 +8,6 @@ pub(crate) const PRIMARY: &str = "store-1";
 pub(crate) const STANDBY: &str = "store-2";
 pub(crate) const CONNECTORS: [&str; 2] = ["connector-1", "connector-2"];
 
-const IS_STANDBY_RECOGNISED: &str = "
-    SELECT 1 FROM snapdex.roster WHERE kind <> 'standby'
-    HAVING bool_and(is_explained) AND bool_or(kind = 'sender')";
-
 impl Cluster {
     /// Changes a setting of a managed server, and waits until that has taken effect.
     pub fn configure(&self, server: &str, name: &str, value: &str) -> Result<()> {
@@ -35,29 +31,15 @@ impl Cluster {
         self.configure(standby, "hot_standby_feedback", "on")?;
         self.configure(standby, "sync_replication_slots", "on")?;
         self.configure(primary, "synchronized_standby_slots", "standby")?;
-        self.wait_for_copy_of_slot(primary, standby)?;
-        // Each of those settings made the standby connect again, perhaps too briefly to be recognised.
-        self.forget_other_standbys(primary)
+        self.wait_for_copy_of_slot(primary, standby)
     }
 
-    /// It also waits until the connector has recognised the one standby that is there.
-    pub(crate) fn forget_other_standbys(&self, primary: &str) -> Result<()> {
+    /// Waits until a standby streams from this server.
+    pub(crate) fn wait_until_the_standby_streams(&self, primary: &str) -> Result<()> {
         let mut sql = self.administrator(primary)?;
-        let is_gone = "kind = 'sender' AND split_part(name, ' ', 1) NOT IN (SELECT pid::text FROM pg_stat_replication)";
-        sql.run("SELECT snapdex.forget_standbys()")?;
-        wait_for("the standby to be recognised", || {
-            sql.run(&format!(
-                "SELECT snapdex.forget_standbys() FROM snapdex.roster WHERE NOT is_explained AND {is_gone}"
-            ))?;
-            sql.value(IS_STANDBY_RECOGNISED)
-        })
-        .map(drop)
-    }
-
-    /// Until then, the end of its connection would stop the searches that have no token.
-    pub(crate) fn wait_until_the_standby_is_recognised(&self, primary: &str) -> Result<()> {
-        let mut sql = self.administrator(primary)?;
-        wait_for("the standby to be recognised", || sql.value(IS_STANDBY_RECOGNISED)).map(drop)
+        let streams = "SELECT 1 FROM pg_stat_replication
+            WHERE application_name = 'walreceiver' AND state = 'streaming'";
+        wait_for("the standby to stream", || sql.value(streams)).map(drop)
     }
 
     /// Waits until the standby's copy has got as far as the slot is now.

@@ -34,11 +34,11 @@ pub struct ConnectorArguments {
     #[arg(long, value_name = "HOST:PORT", requires = "dblink")]
     dblink_listen: Option<String>,
     /// Trust that the service stops a primary before it promotes a standby, so that searches without a
-    /// token need no word from the standbys
-    // This saves such a search a round trip to each standby, and lets it be answered while one is
-    // silent. It is off because it
-    // would miss a new primary's commits if the old one lived on. Turn it on if the service promises
-    // that, or if no standby is ever promoted. See journal/connector.md.
+    /// token need no word from the other hosts while a transaction is prepared
+    // This saves such a search a round trip to each host, and a wait for the prepared transactions while
+    // one is silent. It is off because it would miss a new primary's COMMIT PREPARED if the old one lived
+    // on. Turn it on if the service promises that, or if no standby is ever promoted. See
+    // journal/connector-timeline-fence.md.
     #[arg(long)]
     old_primary_is_fenced: bool,
     #[command(flatten)]

@@ -255,24 +255,45 @@ fn a_deferred_trigger_can_search_its_edits_at_the_extended_protocols_commit() ->
     Ok(())
 }
 
+/// The processor time that the backend with this process id has used.
+fn user_ticks(pid: &str) -> Result<u64> {
+    let statistics = std::fs::read_to_string(format!("/proc/{pid}/stat"))?;
+    Ok(statistics.split(' ').nth(13).unwrap_or_default().parse()?)
+}
+
+#[test]
+fn a_functions_writes_cost_no_more_in_a_long_statement() -> Result<()> {
+    let (_cluster, mut sql) = with_items(1)?;
+    let pid = sql.value("SELECT pg_backend_pid()")?;
+    let mut ticks = Vec::new();
+    for length in [1, 1 << 20] {
+        let insert = insert(2, 5000) + &format!(" /* {} */ WHERE true", "x".repeat(length));
+        let before = user_ticks(&pid)?;
+        sql.run(&format!("BEGIN; DO $$ BEGIN {insert}; END $$"))?;
+        ticks.push(user_ticks(&pid)? - before);
+        sql.run("DELETE FROM items WHERE id = 1")?;
+        compare(&mut sql)?;
+        sql.run("ROLLBACK")?;
+    }
+    assert!(ticks[1] < 4 * ticks[0] + 30, "{ticks:?}");
+    Ok(())
+}
+
 #[test]
 fn a_functions_writes_cost_no_more_beside_many_deferred_triggers() -> Result<()> {
     let (_cluster, mut sql) = with_items(1)?;
     // It stands for one that a cancelled write has left.
     sql.run(r#"PREPARE "probe of Snapdex" AS SELECT"#)?;
     sql.run("CREATE TABLE orders (item bigint REFERENCES items DEFERRABLE INITIALLY DEFERRED)")?;
-    let statistics = format!("/proc/{}/stat", sql.value("SELECT pg_backend_pid()")?);
-    let user_ticks = || -> Result<u64> {
-        Ok(std::fs::read_to_string(&statistics)?.split(' ').nth(13).unwrap_or_default().parse()?)
-    };
+    let pid = sql.value("SELECT pg_backend_pid()")?;
     let mut ticks = Vec::new();
     for deferred in [0, 500_000] {
         sql.run(&format!(
             "BEGIN; INSERT INTO orders SELECT 1 FROM generate_series(1, {deferred})"
         ))?;
-        let before = user_ticks()?;
+        let before = user_ticks(&pid)?;
         sql.run("DO $$ BEGIN FOR n IN 2..2000 LOOP INSERT INTO items (id, price) VALUES (n, n); END LOOP; END $$")?;
-        ticks.push(user_ticks()? - before);
+        ticks.push(user_ticks(&pid)? - before);
         assert_eq!(sql.search("items", "{}")?["hits"]["total"]["value"], 2000);
         sql.run("ROLLBACK")?;
     }

@@ -1,14 +1,84 @@
 //! A server with a streaming standby, `store-2`.
 
-use snapdex_tests::postgres_version;
+use snapdex_tests::{postgres_version, sql_password};
 
 use super::*;
 
 fn with_standby() -> Result<(Cluster, Sql)> {
     let cluster = Cluster::options().managed().standbys(1).start()?;
     let mut sql = add_items(&cluster, 100)?;
-    wait_until(&mut sql, "SELECT standbys = 1 FROM snapdex.installation")?;
+    await_replay(&cluster, &mut sql, "store-2")?;
     Ok((cluster, sql))
+}
+
+/// Waits until a standby has all that the server of `primary` has committed.
+fn await_replay(cluster: &Cluster, primary: &mut Sql, standby: &str) -> Result<()> {
+    let end = primary.value("SELECT pg_current_wal_flush_lsn()")?;
+    wait_until(
+        &mut cluster.sql_on(standby)?,
+        &format!("SELECT pg_last_wal_replay_lsn() >= '{end}'"),
+    )
+}
+
+fn promote(cluster: &Cluster, standby: &str) -> Result<Sql> {
+    let mut administrator = cluster.administrator(standby)?;
+    administrator.run("SELECT pg_promote(wait => false)")?;
+    wait_until(&mut administrator, "SELECT NOT pg_is_in_recovery()")?;
+    cluster.sql_on(standby)
+}
+
+/// Runs a write on a promoted server, as soon as that has been accepted.
+fn write_once_accepted(sql: &mut Sql, statement: &str) -> Result<()> {
+    wait_for("the timeline to be accepted", || sql.run(statement)).map(drop)
+}
+
+#[track_caller]
+fn assert_fenced(sql: &mut Sql, statement: &str) {
+    assert_fails(sql.run(statement), "57014", "SELECT snapdex.accept_timeline()");
+}
+
+/// A search without a token must be refused, or agree with the server of `sql`.
+fn expect_no_stale_answer(cluster: &Cluster, sql: &mut Sql) -> Result<()> {
+    let response = cluster.http(0).post("/items/_search?timeout=1s", SUMMARY)?;
+    if response.status != 503 {
+        assert_eq!(summary_of(&response.ok()?), in_sql(sql)?);
+    }
+    Ok(())
+}
+
+fn accept_loss(cluster: &Cluster) -> Result<()> {
+    let address = format!("127.0.0.1:{}", cluster.process(CONNECTOR)?.peer_port()?);
+    wait_for("the adoption", || {
+        crate::command_line::printed(cluster.command(&["adopt", &address, "--accept-loss"])?)
+    })
+    .map(drop)
+}
+
+/// Gives the connector only these servers as its hosts, from its next start.
+fn set_hosts(cluster: &mut Cluster, servers: &[&str]) -> Result<()> {
+    let addresses =
+        servers.iter().filter_map(|it| cluster.process(it).ok()?.address.split_once(':'));
+    let (hosts, ports): (Vec<_>, Vec<_>) = addresses.unzip();
+    let database = format!("host={} port={} user=postgres", hosts.join(","), ports.join(","));
+    let connector = cluster.processes_mut().iter_mut().find(|it| it.name == CONNECTOR).unwrap();
+    connector.set_flag("--database", &database)
+}
+
+fn restart_with_hosts(cluster: &mut Cluster, servers: &[&str]) -> Result<()> {
+    cluster.kill(CONNECTOR)?;
+    set_hosts(cluster, servers)?;
+    cluster.restart(CONNECTOR)
+}
+
+/// Has `standby` stream from `upstream`, with the login in `connection`.
+fn stream_from(cluster: &Cluster, standby: &str, upstream: &str, connection: &str) -> Result<()> {
+    let (host, port) = cluster.process(upstream)?.address.split_once(':').unwrap();
+    let connection = format!("{connection} host={host} port={port} target_session_attrs=any");
+    cluster.configure(standby, "primary_conninfo", &connection)?;
+    wait_until(
+        &mut cluster.sql_on(upstream)?,
+        "SELECT bool_or(state = 'streaming') FROM pg_stat_replication",
+    )
 }
 
 #[test]
@@ -24,15 +94,14 @@ fn a_standby_gives_no_token_and_its_primary_answers_nothing_once_it_is_promoted(
     cluster.configure("store-1", "synchronous_standby_names", "walreceiver")?;
     wait_until_exact(&cluster, &mut sql)?;
 
-    // The old primary lives on, and the connector stays with it.
-    cluster.administrator("store-2")?.run("SELECT pg_promote()")?;
-    standby.run("DELETE FROM items WHERE id = 1")?;
-    let token = standby.value("BEGIN; SELECT snapdex.snapshot()")?;
-    for body in [json!({}), json!({"pit": {"id": token}})] {
-        let response = cluster.http(0).post("/items/_search?timeout=1s", &body.to_string())?;
-        assert!([404, 503].contains(&response.status), "{}", response.text);
-    }
-    Ok(())
+    // The old primary lives on, and the connector leaves it with no operator.
+    promote(&cluster, "store-2")?;
+    write_once_accepted(&mut standby, "DELETE FROM items WHERE id = 1")?;
+    expect_no_stale_answer(&cluster, &mut standby)?;
+    assert!(compare(&mut sql).is_err());
+    // The connector may have logged an entry after the promotion.
+    accept_loss(&cluster)?;
+    wait_until_exact(&cluster, &mut standby)
 }
 
 #[test]
@@ -80,267 +149,191 @@ fn a_promotion_keeps_the_index_if_the_slot_fails_over_and_rebuilds_it_otherwise(
     standby.run("SELECT pg_promote()")?;
 
     let mut sql = cluster.sql()?;
-    sql.run("UPDATE items SET price = 0 WHERE id % 2 = 0")?;
+    write_once_accepted(&mut sql, "UPDATE items SET price = 0 WHERE id % 2 = 0")?;
     wait_until_exact(&cluster, &mut sql)?;
     assert_eq!(cluster.log(CONNECTOR)?.contains("stale"), !keeps_slot);
     cluster.verify("items")
 }
 
 #[test]
-fn a_commit_whose_wait_is_cancelled_does_not_prove_that_no_standby_was_promoted() -> Result<()> {
+fn a_standby_that_is_dead_or_replaced_stops_no_search() -> Result<()> {
     let (cluster, mut sql) = with_standby()?;
-    cluster.configure("store-1", "synchronous_standby_names", "walreceiver")?;
-    wait_until_exact(&cluster, &mut sql)?;
-    cluster.administrator("store-2")?.run("SELECT pg_promote()")?;
-    let mut administrator = cluster.administrator("store-1")?;
-    let cancel = "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
-    std::thread::scope(|scope| {
-        let search = scope.spawn(|| over_http(&cluster, None));
-        wait_for("the search to end", || {
-            administrator.run(cancel)?;
-            ensure!(search.is_finished());
-            Ok(())
-        })?;
-        assert_refused(search.join().unwrap(), 503, "");
-        Ok(())
-    })
-}
-
-/// A cluster that has seen two standbys, of which `store-3` no longer follows the primary.
-fn with_a_detached_standby() -> Result<(Cluster, Sql)> {
-    let cluster = Cluster::options().managed().standbys(2).start()?;
-    let mut sql = add_items(&cluster, 10)?;
-    wait_until(&mut sql, "SELECT standbys = 2 FROM snapdex.installation")?;
-    cluster.configure("store-3", "primary_conninfo", "")?;
-    let one = "SELECT count(*) = 1 FROM pg_stat_replication WHERE application_name = 'walreceiver'";
-    wait_until(&mut sql, one)?;
-    Ok((cluster, sql))
-}
-
-#[test]
-fn a_failover_forgets_only_the_standby_that_was_promoted() -> Result<()> {
-    let (cluster, mut sql) = with_a_detached_standby()?;
-    cluster.configure("store-1", "synchronous_standby_names", "walreceiver")?;
+    cluster.kill("store-2")?;
     sql.run("DELETE FROM items WHERE id = 1")?;
-    wait_until(&mut cluster.sql_on("store-2")?, "SELECT count(*) = 9 FROM items")?;
-    cluster.kill("store-3")?;
-    cluster.kill("store-1")?;
-    cluster.administrator("store-2")?.run("SELECT pg_promote()")?;
-    let mut sql = cluster.sql_on("store-2")?;
-    wait_for("the connector to follow", || compare(&mut sql))?;
-    assert_refused(over_http(&cluster, None), 503, "forget_standbys");
-    assert_eq!(sql.value("SELECT standbys FROM snapdex.installation")?, "1");
-    sql.run("SELECT snapdex.forget_standbys()")?;
+    assert_eq!(over_http(&cluster, None)?, in_sql(&mut sql)?);
+    cluster.kill(CONNECTOR).and_then(|()| cluster.restart(CONNECTOR))?;
+    wait_until_exact(&cluster, &mut sql)?;
+    cluster.wait_for_green()?;
+
+    cluster.wipe("store-2").and_then(|()| cluster.restart("store-2"))?;
+    sql.run("DELETE FROM items WHERE id = 2")?;
+    await_replay(&cluster, &mut sql, "store-2")?;
     wait_until_exact(&cluster, &mut sql)
 }
 
 #[test]
-fn a_new_standby_does_not_stand_for_one_that_has_gone() -> Result<()> {
-    let (cluster, mut sql) = with_a_detached_standby()?;
-    sql.run("SELECT snapdex.forget_standbys()")?;
-    let mut promoted = cluster.administrator("store-2")?;
-    let connection = promoted.value("SHOW primary_conninfo")? + " application_name=newcomer";
-    promoted.run("SELECT pg_promote()")?;
-    cluster.configure("store-3", "primary_conninfo", &connection)?;
-    cluster.configure("store-1", "synchronous_standby_names", "newcomer")?;
-    sql.run("DELETE FROM items WHERE id = 1")?;
-    assert_refused(over_http(&cluster, None), 503, "forget_standbys");
-    Ok(())
-}
-
-#[test]
-fn a_wal_archiver_is_no_standby() -> Result<()> {
-    let (cluster, mut sql) = with_items(10)?;
-    let archive = r#"receive="pg_receivewal --slot archive --dbname"; $receive "$DB" --create-slot
-        $receive "$DB" --directory . --no-loop 2>/dev/null || true"#;
-    std::thread::scope(|scope| {
-        let archiver = scope.spawn(|| crate::postgres::dumps::shell(&cluster, archive));
-        let is_seen = "SELECT bool_or(is_explained) FROM snapdex.roster WHERE name = 'archive'";
-        let seen = wait_until(&mut sql, is_seen);
-        wait_until(
-            &mut sql,
-            "SELECT pg_terminate_backend(active_pid) FROM pg_replication_slots WHERE slot_name = 'archive'",
-        )?;
-        archiver.join().unwrap().and(seen)
-    })?;
-    assert_eq!(over_http(&cluster, None)?, in_sql(&mut sql)?);
-    Ok(())
-}
-
-/// Has `store-3` stream from `store-2`.
-fn cascade(cluster: &Cluster) -> Result<()> {
-    let (host, port) = cluster.process("store-2")?.address.split_once(':').unwrap();
-    let connection = cluster.administrator("store-3")?.value("SHOW primary_conninfo")?;
-    let connection = format!("{connection} host={host} port={port} target_session_attrs=any");
-    cluster.configure("store-3", "primary_conninfo", &connection)?;
-    wait_until(
-        &mut cluster.sql_on("store-2")?,
-        "SELECT bool_or(state = 'streaming') FROM pg_stat_replication",
-    )
-}
-
-/// Starts the connector again, with only these servers as its hosts.
-fn restart_with_hosts(cluster: &mut Cluster, servers: &[&str]) -> Result<()> {
-    cluster.kill(CONNECTOR)?;
-    let addresses =
-        servers.iter().filter_map(|it| cluster.process(it).ok()?.address.split_once(':'));
-    let (hosts, ports): (Vec<_>, Vec<_>) = addresses.unzip();
-    let database = format!("host={} port={} user=postgres", hosts.join(","), ports.join(","));
-    let connector = cluster.processes_mut().iter_mut().find(|it| it.name == CONNECTOR).unwrap();
-    connector.set_flag("--database", &database)?;
-    cluster.restart(CONNECTOR)
-}
-
-#[test]
-fn the_promotion_of_a_cascading_standby_is_noticed() -> Result<()> {
-    let cluster = Cluster::options().nodes(1).managed().standbys(2).start()?;
-    let mut sql = add_items(&cluster, 10)?;
-    cascade(&cluster)?;
-    sql.run("SELECT snapdex.forget_standbys()")?;
-    cluster.configure("store-1", "synchronous_standby_names", "walreceiver")?;
-    wait_until_exact(&cluster, &mut sql)?;
-    cluster.administrator("store-3")?.run("SELECT pg_promote()")?;
-    assert_refused(over_http(&cluster, None), 503, "may have been promoted");
-    Ok(())
-}
-
-#[test]
-fn a_standby_that_is_not_among_the_hosts_is_remembered_after_it_has_gone() -> Result<()> {
+fn a_promoted_standby_that_the_connector_cannot_see_takes_no_indexed_write() -> Result<()> {
     let mut cluster = Cluster::options().nodes(1).managed().standbys(2).start()?;
     let mut sql = add_items(&cluster, 10)?;
-    cascade(&cluster)?;
-    cluster.configure("store-1", "synchronous_standby_names", "walreceiver")?;
-    // The one in the middle is found through its own standby.
-    restart_with_hosts(&mut cluster, &["store-1", "store-3"])?;
-    sql.run("SELECT snapdex.forget_standbys()")?;
-    wait_until_exact(&cluster, &mut sql)?;
-
-    restart_with_hosts(&mut cluster, &["store-1", "store-2"])?;
-    sql.run("SELECT snapdex.forget_standbys()")?;
-    wait_for_status(&cluster, "searches need a token")?;
-    let is_seen =
-        "SELECT count(*) = 2 AND bool_or(is_explained) FROM snapdex.roster WHERE kind = 'sender'";
-    wait_until(&mut sql, is_seen)?;
-    cluster.administrator("store-3")?.run("SELECT pg_promote()")?;
-    cluster.kill(CONNECTOR).and_then(|()| cluster.restart(CONNECTOR))?;
-    assert_refused(over_http(&cluster, None), 503, "may have been promoted");
-    sql.run("SELECT snapdex.forget_standbys()")?;
-    wait_until_exact(&cluster, &mut sql)
-}
-
-#[test]
-fn health_is_red_while_a_silent_standby_stops_searches() -> Result<()> {
-    let (cluster, mut sql) = with_standby()?;
-    wait_until(
-        &mut sql,
-        "SELECT bool_and(is_explained) FROM snapdex.roster WHERE kind = 'sender'",
+    sql.run(
+        "CREATE TABLE plain (id int); CREATE TABLE parts (id int PRIMARY KEY) PARTITION BY LIST (id);
+         CREATE TABLE one PARTITION OF parts FOR VALUES IN (1); CREATE TABLE two PARTITION OF parts FOR VALUES IN (2);
+         SELECT snapdex.create_index('parts')",
     )?;
-    cluster.kill("store-2")?;
-    wait_for("red health", || {
-        let status = cluster.status()?;
-        let is_named = status["problems"].to_string().contains("is silent");
-        ensure!(is_named && status["health"] == "red", "{status}");
-        Ok(())
-    })?;
-    assert_refused(over_http(&cluster, None), 503, "may have been promoted");
-    sql.run("SELECT snapdex.forget_standbys()")?;
-    cluster.wait_for_green()?;
-    wait_until_exact(&cluster, &mut sql)
-}
+    sql.run("SELECT snapdex.wait_for_index('parts')")?;
+    sql.run("ALTER TABLE parts DETACH PARTITION two")?;
+    sql.run("CREATE ROLE clerk LOGIN PASSWORD 'clerk'; GRANT ALL ON items, parts, one TO clerk")?;
+    let connection = cluster.administrator("store-3")?.value("SHOW primary_conninfo")?;
+    stream_from(&cluster, "store-3", "store-2", &connection)?;
+    restart_with_hosts(&mut cluster, &["store-1"])?;
+    await_replay(&cluster, &mut sql, "store-3")?;
+    let mut copy = promote(&cluster, "store-3")?;
 
-#[test]
-fn a_standby_may_restart_but_a_new_one_at_its_address_does_not_pass_for_it() -> Result<()> {
-    let (cluster, mut sql) = with_standby()?;
-    cluster.configure("store-1", "synchronous_standby_names", "walreceiver")?;
-    cluster.kill("store-2").and_then(|()| cluster.restart("store-2"))?;
-    wait_until_exact(&cluster, &mut sql)?;
-
-    // For all that the connector can see, the former folder has been promoted elsewhere.
-    cluster.kill("store-2")?;
-    cluster.wipe("store-2").and_then(|()| cluster.restart("store-2"))?;
-    sql.run("DELETE FROM items WHERE id = 1")?;
-    wait_for("the new standby", || cluster.sql_on("store-2"))?;
-    assert_refused(over_http(&cluster, None), 503, "forget_standbys");
-    sql.run("SELECT snapdex.forget_standbys()")?;
-    wait_until_exact(&cluster, &mut sql)
-}
-
-#[test]
-fn a_standby_that_reconnects_beside_its_old_connection_counts_once() -> Result<()> {
-    use nix::sys::signal::{SIGCONT, SIGSTOP, kill};
-
-    let (cluster, mut sql) = with_standby()?;
-    cluster.configure("store-1", "synchronous_standby_names", "ANY 1 (walreceiver)")?;
-    wait_until_exact(&cluster, &mut sql)?;
-    let senders = "FROM pg_stat_replication WHERE application_name = 'walreceiver'";
-    let pid = sql.value(&format!("SELECT pid {senders}"))?;
-    let sender = nix::unistd::Pid::from_raw(pid.parse()?);
-    // It must hold no lock while it is stopped.
-    wait_for("the sender to be idle", || {
-        kill(sender, SIGSTOP)?;
-        let event = sql
-            .value(&format!("SELECT concat(wait_event) FROM pg_stat_activity WHERE pid = {pid}"));
-        ensure!(event.is_ok_and(|it| it == "WalSenderMain") || kill(sender, SIGCONT).is_err());
-        Ok(())
-    })?;
-    let mut reconnect = || {
-        let receiver = cluster.sql_on("store-2")?.value("SELECT pid FROM pg_stat_wal_receiver")?;
-        kill(nix::unistd::Pid::from_raw(receiver.parse()?), nix::sys::signal::SIGTERM)?;
-        wait_until(&mut sql, &format!("SELECT count(*) = 2 {senders} AND state = 'streaming'"))?;
-        cluster.kill(CONNECTOR).and_then(|()| cluster.restart(CONNECTOR))?;
-        wait_until_exact(&cluster, &mut sql)
-    };
-    let outcome = reconnect();
-    kill(sender, SIGCONT)?;
-    outcome?;
-    wait_until(&mut sql, &format!("SELECT count(*) = 1 {senders}"))?;
-    wait_until_exact(&cluster, &mut sql)
-}
-
-#[test]
-fn a_standby_may_stream_by_an_address_that_the_connector_cannot_reach() -> Result<()> {
-    use std::net::{TcpListener, TcpStream};
-
-    let (cluster, mut sql) = with_standby()?;
-    // The tunnel takes one connection, which is the standby's.
-    let tunnel = TcpListener::bind("127.0.0.1:0")?;
-    let port = tunnel.local_addr()?.port();
-    let connection = cluster.administrator("store-2")?.value("SHOW primary_conninfo")?;
-    cluster.configure(
-        "store-2",
-        "primary_conninfo",
-        &format!("{connection} host=127.0.0.1 port={port}"),
-    )?;
-    let standby = tunnel.accept()?.0;
-    let primary = TcpStream::connect(&cluster.process("store-1")?.address)?;
-    for (mut from, mut to) in [(standby.try_clone()?, primary.try_clone()?), (primary, standby)] {
-        std::thread::spawn(move || std::io::copy(&mut from, &mut to));
+    let (host, port) = cluster.process("store-3")?.address.split_once(':').unwrap();
+    let clerk = format!("host={host} port={port} user=clerk password=clerk dbname=postgres");
+    let mut replica = cluster.administrator("store-3")?;
+    replica.run("SET session_replication_role = replica")?;
+    assert_fenced(&mut replica, "DELETE FROM items");
+    // Each waits for a connector before it is refused, so those whose locks do not conflict run together.
+    for statements in [
+        &[
+            "DELETE FROM items WHERE id = 1",
+            "INSERT INTO items VALUES (0)",
+            "DO $$ BEGIN UPDATE items SET price = 0 WHERE id = 2; END $$",
+            "TRUNCATE parts",
+        ][..],
+        &["TRUNCATE items", "INSERT INTO one VALUES (1)"],
+        &["TRUNCATE one"],
+    ] {
+        std::thread::scope(|scope| {
+            for statement in statements {
+                scope.spawn(|| assert_fenced(&mut Sql::connect(&clerk).unwrap(), statement));
+            }
+        });
     }
-    wait_until(
-        &mut sql,
-        &format!("SELECT bool_or(name = '127.0.0.1:{port}') FROM snapdex.roster"),
-    )?;
-    assert_refused(over_http(&cluster, None), 503, "forget_standbys");
-    sql.run("SELECT snapdex.forget_standbys()")?;
+    copy.run("INSERT INTO plain VALUES (1); INSERT INTO two VALUES (2); TRUNCATE plain, two")?;
+    wait_until_exact(&cluster, &mut sql)?;
+    assert_eq!(over_http(&cluster, None)?, in_sql(&mut copy)?);
+
+    assert_fails(Sql::connect(&clerk)?.run("SELECT snapdex.accept_timeline()"), "42501", "");
+    copy.run("SELECT snapdex.accept_timeline()")?;
+    Sql::connect(&clerk)?.run("DELETE FROM items; TRUNCATE parts")?;
+    sql.run("DELETE FROM items WHERE id = 1")?;
     wait_until_exact(&cluster, &mut sql)
 }
 
 #[test]
-fn a_former_primary_may_be_silent_only_while_the_connector_watches() -> Result<()> {
-    let (cluster, mut sql) = with_standby()?;
-    cluster.configure("store-1", "synchronous_standby_names", "walreceiver")?;
-    sql.run("DELETE FROM items WHERE id = 1")?;
-    wait_until(&mut cluster.sql_on("store-2")?, "SELECT count(*) = 99 FROM items")?;
-    cluster.kill("store-1")?;
-    cluster.administrator("store-2")?.run("SELECT pg_promote()")?;
-    let mut sql = cluster.sql_on("store-2")?;
+fn a_successor_that_lacks_the_end_of_the_log_takes_writes_and_its_old_primary_answers_nothing()
+-> Result<()> {
+    let (mut cluster, mut sql) = with_standby()?;
+    cluster.configure("store-2", "primary_conninfo", "")?;
+    wait_until(&mut cluster.sql_on("store-2")?, "SELECT count(*) = 0 FROM pg_stat_wal_receiver")?;
+    // The next claim gives the map a floor that the standby lacks.
+    cluster.kill(CONNECTOR).and_then(|()| cluster.restart(CONNECTOR))?;
     wait_until_exact(&cluster, &mut sql)?;
+    let mut successor = promote(&cluster, "store-2")?;
+    write_once_accepted(&mut successor, "DELETE FROM items WHERE id = 1")?;
+    let count = |cluster: &Cluster| cluster.http(0).get("/items/_count?timeout=1s");
+    assert_eq!(count(&cluster)?.status, 503);
 
-    // For all that the connector can see, it has rejoined and been promoted meanwhile.
-    cluster.kill(CONNECTOR).and_then(|()| cluster.restart(CONNECTOR))?;
-    wait_for("the connector to return", || compare(&mut sql))?;
-    assert_refused(over_http(&cluster, None), 503, "the former primary");
-    sql.run("SELECT snapdex.forget_standbys()")?;
-    cluster.kill(CONNECTOR).and_then(|()| cluster.restart(CONNECTOR))?;
-    wait_until_exact(&cluster, &mut sql)
+    // The old primary has all that the connector ever logged while it was searched.
+    cluster.kill(CONNECTOR)?;
+    let refusals =
+        |cluster: &Cluster| cluster.log(CONNECTOR).map(|log| log.matches("--accept-loss").count());
+    let refusals_before = refusals(&cluster)?;
+    set_hosts(&mut cluster, &["store-1"])?;
+    cluster.restart(CONNECTOR)?;
+    wait_for("the old primary to be refused", || {
+        assert_eq!(count(&cluster)?.status, 503);
+        ensure!(refusals(&cluster)? > refusals_before);
+        Ok(())
+    })?;
+
+    restart_with_hosts(&mut cluster, &["store-2"])?;
+    accept_loss(&cluster)?;
+    wait_until_exact(&cluster, &mut successor)
+}
+
+#[test]
+fn a_standby_that_is_promoted_after_another_takes_no_indexed_write() -> Result<()> {
+    let mut cluster = Cluster::options().nodes(1).managed().standbys(2).start()?;
+    let mut sql = add_items(&cluster, 10)?;
+    await_replay(&cluster, &mut sql, "store-3")?;
+    cluster.configure("store-3", "primary_conninfo", "")?;
+    cluster.kill(CONNECTOR)?;
+    await_replay(&cluster, &mut sql, "store-2")?;
+    cluster.kill("store-1")?;
+    let mut successor = promote(&cluster, "store-2")?;
+    cluster.restart(CONNECTOR)?;
+    wait_until_exact(&cluster, &mut successor)?;
+
+    // Both timelines have the same number, and the connector tries the second first.
+    let mut passed_over = promote(&cluster, "store-3")?;
+    restart_with_hosts(&mut cluster, &["store-3", "store-2", "store-1"])?;
+    assert_fenced(&mut passed_over, "DELETE FROM items");
+    successor.run("DELETE FROM items WHERE id = 1")?;
+    wait_until_exact(&cluster, &mut successor)
+}
+
+#[test]
+fn a_former_primary_that_is_promoted_again_unseen_takes_no_indexed_write() -> Result<()> {
+    let (mut cluster, mut sql) = with_standby()?;
+    let connection = cluster.administrator("store-2")?.value("SHOW primary_conninfo")?;
+    cluster.kill(CONNECTOR)?;
+    await_replay(&cluster, &mut sql, "store-2")?;
+    drop(sql);
+    cluster.terminate("store-1")?;
+    let mut successor = promote(&cluster, "store-2")?;
+
+    let primary = cluster.process("store-2")?.address.clone();
+    let former = cluster.processes_mut().iter_mut().find(|it| it.name == "store-1").unwrap();
+    former.command.extend(["--standby-of".into(), primary]);
+    cluster.wipe("store-1").and_then(|()| cluster.restart("store-1"))?;
+    await_replay(&cluster, &mut successor, "store-1")?;
+    stream_from(&cluster, "store-1", "store-2", &connection)?;
+    let mut former = promote(&cluster, "store-1")?;
+
+    set_hosts(&mut cluster, &["store-2"])?;
+    cluster.restart(CONNECTOR)?;
+    wait_until_exact(&cluster, &mut successor)?;
+    assert_fenced(&mut former, "DELETE FROM items");
+    assert_eq!(over_http(&cluster, None)?, in_sql(&mut former)?);
+    Ok(())
+}
+
+#[test]
+fn a_silent_standby_stops_searches_only_while_it_could_have_committed_a_prepared_transaction()
+-> Result<()> {
+    let (cluster, mut sql) = with_standby()?;
+    sql.run("BEGIN; DELETE FROM items WHERE id = 1; PREPARE TRANSACTION 'order'")?;
+    wait_until_exact(&cluster, &mut sql)?;
+    cluster.kill("store-2")?;
+    assert_refused(over_http(&cluster, None), 503, "prepared transaction");
+    wait_for_status(&cluster, "prepared transaction")?;
+    compare(&mut sql)?;
+    sql.run("COMMIT PREPARED 'order'")?;
+    assert_eq!(over_http(&cluster, None)?, in_sql(&mut sql)?);
+    cluster.wait_for_green()
+}
+
+#[test]
+fn a_dump_from_another_timeline_is_restored_with_writable_tables() -> Result<()> {
+    let (mut cluster, mut sql) = with_standby()?;
+    restart_with_hosts(&mut cluster, &["store-1"])?;
+    sql.run("CREATE DATABASE restored")?;
+    await_replay(&cluster, &mut sql, "store-2")?;
+    promote(&cluster, "store-2")?;
+    let (host, port) = cluster.process("store-2")?.address.split_once(':').unwrap();
+    let target = format!(
+        "host={host} port={port} dbname=restored user=postgres password={}",
+        sql_password()
+    );
+    let source = cluster.connection_string() + " target_session_attrs=any";
+    let restore = format!(
+        r#"pg_dump "{source}" | psql -Xq -v ON_ERROR_STOP=1 "{target} user=administrator" 2>&1"#
+    );
+    crate::postgres::dumps::shell(&cluster, &restore)?;
+    let mut restored = Sql::connect(&target)?;
+    assert_eq!(restored.value("SELECT is_called FROM snapdex.accepted_timeline")?, "t");
+    restored.run("DELETE FROM items WHERE id = 1; TRUNCATE items").map(drop)
 }

@@ -124,6 +124,29 @@ fn an_upgrade_waits_for_no_open_transaction() -> Result<()> {
 }
 
 #[test]
+fn an_upgrade_fences_the_tables_that_are_indexed_already() -> Result<()> {
+    let options = Cluster::options().nodes(1).managed().standbys(1);
+    let mut cluster = options.released(Release::Format9)?.start()?;
+    let mut sql = cluster.sql()?;
+    sql.run("CREATE TABLE users (id int PRIMARY KEY); INSERT INTO users VALUES (1)")?;
+    sql.run("SELECT snapdex.create_index('users')")?;
+    sql.run("SELECT snapdex.wait_for_index('users')")?;
+    upgrade_members(&mut cluster)?;
+    let mut standby = cluster.administrator("store-2")?;
+    let is_fenced = "SELECT count(*) = 1 FROM pg_trigger WHERE tgname = 'snapdex_truncate'";
+    crate::postgres::wait_until(&mut standby, is_fenced)?;
+    assert_eq!(first_source(&cluster, "users")?, json!({"id": 1}));
+
+    cluster.kill("connector-1")?;
+    standby.run("SELECT pg_promote(wait => false)")?;
+    crate::postgres::wait_until(&mut standby, "SELECT NOT pg_is_in_recovery()")?;
+    for write in ["DELETE FROM users", "TRUNCATE users"] {
+        crate::postgres::assert_fails(standby.run(write), "57014", "accept_timeline");
+    }
+    Ok(())
+}
+
+#[test]
 fn an_upgrade_takes_no_alias_from_a_failed_body_and_mends_a_missed_label() -> Result<()> {
     let mut cluster = released()?;
     let mut sql = cluster.sql()?;

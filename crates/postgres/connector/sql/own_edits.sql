@@ -31,13 +31,25 @@ DECLARE
     notes pg_catalog.text := pg_catalog.current_setting('snapdex_edits.keys', true);
     chunks integer;
     callers pg_catalog.text;
+    is_nested boolean := pg_catalog.current_setting('snapdex_edits.has_long_callers', true) OPERATOR(pg_catalog.=) 'on';
 BEGIN
+    -- A transaction's first row has no notes, and no transaction that writes outlasts a promotion.
+    IF (notes OPERATOR(pg_catalog.<>) '') IS NOT TRUE AND NOT snapdex.is_timeline_accepted() THEN
+        PERFORM snapdex.await_acceptance();
+    END IF;
+    -- The context has the whole text of each calling statement, so a long one must not be read for every row.
+    IF is_nested IS NOT TRUE THEN
+        GET DIAGNOSTICS callers = PG_CONTEXT;
+        is_nested := pg_catalog.strpos(callers, E'\n') OPERATOR(pg_catalog.>) 0;
+        IF pg_catalog.octet_length(callers) OPERATOR(pg_catalog.>) 8192 THEN
+            PERFORM pg_catalog.set_config('snapdex_edits.has_long_callers', 'on', true);
+        END IF;
+    END IF;
     -- Where the setting would be lost, two marks make any search of the edits fail. A subscription's worker,
     -- which has no query, loses it after each row. A restricted operation can write only through a function.
-    GET DIAGNOSTICS callers = PG_CONTEXT;
     IF (notes OPERATOR(pg_catalog.<>) '') IS NOT TRUE AND pg_catalog.current_query() IS NULL
             AND pg_catalog.current_setting('session_replication_role') OPERATOR(pg_catalog.=) 'replica'
-        OR pg_catalog.strpos(callers, E'\n') OPERATOR(pg_catalog.>) 0 AND snapdex.is_security_restricted()
+        OR is_nested AND snapdex.is_security_restricted()
     THEN
         PERFORM pg_catalog.pg_advisory_xact_lock_shared(1936613476, 0), pg_catalog.pg_advisory_xact_lock_shared(1936613476, 1);
         RETURN false;

@@ -5,6 +5,7 @@ CREATE OR REPLACE FUNCTION snapdex.public_functions() RETURNS regproc[] LANGUAGE
     SELECT '{snapdex.create_index, snapdex.rebuild_index, snapdex.drop_index, snapdex.wait_for_index, snapdex.snapshot,
         snapdex.search, snapdex.hits, snapdex.find, snapdex.request_build, snapdex.request_drop, snapdex.await_build,
         snapdex.search_table, snapdex.token_for_http, snapdex.note, snapdex.never_called, snapdex.own_edits,
+        snapdex.is_timeline_accepted, snapdex.await_acceptance, snapdex.fence_truncate,
         snapdex.rows_with_keys, snapdex.may_read, snapdex.status_of, snapdex.has_committed, snapdex.members,
         snapdex.base_type, snapdex.is_security_restricted, snapdex.requests, snapdex.full_id, snapdex.find_searched,
         snapdex.has_searching_cursor}'::regproc[]

@@ -93,6 +93,7 @@ BEGIN
         -- One that has been given to a stranger cannot be locked, and the decoder ignores its changes.
         CONTINUE WHEN NOT snapdex.may_read(current_user, unwanted);
         EXECUTE format('ALTER PUBLICATION snapdex DROP TABLE ONLY %s', snapdex.held_name(unwanted, 'ACCESS SHARE'));
+        PERFORM snapdex.unfence_leaf(unwanted);
     END LOOP;
 END $$;
 
@@ -180,6 +181,7 @@ BEGIN
              ALTER TABLE %2$s ENABLE ALWAYS TRIGGER snapdex_%1$s',
             event, snapdex.held_name(root, 'SHARE ROW EXCLUSIVE'), key, root::oid);
     END LOOP;
+    PERFORM snapdex.fence_leaf(it) FROM unnest(ARRAY(SELECT snapdex.unfenced_leaves(root))) it;
     UPDATE snapdex.indexes SET prepared = (SELECT md5(string_agg(membership, ',' ORDER BY member)) FROM snapdex.members(root))
     WHERE relation = root;
     IF filled_leaves IS NOT NULL THEN

@@ -1,7 +1,7 @@
 -- The connector's tables. A released one is never altered, which would wait for every open transaction that has searched.
 
 -- One row. `secret` marks the messages that only the connector's own functions can have written.
--- `standbys` counts those that could be promoted.
+-- `standbys` is unused, and is there for earlier releases' dumps.
 CREATE TABLE IF NOT EXISTS snapdex.installation (
     cluster text PRIMARY KEY,
     id bigint NOT NULL DEFAULT hashtextextended(gen_random_uuid()::text, 0),
@@ -10,14 +10,9 @@ CREATE TABLE IF NOT EXISTS snapdex.installation (
     standbys integer NOT NULL DEFAULT 0
 );
 
--- The traces of standbys, which `standbys/roster.rs` describes.
-CREATE TABLE IF NOT EXISTS snapdex.roster (
-    kind text,
-    name text,
-    description text NOT NULL,
-    is_explained boolean NOT NULL,
-    PRIMARY KEY (kind, name)
-);
+-- Earlier releases kept a roster of standbys.
+DROP FUNCTION IF EXISTS snapdex.standbys, snapdex.forget_standbys;
+DROP TABLE IF EXISTS snapdex.roster;
 
 -- The key of the tokens' messages. No publication can have a materialized view, and a refresh is not decoded.
 CREATE MATERIALIZED VIEW IF NOT EXISTS snapdex.token_key AS

@@ -88,7 +88,7 @@ const ESSENTIAL: [Check; 10] = [
     ),
 ];
 
-const OPTIONAL: [Check; 5] = [
+const OPTIONAL: [Check; 4] = [
     (
         "the connector adds no table that a subscriber would lack",
         "to_regclass('snapdex.definitions') IS NOT NULL OR NOT EXISTS (SELECT FROM pg_publication WHERE puballtables)",
@@ -101,17 +101,10 @@ const OPTIONAL: [Check; 5] = [
         "for snapdex.search and snapdex.hits, have an administrator run CREATE EXTENSION dblink",
     ),
     (
-        "every standby can be asked whether it has been promoted",
+        "the connector would find a standby that is promoted",
         "(SELECT count(*) FROM pg_stat_replication JOIN pg_stat_activity USING (pid) WHERE datid IS NULL) < $hosts",
-        "searches will need a token, unless you name every server as a host in --database, or give \
-         --old-primary-is-fenced",
-    ),
-    (
-        "the role can see which standby streams from which server",
-        "pg_has_role('pg_read_all_stats', 'USAGE')
-            OR NOT EXISTS (SELECT FROM pg_stat_replication JOIN pg_stat_activity USING (pid) WHERE datid IS NULL)",
-        "searches will need a token, unless you run GRANT pg_monitor TO $role, or give \
-         --old-primary-is-fenced",
+        "a promoted standby takes no write to an indexed table until the connector reaches it, so name \
+         every server as a host in --database, unless one name follows the primary",
     ),
     (
         "the slot survives a failover",

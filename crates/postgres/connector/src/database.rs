@@ -258,12 +258,8 @@ impl Database for Connector {
                 .first_attempts(&latest.catalogue)
                 .chain(tenure.link.rebuilds())
                 .collect(),
-            outage: tenure.roll_calls.outage.lock().clone(),
-            warnings: generations
-                .waits(&latest.catalogue)
-                .chain(state.warning.clone())
-                .chain(tenure.roll_calls.warning.lock().clone())
-                .collect(),
+            outage: tenure.other_hosts.outage(latest),
+            warnings: generations.waits(&latest.catalogue).chain(state.warning.clone()).collect(),
             ..lone_store_report(self.me, Some(standing.last_incarnation))
         }
     }

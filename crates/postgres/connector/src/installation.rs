@@ -16,8 +16,8 @@ const SCRIPT: &str = concat!(
     include_str!("../sql/tables.sql"),
     include_str!("../sql/catalogue.sql"),
     include_str!("../sql/definitions.sql"),
-    include_str!("../sql/standbys.sql"),
     include_str!("../sql/publishing.sql"),
+    include_str!("../sql/timeline.sql"),
     include_str!("../sql/dumped_bodies.sql"),
     include_str!("../sql/cached.sql"),
     include_str!("../sql/indexes.sql"),
@@ -108,7 +108,6 @@ impl Installation {
             session.batch_execute(&script).await.context("cannot install the schema snapdex")?;
         }
         if is_new {
-            session.batch_execute("DELETE FROM snapdex.roster").await?;
             spare.restore(session).await?;
         }
         let update = "INSERT INTO snapdex.installation (cluster, search_address) VALUES ($1, $2)
@@ -167,10 +166,6 @@ impl LockedServer {
         Ok(Some(LockedServer { server: server.clone(), mark }))
     }
 
-    pub fn host(&self) -> &Server {
-        &self.server
-    }
-
     pub async fn connect(&self) -> Result<Session> {
         let session = self.server.connect().await?;
         expect_mark(session.query_one(&self.mark_query(), &[]).await?.get(0))?;
@@ -196,7 +191,7 @@ fn expect_mark(is_held: bool) -> Result<()> {
 impl Slot {
     pub async fn read(session: &Session) -> Result<Slot> {
         let query = format!(
-            "SELECT name, system_identifier, ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::integer,
+            "SELECT name, system_identifier, snapdex.timeline(),
                 (SELECT confirmed_flush_lsn FROM pg_replication_slots s
                  WHERE slot_name = name AND plugin = 'pgoutput' AND database = current_database()
                     AND wal_status <> 'lost' AND NOT two_phase AND NOT temporary

@@ -117,22 +117,17 @@ impl Login {
     pub(crate) fn rotate(&mut self) {
         self.servers.rotate_left(1);
     }
+
+    /// Has it begin with the host at `address`.
+    pub(crate) fn begin_with(&mut self, address: &str) {
+        let at = self.servers.iter().position(|server| server.address() == address);
+        self.servers.rotate_left(at.unwrap_or(0));
+    }
 }
 
 impl Server {
     pub fn address(&self) -> String {
         format!("{}:{}", self.host, self.port)
-    }
-
-    /// The server that this one knows by that host and port.
-    pub fn neighbour(&self, host: &str, port: u16) -> Server {
-        let mut neighbour = Server { port, ..self.clone() };
-        let is_on_its_machine =
-            host.starts_with(['/', '@']) || (is_loopback(host) && !is_loopback(&self.host));
-        if !is_on_its_machine {
-            neighbour.host = host.into();
-        }
-        neighbour
     }
 
     pub async fn connect(&self) -> Result<Session> {

@@ -34,6 +34,8 @@ pub struct Probe {
     pub flushed: Lsn,
     /// Those of the tokens' locks that were asked about and are held.
     pub held_locks: Vec<i32>,
+    /// The ids of the database's prepared transactions.
+    pub prepared: Vec<String>,
 }
 
 pub type ProbeRequest = (Vec<i32>, oneshot::Sender<Arc<Probe>>);
@@ -54,7 +56,8 @@ impl Prober {
         let query = format!(
             "SELECT pg_current_snapshot()::text, pg_current_wal_insert_lsn(), snapdex.catalogue()::text,
                 pg_current_wal_flush_lsn(), ARRAY(SELECT key FROM unnest($1::integer[]) key WHERE {}),
-                current_setting('synchronous_standby_names')
+                current_setting('synchronous_standby_names'),
+                ARRAY(SELECT transaction::text FROM pg_prepared_xacts WHERE database = current_database())
              FROM snapdex.installation",
             is_locked(TOKEN_LOCKS, "key"),
         );
@@ -79,6 +82,7 @@ impl Prober {
             inserted: Lsn::of(&row, 1)?,
             flushed: Lsn::of(&row, 3)?,
             held_locks: row.get(4),
+            prepared: row.get(6),
         }))
     }
 

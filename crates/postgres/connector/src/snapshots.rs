@@ -32,8 +32,8 @@ pub struct Grant {
 impl Tenure {
     /// Waits until the latest snapshot has every commit that was acknowledged before this call.
     pub async fn refresh(&self) -> Result<(), DatabaseError> {
-        let catching_up = async { Ok(self.catch_up(Vec::new()).await?) };
-        tokio::try_join!(catching_up, self.roll_calls.confirm_primary())?;
+        let probe = self.catch_up(Vec::new()).await?;
+        self.settle_prepared(&probe).await?;
         self.await_placement(None, None).await;
         Ok(())
     }

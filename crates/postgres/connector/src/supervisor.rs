@@ -24,20 +24,22 @@ use crate::installation::{Installation, LockedServer, Slot};
 use crate::labels::Labels;
 use crate::log::{self, Log};
 use crate::login::{Login, Server, Session};
+use crate::other_hosts::{OtherHosts, Promoted};
 use crate::probe::{self, MAX_WAITING, Probe, Prober};
 use crate::replication::ServerError;
 use crate::spare_definitions::SpareDefinitions;
-use crate::standbys::{RollCalls, call_rolls};
 use crate::stuck_slot::DecodingFailures;
 use crate::tenure::{Ended, State, Tenure};
 use crate::token_cipher::TokenKey;
 use crate::tokens::Tokens;
-use crate::{build, check, definition, upkeep};
+use crate::{build, check, definition, timeline, upkeep};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// A connector that is not enrolled keeps the lock for this long, and then lets another try.
 const ENROLMENT_TIMEOUT: Duration = Duration::from_secs(5);
+/// The session with the lock is idle meanwhile, which it may be for 10 s.
+const DEPOSITION_TIMEOUT: Duration = Duration::from_secs(4);
 
 pub struct Supervisor {
     pub connector: Arc<Connector>,
@@ -73,7 +75,10 @@ impl Supervisor {
                     tracing::error!("{text}");
                 }
             }
-            self.login.rotate();
+            match error.downcast_ref() {
+                Some(Promoted(address)) => self.login.begin_with(address),
+                None => self.login.rotate(),
+            }
             sleep(RETRY_PAUSE).await;
         }
     }
@@ -88,7 +93,14 @@ impl Supervisor {
                 bail!("the connector requires that {}: {remedy}", finding.requirement);
             }
         }
-        let server = self.await_lock(&server, &session).await?;
+        let other_hosts =
+            OtherHosts::watch(&self.login, &server, &session, self.is_old_primary_fenced).await?;
+        let server = tokio::select! {
+            locked = self.await_lock(&server, &session) => locked?,
+            promoted = other_hosts.promotion() => bail!(promoted),
+        };
+        // A claim here would give the map a floor that the successor lacks.
+        other_hosts.expect_no_successor().await?;
         let cluster = &self.network.cluster().name;
         let installation =
             Installation::install(&session, cluster, self.search_address.as_deref(), &self.spare)
@@ -103,10 +115,12 @@ impl Supervisor {
             standing.folder = Some(installation.id);
             standing.standby_floor = None;
         }
-        let (mut log, epoch) = self.claim(log).await?;
+        let (mut log, epoch) = self.claim(log, &other_hosts).await?;
+        // This comes before the slot is made, which waits for the writers that wait for this.
+        timeline::accept(&log.session).await?;
         let slot = self.begin_incarnation(&mut log, epoch, failures).await?;
         let from = log.state.decoded;
-        let outcome = self.serve(server, log, slot, installation, epoch).await;
+        let outcome = self.serve(server, log, slot, installation, epoch, other_hosts).await;
         outcome.inspect_err(|error| failures.record(from, error))
     }
 
@@ -135,7 +149,7 @@ impl Supervisor {
     }
 
     /// Lends the log to the claimant until that has the epoch.
-    async fn claim(&self, log: Log) -> Result<(Log, Epoch)> {
+    async fn claim(&self, log: Log, other_hosts: &OtherHosts) -> Result<(Log, Epoch)> {
         // A grant may have arrived just as the last attempt was given up.
         self.claimant.resign();
         *self.connector.claiming.lock().await = Some(log);
@@ -150,12 +164,28 @@ impl Supervisor {
             if let Some(epoch) = standing.epoch() {
                 return Ok((log, epoch));
             }
+            if standing == Standing::LacksFloor {
+                self.free_writers(&log.session, other_hosts).await?;
+            }
             if standing != Standing::Claiming && began.elapsed() >= ENROLMENT_TIMEOUT {
                 bail!(self.claimant.advice().unwrap_or_default());
             }
             log.session.batch_execute("").await?;
             *claiming = Some(log);
         }
+    }
+
+    /// A promoted server that lacks the end of the log is searched only once an operator has accepted
+    /// the loss. The application's writes must not wait for that.
+    async fn free_writers(&self, session: &Session, other_hosts: &OtherHosts) -> Result<()> {
+        if timeline::is_accepted(session).await? || other_hosts.has_rival().await {
+            return Ok(());
+        }
+        if timeout(DEPOSITION_TIMEOUT, self.claimant.depose_holder()).await == Ok(true) {
+            tracing::warn!("the former primary has been deposed, so this server takes writes");
+            timeline::accept(session).await?;
+        }
+        Ok(())
     }
 
     /// Logs the incarnation. Unless the slot still has all that follows the log, every index is first
@@ -225,6 +255,7 @@ impl Supervisor {
         slot: Slot,
         installation: Installation,
         epoch: Epoch,
+        other_hosts: OtherHosts,
     ) -> Result<std::convert::Infallible> {
         let from = log.state.decoded.expect("there is a slot");
         let (stream, sender) =
@@ -246,7 +277,6 @@ impl Supervisor {
         let (decoded, decoded_queue) = mpsc::channel(MAX_STEPS);
         let (probes, probe_queue) = mpsc::channel(MAX_WAITING);
         let (barriers, barrier_queue) = mpsc::channel(MAX_WAITING);
-        let (roll_calls, roll_call_queue) = mpsc::channel(MAX_WAITING);
         let incarnation = log.state.incarnation_start.incarnation;
         let indexes =
             state.generations.captures().map(|(_, it)| (it.generation, it.definition.clone()));
@@ -264,7 +294,7 @@ impl Supervisor {
             builds_wanted: Default::default(),
             definitions_changed: Default::default(),
             backfills: Semaphore::new(build::MAX_BUILDS),
-            roll_calls: RollCalls::new(roll_calls, self.is_old_primary_fenced),
+            other_hosts,
             received: Default::default(),
             applied: Default::default(),
             horizon_rounds: Default::default(),
@@ -293,10 +323,7 @@ impl Supervisor {
         spawn!(|it| upkeep::advance_horizons(&it));
         spawn!(|it| upkeep::watch_server(&it, &slot_name, spare));
         spawn!(|it| upkeep::unblock_stream(&it));
-        if !self.is_old_primary_fenced {
-            let login = self.login.clone();
-            spawn!(|it| call_rolls(&it, login, roll_call_queue));
-        }
+        spawn!(|it| timeline::fence_prepared_tables(&it));
         tasks.spawn(prober.run(probe_queue));
         tasks.spawn(probe::run_barriers(barrier_session, barrier_queue));
         {
@@ -310,6 +337,7 @@ impl Supervisor {
         let deposed = async { standings.wait_for(|it| it.epoch() != Some(epoch)).await.is_ok() };
         let error = tokio::select! {
             error = first_failure(&mut tasks) => error,
+            promoted = tenure.other_hosts.promotion() => promoted.into(),
             _ = deposed => anyhow!("the connector has lost the cluster's epoch"),
         };
         self.connector.standing.lock().tenure = None;

@@ -24,9 +24,9 @@ use crate::generations::{BuiltGeneration, Generations};
 use crate::installation::LockedServer;
 use crate::key_table::KeyTable;
 use crate::log::{Echo, LogHistory};
+use crate::other_hosts::OtherHosts;
 use crate::probe::{BarrierRequest, Probe, ProbeRequest};
 use crate::replication::Lsn;
-use crate::standbys::RollCalls;
 use crate::token_cipher::TokenKey;
 use crate::tokens::{TokenMessage, Tokens};
 
@@ -50,7 +50,7 @@ pub struct Tenure {
     /// Tells upkeep that a definition may have been accepted.
     pub definitions_changed: Notify,
     pub backfills: Semaphore,
-    pub roll_calls: RollCalls,
+    pub other_hosts: OtherHosts,
     /// How far the server has decoded the WAL.
     pub received: watch::Sender<Lsn>,
     /// How far it has taken effect in `state` and the feed.

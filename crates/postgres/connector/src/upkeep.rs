@@ -9,11 +9,11 @@ use snapdex_relay::backend::{BackendProcess, BackendTransaction};
 use tokio::time::{sleep, timeout};
 
 use crate::installation::CALLED_ADDRESSES;
-use crate::log;
 use crate::replication::{Lsn, Sender};
 use crate::spare_definitions::SpareDefinitions;
 use crate::tenure::{Retirement, State, Step, Tenure};
 use crate::token_cipher::TokenKey;
+use crate::{log, timeline};
 
 pub const INTERVAL: Duration = Duration::from_millis(500);
 /// The server may be shut down for `pg_upgrade` at any moment, so the slot comes to rest this soon.
@@ -111,6 +111,8 @@ pub async fn watch_server(tenure: &Tenure, slot: &str, mut spare: SpareDefinitio
         session.batch_execute("SELECT snapdex.follow_tables()").await?;
         session.batch_execute("SELECT snapdex.follow_cached()").await?;
         spare.save(session).await?;
+        // A dump of the data alone puts back an earlier timeline.
+        timeline::accept(session).await?;
         session.batch_execute("SELECT snapdex.unblock_updates()").await?;
         session.execute(CANCEL_STRANDED_SEARCHES, &[&CALLED_ADDRESSES.cast_unsigned()]).await?;
         ensure!(

@@ -51,7 +51,7 @@ pub fn set_up_managed(cluster: &Cluster) -> Result<()> {
     cluster.sql()?.run(&create_tables())?;
     set_up_primary(cluster, PRIMARY)?;
     set_up_standby(cluster, PRIMARY, STANDBY)?;
-    cluster.wait_until_the_standby_is_recognised(PRIMARY)
+    cluster.wait_until_the_standby_streams(PRIMARY)
 }
 
 pub fn set_up_primary(cluster: &Cluster, primary: &str) -> Result<()> {

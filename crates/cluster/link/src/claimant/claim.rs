@@ -17,7 +17,8 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use snapdex_protocol::record::{
-    Adopt, ClaimEpoch, Epoch, RaiseFloors, ReportStranded, Standing, Testify,
+    Adopt, AskTerms, ClaimEpoch, Epoch, Floor, RaiseFloors, ReportStranded, Standing, Terms,
+    Testify,
 };
 use snapdex_protocol::{Cluster, Member, Network};
 use snapdex_schema::{ErrorKind, Result};
@@ -109,6 +110,40 @@ impl Claimant {
         };
         let members = if terms.seats.is_empty() { self.members().await } else { Vec::new() };
         let floor = until_known(|| server.mark()).await;
+        self.take_epoch(server, claimant, terms, members, floor, has_lost_commits).await
+    }
+
+    /// Ends the holder's epoch with a claim whose floor no log has. Until an operator accepts a loss,
+    /// no server that shares this one's enrolment then gets the epoch. Returns whether it has done so.
+    pub async fn depose_holder(&self) -> bool {
+        let deposing = async {
+            let server = &**self.0.server.get()?;
+            let nodes = &self.0.nodes;
+            let claimant = self.ask_terms(server, server.folder().await?);
+            let (terms, map) = nodes.call_map_by_any_route(&claimant).await.ok()?;
+            // The terms of an adoption are for the ordinary claim.
+            let floor = terms.floor.filter(|_| terms.is_enrolled)?;
+            if nodes.map.get().conflicts_with(&map) {
+                return None;
+            }
+            self.witness(&map).await;
+            let floor = Floor { nonce: getrandom::u64().ok()?, ..floor };
+            self.take_epoch(server, claimant, terms, Vec::new(), floor, false).await.ok()
+        };
+        deposing.await.is_some()
+    }
+
+    /// Makes the claim, and takes the steps that follow the grant.
+    async fn take_epoch(
+        &self,
+        server: &dyn Server,
+        claimant: AskTerms,
+        terms: Terms,
+        members: Vec<Member>,
+        floor: Floor,
+        has_lost_commits: bool,
+    ) -> Result<Epoch, Standing> {
+        let nodes = &self.0.nodes;
         let above = server.last_incarnation().epoch().max(self.0.highest_in_shards.load(Relaxed));
         let nonce = getrandom::u64().map_err(|_| Standing::Claiming)?;
         let held = nodes.map.get().id();

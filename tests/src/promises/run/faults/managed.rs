@@ -189,7 +189,7 @@ impl FaultInjector<'_> {
         self.cluster.wipe(old)?;
         self.restart(old)?;
         postgres_maintenance::set_up_standby(self.cluster, new, old)?;
-        self.cluster.forget_other_standbys(new)
+        self.cluster.wait_until_the_standby_streams(new)
     }
 
     fn judge_promotion(&mut self, promote: fn(&mut Self) -> Result<()>) -> Result<()> {
@@ -215,16 +215,18 @@ impl FaultInjector<'_> {
         Ok(())
     }
 
-    /// The connector stays with the old primary, and must answer nothing from it while clients commit
-    /// on the new one. Commits stop waiting for the standby first, so that only a roll call can tell.
+    /// The old primary lives on, and nothing may be answered from it once clients commit on the new one.
+    /// Commits stop waiting for the standby first, so that the old primary shows no sign of the promotion.
     fn promote_over_alive(&mut self) -> Result<()> {
         let shared = self.shared;
         let [old, new] = self.servers();
         let from = shared.now();
         self.cluster.configure(old, "synchronous_standby_names", "")?;
         ending_the_relay(shared, || {
+            // The connector may turn to the successor before the clients do.
+            let promoted_after = shared.now();
             self.end_recovery(new)?;
-            self.turn_to(&[self.cluster.process(new)?], shared.since(from), None);
+            self.turn_to(&[self.cluster.process(new)?], shared.since(from), Some(promoted_after));
             self.wait_for_first_commit()?;
             thread::sleep(2 * HASTY);
             self.mark(old, ProcessFaultState::Down);
