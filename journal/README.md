@@ -123,6 +123,7 @@ in the history, at the commit that its page names. Many things have since been r
 - [Exact histograms, boolean scores, and the comparison with OpenSearch](comparing-with-opensearch.md)
 - [Names that a newcomer can guess](names.md)
 - [Indexes in any database, renames and restores](postgres-databases.md)
+- [Marks, by which a dump carries each column's identity](column-marks.md)
 - [Comparing with real SQL](comparing-with-sql.md)
 - [Analysers that give OpenSearch's terms](analysis.md)
 - [Highlighting](highlighting.md)

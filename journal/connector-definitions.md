@@ -24,3 +24,4 @@ A release that changed the rules of inference would therefore change such a mapp
 A dump renumbers columns. A trigger with `UPDATE OF` would have PostgreSQL carry their names for us, but it would also make `ALTER COLUMN TYPE` and `DROP COLUMN` fail.
 So the connector records the present names twice a second, and accepts a restored column only with the same name in the expected place.
 That leaves one gap. If a mapped column is replaced by another of the same name and place while the connector is down, and a dump is made before it returns, the new column is taken for the old.
+[Marks](column-marks.md) have since replaced the names, and closed that gap.

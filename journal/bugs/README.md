@@ -227,7 +227,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [A token showed uncommitted rows to other readers of the WAL](tokens-showed-rows-to-other-wal-readers.md)
 - [An unbuilt index did not follow its columns, and showed another](unbuilt-index-did-not-follow-its-columns.md)
 - [A key whose pattern fitted any value read every tenant's rows](key-with-a-pattern-for-any-value.md)
-- [A table from before a swap of names showed a column that was never mapped](restored-table-showed-another-column.md) (partly fixed)
+- [A table from before a swap of names showed a column that was never mapped](restored-table-showed-another-column.md)
 - [One restore of a dump with the same names showed a dropped column](same-names-showed-a-dropped-column.md)
 - [A revoked key worked again after two nodes lost their folders](revoked-key-worked-again.md)
 - [A revoked key's pins went on holding back VACUUM](revoked-keys-pins-lived-on.md)
@@ -469,11 +469,11 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 
 ## Other broken promises
 
-- [A retired column's names count against its successor](retired-column-counts-against-its-successor.md) **(open)**
+- [A retired column's names count against its successor](retired-column-counts-against-its-successor.md)
 - [With the connector, `integer` to `bigint` left the index stale](connector-did-not-widen-a-field.md) (partly fixed)
 - [`snapdex rebuild DATABASE.TABLE` rebuilt another index](rebuild-took-a-database-for-a-schema.md)
 - [The connector's upgrade stopped the subscribers of a publication of all tables](connectors-upgrade-stopped-subscribers.md)
-- [A fresh dump of a table that had dropped a column restored a stale index](fresh-dump-with-a-dropped-column-stayed-stale.md) **(open)**
+- [A fresh dump of a table that had dropped a column restored a stale index](fresh-dump-with-a-dropped-column-stayed-stale.md)
 - [A finished renaming of a label refuses each warm session once](finished-renaming-refuses-a-warm-session.md) **(open)**
 - [A cached plan of many partitions took three times as long](plans-noted-every-partitions-name.md)
 - [A retired column's names left a restored index stale](retired-columns-names-left-an-index-stale.md)

@@ -1,7 +1,7 @@
 # A table from before a swap of names showed a column that was never mapped
 
 Harm: leak
-State: partly fixed
+State: fixed
 Found by: an independent tester of the fixes (a model)
 
 **How it showed.** A mapped column and a private one swapped names. The table alone was then restored from an earlier dump, and hits had the private values.
@@ -14,9 +14,11 @@ Found by: an independent tester of the fixes (a model)
 
 **Test.** `a_second_restore_from_before_a_replaced_column_does_not_show_it`, `postgres::definitions::a_table_from_before_a_swap_of_names_does_not_show_the_other_column`, `managed::restores`, and the table of cases in `column_places.rs`.
 
-**Cost.** A dump whose columns fit in two ways needs a body, and so does an older one that has two names of a mapped column. A column that was replaced by one of the same name in the same place still passes for its successor, since both dumps are then alike. So does one whose name went to the mapped column, if after a first restore a new column took that one's former name: `a_restore_from_before_two_names_moved_along_shows_another_column` in `tests/known-issues` shows it.
+**Cost.** A dump whose columns fit in two ways needs a body, and so does an older one that has two names of a mapped column. A column that was replaced by one of the same name in the same place still passes for its successor, since both dumps are then alike. So does one whose name went to the mapped column, if after a first restore a new column took that one's former name.
 To doubt every dump that has a former name would cure that, but would refuse even a fresh dump for good after the usual rename and reuse of a name. To record dropped names too would make each `DROP COLUMN` a change of the catalogue, which cannot be prepared.
 
 **A second attempt** recorded each renaming's place, and doubted a former name for good once a restore had moved the column. That stopped the script, and was undone for two reasons.
 The same leak remained if the renaming came after the first restore. And the connector cannot tell a table's dump from a full one, so `a_restored_dump_has_the_columns_that_the_index_had` needed a body after its second full restore.
 The old dump and a fresh one have the same names in the same order, so no rule about the table's history can refuse one without the other. Only an identity for each column, carried by the table's own dump, could.
+
+**The cure** is that identity: each column now has a [mark](../column-marks.md), and `managed::column_marks` tests it. The rule above is left for views and for the dumps of earlier releases.

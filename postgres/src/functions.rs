@@ -104,6 +104,12 @@ pub extern "C-unwind" fn snapdex_key_writer(_argument: pg_sys::Datum) {
 
 #[pg_guard]
 #[unsafe(no_mangle)]
+pub extern "C-unwind" fn snapdex_column_marker(_argument: pg_sys::Datum) {
+    backend::column_marker::run();
+}
+
+#[pg_guard]
+#[unsafe(no_mangle)]
 pub extern "C-unwind" fn snapdex_standby(_argument: pg_sys::Datum) {
     standby::run();
 }

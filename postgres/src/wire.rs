@@ -111,7 +111,11 @@ pub enum Call {
         snapshot: PgSnapshot,
         /// The transactions that may have announced a change before it was taken, and not ended.
         committing: Vec<Xid>,
+        /// Whether some table's index has yet to get its marks.
+        lacks_marks: bool,
     },
+    /// Says that none has any more: `()`.
+    CompleteMarks,
     /// Passes on all the rows of `snapdex.keys`: `KeyTableEdit`.
     MergeKeys(Vec<KeyRow>),
     /// Says that that edit has committed, or that there is no such table: `()`.

@@ -3,7 +3,7 @@ import json
 
 import harness
 from harness import wait_for
-from operations_support import shell, stop
+from operations_support import stop
 
 PRESENT = harness.BINARY
 RELEASED = harness.RELEASED.with_name("0a4003d0")
@@ -30,14 +30,3 @@ def upgrade_connector(c):
     for process in c.connectors + c.nodes:
         child = c.start(process)
         wait_for("a process to start", lambda process=process, child=child: c.pid(process) == child.pid)
-
-
-def restore_for_connector(c, dump="dump"):
-    """Replaces the database with a plain dump, and has the cluster follow it."""
-    with c.stopped(*c.connectors):
-        wait_for("the slot to be free", lambda: not c.execute("SELECT FROM pg_replication_slots WHERE active"))
-        shell(c, f"""psql -U administrator template1 -c 'DROP DATABASE postgres (FORCE)' -c 'CREATE DATABASE postgres OWNER postgres'
-                     psql -U administrator postgres -v ON_ERROR_STOP=1 -f {dump}""")
-    command = c.connectors[0]["command"]
-    address = command[command.index("--stores") + 1].split("=")[-1]
-    wait_for("the adoption", lambda: c.cli("adopt", address, "--accept-loss").returncode == 0)

@@ -10,9 +10,9 @@ use snapdex_tests::random::Random;
 use snapdex_tests::{Cluster, Release, Signal, Sql, seeds, wait_for};
 
 use crate::managed::definitions as connector;
-use crate::managed::restores::await_upkeep;
+use crate::managed::restores::{await_marks, await_upkeep};
 use crate::postgres::dumps::shell;
-use crate::postgres::{assert_fails, restart_with, wait_until};
+use crate::postgres::{restart_with, wait_until};
 
 const PSQL: &str = r#"psql -X -v ON_ERROR_STOP=1 "$DB""#;
 const CONNECTOR: &str = "connector-1";
@@ -41,8 +41,6 @@ struct Table {
     name: String,
     mapped: String,
     unmapped: String,
-    /// Whether the mapped column has taken a dropped one's name, so that a dump can be ambiguous.
-    has_taken_a_name: bool,
 }
 
 struct Run {
@@ -61,7 +59,6 @@ impl Run {
             name: name.into(),
             mapped: "shown".into(),
             unmapped: "hidden".into(),
-            has_taken_a_name: false,
         });
         let mut sql = cluster.sql()?;
         for (number, Table { name, .. }) in tables.iter().enumerate() {
@@ -91,6 +88,7 @@ impl Run {
         self.cluster.upgrade()?;
         self.steps.push("an upgrade".into());
         self.migrate(1)?;
+        self.tables.iter().try_for_each(|it| await_marks(&self.cluster, &it.name))?;
         Ok(self)
     }
 
@@ -150,7 +148,7 @@ impl Run {
     fn restore_table(&mut self, number: usize) -> Result<()> {
         let line = self.random.pick(&["^DROP TABLE", "^CREATE TABLE", "^COPY ", "dump complete"]);
         let dump = self.dump_table(number);
-        self.restore(&format!("{dump}; sed '/{line}/,$d' dump | {PSQL} -1 -f -; {PSQL} -f dump"))
+        self.shell(&format!("{dump}; sed '/{line}/,$d' dump | {PSQL} -1 -f -; {PSQL} -f dump"))
     }
 
     /// The extension cannot build the index before the migration, which is in the restore's transaction.
@@ -158,12 +156,12 @@ impl Run {
     fn restore_table_and_migrate(&mut self, number: usize) -> Result<()> {
         let restore = format!("{}; {PSQL} -1 -f dump", self.dump_table(number));
         if self.is_managed() {
-            self.restore(&restore)?;
+            self.shell(&restore)?;
             self.check()?;
             return self.migrate(number);
         }
         let statements = self.migration(number);
-        self.restore(&format!(r#"{restore} -c 'RESET ALL' -c "{statements}""#))
+        self.shell(&format!(r#"{restore} -c 'RESET ALL' -c "{statements}""#))
     }
 
     fn dump_table(&self, number: usize) -> String {
@@ -186,8 +184,7 @@ impl Run {
         if self.is_managed() && self.random.chance(0.4) {
             self.steps.push("a restore into a new database".into());
             connector::dump(&self.cluster)?;
-            connector::restore(&self.cluster)?;
-            return self.settle_doubts();
+            return connector::restore(&self.cluster);
         }
         let mode = self.random.pick(&["--jobs 2", "--single-transaction", ""]);
         let restore =
@@ -208,34 +205,13 @@ impl Run {
         format!("TRUNCATE {}, {}", self.tables[0].name, self.tables[1].name)
     }
 
-    fn restore(&mut self, commands: &str) -> Result<()> {
-        self.shell(commands)?;
-        self.settle_doubts()
-    }
-
     fn restore_database(&mut self, commands: &str) -> Result<()> {
         if !self.is_managed() {
-            return self.restore(commands);
+            return self.shell(commands);
         }
         self.cluster.kill(CONNECTOR)?;
         self.shell(commands)?;
-        connector::follow_restored(&self.cluster)?;
-        self.settle_doubts()
-    }
-
-    /// An index may ask for a body after an ambiguous dump, but must still exist.
-    fn settle_doubts(&self) -> Result<()> {
-        for table in self.tables.iter().filter(|it| it.has_taken_a_name) {
-            let rebuilt = self.rebuild(table, "NULL");
-            if rebuilt.is_err() {
-                assert_fails(rebuilt, "22023", "not certain which column");
-                let properties =
-                    json!({"id": {"type": "long"}, &table.mapped: {"type": "keyword"}});
-                let body = json!({"aliases": {"both": {}}, "mappings": {"properties": properties}});
-                self.rebuild(table, &format!("'{body}'"))?;
-            }
-        }
-        Ok(())
+        connector::follow_restored(&self.cluster)
     }
 
     /// Returns the copy's name. A template can have no other session, not even the connector's.
@@ -304,7 +280,7 @@ impl Run {
     fn migration(&mut self, number: usize) -> String {
         let new = self.new_name();
         let [first, second] = &mut self.tables;
-        let (Table { name, mapped, unmapped, has_taken_a_name }, other) =
+        let (Table { name, mapped, unmapped }, other) =
             if number == 0 { (first, second) } else { (second, first) };
         let alter = format!("ALTER TABLE {name}");
         match self.random.below(6) {
@@ -327,7 +303,6 @@ impl Run {
                 )
             }
             4 => {
-                *has_taken_a_name = true;
                 let former = std::mem::replace(mapped, std::mem::replace(unmapped, new));
                 format!(
                     "{alter} DROP {mapped}, ADD {unmapped} text DEFAULT 'secret'; {alter} RENAME {former} TO {mapped}"
@@ -365,7 +340,7 @@ impl Run {
             let hits = at(&pin)?.ok()?["hits"].take();
             Ok((pin, hits))
         })?);
-        // A dump needs the names that the connector records twice a second.
+        // A restore needs the tables' names, which the connector records twice a second.
         if self.is_managed() { await_upkeep(&mut self.cluster.sql()?) } else { Ok(()) }
     }
 

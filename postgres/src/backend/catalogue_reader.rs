@@ -28,7 +28,9 @@ pub fn run() {
             connection.queue(&Request::CatalogueRow(Box::new(row)));
             connection.flush_if_full().or_raise();
         }
+        let lacks_marks = !catalogue::unmarked(&snapshot).is_empty();
         let snapshot = snapshot.to_pg_snapshot();
-        connection.call::<()>(Call::CompleteCatalogue { snapshot, committing }).or_raise();
+        let complete = Call::CompleteCatalogue { snapshot, committing, lacks_marks };
+        connection.call::<()>(complete).or_raise();
     });
 }

@@ -394,6 +394,7 @@ pub(super) fn follow_renamed_columns(
             announcements::amend_row(entry.table, |row, body| {
                 row.set_descriptor(&stale);
                 row.header.definition.columns = saved.definition.columns;
+                row.header.record_marks(table);
                 *body = saved.body;
             });
         }

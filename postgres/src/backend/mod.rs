@@ -15,6 +15,7 @@ mod build;
 pub mod build_locks;
 pub mod capture;
 pub mod catalogue_reader;
+pub mod column_marker;
 mod command_numbering;
 mod concurrent_overwrites;
 mod connection;

@@ -11,11 +11,14 @@ use std::cell::Cell;
 
 use pgrx::Spi;
 use snapdex_relay::column_places::doubtful_columns;
-use snapdex_relay::definition::{Naming, doubtful_column_error};
+use snapdex_relay::definition::{Naming, StoredDefinition, doubtful_column_error};
+use snapdex_schema::{ErrorKind, Result};
 
 use super::announcements;
-use crate::catalogue::{self, CatalogueRow, StoredRow};
-use crate::error::raise;
+use super::definitions::SavedIndex;
+use crate::catalogue::{self, CatalogueRow, RowHeader, StoredRow};
+use crate::error::{OrRaise, raise};
+use crate::index_projection::IndexProjection;
 use crate::pg::{
     self, IndexesTable, LockMode, Snapshot, Table, TableId, database_note, transaction,
 };
@@ -100,6 +103,10 @@ fn take_back_carried_rows() {
 
 /// Records whether a name that the index reads may mean another column in the restored table.
 fn compare_columns(table: TableId, StoredRow { header, .. }: &mut StoredRow) {
+    // The dump sets the marks after it has created the table, so those are compared before the build.
+    if header.marks.is_some() {
+        return header.awaited_columns.clear();
+    }
     let columns = Table::open(table, LockMode::Held).map(|it| it.attributes()).unwrap_or_default();
     let names = Vec::from_iter(columns.iter().map(|it| it.column.name.as_str()));
     let mut doubtful =
@@ -110,10 +117,43 @@ fn compare_columns(table: TableId, StoredRow { header, .. }: &mut StoredRow) {
     }
 }
 
-/// Fails if the index's stored body may name a column that it never read.
-pub fn expect_known_columns(table: TableId) {
-    if let Some(column) = catalogue::stored(table).and_then(|it| it.0.header.doubtful_column) {
-        raise(doubtful_column_error(&column));
+/// The header of a row that has never been built for this very table. Any other follows the table's DDL.
+fn restored_header(table: TableId) -> Option<RowHeader> {
+    let (row, _) = catalogue::stored(table)?;
+    row.generation(table).is_none().then_some(row.header)
+}
+
+/// Gives a stored definition the names that its columns have in a restored table, and returns the body
+/// that has those.
+pub fn follow_marks(
+    table: &Table,
+    definition: &mut StoredDefinition,
+    body: &str,
+) -> Result<String> {
+    match restored_header(table.id()).and_then(|it| it.marks) {
+        Some(marks) => definition.follow_marks(body, &marks, &table.column_marks()),
+        None => Ok(body.into()),
+    }
+}
+
+/// Fails if the index's stored body may name a column that it never read. The caller has locked the table.
+pub fn expect_known_columns(id: TableId) {
+    let (Some(header), Some(entry)) = (restored_header(id), catalogue::find(id)) else { return };
+    if let Some(column) = &header.doubtful_column {
+        raise(doubtful_column_error(column));
+    }
+    let table = Table::open(id, LockMode::Held).expect("it is locked");
+    follow_marks(&table, &mut entry.definition.clone(), &catalogue::body(id)).or_raise();
+    if let Some(known) = &header.input_marks
+        && let Ok((_, view)) =
+            IndexProjection::parse(&table, &SavedIndex::read(&table, &entry).body)
+        && let Some((column, _)) = (view.input_marks(Table::column_marks).into_iter())
+            .find(|(_, mark)| mark.is_none_or(|it| !known.contains(&it)))
+    {
+        raise(ErrorKind::Invalid.because(format!(
+            "the view has been restored, and it is not certain that its index had the column \
+             [{column}]; give snapdex.rebuild_index a body"
+        )));
     }
 }
 

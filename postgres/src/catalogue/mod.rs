@@ -16,8 +16,8 @@ use snapdex_mvcc::Generation;
 use snapdex_relay::definition::StoredDefinition;
 use snapdex_schema::IndexDefinition;
 
-pub use self::stored::StoredRow;
-use self::stored::{FORMAT, RowHeader};
+use self::stored::FORMAT;
+pub use self::stored::{RowHeader, StoredRow};
 use crate::error::{no_index, raise, refuse};
 use crate::index_projection::IndexProjection;
 use crate::pg::{
@@ -186,6 +186,13 @@ pub fn read(snapshot: &Snapshot) -> Vec<CatalogueRow> {
         Some(CatalogueRow { table, definition, format, built_in, descriptor, generation, feed_id })
     };
     by_table.into_iter().filter_map(entry).collect()
+}
+
+/// The tables whose rows [lack marks](StoredRow::lacks_marks) at `snapshot`.
+pub fn unmarked(snapshot: &Snapshot) -> Vec<TableId> {
+    let rows = IndexesTable::with(|it| it.rows(snapshot)).unwrap_or_default();
+    let table = |row: &IndexesRow| row.table.filter(|&it| StoredRow::decode(row).lacks_marks(it));
+    rows.iter().filter_map(table).collect()
 }
 
 /// Of several rows for one table, the least counts. That is the one that the extension wrote, or else

@@ -7,12 +7,16 @@
 //! The header and the body are all that a rebuild needs. So the descriptor's layout can change at no
 //! other cost than a rebuild.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use snapdex_mvcc::Generation;
+use snapdex_relay::column_marks::ColumnMarks;
 use snapdex_relay::column_places::{Rename, renames_after_build};
 use snapdex_relay::definition::{Naming, StoredDefinition};
 
 use super::{FeedId, IndexDescriptor, format8};
+use crate::index_projection::IndexProjection;
 use crate::pg::{DatabaseId, IndexesRow, Table, TableId, transaction};
 
 /// The folder format of the releases whose descriptors mean what ours do.
@@ -30,6 +34,13 @@ pub struct RowHeader {
     pub built_in: Option<String>,
     /// The qualified name of a table that a restore has dropped, and has yet to create again.
     pub awaited_table: Option<String>,
+    /// The marks of the definition's columns. A view has none, and nor has an earlier release's dump.
+    /// `awaited_columns`, `renames` and `doubtful_column` are only for those.
+    #[serde(default)]
+    pub marks: Option<ColumnMarks>,
+    /// For a view, the marks of its tables' columns from which the mapped ones are computed.
+    #[serde(default)]
+    pub input_marks: Option<BTreeSet<u64>>,
     /// The columns of the table that a restore dropped, until one has come back whose columns fit.
     pub awaited_columns: Vec<String>,
     /// Each renaming of a column that the index read, until that column is dropped.
@@ -64,11 +75,13 @@ impl StoredRow {
             let is_restored = former.generation(table.id()).is_none();
             renames_after_build(&former.header.renames, is_restored, name_at)
         });
-        let header = RowHeader {
+        let mut header = RowHeader {
             built_in: Some(transaction::database_name()),
             renames: renames.unwrap_or_default(),
             ..RowHeader::new(definition, Some(FORMAT), DatabaseId::current())
         };
+        header.record_marks(table);
+        header.record_input_marks(&descriptor.projection);
         let mut row = StoredRow { header, descriptor: Vec::new(), is_own: true };
         row.set_descriptor(descriptor);
         row
@@ -101,13 +114,23 @@ impl StoredRow {
         self.is_own && self.header.database != DatabaseId::current()
     }
 
+    /// Whether an earlier release built it for this very table, so that its names can be trusted.
+    pub fn lacks_marks(&self, table: TableId) -> bool {
+        self.header.marks.is_none()
+            && self.header.input_marks.is_none()
+            && self.generation(table).is_some()
+            && !self.header.definition.columns.is_empty()
+            && table.name().is_some()
+            && (!table.is_view() || self.descriptor(table).is_some())
+    }
+
     /// The same definition, with no generation.
     pub fn unbuilt(self) -> StoredRow {
         StoredRow { descriptor: Vec::new(), ..self }
     }
 
     /// The generation that was built for the table, and its feed. Every release begins a descriptor so.
-    pub(super) fn generation(&self, table: TableId) -> Option<(FeedId, Generation)> {
+    pub fn generation(&self, table: TableId) -> Option<(FeedId, Generation)> {
         let (feed_id, own, generation) = head(self.local_descriptor())?;
         (own == table).then_some((feed_id, generation))
     }
@@ -118,7 +141,7 @@ impl StoredRow {
     }
 
     /// The table's descriptor, unless that has another layout or another release's segments.
-    pub(super) fn descriptor(&self, table: TableId) -> Option<IndexDescriptor> {
+    pub fn descriptor(&self, table: TableId) -> Option<IndexDescriptor> {
         let (it, rest) =
             postcard::take_from_bytes::<IndexDescriptor>(self.local_descriptor()).ok()?;
         (rest.is_empty() && it.table == table && it.definition.mapping.is_current()).then_some(it)
@@ -145,11 +168,29 @@ impl RowHeader {
             database,
             built_in: None,
             awaited_table: None,
+            marks: None,
+            input_marks: None,
             awaited_columns: Vec::new(),
             renames: Vec::new(),
             doubtful_column: None,
             is_provisional: false,
         }
+    }
+
+    /// Marks the table's columns, and records the marks of those that the definition names.
+    pub fn record_marks(&mut self, table: &Table) {
+        if !table.is_view() {
+            let mut marks = table.mark_columns();
+            marks.retain(|column, _| self.definition.reads(column));
+            self.marks = Some(marks);
+            self.renames.clear();
+        }
+    }
+
+    /// The same for a view's tables, which the caller has locked.
+    pub fn record_input_marks(&mut self, projection: &IndexProjection) {
+        let marks = projection.input_marks(Table::mark_columns).into_iter().filter_map(|it| it.1);
+        self.input_marks = projection.is_view().then(|| marks.collect());
     }
 }
 

@@ -26,6 +26,7 @@ pub enum WorkerKind {
     Rebuilder,
     CopyBuilder,
     KeyWriter,
+    ColumnMarker,
 }
 
 impl WorkerKind {
@@ -36,6 +37,7 @@ impl WorkerKind {
             WorkerKind::Rebuilder => "snapdex rebuilder",
             WorkerKind::CopyBuilder => "snapdex copy builder",
             WorkerKind::KeyWriter => "snapdex key writer",
+            WorkerKind::ColumnMarker => "snapdex column marker",
         }
     }
 

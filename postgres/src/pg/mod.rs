@@ -15,6 +15,7 @@ pub mod after_commit;
 mod all_triggers;
 mod client_output;
 mod collation;
+mod column_marks;
 pub mod command_locks;
 mod control_file;
 mod database;

@@ -40,6 +40,7 @@ use super::memory::MemoryWatchdog;
 use super::rebuild_turns::RebuildTurns;
 use super::recovery_check::RecoveryCheck;
 use super::search_snapshots::SeenIndexes;
+use super::unmarked_indexes::UnmarkedIndexes;
 use super::wal_state::ClusterOwnership;
 use crate::epoch_obstacle::EpochObstacle;
 use crate::pg::{
@@ -71,6 +72,7 @@ pub struct MainThread {
     pub latest: PgSnapshot,
     pub catalogues: Catalogues,
     pub key_tables: KeyTables,
+    pub unmarked_indexes: UnmarkedIndexes,
     /// The generations that have captured, and that the link has not been told to drop.
     linked: BTreeSet<Generation>,
     /// Whether `pg_database` may have changed since it was last read.
@@ -121,6 +123,7 @@ impl MainThread {
             latest,
             catalogues: Catalogues::new(),
             key_tables: KeyTables::default(),
+            unmarked_indexes: UnmarkedIndexes::default(),
             must_list_databases: true,
             has_lock_reserve: false,
             rebuilds: RebuildTurns::default(),
@@ -404,6 +407,7 @@ impl MainThread {
     }
 
     fn maintain(&mut self) {
+        self.unmarked_indexes.run_marker(&self.catalogues);
         // These have ended, and the WAL has shown no commit. Dropping them tells the shards.
         self.relay.committing.lock().retain(|&xid, _| !self.latest.includes(xid));
         self.log.wal_state.record_visible(&self.latest);

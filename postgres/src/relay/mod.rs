@@ -33,6 +33,7 @@ pub mod recovery_check;
 mod search_snapshots;
 mod session;
 mod standbys;
+mod unmarked_indexes;
 pub mod wal_state;
 mod writer;
 

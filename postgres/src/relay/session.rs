@@ -217,10 +217,11 @@ impl RelaySession {
             Call::AwaitDocuments(generation, most) => {
                 frame(number, self.await_documents(generation, most).await)
             }
-            Call::CompleteCatalogue { snapshot, committing } => {
+            Call::CompleteCatalogue { snapshot, committing, lacks_marks } => {
                 let rows = std::mem::take(&mut self.catalogue);
                 let complete = move |main_thread: &mut MainThread| {
                     main_thread.catalogues.complete(database, rows, &snapshot, committing);
+                    main_thread.unmarked_indexes.record(database, lacks_marks);
                     main_thread.refresh_generations();
                     Ok(())
                 };
@@ -235,6 +236,10 @@ impl RelaySession {
             }
             Call::MergeKeys(rows) => {
                 frame(number, Ok(merge_rows(&rows, self.relay.claimant.discovery())))
+            }
+            Call::CompleteMarks => {
+                self.relay.ask(move |it| it.unmarked_indexes.record(database, false)).await;
+                frame(number, Ok(()))
             }
             Call::CompleteKeys { has_table } => {
                 self.relay.ask(move |it| it.key_tables.complete(database, has_table)).await;

@@ -1,6 +1,7 @@
 //! A stock PostgreSQL with a connector. The role `postgres` is no superuser there.
 
 mod change_memory;
+mod column_marks;
 pub(crate) mod definitions;
 mod migrations;
 mod open_transactions;

@@ -30,6 +30,19 @@ pub(crate) fn await_upkeep(sql: &mut Sql) -> Result<()> {
     })
 }
 
+/// Waits until all the table's columns have marks, and its definition has recorded them.
+pub(crate) fn await_marks(cluster: &Cluster, table: &str) -> Result<()> {
+    let mut sql = cluster.sql()?;
+    wait_until(
+        &mut sql,
+        &format!(
+            "SELECT bool_and(concat(attoptions) ~ 'n_distinct') FROM pg_attribute
+             WHERE attrelid = '{table}'::regclass AND attnum > 0 AND NOT attisdropped"
+        ),
+    )?;
+    if cluster.connector().is_some() { await_upkeep(&mut sql) } else { Ok(()) }
+}
+
 /// Runs commands in the cluster's folder.
 pub(super) fn run(cluster: &Cluster, commands: &str) -> Result<()> {
     shell(cluster, &format!("cd '{}'; {commands}", cluster.dir().display()))
@@ -136,19 +149,14 @@ fn a_table_from_before_its_mapped_column_took_a_name_does_not_show_the_other() -
     let (cluster, mut sql) = with_shop()?;
     let body = r#"{"mappings": {"properties": {"digest": {"type": "keyword"}}}}"#;
     sql.run(&format!(
-        "ALTER TABLE a ADD digest text; SELECT snapdex.rebuild_index('a', '{body}')"
+        "ALTER TABLE a ADD digest text DEFAULT 'public'; SELECT snapdex.rebuild_index('a', '{body}')"
     ))?;
     sql.run("SELECT snapdex.wait_for_index('a')")?;
     run(&cluster, r#"pg_dump -Fc -t a "$DB" -f a"#)?;
     sql.run("ALTER TABLE a DROP hash; ALTER TABLE a RENAME digest TO hash")?;
     await_upkeep(&mut sql)?;
     run(&cluster, r#"pg_restore --clean -d "$DB" a"#)?;
-    await_upkeep(&mut sql)?;
-    assert_fails(
-        sql.run("SELECT snapdex.wait_for_index('a')"),
-        "22023",
-        "which column was [digest]",
-    );
+    assert_eq!(first_source(&cluster, "a")?, json!({"digest": "public"}));
     Ok(())
 }
 
@@ -164,6 +172,7 @@ fn with_restored_schema(
 ) -> Result<(Cluster, Sql)> {
     let (cluster, mut sql) = with_shop()?;
     sql.run("ALTER TABLE b ADD note text DEFAULT 'public'")?;
+    await_marks(&cluster, "b")?;
     before_dump(&cluster, &mut sql)?;
     run(
         &cluster,
@@ -250,6 +259,7 @@ fn a_second_restore_from_before_a_replaced_column_does_not_show_it() -> Result<(
         let rebuild = "SELECT snapdex.rebuild_index('t')";
         build(
             r#"CREATE TABLE t (id int PRIMARY KEY, note text, public text);
+            INSERT INTO t VALUES (1, 'private', 'public');
             SELECT snapdex.create_index('t', '{"mappings": {"properties": {"public": {"type": "keyword"}}}}')"#,
         )?;
         run(&cluster, r#"pg_dump -Fc -t t "$DB" -f first"#)?;
@@ -260,10 +270,12 @@ fn a_second_restore_from_before_a_replaced_column_does_not_show_it() -> Result<(
         )?;
         build(rebuild)?;
         run(&cluster, r#"pg_restore -1 --clean -d "$DB" first"#)?;
-        assert_fails(build(rebuild), "22023", "not certain which column");
+        build(rebuild)?;
+        assert_eq!(first_source(&cluster, "t")?, json!({"public": "public"}));
         let partial =
             r#"SELECT snapdex.rebuild_index('t', '{"settings": {"number_of_shards": 2}}')"#;
-        assert_fails(build(partial), "22023", "not certain which column");
+        build(partial)?;
+        assert_eq!(first_source(&cluster, "t")?, json!({"public": "public"}));
     }
     Ok(())
 }
@@ -280,6 +292,7 @@ fn a_dump_from_before_names_moved_along_does_not_show_the_dropped_column() -> Re
         ] {
             cluster.sql()?.run(&format!(
                 "CREATE TABLE {table} (id int PRIMARY KEY, note text, public text);
+                INSERT INTO {table} VALUES (1, 'private', 'public');
                 SELECT snapdex.create_index('{table}', {first_body})"
             ))?;
             await_build(&cluster, table)?;
@@ -305,7 +318,8 @@ fn a_dump_from_before_names_moved_along_does_not_show_the_dropped_column() -> Re
                     None,
                 )?;
             }
-            assert_fails(restore("first"), "22023", "not certain which column");
+            restore("first")?;
+            assert_eq!(first_source(&cluster, table)?, json!({"public": "public"}));
         }
     }
     Ok(())
@@ -313,10 +327,9 @@ fn a_dump_from_before_names_moved_along_does_not_show_the_dropped_column() -> Re
 
 #[test]
 fn a_retired_columns_names_cast_no_doubt_on_its_successor() -> Result<()> {
-    // The connector doubts every column that follows a dropped one which has come back.
     for (options, later) in [
         (Cluster::options().postgres(), "DROP price_old"),
-        (Cluster::options().managed(), "ADD later int"),
+        (Cluster::options().managed(), "DROP price_old, ADD later int"),
     ] {
         let cluster = options.nodes(1).start()?;
         let body = &mapping_of("price");
@@ -338,17 +351,22 @@ fn a_retired_columns_names_cast_no_doubt_on_its_successor() -> Result<()> {
 }
 
 /// The literal of a body that maps just this column.
-fn mapping_of(column: &str) -> String {
+pub(super) fn mapping_of(column: &str) -> String {
     format!("'{}'", json!({"mappings": {"properties": {column: {"type": "keyword"}}}}))
 }
 
-fn build_after(cluster: &Cluster, table: &str, statements: &str, body: Option<&str>) -> Result<()> {
+pub(super) fn build_after(
+    cluster: &Cluster,
+    table: &str,
+    statements: &str,
+    body: Option<&str>,
+) -> Result<()> {
     let body = body.map(|it| format!(", {it}")).unwrap_or_default();
     cluster.sql()?.run(&format!("{statements} SELECT snapdex.rebuild_index('{table}'{body})"))?;
     await_build(cluster, table)
 }
 
-fn await_build(cluster: &Cluster, table: &str) -> Result<()> {
+pub(super) fn await_build(cluster: &Cluster, table: &str) -> Result<()> {
     if cluster.connector().is_some() {
         cluster.sql()?.run(&format!("SELECT snapdex.wait_for_index('{table}')"))?;
     }

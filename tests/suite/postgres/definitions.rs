@@ -105,8 +105,7 @@ fn a_table_from_before_a_swap_of_names_does_not_show_the_other_column() -> Resul
     dump("after")?;
     for _ in 0..2 {
         restore("before")?;
-        let rebuilt = sql.run("SELECT snapdex.rebuild_index('people')");
-        assert_fails(rebuilt, "22023", "which column was [email]");
+        assert_eq!(first_source(&cluster, "people")?, json!({"name": "Ann"}));
     }
     restore("after")?;
     assert_eq!(first_source(&cluster, "people")?, json!({"email": "Ann"}));

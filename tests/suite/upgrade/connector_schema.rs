@@ -5,6 +5,7 @@ use serde_json::json;
 use snapdex_tests::{Cluster, Release, Signal, wait_for};
 
 use crate::managed::definitions::{dump, first_source, restore};
+use crate::managed::restores::await_marks;
 
 /// The index `users` has an inferred mapping, and `people` follows a renamed column.
 fn released() -> Result<Cluster> {
@@ -38,8 +39,7 @@ fn an_upgrade_closes_the_schema_and_gives_each_index_its_definition() -> Result<
     cluster.upgrade()?;
     expect_users(&cluster)?;
     let mut sql = cluster.sql()?;
-    let follows = "SELECT bool_or('nickname' = ANY (present_columns)) FROM snapdex.definitions";
-    crate::postgres::wait_until(&mut sql, follows)?;
+    await_marks(&cluster, "people")?;
     sql.run("SELECT snapdex.wait_for_index('people'); BEGIN; INSERT INTO people VALUES (2)")?;
     assert_eq!(sql.search("people", "{}")?["hits"]["total"]["value"], 2);
     sql.run("ROLLBACK")?;

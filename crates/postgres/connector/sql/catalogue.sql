@@ -103,7 +103,7 @@ BEGIN
                 SELECT oid::bigint FROM pg_constraint
                 WHERE conrelid = ANY (m.members) AND contype = 'n' AND NOT convalidated ORDER BY 1),
             'columns', (
-                SELECT json_agg(a.xmin::text || CASE WHEN a.atttypid < 16384 THEN '' ELSE (
+                SELECT json_agg(coalesce(markings -> a.xmin::text ->> (a.attnum - 1), a.xmin::text) || CASE WHEN a.atttypid < 16384 THEN '' ELSE (
                     SELECT coalesce(md5(string_agg(e.oid || ' ' || e.xmin::text, ' ' ORDER BY e.oid)), '')
                     FROM snapdex.base_type(a.atttypid, -1) b JOIN pg_enum e ON e.enumtypid = b.id
                 ) END ORDER BY a.attnum)
@@ -112,6 +112,7 @@ BEGIN
         ) ORDER BY c.oid), '[]')
         FROM snapdex.current_indexes() i,
             LATERAL (SELECT * FROM pg_class WHERE oid = i.relation OFFSET 0) c,
+            LATERAL (SELECT jsonb_object_agg(version, former_versions) AS markings FROM snapdex.markings k WHERE k.relation = c.oid) k,
             LATERAL (
                 SELECT md5(string_agg(membership, ',' ORDER BY member)) AS membership,
                     bool_and(class_kind = 'p' OR replica_identity = 'f') AS has_old_rows,

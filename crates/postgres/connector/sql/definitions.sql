@@ -24,13 +24,7 @@ CREATE OR REPLACE FUNCTION snapdex.schema_and_table(root oid) RETURNS name[] LAN
     SELECT ARRAY[nspname, relname] FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = root
 $$;
 
--- A definition's `renames`, once its table's columns have these names.
-CREATE OR REPLACE FUNCTION snapdex.renames_to(d snapdex.definitions, names text[]) RETURNS text[] LANGUAGE sql STABLE AS $$
-    SELECT d.renames || ARRAY(
-        SELECT unnest(ARRAY[former, present, (number - 1)::text])
-        FROM unnest(d.columns, d.present_columns, names) WITH ORDINALITY it (read, former, present, number)
-        WHERE read IS NOT NULL AND former <> present AND NOT starts_with(present, '........pg.dropped.'))
-$$;
+DROP FUNCTION IF EXISTS snapdex.renames_to;
 
 -- The other indexes that have one of these names or aliases, or have asked for it.
 CREATE OR REPLACE FUNCTION snapdex.namesakes(own uuid, names text[]) RETURNS uuid[] LANGUAGE sql STABLE AS $$
@@ -100,16 +94,20 @@ CREATE OR REPLACE FUNCTION snapdex.current_indexes() RETURNS TABLE (
     WHERE snapdex.is_marked(i.relation) OR snapdex.origin(i.relation) IN (i.origin, d.origin)
 $$;
 
--- Records the names of the tables and their columns, and gives up the definitions whose tables are not coming
+-- Records the tables' names and their columns' marks, and gives up the definitions whose tables are not coming
 -- back. A restore creates a table again at once. An archive that is loaded later must not rejoin the live ones.
 CREATE OR REPLACE FUNCTION snapdex.follow_tables() RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     awaiting uuid[] := ARRAY(SELECT id FROM snapdex.awaiting_definitions());
 BEGIN
-    UPDATE snapdex.definitions d SET present_columns = names, schema_and_table = place, renames = snapdex.renames_to(d, names)
-    FROM snapdex.requests() i, snapdex.column_names(i.relation) names, snapdex.schema_and_table(i.relation) place
+    UPDATE snapdex.definitions d SET present_columns = marks, schema_and_table = place
+    FROM snapdex.requests() i JOIN snapdex.definitions former USING (id), snapdex.schema_and_table(i.relation) place, LATERAL (
+        -- An earlier release's record stays while its table is too busy to be marked.
+        SELECT CASE WHEN count(mark) > 0 THEN snapdex.column_marks(i.relation) ELSE former.present_columns END
+        FROM snapdex.marked_columns(i.relation)
+    ) it (marks)
     WHERE i.id = d.id AND place IS NOT NULL AND CASE
-        WHEN (d.present_columns, d.schema_and_table) IS DISTINCT FROM (names, place) THEN d.origin = snapdex.origin(i.relation) END;
+        WHEN (d.present_columns, d.schema_and_table) IS DISTINCT FROM (marks, place) THEN d.origin = snapdex.origin(i.relation) END;
 
     UPDATE snapdex.definitions d SET namesakes = sharing
     FROM snapdex.requests() i JOIN snapdex.definitions former USING (id), LATERAL (SELECT ARRAY(

@@ -1,7 +1,7 @@
 -- What a dump of the schema alone says about each index's body. `spare_definitions.rs` says why.
 --
 -- The trigger snapdex_body never fires. Its argument identifies the last body that the table was given, and
--- its comment has that body. Neither has a time or a random id, since applications check their schemas in.
+-- its comment has that body. Neither has a time or an id of the request, since applications check their schemas in.
 
 CREATE OR REPLACE FUNCTION snapdex.body_digest(body text) RETURNS text LANGUAGE sql STABLE AS $$
     SELECT encode(sha256(convert_to(body, 'UTF8')), 'hex')
@@ -10,7 +10,8 @@ $$;
 -- The table's last body, with the columns that it could mean.
 CREATE OR REPLACE FUNCTION snapdex.described_body(root regclass) RETURNS text LANGUAGE sql STABLE AS $$
     SELECT (jsonb_build_object('table', snapdex.schema_and_table(root), 'body', body, 'name', name, 'columns',
-        ARRAY(SELECT it FROM unnest(columns) it WHERE NOT starts_with(it, '........pg.dropped.')))
+        ARRAY(SELECT it FROM unnest(columns) it WHERE NOT starts_with(it, '........pg.dropped.')),
+        'marks', jsonb_path_query_array(asked, '$.marks[*] ? (!(@ starts with "........pg.dropped.") && @ != null)'))
         || CASE WHEN asked ? 'is_partial' THEN jsonb_build_object('is_partial', true, 'aliases', aliases) ELSE '{}' END)::text
     FROM snapdex.indexes LEFT JOIN snapdex.request_details USING (request) WHERE relation = root
 $$;
@@ -52,7 +53,7 @@ BEGIN
             it := newer.described;
             UPDATE snapdex.request_details
             SET request = gen_random_uuid(), has_new_body = true, former_name = newer.name, former_aliases = newer.aliases,
-                asked = jsonb_build_object('body', concat(it ->> 'body'), 'name', it ->> 'name', 'origin', '',
+                asked = jsonb_build_object('body', concat(it ->> 'body'), 'name', it ->> 'name', 'origin', '', 'marks', it -> 'marks',
                     'aliases', CASE WHEN it ? 'is_partial'
                         THEN array_remove(ARRAY(SELECT jsonb_array_elements_text(it -> 'aliases')), NULL)
                         ELSE ARRAY(SELECT json_object_keys((it ->> 'body')::json -> 'aliases')) END,

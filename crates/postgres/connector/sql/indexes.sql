@@ -77,6 +77,7 @@ DECLARE
     details snapdex.request_details;
     former_body text;
     merging jsonb;
+    marks jsonb;
 BEGIN
     PERFORM snapdex.expect_owner(root);
     IF NOT is_new THEN
@@ -105,6 +106,7 @@ BEGIN
     END IF;
     DELETE FROM snapdex.request_details WHERE request = (SELECT request FROM snapdex.indexes WHERE relation = root)
     RETURNING * INTO details;
+    marks := details.asked -> 'marks';
     details.request := gen_random_uuid();
     details.id := coalesce(present.id, details.request);
     details.has_new_body := new_body IS NOT NULL OR NOT present.is_accepted;
@@ -129,13 +131,16 @@ BEGIN
         END IF;
         PERFORM snapdex.expect_free_name(root, coalesce(new_name, table_name),
             is_new OR coalesce(new_name, table_name) <> coalesce(present.name, table_name));
+        PERFORM snapdex.mark_columns(root);
+        marks := to_jsonb(snapdex.column_marks(root));
         DELETE FROM snapdex.indexes WHERE relation = root;
         INSERT INTO snapdex.indexes
         VALUES (root, new_body, new_name, new_aliases, snapdex.column_names(root), snapdex.origin(root), details.request);
         details.former_name := present.name;
         details.former_aliases := present.aliases;
     END IF;
-    details.asked := (SELECT to_jsonb(i) - 'relation' FROM snapdex.indexes i WHERE relation = root) || coalesce(merging, '{}');
+    details.asked := (SELECT to_jsonb(i) - 'relation' FROM snapdex.indexes i WHERE relation = root) || coalesce(merging, '{}')
+        || jsonb_build_object('marks', marks);
     INSERT INTO snapdex.request_details VALUES (details.*);
     PERFORM snapdex.prepare(root);
     IF snapdex.described_body(root) IS DISTINCT FROM former_body THEN

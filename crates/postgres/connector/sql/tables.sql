@@ -47,6 +47,7 @@ CREATE TABLE IF NOT EXISTS snapdex.indexes (
 -- Only `earlier_writers` can have written to it before it was published, and only to its snapdex.new_leaves.
 -- `asked` is a copy of the row of snapdex.indexes, which goes with its table, and which a restore may fail to load.
 -- For a body of rebuild_index it also has `is_partial`, and in `unbuilt` the `asked` of each earlier request that had yet to be built.
+-- Its `marks` are those of that row's columns.
 CREATE TABLE IF NOT EXISTS snapdex.request_details (
     request uuid PRIMARY KEY,
     id uuid NOT NULL,
@@ -80,7 +81,8 @@ CREATE TABLE IF NOT EXISTS snapdex.cached (
 -- application, so only the connector's own sessions may write it.
 --
 -- Both arrays go by the columns' numbers at `origin`. `columns` has the names that the body uses, and NULL
--- for those that the index does not read. `present_columns` follows the table, for the sake of dumps.
+-- for those that the index does not read. `present_columns` has the table's snapdex.column_marks, for the sake
+-- of dumps. Earlier releases kept the columns' names there.
 -- `mapping` is a digest of the mapping. `refused` is a later request that failed, and `refusal` says why.
 -- `missing_since` is when the definition was found to lack its table, which a restore may bring back.
 -- `namesakes` are the other indexes with which it last shared an alias.
@@ -99,12 +101,21 @@ CREATE TABLE IF NOT EXISTS snapdex.definitions (
     namesakes uuid[]
 );
 -- `renames` has the former name, the new name and the column's place, in turn, for each renaming of a column
--- that the index reads. The place is empty if a restore has moved the column.
+-- that the index reads. The place is empty if a restore has moved the column. Only an earlier release's dumps fill it.
 DO $$ BEGIN
     IF NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = 'snapdex.definitions'::regclass AND attname = 'renames') THEN
         ALTER TABLE snapdex.definitions ADD renames text[];
     END IF;
 END $$;
+
+-- Marking a column gives its row of pg_attribute a new `version`, which must not make an index stale. These are
+-- the `xmin`s that the table's columns had until then, by their numbers.
+CREATE TABLE IF NOT EXISTS snapdex.markings (
+    relation oid,
+    version text,
+    former_versions text[] NOT NULL,
+    PRIMARY KEY (relation, version)
+);
 
 -- How each table's last build ended. Only the first release's dumps fill `columns`.
 CREATE TABLE IF NOT EXISTS snapdex.builds (relation oid PRIMARY KEY, request text NOT NULL, error text, columns text[]);

@@ -126,6 +126,7 @@ async fn attempt(tenure: &Arc<Tenure>, row: &mut CatalogueRow) -> Result<bool> {
         session.execute("SELECT snapdex.reinstate($1::oid)", &[&table]).await?;
         session.execute("SELECT snapdex.prepare($1::oid)", &[&table]).await?;
     }
+    session.execute("SELECT snapdex.mark_columns($1::oid)", &[&table]).await?;
     session.batch_execute(BEGIN).await?;
     let present = CatalogueRow::read(&session, table).await?;
     // From here on the shared catalogue is no older than this build's.

@@ -9,7 +9,7 @@
 
 use anyhow::{Result, bail};
 use snapdex_protocol::stable_hash;
-use snapdex_relay::column_places::{DROPPED, Rename, renames_after_build};
+use snapdex_relay::column_places::Rename;
 use snapdex_schema::{ErrorKind, IndexDefinition};
 
 use crate::backfill::{RowsError, UnreadableValue};
@@ -23,7 +23,9 @@ const ACCEPTED: &str = "
     WHERE id = (SELECT id FROM snapdex.current_indexes() WHERE relation = $1::oid AND is_accepted)";
 
 const REQUESTED: &str = "
-    SELECT id::text, body, origin, columns, columns, false, '{}'::text[],
+    SELECT id::text, body, origin, columns,
+        coalesce((SELECT snapdex.asked_marks(asked) FROM snapdex.request_details r WHERE r.request = i.request), columns),
+        false, '{}'::text[],
         EXISTS (SELECT FROM snapdex.request_details r WHERE r.request = i.request AND asked ? 'is_partial')
     FROM snapdex.requests() i WHERE relation = $1::oid";
 
@@ -32,7 +34,8 @@ const AMENDED: &str = "
     SELECT d.id::text, d.body, d.origin, d.columns, present_columns, true, coalesce(renames, '{}'), false, 0 AS place
     FROM snapdex.definitions d JOIN snapdex.requests() USING (id) WHERE relation = $1::oid
     UNION ALL
-    SELECT id::text, it.body, it.origin, it.columns, it.columns, false, '{}', earlier ? 'is_partial', place
+    SELECT id::text, it.body, it.origin, it.columns, coalesce(snapdex.asked_marks(earlier), it.columns),
+        false, '{}', earlier ? 'is_partial', place
     FROM snapdex.indexes JOIN snapdex.request_details USING (request),
         jsonb_array_elements(asked -> 'unbuilt') WITH ORDINALITY unbuilt (earlier, place),
         jsonb_populate_record(NULL::snapdex.indexes, earlier) it
@@ -57,14 +60,10 @@ const ACCEPT: &str = "
         INSERT INTO snapdex.builds VALUES ($1::oid, $2::text)
         ON CONFLICT (relation) DO UPDATE SET request = $2, error = NULL
     )
-    INSERT INTO snapdex.definitions AS d
+    INSERT INTO snapdex.definitions
     VALUES ($3::uuid, $2::uuid, $4, $5, $6, $7, snapdex.schema_and_table($1), $8)
     ON CONFLICT (id) DO UPDATE SET request = excluded.request, body = $4, origin = $5, columns = $6,
-        present_columns = $7, schema_and_table = excluded.schema_and_table, mapping = $8,
-        renames = CASE d.origin WHEN $5 THEN snapdex.renames_to(d, $7) ELSE d.renames END
-    RETURNING coalesce(renames, '{}'), EXISTS (SELECT FROM snapdex.definitions WHERE id = d.id AND origin <> $5)";
-
-const SET_RENAMES: &str = "UPDATE snapdex.definitions SET renames = $2 WHERE id = $1::text::uuid";
+        present_columns = $7, schema_and_table = excluded.schema_and_table, mapping = $8, renames = NULL";
 
 const RECORD_FAILURE: &str = "
     WITH refusal AS (
@@ -164,20 +163,12 @@ impl Definition {
         let Definition { id, body, origin, columns, present_columns, .. } = self;
         let mapping = &mapping_digest(&capture.definition);
         let request = &capture.request;
-        let row = session
-            .query_one(
+        session
+            .execute(
                 ACCEPT,
                 &[&table, request, id, body, origin, columns, present_columns, mapping],
             )
             .await?;
-        let name_at = |place| {
-            present_columns.get(usize::from(place)).filter(|it| !it.starts_with(DROPPED)).cloned()
-        };
-        let renames = decode_renames(row.get(0));
-        let kept = renames_after_build(&renames, row.get(1), name_at);
-        if kept != renames {
-            session.execute(SET_RENAMES, &[id, &encode_renames(kept)]).await?;
-        }
         Ok(())
     }
 }
@@ -186,13 +177,6 @@ fn decode_renames(texts: Vec<String>) -> Vec<Rename> {
     let decode =
         |[from, to, place]: [String; 3]| Rename { names: [from, to], place: place.parse().ok() };
     texts.as_chunks().0.iter().cloned().map(decode).collect()
-}
-
-fn encode_renames(renames: Vec<Rename>) -> Vec<String> {
-    let encode = |Rename { names: [from, to], place }| {
-        [from, to, place.map(|it| it.to_string()).unwrap_or_default()]
-    };
-    renames.into_iter().flat_map(encode).collect()
 }
 
 /// Gives a definition to a generation of a release that stored only the request, unless a later request

@@ -16,6 +16,7 @@ const SCRIPT: &str = concat!(
     include_str!("../sql/tables.sql"),
     include_str!("../sql/catalogue.sql"),
     include_str!("../sql/definitions.sql"),
+    include_str!("../sql/column_marks.sql"),
     include_str!("../sql/publishing.sql"),
     include_str!("../sql/timeline.sql"),
     include_str!("../sql/dumped_bodies.sql"),

@@ -23,7 +23,7 @@ use crate::restored_columns::Restored;
 const INDEX: &str = "
     SELECT snapdex.obstacle(relation), snapdex.origin(relation), snapdex.column_names(relation),
         (SELECT conkey FROM pg_constraint WHERE conrelid = relation AND contype = 'p'),
-        ARRAY(SELECT member FROM snapdex.members(relation) WHERE class_kind = 'r')
+        ARRAY(SELECT member FROM snapdex.members(relation) WHERE class_kind = 'r'), snapdex.column_marks(relation)
     FROM snapdex.indexes WHERE relation = $1::oid";
 
 const COLUMNS: &str = "
@@ -50,6 +50,8 @@ struct Table {
     name: String,
     key: Vec<u16>,
     columns: Vec<TableColumn>,
+    /// Its `snapdex.column_marks`.
+    marks: Vec<String>,
 }
 
 #[derive(Clone)]
@@ -77,6 +79,7 @@ impl Layout {
             name: row.name.clone(),
             key: index.try_get::<_, Vec<i16>>(3)?.into_iter().map(column_index).collect(),
             columns: columns.iter().map(TableColumn::of).collect(),
+            marks: index.get(5),
         };
         let mut stored = Definition::read(session, row.table).await?;
         let origin: String = index.get(1);
@@ -110,7 +113,7 @@ impl Layout {
             fingerprint: row.fingerprint(&read),
         };
         stored.origin = origin;
-        stored.present_columns = index.get(2);
+        stored.present_columns = table.marks;
         stored.columns = vec![None; stored.present_columns.len()];
         let defined = then.columns.into_iter().filter(|it| it.is_defined).map(|it| it.attribute);
         for it in defined.filter(|it| read.contains(&it.column_index)) {
@@ -132,7 +135,8 @@ impl Table {
     /// A column that has joined the primary key since is there too, but is never inferred.
     fn as_defined(&self, stored: &Definition, is_restored: bool) -> Result<Table> {
         let places = match is_restored {
-            true => stored.find_restored(
+            true if stored.has_marks() => stored.find_by_marks(&self.marks),
+            true => stored.find_by_names(
                 &Vec::from_iter(self.columns.iter().map(|it| &*it.declared.name)),
                 |one, other| self.may_be_swapped([one, other], &stored.body),
             ),

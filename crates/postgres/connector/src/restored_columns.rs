@@ -1,13 +1,18 @@
 //! Finds a definition's columns in a table that has been restored from a dump, or upgraded.
 //!
-//! A dump keeps the columns' names and their order, but not their numbers. The names were recorded
-//! shortly before it, unless the connector was down, so columns may have been renamed, dropped or added
-//! in between. A column that was renamed looks just like one that was dropped while another was added,
-//! and to guess could expose that other.
+//! A dump keeps the columns' [marks](snapdex_relay::column_marks), but not their numbers.
+//!
+//! The definitions in an earlier release's dump have only names, which were recorded shortly before it
+//! unless the connector was down. Columns may have been renamed, dropped or added in between. A column that
+//! was renamed looks just like one that was dropped while another was added, and to guess could expose
+//! that other.
 
 use snapdex_relay::column_places::{DROPPED, doubtful_columns};
 
 use crate::definition::Definition;
+
+/// How `snapdex.column_marks` begins each mark. It is all that an unmarked column has.
+const MARK: &str = "........snapdex.mark.";
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Restored {
@@ -18,8 +23,25 @@ pub enum Restored {
 }
 
 impl Definition {
-    /// What has become of each of its columns, in a table whose columns have these `names`.
-    pub fn find_restored(
+    pub fn has_marks(&self) -> bool {
+        self.present_columns.iter().any(|it| it.starts_with(MARK))
+    }
+
+    /// What has become of each of its columns, in a table that has these `snapdex.column_marks`.
+    pub fn find_by_marks(&self, marks: &[String]) -> Vec<Restored> {
+        let marks = Vec::from_iter(marks.iter().filter(|it| !it.starts_with(DROPPED)));
+        // A missing column may be any that the definition does not know.
+        let knows_all = marks.iter().all(|&it| it != MARK && self.present_columns.contains(it));
+        let find = |recorded: &String| match marks.iter().position(|&it| it == recorded) {
+            Some(place) if recorded != MARK => Restored::At(place),
+            _ if knows_all || recorded.starts_with(DROPPED) => Restored::Dropped,
+            _ => Restored::Doubtful,
+        };
+        self.present_columns.iter().map(find).collect()
+    }
+
+    /// The same for one that has no marks, in a table whose columns have these `names`.
+    pub fn find_by_names(
         &self,
         names: &[&str],
         may_be_swapped: impl Fn(&str, &str) -> bool,

@@ -103,11 +103,12 @@ pub async fn unblock_stream(tenure: &Tenure) -> Result<()> {
     }
 }
 
-/// Records the tables' names, watches the slot and trims the log.
+/// Marks new columns, records the tables' names, watches the slot and trims the log.
 pub async fn watch_server(tenure: &Tenure, slot: &str, mut spare: SpareDefinitions) -> Result<()> {
     let session = &tenure.shared_session;
     let mut trimmed = Default::default();
     loop {
+        session.batch_execute("SELECT snapdex.mark_new_columns()").await?;
         session.batch_execute("SELECT snapdex.follow_tables()").await?;
         session.batch_execute("SELECT snapdex.follow_cached()").await?;
         spare.save(session).await?;

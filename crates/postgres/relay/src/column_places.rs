@@ -1,6 +1,9 @@
 //! Whether the names of a restored table's columns still mean the columns that they did.
 //!
-//! A dump has only the columns' names and their order. If it is from before a mapped column took
+//! This is only for definitions that have no [marks](crate::column_marks): those of views, and those in
+//! the dumps of earlier releases.
+//!
+//! Such a dump has only the columns' names and their order. If it is from before a mapped column took
 //! another's name, that name means the other column, which may never have been meant for the index.
 //! PostgreSQL never reorders columns, so their places show this. A name is trusted only if the columns
 //! on either side fit better around its place than around any other.
