@@ -152,6 +152,7 @@ in the history, at the commit that its page names. Many things have since been r
 - [How the connector proves that its primary is still the primary](connector-roll-call.md)
 - [A promoted server's writes are fenced, in place of that proof](connector-timeline-fence.md)
 - [Attempts at the connector's remaining wrong answers](connector-attempts.md)
+- [Values inside JSON, and `_ignored`](values-inside-json.md)
 - [Where scoped keys are kept](copies-of-the-keys.md)
 - [The locks of builds, rebuilds and redefinitions](locks-of-a-build.md)
 - [One budget for a node's disk](disk-budget.md)

@@ -139,6 +139,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [A vouch that was long over let one empty disk revive a deposed primary](earlier-vouch-covered-a-later-disk.md)
 - [A function with `SET timezone` let the writer's zone into a view's index](function-with-set-timezone-let-the-writers-zone-in.md)
 - [The rows of groups lacked a `nested` query's inner hits](grouped-rows-lacked-their-children.md)
+- [Values inside JSON were misread, or left out with no trace](json-values-were-misread.md)
 - [One JSON member's name changed its value, and failed other rows' searches](json-members-name-failed-searches.md)
 - [Nodes took time zones from their hosts](nodes-took-time-zones-from-their-hosts.md)
 - [A search lacked a partition that its snapshot kept during `DETACH CONCURRENTLY`](old-snapshot-kept-a-detached-partition.md)

@@ -63,3 +63,34 @@ fn templates_and_date_formats_give_the_fields_that_opensearch_has() -> Result<()
         Ok(())
     }))
 }
+
+#[test]
+fn values_inside_json_are_coerced_or_ignored_as_in_opensearch() -> Result<()> {
+    let both = BothSystems::start()?;
+    let fields = json!({
+        "year": {"type": "date"},
+        "day": {"type": "date", "format": "dd/MM/yyyy||epoch_second"},
+        "size": {"type": "long"},
+        "count": {"type": "short"},
+        "ratio": {"type": "float"},
+        "price": {"type": "scaled_float", "scaling_factor": 100},
+        "sold": {"type": "boolean"},
+        "tag": {"type": "keyword", "ignore_above": 3}});
+    let body = json!({"settings": {"index.mapping.ignore_malformed": true},
+        "mappings": {"properties": {"attrs": {"properties": fields}}}});
+    let values = json!([
+        {"year": "1999", "day": "04/03/2027", "size": 7.5, "count": "-7.9", "ratio": "0.5",
+            "price": 3.250_000_000_000_000_4, "sold": "true", "tag": 12},
+        {"year": 2011, "day": 86_400, "size": "", "count": [1, null], "price": -0.255, "sold": "", "tag": "long"},
+        {"year": [86_400_000, "2027-03"], "size": "1e2", "price": "0.499"},
+        {"year": "soon", "day": "31/13/2027", "size": [5, "large"], "count": 40_000, "ratio": 1e39}]);
+    let rows = (0..4).map(|key| json!({"key": key, "attrs": values[key]})).collect();
+    both.create("t", "attrs jsonb", &body, &rows)?;
+    let names = fields.as_object().into_iter().flat_map(|it| it.keys());
+    expect_all(names.map(|name| {
+        let field = format!("attrs.{name}");
+        let values = json!({"size": 0, "aggs": {"values": {"terms": {"field": field}}}});
+        both.compare(&format!("POST /t/_search {values}"))?;
+        both.compare(&format!("POST /t/_count {}", json!({"query": {"term": {"_ignored": field}}})))
+    }))
+}

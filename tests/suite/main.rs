@@ -25,6 +25,7 @@ mod hostile;
 mod hosts;
 mod http;
 mod huge_transaction;
+mod json_values;
 mod lost_disks;
 mod lost_majorities;
 mod lost_maps;

@@ -5,6 +5,7 @@ mod connector_schema;
 mod definitions;
 mod from_format_7;
 mod from_format_8;
+mod json_values;
 mod keys;
 mod pins;
 mod stores_of_format_6;

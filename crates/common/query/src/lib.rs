@@ -18,8 +18,6 @@ macro_rules! refuse {
 mod analyze;
 mod body;
 mod cached_aggregations;
-mod calendar;
-mod decimal;
 mod definition;
 mod derived_bodies;
 mod explanation;
@@ -40,13 +38,12 @@ mod zone_rules;
 
 pub use analyze::analyze;
 pub use body::{Body, PointInTime, parse_duration};
-pub use calendar::{CalendarUnit, DateBucketing, DateInterval};
 pub use definition::{
     InferredBody, MergedBody, body_json, check_definition, index_name_setting, infer_mapping,
     mapping_json, merge_bodies, parse_definition, rename_column, widen_fields,
 };
 pub use explanation::{Explanation, ScoreEvidence, TermEvidence, explain};
-pub use format::{Format, iso_8601};
+pub use format::Format;
 pub use json::read_object;
 pub use options::{check_pattern, fits};
 pub use parse::{ParseStep, key_filter};
@@ -55,6 +52,8 @@ pub use pattern::{PatternState, TermPattern};
 pub use request::*;
 pub use row_condition::{ColumnTest, RowCondition};
 pub use scroll_id::{ScrollId, ScrollIdKind};
+pub use snapdex_schema::date::{CalendarUnit, DateBucketing, DateInterval, iso_8601};
+use snapdex_schema::decimal;
 pub use source::{SourceColumn, array_value, real_json};
 pub use suggest::{CountAnswer, CountQuestion, Suggest, SuggestProgress, TermCounts};
 pub use zone_rules::ZoneRules;

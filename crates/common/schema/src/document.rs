@@ -3,8 +3,9 @@
 use std::borrow::Cow;
 use std::cell::OnceCell;
 
+use crate::coercion::NumberReader;
 use crate::json::{self, Members};
-use crate::scalar_text::{TIME_OF_DAY, print_decimal, read_number};
+use crate::scalar_text::{print_decimal, read_number};
 use crate::vector::VectorError;
 use crate::{
     ColumnType, ErrorKind, Field, FieldId, FieldType, GeoPoint, Mapping, NestedId, Origin, Result,
@@ -80,7 +81,7 @@ impl<'a> Document<'a> {
     }
 
     /// The row's values in a field. What the field's type cannot hold is left out, as with
-    /// OpenSearch's `ignore_malformed`: a JSON column promises nothing about its contents.
+    /// OpenSearch's `ignore_malformed`, and [`_ignored`](Mapping::IGNORED) then has the field's name.
     #[inline]
     pub fn values(&self, id: FieldId) -> FieldValues<'a> {
         let field = self.mapping.field(id);
@@ -119,7 +120,7 @@ impl<'a> Document<'a> {
         })
     }
 
-    /// Fails if a `scaled_float` would have to round one of the row's numbers, or a `knn_vector`
+    /// Fails if a `scaled_float` would have to round a `numeric` of the row, or a `knn_vector`
     /// would have to leave out its value.
     pub fn expect_exact(&self) -> Result<()> {
         for field in self.mapping.inexact_fields() {
@@ -147,7 +148,38 @@ impl<'a> Document<'a> {
         Ok(())
     }
 
+    /// The names of the fields that leave out a value of the row or of its children, in order.
+    fn ignored(&self) -> FieldValues<'a> {
+        let fields = self.mapping.ignorable_fields().filter(|field| !self.holds_all(field));
+        let mut names = Vec::from_iter(fields.map(|field| Some(field.name.clone())));
+        names.sort_unstable();
+        if names.is_empty() { FieldValues::None } else { FieldValues::Texts(names.into()) }
+    }
+
+    /// Whether each of the row's values fits a field.
+    fn holds_all(&self, field: &Field) -> bool {
+        if field.kind == FieldType::GeoPoint {
+            return self.find_points(field, &mut Vec::new());
+        }
+        let reader = (!field.kind.is_string()).then(|| NumberReader::new(self.mapping, field));
+        let fits = |element: &str| match (json::scalar_text(element), &reader) {
+            (None, _) => element == "null",
+            (Some(text), Some(reader)) => reader.is_null(&text) || reader.read(&text).is_some(),
+            (Some(_), None) => true,
+        };
+        let mut all_fit = true;
+        for origin in &field.origins {
+            if let Value::Json(json) = self.value(origin) {
+                self.visit(origin, json, &mut |value| all_fit &= json::elements(value).all(fits));
+            }
+        }
+        all_fit
+    }
+
     fn converted(&self, field: &Field) -> FieldValues<'a> {
+        if field.lists_ignored() {
+            return self.ignored();
+        }
         if field.kind == FieldType::Source {
             let json = field.origins.first().and_then(|origin| self.source_json(origin));
             return json.map_or(FieldValues::None, FieldValues::Text);
@@ -165,12 +197,8 @@ impl<'a> Document<'a> {
         }
         let mut texts = Vec::new();
         field.origins.iter().for_each(|origin| self.add_texts(origin, &mut texts));
-        let is_time = field.options.format.as_deref() == Some(TIME_OF_DAY);
-        let kind = field.read_as(&self.mapping.columns);
-        let mut numbers = texts.iter().filter_map(|text| match read_number(text, kind) {
-            None if is_time => read_number(&format!("1970-01-01T{text}"), field.kind),
-            number => number,
-        });
+        let reader = NumberReader::new(self.mapping, field);
+        let mut numbers = texts.iter().filter_map(|text| reader.read(text));
         match (field.kind.is_string(), field.is_multi_valued) {
             _ if texts.is_empty() => FieldValues::None,
             (true, true) => {
@@ -192,9 +220,6 @@ impl<'a> Document<'a> {
             return Ok(None);
         };
         let Value::Json(json) = self.value(origin) else { return Ok(None) };
-        if origin.path.is_empty() {
-            return kind.read(json);
-        }
         let mut found = Ok(None);
         self.visit(origin, json, &mut |value| match (&found, kind.read(value)) {
             (Err(_), _) | (_, Ok(None)) => {}
@@ -207,24 +232,34 @@ impl<'a> Document<'a> {
     /// The values of a `geo_point`, before they are rounded to be stored.
     pub fn points(&self, field: &Field) -> Vec<GeoPoint> {
         let mut points = Vec::new();
-        for origin in &field.origins {
-            let mut add =
-                |json: &str| GeoPoint::find_all(&json.parse().unwrap_or_default(), &mut points);
-            match self.value(origin) {
-                Value::Json(json) if origin.path.is_empty() => add(json),
-                Value::Json(json) => self.visit(origin, json, &mut add),
-                _ => {
-                    let mut texts = Vec::new();
-                    self.add_texts(origin, &mut texts);
-                    points.extend(texts.iter().filter_map(|text| GeoPoint::from_text(text)));
-                }
-            }
-        }
+        self.find_points(field, &mut points);
         points
+    }
+
+    /// Adds the points of a field, and returns whether every value was one.
+    fn find_points(&self, field: &Field, points: &mut Vec<GeoPoint>) -> bool {
+        let mut all_fit = true;
+        for origin in &field.origins {
+            if let Value::Json(json) = self.value(origin) {
+                self.visit(origin, json, &mut |it| {
+                    all_fit &= GeoPoint::find_all_in_text(it, points)
+                });
+                continue;
+            }
+            let mut texts = Vec::new();
+            self.add_texts(origin, &mut texts);
+            let expected = points.len() + texts.len();
+            points.extend(texts.iter().filter_map(|text| GeoPoint::from_text(text)));
+            all_fit &= points.len() == expected;
+        }
+        all_fit
     }
 
     /// Visits the values at a place inside `json`, which is its column's.
     fn visit(&self, origin: &Origin, json: &'a str, each: &mut impl FnMut(&'a str)) {
+        if origin.path.is_empty() {
+            return each(json);
+        }
         let Some((path, members)) = &self.child else {
             return json::visit(self.objects_of(origin, json), &origin.path, each);
         };
@@ -241,9 +276,6 @@ impl<'a> Document<'a> {
     /// Adds the text of each value at a place.
     fn add_texts(&self, origin: &Origin, texts: &mut Vec<Cow<'a, str>>) {
         match self.value(origin) {
-            Value::Json(json) if origin.path.is_empty() => {
-                texts.extend(json::elements(json).filter_map(json::scalar_text))
-            }
             Value::Json(json) => {
                 let mut add =
                     |value| texts.extend(json::elements(value).filter_map(json::scalar_text));
@@ -368,7 +400,7 @@ mod tests {
     #[test]
     fn what_a_field_cannot_hold_is_left_out() {
         let json = r#"[7, "8", 9.0, 1.5, "many", true, 3000000000, null, 7]"#;
-        assert_eq!(at("", FieldType::Integer, json).1, [7, 8, 9, 7].map(Number::Exact));
+        assert_eq!(at("", FieldType::Integer, json).1, [7, 8, 9, 1, 7].map(Number::Exact));
     }
 
     #[test]

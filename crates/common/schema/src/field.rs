@@ -58,7 +58,7 @@ pub enum FieldType {
     ScaledFloat {
         /// The digits after the point.
         scale: u8,
-        /// As the mapping gave it. It rounds nothing. If the column declares its digits, those are indexed.
+        /// As the mapping gave it. Only `scale` rounds. If the column declares its digits, those are indexed.
         scaling_factor: f64,
     },
     /// True or false.
@@ -92,7 +92,7 @@ pub struct FieldOptions {
     /// In a `search_as_you_type` field, how many words each term has: 1 in the field itself, and 2 to
     /// 4 in the fields that follow it. In any other field it is 0.
     pub shingle_size: u8,
-    /// How requests write a date, unless they say otherwise.
+    /// How a date is written inside JSON, and in requests unless they say otherwise.
     pub format: Option<String>,
     /// The name of the normalizer of a keyword.
     pub normalizer: Option<String>,
@@ -230,6 +230,18 @@ impl Field {
         }
     }
 
+    /// Whether any of its values come from a `json` or `jsonb` column.
+    pub(crate) fn reads_json(&self, columns: &[Column]) -> bool {
+        self.origins
+            .iter()
+            .any(|it| columns.get(it.column.index()).is_some_and(|it| it.kind.is_json()))
+    }
+
+    /// Whether it makes values of its type from whatever JSON holds, and leaves out the rest.
+    pub(crate) fn coerces(&self, columns: &[Column]) -> bool {
+        !matches!(self.kind, FieldType::Source | FieldType::Vector(_)) && self.reads_json(columns)
+    }
+
     /// Whether it is a `double` that reads a column of reals.
     pub(crate) fn widens_reals(&self, columns: &[Column]) -> bool {
         let is_real = |column: ColumnId| columns[column.index()].kind == ColumnType::Real;
@@ -287,6 +299,16 @@ impl FieldType {
     #[inline]
     pub fn is_integer(self) -> bool {
         matches!(self, FieldType::Long | FieldType::Integer | FieldType::Short)
+    }
+
+    /// Whether it is a type of whole numbers that has this one.
+    pub(crate) fn holds_integer(self, number: i128) -> bool {
+        match self {
+            FieldType::Long => i64::try_from(number).is_ok(),
+            FieldType::Integer => i32::try_from(number).is_ok(),
+            FieldType::Short => i16::try_from(number).is_ok(),
+            _ => false,
+        }
     }
 
     /// Whether its stored values can be compared with, and added to, those of another type.

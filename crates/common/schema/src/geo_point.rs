@@ -86,12 +86,24 @@ impl GeoPoint {
         }
     }
 
-    /// Adds a JSON value if it is a point, and otherwise the points among its elements.
-    pub(crate) fn find_all(json: &Json, found: &mut Vec<GeoPoint>) {
-        match GeoPoint::from_json(json) {
-            Some(point) => found.push(point),
-            None => json.as_array().into_iter().flatten().for_each(|it| Self::find_all(it, found)),
+    /// Adds a JSON value if it is a point, and otherwise the points among its elements. It returns
+    /// whether there was nothing else but nulls.
+    fn find_all(json: &Json, found: &mut Vec<GeoPoint>) -> bool {
+        match (GeoPoint::from_json(json), json) {
+            (Some(point), _) => {
+                found.push(point);
+                true
+            }
+            (None, Json::Array(items)) => {
+                items.iter().filter(|it| !Self::find_all(it, found)).count() == 0
+            }
+            (None, _) => json.is_null(),
         }
+    }
+
+    /// The same, for the text of a JSON value.
+    pub(crate) fn find_all_in_text(json: &str, found: &mut Vec<GeoPoint>) -> bool {
+        json.parse().is_ok_and(|json| Self::find_all(&json, found))
     }
 
     /// The number that a field stores. Its high half is the latitude, so numbers order by that.
@@ -144,7 +156,7 @@ mod tests {
             "54,5, -2,25", "POINT (-2,25 54,5)",
         ]);
         let mut found = Vec::new();
-        GeoPoint::find_all(&spellings, &mut found);
+        assert!(!GeoPoint::find_all(&spellings, &mut found));
         assert_eq!(found, [GeoPoint { lat: 54.5, lon: -2.25 }; 7]);
         assert_eq!(GeoPoint::from_text("u1"), GeoPoint::new(50.625, 0.0));
     }

@@ -12,7 +12,10 @@
 //! Several fields may read one column, and one field several. A [`Document`] makes a field's values
 //! from a [`Row`].
 
+mod coercion;
 mod column;
+pub mod date;
+pub mod decimal;
 mod definition;
 mod document;
 mod error;
@@ -20,6 +23,7 @@ mod field;
 mod field_analysis;
 pub mod format7;
 mod geo_point;
+mod ignored;
 mod indexing_cost;
 pub mod joins;
 pub mod json;
@@ -33,6 +37,7 @@ mod scalar_text;
 mod vector;
 mod versions;
 
+pub use coercion::JsonDateReader;
 pub use column::{Column, ColumnId, ColumnType};
 pub use definition::IndexDefinition;
 pub use document::{Document, FieldValues, Number};
@@ -45,8 +50,7 @@ pub use nested::{Nested, NestedId, Scope};
 pub use printed_row::PrintedRow;
 pub use row::{Row, Value};
 pub use scalar_text::{
-    MAX_DATE_MICROS, TIME_OF_DAY, decimal_units, print_decimal, print_infinite_date, read_date,
-    read_infinite_date,
+    MAX_DATE_MICROS, decimal_units, print_decimal, print_infinite_date, read_infinite_date,
 };
 pub use snapdex_analysis as analysis;
 pub use vector::{VectorSpace, VectorType};

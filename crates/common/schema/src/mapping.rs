@@ -18,7 +18,7 @@ pub struct Mapping {
     pub key: PrimaryKey,
     /// The columns that any field reads. A [`Row`] has a value for each, and `_source` shows them.
     pub columns: Vec<Column>,
-    /// The fields. Those of the type [`FieldType::Source`] come last.
+    /// The fields. Those that the mapping's body does not list come last.
     pub fields: Vec<Field>,
     /// The places whose objects are children.
     pub nested: Vec<Nested>,
@@ -73,7 +73,7 @@ impl Mapping {
             }
         }
         let versions = IndexVersions::current(&columns, &fields);
-        Mapping {
+        let mut mapping = Mapping {
             key,
             columns,
             fields,
@@ -86,7 +86,15 @@ impl Mapping {
             is_bytewise: false,
             versions,
             joins: None,
-        }
+        };
+        mapping.add_ignored_field();
+        mapping
+    }
+
+    /// Makes a mapping that an earlier release built into the one with which this release rebuilds it.
+    pub fn make_current(&mut self) {
+        self.add_ignored_field();
+        self.versions = IndexVersions::current(&self.columns, &self.fields);
     }
 
     /// Whether this release can search a generation that has this mapping.
@@ -122,14 +130,15 @@ impl Mapping {
         (0..).map(FieldId).zip(&self.fields)
     }
 
-    /// The fields that a request can name.
+    /// The fields that the mapping lists. A request can name these, and [`_ignored`](Self::IGNORED).
     pub fn searchable(&self) -> impl Iterator<Item = (FieldId, &Field)> {
-        self.iter().filter(|(_, field)| field.kind != FieldType::Source)
+        self.iter().filter(|(_, field)| field.kind != FieldType::Source && !field.lists_ignored())
     }
 
     /// The id of the field with this name.
     pub fn find(&self, name: &str) -> Option<FieldId> {
-        self.searchable().find(|(_, field)| field.name == name).map(|(id, _)| id)
+        let is_it = |field: &Field| field.name == name && field.kind != FieldType::Source;
+        self.iter().find(|(_, field)| is_it(field)).map(|(id, _)| id)
     }
 
     /// The field that a column is read back from. There is one if the mapping has `_source`.
@@ -154,12 +163,11 @@ impl Mapping {
         Some(self.column(id)).filter(|column| holds_unchanged(field, id, column))
     }
 
-    /// The fields that may refuse a row: vectors, and `scaled_float`s whose columns do not limit
-    /// their digits.
+    /// The fields that may refuse a row: vectors, and `scaled_float`s whose `numeric` columns do not
+    /// limit their digits.
     pub fn inexact_fields(&self) -> impl Iterator<Item = &Field> {
-        let is_unlimited = |origin: &Origin| {
-            !matches!(self.column(origin.column).kind, ColumnType::Numeric { .. })
-        };
+        let is_unlimited =
+            |origin: &Origin| self.column(origin.column).kind == ColumnType::WideNumeric;
         self.fields.iter().filter(move |field| match field.kind {
             FieldType::ScaledFloat { .. } => field.origins.iter().any(is_unlimited),
             kind => matches!(kind, FieldType::Vector(_)),

@@ -2,8 +2,8 @@
 
 use std::borrow::Cow;
 
+use crate::coercion::NumberReader;
 use crate::json::{self, Members};
-use crate::scalar_text::read_number;
 use crate::{FieldId, GeoPoint, Mapping, Number, Origin};
 
 /// Some columns of a row, as `_source` prints them.
@@ -20,14 +20,14 @@ impl<'a> PrintedRow<'a> {
 
     /// The values of a field that is not a string, in order.
     pub fn numbers(&self, id: FieldId) -> Vec<Number> {
-        let kind = self.mapping.field(id).read_as(&self.mapping.columns);
-        self.texts(id).iter().filter_map(|text| read_number(text, kind)).collect()
+        let reader = NumberReader::new(self.mapping, self.mapping.field(id));
+        self.texts(id).iter().filter_map(|text| reader.read(text)).collect()
     }
 
     /// The values of a `geo_point`, in order.
     pub fn points(&self, id: FieldId) -> Vec<GeoPoint> {
         let mut points = Vec::new();
-        self.visit(id, |value| GeoPoint::find_all(&value.parse().unwrap_or_default(), &mut points));
+        self.visit(id, |value| _ = GeoPoint::find_all_in_text(value, &mut points));
         points
     }
 

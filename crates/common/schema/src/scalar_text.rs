@@ -1,4 +1,4 @@
-//! Single values as text: read from JSON into a field's type, and printed for a string field.
+//! Single values as text: read exactly into a field's type, and printed for a string field.
 
 use std::net::IpAddr;
 
@@ -7,28 +7,27 @@ use jiff::fmt::temporal::Pieces;
 use jiff::tz::Offset;
 use jiff::{SignedDuration, civil};
 
+use crate::decimal::FlooredDecimal;
 use crate::{FieldType, Number, Value};
 
 /// How far from 1970 a finite date may be: about 126,000 years, which leaves room to add to it.
 pub const MAX_DATE_MICROS: i64 = 4_000_000_000_000_000_000;
-/// In a `date` field with this `format`, a time without a day is on the first day of 1970.
-pub const TIME_OF_DAY: &str = "HH:mm:ss";
 /// 400 years.
 const CYCLE_MICROS: i128 = 146_097 * 86_400_000_000;
 const EPOCH: civil::DateTime = civil::datetime(1970, 1, 1, 0, 0, 0, 0);
 
 /// The value of a numeric field that a text stands for, if the field can hold it.
 pub(crate) fn read_number(text: &str, kind: FieldType) -> Option<Number> {
-    let integer =
-        |most: i64| decimal_units(text, 0).filter(|it| ((!most).into()..=most.into()).contains(it));
     let exact = match kind {
         FieldType::Double => return text.parse().ok().map(Number::Double),
         FieldType::Float => return text.parse().ok().map(|it: f32| Number::Double(it.into())),
-        FieldType::Short => integer(i16::MAX.into()),
-        FieldType::Long => integer(i64::MAX),
-        FieldType::Integer => integer(i32::MAX.into()),
+        FieldType::Long | FieldType::Integer | FieldType::Short => {
+            decimal_units(text, 0).filter(|&it| kind.holds_integer(it))
+        }
         FieldType::ScaledFloat { scale, .. } => decimal_units(text, scale),
-        FieldType::Boolean => text.parse::<bool>().ok().map(i128::from),
+        FieldType::Boolean => {
+            (0..).zip(["false", "true"]).find(|it| it.1.eq_ignore_ascii_case(text)).map(|it| it.0)
+        }
         FieldType::Date => read_date(text).map(i128::from),
         FieldType::Text
         | FieldType::Keyword
@@ -45,22 +44,8 @@ pub fn decimal_units(text: &str, scale: u8) -> Option<i128> {
     if text == "NaN" {
         return Some(Value::DECIMAL_NAN);
     }
-    let (mantissa, exponent) = text.split_once(['e', 'E']).unwrap_or((text, "0"));
-    let unsigned = mantissa.strip_prefix(['-', '+']).unwrap_or(mantissa);
-    let (whole, fraction) = unsigned.split_once('.').unwrap_or((unsigned, ""));
-    let digits = [whole, fraction].concat();
-    if digits.is_empty() || !digits.bytes().all(|byte| byte.is_ascii_digit()) {
-        return None;
-    }
-    let exponent = i64::from(exponent.parse::<i32>().ok()?);
-    let significant = digits.trim_end_matches('0');
-    if significant.is_empty() {
-        return Some(0);
-    }
-    let zeros = whole.len() as i64 - significant.len() as i64 + exponent + i64::from(scale);
-    let size = significant.parse::<i128>().ok()?;
-    let size = size.checked_mul(10_i128.checked_pow(zeros.try_into().ok()?)?)?;
-    (size < 10_i128.pow(38)).then_some(if mantissa.starts_with('-') { -size } else { size })
+    let FlooredDecimal { floor, exact } = FlooredDecimal::read(text, scale)?;
+    (exact && floor.abs() < 10_i128.pow(38)).then_some(floor)
 }
 
 /// The date that `infinity` or `-infinity` stands for.
@@ -78,15 +63,18 @@ pub fn print_infinite_date(micros: i64) -> Option<&'static str> {
 }
 
 /// ISO 8601, in UTC unless it has an offset, or else milliseconds since 1970.
-pub fn read_date(text: &str) -> Option<i64> {
+pub(crate) fn read_date(text: &str) -> Option<i64> {
     let micros = decimal_units(text, 3).or_else(|| read_iso_8601(text));
-    let micros = micros.and_then(|it| i64::try_from(it).ok());
-    micros
-        .filter(|it| it.unsigned_abs() <= MAX_DATE_MICROS as u64)
-        .or_else(|| read_infinite_date(text))
+    micros.and_then(within_dates).or_else(|| read_infinite_date(text))
 }
 
-fn read_iso_8601(text: &str) -> Option<i128> {
+/// The microseconds, unless they are more than a finite date may have.
+pub(crate) fn within_dates(micros: i128) -> Option<i64> {
+    i64::try_from(micros).ok().filter(|it| it.unsigned_abs() <= MAX_DATE_MICROS as u64)
+}
+
+/// A day with or without a time, in any year, and in any spelling that PostgreSQL prints.
+pub(crate) fn read_iso_8601(text: &str) -> Option<i128> {
     // The database knows more years than `jiff` does, but the calendar repeats every 400.
     let (year, rest) = text.split_at(1 + text.get(1..)?.find('-')?);
     let year: i32 = year.parse().ok().filter(|_| year.len() >= 4)?;

@@ -17,9 +17,13 @@ pub struct IndexVersions {
 impl IndexVersions {
     /// Those with which this release builds such an index.
     pub fn current(columns: &[Column], fields: &[Field]) -> IndexVersions {
-        // Format 9 changed only the values of these fields, so other indexes need no rebuild.
-        let has_changed = |field: &Field| field.is_multi_valued && field.widens_reals(columns);
-        let storage = if fields.iter().any(has_changed) { 9 } else { 8 };
+        // Formats 9 and 10 changed only the values of these fields, so other indexes need no rebuild.
+        let last_change = |field: &Field| match field {
+            _ if field.coerces(columns) => 10,
+            _ if field.is_multi_valued && field.widens_reals(columns) => 9,
+            _ => 8,
+        };
+        let storage = fields.iter().map(last_change).fold(8, u32::max);
         IndexVersions { storage, analysis: crate::analysis::VERSION }
     }
 }

@@ -128,6 +128,8 @@ pub(crate) struct Hit<Nested = Vec<ChildHits>> {
     pub source: String,
     /// The columns that the request [fetches](snapdex_query::Request::fetched), as JSON.
     pub fetched: String,
+    /// Its `_ignored` as JSON, if that is wanted and has any names.
+    pub ignored: String,
     /// Its `_explanation` as JSON, if that is wanted.
     pub explanation: String,
     /// Its value of the field that hits are collapsed by, if they are.

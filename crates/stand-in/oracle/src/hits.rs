@@ -254,11 +254,15 @@ impl Hit {
         };
         let sort = request.sort.iter().zip(&self.rank).map(sort_value);
         let members = &request.hit_members;
+        let ignored = members
+            .ignored
+            .map(|field| Vec::from_iter(document.values(field).texts().map(json::string)));
         let names = JsonObject::default()
             .with("_index", json::string(index_name))
             .with_some("_id", (!members.omits_id).then_some(&id));
         (members.versions.iter().fold(names, |hit, (name, value)| hit.with(name, value)))
             .with("_score", print_score(request.scores.then_some(self.score)))
+            .with_some("_ignored", ignored.filter(|it| !it.is_empty()).map(json::array))
             .with_some("_source", source)
             .with_some("fields", hit_fields::print(members, document, &id))
             .with_some("sort", request.sort_values.then(|| json::array(sort)))

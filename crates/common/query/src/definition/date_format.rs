@@ -1,12 +1,12 @@
-//! The `format` of a `date` field, which requests use unless they give their own.
+//! The `format` of a `date` field, in which JSON is read, and requests unless they give their own.
 
 use jiff::tz::TimeZone;
-use snapdex_schema::{Column, FieldType, Result, TIME_OF_DAY, read_date};
+use snapdex_schema::{Column, FieldType, JsonDateReader, Result};
 
 use crate::format::DateFormat;
 use crate::options::{JsonOptions, text};
 
-/// 2027-03-04T15:06:07Z, in which no part can pass for another.
+/// 2027-03-04T15:06:07Z.
 const SAMPLE_SECONDS: i64 = 1_804_172_767;
 
 pub fn read(
@@ -20,15 +20,13 @@ pub fn read(
         refuse!("[format] of [{name}] is only for a date field");
     }
     DateFormat::new(Some(format), TimeZone::UTC)?;
-    for layout in format.split("||").filter(|_| column.kind.is_json() && format != TIME_OF_DAY) {
+    for layout in format.split("||").filter(|_| column.kind.is_json()) {
         let printed =
             DateFormat::new(Some(layout), TimeZone::UTC)?.print(SAMPLE_SECONDS * 1_000_000);
-        let rounded =
-            [1, 60, 3600, 86_400].map(|unit| Some(SAMPLE_SECONDS / unit * unit * 1_000_000));
-        if !rounded.contains(&read_date(&printed)) {
+        if JsonDateReader::new(Some(layout))?.read(&printed).is_none() {
             refuse!(
-                "[format] of [{name}] does not support [{layout}]: a date inside JSON must be in \
-                 ISO 8601, with a T or a space, or in milliseconds"
+                "[format] of [{name}] does not support [{layout}]: a date inside JSON cannot be read \
+                 by its week, its quarter or its day of the year"
             );
         }
     }

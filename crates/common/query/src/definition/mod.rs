@@ -116,7 +116,7 @@ pub fn check_definition(definition: &IndexDefinition) -> Result<()> {
     let is_possible =
         |field: &Field| !matches!(field.kind, FieldType::ScaledFloat { scale: 39.., .. });
     if mapping.searchable().count().max(mapping.columns.len()) > MAX_FIELDS
-        || mapping.fields.len() > 3 * MAX_FIELDS
+        || mapping.fields.len() > 3 * MAX_FIELDS + 1
         || !mapping.fields.iter().all(is_possible)
     {
         refuse!("the mapping has too many fields, or a decimal with too many digits");

@@ -1,15 +1,9 @@
 //! The `format` option: how dates and numbers are written as strings, and read back.
 
-mod layout;
 mod number;
-mod print;
-mod read;
 
-use jiff::tz::TimeZone;
-pub(crate) use layout::DateFormat;
 pub(crate) use number::{NumberFormat, java_number};
-pub(crate) use read::{Rounding, time_zone};
-use snapdex_schema::print_infinite_date;
+pub(crate) use snapdex_schema::date::{DateFormat, Rounding, time_zone};
 
 use crate::decimal::FlooredDecimal;
 
@@ -52,10 +46,4 @@ impl Format {
 
 fn micros_of(millis: &str) -> Option<i64> {
     FlooredDecimal::read(millis, 3)?.floor.try_into().ok()
-}
-
-/// An instant as `_source` shows it: `2027-01-04T10:30:00.000Z`, with six decimals if need be.
-pub fn iso_8601(micros: i64) -> String {
-    let unusual = || print_infinite_date(micros).map(String::from);
-    print::usual_iso(micros).or_else(unusual).unwrap_or_else(|| print::iso(micros, &TimeZone::UTC))
 }

@@ -113,6 +113,7 @@ pub fn range(field: &ResolvedField, bounds: RangeBounds, boost: f32) -> Result<Q
 pub fn exists(context: &ParseContext, name: &str) -> Result<Query> {
     let fields = match context.members(name)? {
         _ if name == "_id" => return Ok(Query::All),
+        _ if context.is_empty_ignored_list(name) => return Ok(Query::None),
         members if members.is_empty() => context.fitting(name)?,
         members => members,
     };

@@ -257,6 +257,18 @@ impl<'a> ParseContext<'a> {
         self.expect_not_dynamic(name).map(|()| true)
     }
 
+    /// Whether this names `_ignored`, and not the field of a column with that name.
+    pub fn is_ignored_list(&self, name: &str) -> bool {
+        name == Mapping::IGNORED && self.mapping.find(name) == self.mapping.ignored_field()
+    }
+
+    /// Whether this names `_ignored` in an index that has none, since no field can leave a value out.
+    pub fn is_empty_ignored_list(&self, name: &str) -> bool {
+        name == Mapping::IGNORED
+            && self.mapping.find(name).is_none()
+            && self.mapping.ignorable_fields().next().is_none()
+    }
+
     /// Refuses an unmapped name, or a pattern, that lies in a dynamic object.
     pub fn expect_not_dynamic(&self, name: &str) -> Result<()> {
         match self.mapping.dynamic_objects.iter().find(|object| leads_into(name, object)) {
@@ -275,6 +287,9 @@ impl<'a> ParseContext<'a> {
                 refuse!(
                     "[{name}] is a nested path; name its fields inside a [nested] query, aggregation or sort"
                 );
+            }
+            if name == Mapping::IGNORED {
+                refuse!("only an index with fields inside a JSON column keeps [{name}]");
             }
             self.expect_not_dynamic(name)?;
             refuse!(

@@ -72,6 +72,9 @@ pub fn add_collapse(
     let options =
         JsonOptions::new("collapse", body, "field inner_hits max_concurrent_group_searches")?;
     let (field, values) = context.values(options)?;
+    if context.is_ignored_list(field.name) {
+        refuse!("[collapse] does not work on [{}]", field.name);
+    }
     if request.search_after.is_some() && !is_sorted_by_group(context, &request.sort, field.id) {
         refuse!(
             "[collapse] with [search_after] needs a [sort] by [{}] alone, with no value as \

@@ -41,6 +41,10 @@ pub fn add_to(request: &mut Request, context: &ParseContext, options: JsonOption
     if options.get("stored_fields").is_some() {
         leave_out_unless_listed(request, options)?;
     }
+    // A child's values are listed in its row's.
+    if context.mapping.source && context.scope.get().is_none() && !request.hit_members.omits_id {
+        request.hit_members.ignored = context.mapping.ignored_field();
+    }
     let mut fields = BTreeMap::new();
     for (owner, list) in LISTS {
         let items = options.list(owner);
@@ -54,6 +58,7 @@ pub fn add_to(request: &mut Request, context: &ParseContext, options: JsonOption
                 "_id" => request.hit_members.has_id_field |= list == FieldList::DocValues,
                 // A hit has these elsewhere.
                 "_index" | "_score" | "_source" | "_none_" => {}
+                name if context.is_ignored_list(name) => {}
                 pattern => fields.extend(fitting(context, pattern, list, item)?),
             }
         }

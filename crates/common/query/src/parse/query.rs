@@ -173,6 +173,9 @@ fn one_term(context: &ParseContext, body: &Value, boost: f32) -> Result<Query> {
         options.only("case_insensitive", "false")?;
         return Ok(constant(ids(context, list(value))?, boost));
     }
+    if context.is_empty_ignored_list(name) {
+        return Ok(Query::None);
+    }
     let field = context.field(name)?;
     if !options.flag("case_insensitive")? {
         return term(&field, value, boost);
@@ -204,6 +207,9 @@ fn terms(context: &ParseContext, body: &Value, boost: f32) -> Result<Query> {
         return Ok(constant(ids(context, values)?, boost));
     }
     check_count("terms", values)?;
+    if context.is_empty_ignored_list(name) {
+        return Ok(Query::None);
+    }
     let field = context.field(name)?;
     if field.kind == FieldType::Date {
         return Ok(constant(any_date(context, &field, values)?, boost));

@@ -13,6 +13,8 @@ pub struct HitMembers {
     /// Names with their values, for `version` and `seq_no_primary_term`. Each version of a row is
     /// indexed once and never changed, so these are those of a new document.
     pub versions: Vec<(&'static str, u8)>,
+    /// The field `_ignored`, if a hit shows its values there.
+    pub ignored: Option<FieldId>,
     /// Whether `fields` begins with `_id`.
     pub has_id_field: bool,
     /// The rest of `fields`, in the mapping's order.

@@ -1,6 +1,7 @@
 use serde_json::{Value, json};
 use snapdex_query::{Body, Request, mapping_json};
 use snapdex_schema::Result;
+use snapdex_schema::{FieldId, Number, PrintedRow};
 
 use crate::{assert_refused, define};
 
@@ -66,10 +67,23 @@ fn a_dynamic_member_that_is_not_listed_is_never_taken_to_be_empty() {
 }
 
 #[test]
-fn a_format_that_would_misread_json_is_refused() {
-    for format in ["dd/MM/yyyy", "yyyy-dd-MM", "epoch_second", "yyyyMMdd"] {
+fn json_is_read_in_its_format_or_that_is_refused() {
+    for (format, text) in [
+        ("dd/MM/yyyy", "04/03/1970"),
+        ("yyyy-dd-MM", "1970-04-03"),
+        ("epoch_second", "5356800"),
+        ("yyyyMMdd", "19700304"),
+    ] {
         let date = json!({"type": "date", "format": format});
         assert_eq!(properties(json!({"properties": {"listed": date}})).unwrap()["listed"], date);
+        let body = json!({"mappings": {"properties": {"attrs.at": date}}});
+        let mapping = define(&body.to_string()).unwrap().mapping;
+        let printed = json!({"attrs": {"at": text}}).to_string();
+        let read = PrintedRow::new(&mapping, &printed).numbers(FieldId(0));
+        assert_eq!(read, [Number::Exact(5_356_800_000_000)], "{format}");
+    }
+    for format in ["ordinal_date", "weekyear_week"] {
+        let date = json!({"type": "date", "format": format});
         assert_refused(properties(json!({"properties": {"attrs.at": date}})), format);
     }
 }

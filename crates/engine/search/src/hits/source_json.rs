@@ -1,7 +1,7 @@
 //! The `_source` of hits, put together from the columns.
 
 use snapdex_query::{Request, SourceColumn, iso_8601, real_json};
-use snapdex_schema::{ColumnType, FieldType, Mapping, Result, Value};
+use snapdex_schema::{ColumnType, FieldId, FieldType, Mapping, Result, Value};
 use snapdex_segment::{BorrowedValue, Doc, FieldValueReader, PartReader, ReadError, View};
 
 use super::source_cache::sources;
@@ -13,8 +13,8 @@ use crate::messages::Hit;
 /// How many rows' values are brought into the cache together.
 const ROWS_PER_PREFETCH: usize = 64;
 
-/// Writes `_source` and the fetched columns into some hits, given each one's view and doc. Those of
-/// one part should be together.
+/// Writes `_source`, `_ignored` and the fetched columns into some hits, given each one's view and doc.
+/// Those of one part should be together.
 pub(super) fn write_sources(
     request: &Request,
     mapping: &Mapping,
@@ -31,6 +31,29 @@ pub(super) fn write_sources(
     if let columns @ [_, ..] = &request.fetched[..] {
         let fetched = read_rows(columns, mapping, rows, deadline)?;
         hits.iter_mut().zip(fetched).for_each(|(hit, json)| hit.fetched = json);
+    }
+    request.hit_members.ignored.map_or(Ok(()), |field| write_ignored(field, rows, hits, deadline))
+}
+
+fn write_ignored(
+    field: FieldId,
+    rows: &[(&View, Doc)],
+    hits: &mut [Hit],
+    deadline: &Deadline,
+) -> Result<()> {
+    let mut hits = hits.iter_mut();
+    let mut buffer = Vec::new();
+    for rows in rows.chunk_by(|a, b| std::ptr::eq(a.0, b.0)) {
+        let reader = rows[0].0.part().reader();
+        let cells = reader.cells(field);
+        for (&(_, doc), hit) in rows.iter().zip(&mut hits) {
+            if let names @ BorrowedValue::Array(_) = cells.get(doc, &mut buffer)? {
+                let mut json = JsonWriter::with_capacity(32);
+                write_cell(&mut json, names, ColumnType::Text, FieldType::Keyword)?;
+                hit.ignored = json.finish();
+                deadline.spend_bytes(hit.ignored.len())?;
+            }
+        }
     }
     Ok(())
 }

@@ -234,6 +234,9 @@ fn write_hit<N>(
     }
     request.hit_members.versions.iter().for_each(|&(name, value)| json.name(name).integer(value));
     write_score(json.name("_score"), request.scores.then_some(hit.score));
+    if !hit.ignored.is_empty() {
+        json.name("_ignored").text(&hit.ignored);
+    }
     if request.source.is_some() {
         json.name("_source").text(&hit.source);
     }

@@ -7,7 +7,7 @@ use snapdex_protocol::to_database::IndexCatalogueEntry;
 use snapdex_query::limits::MAX_BODY_BYTES;
 use snapdex_rows::{Isolation, Position, Result, SqlState, Table, Transaction};
 use snapdex_runtime::memory::AllocationMeter;
-use snapdex_schema::{ErrorKind, IndexDefinition, IndexVersions};
+use snapdex_schema::{ErrorKind, IndexDefinition};
 use snapdex_sql::{NoticeSender, TransactionHooks};
 use tokio::time::timeout;
 
@@ -59,8 +59,7 @@ impl StoreTransaction {
             Some(body) => merge_definition(table.schema(), &old.definition, body)?,
             None => IndexDefinition::clone(&old.definition),
         };
-        definition.mapping.versions =
-            IndexVersions::current(&definition.mapping.columns, &definition.mapping.fields);
+        definition.mapping.make_current();
         // A search at one snapshot must always give the same answer. So a generation with a
         // different mapping may not answer for every snapshot from before its commit.
         let answers_alike = definition.mapping == old.definition.mapping;

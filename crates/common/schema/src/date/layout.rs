@@ -1,7 +1,8 @@
 //! Date formats as OpenSearch names them, and Java's pattern letters.
 
 use jiff::tz::TimeZone;
-use snapdex_schema::Result;
+
+use crate::{ErrorKind, Result};
 
 const MAX_FORMAT_BYTES: usize = 256;
 
@@ -28,6 +29,7 @@ pub(super) const WEEKDAYS: [&str; 7] =
 pub struct DateFormat {
     /// At least one. The first prints, and all are tried in reading.
     pub(super) layouts: Vec<DateLayout>,
+    /// The zone of a date that gives no offset.
     pub zone: TimeZone,
 }
 
@@ -55,7 +57,9 @@ impl DateFormat {
         let layouts = match names {
             None => vec![DateLayout::Iso, DateLayout::Epoch { digits: 3 }],
             Some(names) if names.len() > MAX_FORMAT_BYTES => {
-                refuse!("[format] is longer than the limit of {MAX_FORMAT_BYTES} bytes")
+                let reason =
+                    format!("[format] is longer than the limit of {MAX_FORMAT_BYTES} bytes");
+                return Err(ErrorKind::Invalid.because(reason));
             }
             Some(names) => names.split("||").map(DateLayout::new).collect::<Result<_>>()?,
         };
@@ -95,7 +99,10 @@ impl DateLayout {
         };
         match tokens(pattern) {
             Some(tokens) if !tokens.is_empty() => Ok(DateLayout::Pattern(tokens)),
-            _ => refuse!("the date [format] [{name}] is not supported"),
+            _ => {
+                Err(ErrorKind::Invalid
+                    .because(format!("the date [format] [{name}] is not supported")))
+            }
         }
     }
 }

@@ -18,6 +18,7 @@ pub struct FlooredDecimal {
 const BEYOND: i128 = 12 * 10_i128.pow(37);
 
 impl FlooredDecimal {
+    /// A whole number of units.
     pub fn exactly(units: impl Into<i128>) -> FlooredDecimal {
         FlooredDecimal { floor: units.into(), exact: true }
     }

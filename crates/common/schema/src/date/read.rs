@@ -6,13 +6,12 @@
 use jiff::civil::DateTime;
 use jiff::tz::{Offset, TimeZone, TimeZoneDatabase};
 use jiff::{Span, Timestamp};
-use snapdex_schema::{Result, read_infinite_date};
 
-use super::iso_8601;
+use super::calendar::{CYCLE_MICROS, MAX_MICROS, bring_near, end_of_gap};
 use super::layout::{DateFormat, DateLayout, MONTHS, PatternToken, WEEKDAYS};
-use crate::calendar::{CYCLE_MICROS, MAX_MICROS, bring_near, end_of_gap};
+use super::{CalendarUnit, DateBucketing, DateInterval, iso_8601};
 use crate::decimal::FlooredDecimal;
-use crate::{CalendarUnit, DateBucketing, DateInterval};
+use crate::{ErrorKind, Result, read_infinite_date};
 
 const MAX_DATE_BYTES: usize = 256;
 
@@ -34,7 +33,9 @@ pub fn time_zone(name: &str) -> Result<TimeZone> {
         Some(offset) if input.0.is_empty() => Ok(TimeZone::fixed(offset)),
         _ => match TimeZoneDatabase::bundled().get(name) {
             Ok(zone) if !zone.is_unknown() => Ok(zone),
-            _ => refuse!("[time_zone] [{name}] is unknown; use a name or an offset like +01:00"),
+            _ => Err(ErrorKind::Invalid.because(format!(
+                "[time_zone] [{name}] is unknown; use a name or an offset like +01:00"
+            ))),
         },
     }
 }
@@ -53,6 +54,11 @@ impl DateFormat {
             (None, None) => return self.read_plain(text, rounding),
         };
         self.apply_date_math(anchor, DateScanner(math), rounding).map(FlooredDecimal::exactly)
+    }
+
+    /// The microseconds of a row's date, which has no date math.
+    pub(crate) fn read_instant(&self, text: &str) -> Option<i128> {
+        self.read_plain(text, Rounding::Down).map(|micros| micros.floor)
     }
 
     /// The microseconds that a JSON number stands for. They are given by the first layout that can

@@ -9,7 +9,7 @@ use jiff::civil::{Date, DateTime};
 use jiff::tz::{AmbiguousOffset, TimeZone};
 
 /// Instants are clamped to this distance from 1970, which leaves room to add steps.
-pub(crate) const MAX_MICROS: i64 = snapdex_schema::MAX_DATE_MICROS;
+pub(crate) const MAX_MICROS: i64 = crate::MAX_DATE_MICROS;
 
 /// How a `date_histogram` cuts time into steps.
 #[derive(Clone, Debug)]

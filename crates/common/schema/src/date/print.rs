@@ -6,13 +6,14 @@ use std::ops::Range;
 use jiff::Timestamp;
 use jiff::civil::DateTime;
 use jiff::tz::{Offset, TimeZone};
-use snapdex_schema::print_infinite_date;
 
+use super::calendar::bring_near;
 use super::layout::{DateFormat, DateLayout, MONTHS, PatternToken, WEEKDAYS};
-use crate::calendar::bring_near;
 use crate::decimal::print_trimmed;
+use crate::print_infinite_date;
 
 impl DateFormat {
+    /// An instant in the first of its layouts.
     pub fn print(&self, micros: i64) -> String {
         if let Some(name) = print_infinite_date(micros) {
             return name.into();
@@ -25,7 +26,13 @@ impl DateFormat {
     }
 }
 
-pub(super) fn iso(micros: i64, zone: &TimeZone) -> String {
+/// An instant as `_source` shows it: `2027-01-04T10:30:00.000Z`, with six decimals if need be.
+pub fn iso_8601(micros: i64) -> String {
+    let unusual = || print_infinite_date(micros).map(String::from);
+    usual_iso(micros).or_else(unusual).unwrap_or_else(|| iso(micros, &TimeZone::UTC))
+}
+
+fn iso(micros: i64, zone: &TimeZone) -> String {
     use PatternToken::{Letter, Literal};
     LocalDateTime::new(micros, zone).print(&[
         Letter('y', 4),
@@ -47,7 +54,7 @@ pub(super) fn iso(micros: i64, zone: &TimeZone) -> String {
 
 /// Like [`iso`] in UTC, for a year of four digits. Every date in a hit's source is printed like
 /// this.
-pub(super) fn usual_iso(micros: i64) -> Option<String> {
+fn usual_iso(micros: i64) -> Option<String> {
     let clock = Offset::UTC.to_datetime(Timestamp::from_microsecond(micros).ok()?);
     let mut text = *b"0000-00-00T00:00:00.000000Z";
     let mut put = |places: Range<usize>, mut number: u32| {
