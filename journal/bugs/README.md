@@ -70,7 +70,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [A `STABLE` function read other partitions than its statement's search](function-read-other-partitions.md)
 - [A view's index missed a function that was called without its name](view-missed-an-unnamed-function.md)
 - [An old voter forgets a move of the map](old-voter-forgets-a-move-of-the-map.md)
-- [Cloned nodes that name the original database run a second map](cloned-nodes-run-a-second-map.md) (partly fixed)
+- [Cloned nodes that name the original database run a second map](cloned-nodes-run-a-second-map.md)
 - [A table that Citus distributes was counted wrongly](postgres-rows-kept-by-another-extension.md)
 - [Backups at the old addresses of moved stores took the nodes from the live ones](backups-at-old-addresses-took-the-nodes.md) **(open)**
 - [Empty stores and stale copies unseated the live stores](newcomers-unseated-the-live-stores.md)
@@ -313,7 +313,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [Two intact stores of three wait for the third, or for an operator](stores-wait-for-a-third.md) **(open)**
 - [After a restart, two nodes of three wait for a dead standby](dead-standby-holds-up-two-nodes.md) **(open)**
 - [One copied folder and a dead standby stopped all writes](one-copied-folder-stopped-all-writes.md)
-- [After a failover, nodes that all move or all lose their folders do not rejoin](nodes-look-for-the-former-primary.md) **(open)**
+- [After a failover, nodes that all move or all lose their folders do not rejoin](nodes-look-for-the-former-primary.md)
 - [`detach` was refused while the map was down](detach-was-refused-while-the-map-was-down.md)
 - [A store that moves back waits for another, which cannot catch up without it](store-that-moves-back-waits-for-one-that-needs-it.md)
 - [Backups from before the stores moved back do not start at the present addresses](backups-from-before-a-move-back-do-not-start.md)

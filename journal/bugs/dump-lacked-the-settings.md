@@ -11,8 +11,9 @@ Found by: an independent tester of operations (a model)
 **Fix.** [The table of keys](../copies-of-the-keys.md) has a sealed row for them, unless they are the defaults. Settings can go back and forth, so they cannot be merged as keys are. The row therefore names its map's `bootstrap_id`.
 A map with another id that has only the defaults takes them over, as a first map does from a folder. The same map with the defaults has been reset, and the row is deleted.
 
-A run of CI then lost a reset that came just after a takeover of the settings: the row still named the earlier map, so it was offered again. A change of settings now waits until the row has been rewritten, for up to 4 s. If the database is silent for longer just then, or the map's leader changes, the reset can still be undone.
+A run of CI then lost a reset that came just after a takeover of the settings: the row still named the earlier map, so it was offered again. Making a change wait for the row left a gap while the database was silent. So the map now records a reset, and then takes over no settings, and has every earlier row deleted.
+The record is a tombstone among the keys, whose hash comes from the map's `bootstrap_id`. A new member of the map would have changed the protocol and the folder format.
 
-**Test.** `access::key_copies::{a_dump_brings_back_the_settings, it_has_the_settings_too_until_they_are_reset}`.
+**Test.** `access::key_copies::{a_dump_brings_back_the_settings_unless_they_have_been_reset, it_has_the_settings_too_until_they_are_reset}`.
 
-**Cost.** A change writes a row in each database that has the extension. It is acknowledged before that, so that settings can be changed while the database is down. A new cluster that wants the defaults must set them again after it has restored another's dump under the same secret.
+**Cost.** A change writes a row in each database that has the extension. It is acknowledged before that, so that settings can be changed while the database is down. A new cluster that wants the defaults must set them, before or after it restores another's dump under the same secret.

@@ -140,8 +140,9 @@ impl ClusterHttpClient {
     }
 
     /// The answers of all the nodes, in the order of [`ClusterHttpClient::nodes`].
-    pub async fn post_to_each(&self, path: &str) -> Vec<Result<Value>> {
-        let ask = async |node: &String| self.ask(node, Method::POST, path, "").await?;
+    pub async fn post_to_each(&self, path: &str, body: &Value) -> Vec<Result<Value>> {
+        let body = body.to_string();
+        let ask = async |node: &String| self.ask(node, Method::POST, path, &body).await?;
         futures::future::join_all(self.nodes.iter().map(ask)).await
     }
 

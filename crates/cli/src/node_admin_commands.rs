@@ -54,12 +54,15 @@ pub struct RemoveArguments {
     location: ClusterLocation,
 }
 
-/// Let nodes that have all moved to new addresses form their cluster again
+/// Let nodes that have all moved, or all lost their folders, form their cluster again
 ///
-/// Such nodes cannot be told from copies, so they wait for this. NEVER START THEM AT THEIR OLD ADDRESSES
+/// Nodes at new addresses cannot be told from copies, so they wait for this. NEVER START THEM AT THEIR OLD ADDRESSES
 /// AGAIN, or each set can follow another database. The command must reach each node directly.
 #[derive(Args)]
 pub struct AdmitArguments {
+    /// The primary's snapdex.store, if the nodes know only a former primary's. Never name a deposed one
+    #[arg(long, value_name = "ADDRESS")]
+    database: Option<String>,
     #[command(flatten)]
     location: ClusterLocation,
 }
@@ -77,17 +80,17 @@ pub struct SettingsArguments {
     location: ClusterLocation,
 }
 
-pub async fn admit(AdmitArguments { location }: AdmitArguments) -> Result<()> {
+pub async fn admit(AdmitArguments { database, location }: AdmitArguments) -> Result<()> {
     let client = location.client()?;
-    let answers = client.post_to_each("/_admit").await;
+    let answers = client.post_to_each("/_admit", &json!({"database": database})).await;
     for (address, answer) in client.nodes.iter().zip(&answers) {
         match answer.as_ref().map(|it| it["admitted"] == true) {
             Ok(true) => say(format_args!("The node at {address} is admitted.")),
             Ok(false) => say(format_args!("The node at {address} is in its cluster already.")),
-            Err(error) => warn(format_args!("the node at {address} was not told: {error:#}")),
+            Err(error) => warn(format_args!("the node at {address} was not admitted: {error:#}")),
         }
     }
-    ensure!(answers.iter().any(Result::is_ok), "no node was told; is the cluster running?");
+    ensure!(answers.iter().any(Result::is_ok), "no node was admitted");
     Ok(())
 }
 

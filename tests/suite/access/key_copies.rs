@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use serde_json::json;
-use snapdex_tests::{Cluster, Http, wait_for};
+use snapdex_tests::{Cluster, Http, Sql, wait_for};
 
 use super::scoped_keys::{issue, verdict};
 use crate::postgres::dumps::shell;
@@ -133,7 +133,7 @@ fn it_has_the_settings_too_until_they_are_reset() -> Result<()> {
 }
 
 #[test]
-fn a_dump_brings_back_the_settings() -> Result<()> {
+fn a_dump_brings_back_the_settings_unless_they_have_been_reset() -> Result<()> {
     let cluster = Cluster::options().nodes(1).postgres().start()?;
     sample_table::create(&cluster, 0)?;
     set_replace_after(&cluster, 3600)?;
@@ -144,7 +144,19 @@ fn a_dump_brings_back_the_settings() -> Result<()> {
     await_replace_after(&cluster, 300)?;
     wait_for("the new server", || cluster.sql())?.run("CREATE DATABASE restored")?;
     shell(&cluster, &format!(r#"psql -X -v ON_ERROR_STOP=1 "$DB dbname=restored" -f {dump}"#))?;
-    await_replace_after(&cluster, 3600)
+    await_replace_after(&cluster, 3600)?;
+
+    // The tables still have the earlier map's row, as if they had been silent since it was taken over.
+    set_replace_after(&cluster, 300)?;
+    cluster.sql()?.run("CREATE DATABASE again")?;
+    shell(&cluster, &format!(r#"psql -X -v ON_ERROR_STOP=1 "$DB dbname=again" -f {dump}"#))?;
+    let mut again = Sql::connect(&format!("{} dbname=again", cluster.connection_string()))?;
+    wait_for("that row to be deleted", || {
+        ensure!(again.value("SELECT count(*) FROM snapdex.keys WHERE hash = 'settings'")? == "0");
+        Ok(())
+    })?;
+    assert_eq!(cluster.http(0).get("/_placement")?.ok()?["replace_after_seconds"], 300);
+    Ok(())
 }
 
 #[test]

@@ -9,15 +9,10 @@ use crate::map_histories::{copy, expect_service, restart, restore};
 use crate::nodes::operate;
 use crate::sample_table;
 
+/// Snapshots of their disks would look the same.
 #[test]
-fn nodes_that_move_together_find_each_other() -> Result<()> {
-    let mut cluster = Cluster::options().stores(1).start()?;
-    sample_table::create(&cluster, 2)?;
-    cluster.wait_for_green()?;
-    let nodes = ["node-1", "node-2", "node-3"];
-    nodes.iter().try_for_each(|name| cluster.readdress(name))?;
-    restart(&cluster, &nodes, |_| Ok(()))?;
-    expect_service(&cluster, 1)
+fn nodes_that_move_together_find_each_other_once_they_are_admitted() -> Result<()> {
+    expect_need_of_admission(Cluster::options().stores(1).start()?, |_, _| Ok(()))
 }
 
 #[test]
@@ -30,7 +25,6 @@ fn copies_of_all_the_nodes_wait_for_an_operator() -> Result<()> {
     })
 }
 
-/// Snapshots of their disks would look the same.
 #[test]
 fn nodes_that_have_all_moved_wait_for_an_operator_if_a_standby_is_enrolled() -> Result<()> {
     let cluster = Cluster::options().postgres().standbys(1).start()?;
@@ -47,9 +41,11 @@ fn expect_need_of_admission(
     let nodes = ["node-1", "node-2", "node-3"];
     nodes.iter().try_for_each(|name| cluster.readdress(name))?;
     restart(&cluster, &nodes, |node| prepare(&cluster, node))?;
-    (0..3).try_for_each(|node| wait_for_problem(&cluster, node, "snapdex admit").map(drop))?;
+    (0..3)
+        .try_for_each(|node| wait_for_problem(&cluster, node, "run `snapdex admit`").map(drop))?;
     restart(&cluster, &nodes, |_| Ok(()))?;
-    (0..3).try_for_each(|node| wait_for_problem(&cluster, node, "snapdex admit").map(drop))?;
+    (0..3)
+        .try_for_each(|node| wait_for_problem(&cluster, node, "run `snapdex admit`").map(drop))?;
     operate(&cluster, &["admit"])?;
     expect_service(&cluster, 1)
 }

@@ -1,5 +1,6 @@
 //! PostgreSQL as the database: what cannot be told as a script in `scenarios/postgres`.
 
+mod admission;
 mod against_sql;
 mod automatic_rebuilds;
 mod cleanup;

@@ -319,10 +319,8 @@ async fn serve(
     parts.spawn(snapdex_protocol::latency::log_stalls().map(Ok));
     parts.spawn(consensus.clone().hand_over_at(shutdown).map(Ok));
     parts.spawn(detector.run(consensus).map(Ok));
-    let dir = folder.path().to_owned();
     parts.spawn(async move {
         tokio::join!(
-            map::admit_if_original(&dir, &discovery),
             map::bootstrap_if_new(&discovery, &refounding.map_voter.witnesses, me),
             refounding.map_voter.witnesses.remember_told_stores(&discovery.saved),
             refounding.map_voter.remember_folder(),

@@ -71,7 +71,9 @@ fn before_first_contact(
         true => ADMISSION_ADVICE.into(),
         false => format!(
             "{name} has not joined a cluster yet, and waits for the database or for a node that has. \
-             Start the database, and check that it lists the nodes' addresses."
+             Start the database, and check that it lists the nodes' addresses. If all the nodes have \
+             moved or lost their folders since a failover, admit them with the present primary's \
+             address: `snapdex admit --database ADDRESS`."
         ),
     };
     status.problems = vec![database_status::problem(vec![name], Health::Red, message)];

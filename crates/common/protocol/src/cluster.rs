@@ -56,6 +56,12 @@ impl Member {
 }
 
 impl Cluster {
+    /// Where this process looks for its database while the map names none: where an operator has
+    /// [referred](crate::Network::refer_to) it, or else at the configured stores.
+    pub fn seed_stores(&self) -> Vec<Member> {
+        self.identity.referred_stores().unwrap_or_else(|| self.stores.clone())
+    }
+
     /// The nodes, then the stores.
     pub fn members(&self) -> impl Iterator<Item = &Member> {
         self.nodes.iter().chain(&self.stores)

@@ -107,7 +107,7 @@ impl KnownKeys {
             Some("it does not have the live map yet".into())
         };
         let theirs = if map.id() == live { &map.keys } else { &ScopedKeys::new() };
-        if map.settings != PlacementSettings::default() {
+        if map.settings != PlacementSettings::default() || map.has_reset_settings() {
             self.offer.send_replace(None);
         }
         let offer = self.offer.borrow().filter(|it| it.0 == map.bootstrap_id && map.id() == live);

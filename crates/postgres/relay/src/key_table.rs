@@ -50,6 +50,7 @@ pub struct KeyTableContents {
     keys: Arc<ScopedKeys>,
     /// There are none until the member has a map.
     settings: Option<MapSettings>,
+    has_reset_settings: bool,
     /// The newest is first, and seals every row.
     sealing_keys: Vec<[u8; 32]>,
 }
@@ -71,7 +72,12 @@ impl KeyTableContents {
         let sealing_keys = member.network.cluster().secret.sealing_keys();
         let map = member.map.get();
         let settings = (!map.is_placeholder()).then_some((map.bootstrap_id, map.settings));
-        KeyTableContents { keys: member.keys.get(), settings, sealing_keys }
+        KeyTableContents {
+            keys: member.keys.get(),
+            settings,
+            has_reset_settings: map.has_reset_settings(),
+            sealing_keys,
+        }
     }
 
     /// Adds what the rows of settings need to `edit`. Returns what the map should have instead of its defaults.
@@ -88,7 +94,9 @@ impl KeyTableContents {
         let mut earlier = None;
         for (at, row) in rows {
             match self.sealing_keys.iter().find_map(|it| row.unseal::<MapSettings>(it)) {
-                Some((id, _)) if id == bootstrap_id => edit.deleted.push(at),
+                Some((id, _)) if id == bootstrap_id || self.has_reset_settings => {
+                    edit.deleted.push(at)
+                }
                 Some((_, settings)) => earlier = Some((bootstrap_id, settings)),
                 None => {}
             }
@@ -144,6 +152,7 @@ impl PartialEq for KeyTableContents {
     fn eq(&self, other: &KeyTableContents) -> bool {
         Arc::ptr_eq(&self.keys, &other.keys)
             && self.settings == other.settings
+            && self.has_reset_settings == other.has_reset_settings
             && self.sealing_keys == other.sealing_keys
     }
 }
@@ -214,8 +223,12 @@ mod tests {
             (Some((2, default)), Some((2, earlier)), &[], 0),
             (Some((2, later)), None, &[0, 1], 1),
         ] {
-            let contents =
-                KeyTableContents { keys: Arc::default(), settings, sealing_keys: vec![NEW] };
+            let contents = KeyTableContents {
+                keys: Arc::default(),
+                settings,
+                has_reset_settings: false,
+                sealing_keys: vec![NEW],
+            };
             let mut edit = contents.edit(&rows);
             assert_eq!(contents.edit_settings(&rows, &mut edit), offered, "{settings:?}");
             assert_eq!(
@@ -240,8 +253,12 @@ mod tests {
             KeyRow { hash: vec![5; 32], ..row(2, &key, &NEW) },
             KeyRow { hash: Vec::new(), sealed: Vec::new() },
         ];
-        let mut contents =
-            KeyTableContents { keys: Arc::default(), settings: None, sealing_keys: vec![NEW, OLD] };
+        let mut contents = KeyTableContents {
+            keys: Arc::default(),
+            settings: None,
+            has_reset_settings: false,
+            sealing_keys: vec![NEW, OLD],
+        };
         contents.keys = contents.keys_in(&rows);
         let states = contents.keys.iter().map(|(hash, key)| (hash.0[0], key.is_tombstone()));
         assert_eq!(Vec::from_iter(states), [(1, true), (2, false), (3, false)]);

@@ -4,13 +4,14 @@ use std::sync::Arc;
 
 use axum::extract::{Path, State};
 use serde::Deserialize;
+use serde::de::DeserializeOwned;
 use serde_json::json;
 use snapdex_protocol::map::{ClusterMap, DesiredNodeState};
 use snapdex_schema::{ErrorKind, Result};
 use tokio::time::timeout_at;
 
 use super::request::{HandlerResult, HttpRequest};
-use crate::map::{ChangeRoster, ask_leader};
+use crate::map::{self, ChangeRoster, ask_leader};
 use crate::node::Node;
 use crate::search::Deadline;
 
@@ -40,10 +41,15 @@ pub async fn remove(
 
 /// It concerns only this node, which can reach no other until it has been admitted.
 pub async fn admit(State(node): State<Arc<Node>>, call: HttpRequest) -> HandlerResult {
+    #[derive(Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct AdmitBody {
+        database: Option<String>,
+    }
+
     call.expect_no_more()?;
-    let identity = &node.discovery.network.cluster().identity;
-    let was_outside = identity.id().is_none();
-    identity.admit();
+    let AdmitBody { database } = optional_body(&call)?;
+    let was_outside = map::admit(&node.discovery, database.as_deref()).await?;
     call.reply(json!({"node": node.name, "admitted": was_outside}).to_string())
 }
 
@@ -70,14 +76,16 @@ pub async fn change_settings(
         copy_bytes_per_second: Option<u64>,
     }
 
-    let invalid = |reason: String| ErrorKind::Invalid.because(reason);
-    let body = Some(call.body.trim()).filter(|body| !body.is_empty()).unwrap_or("{}");
-    let SettingsUpdate { replace_after_seconds, copy_bytes_per_second } =
-        serde_json::from_str(body)
-            .map_err(|error| invalid(format!("the body is not understood: {error}")))?;
+    let SettingsUpdate { replace_after_seconds, copy_bytes_per_second } = optional_body(&call)?;
     let set = ChangeRoster::Set { replace_after_seconds, copy_bytes_per_second };
     let map = change(&node, &set, &mut call).await?;
     call.reply(json!(map.settings).to_string())
+}
+
+fn optional_body<T: DeserializeOwned>(call: &HttpRequest) -> Result<T> {
+    let body = Some(call.body.trim()).filter(|body| !body.is_empty()).unwrap_or("{}");
+    serde_json::from_str(body)
+        .map_err(|error| ErrorKind::Invalid.because(format!("the body is not understood: {error}")))
 }
 
 async fn assign(

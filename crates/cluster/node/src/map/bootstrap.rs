@@ -84,7 +84,7 @@ pub async fn bootstrap_if_new(discovery: &NodeDiscovery, witnesses: &Witnesses, 
 async fn another_node_bootstraps(network: &Network, me: MemberId) -> bool {
     let first = network.nodes().into_iter().next().filter(|first| first.id() != me);
     let Some(first) = first else { return false };
-    let stores = &network.cluster().stores;
+    let stores = &network.cluster().seed_stores();
     let asked = [std::slice::from_ref(&first), stores].concat();
     let mut replies = network.call_all(&asked, &DescribeCluster, TIMEOUT).await;
     // A store that has a map may know of nodes that the first has yet to hear of, or has removed it.
@@ -95,7 +95,7 @@ async fn another_node_bootstraps(network: &Network, me: MemberId) -> bool {
 /// Returns all the nodes if none has a map. Otherwise it returns the names of the members that are
 /// silent or have one.
 async fn poll_members(network: &Network) -> Result<BootstrapNodes, Vec<String>> {
-    let stores = &network.cluster().stores;
+    let stores = &network.cluster().seed_stores();
     let asked = [&network.nodes()[..], stores].concat();
     let mut replies = network.call_all(&asked, &DescribeCluster, TIMEOUT).await;
     let named = replies.values().flat_map(|reply| &reply.nodes);

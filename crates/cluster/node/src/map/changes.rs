@@ -71,11 +71,6 @@ impl MapGroupMember {
         &self,
         change: ChangeRoster,
     ) -> Result<Result<Arc<ClusterMap>>, NotLeader> {
-        // The tables must see the inherited settings, or they would offer them again after a reset.
-        let _turn = match change {
-            ChangeRoster::Set { .. } => Some(self.inheriting.lock().await),
-            _ => None,
-        };
         if let ChangeRoster::Assign(name, DesiredNodeState::Removing) = &change {
             self.group.read_index().await.map_err(|_| self.not_leader())?;
             let mut named = self.copy.get().nodes();
@@ -139,6 +134,7 @@ fn apply(map: &mut ClusterMap, change: ChangeRoster) -> Result<()> {
     match change {
         ChangeRoster::Register(info) => register(map, info),
         ChangeRoster::Assign(name, desired_state) => assign(map, &name, desired_state),
+        ChangeRoster::Set { replace_after_seconds: None, copy_bytes_per_second: None } => Ok(()),
         ChangeRoster::Set { replace_after_seconds, copy_bytes_per_second } => {
             if replace_after_seconds == Some(0) {
                 return Err(refusal("[replace_after_seconds] must be at least 1".into()));
@@ -148,11 +144,12 @@ fn apply(map: &mut ClusterMap, change: ChangeRoster) -> Result<()> {
                     "[copy_bytes_per_second] must be at least {MIN_COPY_BYTES_PER_SECOND}"
                 )));
             }
-            let settings = &mut map.settings;
+            let mut settings = map.settings;
             settings.replace_after_seconds =
                 replace_after_seconds.unwrap_or(settings.replace_after_seconds);
             settings.copy_bytes_per_second =
                 copy_bytes_per_second.unwrap_or(settings.copy_bytes_per_second);
+            map.set_settings(settings);
             Ok(())
         }
     }

@@ -50,14 +50,13 @@ impl MapGroupMember {
     /// one at a time need not be at those addresses.
     pub(super) async fn refusal_of_first_holder(&self, process: &Process) -> Option<Standing> {
         let cluster = self.network.cluster();
-        let told = cluster.stores.iter().find(|store| store.name == process.member.name);
+        let seeds = cluster.seed_stores();
+        let told = seeds.iter().find(|store| store.name == process.member.name);
         let Some(told) = told else { return Some(Standing::NotEnrolled) };
         let is_at = async |address| {
             testimony_at(cluster, address).await.is_ok_and(|it| it.process == *process)
         };
-        if is_at(&told.address).await
-            || (cluster.stores.len() > 1 && is_at(&process.member.address).await)
-        {
+        if is_at(&told.address).await || (seeds.len() > 1 && is_at(&process.member.address).await) {
             return None;
         }
         Some(if *told == process.member { Standing::Unreached } else { Standing::NotEnrolled })

@@ -81,9 +81,7 @@ impl KeyGatherer {
         let is_complete = of_database.is_some();
         if let Some(settings) = of_database.as_ref().and_then(|it| it.settings) {
             let earlier = ClusterMap { settings, ..ClusterMap::default() };
-            let _turn = leader.inheriting.lock().await;
-            let (_, inherited) = leader.edit(|it| it.inherit(&earlier)).await?;
-            let _ = timeout(DATABASE_TIMEOUT, self.await_tables(inherited.id())).await;
+            leader.edit(|it| it.inherit(&earlier)).await?;
         }
 
         let now = now_micros();
@@ -102,13 +100,6 @@ impl KeyGatherer {
             *self.gathered_term.lock() = term_of(&map);
         }
         Ok(())
-    }
-
-    /// Waits until the database's tables have what this map has.
-    async fn await_tables(&self, map: MapId) {
-        while !self.database.sync_keys(map).await.is_ok_and(|it| it.obstacle.is_none()) {
-            sleep(RETRY_PAUSE).await;
-        }
     }
 }
 

@@ -51,7 +51,7 @@ use tokio::sync::{Mutex, watch};
 use tokio::task::block_in_place;
 use tokio::time::{sleep, timeout};
 
-pub use self::admission::admit_if_original;
+pub use self::admission::admit;
 use self::applier::{AppliedMap, MapApplier, MapEntry};
 pub use self::bootstrap::bootstrap_if_new;
 pub use self::changes::ChangeRoster;
@@ -110,8 +110,6 @@ pub struct MapGroupMember {
     /// Held from reading the map until the next has been applied.
     editing: Mutex<PendingProposal>,
     adopting: Mutex<()>,
-    /// Held from taking an earlier map's settings until the database's tables name this map for them.
-    inheriting: Mutex<()>,
     /// What the log ended with, and the value of [`Group::log_changes`] at which it was read.
     logged_stamp: parking_lot::Mutex<Option<(u64, Option<EpochStamp>)>>,
 }
@@ -248,7 +246,6 @@ impl MapVoter {
             heard_term: AtomicU64::new(0),
             editing: Mutex::default(),
             adopting: Mutex::default(),
-            inheriting: Mutex::default(),
             logged_stamp: Default::default(),
         });
         // An only voter is a majority however old its log is, so it would undo what `map` has gained from

@@ -38,7 +38,6 @@ async fn only_voter(consensus: &Consensus, network: Network, me: MemberId) -> Ma
         heard_term: AtomicU64::new(0),
         editing: Mutex::default(),
         adopting: Mutex::default(),
-        inheriting: Mutex::default(),
         logged_stamp: Default::default(),
     };
     while member.confirm().await.is_err() {

@@ -47,7 +47,7 @@ impl MapGroupMember {
         // A vacant record goes to the database that this node was configured with.
         let stores = match holder {
             Some(holder) => holder.seats.iter().map(|seat| seat.member.id()).collect(),
-            None => Vec::from_iter(self.network.cluster().stores.iter().map(Member::id)),
+            None => Vec::from_iter(self.network.cluster().seed_stores().iter().map(Member::id)),
         };
         let request = &SaveMap(map.clone());
         let saves = |&store| async move {

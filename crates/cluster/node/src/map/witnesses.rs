@@ -72,8 +72,8 @@ struct HeardServer {
 pub async fn reach(network: &Network, seat: &Seat) -> Option<(String, Testimony)> {
     let cluster = network.cluster();
     let recorded = &seat.member.address;
-    let told =
-        cluster.stores.iter().find(|it| it.name == seat.member.name && it.address != *recorded);
+    let seeds = cluster.seed_stores();
+    let told = seeds.iter().find(|it| it.name == seat.member.name && it.address != *recorded);
     let ask = async |address: &String| {
         Some((address.clone(), testimony_at(cluster, address).await.ok()?))
     };
@@ -181,10 +181,14 @@ impl Witnesses {
                 record.witnesses_in(id).filter(|_| record.epoch.number >= own.epoch.number);
             servers.map(|seats| (seats.to_vec(), true)).collect::<Vec<_>>()
         };
-        let told = cluster.stores.iter().map(|it| Seat { member: it.clone(), moved_from: None });
+        let seats = |stores: Vec<Member>| {
+            Vec::from_iter(stores.into_iter().map(|member| Seat { member, moved_from: None }))
+        };
         let mut unasked: Vec<_> = [own].into_iter().chain(others).flat_map(named).collect();
         let is_awaited = own.holder_in(id).is_none() || self.are_told_stores_new.load(Relaxed);
-        unasked.push((told.collect(), is_awaited));
+        unasked.push((seats(cluster.seed_stores()), is_awaited));
+        // If an operator has named another server, the configured one may still know better.
+        unasked.push((seats(cluster.stores.clone()), false));
         let announced = self.announced.lock().clone().into_iter();
         unasked.extend(announced.filter(|it| it.0.elapsed() < AWAITED_FOR).map(|it| (it.1, false)));
         let mut servers: Vec<HeardServer> = Vec::new();

@@ -112,6 +112,8 @@ struct MemberIdentity {
     /// Why this folder is a copy, once its original has answered. It must not join when that restarts.
     copy_refusal: OnceLock<String>,
     admission: Mutex<Admission>,
+    /// The stores that an operator has named in place of the configured ones.
+    referred_stores: Mutex<Option<Vec<Member>>>,
     allegiance: watch::Sender<Allegiance>,
 }
 
@@ -215,6 +217,7 @@ impl ClusterIdentity {
             may_found: AtomicBool::new(cluster.stores.len() > 1),
             copy_refusal: OnceLock::new(),
             admission: Mutex::new(Admission::Required),
+            referred_stores: Mutex::default(),
             allegiance: watch::Sender::new(Allegiance { id, ..Allegiance::default() }),
         })))
     }
@@ -255,6 +258,16 @@ impl ClusterIdentity {
             }
             old != Some(id)
         });
+    }
+
+    pub(crate) fn refer_to(&self, stores: Vec<Member>) {
+        if let Some(member) = &self.0 {
+            *member.referred_stores.lock() = Some(stores);
+        }
+    }
+
+    pub(crate) fn referred_stores(&self) -> Option<Vec<Member>> {
+        self.0.as_ref()?.referred_stores.lock().clone()
     }
 
     pub(crate) fn is_store(&self) -> bool {
@@ -445,10 +458,10 @@ impl MemberIdentity {
         false
     }
 
-    /// Looks only at the configured addresses. Those in a saved map may be the original's, if this
+    /// Looks only at the addresses that an operator has given. Those in a saved map may be the original's, if this
     /// folder is a copy.
     async fn evidence(&self, cluster: &Cluster) -> Evidence {
-        let mut stores = cluster.stores.clone();
+        let mut stores = cluster.seed_stores();
         stores.sort_by(|a, b| a.name.cmp(&b.name));
         let sight = |members, most| {
             let others = <[Member]>::iter(members).filter(|it| it.name != self.me.name);

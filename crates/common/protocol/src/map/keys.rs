@@ -85,6 +85,11 @@ impl KeyHash {
         Ok((text, hash))
     }
 
+    /// That of the tombstone which says that a map's settings were reset. No key has it.
+    pub(super) fn of_reset_settings(bootstrap_id: u32) -> KeyHash {
+        KeyHash(Sha256::digest(format!("reset settings of {bootstrap_id}")).into())
+    }
+
     /// It is `None` unless `text` has the form of a scoped key.
     pub fn of(text: &[u8]) -> Option<KeyHash> {
         text.starts_with(PREFIX.as_bytes()).then(|| KeyHash(Sha256::digest(text).into()))

@@ -101,12 +101,32 @@ impl ClusterMap {
     /// Takes from a database's copy of another map what operators have made, and nothing can compute
     /// again. Its keys are not merged with any others, since a map of folder format 8 has no tombstones.
     pub fn inherit(&mut self, other: &ClusterMap) {
-        if self.keys.is_empty() {
-            self.keys = other.keys.clone();
+        if self.keys.keys().all(|&hash| hash == self.reset_marker()) {
+            let own = std::mem::replace(&mut self.keys, other.keys.clone());
+            merge_keys(&mut self.keys, &own, i64::MIN);
         }
-        if self.settings == PlacementSettings::default() {
+        if self.settings == PlacementSettings::default() && !self.has_reset_settings() {
             self.settings = other.settings;
         }
+    }
+
+    /// Takes an operator's settings. If they are the defaults, it records that they were chosen, so that no
+    /// earlier map's replace them. Like a revocation, that record is a tombstone among the keys.
+    pub fn set_settings(&mut self, settings: PlacementSettings) {
+        self.settings = settings;
+        if settings == PlacementSettings::default() {
+            let marker = self.reset_marker();
+            Arc::make_mut(&mut self.keys).entry(marker).or_default();
+        }
+    }
+
+    /// Whether an operator has ever given this map the default settings.
+    pub fn has_reset_settings(&self) -> bool {
+        self.keys.contains_key(&self.reset_marker())
+    }
+
+    fn reset_marker(&self) -> KeyHash {
+        KeyHash::of_reset_settings(self.bootstrap_id)
     }
 
     /// The nodes of the roster, by name.

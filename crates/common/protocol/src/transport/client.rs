@@ -155,8 +155,15 @@ impl Network {
     pub fn stores(&self) -> Vec<Member> {
         match self.cluster.identity.recorded_stores() {
             Some(seats) => seats.into_iter().map(|seat| seat.member).collect(),
-            None => self.cluster.stores.clone(),
+            None => self.cluster.seed_stores(),
         }
+    }
+
+    /// Looks for the database at `stores` in place of the configured ones, until this process ends.
+    pub fn refer_to(&self, stores: Vec<Member>) {
+        self.known_stores.write().extend(stores.iter().map(Member::id));
+        stores.iter().for_each(|store| self.learn(store));
+        self.cluster.identity.refer_to(stores);
     }
 
     /// Looks for each of [`Network::stores`] at its recorded address too, unless this process was
