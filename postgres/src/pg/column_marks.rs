@@ -56,6 +56,7 @@ impl Table {
         let _snapshot = Snapshot::latest();
         let mut column = pg_sys::Anum_pg_attribute_attoptions as _;
         let mut value = options.into_datum().expect("an array is not null");
+        let mut is_null = false;
         // SAFETY: the table is locked, so its column's row exists. The value has the type of `attoptions`.
         unsafe {
             let catalogue = pg_sys::table_open(pg_sys::AttributeRelationId, LockMode::Write as _);
@@ -68,7 +69,7 @@ impl Table {
                 1,
                 &raw mut column,
                 &raw mut value,
-                &mut false,
+                &raw mut is_null,
             );
             pg_sys::CatalogTupleUpdate(catalogue, &raw mut (*old).t_self, new);
             pg_sys::heap_freetuple(new);
