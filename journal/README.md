@@ -130,6 +130,7 @@ in the history, at the commit that its page names. Many things have since been r
 - [Typos that no invisible row can steer](typos.md)
 - [The cost of the many terms of prefixes and typos](many-terms.md)
 - [PostgreSQL 15 to 18, and other extensions' hooks](postgres-versions.md)
+- [Orders that differ from SQL's](orders-of-sql.md)
 - [Row-level security](row-security.md)
 - [Exact percentiles, hits by group, and functions of scores](ranking-and-grouping.md)
 - [Scrolls, several indexes and other people's front ends](front-ends.md)

@@ -11,7 +11,7 @@ Only the chosen design of each was built. The others were rejected by argument, 
 - **Chosen: a radix select with sparse tables.** A leaf counts numbers by prefix, and drops low bits when it has over 2,048 prefixes. Counts can be subtracted, and an outlier costs one entry.
   60,000 squares and `i64::MAX` take two rounds, with replies under 32 KiB.
 
-A t-digest that has merged nothing gives value number `floor(p / 100 * n)`, which is neither of SQL's two definitions. We took that, so small buckets agree with OpenSearch exactly.
+A t-digest that has merged nothing gives value number `floor(p / 100 * n)`, which is neither of SQL's two definitions. We took that at first, so that small buckets agreed with OpenSearch, and [later changed](orders-of-sql.md) to `percentile_disc`.
 A first guess was that it merges nothing up to 40 values. The comparison found a bucket that it had already merged.
 
 ## Hits by group

@@ -60,6 +60,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 
 ## Wrong answers
 
+- [Ranges and sorts of enums, addresses and collated texts differed from SQL's](orders-differed-from-sql.md)
 - [The connector tells a cursor's fetch by its text](connector-tells-a-cursor-by-its-text.md) **(open)**
 - [A `STABLE` function that no query called could differ from its own search](function-called-by-an-expression-differs.md)
 - [A search in a function followed a swap of schemas or a grant](search-in-a-function-followed-a-swap-or-grant.md) (partly fixed)

@@ -12,7 +12,7 @@ use snapdex_mvcc::{Command, Generation, Incarnation, RolledBackCommands, Snapsho
 use snapdex_protocol::status::BackfillProgress;
 use snapdex_protocol::to_database::IndexCatalogueEntry;
 use snapdex_relay::key_table::KeyRow;
-use snapdex_schema::{IndexDefinition, Key, Row, Value};
+use snapdex_schema::{IndexDefinition, Key, Row, TextOrder, Value};
 
 use crate::catalogue::{CatalogueRow, FeedId};
 use crate::index_projection::IndexProjection;
@@ -74,7 +74,7 @@ pub enum Call {
     /// Makes sure that the shards still have a prepared transaction's changes: `()`.
     Resume(Xid),
     /// The generation that answered, and the response's JSON: `(Generation, String)`.
-    Search { target: SearchTarget, view: StatementSnapshot, body: String },
+    Search { target: SearchTarget, text_order: TextOrder, view: StatementSnapshot, body: String },
     /// The only call that a standby's worker takes, and no relay does. The response's JSON: `String`.
     SearchOnStandby(StandbySearch),
     /// Opens a token: `Token`.
@@ -144,6 +144,7 @@ pub struct StandbySearch {
     pub name: String,
     pub feed_id: FeedId,
     pub generation: Generation,
+    pub text_order: TextOrder,
     pub view: StatementSnapshot,
     pub body: String,
 }

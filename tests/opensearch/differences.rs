@@ -29,10 +29,11 @@ pub enum Difference {
     SmallNumbersAsDates,
     ResponseMembers,
     FewerRefusals,
+    Percentiles,
 }
 
 impl Difference {
-    pub const ALL: [Difference; 12] = [
+    pub const ALL: [Difference; 13] = [
         Self::Counts,
         Self::Numbers,
         Self::Dates,
@@ -45,6 +46,7 @@ impl Difference {
         Self::SmallNumbersAsDates,
         Self::ResponseMembers,
         Self::FewerRefusals,
+        Self::Percentiles,
     ];
 }
 
@@ -74,6 +76,10 @@ const MAX_MILLIS: f64 = (i64::MAX / 1000) as f64;
 
 /// A t-digest of the default size merges no values until there are about 40.
 const MAX_EXACT_DIGEST_VALUES: u64 = 35;
+
+/// A percent that falls just between two values means the lower to Snapdex, and the higher to OpenSearch.
+/// One that is this much less means the lower to both, and changes no other choice.
+const PERCENT_SHIFT: f64 = 1e-7;
 
 /// The body that asks OpenSearch what `body` asks Snapdex.
 pub fn for_opensearch(body: &Value, allowed: &mut BTreeSet<Difference>) -> Value {
@@ -124,11 +130,31 @@ pub fn for_opensearch(body: &Value, allowed: &mut BTreeSet<Difference>) -> Value
         if let Some(terms) = options.get_mut("multi_terms") {
             terms["shard_size"] = 50_000.into();
         }
+        if let Some(percentiles) = options.get_mut("percentiles") {
+            percentiles["percents"] = percents(percentiles).into_iter().map(shifted).collect();
+            allowed.insert(Difference::Percentiles);
+        }
+        if options.as_object().is_some_and(|it| it.keys().any(|path| path.ends_with("[50.0]"))) {
+            let path = format!("[{}]", shifted(50.0));
+            *options = options.to_string().replace("[50.0]", &path).parse().expect("it is JSON");
+        }
         if let Some(cardinality) = options.get_mut("cardinality") {
             cardinality["precision_threshold"] = 40_000.into();
         }
     });
     body
+}
+
+fn percents(options: &Value) -> Vec<f64> {
+    let number = |it: &Value| it.as_f64().or_else(|| it.as_str()?.parse().ok());
+    match options["percents"].as_array() {
+        Some(given) => given.iter().filter_map(number).collect(),
+        None => vec![1.0, 5.0, 25.0, 50.0, 75.0, 95.0, 99.0],
+    }
+}
+
+fn shifted(percent: f64) -> f64 {
+    (percent - PERCENT_SHIFT).max(0.0)
 }
 
 /// Rewrites those that are at most `max_millis` from 1970.
@@ -184,6 +210,17 @@ fn each_object(value: &mut Value, visit: &mut dyn FnMut(&mut Value)) {
 /// Undoes the differences in single members of an aggregation's responses.
 pub fn undo(pair: &mut AggregationPair, allowed: &mut BTreeSet<Difference>) {
     let [ours, theirs] = &mut pair.heads;
+    if pair.kind == "percentiles" {
+        let mut text = theirs.to_string();
+        for percent in percents(pair.options).into_iter().filter(|&it| it > 0.0) {
+            for before in ['"', ':'] {
+                let [asked, meant] =
+                    [shifted(percent), percent].map(|it| format!("{before}{it:?}"));
+                text = text.replace(&asked, &meant);
+            }
+        }
+        *theirs = text.parse().expect("only numbers were replaced");
+    }
     if let Some(shorter) = without_seconds_in_offsets(&ours.to_string()) {
         *ours = shorter.parse().expect("only digits were taken out of strings");
         allowed.insert(Difference::Dates);

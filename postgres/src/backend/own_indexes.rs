@@ -6,7 +6,7 @@ use snapdex_protocol::to_database::IndexCatalogueEntry;
 use super::index_changes::IndexChanges;
 use crate::catalogue::{self, CatalogueRow};
 use crate::index_name::{in_database, qualify};
-use crate::pg::{Snapshot, transaction};
+use crate::pg::{Snapshot, is_database_bytewise, transaction};
 
 /// The entries of the indexes that the transaction has built or altered, and the committed generations
 /// that it has dropped or altered. The `refused` generations cannot answer at `snapshot`. They are listed
@@ -44,6 +44,7 @@ pub fn at(
             instead: answers.flatten().cloned().map(Box::new),
             rewind_refusal: built.and_then(|it| it.rewind_refusal.clone()).map(Box::new),
             has_row_security: table.has_row_security(),
+            text_order: descriptor.identity.text_order(is_database_bytewise()),
         });
     }
     (entries, drops)

@@ -241,8 +241,8 @@ fn ask(session: &mut BackendSession, table: &Table, body: &str) -> Result<(Gener
         }
     };
     let pg_snapshot = view.pg_snapshot.clone();
-    let (generation, response) =
-        session.connection()?.search(Call::Search { target, view, body: body.into() })?;
+    let search = Call::Search { target, text_order: table.text_order(), view, body: body.into() };
+    let (generation, response) = session.connection()?.search(search)?;
     if !session.transaction.index_changes.partitions.answers(
         generation,
         &pg_snapshot,

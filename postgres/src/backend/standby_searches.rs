@@ -36,6 +36,7 @@ pub fn ask(table: &Table, view: StatementSnapshot, body: &str) -> Result<(Genera
         name: in_database(&row.definition.name, &transaction::database_name()),
         feed_id: index.feed_id,
         generation: index.generation,
+        text_order: table.text_order(),
         view,
         body: body.into(),
     };

@@ -3,6 +3,7 @@
 use pgrx::pg_sys::{self, Oid};
 use serde::{Deserialize, Serialize};
 
+use super::collation::has_bytewise_default;
 use super::system_catalogue::{form, scan_by};
 use super::transaction::RoleId;
 use super::{LockMode, Snapshot, TableId, string};
@@ -27,6 +28,8 @@ pub struct Database {
     pub id: DatabaseId,
     pub name: String,
     pub allows_connections: bool,
+    /// Whether its default collation orders texts by their bytes.
+    pub is_bytewise: bool,
     pub(super) owner: RoleId,
     pub(super) tablespace: u32,
 }
@@ -63,10 +66,17 @@ impl Database {
         // SAFETY: the tuple is a row of `pg_database`, and a name ends with a NUL.
         let read = |tuple| unsafe {
             let row = &*form::<pg_sys::FormData_pg_database>(tuple);
+            // `Table::open` would look in `pg_class`, which needs a database.
+            let catalogue = pg_sys::table_open(pg_sys::DatabaseRelationId, LockMode::Held as _);
+            let is_bytewise = has_bytewise_default(|column| {
+                pg_sys::heap_getattr(tuple, column as _, (*catalogue).rd_att, &mut false)
+            });
+            pg_sys::table_close(catalogue, LockMode::Held as _);
             (row.datconnlimit != INVALID_CONNECTION_LIMIT).then_some(Database {
                 id: DatabaseId(row.oid.to_u32()),
                 name: string(row.datname.data.as_ptr())?,
                 allows_connections: row.datallowconn,
+                is_bytewise,
                 owner: RoleId(row.datdba.to_u32()),
                 tablespace: row.dattablespace.to_u32(),
             })

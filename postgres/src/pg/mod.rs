@@ -85,6 +85,7 @@ pub use snapdex_relay::backend::{BackendProcess, BackendTransaction};
 pub use snapdex_relay::table::{Attribute, MappedColumn};
 
 pub use self::client_output::{NonBlockingOutput, end_session_in_doubt};
+pub use self::collation::is_database_bytewise;
 pub use self::database::{Database, DatabaseId, ServerTable};
 pub use self::dependencies::Dependency;
 pub use self::dump_session::{end_dump, is_restoring_a_dump};

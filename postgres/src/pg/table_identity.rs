@@ -11,7 +11,9 @@ use std::collections::BTreeMap;
 
 use pgrx::pg_sys::{self, HeapTuple, Oid};
 use serde::{Deserialize, Serialize};
+use snapdex_schema::TextOrder;
 
+use super::collation::is_declared;
 use super::dependencies::{PG_TS_CONFIG_MAP, PG_TS_CONFIG_MAP_INDEX, checksum};
 use super::hidden_casts::{PG_CAST, PG_CAST_SOURCE_INDEX};
 use super::managed_tables::is_managed_by_extension;
@@ -167,6 +169,12 @@ impl TableIdentity {
             table.columns.iter_mut().for_each(|column| column.name.clear());
         }
         TableIdentity { has_triggers: false, has_row_security, view: Some(view), ..self }
+    }
+
+    /// How SQL orders the texts that the index reads, in a database that is bytewise or not.
+    pub fn text_order(&self, is_database_bytewise: bool) -> TextOrder {
+        let declaring = self.columns.iter().filter(|it| is_declared(it.collation.into()));
+        TextOrder::new(is_database_bytewise, declaring.map(|it| it.name.clone()))
     }
 
     pub fn has_query_of(&self, other: &Self) -> bool {

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use snapdex_mvcc::{Generation, Position, Snapshot};
 use snapdex_protocol::to_database::{IndexCatalogueEntry, NO_GENERATION, SearchSnapshot};
 use snapdex_relay::held_snapshots::{HeldSnapshot, SnapshotOwner};
-use snapdex_schema::{ErrorKind, Result};
+use snapdex_schema::{ErrorKind, Result, TextOrder};
 
 use super::catalogues::Catalogues;
 use super::generations::GenerationRegistry;
@@ -186,6 +186,10 @@ impl<'a> SeenIndexes<'a> {
         let answers = served.is_none_or(|it| it.answers(self.pg_snapshot));
         // The rows that a policy hid at the snapshot stay hidden, even if it has been lifted since.
         let had_row_security = table.is_some_and(|it| listed(it).has_row_security);
+        let database = table.and_then(|it| self.catalogues.get(it.database));
+        let text_order = served.zip(database).map_or(TextOrder::Bytes, |(served, copy)| {
+            served.identity.text_order(copy.database.is_bytewise)
+        });
         IndexCatalogueEntry {
             name: name.into(),
             aliases,
@@ -195,6 +199,7 @@ impl<'a> SeenIndexes<'a> {
             rewind_refusal: None,
             has_row_security: served
                 .is_some_and(|it| it.identity.has_row_security || had_row_security),
+            text_order,
         }
     }
 

@@ -12,7 +12,7 @@ use snapdex_link::{Database, Index, Link, RewindAllowance, Token};
 use snapdex_mvcc::{Command, Commit, Generation, RolledBackCommands, Snapshot};
 use snapdex_relay::held_snapshots::{HeldSnapshot, SnapshotOwner};
 use snapdex_relay::key_table::merge_rows;
-use snapdex_schema::{Error, ErrorKind, IndexDefinition, Result};
+use snapdex_schema::{Error, ErrorKind, IndexDefinition, Result, TextOrder};
 use tokio::io::AsyncWriteExt;
 use tokio::net::UnixStream;
 use tokio::task::JoinSet;
@@ -186,8 +186,8 @@ impl RelaySession {
             Call::Check => frame(number, self.check()),
             Call::Prepare(rolled_back) => frame(number, self.prepare(rolled_back).await),
             Call::Resume(xid) => frame(number, writer::resume(&self.relay, xid).await),
-            Call::Search { target, view, body } => {
-                let answer = self.search(number, target, view, body.into()).await;
+            Call::Search { target, text_order, view, body } => {
+                let answer = self.search(number, target, text_order, view, body.into()).await;
                 answer.unwrap_or_else(|error| frame::<()>(number, Err(error)))
             }
             Call::SearchOnStandby(_) => {
@@ -323,6 +323,7 @@ impl RelaySession {
         &self,
         number: u64,
         target: SearchTarget,
+        text_order: TextOrder,
         view: StatementSnapshot,
         body: Arc<str>,
     ) -> Result<Vec<u8>> {
@@ -352,8 +353,9 @@ impl RelaySession {
             }
             let link = self.link()?.clone();
             let body = body.clone();
+            let text_order = text_order.clone();
             let searching = async move {
-                let response = link.search(index, generation, snapshot, &body).await?;
+                let response = link.search(index, generation, text_order, snapshot, &body).await?;
                 Ok::<_, Error>(frame(number, Ok((generation, response))))
             };
             // The set cancels the search if the backend gives the call up.

@@ -257,7 +257,7 @@ fn not_following() -> Error {
 }
 
 async fn answer(
-    StandbySearch { name, feed_id, generation, view, body }: StandbySearch,
+    StandbySearch { name, feed_id, generation, text_order, view, body }: StandbySearch,
     jobs: &mpsc::Sender<Job>,
     claimant: &Claimant,
 ) -> Result<String> {
@@ -268,8 +268,14 @@ async fn answer(
     };
     let (snapshot, epoch) = await_place(placement, jobs).await?;
     let zone_files = crate::pg::time_zones::named_in(&body);
-    let search =
-        SearchAtSnapshot { index: Some(name.clone()), generation, body, snapshot, zone_files };
+    let search = SearchAtSnapshot {
+        index: Some(name.clone()),
+        generation,
+        text_order,
+        body,
+        snapshot,
+        zone_files,
+    };
     claimant.search(&search).await.map_err(|error| match error.kind {
         ErrorKind::NoIndex => ErrorKind::Unavailable.because(format!(
             "the primary has replaced index [{name}], and this standby is behind; try again"

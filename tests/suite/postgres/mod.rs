@@ -24,6 +24,7 @@ mod migration_locks;
 mod newer_tables;
 mod old_node_disks;
 mod one_primary;
+mod orders;
 mod other_extensions;
 mod parallel_build;
 mod partitions;

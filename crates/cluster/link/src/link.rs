@@ -13,7 +13,7 @@ use snapdex_protocol::record::Epoch;
 use snapdex_protocol::status::{BackfillProgress, NodeReport, RebuildStatus, ReplicaReport};
 use snapdex_protocol::to_node::{ChangeMap, GenerationChange, GetNodeReport, SearchAtSnapshot};
 use snapdex_protocol::{MemberId, essential};
-use snapdex_schema::{Error, ErrorKind, IndexDefinition, Result};
+use snapdex_schema::{Error, ErrorKind, IndexDefinition, Result, TextOrder};
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
@@ -316,6 +316,7 @@ impl Link {
         &self,
         index: Option<String>,
         generation: Generation,
+        text_order: TextOrder,
         snapshot: Snapshot,
         body: &str,
     ) -> Result<String> {
@@ -324,6 +325,7 @@ impl Link {
             .search(&SearchAtSnapshot {
                 index,
                 generation,
+                text_order,
                 body: body.into(),
                 snapshot,
                 zone_files: Vec::new(),

@@ -27,7 +27,7 @@ use crate::executor::{MAX_SMALL_BODY_BYTES, RequestExecutor, offload_if};
 use crate::map::{ChangeRoster, EpochCheck, KeyRing, MapVoter, forwarding};
 use crate::memory::MemoryShares;
 use crate::metrics::Metrics;
-use crate::search::{Coordinator, Deadline, now_micros, out_of_memory};
+use crate::search::{Coordinator, Deadline, SearchedIndex, now_micros, out_of_memory};
 use crate::shards::LocalReplicas;
 
 /// How long to wait for a replica to open or to reach a position, before reporting its current
@@ -198,7 +198,7 @@ impl Node {
     }
 
     async fn answer_for_sql(&self, search: SearchAtSnapshot) -> Result<String> {
-        let SearchAtSnapshot { index, generation, body, snapshot, zone_files } = search;
+        let SearchAtSnapshot { index, generation, text_order, body, snapshot, zone_files } = search;
         self.coordinator.zones.offer(zone_files)?;
         let body =
             self.coordinator.parse(&body).inspect_err(|it| self.metrics.searches.refuse(it))?;
@@ -209,10 +209,8 @@ impl Node {
             ));
         }
         let deadline = Deadline::after(body.timeout()?);
-        let index = index.as_deref();
-        let search = || {
-            self.coordinator.search_at(index, generation, &body, snapshot, now_micros(), deadline)
-        };
+        let index = SearchedIndex { generation, name: index.as_deref(), text_order: &text_order };
+        let search = || self.coordinator.search_at(index, &body, snapshot, now_micros(), deadline);
         Ok(self.searches.run_search(SearchOrigin::Sql, &body, search).await?.json)
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use snapdex_mvcc::{Generation, Position, Snapshot};
-use snapdex_schema::{Error, ErrorKind, Result};
+use snapdex_schema::{Error, ErrorKind, Result, TextOrder};
 
 /// The generation of a stale index. No cluster has it.
 pub const NO_GENERATION: Generation = Generation::new(0, 0);
@@ -48,6 +48,8 @@ pub struct IndexCatalogueEntry {
     pub rewind_refusal: Option<Box<Error>>,
     /// Whether its table has row-level security, which only a search in SQL can obey.
     pub has_row_security: bool,
+    /// How SQL orders its table's texts.
+    pub text_order: TextOrder,
 }
 
 impl IndexCatalogueEntry {
@@ -64,6 +66,7 @@ impl IndexCatalogueEntry {
             instead: None,
             rewind_refusal: Some(Box::new(ErrorKind::NoIndex.because(reason))),
             has_row_security: false,
+            text_order: TextOrder::Bytes,
         }
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use snapdex_mvcc::{FeedCursor, Generation, Serial, ShardId, Snapshot, Writer};
-use snapdex_schema::{IndexDefinition, Result};
+use snapdex_schema::{IndexDefinition, Result, TextOrder};
 
 use crate::map::record::Epoch;
 use crate::map::{ClusterMap, MapId};
@@ -149,6 +149,8 @@ pub struct SearchAtSnapshot {
     pub index: Option<String>,
     /// The generation to search.
     pub generation: Generation,
+    /// How SQL orders its table's texts.
+    pub text_order: TextOrder,
     /// The request's JSON.
     pub body: String,
     /// The snapshot, which stays open until the reply has come.

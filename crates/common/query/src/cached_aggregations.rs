@@ -7,7 +7,7 @@ use serde_json::Value;
 use serde_json::value::RawValue;
 use snapdex_schema::Mapping;
 
-use crate::Aggregation;
+use crate::{Aggregation, RangedKeywords};
 
 /// The `aggs` of a body.
 #[derive(Debug)]
@@ -24,6 +24,7 @@ pub(crate) struct BoundAggregations {
     pub typed_keys: bool,
     /// How many clauses they count towards the request's limit.
     pub clauses: usize,
+    pub ranged_keywords: RangedKeywords,
     pub aggregations: Arc<[Aggregation]>,
 }
 

@@ -46,7 +46,7 @@ pub use explanation::{Explanation, ScoreEvidence, TermEvidence, explain};
 pub use format::Format;
 pub use json::read_object;
 pub use options::{check_pattern, fits};
-pub use parse::{ParseStep, key_filter};
+pub use parse::{ParseStep, RangedKeywords, key_filter};
 pub use parse_cache::AggregationParseCache;
 pub use pattern::{PatternState, TermPattern};
 pub use request::*;

@@ -34,6 +34,7 @@ pub mod packing;
 mod printed_row;
 mod row;
 mod scalar_text;
+mod text_order;
 mod vector;
 mod versions;
 
@@ -53,5 +54,6 @@ pub use scalar_text::{
     MAX_DATE_MICROS, decimal_units, print_decimal, print_infinite_date, read_infinite_date,
 };
 pub use snapdex_analysis as analysis;
+pub use text_order::TextOrder;
 pub use vector::{VectorSpace, VectorType};
 pub use versions::IndexVersions;

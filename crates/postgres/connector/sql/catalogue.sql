@@ -102,6 +102,11 @@ BEGIN
             'unvalidated', ARRAY(
                 SELECT oid::bigint FROM pg_constraint
                 WHERE conrelid = ANY (m.members) AND contype = 'n' AND NOT convalidated ORDER BY 1),
+            'default_collation', (
+                SELECT json_build_array(datlocprovider, datcollate) FROM pg_database WHERE datname = current_database()),
+            'declaring_columns', ARRAY(
+                SELECT attname FROM pg_attribute
+                WHERE attrelid = c.oid AND attnum > 0 AND attcollation NOT IN (0, 100) ORDER BY attnum),
             'columns', (
                 SELECT json_agg(coalesce(markings -> a.xmin::text ->> (a.attnum - 1), a.xmin::text) || CASE WHEN a.atttypid < 16384 THEN '' ELSE (
                     SELECT coalesce(md5(string_agg(e.oid || ' ' || e.xmin::text, ' ' ORDER BY e.oid)), '')

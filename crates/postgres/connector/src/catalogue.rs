@@ -6,6 +6,8 @@
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
+use snapdex_relay::collation::is_default_bytewise;
+use snapdex_schema::TextOrder;
 
 use crate::login::Session;
 
@@ -40,6 +42,11 @@ pub struct CatalogueRow {
     #[serde(default)]
     unvalidated: Vec<u32>,
     structure: String,
+    /// The database's `datlocprovider` and `datcollate`. A standby may still run an earlier release's SQL.
+    default_collation: Option<(char, String)>,
+    /// The columns that have another collation than the default.
+    #[serde(default)]
+    declaring_columns: Vec<String>,
     /// A text for each column, by its index.
     columns: Option<Vec<String>>,
 }
@@ -99,6 +106,13 @@ impl CatalogueRow {
         self.structure == latest.structure
             && (latest.checks.iter().any(|it| !self.checks.contains(it))
                 || self.unvalidated.iter().any(|it| !latest.unvalidated.contains(it)))
+    }
+
+    /// How SQL orders the table's texts. If that is not known, it is not taken to be by bytes.
+    pub fn text_order(&self) -> TextOrder {
+        let default = self.default_collation.as_ref();
+        let is_bytewise = default.is_some_and(|(provider, it)| is_default_bytewise(*provider, it));
+        TextOrder::new(is_bytewise, self.declaring_columns.iter().cloned())
     }
 
     fn column(&self, index: u16) -> Option<&String> {

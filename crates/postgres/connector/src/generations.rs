@@ -183,6 +183,7 @@ impl Generations {
             instead: None,
             rewind_refusal: refusal.map(Box::new),
             has_row_security: false,
+            text_order: seen.text_order(),
         }
     }
 

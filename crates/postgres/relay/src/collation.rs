@@ -1,7 +1,7 @@
 //! Keywords and keys compare by their bytes, so a column that declares another order is refused.
 //!
 //! Its mapping can accept that difference with `"collation": "C"`. The database's default collation
-//! counts as no declaration.
+//! counts as no declaration, and refuses only a `range`: see [`TextOrder`](snapdex_schema::TextOrder).
 
 use serde_json::Value;
 use snapdex_schema::{ColumnType, FieldType, Mapping};
@@ -10,6 +10,16 @@ use crate::table::TableColumns;
 
 /// The collations of `pg_catalog` that order UTF-8 by its bytes, on every system.
 pub const BYTEWISE: [&str; 5] = ["C", "POSIX", "ucs_basic", "pg_c_utf8", "pg_unicode_fast"];
+
+/// Whether a database with this `datlocprovider` and `datcollate` orders texts by their bytes.
+pub fn is_default_bytewise(provider: char, locale: &str) -> bool {
+    match provider {
+        // Each built-in locale orders by code points.
+        'b' => true,
+        'c' => matches!(locale, "C" | "POSIX") || locale.starts_with("C."),
+        _ => false,
+    }
+}
 
 /// Says which column SQL compares otherwise than the index would, if there is one.
 pub fn conflict(table: &impl TableColumns, mapping: &Mapping) -> Option<String> {

@@ -310,6 +310,7 @@ mod tests {
                 instead: None,
                 rewind_refusal: None,
                 has_row_security: false,
+                text_order: Default::default(),
             });
         holds.release_orphaned_pins(hour, |_, _| indexes.to_vec());
         assert_eq!(holds.iter().count(), 4);

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use num_bigint::BigInt;
-use snapdex_query::{Estimate, MetricKind, Scalar, Spread};
+use snapdex_query::{Estimate, MetricKind, Percentiles, Scalar, Spread};
 use snapdex_schema::{FieldType, Value};
 
 use crate::json;
@@ -110,7 +110,7 @@ impl MetricState {
 
     pub fn percentile(&self, percent: f64) -> Option<MetricValue> {
         let count: u64 = self.occurrences.values().sum();
-        let rank = ((percent / 100.0 * count as f64) as u64).min(count.checked_sub(1)?);
+        let rank = ((Percentiles::fraction(percent) * count as f64).ceil() as u64).max(1) - 1;
         let mut ascending = self
             .occurrences
             .iter()

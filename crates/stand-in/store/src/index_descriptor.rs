@@ -13,7 +13,7 @@ use snapdex_rows::{
     RowChangeKind, Schema, Snapshot, SqlState, Table, Transaction,
 };
 use snapdex_schema::format7::Versioned;
-use snapdex_schema::{Column, ColumnType, IndexDefinition, Key, Row, Value};
+use snapdex_schema::{Column, ColumnType, IndexDefinition, Key, Row, TextOrder, Value};
 
 /// A row of at most this packed size cannot exceed the link's limit, because each packed byte
 /// unpacks to at most one [`Value`].
@@ -85,6 +85,7 @@ fn entry_of(name: &str, attachment: &AttachedSearchIndex) -> Option<IndexCatalog
     let since = answers_since.unwrap_or(Position(attachment.since.0));
     Some(IndexCatalogueEntry {
         has_row_security: false,
+        text_order: TextOrder::Bytes,
         name: name.into(),
         aliases,
         generation,

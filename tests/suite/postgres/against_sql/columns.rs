@@ -162,6 +162,9 @@ const KEYWORD: Column = Column {
     is_narrow: false,
 };
 
+/// With any other mapping, a range or a sort of an enum or an address is refused.
+const ORDERED_AS_TEXT: &str = r#"{"type": "keyword", "collation": "C"}"#;
+
 const INTEGER: Column = Column {
     name: "stock",
     sql_type: "integer",
@@ -313,7 +316,13 @@ pub const COLUMNS: &[Column] = &[
     Column { is_narrow: true, ..INSTANT },
     Column { name: "born_at", values: INSTANTS, ..INSTANT },
     UUID,
-    Column { name: "size", sql_type: "size", values: &["small", "medium", "Large", ""], ..KEYWORD },
+    Column {
+        name: "size",
+        sql_type: "size",
+        mapping: ORDERED_AS_TEXT,
+        values: &["small", "medium", "Large", ""],
+        ..KEYWORD
+    },
     Column {
         name: "country",
         sql_type: "char(3)",
@@ -323,6 +332,7 @@ pub const COLUMNS: &[Column] = &[
     Column {
         name: "address",
         sql_type: "inet",
+        mapping: ORDERED_AS_TEXT,
         function: "abbrev",
         values: &["10.0.0.1", "9.0.0.1", "10.0.0.1/8", "::1", "2001:db8::ff/64"],
         ..KEYWORD

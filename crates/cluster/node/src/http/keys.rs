@@ -15,7 +15,7 @@ use tokio::time::timeout_at;
 use super::request::{HandlerResult, HttpRequest, error_json, invalid};
 use crate::map::KeyRing;
 use crate::node::Node;
-use crate::search::{Deadline, IndexSelector, now_micros};
+use crate::search::{Deadline, IndexSelector, SearchedIndex, now_micros};
 
 const MAX_NAME_BYTES: usize = 128;
 const MAX_BODY_BYTES: usize = 64 << 10;
@@ -127,10 +127,19 @@ impl KeyBody {
 /// search fails.
 async fn check_filter(node: &Node, indexes: IndexSelector<'_>, deadline: Deadline) -> Result<()> {
     let Some(filter) = indexes.filter()? else { return Ok(()) };
-    for (name, routing) in node.coordinator.present_routings(indexes, deadline).await? {
-        let checked =
-            node.coordinator.check_key_filter(&filter, &routing, now_micros(), deadline).await;
-        checked.map_err(|error| match error.kind {
+    let coordinator = &node.coordinator;
+    for (name, routing) in coordinator.present_routings(indexes, deadline).await? {
+        let checking = async {
+            let ranged =
+                coordinator.check_key_filter(&filter, &routing, now_micros(), deadline).await?;
+            if ranged.is_empty() {
+                return Ok(());
+            }
+            let at = deadline.database(coordinator.database.logged()).await?;
+            let order = SearchedIndex::among(&at.indexes, routing.generation).text_order;
+            ranged.expect_bytewise(&routing.definition.mapping, order)
+        };
+        checking.await.map_err(|error| match error.kind {
             ErrorKind::Invalid => invalid(format!("[filter] does not suit [{name}]: {error}")),
             _ => error,
         })?;

@@ -9,12 +9,12 @@ use prometheus_client::metrics::counter::Counter;
 use snapdex_mvcc::{Generation, Snapshot};
 use snapdex_protocol::map::{ClusterMap, IndexRouting};
 use snapdex_protocol::record::Epoch;
-use snapdex_protocol::to_database::SearchSnapshot;
+use snapdex_protocol::to_database::{IndexCatalogueEntry, SearchSnapshot};
 use snapdex_protocol::to_node::ReachesMostNodes;
 use snapdex_protocol::{Channel, MemberId, Network, Router};
 use snapdex_query::{Body, PointInTime};
 use snapdex_runtime::memory::MemoryBudget;
-use snapdex_schema::{Error, ErrorKind, Result};
+use snapdex_schema::{Error, ErrorKind, Result, TextOrder};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -49,6 +49,27 @@ const DEPOSED_PAUSE: Duration = Duration::from_millis(20);
 
 /// An index's name, and the generation that serves it.
 pub type NamedRouting = (String, Arc<IndexRouting>);
+
+/// An index, as its database describes it for one search.
+#[derive(Clone, Copy)]
+pub struct SearchedIndex<'a> {
+    pub generation: Generation,
+    /// What the response calls it, if that may not be the name in its definition.
+    pub name: Option<&'a str>,
+    pub text_order: &'a TextOrder,
+}
+
+impl<'a> SearchedIndex<'a> {
+    /// The one that a generation serves.
+    pub fn among(entries: &'a [IndexCatalogueEntry], generation: Generation) -> Self {
+        let entry = entries.iter().find(|it| it.generation == generation);
+        SearchedIndex {
+            generation,
+            name: entry.map(|it| it.name.as_str()),
+            text_order: entry.map_or(&TextOrder::Bytes, |it| &it.text_order),
+        }
+    }
+}
 
 /// Coordinates the searches that arrive at this node.
 pub struct Coordinator {
@@ -256,25 +277,25 @@ impl Coordinator {
         }
     }
 
-    /// Searches a generation at a snapshot that is known to be open. The response calls it `index`.
+    /// Searches a generation at a snapshot that is known to be open.
     pub async fn search_at(
         &self,
-        index: Option<&str>,
-        generation: Generation,
+        index: SearchedIndex<'_>,
         body: &Body,
         snapshot: Snapshot,
         now_micros: i64,
         deadline: Deadline,
     ) -> Result<Response> {
+        let generation = index.generation;
         let with_rules = self.with_zone_rules(body, deadline).await?;
         let body = with_rules.as_ref().unwrap_or(body);
         let mut routing = self.routing(generation, deadline).await?;
-        note_index(index.unwrap_or(&routing.definition.name), generation);
+        note_index(index.name.unwrap_or(&routing.definition.name), generation);
         let caches = self.leaves.local.shared.caches.clone();
-        let new_name = index.filter(|&it| it != routing.definition.name).map(String::from);
+        let new_name = index.name.filter(|&it| it != routing.definition.name).map(String::from);
         let request = Arc::new(ParsedIndexRequest::new(
             body,
-            self.bind(body, &routing, now_micros, deadline).await?,
+            self.bind(body, &routing, index.text_order, now_micros, deadline).await?,
             routing.clone(),
             new_name,
             now_micros,
@@ -283,8 +304,8 @@ impl Coordinator {
         )?);
         if snapshot.own.is_some() && body.has_search_after() {
             let sort = &request.parsed.sort;
-            let check = self
-                .expect_no_tied_versions(generation, body, sort, &snapshot, now_micros, deadline);
+            let check =
+                self.expect_no_tied_versions(index, body, sort, &snapshot, now_micros, deadline);
             Box::pin(check).await?;
         }
         let snapshot = Arc::new(snapshot);

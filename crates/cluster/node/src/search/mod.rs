@@ -42,7 +42,7 @@ mod shard_pruning;
 mod tied_rows;
 mod time_zones;
 
-pub use coordinator::{Coordinator, NamedRouting, shards_of};
+pub use coordinator::{Coordinator, NamedRouting, SearchedIndex, shards_of};
 pub use deadline::Deadline;
 pub use index_selector::IndexSelector;
 pub use leaf::SearchResources;

@@ -10,8 +10,8 @@ use std::time::{Duration, Instant};
 
 use serde_json::Value;
 use snapdex_protocol::map::IndexRouting;
-use snapdex_query::{Body, ParseStep, Request, key_filter};
-use snapdex_schema::{ErrorKind, Mapping, Result};
+use snapdex_query::{Body, ParseStep, RangedKeywords, Request, key_filter};
+use snapdex_schema::{ErrorKind, Mapping, Result, TextOrder};
 use snapdex_search::YieldCheck;
 use tokio::time::timeout_at;
 
@@ -27,10 +27,14 @@ impl Coordinator {
         &self,
         body: &Body,
         routing: &Arc<IndexRouting>,
+        text_order: &TextOrder,
         now_micros: i64,
         deadline: Deadline,
     ) -> Result<Request> {
-        self.run_parser(Request::parse_checked, body, routing, now_micros, deadline).await
+        let request =
+            self.run_parser(Request::parse_checked, body, routing, now_micros, deadline).await?;
+        request.ranged_keywords.expect_bytewise(&routing.definition.mapping, text_order)?;
+        Ok(request)
     }
 
     /// Fails unless a key may have this filter on an index.
@@ -40,7 +44,7 @@ impl Coordinator {
         routing: &Arc<IndexRouting>,
         now_micros: i64,
         deadline: Deadline,
-    ) -> Result<()> {
+    ) -> Result<RangedKeywords> {
         self.run_parser(key_filter::check, filter, routing, now_micros, deadline).await
     }
 

@@ -16,7 +16,7 @@ use snapdex_query::{Body, Request};
 use snapdex_schema::{Error, ErrorKind, FieldType, IndexDefinition, Result};
 use tokio::time::timeout_at;
 
-use super::coordinator::Coordinator;
+use super::coordinator::{Coordinator, SearchedIndex};
 use super::plan::SearchPlan;
 use super::request::{ParsedIndexRequest, Response};
 use super::{Deadline, IndexSelector, joint_root, tied_rows};
@@ -70,10 +70,10 @@ impl Coordinator {
         };
         match *searches {
             [(generation, body)] => {
-                let index = at.name_of(generation).map(String::from);
+                let entries = at.indexes.clone();
+                let index = SearchedIndex::among(&entries, generation);
                 let snapshot = at.into_snapshot(generation);
-                self.search_at(index.as_deref(), generation, body, snapshot, now_micros, deadline)
-                    .await
+                self.search_at(index, body, snapshot, now_micros, deadline).await
             }
             [_, _, ..] if searches.len() <= MAX_INDEXES => {
                 // Merging reads every page, which would hold up small searches.
@@ -106,7 +106,9 @@ impl Coordinator {
             let in_index =
                 |error: Error| error.kind.because(format!("in [{}], {error}", index.name));
             let caches = self.leaves.local.shared.caches.clone();
-            let parsed = self.bind(body, &routing, now_micros, deadline).await.map_err(in_index)?;
+            let order = SearchedIndex::among(&at.indexes, generation).text_order;
+            let parsed =
+                self.bind(body, &routing, order, now_micros, deadline).await.map_err(in_index)?;
             let request = ParsedIndexRequest::new(
                 body,
                 parsed,
@@ -127,8 +129,7 @@ impl Coordinator {
             let snapshot = at.clone().into_snapshot(generation);
             let body = body.for_hits_up_to_page()?;
             self.search_at(
-                at.name_of(generation),
-                generation,
+                SearchedIndex::among(&at.indexes, generation),
                 &body,
                 snapshot,
                 now_micros,

@@ -13,7 +13,7 @@ use snapdex_query::{Body, SortBy, SortKey};
 use snapdex_schema::{ErrorKind, Result, json};
 
 use super::request::malformed_page;
-use super::{Coordinator, Deadline, IndexSelector};
+use super::{Coordinator, Deadline, IndexSelector, SearchedIndex};
 
 impl Coordinator {
     /// Fails if the `search_after` that these searches share could skip or repeat a row, although
@@ -28,7 +28,8 @@ impl Coordinator {
     ) -> Result<()> {
         let (generation, body) = searches[0];
         let first = self.routing(generation, deadline).await?;
-        let sort = self.bind(body, &first, now_micros, deadline).await?.sort;
+        let order = SearchedIndex::among(&at.indexes, generation).text_order;
+        let sort = self.bind(body, &first, order, now_micros, deadline).await?.sort;
         let Some(place_of_id) = place_of_id(&sort) else { return Ok(()) };
         let place_of_index = sort.iter().position(|key| matches!(key.by, SortBy::Index(_)));
         if place_of_index.is_some_and(|place| place < place_of_id) {
@@ -63,7 +64,7 @@ impl Coordinator {
     /// Fails if a writer's snapshot has two rows with the values of `search_after`.
     pub(super) async fn expect_no_tied_versions(
         &self,
-        generation: Generation,
+        index: SearchedIndex<'_>,
         body: &Body,
         sort: &[SortKey],
         snapshot: &Snapshot,
@@ -72,8 +73,7 @@ impl Coordinator {
     ) -> Result<()> {
         let Some(place_of_id) = place_of_id(sort) else { return Ok(()) };
         let last_hit = body.for_last_hit(place_of_id);
-        let found =
-            self.search_at(None, generation, &last_hit, snapshot.clone(), now_micros, deadline);
+        let found = self.search_at(index, &last_hit, snapshot.clone(), now_micros, deadline);
         match &found.await?.ranks[..] {
             [first, second] if first == second => Err(ErrorKind::Invalid.because(
                 "this transaction sees two rows with this _id and these sort values, so \

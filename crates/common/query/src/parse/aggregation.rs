@@ -14,18 +14,22 @@ use crate::{Aggregation, AggregationKind, Body, Bool, Filters, Metric, MetricKin
 /// The aggregations of a body.
 pub fn of_body(context: &ParseContext, body: &Body) -> Result<Arc<[Aggregation]>> {
     let Some(known) = &body.known else { return top_level(below(context, &body.members)?) };
-    let ParseContext { mapping, typed_keys, clauses, .. } = context;
+    let ParseContext { mapping, typed_keys, clauses, ranged_keywords, .. } = context;
     if let Some(bound) = known.bound_to(mapping, *typed_keys) {
+        ranged_keywords.borrow_mut().append(bound.ranged_keywords.clone());
         return clauses.spend(bound.clauses).map(|()| bound.aggregations.clone());
     }
     let before = clauses.used();
+    let ranged_before = ranged_keywords.take();
     let aggregations = top_level(each_named(context, &known.tree)?)?;
     known.keep(BoundAggregations {
         mapping: Mapping::clone(mapping),
         typed_keys: *typed_keys,
         clauses: clauses.used() - before,
+        ranged_keywords: ranged_keywords.borrow().clone(),
         aggregations: aggregations.clone(),
     });
+    ranged_keywords.borrow_mut().append(ranged_before);
     Ok(aggregations)
 }
 

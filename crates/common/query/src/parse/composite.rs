@@ -4,7 +4,7 @@ use serde_json::Value;
 use snapdex_schema::Result;
 
 use super::field::{ParseContext, ResolvedField};
-use super::histogram;
+use super::{histogram, keyword_order};
 use crate::limits::{MAX_BUCKETS, MAX_KEYS, histogram_key_too_long};
 use crate::options::{
     JsonOptions, array, choice, count, descending, finite, object, repeated, single, text,
@@ -49,6 +49,8 @@ fn source<'a>(
     let known = format!("field format order missing_bucket missing_order {own}");
     let options = JsonOptions::new(kind, body, &known)?;
     let (field, values) = context.values(options)?;
+    let remedy = "use [terms] or [multi_terms], which order by count";
+    keyword_order::expect_order_of_type(context, field.id, "[composite]", remedy)?;
     let descending = options.read("order", descending)?.unwrap_or(false);
     let least = if descending { Nulls::Last } else { Nulls::First };
     let places = [("default", least), ("first", Nulls::First), ("last", Nulls::Last)];

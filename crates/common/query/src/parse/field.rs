@@ -16,7 +16,7 @@ use crate::limits::{
 use crate::options::{JsonOptions, check_pattern, fits, flag, repeated, text};
 use crate::request::is_far_date;
 use crate::source::leads_into;
-use crate::{Format, ParseStep, Query, Scalar, TermPattern, ValuesSource};
+use crate::{Format, ParseStep, Query, RangedKeywords, Scalar, TermPattern, ValuesSource};
 
 /// Parses a query below boosts with the given product.
 pub type QueryParser = fn(&ParseContext, &Value, f32) -> Result<Query>;
@@ -51,6 +51,7 @@ pub struct ParseContext<'a> {
     pub scope: Cell<Scope>,
     /// The path, the query and the `inner_hits` of each `nested` query so far that has those.
     pub inner_hits: RefCell<Vec<(NestedId, Value, Value)>>,
+    pub ranged_keywords: RefCell<RangedKeywords>,
 }
 
 /// A limit on how many of something a whole request may have.
@@ -114,6 +115,7 @@ impl<'a> ParseContext<'a> {
             zone_rules: None,
             scope: Cell::new(None),
             inner_hits: RefCell::default(),
+            ranged_keywords: RefCell::default(),
             clauses: count_limit("clauses", MAX_CLAUSES),
             aggregations: count_limit("aggregations", MAX_AGGREGATIONS),
             multi_match_bytes: count_limit(
@@ -458,10 +460,7 @@ impl ResolvedField<'_> {
                 (exact && (wide || i64::try_from(floor).is_ok())).then_some(Scalar::Int(floor))
             }
             ParsedValue::Double(number) => Some(Scalar::double(number)),
-            ParsedValue::Text(text) => match self.column_type {
-                Some(kind) => Some(Scalar::Text(kind.canonical(text))),
-                None => Some(Scalar::Text(text)),
-            },
+            ParsedValue::Text(text) => Some(Scalar::Text(text)),
         })
     }
 
@@ -489,7 +488,8 @@ impl ResolvedField<'_> {
         let given = text(self.name, value)?;
         let point = match self.kind {
             FieldType::Text | FieldType::Keyword | FieldType::Source => {
-                Some(ParsedValue::Text(self.term(given)?))
+                let canonical = self.column_type.map(|kind| kind.canonical(given.to_owned()));
+                Some(ParsedValue::Text(self.term(canonical.as_deref().unwrap_or(given))?))
             }
             FieldType::Long | FieldType::Integer | FieldType::Short => {
                 FlooredDecimal::read(given, 0).map(ParsedValue::Units)

@@ -7,7 +7,7 @@ use snapdex_schema::{ColumnId, FieldType, NestedId, Result};
 
 use super::clauses::field_options;
 use super::field::{ParseContext, ResolvedField};
-use super::{geo, nested, query};
+use super::{geo, keyword_order, nested, query};
 use crate::limits::MAX_KEYS;
 use crate::options::{JsonOptions, array, choice, descending, list, object, text};
 use crate::source::{SourceColumn, SourceFilter, leads_into, source_patterns};
@@ -89,6 +89,8 @@ fn sort_key<'a>(
     let formatted = options.get("format").is_some();
     field.must_be(!formatted || field.kind == FieldType::Date, "format")?;
     let values = field.values(missing)?;
+    let remedy = "sort by a column that has its rank as a number";
+    keyword_order::expect_order_of_type(context, field.id, "[sort]", remedy)?;
     let by = match children {
         Some((path, filter)) => SortBy::Nested(Box::new(NestedSort { path, filter, values, mode })),
         None => SortBy::Field { values, mode },

@@ -12,7 +12,7 @@ use snapdex_schema::{Mapping, Result};
 
 use super::field::ParseContext;
 use crate::options::text;
-use crate::{ParseStep, Query, Scalar};
+use crate::{ParseStep, Query, RangedKeywords, Scalar};
 
 /// A pattern that asks only for some length is not taken to pass any value.
 const SAMPLE_CHARS: [usize; 2] = [1, 300];
@@ -24,7 +24,7 @@ pub fn check(
     mapping: &Mapping,
     now_micros: i64,
     check: &dyn Fn(ParseStep) -> Result<()>,
-) -> Result<()> {
+) -> Result<RangedKeywords> {
     let mut context = ParseContext::new(mapping, now_micros, false, check);
     context.is_of_key = true;
     let parsed = super::restriction(&context, filter)?;
@@ -34,7 +34,7 @@ pub fn check(
              a key whose filter names some values, or says [exists] or [match_all]"
         );
     }
-    Ok(())
+    Ok(context.ranged_keywords.take())
 }
 
 /// What an `exists` is parsed to. It says what it means, so in a key's filter, which is parsed only to be

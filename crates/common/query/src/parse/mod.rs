@@ -15,6 +15,7 @@ mod histogram;
 mod hit_members;
 mod hits;
 pub mod key_filter;
+mod keyword_order;
 mod knn;
 mod nested;
 mod order;
@@ -30,6 +31,7 @@ use serde_json::Value;
 use snapdex_schema::{Mapping, Result};
 
 use self::field::ParseContext;
+pub use self::keyword_order::RangedKeywords;
 pub(crate) use self::query::wrapped_query;
 use crate::options::{JsonOptions, finite, flag};
 use crate::{Body, Query, Request, SortBy, zone_rules};
@@ -76,6 +78,8 @@ impl Request {
             context
         };
         let context = &new_context();
+        // It has limits of its own, since the caller may not have written it.
+        let of_restriction = new_context();
 
         let (from, size) = body.window()?;
         let sort = hits::sort(context, options.list("sort"), options.get("search_after"))?;
@@ -102,8 +106,7 @@ impl Request {
                 .reduce(f64::max)
                 .map(|it| it as f32)
                 .filter(|&it| it > 0.0),
-            // It has limits of its own, since the caller may not have written it.
-            restriction: options.read("restriction", |_, it| restriction(&new_context(), it))?,
+            restriction: options.read("restriction", |_, it| restriction(&of_restriction, it))?,
             similarities: similarities.filter(|&(_, it)| it != Default::default()).collect(),
             from,
             size,
@@ -122,12 +125,14 @@ impl Request {
             aggregations: aggregation::of_body(context, body)?,
             suggest: options.read("suggest", |_, value| suggest::parse(context, value))?,
             uses_cache: options.read("request_cache", flag)?.unwrap_or(true),
+            ranged_keywords: of_restriction.ranged_keywords.take(),
         };
         hit_members::add_to(&mut request, context, options)?;
         if let Some(value) = options.get("highlight") {
             request.set_highlight(mapping, highlight::parse(context, value)?);
         }
         grouped_hits::add_collapse(&mut request, context, options)?;
+        request.ranged_keywords.append(context.ranged_keywords.take());
         Ok(request)
     }
 }

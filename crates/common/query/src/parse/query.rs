@@ -7,7 +7,7 @@ use snapdex_schema::{FieldType, Result};
 use super::clauses::{self, RangeBounds, boolean_term, boosted, field_options, term, times};
 use super::field::{ParseContext, ResolvedField};
 use super::{full_text_queries, fuzziness, pattern_queries, query_string};
-use super::{function_score, geo, key_filter, knn, nested};
+use super::{function_score, geo, key_filter, keyword_order, knn, nested};
 use crate::json::read_object;
 use crate::limits::MAX_TERMS;
 use crate::options::{JsonOptions, array, finite, flag, list, object, single, text};
@@ -262,7 +262,9 @@ fn range(context: &ParseContext, body: &Value, boost: f32) -> Result<Query> {
     let boost = boosted(options, boost)?;
     let (gte, gt) = bounds(options, ["gte", "gt", "from", "include_lower"])?;
     let (lte, lt) = bounds(options, ["lte", "lt", "to", "include_upper"])?;
-    clauses::range(&field, RangeBounds { gte, gt, lte, lt }, boost)
+    let bounds = RangeBounds { gte, gt, lte, lt };
+    keyword_order::check_range(context, field.id, &bounds)?;
+    clauses::range(&field, bounds, boost)
 }
 
 type RangeBound<'a> = Option<&'a Value>;

@@ -1,10 +1,10 @@
 //! The `terms` and `multi_terms` aggregations.
 
 use serde_json::Value;
-use snapdex_schema::Result;
+use snapdex_schema::{FieldId, Result};
 
 use super::field::{ParseContext, ResolvedField};
-use super::order;
+use super::{keyword_order, order};
 use crate::limits::MAX_KEYS;
 use crate::options::{JsonOptions, array, count};
 use crate::{
@@ -25,7 +25,7 @@ pub fn of_one_field(context: &ParseContext, body: &Value, subs: &[Aggregation]) 
         values,
         size: size("terms", options)?,
         min_doc_count: options.read("min_doc_count", count)?.unwrap_or(1) as u64,
-        order: bucket_order(context, options, subs)?,
+        order: bucket_order(context, options, subs, [field.id])?,
         format: field.format,
         shows_errors: options.flag("show_term_doc_count_error")?,
         filter: (include.is_some() || exclude.is_some())
@@ -51,11 +51,12 @@ pub fn of_several_fields(
     if min_doc_count == 0 {
         refuse!("[min_doc_count] of [multi_terms] must be at least 1");
     }
+    let sources = items.iter().map(source).collect::<Result<Vec<_>>>()?;
     Ok(MultiTerms {
-        sources: items.iter().map(source).collect::<Result<_>>()?,
         size: size("multi_terms", options)?,
         min_doc_count,
-        order: bucket_order(context, options, subs)?,
+        order: bucket_order(context, options, subs, sources.iter().map(|it| it.values.field))?,
+        sources,
         shows_errors: options.flag("show_term_doc_count_error")?,
     })
 }
@@ -71,9 +72,17 @@ fn bucket_order(
     context: &ParseContext,
     options: JsonOptions,
     subs: &[Aggregation],
+    key_fields: impl IntoIterator<Item = FieldId>,
 ) -> Result<Vec<Order>> {
     let most_first = Order { by: OrderBy::Count, descending: true };
-    order::parse(context, options.list("order"), Some(most_first), subs)
+    let order = order::parse(context, options.list("order"), Some(most_first), subs)?;
+    // Every order ends with the keys. Ascending ones break ties unasked, and clients spell that out.
+    if order.len() == 1 || order.last().is_some_and(|by_key| by_key.descending) {
+        for field in key_fields {
+            keyword_order::expect_order_of_type(context, field, "[_key]", "order by [_count]")?;
+        }
+    }
+    Ok(order)
 }
 
 fn value_set(

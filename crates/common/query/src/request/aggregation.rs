@@ -106,8 +106,8 @@ pub enum MetricKind {
 pub struct Percentiles {
     /// The values, which are not `keyword`s.
     pub values: ValuesSource,
-    /// Ascending and distinct, from 0 to 100. Of `n` values in ascending order, numbered from 0,
-    /// `p` asks for number `floor(p / 100 * n)`, or else the last.
+    /// Ascending and distinct, from 0 to 100. Of `n` values in ascending order, numbered from 1,
+    /// each asks for number `ceil(fraction * n)`, or else the first, as SQL's `percentile_disc` does.
     pub percents: Vec<f64>,
     /// Whether `values` is an object, not an array.
     pub keyed: bool,
@@ -116,6 +116,12 @@ pub struct Percentiles {
 }
 
 impl Percentiles {
+    /// The double that SQL reads if a percent is written as a fraction. Dividing 99.9 by 100 gives more
+    /// than 0.999, which would choose the last of 1,000 values.
+    pub fn fraction(percent: f64) -> f64 {
+        format!("{percent}e-2").parse().expect("a percent is finite")
+    }
+
     /// The percents as the response names them.
     pub fn keys(&self) -> impl Iterator<Item = String> {
         self.percents.iter().map(|percent| java_number(&format!("{percent:?}")))

@@ -33,7 +33,7 @@ pub(crate) use term_filter::ValueSet;
 
 use snapdex_schema::{Bm25Parameters, FieldId, FieldType, Mapping};
 
-use crate::{Format, SourceColumn, Suggest};
+use crate::{Format, RangedKeywords, SourceColumn, Suggest};
 
 /// One search.
 #[derive(Clone, Debug, Default)]
@@ -85,6 +85,8 @@ pub struct Request {
     pub suggest: Option<Suggest>,
     /// Whether counts may be taken from a cache, and kept there. It changes no answer.
     pub uses_cache: bool,
+    /// It must not be answered until these have been checked against the database's collation.
+    pub ranged_keywords: RangedKeywords,
 }
 
 impl Request {

@@ -4,6 +4,7 @@
 //! each wanted rank. Each later round counts only the numbers with those prefixes, by longer ones,
 //! until a prefix is a whole number. No node ever holds more than a few thousand counts for a rank.
 
+use snapdex_query::Percentiles;
 use snapdex_schema::Result;
 
 use super::replies::LeafReplies;
@@ -41,7 +42,8 @@ impl PercentileSelection {
             let counts = replies.prefix_counts()?;
             let total = counts.total();
             let rank = |percent: f64| {
-                ((percent / 100.0 * total as f64) as u64).min(total.saturating_sub(1))
+                let from_one = (Percentiles::fraction(percent) * total as f64).ceil() as u64;
+                from_one.min(total).saturating_sub(1)
             };
             self.targets = Some(percents.iter().filter_map(|&it| counts.find(rank(it))).collect());
             return Ok(());

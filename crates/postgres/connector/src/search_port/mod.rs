@@ -133,7 +133,9 @@ async fn search(
     loop {
         let name = resolved.indexes[0].name.clone();
         let generation = resolved.generation(&name)?;
-        let outcome = tenure.link.search(Some(name), generation, resolved.snapshot, body).await;
+        let order = resolved.indexes[0].text_order.clone();
+        let outcome =
+            tenure.link.search(Some(name), generation, order, resolved.snapshot, body).await;
         if outcome.is_ok() || tenure.ended.is_cancelled() || tenure.link.index(generation).is_some()
         {
             return outcome;

@@ -7,7 +7,7 @@ use snapdex_protocol::to_database::IndexCatalogueEntry;
 use snapdex_query::limits::MAX_BODY_BYTES;
 use snapdex_rows::{Isolation, Position, Result, SqlState, Table, Transaction};
 use snapdex_runtime::memory::AllocationMeter;
-use snapdex_schema::{ErrorKind, IndexDefinition};
+use snapdex_schema::{ErrorKind, IndexDefinition, TextOrder};
 use snapdex_sql::{NoticeSender, TransactionHooks};
 use tokio::time::timeout;
 
@@ -126,7 +126,12 @@ impl StoreTransaction {
             // A generation that was dropped meanwhile may lack some of our changes, although the
             // nodes still answer for it.
             let outcome = match self.leader.captures.has(generation) {
-                true => self.leader.link.search(None, generation, snapshot, body).await,
+                true => {
+                    self.leader
+                        .link
+                        .search(None, generation, TextOrder::Bytes, snapshot, body)
+                        .await
+                }
                 false => Err(no_index(name)),
             };
             let error = match outcome {
@@ -181,6 +186,7 @@ impl StoreTransaction {
             let instead = Some(Box::new(mvcc::Snapshot::at(mvcc::Position(position.0))));
             Some(IndexCatalogueEntry {
                 has_row_security: false,
+                text_order: TextOrder::Bytes,
                 since: mvcc::Position(build.answers_since.0),
                 instead,
                 rewind_refusal: build.rewind_refusal.clone().map(Box::new),

@@ -11,6 +11,7 @@ use crate::parse::clauses::{self, RangeBounds, constant, dis_max, simplify, with
 use crate::parse::field::ParseContext;
 use crate::parse::full_text_queries::{FieldList, in_targets, text_options};
 use crate::parse::fuzziness::Fuzziness;
+use crate::parse::keyword_order;
 use crate::parse::pattern_queries;
 use crate::pattern::{WildcardPart, wildcard_parts};
 use crate::{Query, TermPattern};
@@ -176,9 +177,9 @@ impl<'a> LeafBuilder<'a> {
             };
             let bounds = [bound(0, true)?, bound(0, false)?, bound(1, true)?, bound(1, false)?];
             let [gte, gt, lte, lt] = bounds.each_ref().map(Option::as_ref);
-            let query =
-                clauses::range(&target.field, RangeBounds { gte, gt, lte, lt }, target.boost);
-            target.leniently(query).map(Some)
+            let bounds = RangeBounds { gte, gt, lte, lt };
+            keyword_order::check_range(self.context, target.field.id, &bounds)?;
+            target.leniently(clauses::range(&target.field, bounds, target.boost)).map(Some)
         })
     }
 
