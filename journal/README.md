@@ -153,6 +153,7 @@ in the history, at the commit that its page names. Many things have since been r
 - [How the connector proves that its primary is still the primary](connector-roll-call.md)
 - [A promoted server's writes are fenced, in place of that proof](connector-timeline-fence.md)
 - [Attempts at the connector's remaining wrong answers](connector-attempts.md)
+- [The connector's search locks its table](connector-search-locks.md)
 - [Values inside JSON, and `_ignored`](values-inside-json.md)
 - [Where scoped keys are kept](copies-of-the-keys.md)
 - [The locks of builds, rebuilds and redefinitions](locks-of-a-build.md)

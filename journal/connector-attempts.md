@@ -25,7 +25,7 @@ The search is right when it returns, and nothing of ours runs later in the state
 A swap of two tables or of two schemas then waited for the statement. But on 18.6 the schemas still swapped, and the counts were 100 and 150: `RenameSchema` has locked the schema only since the minor releases of November 2026.
 And a search with a timeout of 1 s hung behind an uncommitted `ADD COLUMN`, or a schema's renaming, until `statement_timeout` ended it at 16 s. Without the locks it answers at once, and it is meant to end at its timeout.
 
-**Left to try.** Those locks, with a wait that ends at the search's timeout. They would not cover labels, `ATTACH`, or schemas on earlier minor releases, and migrations would wait for every transaction that has searched. The event trigger would cover those, on a service that allows one.
+**What followed.** [The table's lock](connector-search-locks.md), with a wait that ends at the search's timeout. It does not cover labels, `ATTACH` or schemas, and neither does a plain `SELECT`'s.
 
 ## A standby that left no trace
 

@@ -32,6 +32,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [The upgrade threw away the nodes' bookmarks, so a rollback at that moment went unnoticed](upgrade-dropped-the-nodes-bookmarks.md)
 - [A failed rebuild replaced the connector's body, and renamed the index](connector-failed-rebuild-changed-the-index.md)
 - [Restoring one table dropped the connector's index](connector-partial-restore-dropped-the-index.md)
+- [A table that was restored and renamed in one transaction lost the connector's index](restored-and-renamed-table-lost-its-index.md)
 - [A copy that lacked a reload, a truncation or a drop took over without `--accept-loss`](copy-that-lacked-a-reload-took-over.md)
 - [A deposed primary acknowledged writes to a stale index](deposed-primary-writes-to-a-stale-index.md)
 - [An `adopt` that had reported failure ran later, and deposed a promoted standby](failed-adopt-ran-later.md)
@@ -61,12 +62,14 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 ## Wrong answers
 
 - [Ranges and sorts of enums, addresses and collated texts differed from SQL's](orders-differed-from-sql.md)
-- [The connector tells a cursor's fetch by its text](connector-tells-a-cursor-by-its-text.md) **(open)**
+- [Under the connector, a migration came between a search and the rest of its statement](connectors-search-took-no-lock.md)
+- [The connector did not notice `SET ACCESS METHOD`](connector-missed-an-access-method.md) (partly fixed)
+- [The connector tells a cursor's fetch by its text](connector-tells-a-cursor-by-its-text.md)
 - [A `STABLE` function that no query called could differ from its own search](function-called-by-an-expression-differs.md)
-- [A search in a function followed a swap of schemas or a grant](search-in-a-function-followed-a-swap-or-grant.md) (partly fixed)
-- [A function read another view, or a table without an index, after a swap of schemas](namesake-view-followed-a-swap.md) (partly fixed)
+- [A search in a function followed a swap of schemas or a grant](search-in-a-function-followed-a-swap-or-grant.md)
+- [A function read another view, or a table without an index, after a swap of schemas](namesake-view-followed-a-swap.md)
 - [On PostgreSQL 18, a writer and a view changed each other's meaning of `IST`](cached-abbreviations-crossed-into-a-view.md)
-- [After a role's grant, a statement and its search obeyed different policies](statement-and-search-had-other-policies.md) (partly fixed)
+- [After a role's grant, a statement and its search obeyed different policies](statement-and-search-had-other-policies.md)
 - [After a swap of schemas, a statement read one table and searched another](statement-searched-another-table.md)
 - [A `STABLE` function read other partitions than its statement's search](function-read-other-partitions.md)
 - [A view's index missed a function that was called without its name](view-missed-an-unnamed-function.md)
@@ -131,7 +134,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [Under the connector, a moved alias had both indexes](connector-moved-an-alias-in-two-steps.md)
 - [Under the connector, another table's name took over an alias](connector-name-took-over-an-alias.md)
 - [Under the connector, a statement read one table and searched another after a swap of schemas](connector-searched-a-namesake-after-a-swap.md)
-- [Under the connector, a cursor read one schema's table and searched another's](connectors-cursor-searched-another-schema.md) (partly fixed)
+- [Under the connector, a cursor read one schema's table and searched another's](connectors-cursor-searched-another-schema.md)
 - [Under the connector, a token disagreed with its SQL after a swap of names or a rewrite](connector-token-outlived-a-swap-or-a-rewrite.md)
 - [The connector took a commit's return for proof that no standby was promoted](connector-took-a-commits-return-for-proof.md)
 - [The console rounded long decimals](console-rounds-decimals.md)
@@ -174,8 +177,8 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [Local days differed from PostgreSQL's](built-in-time-zones-differ-from-the-databases.md)
 - [A view's index missed the cast to `text` behind `||`](cast-behind-a-concatenation-was-missed.md)
 - [The connector's upgrade took a failed body's aliases, and kept a former label](connector-upgrade-kept-wrong-aliases-and-labels.md)
-- [Under the connector, one statement had two names for a renamed label](connectors-search-and-sql-have-different-labels.md) (partly fixed)
-- [Under the connector, a search had a partition that its statement's plan lacked](connectors-search-had-a-partition-that-sql-lacked.md) (partly fixed)
+- [Under the connector, one statement had two names for a renamed label](connectors-search-and-sql-have-different-labels.md)
+- [Under the connector, a search had a partition that its statement's plan lacked](connectors-search-had-a-partition-that-sql-lacked.md)
 - [Under the connector, a report's SQL and search differed after a new `CHECK`](connectors-report-differed-after-a-new-check.md)
 - [Under the connector, a report's SQL and search differed after a new unique index or `NOT NULL`](connectors-report-differed-after-a-unique-index.md)
 - [The connector never asked a former primary again](former-primary-was-promoted-unnoticed.md)

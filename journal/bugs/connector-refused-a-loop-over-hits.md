@@ -8,9 +8,9 @@ Found by: an independent tester of the connector's fixes (a model)
 
 **Cause.** [The rule for cursors](connectors-cursor-searched-another-schema.md) counted every locked namesake, even the connector's own tables, and cursors that earlier transactions held.
 
-**Fix.** Those do not count. Nor does a namesake without an index, if the transaction has used the searched table too.
-A loop is still refused beside an indexed namesake, since its body may change the search path. Undoing that would bring back a wrong answer.
+**Fix.** The last two do not count. For a while neither did a namesake without an index, but a cursor that read one then searched another table, so that exception is gone. See [the decision](../connector-search-locks.md).
+A loop is refused beside any namesake that its transaction has used, since its body may change the search path. That is now the documented rule.
 
-**Test.** `managed::migrations::a_loop_over_hits_is_not_refused_for_a_harmless_namesake`. `a_loop_over_tenants_cannot_loop_over_their_hits` in `tests/known-issues` is expected to fail.
+**Test.** `managed::migrations::a_loop_needs_the_schemas_name_only_beside_a_namesake_that_it_has_used`.
 
-**Cost.** A cursor that does read such a namesake, and is fetched under another search path, is no longer refused. PostgreSQL does not show under which path a cursor was opened.
+**Cost.** None.

@@ -1,13 +1,15 @@
 # The connector tells a cursor's fetch by its text
 
 Harm: wrong answer
-State: open
+State: fixed
 Found by: an independent tester of the last fixes (a model)
 
 **How it showed.** A cursor that searches through a view, fetched under another search path by `cursor_to_xml`, `FETCH"c"` or `FETCH/* */ c`, searched another schema's table. And a loop over tenants got 72000 beside a `WITH HOLD` cursor that never searches, or if a line of its statement began with `FETCH FIRST`.
 
-**Cause.** `has_searching_cursor` looks for the word at a line's start, followed by a space, and counts every holdable cursor of the transaction. The needless refusals came with that rule, which stays because it ends a wrong answer for plain fetches.
+**Cause.** `has_searching_cursor` looked for the word at a line's start, followed by a space, and counted every holdable cursor of the transaction.
 
-**Fix.** None has been tried. A better pattern would mend the spellings, but not `cursor_to_xml`. Giving the search the schema's name avoids both.
+**Fix.** No text is read. Any cursor that the transaction has open counts. See [the decision](../connector-search-locks.md).
 
-**Test.** `a_fetch_that_is_spelt_otherwise_searches_another_schema` and `a_cursor_over_tenants_stops_searches_that_it_does_not_run` in `tests/known-issues` are expected to fail.
+**Test.** `managed::migrations::nor_does_one_whose_search_is_in_a_view`.
+
+**Cost.** A loop over tenants must give its search the schema's name.

@@ -1,7 +1,7 @@
 # Under the connector, one statement had two names for a renamed label
 
 Harm: wrong answer
-State: partly fixed
+State: fixed
 Found by: an independent tester of clients (a model)
 
 **How it showed.** A READ COMMITTED transaction ran a prepared statement after another had renamed a label. Its SQL printed the old name, and its search the new one.
@@ -12,6 +12,6 @@ Found by: an independent tester of clients (a model)
 
 A label that is renamed after the search, and before the statement ends, can still be printed by its new name. Checking again as the search returns would only narrow that. [Nothing of ours runs later](connectors-search-had-a-partition-that-sql-lacked.md). In the [attempts](../connector-attempts.md#ddl-after-a-statements-search) to lock `RENAME VALUE` out, each lock that did so needed a superuser, or was a write that made other searches wait.
 
-**Test.** `managed::open_transactions::a_reader_that_may_print_a_former_label_cannot_search`. `a_label_is_renamed_between_a_statements_search_and_its_sql` in `tests/known-issues` is expected to fail.
+**Test.** `managed::open_transactions::a_reader_that_may_print_a_former_label_cannot_search`. `plain_reads::a_label_is_renamed_after_the_connectors_search` shows that two plain reads differ in the same way, so what remains is PostgreSQL's own behaviour.
 
 **Cost.** Such a transaction must begin again, even if its cache is fresh. That includes one that began up to half a second after the renaming. Each token looks up every mapped label once more.

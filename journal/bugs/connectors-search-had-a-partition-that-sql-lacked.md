@@ -1,7 +1,7 @@
 # Under the connector, a search had a partition that its statement's plan lacked
 
 Harm: wrong answer
-State: partly fixed
+State: fixed
 Found by: an independent tester of clients (a model)
 
 **How it showed.** In an open transaction, a prepared statement counted 100 rows in SQL and 150 in its search, after another had attached a partition.
@@ -16,8 +16,8 @@ If partitions change after the search has returned, a function that the same sta
 - Refusing beforehand would have to refuse every search, since the change has yet to happen and SQL cannot see what the statement will call.
 - Locking the change out needs `SHARE UPDATE EXCLUSIVE` against `ATTACH PARTITION`, which would queue all of a table's searches behind each other and `VACUUM`, or `SHARE`, which stops its writers. Both were run, with those results.
 
-The search takes no lock on its table, so the same goes for `TRUNCATE` of any table, and for a swap of two tables. A connector that takes one was built, and its searches hung behind migrations. See the [attempts](../connector-attempts.md#ddl-after-a-statements-search).
+Two plain reads differ in the same way, so that is PostgreSQL's own behaviour. `TRUNCATE`, `DETACH` and a swap of two tables are not, and the search now [locks them out](connectors-search-took-no-lock.md).
 
-**Test.** `managed::open_transactions::a_reader_whose_plan_may_lack_a_partition_cannot_search`. `a_function_reads_a_partition_that_was_attached_after_its_statements_search` and `a_function_reads_a_table_that_was_truncated_after_its_statements_search` in `tests/known-issues` are expected to fail.
+**Test.** `managed::open_transactions::a_reader_whose_plan_may_lack_a_partition_cannot_search`. `plain_reads::a_partition_is_attached_after_the_connectors_search` compares the rest with plain reads.
 
 **Cost.** Such a transaction must begin again.

@@ -39,6 +39,7 @@ mod nodes;
 mod overload;
 mod packaging;
 mod paging;
+mod plain_reads;
 mod postgres;
 mod random_migrations;
 mod rebuild;

@@ -53,6 +53,9 @@ fn nor_does_one_whose_search_is_in_a_view() -> Result<()> {
     ))?;
     for (hold, fetch) in [
         ("", "FETCH c"),
+        ("", r#"FETCH"c""#),
+        ("", "FETCH/* a comment */ c"),
+        ("", "SELECT cursor_to_xml('c', 1, false, false, '')"),
         ("", "DO $$DECLARE c refcursor := 'c'; it boolean; BEGIN FETCH c INTO it; END$$"),
         ("WITH HOLD", "COMMIT"),
     ] {
@@ -62,11 +65,35 @@ fn nor_does_one_whose_search_is_in_a_view() -> Result<()> {
         assert_fails(sql.run(fetch), "72000", "another table");
         sql.run("ROLLBACK")?;
     }
+
+    // A loop fetches its rows in batches, and its body can change the path in between.
+    let in_a_loop = "DO $$DECLARE agrees boolean; BEGIN
+        FOR agrees IN SELECT (SELECT count(*) FROM t) = found(n) FROM generate_series(1, 20) n LOOP
+            ASSERT agrees; SET LOCAL search_path = next;
+        END LOOP; END$$";
+    sql.run(
+        "CREATE FUNCTION found(int) RETURNS bigint STABLE LANGUAGE plpgsql
+            AS $$BEGIN RETURN (SELECT count(*) FROM snapdex.hits('t', '{}')); END$$",
+    )?;
+    assert_fails(sql.run(in_a_loop), "72000", "another table");
     Ok(())
 }
 
 #[test]
-fn a_loop_over_hits_is_not_refused_for_a_harmless_namesake() -> Result<()> {
+fn nor_does_one_whose_table_has_no_index() -> Result<()> {
+    let (_cluster, mut sql) = with_namesakes()?;
+    sql.run("CREATE SCHEMA acme; CREATE TABLE acme.t (id int)")?;
+    sql.run(&format!(
+        "BEGIN; TABLE live.t; SET LOCAL search_path = acme; DECLARE c CURSOR FOR {};
+         SET LOCAL search_path = live",
+        AGREE.replace("live.", "")
+    ))?;
+    assert_fails(sql.run("FETCH c"), "72000", "another table");
+    Ok(())
+}
+
+#[test]
+fn a_loop_needs_the_schemas_name_only_beside_a_namesake_that_it_has_used() -> Result<()> {
     let (_cluster, mut sql) = with_namesakes()?;
     sql.run(
         "CREATE TABLE definitions (id int PRIMARY KEY); SELECT snapdex.create_index('definitions');
@@ -78,15 +105,26 @@ fn a_loop_over_hits_is_not_refused_for_a_harmless_namesake() -> Result<()> {
         format!("DO $$DECLARE it record; BEGIN {each} {each} END$$")
     };
     sql.run(&twice("snapdex.hits('definitions', '{}')"))?;
-    sql.run(&twice("api.t, snapdex.hits('t', '{}')"))?;
+    sql.run(&twice("t, snapdex.hits('t', '{}')"))?;
+    assert_fails(sql.run(&twice("api.t, snapdex.hits('t', '{}')")), "72000", "name of the schema");
+    sql.run(&twice("api.t, snapdex.hits('live.t', '{}')"))?;
     sql.run("DECLARE held CURSOR WITH HOLD FOR SELECT snapdex.search('t', '{}')")?;
-    // One transaction may also visit each schema in turn.
-    sql.run(
-        "DO $$DECLARE it text; BEGIN FOR it IN VALUES ('live'), ('next') LOOP
-             PERFORM set_config('search_path', it, true); PERFORM FROM t, snapdex.hits('t', '{}');
-         END LOOP; END$$",
-    )
-    .map(drop)
+
+    // One transaction may also visit each schema in turn. Only a loop over a query has a cursor.
+    let visit = |head: &str, name: &str| {
+        format!(
+            "DO $$DECLARE it text; BEGIN {head} LOOP
+                 PERFORM set_config('search_path', it, true);
+                 PERFORM FROM t, snapdex.hits({name}, '{{}}')
+                 FETCH FIRST 10 ROWS ONLY;
+             END LOOP; END$$"
+        )
+    };
+    let over_a_query = "FOR it IN VALUES ('live'), ('next')";
+    sql.run(&visit("FOREACH it IN ARRAY ARRAY['live', 'next']", "'t'"))?;
+    sql.run(&visit(over_a_query, "it || '.t'"))?;
+    assert_fails(sql.run(&visit(over_a_query, "'t'")), "72000", "name of the schema");
+    Ok(())
 }
 
 #[test]

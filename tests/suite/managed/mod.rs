@@ -11,11 +11,13 @@ mod pg_upgrade;
 mod privileges;
 mod random_definitions;
 mod reloaded_log;
+pub(crate) mod renamed_restores;
 mod restarts;
 pub(crate) mod restores;
 mod setup;
 mod snapshots;
 mod standbys;
+mod table_locks;
 mod unreported_changes;
 
 use anyhow::{Result, ensure};

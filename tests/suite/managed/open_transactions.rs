@@ -71,15 +71,19 @@ fn a_reader_whose_plan_may_lack_a_partition_cannot_search() -> Result<()> {
     sql.run(ATTACH)?;
     wait_until_exact(&cluster, &mut sql)?;
     assert_fails(compare(&mut reader), "72000", "partitions");
-    assert_eq!(summary_of(&without_a_plan.search("items", SUMMARY)?), in_sql(&mut sql)?);
+    let token = without_a_plan.value("SELECT snapdex.snapshot()")?;
+    assert_eq!(over_http(&cluster, Some(&token))?, in_sql(&mut sql)?);
+    // A search in SQL locks the table, and that lock cannot be told from a plan's.
+    assert_fails(without_a_plan.search("items", SUMMARY), "72000", "partitions");
     Ok(())
 }
 
 #[test]
 fn a_snapshot_from_before_a_check_constraint_cannot_search() -> Result<()> {
     let (_cluster, mut sql, mut report) = with_table(PARTITIONED)?;
-    report.run("BEGIN ISOLATION LEVEL REPEATABLE READ")?;
+    report.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SAVEPOINT unlocked")?;
     report.search("items", "{}")?;
+    report.run("ROLLBACK TO unlocked")?;
     sql.run("DELETE FROM items WHERE price > 1")?;
     sql.run("ALTER TABLE low ADD CONSTRAINT cheap CHECK (price <= 1) NOT VALID")?;
     report.search("items", "{}")?;

@@ -77,6 +77,43 @@ fn a_moment_without_the_publication_or_the_old_rows() -> Result<()> {
 }
 
 #[test]
+fn another_access_method_stops_searches_until_the_table_is_a_heap_again() -> Result<()> {
+    let cluster = Cluster::options().nodes(1).managed().start()?;
+    let mut sql = add_items(&cluster, 20)?;
+    let method = "CREATE ACCESS METHOD other TYPE TABLE HANDLER heap_tableam_handler";
+    cluster.administrator("store-1")?.run(method)?;
+    let there_and_back = |sql: &mut Sql, leaf: &str| -> Result<()> {
+        sql.run(&format!("ALTER TABLE {leaf} SET ACCESS METHOD other"))?;
+        assert_fails(sql.search("items", "{}"), "57014", "stale");
+        assert_refused(over_http(&cluster, None), 503, "stale");
+        wait_for_status(&cluster, &format!("{leaf} has another access method"))?;
+        sql.run(&format!("ALTER TABLE {leaf} SET ACCESS METHOD heap"))?;
+        wait_until_exact(&cluster, sql)
+    };
+    there_and_back(&mut sql, "items")?;
+    sql.run(
+        "SELECT snapdex.drop_index('items'); ALTER TABLE items RENAME TO leaf;
+         CREATE TABLE items (LIKE leaf INCLUDING ALL) PARTITION BY RANGE (id);
+         ALTER TABLE items ATTACH PARTITION leaf DEFAULT",
+    )?;
+    create_index(&mut sql, BODY)?;
+    there_and_back(&mut sql, "leaf")
+}
+
+#[test]
+fn a_rebuild_mends_the_index_after_surgery() -> Result<()> {
+    let cluster = Cluster::options().nodes(1).managed().start()?;
+    let mut sql = add_items(&cluster, 2)?;
+    let surgery =
+        "CREATE EXTENSION pg_surgery; SELECT heap_force_kill('items', ARRAY['(0,1)'::tid])";
+    cluster.administrator("store-1")?.run(surgery)?;
+    assert_eq!(sql.value("SELECT count(*) FROM items")?, "1");
+    sql.run("SELECT snapdex.rebuild_index('items')")?;
+    sql.run("SELECT snapdex.wait_for_index('items')")?;
+    compare(&mut sql)
+}
+
+#[test]
 fn partitions_come_and_go() -> Result<()> {
     let cluster = Cluster::options().managed().start()?;
     let mut sql = cluster.sql()?;

@@ -32,7 +32,7 @@ mod plans;
 mod policy_types;
 mod procedures;
 mod random_ddl;
-mod redefinitions;
+pub(crate) mod redefinitions;
 mod refused_changes;
 mod relay_limits;
 mod relay_start;

@@ -54,7 +54,7 @@ fn searches_agree_with_sql_during_random_migrations() -> Result<()> {
 }
 
 #[test]
-#[ignore = "some seeds meet a known issue: a label that is renamed just after a search"]
+#[ignore = "some seeds rename a label between a search and its SQL, which two plain reads would show too"]
 fn so_do_the_connectors() -> Result<()> {
     let cluster = Cluster::options().nodes(1).managed().start()?;
     // No field can have the composite type.

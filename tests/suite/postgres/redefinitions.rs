@@ -32,7 +32,7 @@ pub(super) fn function(body: &str) -> String {
 }
 
 /// Starts statements in a session of their own, and returns once they wait for a lock or have ended.
-pub(super) fn start(cluster: &Cluster, statements: &str) -> Result<JoinHandle<Result<String>>> {
+pub(crate) fn start(cluster: &Cluster, statements: &str) -> Result<JoinHandle<Result<String>>> {
     let mut sql = cluster.sql()?;
     let statements = statements.to_owned();
     let pid = sql.value("SELECT pg_backend_pid()")?;

@@ -1,4 +1,4 @@
-//! The connector's schema as the release 0a4003d0 made it, and its dumps.
+//! The connector's schema as earlier releases made it, and its dumps.
 
 use anyhow::{Result, ensure};
 use serde_json::json;
@@ -144,6 +144,24 @@ fn an_upgrade_fences_the_tables_that_are_indexed_already() -> Result<()> {
         crate::postgres::assert_fails(standby.run(write), "57014", "accept_timeline");
     }
     Ok(())
+}
+
+#[test]
+fn after_an_upgrade_from_format_9_searches_lock_and_restored_tables_can_be_renamed() -> Result<()> {
+    use crate::managed::renamed_restores::{create_tables, expect_tables, restore_and};
+
+    let mut cluster = Cluster::options().nodes(1).managed().released(Release::Format9)?.start()?;
+    let mut sql = create_tables(&cluster)?;
+    upgrade_members(&mut cluster)?;
+    expect_tables(&cluster, ["a", "b"])?;
+
+    sql.run("CREATE ROLE reader; GRANT reader TO postgres; GRANT SELECT ON a TO reader")?;
+    sql.run("BEGIN; SET LOCAL ROLE reader; SELECT snapdex.search('a', '{}')")?;
+    crate::postgres::assert_fails(cluster.sql()?.run("BEGIN; LOCK a NOWAIT"), "55P03", "");
+    sql.run("COMMIT")?;
+
+    restore_and(&cluster, "-t a", "ALTER TABLE a RENAME TO c")?;
+    expect_tables(&cluster, ["c", "b"])
 }
 
 #[test]

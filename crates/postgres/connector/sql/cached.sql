@@ -70,32 +70,26 @@ CREATE OR REPLACE FUNCTION snapdex.is_own(id xid) RETURNS boolean LANGUAGE sql A
         THEN snapdex.status_of(id) = 'in progress' ELSE false END
 $$;
 
--- Whether a cursor may be running this search. Its text does not show a search in a view or a function, so any cursor
--- counts during a FETCH, and so does one that the commit will run. One that an earlier transaction held has been run.
+-- Whether a cursor may be running this search. PostgreSQL does not show which one is running, so any counts,
+-- unless an earlier transaction has held it, and so run it to its end.
 CREATE OR REPLACE FUNCTION snapdex.has_searching_cursor() RETURNS boolean LANGUAGE plpgsql STABLE AS $$
-DECLARE
-    callers pg_catalog.text;
 BEGIN
-    GET DIAGNOSTICS callers = PG_CONTEXT;
     RETURN EXISTS (
-        SELECT FROM pg_catalog.pg_cursors WHERE name <> '' AND CASE
-            WHEN is_holdable THEN creation_time >= least(pg_catalog.transaction_timestamp(), pg_catalog.statement_timestamp())
-            ELSE statement ~* '(search|hits)"?[[:space:]]*[(]' OR callers ~ '(?n) (FETCH|MOVE)$'
-                OR pg_catalog.current_query() ~* '(?n)(^|;|[*]/)[[:space:]]*(fetch|move)[[:space:]]' END);
+        SELECT FROM pg_catalog.pg_cursors WHERE name <> ''
+            AND (NOT is_holdable OR creation_time >= least(pg_catalog.transaction_timestamp(), pg_catalog.statement_timestamp())));
 END $$;
 
 -- The table that a search names. A cursor's plan outlasts a change of the search path, and keeps its tables locked.
--- A namesake without an index, beside a table that has been used too, is taken for a view of it, its audit trail or the like.
 CREATE OR REPLACE FUNCTION snapdex.find_searched("table" text) RETURNS regclass LANGUAGE plpgsql STABLE STRICT AS $$
 DECLARE
     root pg_catalog.regclass := snapdex.find("table");
 BEGIN
-    IF snapdex.has_searching_cursor() AND EXISTS (
-        WITH locked AS (SELECT relation FROM pg_catalog.pg_locks WHERE pid = pg_catalog.pg_backend_pid() AND relation IS NOT NULL)
-        SELECT FROM locked JOIN pg_catalog.pg_class c ON c.oid = locked.relation
-        WHERE c.oid <> root AND c.relnamespace <> 'snapdex'::pg_catalog.regnamespace
+    IF NOT snapdex.has_searching_cursor() THEN
+        RETURN root;
+    ELSIF EXISTS (
+        SELECT FROM pg_catalog.pg_locks JOIN pg_catalog.pg_class c ON c.oid = relation
+        WHERE pid = pg_catalog.pg_backend_pid() AND c.oid <> root AND c.relnamespace <> 'snapdex'::pg_catalog.regnamespace
             AND "table" IN (c.relname::pg_catalog.text, '"' || pg_catalog.replace(c.relname, '"', '""') || '"')
-            AND (c.oid IN (SELECT i.relation FROM snapdex.indexes i) OR root NOT IN (TABLE locked))
     ) THEN
         RAISE SQLSTATE '72000' USING HINT = 'Give the search the name of the schema too.',
             MESSAGE = pg_catalog.format('the name %s may have meant another table when a cursor was opened', "table");

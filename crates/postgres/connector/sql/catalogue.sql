@@ -20,7 +20,8 @@ CREATE OR REPLACE FUNCTION snapdex.has_committed(id xid) RETURNS boolean LANGUAG
 $$;
 
 -- A table and its partitions. `membership` differs after any change that could have kept some of
--- a member's rows out of the publication, even if that change has been undone.
+-- a member's rows out of the publication, even if that change has been undone. It also differs while a leaf
+-- has another access method than heap, whose OID is 2.
 CREATE OR REPLACE FUNCTION snapdex.members(root oid)
 RETURNS TABLE (member oid, class_kind "char", replica_identity "char", row_security boolean, file oid, membership text)
 LANGUAGE sql STABLE AS $$
@@ -30,6 +31,7 @@ LANGUAGE sql STABLE AS $$
         SELECT i.inhrelid, i.xmin::text FROM tree JOIN pg_catalog.pg_inherits i ON i.inhparent = member
     )
     SELECT member, c.relkind, c.relreplident, c.relrowsecurity, c.relfilenode, concat_ws(' ', member, link,
+        CASE c.relkind WHEN 'r' THEN nullif(c.relam, 2) END,
         (SELECT string_agg(r.oid || ' ' || p.xmin::text, ' ')
          FROM pg_catalog.pg_publication_rel r JOIN pg_catalog.pg_publication p ON p.oid = r.prpubid
          WHERE r.prrelid = member AND p.pubname = 'snapdex'),

@@ -40,18 +40,21 @@ $$;
 -- One `is_displaced` once another index has taken its name or an alias.
 CREATE OR REPLACE FUNCTION snapdex.awaiting_definitions()
 RETURNS TABLE (id uuid, request uuid, namesake_table oid, is_displaced boolean) LANGUAGE sql STABLE AS $$
-    SELECT id, r.request,
-        (SELECT c.oid FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-         WHERE nspname = d.schema_and_table[1] AND relname = d.schema_and_table[2]),
+    SELECT id, request, root,
         NOT coalesce(namesakes, '{}') @> (
-            SELECT snapdex.namesakes(d.id, aliases || coalesce(name, d.schema_and_table[2]::text))
+            SELECT snapdex.namesakes(awaiting.id,
+                aliases || coalesce(name, (coalesce(snapdex.schema_and_table(root), awaiting.schema_and_table))[2]::text))
             FROM jsonb_populate_record(NULL::snapdex.indexes, asked))
-    FROM snapdex.request_details r JOIN snapdex.definitions d USING (id)
-    WHERE asked IS NOT NULL AND id NOT IN (SELECT id FROM snapdex.requests() JOIN pg_class c ON c.oid = relation)
+    FROM (
+        SELECT id, r.request, asked, namesakes, d.schema_and_table, snapdex.restored_table(id, d.schema_and_table) AS root
+        FROM snapdex.request_details r JOIN snapdex.definitions d USING (id)
+        WHERE asked IS NOT NULL AND id NOT IN (SELECT id FROM snapdex.requests() JOIN pg_class c ON c.oid = relation)
+        OFFSET 0
+    ) awaiting
     OFFSET 0
 $$;
 
--- Such an index is back from the commit that gives a table of that name our triggers, as `pg_restore --clean` does.
+-- Such an index is back from the commit that gives its restored table our triggers, as `pg_restore --clean` does.
 CREATE OR REPLACE FUNCTION snapdex.returned_requests() RETURNS TABLE (
     relation regclass, body text, name text, aliases text[], columns text[], origin text, request uuid, prepared text,
     id uuid, has_new_body boolean, former_name text, former_aliases text[], labels text, earlier_writers xid[]
@@ -142,4 +145,5 @@ BEGIN
         RETURNING d.id
     )
     DELETE FROM snapdex.request_details WHERE id IN (TABLE abandoned);
+    PERFORM snapdex.follow_body_triggers();
 END $$;

@@ -98,7 +98,9 @@ BEGIN
         'catalogue', snapdex.catalogue(),
         -- A rewrite by ALTER TABLE makes a table look empty to an earlier snapshot. It also drops the TOAST table,
         -- which VACUUM FULL and CLUSTER keep. So does TRUNCATE, but that is decoded.
-        'rewritten', CASE WHEN current_setting('transaction_isolation') = 'read committed' THEN '{}' ELSE ARRAY(
+        -- The connector also knows a rewrite by the column that it changes, but a change of access method has none.
+        'rewritten', CASE WHEN current_setting('transaction_isolation') = 'read committed'
+            AND NOT EXISTS (SELECT FROM pg_am WHERE amtype = 't' AND amname <> 'heap') THEN '{}' ELSE ARRAY(
             SELECT relation::bigint FROM snapdex.indexes, snapdex.members(relation)
             WHERE class_kind = 'r' AND file IS DISTINCT FROM pg_relation_filenode(member)
                 AND EXISTS (SELECT FROM pg_class WHERE oid = member AND pg_relation_filenode(reltoastrelid) IS NULL)
@@ -122,10 +124,71 @@ LANGUAGE sql STABLE AS $$ SELECT snapdex.token_for_http(snapdex.own_edits()) $$;
 
 -- A search's own timeout. A body that cannot be read here is refused by the connector.
 CREATE OR REPLACE FUNCTION snapdex.timeout_of(body text) RETURNS interval LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    given pg_catalog.text;
 BEGIN
-    RETURN coalesce((body::json ->> 'timeout')::interval, '10s');
+    given := pg_catalog.lower(body::pg_catalog.json ->> 'timeout');
+    -- An interval has all the other units.
+    RETURN coalesce(CASE WHEN given LIKE '%nanos' THEN (pg_catalog.left(given, -5) || 'us')::interval / 1000
+        ELSE pg_catalog.replace(given, 'micros', 'us')::interval END, '10s');
 EXCEPTION WHEN data_exception THEN
     RETURN '10s';
+END $$;
+
+-- Locks a table and its partitions as a SELECT would. Each wait ends after this long, or at the caller's lock_timeout.
+CREATE OR REPLACE FUNCTION snapdex.await_read_lock(root regclass, timeout interval) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    callers_timeout pg_catalog.text := pg_catalog.current_setting('lock_timeout');
+    is_ours_shorter boolean := callers_timeout = '0' OR timeout < callers_timeout::interval;
+BEGIN
+    IF is_ours_shorter THEN
+        PERFORM pg_catalog.set_config('lock_timeout',
+            least(greatest(pg_catalog.date_part('epoch', timeout) * 1000, 1), 2147483647)::integer::pg_catalog.text, true);
+    END IF;
+    EXECUTE pg_catalog.format('LOCK TABLE %s IN ACCESS SHARE MODE', root);
+    PERFORM pg_catalog.set_config('lock_timeout', callers_timeout, true);
+EXCEPTION WHEN lock_not_available THEN
+    IF NOT is_ours_shorter THEN
+        RAISE;
+    END IF;
+    RAISE query_canceled USING HINT = 'See pg_locks for the transaction that is altering it.',
+        MESSAGE = pg_catalog.format('the search has timed out waiting for a lock on %s', root);
+END $$;
+
+-- Locks the table that a search names. Otherwise it could be truncated, rewritten or replaced before the rest of
+-- the statement reads it. If that happens while we wait, the connector refuses the snapshot, which is from before.
+--
+-- Only a VOLATILE function may lock. The search keeps its statement's snapshot all the same.
+CREATE OR REPLACE FUNCTION snapdex.lock_searched("table" text, body text) RETURNS regclass LANGUAGE plpgsql STRICT AS $$
+DECLARE
+    began timestamptz := pg_catalog.clock_timestamp();
+    root pg_catalog.regclass := snapdex.find_searched("table");
+    locked pg_catalog.regclass;
+BEGIN
+    FOR attempt IN 1..100 LOOP
+        locked := NULL;
+        BEGIN
+            -- The lock is nearly always free, and the body need not be parsed for its timeout then.
+            BEGIN
+                EXECUTE pg_catalog.format('LOCK TABLE %s IN ACCESS SHARE MODE NOWAIT', root);
+            EXCEPTION WHEN lock_not_available THEN
+                PERFORM snapdex.await_read_lock(root, snapdex.timeout_of(body) - (pg_catalog.clock_timestamp() - began));
+            END;
+            locked := root;
+        EXCEPTION
+            -- It is no table, and the search will say that it has no index.
+            WHEN wrong_object_type THEN RETURN root;
+            -- The name has just gone. A table that has been dropped prints as a number.
+            WHEN undefined_table OR invalid_schema_name OR syntax_error THEN
+        END;
+        -- LOCK goes by the name, which may have passed to another table meanwhile.
+        root := snapdex.find("table");
+        IF root = locked THEN
+            RETURN root;
+        END IF;
+        root := snapdex.find_searched("table");
+    END LOOP;
+    RAISE object_in_use USING MESSAGE = pg_catalog.format('the name %s keeps passing to another table; try again', "table");
 END $$;
 
 -- Options that shorten dblink's timeouts to what is left of statement_timeout. No cancellation interrupts
@@ -216,7 +279,7 @@ BEGIN
 END $$;
 
 CREATE OR REPLACE FUNCTION snapdex.search("table" text, body text) RETURNS json
-LANGUAGE sql STABLE STRICT AS $$ SELECT snapdex.search_table(snapdex.find_searched("table"), body, snapdex.own_edits()) $$;
+LANGUAGE sql STABLE STRICT AS $$ SELECT snapdex.search_table(snapdex.lock_searched("table", body), body, snapdex.own_edits()) $$;
 
 CREATE OR REPLACE FUNCTION snapdex.hits("table" text, body text) RETURNS TABLE (key text, score double precision)
 LANGUAGE plpgsql STABLE STRICT ROWS 10 AS $$

@@ -117,6 +117,12 @@ CREATE TABLE IF NOT EXISTS snapdex.markings (
     PRIMARY KEY (relation, version)
 );
 
+-- The index for which each argument of the trigger snapdex_body was first seen. See `restored_tables.sql`.
+CREATE TABLE IF NOT EXISTS snapdex.body_owners (argument bytea PRIMARY KEY, id uuid NOT NULL);
+
+-- The tables that have been seen with our triggers and no index.
+CREATE TABLE IF NOT EXISTS snapdex.copies (relation oid, schema_and_table name[], PRIMARY KEY (relation, schema_and_table));
+
 -- How each table's last build ended. Only the first release's dumps fill `columns`.
 CREATE TABLE IF NOT EXISTS snapdex.builds (relation oid PRIMARY KEY, request text NOT NULL, error text, columns text[]);
 
