@@ -55,7 +55,8 @@ impl<'a> Table<'a> {
     }
 
     fn expect_refusal(&self) -> Result<()> {
-        for body in [None, Some(r#"'{"settings": {"number_of_shards": 2}}'"#)] {
+        // `wait_for_index` reports a refused body until the next request, so that one comes first.
+        for body in [Some(r#"'{"settings": {"number_of_shards": 2}}'"#), None] {
             let rebuilt = build_after(self.cluster, self.name, "", body);
             assert_fails(rebuilt, "22023", "not certain which column");
         }
