@@ -11,7 +11,7 @@ The faults were kills, pauses, cuts, power cuts, full and failing disks, jumps o
 - It flagged ten refusals on standbys. Nine are the known issue of a worker's restart, and one led to the second bug below.
 
 Scripts tried further sequences. The manual of `0a4003d0` and the requirements were divided into 302 promises. "Held" means only that no run broke one, and many had a single sequence.
-It does not overrule the [known issues](../README.md#known-issues), which were not run again.
+It does not overrule the [known issues](../docs/known-issues.md), which were not run again.
 
 | promises about | held | broken | not tested |
 |---|---|---|---|

@@ -2,7 +2,7 @@
 
 One page for each bug that has been found since commit `160fd60`: how it showed, its cause, its fix, its test and what the fix cost. They are grouped by
 their harm, worst first. A bug is fixed unless it is marked. A name such as `two_drains_at_once` is that of the script that first showed it, and only the scripts of
-[open bugs](../../README.md#known-issues) are kept, in `tests/known-issues`. [What the fixes cost together](../cost-of-correctness.md) has its own page.
+[open bugs](../../docs/known-issues.md) are kept, in `tests/known-issues`. [What the fixes cost together](../cost-of-correctness.md) has its own page.
 A page without a line "Found by" is of a bug that a review, an attack on a fix or a fault test found before finders were recorded.
 
 ## Lost commits
