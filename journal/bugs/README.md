@@ -199,6 +199,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 ## Open doors
 
 - [A rebuild with only settings published every column](rebuild-published-private-columns.md)
+- [Two partial mappings showed private columns](partial-mappings-showed-columns.md)
 - [The connector's replication connection ignored `channel_binding=require`](replication-ignored-channel-binding.md)
 - [A key for an empty name opened every tenant through a query string or a range](key-with-a-blank-part-of-a-query-string.md)
 - [The HTTP port and the stand-in's SQL port served anybody](clients-needed-no-credentials.md)

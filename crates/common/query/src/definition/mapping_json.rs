@@ -23,9 +23,10 @@ pub fn mapping_json(definition: &IndexDefinition) -> Value {
     }
     if !mapping.source {
         json["_source"] = json!({"enabled": false});
-    } else if !mapping.hidden_columns.is_empty() {
+    }
+    if !mapping.hidden_columns.is_empty() {
         let names = mapping.hidden_columns.iter().map(|&id| mapping.column(id).name.as_str());
-        json["_source"] = json!({"excludes": Value::from_iter(names)});
+        json["_source"]["excludes"] = Value::from_iter(names);
     }
     if mapping.is_bytewise {
         json["collation"] = "C".into();

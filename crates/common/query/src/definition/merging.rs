@@ -45,11 +45,10 @@ pub fn merge_bodies(former: &str, given: &str) -> Result<MergedBody> {
     if let Some(mappings) = mappings {
         let former = member(&body, "mappings").and_then(Value::as_object).filter(|_| keeps_fields);
         let mut merged = former.cloned().unwrap_or_default();
+        let is_about_fields = |name: &str| matches!(name, "properties" | "dynamic_templates");
         for (name, value) in mappings {
-            if !value.is_null() {
-                merged.insert(name.clone(), value.clone());
-            } else if name != "properties" {
-                merged.shift_remove(name);
+            if !(is_about_fields(name) && (keeps_fields || value.is_null())) {
+                merge_option(&mut merged, name, value);
             }
         }
         body.insert("mappings".into(), merged.into());
@@ -59,8 +58,19 @@ pub fn merge_bodies(former: &str, given: &str) -> Result<MergedBody> {
 
 /// Whether `mappings` list their fields, or ask for them to be inferred.
 fn chooses_fields(mappings: &Map<String, Value>) -> bool {
-    ["properties", "dynamic_templates"].iter().any(|it| member(mappings, it).is_some())
-        || says_dynamic(mappings)
+    let has_templates = member(mappings, "dynamic_templates").is_some_and(|it| length(it) > 0);
+    member(mappings, "properties").is_some() || has_templates || says_dynamic(mappings)
+}
+
+/// The options of `_source` are replaced one by one too, so that enabling it shows no excluded column.
+fn merge_option(options: &mut Map<String, Value>, name: &str, value: &Value) {
+    match (options.get_mut(name), value) {
+        (_, Value::Null) => _ = options.shift_remove(name),
+        (Some(Value::Object(former)), Value::Object(given)) if name == "_source" => {
+            given.iter().for_each(|(name, value)| merge_option(former, name, value));
+        }
+        _ => _ = options.insert(name.into(), value.clone()),
+    }
 }
 
 /// The result has dotted names, so that it does not matter how either side spells a setting.

@@ -56,6 +56,9 @@ fn a_body_that_gives_nothing_changes_nothing() {
         json!({"settings": {}, "mappings": {}}),
         json!({"settings": null, "mappings": null, "aliases": null}),
         json!({"mappings": {"properties": null, "dynamic": false}}),
+        json!({"mappings": {"dynamic_templates": []}}),
+        json!({"mappings": {"_source": {}}}),
+        json!({"mappings": {"_source": {"enabled": true}}}),
     ] {
         assert!(check(given, |_| ()));
     }
@@ -96,9 +99,22 @@ fn aliases_and_fields_are_replaced_as_a_whole() {
     for mappings in [json!({"properties": {"stock": {"type": "long"}}}), json!({"dynamic": true})] {
         assert!(!check(json!({"mappings": mappings}), |it| it["mappings"] = mappings.clone()));
     }
-    let hidden = json!({"enabled": false});
-    let given = json!({"mappings": {"_source": hidden}});
-    assert!(check(given, |it| it["mappings"]["_source"] = hidden));
+}
+
+#[test]
+fn an_option_of_the_source_replaces_only_itself() {
+    let giving = |source: Value| json!({"mappings": {"_source": source}});
+    for (name, value) in [("enabled", json!(false)), ("excludes", json!([]))] {
+        assert!(check(giving(json!({name: value})), |it| it["mappings"]["_source"][name] = value));
+    }
+    check(giving(json!({"excludes": null})), |it| it["mappings"]["_source"] = json!({}));
+
+    // The stand-in keeps only the definition between two bodies.
+    let merged = |former: &Value, enabled: bool| {
+        let given = giving(json!({"enabled": enabled})).to_string();
+        define(&merge_bodies(&former.to_string(), &given).unwrap().body).unwrap()
+    };
+    assert_eq!(merged(&body_json(&merged(&former(), false)), true), defined(&former()));
 }
 
 #[test]
