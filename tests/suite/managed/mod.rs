@@ -31,6 +31,10 @@ const CONNECTOR: &str = "connector-1";
 const BODY: &str = r#"{"settings": {"number_of_shards": 3, "routing_column": "name"},
     "mappings": {"properties": {"name": {"type": "keyword"}, "price": {"type": "long"}}}}"#;
 
+/// The same for a table in which `name` may be an enum, whose labels `SUMMARY` orders as texts.
+const BODY_FOR_LABELS: &str = r#"{"settings": {"number_of_shards": 3, "routing_column": "name"},
+    "mappings": {"properties": {"name": {"type": "keyword", "collation": "C"}, "price": {"type": "long"}}}}"#;
+
 /// How many rows of `items` have each name, and the sum of their prices.
 const SUMMARY: &str = r#"{"size": 0, "aggs": {"names": {
     "terms": {"field": "name", "size": 1000, "missing": "", "order": {"_key": "asc"}},

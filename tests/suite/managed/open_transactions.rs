@@ -19,7 +19,7 @@ fn with_table(statements: &str) -> Result<(Cluster, Sql, Sql)> {
     let cluster = Cluster::options().nodes(1).managed().start()?;
     let mut sql = cluster.sql()?;
     sql.run(statements)?;
-    create_index(&mut sql, BODY)?;
+    create_index(&mut sql, BODY_FOR_LABELS)?;
     let other = cluster.sql()?;
     Ok((cluster, sql, other))
 }

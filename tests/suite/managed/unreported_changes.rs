@@ -30,7 +30,7 @@ fn rewrites_defaults_labels_and_renames() -> Result<()> {
             "ALTER TABLE items ALTER price TYPE bigint USING 3 * price",
             &format!(
                 "ALTER TABLE items DROP price, ADD price bigint DEFAULT 7;
-             SELECT snapdex.rebuild_index('items', '{BODY}')"
+             SELECT snapdex.rebuild_index('items', '{BODY_FOR_LABELS}')"
             ),
             "CREATE TYPE label AS ENUM ('old'); ALTER TABLE items ALTER name TYPE label USING 'old'",
             "ALTER TYPE label RENAME VALUE 'old' TO 'new'",
@@ -210,7 +210,7 @@ fn a_rebuild_waits_for_the_writers_of_a_renamed_label_and_for_no_others() -> Res
         "CREATE TYPE label AS ENUM ('old');
          CREATE TABLE items (id bigint PRIMARY KEY, name label, price bigint)",
     )?;
-    create_index(&mut sql, BODY)?;
+    create_index(&mut sql, BODY_FOR_LABELS)?;
     writer.run("BEGIN; INSERT INTO items VALUES (1, 'old', 1); PREPARE TRANSACTION 'first'")?;
     writer.run("BEGIN; SAVEPOINT s; INSERT INTO items VALUES (2, 'old', 2)")?;
     let second = writer.value("SELECT pg_current_xact_id()::xid")?;
