@@ -160,3 +160,4 @@ in the history, at the commit that its page names. Many things have since been r
 - [One budget for a node's disk](disk-budget.md)
 - [A node's replicas share its memory](replicas-share-memory.md)
 - [What a rebuild's body leaves out](partial-bodies.md)
+- [An independent check of the fixes after 15ecc4aa](check-after-15ecc4aa.md)

@@ -6,7 +6,7 @@
 ## The rule
 
 - **Merging field by field,** as OpenSearch's `PUT _mapping` does, was rejected. A field could never be taken out, and a script that narrows a mapping would silently keep the private column.
-- **Replacing `mappings` whenever it is present** leaks again: `{"mappings": {"collation": "C"}}`, which one of our own errors suggests, would infer every column. So only `properties`, `dynamic_templates` or `"dynamic": true` replace the fields.
+- **Replacing `mappings` whenever it is present** leaks again: `{"mappings": {"collation": "C"}}`, which one of our own errors suggests, would infer every column. So only `properties`, a dynamic template or `"dynamic": true` replace the fields.
 - **Settings** are merged by their dotted names, so either spelling replaces the other. A filter that changes its `type` would then keep options that the new type refuses. So a part that is given a `type` or a `tokenizer` starts afresh.
 
 ## Kept fields must mean the same columns

@@ -219,6 +219,12 @@ fn a_promoted_standby_that_the_connector_cannot_see_takes_no_indexed_write() -> 
     copy.run("SELECT snapdex.accept_timeline()")?;
     Sql::connect(&clerk)?.run("DELETE FROM items; TRUNCATE parts")?;
     sql.run("DELETE FROM items WHERE id = 1")?;
+
+    // The copy has the key of the tokens and the connector's address, and neither gets it an answer.
+    let pit = json!({"pit": {"id": copy.value("BEGIN; SELECT snapdex.snapshot()")?}});
+    let response = cluster.http(0).post("/items/_search?timeout=1s", &pit.to_string())?;
+    assert!([404, 503].contains(&response.status), "{}", response.text);
+    assert!(copy.search("items", r#"{"timeout": "1s"}"#).is_err());
     wait_until_exact(&cluster, &mut sql)
 }
 

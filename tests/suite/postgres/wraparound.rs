@@ -9,11 +9,21 @@ use std::process::Command;
 use anyhow::{Result, ensure};
 use snapdex_tests::{Cluster, Sql, wait_for};
 
-use super::{assert_fails, create_index, with_items};
+use super::{assert_fails, create_index, restart_relay, with_items};
 use crate::command_line::printed;
 
 const EPOCH: u64 = 3;
 const XIDS_BEFORE_WRAPAROUND: u32 = 50;
+const PROGRAMS: &str = "SELECT setting FROM pg_config WHERE name = 'BINDIR'";
+
+/// Resets the WAL of a server that has been killed.
+fn pg_resetwal(programs: &str, data: &Path, options: &[&str]) -> Result<()> {
+    let owner = fs::metadata(data)?;
+    fs::remove_file(data.join("postmaster.pid"))?;
+    let mut reset = Command::new(Path::new(programs).join("pg_resetwal"));
+    reset.args(options).args(["-f", "."]);
+    printed(reset.current_dir(data).uid(owner.uid()).gid(owner.gid()).output()?).map(drop)
+}
 
 /// Discards the WAL, and starts the server again shortly before a wraparound.
 pub(crate) fn reset_wal(cluster: &Cluster, mut sql: Sql) -> Result<()> {
@@ -25,16 +35,13 @@ pub(crate) fn reset_wal(cluster: &Cluster, mut sql: Sql) -> Result<()> {
         Ok(())
     })?;
     sql.run("CHECKPOINT")?;
-    let programs = sql.value("SELECT setting FROM pg_config WHERE name = 'BINDIR'")?;
+    let programs = sql.value(PROGRAMS)?;
     cluster.kill("store-1")?;
 
     let data = cluster.process("store-1")?.dir.join("data");
     let owner = fs::metadata(&data)?;
-    fs::remove_file(data.join("postmaster.pid"))?;
     let next_xid = (u32::MAX - XIDS_BEFORE_WRAPAROUND).to_string();
-    let mut reset = Command::new(Path::new(&programs).join("pg_resetwal"));
-    reset.args(["-f", "-e", &EPOCH.to_string(), "-x", &next_xid, "-u", &next_xid, "."]);
-    printed(reset.current_dir(&data).uid(owner.uid()).gid(owner.gid()).output()?)?;
+    pg_resetwal(&programs, &data, &["-e", &EPOCH.to_string(), "-x", &next_xid, "-u", &next_xid])?;
     let last_of_commit_log = data.join("pg_xact/0FFF");
     File::create(&last_of_commit_log)?.set_len(256 << 10)?;
     chown(last_of_commit_log, Some(owner.uid()), Some(owner.gid()))?;
@@ -43,6 +50,41 @@ pub(crate) fn reset_wal(cluster: &Cluster, mut sql: Sql) -> Result<()> {
 
 fn total(sql: &mut Sql) -> Result<serde_json::Value> {
     Ok(sql.checked_search("items", "{}")?["hits"]["total"]["value"].clone())
+}
+
+/// The new WAL then has the timeline and the positions at which the relay goes on reading.
+#[test]
+fn an_index_is_stale_if_a_reset_wal_begins_in_the_relays_segment() -> Result<()> {
+    let (cluster, mut sql) = with_items(10)?;
+    create_index(&mut sql)?;
+    let programs = sql.value(PROGRAMS)?;
+    sql.run("CHECKPOINT")?;
+    sql.run("DELETE FROM items WHERE id = 1")?;
+    sql.run("SELECT pg_switch_wal()")?;
+    // A relay writes a checkpoint when it starts.
+    restart_relay(&mut sql)?;
+    assert_eq!(total(&mut sql)?, 9);
+    let segment = sql.value("SELECT pg_walfile_name(pg_current_wal_insert_lsn())")?;
+    cluster.kill("store-1")?;
+
+    let data = cluster.process("store-1")?.dir.join("data");
+    for file in fs::read_dir(data.join("pg_wal"))? {
+        let path = file?.path();
+        if path.is_file() {
+            fs::remove_file(path)?;
+        }
+    }
+    pg_resetwal(&programs, &data, &["-l", &segment])?;
+    assert!(data.join("pg_wal").join(segment).exists());
+    cluster.restart("store-1")?;
+
+    // The id of the lost commit is used again.
+    let mut sql = cluster.sql()?;
+    (0..20).try_for_each(|_| sql.run("SELECT pg_current_xact_id()").map(drop))?;
+    assert_fails(sql.search("items", "{}"), "57014", "rebuild_index");
+    sql.run("SELECT snapdex.rebuild_index('items')")?;
+    assert_eq!(total(&mut sql)?.to_string(), sql.value("SELECT count(*) FROM items")?);
+    Ok(())
 }
 
 #[test]
