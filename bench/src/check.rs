@@ -44,6 +44,8 @@ pub enum CheckedAnswerKind {
     Probe,
     /// A fresh search of a shard with dead versions, against the same shard clean.
     Twin,
+    /// A fresh search, against another build that has taken the same writes.
+    OtherBuild,
     /// A search at a pin, against its own answer when the node had other room for its index.
     Repeated,
     /// A search of a peer that has caught up, against SQL.
@@ -172,6 +174,7 @@ impl CheckedAnswerKind {
             CheckedAnswerKind::Report => "reports",
             CheckedAnswerKind::ReportBySql => "reports_against_sql",
             CheckedAnswerKind::Twin => "searches_against_the_clean_shard",
+            CheckedAnswerKind::OtherBuild => "searches_against_the_other_build",
             CheckedAnswerKind::Repeated => "searches_repeated",
             CheckedAnswerKind::AtRest => "searches_at_rest",
             CheckedAnswerKind::Seller => "seller_searches",
@@ -186,6 +189,7 @@ impl CheckedAnswerKind {
             CheckedAnswerKind::SellerTotal
                 | CheckedAnswerKind::Probe
                 | CheckedAnswerKind::Twin
+                | CheckedAnswerKind::OtherBuild
                 | CheckedAnswerKind::Repeated
         )
     }

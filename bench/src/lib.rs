@@ -18,6 +18,7 @@ mod full;
 mod hostile;
 mod memory;
 mod options;
+mod pair;
 mod peak_search;
 mod percentiles;
 mod performance_cliffs;
@@ -43,6 +44,7 @@ use crate::core_assignment::CoreAssignment;
 pub use crate::options::Options;
 use crate::options::Scenario;
 use crate::options::SystemName;
+pub use crate::pair::{PairOptions, compare_builds};
 pub use crate::report::BenchmarkReport;
 use crate::scenarios::{ScenarioContext, ScenarioScript};
 use crate::system::{

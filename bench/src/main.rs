@@ -3,20 +3,11 @@
 use std::process::ExitCode;
 
 use clap::Parser;
-use snapdex_bench::Options;
+use snapdex_bench::{BenchmarkReport, Options};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() -> ExitCode {
-    match snapdex_bench::run(&Options::parse()) {
-        Ok(report) => {
-            println!("{report}");
-            ExitCode::from(report.exit_code())
-        }
-        Err(error) => {
-            eprintln!("error: {error:#}");
-            ExitCode::from(2)
-        }
-    }
+    BenchmarkReport::conclude(snapdex_bench::run(&Options::parse()))
 }

@@ -1,6 +1,7 @@
 //! The results of a run: named figures, printed first for people and then as one line of JSON.
 
 use std::fmt;
+use std::process::ExitCode;
 
 use serde_json::{Map, Value};
 
@@ -20,6 +21,20 @@ impl BenchmarkReport {
     /// The figures so far.
     pub(crate) fn figures(&self) -> Value {
         Value::Object(self.0.clone())
+    }
+
+    /// Prints a run's report or its error, and returns the program's exit code.
+    pub fn conclude(outcome: anyhow::Result<BenchmarkReport>) -> ExitCode {
+        match outcome {
+            Ok(report) => {
+                println!("{report}");
+                ExitCode::from(report.exit_code())
+            }
+            Err(error) => {
+                eprintln!("error: {error:#}");
+                ExitCode::from(2)
+            }
+        }
     }
 
     /// 0 if every answer was right, and 1 otherwise.

@@ -181,6 +181,36 @@ fn full_runs_and_its_judge_notices_a_commit_that_was_not_recorded() {
     assert!(failed["reports"].as_u64() > Some(0), "{failed}");
 }
 
+/// The options of `bench/pair` for this workspace's build against itself.
+fn pair_options(arguments: &str) -> PairOptions {
+    let binary = snapdex_tests::binary().to_str().unwrap();
+    let arguments = format!("{arguments} --rows 20000 --seconds 1");
+    PairOptions::parse_from(["pair", binary, binary].into_iter().chain(arguments.split(' ')))
+}
+
+#[test]
+fn a_build_agrees_with_itself_in_a_pair() {
+    let options = pair_options("shard");
+    let report = compare_builds(&options).unwrap();
+    let figures = last_line(&report);
+    assert!(report.exit_code() == 0 && figures["checks"]["pinned_searches"] == 1, "{report}");
+    assert_eq!(figures["checks"]["searches_against_the_other_build"], 40, "{report}");
+    assert_eq!(figures["ratios"].as_array().unwrap().len(), 12, "{report}");
+}
+
+#[test]
+fn a_pair_notices_that_one_build_answers_differently() {
+    let options = pair_options("shard --seed 1");
+    let report = pair::compare_builds_after(&options, async |system| {
+        let statement = "UPDATE listings SET brand = 'Another' WHERE id <= 2000";
+        Ok(system.session().await?.batch_execute(statement).await?)
+    });
+    let report = report.unwrap();
+    let failed = &last_line(&report)["checks_failed"];
+    assert!(failed["searches_against_the_other_build"].as_u64() > Some(0), "{report}");
+    assert!(report.exit_code() == 1 && failed["pinned_searches"] == 0, "{report}");
+}
+
 #[test]
 fn every_check_catches_a_system_that_ignores_snapshots() {
     let wrap = |inner| {

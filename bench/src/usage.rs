@@ -10,12 +10,22 @@ use nix::unistd::{Pid, SysconfVar, sysconf};
 /// The processor time of these processes so far, with that of their children, living or not.
 /// PostgreSQL does all its work in children.
 pub fn family_cpu_seconds(parents: &[u32]) -> Result<f64> {
-    let names = fs::read_dir("/proc")?.flatten().map(|entry| entry.file_name());
-    let others = names.filter_map(|name| stat(name.to_str()?.parse().ok()?).ok());
-    let children = others.filter(|(parent, _)| parents.contains(parent)).map(Ok);
+    let children = children(parents)?.into_iter().map(stat).filter(Result::is_ok);
     let family = parents.iter().copied().map(stat).chain(children);
     let ticks: u64 = family.map(|stat| Ok(stat?.1)).sum::<Result<_>>()?;
     seconds(ticks)
+}
+
+/// The living children of these processes.
+pub fn children(parents: &[u32]) -> Result<Vec<u32>> {
+    let names = fs::read_dir("/proc")?.flatten().map(|entry| entry.file_name());
+    let pids = names.filter_map(|name| name.to_str()?.parse().ok());
+    Ok(pids.filter(|&pid| stat(pid).is_ok_and(|(parent, _)| parents.contains(&parent))).collect())
+}
+
+/// A process's command line, which each of PostgreSQL's replaces with what it is.
+pub fn title(pid: u32) -> Result<String> {
+    read(pid, "cmdline")
 }
 
 /// The time that this machine's processors have spent on anything, the kernel's work included.

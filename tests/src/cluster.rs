@@ -123,6 +123,11 @@ impl Options {
         Options { demo_rows: Some(rows), ..self }
     }
 
+    /// Run by this `snapdex`, in place of the binary under test.
+    pub fn binary(self, binary: impl Into<PathBuf>) -> Self {
+        Options { binary: Some(binary.into()), ..self }
+    }
+
     /// With this flag given to `dev` too.
     pub fn flag(mut self, flag: &str) -> Self {
         self.flags.push(flag.into());

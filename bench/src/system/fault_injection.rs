@@ -70,10 +70,7 @@ impl FaultInjectingCluster {
                 .processes()
                 .iter()
                 .try_for_each(|it| machines.set_free(&it.name, FREE_MEBIBYTES))?;
-            cluster.kill_all()?;
-            cluster.processes_mut().iter_mut().try_for_each(|process| relays.insert_in(process))?;
-            cluster.processes().iter().try_for_each(|process| cluster.restart(&process.name))?;
-            cluster.wait_for_green()
+            relays.insert_in_all(cluster)
         })?;
         Ok(FaultInjectingCluster {
             machines: Some(machines),

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::future::OptionFuture;
-use snapdex_tests::Process;
+use snapdex_tests::{Cluster, Process};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
@@ -34,6 +34,8 @@ pub enum NetworkFault {
     Cut(String, Vec<String>),
     /// All that this process sends is late by so much.
     Delay(String, Duration),
+    /// All that any process sends is late by so much.
+    DelayAll(Duration),
 }
 
 /// The link between two processes.
@@ -55,8 +57,16 @@ impl FaultProxies {
         self.trouble.send_replace(trouble);
     }
 
+    /// Starts a cluster's processes again, with relays between them.
+    pub fn insert_in_all(&self, cluster: &mut Cluster) -> Result<()> {
+        cluster.kill_all()?;
+        cluster.processes_mut().iter_mut().try_for_each(|process| self.insert_in(process))?;
+        cluster.processes().iter().try_for_each(|process| cluster.restart(&process.name))?;
+        cluster.wait_for_green()
+    }
+
     /// Changes a process's command, so that it reaches its peers through relays.
-    pub fn insert_in(&self, process: &mut Process) -> Result<()> {
+    fn insert_in(&self, process: &mut Process) -> Result<()> {
         let mut words = process.command.iter().map(String::as_str);
         let mut command = Vec::new();
         while let Some(word) = words.next() {
@@ -154,6 +164,7 @@ impl NetworkFault {
     fn delay_of(&self, sender: &str) -> Duration {
         match self {
             NetworkFault::Delay(name, delay) if name == sender => *delay,
+            NetworkFault::DelayAll(delay) => *delay,
             _ => Duration::ZERO,
         }
     }

@@ -1,12 +1,13 @@
 //! An HTTP client that spreads its requests over several nodes.
 
+use std::fmt;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
 use hyper::header::{AUTHORIZATION, CONTENT_TYPE};
-use hyper::{Method, Request};
+use hyper::{Method, Request, StatusCode};
 use hyper_rustls::HttpsConnector;
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
@@ -23,6 +24,13 @@ pub struct HttpClient {
     scheme: &'static str,
     nodes: Vec<Node>,
     turn: AtomicUsize,
+}
+
+/// A response that is not a success.
+#[derive(Debug)]
+pub struct HttpFailure {
+    pub status: StatusCode,
+    body: Bytes,
 }
 
 struct Node {
@@ -89,7 +97,15 @@ impl HttpClient {
         let response = self.client.request(request).await?;
         let status = response.status();
         let body = response.into_body().collect().await?.to_bytes();
-        ensure!(status.is_success(), "{status}: {}", String::from_utf8_lossy(&body));
+        ensure!(status.is_success(), HttpFailure { status, body });
         Ok(body)
     }
 }
+
+impl fmt::Display for HttpFailure {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{}: {}", self.status, String::from_utf8_lossy(&self.body))
+    }
+}
+
+impl std::error::Error for HttpFailure {}

@@ -24,14 +24,16 @@ use serde_json::Value;
 use tokio_postgres::Client;
 
 pub use self::fault_injection::{Fault, FaultInjectingCluster};
-pub use self::http::HttpClient;
+pub use self::fault_proxies::{FaultProxies, NetworkFault};
+pub use self::http::{HttpClient, HttpFailure};
 pub use self::maintenance::{ReplicaTotals, ResourceReading};
 pub use self::opensearch::OpenSearch;
 pub use self::postgres::{Postgres, search as search_by_sql};
 pub use self::process_sandbox::ProcessSandbox;
 pub use self::remote_cluster::RemoteCluster;
-pub use self::snapdex::{Snapdex, generate_rows};
+pub use self::snapdex::{Snapdex, generate_rows, generate_rows_with};
 pub use self::table::{IndexOptions, Table};
+pub use self::with_postgres::tune as tune_postgres;
 
 /// The set-up that a scenario asks for.
 #[derive(Clone, Copy, Debug)]
@@ -179,7 +181,7 @@ impl PinnedSnapshot {
     }
 
     /// A search's body, with the pin in it if there is one.
-    fn put(pin: Option<&PinnedSnapshot>, body: &str) -> String {
+    pub fn put(pin: Option<&PinnedSnapshot>, body: &str) -> String {
         match pin {
             Some(PinnedSnapshot(token)) => {
                 body.replacen('{', &format!(r#"{{"pit":{{"id":"{token}"}},"#), 1)

@@ -127,11 +127,20 @@ impl Snapdex {
     }
 
     fn around(cluster: Cluster, options: &Options, shape: ClusterTopology) -> Self {
+        Snapdex {
+            index: options.scenario.table_name(),
+            indexing: IndexOptions::new(options, shape),
+            ..Snapdex::of_listings(cluster, shape)
+        }
+    }
+
+    /// Takes over a running cluster, whose index of listings will have the default settings.
+    pub fn of_listings(cluster: Cluster, shape: ClusterTopology) -> Self {
         let http = HttpClient::new(cluster.nodes().into_iter().map(|node| node.address.clone()));
         Snapdex {
             cluster: cluster.into(),
-            index: options.scenario.table_name(),
-            indexing: IndexOptions::new(options, shape),
+            index: snapdex_larkspur::table::NAME,
+            indexing: IndexOptions::of_shape(shape),
             passes_cache_by: AtomicBool::new(false),
             http,
             _store_dir: None,
@@ -150,6 +159,16 @@ impl Snapdex {
         self.session().await?.batch_execute(table.create).await?;
         self.create_index(table).await?;
         wait_for_green(&self.http).await
+    }
+
+    /// Only the counters that show merges. Another build may lack some of the others.
+    pub async fn merge_counters(&self) -> Result<NodeCounters> {
+        let sum = read_metrics(&self.http).await?;
+        Ok(NodeCounters {
+            index_bytes: sum("snapdex_disk_bytes")?,
+            busy_merge_slots: sum("snapdex_busy_merge_slots").unwrap_or_default(),
+            ..NodeCounters::default()
+        })
     }
 
     /// Moves every node to `cores`.
@@ -294,14 +313,19 @@ pub async fn wait_for_green(http: &HttpClient) -> Result<()> {
     http.send_to(0, Method::GET, path, String::new()).await.map(drop)
 }
 
-/// What all the nodes say of themselves.
-pub async fn read_counters(http: &HttpClient) -> Result<NodeCounters> {
+/// Reads every node's metrics, and returns a function that adds up those of one name.
+async fn read_metrics(http: &HttpClient) -> Result<impl Fn(&str) -> Result<f64>> {
     let text = String::from_utf8(http.get_from_all("/metrics").await?.concat())?;
-    let sum = |name: &str| {
+    Ok(move |name: &str| {
         let lines = text.lines().filter(|line| line.split(['{', ' ']).next() == Some(name));
         let values = lines.filter_map(|line| line.rsplit(' ').next()?.parse::<f64>().ok());
         values.reduce(|a, b| a + b).with_context(|| format!("/metrics has no {name}"))
-    };
+    })
+}
+
+/// What all the nodes say of themselves.
+pub async fn read_counters(http: &HttpClient) -> Result<NodeCounters> {
+    let sum = read_metrics(http).await?;
     Ok(NodeCounters {
         feed_messages: sum("snapdex_feed_batches_total")?,
         feed_seconds: sum("snapdex_feed_seconds_total")?,
@@ -326,9 +350,14 @@ pub async fn read_counters(http: &HttpClient) -> Result<NodeCounters> {
 pub fn generate_rows(cluster: &mut Cluster, rows: u64, seed: u64) -> Result<()> {
     let store = std::env::var("LARKSPUR_STORE")
         .or_else(|_| built_binary("larkspur-store").map(|path| path.display().to_string()))?;
+    generate_rows_with(cluster, &store, rows, seed)
+}
+
+/// The same, given the path of `larkspur-store`.
+pub fn generate_rows_with(cluster: &mut Cluster, store: &str, rows: u64, seed: u64) -> Result<()> {
     cluster.kill_all()?;
     for process in cluster.processes_mut().iter_mut().filter(|each| each.role == Role::Store) {
-        let own = [store.clone(), format!("--rows={rows}"), format!("--seed={seed}")];
+        let own = [store.into(), format!("--rows={rows}"), format!("--seed={seed}")];
         process.command.splice(..2, own);
     }
     cluster.processes().iter().try_for_each(|process| cluster.restart(&process.name))?;

@@ -46,13 +46,18 @@ impl Table {
 }
 
 impl IndexOptions {
-    pub fn new(options: &Options, shape: ClusterTopology) -> IndexOptions {
-        let fixed = [
-            ("number_of_shards", json!(shape.shards)),
-            ("number_of_replicas", json!(shape.copies - 1)),
-            ("index.requests.cache.enable", json!(!options.no_result_cache)),
+    /// Only the numbers of shards and replicas.
+    pub fn of_shape(shape: ClusterTopology) -> IndexOptions {
+        let settings = vec![
+            ("number_of_shards".into(), json!(shape.shards)),
+            ("number_of_replicas".into(), json!(shape.copies - 1)),
         ];
-        let fixed = fixed.into_iter().map(|(name, value)| (name.to_owned(), value));
+        IndexOptions { settings, has_source: true }
+    }
+
+    pub fn new(options: &Options, shape: ClusterTopology) -> IndexOptions {
+        let cache = ("index.requests.cache.enable".into(), json!(!options.no_result_cache));
+        let fixed = IndexOptions::of_shape(shape).settings.into_iter().chain([cache]);
         let given = options.index_setting.iter().map(|(name, value)| (name.clone(), json!(value)));
         IndexOptions { settings: fixed.chain(given).collect(), has_source: !options.no_source }
     }

@@ -31,6 +31,7 @@ pub use self::step::{
     ArrivalRates, COMMIT_LIMIT_MILLIS, LatencyGoal, LoadStepResult, SEARCH_LIMIT_MILLIS,
 };
 pub use self::timeline::{Histogram, PerSecondStats, Timeline};
+pub use self::writes::{ShortWrite, WriteSession};
 use crate::check::{AnswerChecker, CheckedAnswerKind};
 use crate::percentiles::SortedMeasurements;
 use crate::system::SystemUnderTest;

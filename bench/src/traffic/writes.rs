@@ -88,8 +88,13 @@ impl ShortWrite {
         self.claims.iter().map(|claim| (claim.id, edit.clone())).collect()
     }
 
+    /// How it ends if it finds its rows and nothing fails.
+    pub fn intended_outcome(&self) -> WriteOutcome {
+        if self.rolls_back { WriteOutcome::Unchanged } else { WriteOutcome::Changed }
+    }
+
     /// Tells `ranks` what became of the rows. A transaction that failed counts as unchanged.
-    pub fn finish(self, ranks: &mut RowChooser, outcome: WriteOutcome) {
+    pub fn finish(&self, ranks: &mut RowChooser, outcome: WriteOutcome) {
         match (self.kind, outcome) {
             (WriteKind::Insert, WriteOutcome::Changed) => ranks.take_over(self.source_id),
             (WriteKind::Delete, WriteOutcome::Changed) => ranks.vacate(self.claims[0]),
@@ -101,7 +106,7 @@ impl ShortWrite {
 /// The pool.
 pub struct SessionPool {
     system: Arc<dyn SystemUnderTest>,
-    idle: Mutex<Vec<Session>>,
+    idle: Mutex<Vec<WriteSession>>,
     places: Semaphore,
     /// Whether a block's statements are sent together, without waiting for each reply.
     pub is_pipelined: AtomicBool,
@@ -114,7 +119,7 @@ impl SessionPool {
     ) -> Result<SessionPool> {
         let count =
             if system.has_postgres() { SESSIONS_OF_POSTGRES } else { SESSIONS } / seat.of as usize;
-        let opening = stream::iter(0..count).map(|_| Session::open(&*system));
+        let opening = stream::iter(0..count).map(|_| WriteSession::open(&*system));
         let idle = Mutex::new(opening.buffer_unordered(16).try_collect().await?);
         Ok(SessionPool { system, idle, places: Semaphore::new(count), is_pipelined: false.into() })
     }
@@ -125,7 +130,7 @@ impl SessionPool {
         let idle = std::iter::from_fn(|| self.idle.lock().pop()).find(|it| !it.client.is_closed());
         let session = match idle {
             Some(session) => session,
-            None => Session::open(&*self.system).await?,
+            None => WriteSession::open(&*self.system).await?,
         };
         let outcome = session.run(write, catalogue, self.is_pipelined.load(Relaxed)).await?;
         self.idle.lock().push(session);
@@ -133,7 +138,8 @@ impl SessionPool {
     }
 }
 
-struct Session {
+/// A session with the statements of the mix prepared.
+pub struct WriteSession {
     client: Client,
     stock: Statement,
     price: Statement,
@@ -141,8 +147,8 @@ struct Session {
     delete: Statement,
 }
 
-impl Session {
-    async fn open(system: &dyn SystemUnderTest) -> Result<Session> {
+impl WriteSession {
+    pub async fn open(system: &dyn SystemUnderTest) -> Result<WriteSession> {
         let client = system.session().await?;
         let (stock, price, title, delete) = tokio::try_join!(
             // Stock wraps round, so that it stays spread from 0 to 9 however long the run.
@@ -151,10 +157,15 @@ impl Session {
             client.prepare("UPDATE listings SET title = $2 WHERE id = $1"),
             client.prepare("DELETE FROM listings WHERE id = $1"),
         )?;
-        Ok(Session { client, stock, price, title, delete })
+        Ok(WriteSession { client, stock, price, title, delete })
     }
 
-    async fn run(
+    /// Ends the transaction that a failed write may have left open.
+    pub async fn roll_back(&self) -> Result<()> {
+        Ok(self.client.batch_execute("ROLLBACK").await?)
+    }
+
+    pub async fn run(
         &self,
         write: &ShortWrite,
         catalogue: &Catalogue,
@@ -197,7 +208,7 @@ impl Session {
         id: i64,
         catalogue: &Catalogue,
     ) -> Result<u64, tokio_postgres::Error> {
-        let Session { client, stock, price, title, delete } = self;
+        let WriteSession { client, stock, price, title, delete } = self;
         let source = || catalogue.listing(write.source_id);
         match write.kind {
             WriteKind::Stock => client.execute(stock, &[&id, &write.stock_change]).await,

@@ -49,14 +49,7 @@ impl Engine {
         let numbers = 0..schema.rows as i64;
         let schemas = schemas.clone();
         match self {
-            Engine::Snapdex(snapdex) => {
-                let sessions = try_join_all((0..COPY_SESSIONS).map(|_| snapdex.session())).await?;
-                sessions[0].batch_execute(&schema.create_table()).await?;
-                let rows =
-                    CopyRowSource::new(numbers, move |rows| schemas[position].copy_text(rows));
-                rows.copy(schema.name(), &sessions, drop).await?;
-                snapdex.create_named_index(schema.name(), &schema.index()).await
-            }
+            Engine::Snapdex(snapdex) => load_table(snapdex, &schemas, position, 1).await,
             Engine::OpenSearch(opensearch) => {
                 let actions = CopyRowSource::new(numbers, move |rows| {
                     rows.map(|row| schemas[position].bulk_index(row as u64, 0)).collect()
@@ -77,6 +70,25 @@ impl Engine {
         let answer = http.post(&path, request.body.to_string()).await;
         answer.with_context(|| format!("searching {} for {}", request.index, request.body))
     }
+}
+
+/// Loads the table at `position` into Snapdex, and indexes it.
+pub async fn load_table(
+    snapdex: &Snapdex,
+    schemas: &Arc<[Schema]>,
+    position: usize,
+    copies: u16,
+) -> Result<()> {
+    let schema = &schemas[position];
+    let schemas = schemas.clone();
+    let sessions = try_join_all((0..COPY_SESSIONS).map(|_| snapdex.session())).await?;
+    sessions[0].batch_execute(&schema.create_table()).await?;
+    let rows =
+        CopyRowSource::new(0..schema.rows as i64, move |rows| schemas[position].copy_text(rows));
+    rows.copy(schema.name(), &sessions, drop).await?;
+    let mut index = schema.index();
+    index["settings"]["number_of_replicas"] = json!(copies - 1);
+    snapdex.create_named_index(schema.name(), &index).await
 }
 
 /// The create-index body, with the settings that cost OpenSearch the least CPU per search.

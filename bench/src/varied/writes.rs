@@ -33,7 +33,8 @@ pub struct BackgroundWriter {
     pub written: Arc<AtomicU64>,
 }
 
-enum RowChange {
+/// One change to a table.
+pub enum RowChange {
     Upsert { row: u64, revision: u64 },
     Delete { row: u64 },
 }
@@ -56,13 +57,7 @@ impl BackgroundWriter {
         let session = snapdex.session().await?;
         for number in (first..).step_by(SESSIONS_PER_TABLE as usize) {
             sleep_until(self.due(began, number)).await;
-            let statement = match self.change(number) {
-                RowChange::Upsert { row, revision } => schema.upsert(row, revision),
-                RowChange::Delete { row } => {
-                    format!("DELETE FROM {} WHERE id = '{}'", schema.name(), schema.key(row))
-                }
-            };
-            session.batch_execute(&statement).await?;
+            session.batch_execute(&self.change(number).statement(schema)).await?;
             self.written.fetch_add(1, Ordering::Relaxed);
         }
         Ok(())
@@ -97,10 +92,29 @@ impl BackgroundWriter {
         began + Duration::from_secs_f64(number as f64 / self.per_second)
     }
 
-    /// The log is only appended to. Elsewhere, 80% are updates, 10% inserts and 10% deletes.
     fn change(&self, number: u64) -> RowChange {
-        let schema = &self.schemas[self.position];
-        let mut random = Random::new(self.seed).fork(self.position as u64).fork(!number);
+        RowChange::draw(&self.schemas[self.position], self.seed, number)
+    }
+}
+
+impl RowChange {
+    pub fn row(&self) -> u64 {
+        let (RowChange::Upsert { row, .. } | RowChange::Delete { row }) = self;
+        *row
+    }
+
+    pub fn statement(&self, schema: &Schema) -> String {
+        match *self {
+            RowChange::Upsert { row, revision } => schema.upsert(row, revision),
+            RowChange::Delete { row } => {
+                format!("DELETE FROM {} WHERE id = '{}'", schema.name(), schema.key(row))
+            }
+        }
+    }
+
+    /// The log is only appended to. Elsewhere, 80% are updates, 10% inserts and 10% deletes.
+    pub fn draw(schema: &Schema, seed: u64, number: u64) -> RowChange {
+        let mut random = Random::new(seed).fork(schema.table as u64).fork(!number);
         let rank = Zipf::new(schema.rows, HOT_ROWS).draw(&mut random);
         let row = Random::new(rank).below(schema.rows);
         match (schema.table, random.below(10)) {

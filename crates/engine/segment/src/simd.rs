@@ -1,12 +1,16 @@
 //! Selects SIMD instructions at run time, so that one binary runs on any processor.
 
 /// Whether the processor has the parts of AVX-512 that this crate's loops are written with.
+///
+/// `SNAPDEX_NO_AVX512` denies it. That gains nothing and costs searches about 7%, so it is off. Set it to
+/// measure what a processor without AVX-512 would do. See journal/comparing-two-builds.md.
 #[cfg(target_arch = "x86_64")]
 #[inline]
 pub(crate) fn has_avx512() -> bool {
     use std::sync::LazyLock;
     static HAS: LazyLock<bool> = LazyLock::new(|| {
-        is_x86_feature_detected!("avx512f")
+        std::env::var_os("SNAPDEX_NO_AVX512").is_none()
+            && is_x86_feature_detected!("avx512f")
             && is_x86_feature_detected!("avx512bw")
             && is_x86_feature_detected!("avx512dq")
             && is_x86_feature_detected!("avx512vl")

@@ -1,0 +1,13 @@
+//! The command line of `bench/pair`. It exits with 1 on a wrong answer, and with 2 if it could not run.
+
+use std::process::ExitCode;
+
+use clap::Parser;
+use snapdex_bench::{BenchmarkReport, PairOptions};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+fn main() -> ExitCode {
+    BenchmarkReport::conclude(snapdex_bench::compare_builds(&PairOptions::parse()))
+}
