@@ -5,14 +5,14 @@
 
 use std::ffi::CStr;
 
-use pgrx::Internal;
 use pgrx::pg_sys::{self, FunctionCallInfo, ItemPointerData};
 use pgrx::prelude::*;
+use pgrx::{AnyElement, Internal};
 
 use crate::backend::{self, indexes, searches};
 use crate::error::refuse;
 use crate::folder::Folder;
-use crate::pg::{self, FunctionCall, Hooks, TableId};
+use crate::pg::{self, FunctionCall, Hooks, TableId, body_argument};
 use crate::{relay, settings, standby};
 
 pgrx::pg_module_magic!();
@@ -135,9 +135,9 @@ pub unsafe extern "C-unwind" fn snapdex_backfill_scan(
 }
 
 #[pg_extern]
-fn create_index(table: &[u8], body: &[u8]) {
+fn create_index(table: &[u8], body: AnyElement) {
     pg::end_dump();
-    indexes::create(text(table), text(body));
+    indexes::create(text(table), text(&body_argument(&body)));
 }
 
 #[pg_extern]
@@ -147,9 +147,9 @@ fn rebuild_index(table: &[u8]) {
 }
 
 #[pg_extern]
-fn redefine_index(table: &[u8], body: &[u8]) {
+fn redefine_index(table: &[u8], body: AnyElement) {
     pg::end_dump();
-    indexes::rebuild(text(table), Some(text(body)));
+    indexes::rebuild(text(table), Some(text(&body_argument(&body))));
 }
 
 #[pg_extern]
@@ -169,23 +169,27 @@ fn start_over() {
 }
 
 #[pg_extern]
-fn search(table: &[u8], body: &[u8]) -> String {
-    searches::search(text(table), text(body))
+fn search(table: &[u8], body: AnyElement) -> String {
+    searches::search(text(table), text(&body_argument(&body)))
 }
 
 #[pg_extern]
-fn hits(
-    table: &[u8],
-    body: &[u8],
-) -> TableIterator<'static, (name!(key, String), name!(score, Option<f64>))> {
-    TableIterator::new(searches::hits(text(table), text(body)))
+fn hits(table: &[u8], body: AnyElement, call: FunctionCallInfo) {
+    // SAFETY: it is this call's own, and the extension's scripts declare that result.
+    let mut rows = unsafe { pg::HitRows::new(call) };
+    backend::hits::search(text(table), text(&body_argument(&body)), &mut rows);
 }
 
-/// The support function of `search` and `hits`. Its null pointer leaves the plan as it is.
+/// The support function of `search` and `hits`. A null pointer leaves the plan as it is.
 #[pg_extern]
 fn planning(request: Internal) -> Internal {
-    pg::PlannedSearch::of(request).inspect(searches::planning);
-    Some(pg_sys::Datum::null()).into()
+    let request = pg::SupportRequest::new(request);
+    pg::PlannedSearch::of(&request).inspect(searches::planning);
+    let estimate = pg::PlannedHits::of(&request).and_then(|call| {
+        let rows = backend::hits::estimate(&call.table_name, call.body.as_deref())?;
+        Some(call.answer(rows))
+    });
+    Some(estimate.unwrap_or(pg_sys::Datum::null())).into()
 }
 
 #[pg_extern]

@@ -21,6 +21,7 @@ mod expansions;
 mod front_ends;
 mod full_disks;
 mod hedging;
+mod hits;
 mod hostile;
 mod hosts;
 mod http;

@@ -2,6 +2,7 @@ from decimal import Decimal
 
 from django.core.management import call_command
 from django.db import transaction
+from django.db.models import F
 from django.test import TestCase, TransactionTestCase
 
 from shop.models import Product
@@ -34,6 +35,30 @@ class SearchTests(TestCase):
             self.assertEqual(search_products("lamp").total, 1)
             transaction.set_rollback(True)
         self.assertEqual(search_products("lamp").total, 0)
+
+
+class QuerySetTests(TestCase):
+    lamps = {"match": {"title": "lamps"}}
+
+    @classmethod
+    def setUpTestData(cls) -> None:
+        Product.objects.bulk_create(Product(title="Tall floor lamp", price=n) for n in range(30))
+        add("Brass lamp", "60.00", "yellow")
+        add("Desk lamp", "24.90", "red")
+        add("Oak desk", "310.00", "brown")
+
+    def test_filters_by_every_match(self) -> None:
+        self.assertEqual(Product.objects.matching(self.lamps).filter(price__lt=20).count(), 20)
+
+    def test_ranks_a_page(self) -> None:
+        query = {"match": {"title": "brass lamps"}}
+        titles = ["Brass lamp", "Desk lamp", "Tall floor lamp"]
+        self.assertEqual([it.title for it in Product.objects.ranked(query, size=3)], titles)
+        self.assertEqual([it.title for it in Product.objects.ranked(query, 1, 2)], titles[1:])
+
+    def test_updates_every_match(self) -> None:
+        self.assertEqual(Product.objects.matching(self.lamps).update(price=F("price") + 500), 32)
+        self.assertEqual(Product.objects.get(price__lt=500).title, "Oak desk")
 
 
 class ViewTests(TestCase):

@@ -23,6 +23,7 @@ pub mod definitions;
 pub mod earlier_writers;
 mod epoch_confirmation;
 mod heap;
+pub mod hits;
 mod index_changes;
 pub mod indexes;
 pub mod key_writer;

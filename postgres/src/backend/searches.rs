@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 
-use serde::Deserialize;
 use snapdex_link::Token;
 use snapdex_mvcc::Generation;
 use snapdex_query::limits::MAX_BODY_BYTES;
@@ -27,6 +26,11 @@ use crate::xid::PgSnapshot;
 
 /// The response's JSON.
 pub fn search(name: &str, body: &str) -> String {
+    search_table(&open_searched(name, body), name, body)
+}
+
+/// Locks the table that a search names, if the caller may search it.
+pub(super) fn open_searched(name: &str, body: &str) -> Table {
     let id = TableId::find(name).unwrap_or_else(|| raise(no_index(name)));
     expect_readable(id, name);
     if transaction::must_declare_reads() {
@@ -46,15 +50,20 @@ pub fn search(name: &str, body: &str) -> String {
     expect_named(id, name);
     expect_readable(id, name);
     table.expect_view_privileges();
-    let search = |body: &str| with_session(|session| ask(session, &table, body));
-    let response = row_security::search_visible_rows(&table, body, search)
-        .map_err(|error| explain_staleness(&table, error))
+    table
+}
+
+/// Searches the table that the caller has called `name`.
+pub(super) fn search_table(table: &Table, name: &str, body: &str) -> String {
+    let search = |body: &str| with_session(|session| ask(session, table, body));
+    let response = row_security::search_visible_rows(table, body, search)
+        .map_err(|error| explain_staleness(table, error))
         .or_raise();
     let snapshot = Snapshot::executing();
-    if pg::started_queries::has_other_name(&snapshot, id, name) {
+    if pg::started_queries::has_other_name(&snapshot, table.id(), name) {
         refuse_other_meaning(name);
     }
-    pg::started_queries::note_meanings(&snapshot, &table);
+    pg::started_queries::note_meanings(&snapshot, table);
     pg::started_queries::search_has_run(&snapshot);
     response
 }
@@ -99,25 +108,6 @@ fn expect_readable(id: TableId, name: &str) {
     if !id.may_select() {
         refuse!(NO_PRIVILEGE, "permission denied for table {name}");
     }
-}
-
-/// Each hit's key and score.
-pub fn hits(name: &str, body: &str) -> Vec<(String, Option<f64>)> {
-    #[derive(Deserialize)]
-    struct JsonWithHits<T> {
-        hits: T,
-    }
-    #[derive(Deserialize)]
-    struct Hit {
-        _id: Option<String>,
-        _score: Option<f64>,
-    }
-    let response: JsonWithHits<JsonWithHits<Vec<Hit>>> =
-        serde_json::from_str(&search(name, body)).expect("every response has hits");
-    let hits = response.hits.hits.into_iter().map(|hit| Some((hit._id?, hit._score)));
-    hits.collect::<Option<_>>().unwrap_or_else(|| {
-        raise(ErrorKind::Invalid.because("[stored_fields] cannot be [_none_] in snapdex.hits"))
-    })
 }
 
 /// A token for the calling statement's snapshot.

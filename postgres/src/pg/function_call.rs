@@ -1,11 +1,12 @@
-//! How one of our SQL functions was called: as a trigger, an event trigger or a trigger's condition.
+//! How one of our SQL functions was called: as a trigger, an event trigger or a trigger's condition,
+//! and with which type of body.
 
 use std::ptr::null_mut;
 
-use pgrx::is_a;
-use pgrx::pg_sys::{self, NodeTag, Oid};
+use pgrx::pg_sys::{self, Datum, NodeTag, Oid};
+use pgrx::{AnyElement, is_a};
 
-use super::{TableId, triggers};
+use super::{TableId, sql_type, triggers};
 use crate::error::refuse;
 
 /// A call of one of our SQL functions.
@@ -62,6 +63,24 @@ impl FunctionCall {
                     );
                 }
             }
+        }
+    }
+}
+
+/// The text of an argument that the extension's scripts declare as `text`, `json` or `jsonb`.
+pub fn body_argument(body: &AnyElement) -> Vec<u8> {
+    // SAFETY: PostgreSQL has given it the declared type.
+    unsafe { body_text(body.oid(), body.datum()) }
+}
+
+/// # Safety
+/// The datum has this type, which is `jsonb` or is stored as `text` is.
+pub(super) unsafe fn body_text(sql_type: Oid, datum: Datum) -> Vec<u8> {
+    // SAFETY: the caller guarantees this.
+    unsafe {
+        match sql_type {
+            pg_sys::JSONBOID => sql_type::output(pg_sys::F_JSONB_OUT, datum),
+            _ => sql_type::bytes(datum),
         }
     }
 }

@@ -29,6 +29,7 @@ mod function_call;
 mod future_changes;
 pub mod heap_page;
 mod hidden_casts;
+mod hit_rows;
 mod hooks;
 mod indexes_table;
 mod invalidation;
@@ -89,8 +90,9 @@ pub use self::collation::is_database_bytewise;
 pub use self::database::{Database, DatabaseId, ServerTable};
 pub use self::dependencies::Dependency;
 pub use self::dump_session::{end_dump, is_restoring_a_dump};
-pub use self::function_call::{FunctionCall, rewritten_table};
+pub use self::function_call::{FunctionCall, body_argument, rewritten_table};
 pub use self::future_changes::{RunningTransactions, updaters};
+pub use self::hit_rows::HitRows;
 pub use self::hooks::{Hooks, TransactionEvent, install_hooks, is_preloading, reserve_settings};
 pub use self::indexes_table::{IndexesRow, IndexesTable, relation_named};
 pub use self::invalidation::{
@@ -102,7 +104,7 @@ pub use self::lock_reserve::try_reserve_locks;
 pub use self::logged_changes::LoggedChange;
 pub use self::partitions::{PartitionIdentity, Partitions};
 pub use self::planner::install_planner_hook;
-pub use self::planner_support::PlannedSearch;
+pub use self::planner_support::{PlannedHits, PlannedSearch, SupportRequest};
 pub use self::primary_key_check::{
     KeyCollector, KeyHasher, PrimaryKeyCheck, ScannedKeys, is_only_row_with_key,
 };

@@ -235,7 +235,7 @@ pub(super) unsafe fn bytes(datum: Datum) -> Vec<u8> {
 
 /// # Safety
 /// `function` is the output function of the datum's type.
-unsafe fn output(function: u32, datum: Datum) -> Vec<u8> {
+pub(super) unsafe fn output(function: u32, datum: Datum) -> Vec<u8> {
     // SAFETY: the caller guarantees this, and such a function returns a string.
     in_own_memory(|| unsafe {
         CStr::from_ptr(pg_sys::OidOutputFunctionCall(function.into(), datum)).to_bytes().to_vec()

@@ -358,6 +358,12 @@ impl Table {
         }
     }
 
+    /// How many rows the last `ANALYZE` or `VACUUM` found, if it found any.
+    pub fn estimated_rows(&self) -> Option<f64> {
+        // SAFETY: an open table has its row of `pg_class`.
+        Some(unsafe { (*self.relation().rd_rel).reltuples }.into()).filter(|&rows| rows > 0.0)
+    }
+
     pub fn is_partition(&self) -> bool {
         self.class().relispartition
     }

@@ -17,6 +17,7 @@ use snapdex_protocol::to_node::{
     NotLeader, Ping, SearchAtSnapshot, WatchMap,
 };
 use snapdex_protocol::{Router, Shutdown};
+use snapdex_query::HitPage;
 use snapdex_schema::{ErrorKind, Result};
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -210,6 +211,13 @@ impl Node {
         }
         let deadline = Deadline::after(body.timeout()?);
         let index = SearchedIndex { generation, name: index.as_deref(), text_order: &text_order };
+        let page = HitPage::of(&body, now_micros());
+        if let Some(page) = page.inspect_err(|it| self.metrics.searches.refuse(it))? {
+            let searched = page.search()?;
+            let search =
+                || Box::pin(self.coordinator.search_hit_page(index, page, snapshot, deadline));
+            return Ok(self.searches.run_search(SearchOrigin::Sql, &searched, search).await?.json);
+        }
         let search = || self.coordinator.search_at(index, &body, snapshot, now_micros(), deadline);
         Ok(self.searches.run_search(SearchOrigin::Sql, &body, search).await?.json)
     }

@@ -13,7 +13,7 @@ use snapdex_schema::Result;
 
 use crate::cached_aggregations::CachedAggregations;
 use crate::json::read_object;
-use crate::limits::MAX_RESULT_WINDOW;
+use crate::limits::{MAX_HIT_PAGE, MAX_RESULT_WINDOW};
 use crate::options::{JsonOptions, count, flag, list, member, text};
 
 /// JSON within the limits on size and depth, not yet bound to a mapping.
@@ -23,6 +23,8 @@ pub struct Body {
     /// The aggregations, if they came from the [cache](crate::AggregationParseCache). They are then
     /// `null` in `members`.
     pub(crate) known: Option<Arc<CachedAggregations>>,
+    /// See [`Body::made_by_node`].
+    pub(crate) is_from_node: bool,
 }
 
 /// The snapshot that a request names.
@@ -63,7 +65,13 @@ const FLAG_PARAMETERS: &[&str] = &[
 impl Body {
     /// Reads a JSON object. Blank text is `{}`.
     pub fn parse(text: &str) -> Result<Body> {
-        read_object(text).map(|members| Body { members, known: None })
+        read_object(text).map(|members| Body { members, ..Body::default() })
+    }
+
+    /// Marks it as a node's, and not a client's. Its window may then be as long as a later page of
+    /// `snapdex.hits`, and its `search_after` is known not to fall between two rows that tie.
+    pub fn made_by_node(self) -> Body {
+        Body { is_from_node: true, ..self }
     }
 
     /// The snapshot that the request names, if it does.
@@ -86,18 +94,27 @@ impl Body {
         let read = |name, default| self.get(name).map_or(Ok(default), |value| count(name, value));
         let from = read("from", 0)?;
         let size = read("size", 10)?;
-        if from + size > MAX_RESULT_WINDOW {
+        let limit = if self.is_from_node { MAX_HIT_PAGE } else { MAX_RESULT_WINDOW };
+        if from + size > limit {
             refuse!(
-                "[from] + [size] is {}, and the limit is {MAX_RESULT_WINDOW}; page with [search_after]",
+                "[from] + [size] is {}, and the limit is {limit}; page with [search_after]",
                 from + size
             );
         }
         Ok((from, size))
     }
 
-    /// Whether it asks for the page after some hit.
+    /// Whether a client asks for the page after some hit.
     pub fn has_search_after(&self) -> bool {
-        self.get("search_after").is_some()
+        !self.is_from_node && self.get("search_after").is_some()
+    }
+
+    /// Whether it asks for suggestions and has no query or aggregation. As in OpenSearch, it then finds no rows.
+    pub(crate) fn only_suggests(&self) -> bool {
+        let has = |name| self.get(name).is_some();
+        has("suggest")
+            && self.known.is_none()
+            && !["query", "aggs", "aggregations"].into_iter().any(has)
     }
 
     /// Whether `hits.total` is to be a number, and not an object.

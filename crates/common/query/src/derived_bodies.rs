@@ -11,13 +11,18 @@ use crate::options::{list, text};
 const BESIDE_HITS: [&str; 3] = ["aggs", "aggregations", "suggest"];
 
 impl Body {
-    /// Ends the sort with `_id`, so that `search_after` can go on from any hit. Returns whether
-    /// there was a sort.
+    /// Makes it the search of a scroll. Returns whether there was a sort.
     pub fn prepare_to_scroll(&mut self) -> Result<bool> {
         self.expect_none_of(&["pit", "search_after", "collapse"], "in a scroll")?;
         if !matches!(self.window()?, (0, 1..)) {
             refuse!("a scroll takes no [from], and its [size] must be at least 1");
         }
+        Ok(self.end_sort_with_id())
+    }
+
+    /// Ends the sort with `_id`, so that `search_after` can go on from any hit. Returns whether
+    /// there was a sort.
+    pub(crate) fn end_sort_with_id(&mut self) -> bool {
         let given = self.get("sort").map_or(&[][..], list).iter();
         let mut keys = Vec::from_iter(
             given.filter(|it| it.as_object().is_none_or(|it| !it.is_empty())).cloned(),
@@ -26,7 +31,7 @@ impl Body {
         keys.extend((!had_sort).then(|| "_score".into()));
         keys.push("_id".into());
         self.members.insert("sort".into(), keys.into());
-        Ok(had_sort)
+        had_sort
     }
 
     /// The same search for its hits alone.
@@ -35,6 +40,7 @@ impl Body {
         Body {
             members: members.map(|(name, it)| (name.clone(), it.clone())).collect(),
             known: None,
+            ..*self
         }
     }
 

@@ -23,6 +23,7 @@ mod derived_bodies;
 mod explanation;
 mod format;
 mod hashing;
+mod hit_pages;
 mod json;
 pub mod limits;
 mod options;
@@ -44,6 +45,7 @@ pub use definition::{
 };
 pub use explanation::{Explanation, ScoreEvidence, TermEvidence, explain};
 pub use format::Format;
+pub use hit_pages::{HitPage, HitPageReply};
 pub use json::read_object;
 pub use options::{check_pattern, fits};
 pub use parse::{ParseStep, RangedKeywords, key_filter};

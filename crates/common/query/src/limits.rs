@@ -27,6 +27,8 @@ pub const MAX_TERMS: usize = 65_536;
 pub const MAX_NEIGHBOURS: usize = 10_000;
 /// The most that `from + size` may be.
 pub const MAX_RESULT_WINDOW: usize = 10_000;
+/// The same in a later page of `snapdex.hits`, whose hits have only keys and scores.
+pub const MAX_HIT_PAGE: usize = 100_000;
 /// The same in `top_hits` and `inner_hits`.
 pub const MAX_INNER_RESULT_WINDOW: usize = 1000;
 /// The keys of one `sort` or `order`, and the sources of one `composite`.

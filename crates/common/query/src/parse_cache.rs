@@ -37,7 +37,7 @@ impl AggregationParseCache {
             Some(aggs) => Some(self.find(aggs)?),
             None => None,
         };
-        Some(Body { members, known })
+        Some(Body { members, known, is_from_node: false })
     }
 
     fn find(&self, aggs: &RawValue) -> Option<Arc<CachedAggregations>> {

@@ -95,6 +95,6 @@ impl Body {
         }
         let rules = BTreeMap::from_iter(rules.iter().map(|(name, rules)| (name, &rules.0)));
         members.insert(MEMBER.into(), json!(rules));
-        Some(Body { members, known: None })
+        Some(Body { members, known: None, ..*self })
     }
 }

@@ -2,14 +2,16 @@
 
 -- The functions that every role may call. Those that run with the connector's rights check the caller's.
 CREATE OR REPLACE FUNCTION snapdex.public_functions() RETURNS regproc[] LANGUAGE sql STABLE AS $$
-    SELECT '{snapdex.create_index, snapdex.rebuild_index, snapdex.drop_index, snapdex.wait_for_index, snapdex.snapshot,
+    SELECT array_agg(oid::regproc) FROM pg_proc
+    WHERE pronamespace = 'snapdex'::regnamespace AND pg_has_role(proowner, 'USAGE') AND 'snapdex.' || proname = ANY ('{
+        snapdex.create_index, snapdex.rebuild_index, snapdex.drop_index, snapdex.wait_for_index, snapdex.snapshot,
         snapdex.search, snapdex.hits, snapdex.find, snapdex.request_build, snapdex.request_drop, snapdex.await_build,
         snapdex.search_table, snapdex.token_for_http, snapdex.note, snapdex.never_called, snapdex.own_edits,
         snapdex.is_timeline_accepted, snapdex.await_acceptance, snapdex.fence_truncate,
         snapdex.rows_with_keys, snapdex.may_read, snapdex.status_of, snapdex.has_committed, snapdex.members,
         snapdex.base_type, snapdex.is_security_restricted, snapdex.requests, snapdex.full_id, snapdex.find_searched,
         snapdex.lock_searched, snapdex.await_read_lock, snapdex.timeout_of,
-        snapdex.has_searching_cursor}'::regproc[]
+        snapdex.has_searching_cursor}')
 $$;
 
 -- Takes from other roles whatever goes beyond the grants below. Default privileges give them more
@@ -58,5 +60,5 @@ GRANT USAGE ON SCHEMA snapdex TO PUBLIC;
 GRANT SELECT ON snapdex.indexes, snapdex.request_details TO PUBLIC;
 GRANT SELECT (id, origin, columns) ON snapdex.definitions TO PUBLIC;
 DO $$ BEGIN
-    EXECUTE format('GRANT EXECUTE ON FUNCTION %s TO PUBLIC', array_to_string(snapdex.public_functions(), ', '));
+    EXECUTE format('GRANT EXECUTE ON FUNCTION %s TO PUBLIC', array_to_string(snapdex.public_functions()::oid[]::regprocedure[], ', '));
 END $$;

@@ -281,20 +281,31 @@ END $$;
 CREATE OR REPLACE FUNCTION snapdex.search("table" text, body text) RETURNS json
 LANGUAGE sql STABLE STRICT AS $$ SELECT snapdex.search_table(snapdex.lock_searched("table", body), body, snapdex.own_edits()) $$;
 
+-- It asks for a page at a time, as `hit_pages.rs` describes. Being STABLE, it gives each the statement's snapshot.
+-- Only a superuser could give it a support function, so the planner expects the same of every call.
 CREATE OR REPLACE FUNCTION snapdex.hits("table" text, body text) RETURNS TABLE (key text, score double precision)
-LANGUAGE plpgsql STABLE STRICT ROWS 10 AS $$
+LANGUAGE plpgsql STABLE STRICT ROWS 1000 AS $$
 DECLARE
-    -- The JSON operators fail on an escaped NUL anywhere in the response. No key has one.
-    response pg_catalog.json := pg_catalog.replace(pg_catalog.replace(
-        snapdex.search("table", body)::pg_catalog.text, E'\\\\', E'\\u005c'), E'\\u0000', '');
+    root pg_catalog.regclass := snapdex.lock_searched("table", body);
+    edits pg_catalog.json := snapdex.own_edits();
+    spaces constant pg_catalog.text := E' \t\r\n';
+    -- The body is not parsed here, so that it gets the same errors as any other search.
+    rest pg_catalog.text := coalesce(nullif(pg_catalog.ltrim(body, spaces), ''), '{}');
+    place pg_catalog.text := '';
+    keys pg_catalog.text[];
+    scores double precision[];
 BEGIN
-    FOR key, score IN
-        SELECT hit ->> '_id', hit ->> '_score'
-        FROM pg_catalog.json_array_elements(response #> '{hits,hits}') hit
-    LOOP
-        IF key IS NULL THEN
-            RAISE invalid_parameter_value USING MESSAGE = '[stored_fields] cannot be [_none_] in snapdex.hits';
-        END IF;
-        RETURN NEXT;
+    IF NOT pg_catalog.starts_with(rest, '{') THEN
+        RAISE invalid_parameter_value USING MESSAGE = 'the body must be a JSON object';
+    END IF;
+    rest := pg_catalog.ltrim(pg_catalog.substr(rest, 2), spaces);
+    IF NOT pg_catalog.starts_with(rest, '}') THEN
+        rest := pg_catalog.concat(',', rest);
+    END IF;
+    WHILE place IS NOT NULL LOOP
+        SELECT page.keys, page.scores, page.next INTO keys, scores, place
+        FROM pg_catalog.json_to_record(snapdex.search_table(root, pg_catalog.concat('{"hit_page":"', place, '"', rest), edits))
+            AS page (keys pg_catalog.text[], scores double precision[], next pg_catalog.text);
+        RETURN QUERY SELECT pg_catalog.unnest(keys), pg_catalog.unnest(scores);
     END LOOP;
 END $$;

@@ -25,6 +25,7 @@ const SCRIPT: &str = concat!(
     include_str!("../sql/indexes.sql"),
     include_str!("../sql/own_edits.sql"),
     include_str!("../sql/searches.sql"),
+    include_str!("../sql/json_bodies.sql"),
     include_str!("../sql/keys.sql"),
     include_str!("../sql/privileges.sql"),
 );

@@ -119,7 +119,7 @@ impl RequestSource {
         match self {
             RequestSource::Local(request) => Ok(request),
             RequestSource::Remote { body, routing, new_name, now_micros, deadline } => {
-                let body = shared.parse_cache.parse(&body)?;
+                let body = shared.parse_cache.parse(&body)?.made_by_node();
                 let caches = shared.caches.clone();
                 let mapping = &routing.definition.mapping;
                 let parsed =

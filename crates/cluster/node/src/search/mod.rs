@@ -19,6 +19,7 @@ mod contexts;
 mod coordinator;
 mod cost_estimates;
 mod deadline;
+mod hit_pages;
 mod index_selector;
 mod joint_root;
 mod leaf;

@@ -95,9 +95,7 @@ impl Request {
         let parse_query = |_: &str, value| query::parse(context, value, 1.0);
         let similarities = mapping.iter().map(|(id, field)| (id, field.options.bm25));
         let mut request = Request {
-            query: options
-                .read("query", parse_query)?
-                .unwrap_or_else(|| default_query(body, options)),
+            query: options.read("query", parse_query)?.unwrap_or_else(|| default_query(body)),
             post_filter: options.read("post_filter", |_, value| query::filter(context, value))?,
             nested_hits: grouped_hits::of_nested_queries(context)?,
             min_score: min_scores
@@ -137,12 +135,8 @@ impl Request {
     }
 }
 
-/// As in OpenSearch, a body with only `suggest` finds no rows.
-fn default_query(body: &Body, options: JsonOptions) -> Query {
-    let has_aggregations =
-        body.known.is_some() || options.get("aggs").or(options.get("aggregations")).is_some();
-    let only_suggests = options.get("suggest").is_some() && !has_aggregations;
-    if only_suggests { Query::None } else { query::constant(Query::All, 1.0) }
+fn default_query(body: &Body) -> Query {
+    if body.only_suggests() { Query::None } else { query::constant(Query::All, 1.0) }
 }
 
 fn restriction(context: &ParseContext, value: &Value) -> Result<Query> {
