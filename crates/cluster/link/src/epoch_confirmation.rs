@@ -1,63 +1,93 @@
 //! Keeps a deposed primary from committing.
 //!
 //! The shards may have a transaction's changes from before a failover, or be cut off together with the
-//! old primary. And `adopt` can replace a server that has no standby. So each commit has a node confirm the
-//! epoch with the map's voters: beside the wait for the shards, and again before it is acknowledged. All
-//! the commits that are waiting share one round.
+//! old primary. And `adopt` can replace a server that has no standby. So each commit confirms the epoch
+//! with the map's voters: beside the wait for the shards, and again before it is acknowledged. All the
+//! commits that are waiting share one round, and [rounds overlap](snapdex_protocol::shared_calls).
+//!
+//! The link [asks the voters itself](snapdex_protocol::voter_poll), which takes one round trip. That can
+//! only say yes. If they disagree with its copy of the map or are silent, it has a node ask for it, since a
+//! node may have a later map, reach more voters, or turn to their leader.
 
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
-use futures::FutureExt;
 use snapdex_protocol::failover::ConfirmEpoch;
 use snapdex_protocol::map::ReplicaGroup;
 use snapdex_protocol::record::Epoch;
-use snapdex_protocol::{LeaderLookup, MemberId};
-use tokio::sync::{Notify, watch};
+use snapdex_protocol::voter_poll::{EpochStamp, GetLoggedEpoch, VoterPoll};
+use snapdex_protocol::{LeaderLookup, MemberId, shared_calls};
+use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 
 use crate::node_client::NodeClient;
 
+/// How long the voters are given, before a node is asked too.
+const NODE_AFTER: Duration = Duration::from_millis(50);
 /// How long the node that answered last time is given, before the others are asked too.
 const HEDGE_AFTER: Duration = Duration::from_millis(10);
 /// After this long the voters are looked up again.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
+/// Any more commits wait for a later round.
+const MAX_WAITING: usize = 4096;
 
-#[derive(Default)]
-pub struct EpochConfirmation {
-    /// The number of the last round that has begun.
-    begun: AtomicU64,
-    is_wanted: Notify,
-    /// The last round that has ended, and whether it confirmed the epoch.
-    ended: watch::Sender<(u64, bool)>,
-}
+/// Where commits wait for rounds.
+pub struct EpochConfirmation(mpsc::Sender<oneshot::Sender<bool>>);
+
+/// Runs the rounds of an [`EpochConfirmation`].
+pub struct ConfirmationRounds(mpsc::Receiver<oneshot::Sender<bool>>);
 
 impl EpochConfirmation {
-    /// Whether no later epoch had been granted when this was called.
-    pub async fn confirm(&self) -> bool {
-        let wanted = self.begun.load(SeqCst) + 1;
-        self.is_wanted.notify_one();
-        let mut ended = self.ended.subscribe();
-        ended.wait_for(|&(round, _)| round >= wanted).await.is_ok_and(|ended| ended.1)
+    pub fn new() -> (EpochConfirmation, ConfirmationRounds) {
+        let (waiting, waiters) = mpsc::channel(MAX_WAITING);
+        (EpochConfirmation(waiting), ConfirmationRounds(waiters))
     }
 
-    /// Runs a round whenever one is wanted. It never returns.
-    pub async fn run(&self, epoch: Epoch, nodes: &NodeClient) {
-        let mut quickest = None;
-        loop {
-            self.is_wanted.notified().await;
-            // This round serves all who have asked so far.
-            let _ = self.is_wanted.notified().now_or_never();
-            let round = self.begun.fetch_add(1, SeqCst) + 1;
-            let (node, is_confirmed) = ask_voters(epoch, nodes, quickest).await;
-            quickest = Some(node);
-            self.ended.send_replace((round, is_confirmed));
-        }
+    /// Whether no later epoch had been granted when this was called.
+    pub async fn confirm(&self) -> bool {
+        let (waiter, is_confirmed) = oneshot::channel();
+        let _ = self.0.send(waiter).await;
+        is_confirmed.await.unwrap_or(false)
+    }
+}
+
+impl ConfirmationRounds {
+    /// Runs a round whenever one is wanted.
+    pub async fn run(self, epoch: Epoch, nodes: &NodeClient) {
+        let voters = VoterPoll::new(None);
+        let quickest_node = parking_lot::Mutex::new(None);
+        let round = || async {
+            let map = nodes.map.get();
+            let stamp = EpochStamp::of(&map).filter(|stamp| stamp.epoch == epoch);
+            let has_dissent = &Notify::new();
+            let is_down = |voter| nodes.network.is_down(voter);
+            let ask = |voter| async move {
+                let logged = nodes.network.call(voter, &GetLoggedEpoch).await.ok()?;
+                if logged.is_some() && logged != stamp {
+                    has_dissent.notify_one();
+                }
+                logged
+            };
+            let through_node = async {
+                if stamp.is_some() {
+                    let _ = timeout(NODE_AFTER, has_dissent.notified()).await;
+                }
+                let first = *quickest_node.lock();
+                let (node, is_confirmed) = ask_through_node(epoch, nodes, first).await;
+                *quickest_node.lock() = Some(node);
+                is_confirmed
+            };
+            tokio::select! {
+                biased;
+                () = voters.await_agreement(&map, is_down, ask), if stamp.is_some() => true,
+                is_confirmed = through_node => is_confirmed,
+            }
+        };
+        shared_calls::serve(self.0, round).await
     }
 }
 
 /// Asks until some voter says whether `epoch` is the current one, beginning with `first`.
-pub async fn ask_voters(
+pub async fn ask_through_node(
     epoch: Epoch,
     nodes: &NodeClient,
     first: Option<MemberId>,

@@ -2,17 +2,21 @@
 //!
 //! ```text
 //!   statement ──► Transaction ──► one ChangeStream per shard ──► the shard's Raft log
-//!   COMMIT    ──► prepare: wait until the streams are durable up to the writer's marks
+//!   COMMIT    ──► prepare: wait until the streams are durable up to the writer's marks,
+//!                 and meanwhile have the map's voters confirm the epoch
 //!             ──► the database logs the Commit            ◄── the only commit point
 //!             ──► Feed::append, once that log entry is committed ──► every node
+//!             ──► confirm the epoch again ──► answer the client
 //! ```
 //!
 //! The database must follow five rules:
 //!
 //! 1. Every change to an indexed table that commits after a backfill's snapshot goes through a
 //!    [`Transaction`], in the order in which it was made, while its row is locked.
-//! 2. The database logs what [`Transaction::prepare`] returns atomically with the commit. It
-//!    releases the row locks only when the commit has its position.
+//! 2. The database logs what [`Link::prepare`] returns atomically with the commit, so a server that
+//!    has been replaced aborts. It releases the row locks only when the commit has its position.
+//!    It acknowledges the commit only after a [`Link::confirm_epoch`] that it called once the commit
+//!    was durable. If that fails, it reports the commit as in doubt.
 //! 3. It appends to the [`CommitFeed`] only from its committed log. It begins each incarnation with a
 //!    [`snapdex_mvcc::FeedEvent::Incarnation`], and starts one [`Link`] for that incarnation. Every
 //!    snapshot that it gives out, including a backfill's, carries that incarnation's nonce.

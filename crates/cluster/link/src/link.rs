@@ -86,6 +86,7 @@ impl Link {
         indexes: impl IntoIterator<Item = (Generation, Arc<IndexDefinition>)>,
     ) -> Link {
         let held = claimant.standing().epoch();
+        let (epoch_confirmation, rounds) = EpochConfirmation::new();
         let link = Link(Arc::new(SharedLinkState {
             incarnation,
             epoch: held.filter(|epoch| epoch.number == incarnation.epoch()),
@@ -93,7 +94,7 @@ impl Link {
             database,
             nodes: NodeClient::new(claimant.discovery()),
             group_commit: Arc::new(GroupCommit::new()),
-            epoch_confirmation: EpochConfirmation::default(),
+            epoch_confirmation,
             change_budget: ChangeBudget::unlimited(),
             node_memory: NodeMemory::unknown(),
             runtime: Handle::current(),
@@ -116,7 +117,7 @@ impl Link {
         link.spawn(async move { group_commit.run().await });
         if let Some(epoch) = link.0.epoch {
             let shared = link.0.clone();
-            link.spawn(async move { shared.epoch_confirmation.run(epoch, &shared.nodes).await });
+            link.spawn(async move { rounds.run(epoch, &shared.nodes).await });
             link.spawn(link.clone().run(epoch));
             link.spawn(link.clone().follow_disks());
         } else if held.is_some_and(|epoch| epoch.number < incarnation.epoch()) {

@@ -29,7 +29,7 @@ use snapdex_protocol::to_database::{
 };
 use snapdex_protocol::to_node::{LONG_POLL, NotLeader};
 use snapdex_protocol::{
-    Channel, LeaderLookup, Member, MemberId, Network, Request, Router, essential,
+    Channel, LeaderLookup, Member, MemberId, Network, Request, Router, essential, shared_calls,
 };
 use snapdex_schema::{ErrorKind, Result};
 use tokio::runtime::Handle;
@@ -37,7 +37,6 @@ use tokio::sync::{Mutex, Semaphore, mpsc, oneshot, watch};
 use tokio::time::{sleep, timeout};
 
 use crate::map::{EpochCheck, PendingEpoch};
-use crate::shared_calls;
 
 /// How long a store may take before the others are asked as well, in case it has been paused.
 const HEDGE_AFTER: Duration = Duration::from_millis(100);

@@ -30,7 +30,6 @@ mod raft_group_helpers;
 mod search;
 mod shard_problems;
 mod shards;
-mod shared_calls;
 mod status;
 mod witness;
 

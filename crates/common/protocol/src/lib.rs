@@ -28,12 +28,14 @@ pub mod record;
 mod routing;
 mod search_snapshot;
 mod secret;
+pub mod shared_calls;
 mod shutdown;
 pub mod state_file;
 pub mod status;
 pub mod to_database;
 pub mod to_node;
 mod transport;
+pub mod voter_poll;
 
 pub use atomic_file::{
     is_damage, overwrite_checksummed, read_checksummed, write_atomically, write_checksummed,

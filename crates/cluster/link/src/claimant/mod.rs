@@ -36,7 +36,7 @@ use snapdex_schema::{ErrorKind, Result};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::epoch_confirmation::ask_voters;
+use crate::epoch_confirmation::ask_through_node;
 use crate::node_client::NodeClient;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
@@ -236,7 +236,7 @@ impl Claimant {
         // That standing shows that the map has this folder, and has reached this process.
         self.standing() == Standing::LacksFloor
             && holder.is_some_and(|holder| holder.has(&self.0.process.member))
-            && ask_voters(map.record.epoch, &self.0.nodes, None).await.1
+            && ask_through_node(map.record.epoch, &self.0.nodes, None).await.1
     }
 
     /// Whether this process had taken the place of the map's holder when this was called: the nodes reach
@@ -264,7 +264,7 @@ impl Claimant {
             }
             *self.0.reached_in.lock() = Some(epoch);
         }
-        ask_voters(epoch, &self.0.nodes, None).await.1
+        ask_through_node(epoch, &self.0.nodes, None).await.1
     }
 
     /// The epoch under which this process may supply fresh snapshots and the feed.

@@ -1,27 +1,25 @@
 //! Confirming that the server which gave a snapshot still held the epoch when the search began.
 //!
 //! A deposed primary goes on giving out snapshots until it hears of its successor. So beside each
-//! request for one, a node asks the map's voters for the latest epoch in their logs, committed or not.
-//! A grant is in the logs of a majority before it is used, so it is enough to hear from so many voters
-//! that every majority has one of them. That needs no leader, no disk and no clock. The search runs
-//! meanwhile, and all the searches that are waiting share one round. While there are more searches at
-//! work than cores, a round is held back briefly: no core falls idle for that, and far more share it.
+//! request for one, a node [asks the map's voters](snapdex_protocol::voter_poll) for the latest epoch in
+//! their logs, committed or not. The search runs meanwhile, and all the searches that are waiting share one
+//! round. While there are more searches at work than cores, a round is held back briefly: no core falls
+//! idle for that, and far more share it.
 //!
-//! A voter answers only once it has rejoined, since its disk may be old. The voters may also have changed
-//! without this node's knowledge. The map lists such a move before it begins, so each voter also says
-//! since when its latest map has had its voters. During a move, or if they disagree, the leader is asked.
+//! A voter answers only once it has rejoined, since its disk may be old. While the voters are changing, or
+//! if they disagree, the leader is asked.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 
-use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
+use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 use snapdex_planted_bugs::Bug;
 use snapdex_protocol::map::{ClusterMap, ReplicaGroup};
 use snapdex_protocol::record::Epoch;
 use snapdex_protocol::to_node::NotLeader;
+use snapdex_protocol::voter_poll::{EpochStamp, GetLoggedEpoch, VoterPoll};
 use snapdex_protocol::{Channel, LeaderLookup, MemberId, Network, Router, essential, requests};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
@@ -30,46 +28,17 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::{MapGroupMember, MapVoter};
 
-/// How long the voters that answered last time are given, before the others are asked too.
-const HEDGE_AFTER: Duration = Duration::from_millis(5);
 /// How long all the voters are given, before the leader is asked too.
 const LEADER_AFTER: Duration = Duration::from_millis(50);
 /// The longest that a busy node holds a round back.
 const BUSY_DELAY: Duration = Duration::from_millis(2);
-const RETRY_PAUSE: Duration = Duration::from_millis(20);
-
-/// Asks a voter about the latest map in its log.
-#[derive(Serialize, Deserialize)]
-struct GetLoggedEpoch;
 
 /// Asks the map's leader for the epoch, which it confirms with a majority.
 #[derive(Serialize, Deserialize)]
 struct GetCommittedEpoch;
 
 requests! {
-    GetLoggedEpoch = 53 => Option<EpochStamp>;
     GetCommittedEpoch = 54 => Result<Epoch, NotLeader>;
-}
-
-/// A map's epoch, and what identifies its voters.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct EpochStamp {
-    epoch: Epoch,
-    group_nonce: u32,
-    voters_since: u64,
-}
-
-impl EpochStamp {
-    /// It is `None` while the voters are changing.
-    fn of(map: &ClusterMap) -> Option<EpochStamp> {
-        let ClusterMap { record, group_nonce, voters_since, .. } = map;
-        let is_settled = !map.is_placeholder() && map.stage(ReplicaGroup::Map).is_none();
-        is_settled.then_some(EpochStamp {
-            epoch: record.epoch,
-            group_nonce: *group_nonce,
-            voters_since: *voters_since,
-        })
-    }
 }
 
 impl MapGroupMember {
@@ -138,7 +107,7 @@ impl EpochCheck {
     ) -> (EpochCheck, AbortOnDropHandle<()>) {
         let rounds = Arc::new(Rounds { cores, ..Rounds::default() });
         let network = voter.discovery.network.on(channel);
-        let mut poll = VoterPoll { voter, network, quickest: Vec::new() };
+        let poll = EpochPoll { voters: VoterPoll::new(Some(voter.me)), voter, network };
         let shared = rounds.clone();
         let task = runtime.spawn(essential(async move {
             loop {
@@ -190,56 +159,26 @@ impl PendingEpoch<'_> {
     }
 }
 
-struct VoterPoll {
+struct EpochPoll {
     voter: Arc<MapVoter>,
     network: Network,
-    /// The voters that ended the last round.
-    quickest: Vec<MemberId>,
+    voters: VoterPoll,
 }
 
-impl VoterPoll {
-    async fn run(&mut self) -> Epoch {
+impl EpochPoll {
+    async fn run(&self) -> Epoch {
         let mut maps = self.voter.discovery.map.subscribe();
         loop {
             let map = maps.borrow_and_update().clone();
-            let stamp = EpochStamp::of(&map);
-            let (epoch, quickest) = tokio::select! {
-                biased;
-                Some(found) = async { Some((stamp?.epoch, self.ask_voters(&map, stamp?).await)) } => found,
-                epoch = self.ask_leader(&map, stamp.is_some()) => (epoch, Vec::new()),
-                _ = async { maps.wait_for(|now| !has_same_answer(now, &map)).await.is_ok() } => continue,
-            };
-            self.quickest = quickest;
-            return epoch;
-        }
-    }
-
-    /// Waits until every majority of the voters has one whose log ends with `stamp`, and returns those.
-    async fn ask_voters(&self, map: &ClusterMap, stamp: EpochStamp) -> Vec<MemberId> {
-        let me = self.voter.me;
-        let needed = map.map_voters.len().div_ceil(2);
-        let mut voters = map.map_voters.clone();
-        // The last key spreads the nodes' questions over the voters.
-        voters.sort_by_key(|&id| {
-            (id != me, self.network.is_down(id), !self.quickest.contains(&id), id.0 ^ me.0)
-        });
-        let ask = async |voter| {
-            while self.logged_stamp(voter).await != Some(stamp) {
-                sleep(RETRY_PAUSE).await;
-            }
-            voter
-        };
-        let mut calls: FuturesUnordered<_> = voters.drain(..needed).map(ask).collect();
-        let mut hedge = std::pin::pin!(sleep(HEDGE_AFTER));
-        let mut agreeing = Vec::with_capacity(needed);
-        while agreeing.len() < needed {
+            let is_down = |voter| self.network.is_down(voter);
+            let ask = |voter| self.logged_stamp(voter);
             tokio::select! {
                 biased;
-                Some(voter) = calls.next() => agreeing.push(voter),
-                () = &mut hedge, if !voters.is_empty() => calls.extend(voters.drain(..).map(ask)),
+                () = self.voters.await_agreement(&map, is_down, ask) => return map.record.epoch,
+                epoch = self.ask_leader(&map, EpochStamp::of(&map).is_some()) => return epoch,
+                _ = async { maps.wait_for(|now| !has_same_answer(now, &map)).await.is_ok() } => {}
             }
         }
-        agreeing
     }
 
     async fn logged_stamp(&self, voter: MemberId) -> Option<EpochStamp> {

@@ -1,9 +1,10 @@
 //! Calls whose reply serves all who were waiting when the call began.
 //!
-//! A search needs a snapshot from a call that began after it did. With one call in flight at a time,
-//! it would first wait for half a round trip on average, and for a whole one at worst. With a call
-//! for each search, the database would get as many packets as there are searches. So a few calls
-//! overlap, evenly spaced over the round trip. A database that slows down gets fewer of them.
+//! A search needs a snapshot from a call that began after it did, and a commit needs such a confirmation
+//! of its epoch. With one call in flight at a time, each would first wait for half a round trip on
+//! average, and for a whole one at worst. With a call for each, there would be as many packets as
+//! callers. So a few calls overlap, evenly spaced over the round trip. A callee that slows down gets
+//! fewer of them.
 
 use std::time::Duration;
 
