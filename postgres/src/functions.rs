@@ -153,6 +153,12 @@ fn redefine_index(table: &[u8], body: AnyElement) {
 }
 
 #[pg_extern]
+fn alter_index(table: &[u8], body: AnyElement) {
+    pg::end_dump();
+    backend::alterations::alter(text(table), text(&body_argument(&body)));
+}
+
+#[pg_extern]
 fn drop_index(table: &[u8]) {
     pg::end_dump();
     indexes::drop(text(table));

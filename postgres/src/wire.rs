@@ -128,6 +128,13 @@ pub enum Call {
     ConfirmEpoch,
     /// Whether a table that has no capture target may be indexed all the same: `bool`.
     MayHaveStaleIndex,
+    /// Fails unless the nodes have room for more replicas of a generation: `()`.
+    AdmitReplicas {
+        generation: Generation,
+        replicas: u16,
+        /// Unless a superuser asks, the table's owner, and the indexed tables that it has.
+        owned: Option<(RoleId, Vec<TableId>)>,
+    },
 }
 
 /// A generation that needs a table's changes, and the columns that it reads.

@@ -2,6 +2,7 @@
 
 mod access;
 mod addresses;
+mod alterations;
 mod backups;
 mod bad_input;
 mod cache;

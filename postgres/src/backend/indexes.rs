@@ -509,7 +509,7 @@ fn describe(table: &Table, body: &str) -> (IndexDefinition, IndexProjection) {
     }
 }
 
-fn find_own(name: &str, function: &str) -> TableId {
+pub(super) fn find_own(name: &str, function: &str) -> TableId {
     transaction::expect_writable(function);
     record_write();
     let Some(id) = TableId::find(name) else {

@@ -9,6 +9,7 @@
 //! the WAL stays invisible. A backend starts no threads, and each of its waits has a timeout and
 //! can be cancelled. A backend that touches no indexed table never waits for Snapdex.
 
+pub mod alterations;
 pub mod announcements;
 pub mod backfill;
 mod build;

@@ -408,6 +408,10 @@ impl MainThread {
 
     fn maintain(&mut self) {
         self.unmarked_indexes.run_marker(&self.catalogues);
+        for (_, served) in self.generations.served() {
+            let index = self.relay.link.get().and_then(|link| link.index(served.generation));
+            index.inspect(|it| it.raise_replicas(served.definition.replicas));
+        }
         // These have ended, and the WAL has shown no commit. Dropping them tells the shards.
         self.relay.committing.lock().retain(|&xid, _| !self.latest.includes(xid));
         self.log.wal_state.record_visible(&self.latest);

@@ -228,6 +228,9 @@ impl RelaySession {
                 frame(number, self.relay.ask(complete).await)
             }
             Call::Suspend(table, waiver) => frame(number, self.suspend(table, waiver).await),
+            Call::AdmitReplicas { generation, replicas, owned } => {
+                frame(number, self.admit_replicas(generation, replicas, owned).await)
+            }
             Call::ConfirmEpoch => frame(number, self.relay.confirm_epoch().await),
             Call::MayHaveStaleIndex => {
                 let asking =
@@ -444,6 +447,23 @@ impl RelaySession {
         if let Ok(Some(index)) = std::mem::replace(&mut self.backfill, Ok(None)) {
             drop(close(&self.relay, Vec::new(), vec![index.generation()]));
         }
+    }
+
+    async fn admit_replicas(
+        &self,
+        generation: Generation,
+        replicas: u16,
+        owned: Option<(RoleId, Vec<TableId>)>,
+    ) -> Result<()> {
+        let database = self.database;
+        let names = move |main_thread: &mut MainThread| {
+            owned.map(|(owner, tables)| main_thread.generations.names_of(owner, database, &tables))
+        };
+        let owned = self.relay.ask(names).await;
+        let link = self.relay.ask(|it| it.link_for_build()).await?;
+        // The build of a stale index asks for room itself.
+        let Some(index) = link.index(generation) else { return Ok(()) };
+        link.expect_room(index.definition(), replicas, owned.as_deref()).await
     }
 
     async fn create(

@@ -1,6 +1,6 @@
 //! One generation of an index: its change streams, and the routing of rows to them.
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU16, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
@@ -26,6 +26,8 @@ const WINDOW_BYTES: usize = 64 << 20;
 pub struct Index {
     generation: Generation,
     definition: Arc<IndexDefinition>,
+    /// The definition's `replicas`, unless the database has raised that since.
+    replicas: Arc<AtomicU16>,
     streams: Arc<[Arc<ChangeStream>]>,
     /// For each shard, the serial that its backfill does not go beyond, once that is durable.
     backfill_ends: Arc<OnceLock<Vec<Serial>>>,
@@ -58,6 +60,7 @@ impl Index {
         Index {
             generation,
             streams,
+            replicas: Arc::new(definition.replicas.into()),
             row_limit: RowLimit::new(memory, definition.clone()),
             definition,
             backfill_ends: Arc::default(),
@@ -81,6 +84,16 @@ impl Index {
     /// Whether one of its shards has kept writers waiting for so long that they are refused.
     pub fn is_down(&self) -> bool {
         self.streams.iter().any(|stream| stream.is_down())
+    }
+
+    /// Has the cluster keep this many copies of each shard beyond the first, unless it keeps more.
+    /// The database calls it once that has been committed, and again in each later incarnation.
+    pub fn raise_replicas(&self, replicas: u16) {
+        self.replicas.fetch_max(replicas, Relaxed);
+    }
+
+    pub(crate) fn replicas(&self) -> u16 {
+        self.replicas.load(Relaxed)
     }
 
     /// The generation.

@@ -241,18 +241,7 @@ impl Link {
     ) -> Result<Index> {
         let epoch = self.0.held_epoch()?;
         let mut last = self.0.last_generation.lock().await;
-        let nodes = self.0.nodes.map.get().roster.len().max(self.0.nodes.network.nodes().len());
-        let admit = || {
-            let mut quota = ReplicaQuota::new(nodes).within_memory(self.0.node_memory.bytes());
-            for existing in self.0.indexes.lock().values().map(Index::definition) {
-                quota.count(&existing.name, existing.shards, existing.replicas);
-            }
-            quota.admit(&definition.name, definition.shards, definition.replicas, owned)
-        };
-        if admit().is_err() {
-            self.0.node_memory.reported().await?;
-            admit()?;
-        }
+        self.expect_room(&definition, definition.replicas, owned).await?;
         loop {
             let generation = Generation::new(*last + 1, random_nonce()?);
             if !self.0.may_drop(generation) {
@@ -294,6 +283,30 @@ impl Link {
             ErrorKind::Unavailable
                 .because("the search cluster has heard from a later incarnation; try again")
         }))
+    }
+
+    /// Fails unless the nodes have room for the index with this many replicas. `owned` is as for
+    /// [`Link::create_generation`].
+    pub async fn expect_room(
+        &self,
+        definition: &IndexDefinition,
+        replicas: u16,
+        owned: Option<&[String]>,
+    ) -> Result<()> {
+        let nodes = self.0.nodes.map.get().roster.len().max(self.0.nodes.network.nodes().len());
+        let admit = || {
+            let mut quota = ReplicaQuota::new(nodes).within_memory(self.0.node_memory.bytes());
+            for existing in self.0.indexes.lock().values() {
+                let IndexDefinition { name, shards, .. } = &**existing.definition();
+                quota.count(name, *shards, existing.replicas());
+            }
+            quota.admit(&definition.name, definition.shards, replicas, owned)
+        };
+        if admit().is_err() {
+            self.0.node_memory.reported().await?;
+            admit()?;
+        }
+        Ok(())
     }
 
     /// Whether this incarnation has handed out its last generation, so that only the next can build.
@@ -480,6 +493,22 @@ impl SharedLinkState {
             if !unwanted.is_empty() && Arc::strong_count(&self.counting) == 1 {
                 let change = GenerationChange::Drop(unwanted);
                 let _ = self.nodes.change_map(&ChangeMap { epoch, change }).await;
+            }
+            self.raise_replicas(epoch, &indexes).await;
+        }
+    }
+
+    /// Tells the map of the indexes whose replicas the database has raised. The next round tries again.
+    async fn raise_replicas(&self, epoch: Epoch, indexes: &[Index]) {
+        let map = self.nodes.map.get();
+        for index in indexes {
+            let routing = map.routings.get(&index.generation());
+            if routing.is_some_and(|it| it.definition.replicas < index.replicas()) {
+                let change = GenerationChange::RaiseReplicas(index.generation(), index.replicas());
+                let change = ChangeMap { epoch, change };
+                if timeout(MAINTENANCE_INTERVAL, self.nodes.change_map(&change)).await.is_err() {
+                    return;
+                }
             }
         }
     }

@@ -100,6 +100,8 @@ pub enum GenerationChange {
     },
     /// Removes generations, with their data.
     Drop(Vec<Generation>),
+    /// Raises a generation's `number_of_replicas`, unless it is that high already.
+    RaiseReplicas(Generation, u16),
 }
 
 /// Waits for a map that the caller may have a use for, up to [`LONG_POLL`].

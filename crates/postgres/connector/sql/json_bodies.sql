@@ -12,6 +12,9 @@ BEGIN
             CREATE OR REPLACE FUNCTION snapdex.rebuild_index("table" text, body %1$s) RETURNS void
             LANGUAGE sql AS 'SELECT snapdex.rebuild_index("table", body::pg_catalog.text)';
 
+            CREATE OR REPLACE FUNCTION snapdex.alter_index("table" text, body %1$s) RETURNS void
+            LANGUAGE sql AS 'SELECT snapdex.alter_index("table", body::pg_catalog.text)';
+
             CREATE OR REPLACE FUNCTION snapdex.search("table" text, body %1$s) RETURNS json
             LANGUAGE sql STABLE AS 'SELECT snapdex.search("table", body::pg_catalog.text)';
 

@@ -5,6 +5,7 @@ CREATE OR REPLACE FUNCTION snapdex.public_functions() RETURNS regproc[] LANGUAGE
     SELECT array_agg(oid::regproc) FROM pg_proc
     WHERE pronamespace = 'snapdex'::regnamespace AND pg_has_role(proowner, 'USAGE') AND 'snapdex.' || proname = ANY ('{
         snapdex.create_index, snapdex.rebuild_index, snapdex.drop_index, snapdex.wait_for_index, snapdex.snapshot,
+        snapdex.alter_index, snapdex.request_alteration,
         snapdex.search, snapdex.hits, snapdex.find, snapdex.request_build, snapdex.request_drop, snapdex.await_build,
         snapdex.search_table, snapdex.token_for_http, snapdex.note, snapdex.never_called, snapdex.own_edits,
         snapdex.is_timeline_accepted, snapdex.await_acceptance, snapdex.fence_truncate,

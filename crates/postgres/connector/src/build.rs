@@ -13,6 +13,7 @@ use snapdex_link::Index;
 use snapdex_mvcc::Snapshot;
 use tokio::time::sleep;
 
+use crate::alteration;
 use crate::backfill::{self, RowsError};
 use crate::catalogue::{CatalogueRow, TableId};
 use crate::definition::record_failure;
@@ -135,7 +136,12 @@ async fn attempt(tenure: &Arc<Tenure>, row: &mut CatalogueRow) -> Result<bool> {
     *row = present;
     let (definition, layout, stored) = Layout::read(&session, row).await?;
     ensure!(row.is_prepared, "the table's partitions or its publication keep changing");
+    let altered = alteration::altered_generation(tenure, &session, row, &definition).await?;
     session.batch_execute("COMMIT").await?;
+    if let Some(altered) = altered {
+        alteration::apply(tenure, row, altered, definition, stored).await?;
+        return Ok(false);
+    }
     let labels = Labels::read(&session, table, &layout).await?;
     drop(session);
 

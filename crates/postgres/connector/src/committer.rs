@@ -113,7 +113,9 @@ impl Effects {
                 if tenure.link.index(generation).is_some()
                     && self.retired.iter().all(|(retired, _)| *retired != generation)
                 {
-                    if let Some(old) = log.push_generation(table, built, *definition) {
+                    // After `alter_index`, the same generation goes on serving.
+                    let old = log.push_generation(table, built, *definition);
+                    if let Some(old) = old.filter(|it| it.capture.generation != generation) {
                         self.retired.push((old.capture.generation, Retirement::TableChanged));
                     }
                     self.has_new_generation = true;

@@ -23,6 +23,7 @@ const SCRIPT: &str = concat!(
     include_str!("../sql/dumped_bodies.sql"),
     include_str!("../sql/cached.sql"),
     include_str!("../sql/indexes.sql"),
+    include_str!("../sql/alterations.sql"),
     include_str!("../sql/own_edits.sql"),
     include_str!("../sql/searches.sql"),
     include_str!("../sql/json_bodies.sql"),

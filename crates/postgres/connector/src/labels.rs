@@ -20,7 +20,7 @@ use crate::pgoutput::Change;
 use crate::text_row::TextRow;
 
 /// The labels of the enums that one generation reads.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Labels {
     /// The declared type of each such column, in the projection's order.
     types: Vec<u32>,

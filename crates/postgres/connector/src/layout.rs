@@ -35,7 +35,7 @@ const COLUMNS: &str = "
     WHERE attrelid = $1 AND attnum > 0 AND NOT attisdropped ORDER BY attnum";
 
 /// Where one generation's rows come from.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Layout {
     /// The tables that hold them.
     pub leaves: Vec<u32>,

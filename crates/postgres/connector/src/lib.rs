@@ -14,6 +14,7 @@
 //!
 //! In the database it installs only the SQL in `sql/`. `docs/managed.md` says which promises hold.
 
+mod alteration;
 mod backfill;
 mod build;
 mod catalogue;

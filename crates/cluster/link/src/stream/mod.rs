@@ -572,9 +572,9 @@ impl ChangeStream {
         }
         let leader = &LeaderClient::of(ReplicaGroup::Shard(self.shard));
         // A lone replica has every change as soon as it is durable.
-        let retained_bytes = if layout.definition.replicas > 0 { self.capacity_bytes } else { 0 };
-        let mut window =
-            SendWindow::new(incarnation, self.capacity_bytes).retaining(retained_bytes);
+        let retained_bytes = |replicas| if replicas > 0 { self.capacity_bytes } else { 0 };
+        let mut window = SendWindow::new(incarnation, self.capacity_bytes)
+            .retaining(retained_bytes(layout.definition.replicas));
         let mut replicated = self.replicated.subscribe();
         let mut durable_at_last_report = Serial(0);
         let mut calls = FuturesUnordered::new();
@@ -626,6 +626,10 @@ impl ChangeStream {
                 Ok(()) = read_waits_for.changed() => continue,
                 Ok(()) = replicated.changed() => {
                     let ReplicationProgress { everywhere, at_leader } = *replicated.borrow();
+                    // The index may have been given more replicas.
+                    if let Some(layout) = nodes.map.get().routings.get(&self.shard.generation) {
+                        window = window.retaining(retained_bytes(layout.definition.replicas));
+                    }
                     window.release(everywhere);
                     // The leader reports less than was durable, so the shard may have lost changes.
                     // Searches would wait for them, so we must not wait for the next write to find

@@ -11,7 +11,7 @@ use snapdex_protocol::map::{
 };
 use snapdex_protocol::to_node::{ChangeMap, GenerationChange, GetNodeReport, NotLeader};
 use snapdex_protocol::{MemberId, Membership, requests};
-use snapdex_schema::{Error, ErrorKind, Result};
+use snapdex_schema::{Error, ErrorKind, IndexDefinition, Result};
 
 use super::MapGroupMember;
 use crate::placement::{self, NodeReports};
@@ -48,6 +48,10 @@ impl MapGroupMember {
         let edited = match change {
             GenerationChange::Drop(dropped) => {
                 self.edit(|map| is_holder(map).then(|| drop_generations(map, &dropped))).await
+            }
+            GenerationChange::RaiseReplicas(generation, replicas) => {
+                let raise = |map: &mut ClusterMap| raise_replicas(map, generation, replicas);
+                self.edit(|map| is_holder(map).then(|| raise(map))).await
             }
             GenerationChange::Add { generation, definition, start } => {
                 self.group.read_index().await.map_err(|_| self.not_leader())?;
@@ -118,6 +122,15 @@ fn check_generation(map: &ClusterMap, routing: &IndexRouting) -> Result<()> {
         return Err(refusal("its shards would have the ids of other Raft groups".into()));
     }
     Ok(())
+}
+
+/// Placement then adds the copies that each shard lacks.
+fn raise_replicas(map: &mut ClusterMap, generation: Generation, replicas: u16) {
+    let replicas = replicas.min(IndexDefinition::MAX_REPLICAS);
+    let routing = map.routings.get_mut(&generation);
+    if let Some(routing) = routing.filter(|it| it.definition.replicas < replicas) {
+        Arc::make_mut(routing).definition.replicas = replicas;
+    }
 }
 
 fn drop_generations(map: &mut ClusterMap, dropped: &[Generation]) {

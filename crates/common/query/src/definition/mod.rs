@@ -1,5 +1,6 @@
 //! The body of `create_index`, checked against the table that it is for.
 
+mod altering;
 mod analysis_options;
 mod body_json;
 mod date_format;
@@ -19,6 +20,7 @@ use snapdex_schema::{
     Column, ColumnType, Field, FieldType, IndexDefinition, IndexSort, Mapping, PrimaryKey, Result,
 };
 
+pub use self::altering::{AlteredBody, alter_body};
 pub use self::body_json::body_json;
 pub use self::inference::{InferredBody, infer_mapping};
 pub use self::mapping_json::mapping_json;
@@ -76,25 +78,30 @@ pub fn parse_definition(
     let routing_column = settings.read("routing_column", text)?;
     routing_column.map(|name| column(columns, name)).transpose()?;
     let routing_column = routing_column.filter(|&name| Some(name) != mapping.key.only_column());
-    let within = |name, least: u16, most: u16, default| {
-        let given = settings.read(name, count)?.unwrap_or(default);
-        match u16::try_from(given) {
-            Ok(given) if (least..=most).contains(&given) => Ok(given),
-            _ => refuse!("[{name}] must be from {least} to {most}, not {given}"),
-        }
-    };
     Ok(IndexDefinition {
         name: settings
             .read("index_name", text)?
             .map_or(Ok(table), |name| names::checked("index_name", name))?
             .to_owned(),
         aliases: names::aliases(body)?,
-        shards: within("number_of_shards", 1, MAX_SHARDS, 1)?,
-        replicas: within("number_of_replicas", 0, IndexDefinition::MAX_REPLICAS, 2)?,
+        shards: within(settings, "number_of_shards", 1, MAX_SHARDS, 1)?,
+        replicas: replicas(settings)?,
         routing_column: routing_column.map(String::from),
         caches_counts: settings.read("requests.cache.enable", flag)?.unwrap_or(true),
         mapping,
     })
+}
+
+fn replicas(settings: JsonOptions) -> Result<u16> {
+    within(settings, "number_of_replicas", 0, IndexDefinition::MAX_REPLICAS, 2)
+}
+
+fn within(settings: JsonOptions, name: &str, least: u16, most: u16, default: usize) -> Result<u16> {
+    let given = settings.read(name, count)?.unwrap_or(default);
+    match u16::try_from(given) {
+        Ok(given) if (least..=most).contains(&given) => Ok(given),
+        _ => refuse!("[{name}] must be from {least} to {most}, not {given}"),
+    }
 }
 
 /// The body's `settings.index_name`, if it has one.
