@@ -16,6 +16,8 @@ The connector had two options:
 
 The aliases take effect before the connector has read the body, so SQL must check them. That repeats the rules of `names.rs`, and one test runs the same bodies against both.
 
+On a million rows, a call that changed the aliases and added a replica took 2 ms with the extension and 19 ms with the connector, in one run each.
+
 ## What is still a rebuild
 
 - **Fewer replicas.** Placement never gives up a live replica, and has no move for that.

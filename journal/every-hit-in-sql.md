@@ -21,3 +21,15 @@ A page that a node has no room for is quartered. The next is twice the size that
 - An overload for `jsonb` in SQL would be `VOLATILE` in the extension, and so take a snapshot of its own. Those overloads are in C.
 
 The planner's estimate does not ask the cluster, since `EXPLAIN` and planning would then wait for it. It is 1% of the table, which is PostgreSQL's `DEFAULT_MATCHING_SEL`.
+
+## Figures
+
+`SELECT count(*)` of the hits, in a table of a million rows with 3 shards on 3 nodes. These are the ranges of three runs of a release build, on cores that were shared with builds at a load of about 60.
+
+| hits | extension | connector |
+|---|---|---|
+| 100,000 by score | 0.26 to 0.30 s | 0.33 to 0.34 s |
+| 1,000,000 by score | 2.3 to 2.8 s | 3.1 to 3.2 s |
+| 1,000,000 by `_id` | 1.9 to 2.1 s | 2.3 to 2.4 s |
+
+The goal of a million in a second is missed, and the time has not been profiled. Two things are known to be wasted: a node prints each page as a whole response and then parses it, and no page is searched while SQL stores the last.
