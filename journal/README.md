@@ -120,6 +120,7 @@ in the history, at the commit that its page names. Many things have since been r
 - [Bugs that reviews found, a page for each](bugs/README.md), and [what their fixes cost](cost-of-correctness.md)
 - [Measuring the requests that we did not tune for](varied.md)
 - [Comparing two builds](comparing-two-builds.md)
+- [Profile-guided optimisation](profile-guided-optimisation.md)
 - [The peers, and being fair to them](peers.md)
 - [Exact histograms, boolean scores, and the comparison with OpenSearch](comparing-with-opensearch.md)
 - [Names that a newcomer can guess](names.md)

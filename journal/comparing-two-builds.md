@@ -28,3 +28,23 @@ on a running cluster. 15ecc4aa has them.
 ## A build against itself
 
 Parts of 2 to 5 s on a machine with a load of 90 gave ratios from 0.80 to 1.07, and some of their intervals did not include 1. Do not quote runs that short.
+
+These are longer runs of `shard`, with 2 million rows and parts of 30 s, on 32 cores at a load of 40 to 220. Most intervals were about ±0.02.
+
+| run | cold | warm | caches off |
+|---|---|---|---|
+| against itself | 0.989 | 1.004 | 1.012 |
+| against itself | 0.927 | 0.934 | 0.944 |
+| against itself | 1.094 | 1.068 | 1.049 |
+| against itself | 0.992 | 0.998 | 1.008 |
+| against itself | 1.067 | 1.047 | 1.054 |
+| `--handicap 5` | 1.030 | 1.046 | 1.047 |
+| `--handicap 5` | 1.038 | 1.064 | 1.040 |
+| `--handicap 5`, on an idle machine, 3 million rows, 12 s | 1.044 | 1.035 | 1.048 |
+
+The aim was to stay within 3% in five runs of five, and only two did. In the other three, one cluster was dearer in every part, so the
+difference belongs to a start, and the interval does not cover it. So on such a machine one run cannot tell 5% from nothing.
+
+The cause is not known. It is not transparent huge pages: with those off, four runs gave 0.97 to 1.07 warm. The two loads may leave different
+segments, or the processes' memory may be placed differently. On an idle machine, three starts of two different builds agreed better: 1.110 to 1.143 warm, and 1.164 to 1.171 with caches off.
+The next step is to start both clusters several times in a run, and to take the interval over the starts.

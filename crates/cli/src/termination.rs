@@ -38,7 +38,11 @@ pub fn handle_signals(shutdown: Shutdown, bookmark: BookmarkKeeper) -> Result<()
             });
         }
         let _ = run_within(SAVE_TIMEOUT_MS, &[], move || bookmark.close());
-        let _ = signals.thread_unblock();
+        // The instrumented program of packaging/build-program writes its profile only if it exits, and
+        // not if the signal ends it.
+        if std::env::var_os("LLVM_PROFILE_FILE").is_none() {
+            let _ = signals.thread_unblock();
+        }
         // The first process of a container survives a signal for which it has no handler.
         process::exit(128 + if is_interrupted { SIGINT } else { SIGTERM } as i32);
     })?;
