@@ -165,3 +165,4 @@ in the history, at the commit that its page names. Many things have since been r
 - [An independent check of the fixes after 15ecc4aa](check-after-15ecc4aa.md)
 - [Every hit in SQL](every-hit-in-sql.md)
 - [Altering an index without a rebuild](altering-an-index.md)
+- [Rescore and hybrid as stages](rescore-and-hybrid.md)

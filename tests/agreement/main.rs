@@ -67,7 +67,7 @@ fn try_seed(seed: u64, mut random: Random) -> usize {
         }
     }
     for _ in 0..RESTRICTIONS_PER_SEED {
-        let restriction = random.search()["query"].take();
+        let restriction = random.search_without_rules()["query"].take();
         let alone = Body::parse(&serde_json::json!({"query": restriction}).to_string()).unwrap();
         if !Request::parse(&alone, &index.mapping, 0).unwrap().expansions().is_empty() {
             assert!(

@@ -154,6 +154,10 @@ impl Comparison<'_> {
                     self.allow(difference, name, &ours, &theirs)?;
                 }
             }
+            let [our_names, their_names] = [ours, theirs].map(|hit| {
+                BTreeSet::from_iter(items(&hit["matched_queries"]).iter().map(Value::as_str))
+            });
+            ensure!(our_names == their_names, "{our_names:?} match, and there {their_names:?}");
             // OpenSearch's own explanation of a function does not always add up to its score.
             if theirs.get("_explanation").is_some() && !theirs["_score"].is_null() {
                 ensure!(is_same_score(&ours["_explanation"]["value"], &theirs["_score"]), "{ours}");
@@ -215,6 +219,10 @@ impl Comparison<'_> {
         has_no_rows: bool,
     ) -> Result<()> {
         for (name, aggregation) in request.as_object().into_iter().flatten() {
+            // It has no member of its own.
+            if aggregation.get("bucket_sort").is_some() {
+                continue;
+            }
             let [ours, theirs] = parents.map(|parent| {
                 let mut members = parent.as_object().into_iter().flatten();
                 members.find(|(typed, _)| untyped(typed) == name).context(format!("no [{name}]"))

@@ -55,6 +55,7 @@ mod scroll;
 mod search_answers;
 mod several_indexes;
 mod shard_pruning;
+mod shop_rules;
 mod slow_searches;
 mod small_disks;
 mod stale_indexes;

@@ -1,12 +1,13 @@
 //! What could change an answer is obeyed or refused, and what cannot is ignored.
 
-use std::io::Write;
+use std::io::{Read, Write};
 use std::net::TcpStream;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use flate2::read::GzDecoder;
 use snapdex_tests::Cluster;
 
-use crate::sample_table::{self, ROWS, expect_error};
+use crate::sample_table::{self, ROWS, expect_error, total};
 
 #[test]
 fn parameters_are_ignored_only_if_they_change_nothing() -> Result<()> {
@@ -53,5 +54,51 @@ fn every_member_of_a_gzip_body_is_read() -> Result<()> {
     stream.write_all(&body)?;
     let response = std::io::read_to_string(stream)?;
     assert_eq!(response.matches(r#""status":"#).count(), 3, "{response}");
+    Ok(())
+}
+
+#[test]
+fn other_spellings_of_a_request_mean_the_same() -> Result<()> {
+    let cluster = Cluster::options().nodes(1).stores(1).start()?;
+    let mut sql = sample_table::create(&cluster, 0)?;
+    let http = cluster.http(0);
+    let plain = r#"{"query": {"match": {"title": "red"}}}"#;
+    let expected = total(&http.search("shop", plain)?);
+    assert!((1..ROWS).contains(&expected));
+    for body in [plain.replace("red", r"red \ud83d"), plain.replace(": {", ": /* a */ { // b\n")] {
+        assert_eq!(total(&http.search("shop", &body)?), expected, "{body}");
+        assert_eq!(total(&sql.checked_search("shop", &body)?), expected, "{body}");
+    }
+    for path in ["/shop/_search/", "/shop/_search/?timeout=-1"] {
+        assert_eq!(total(&http.post(path, plain)?.ok()?), expected, "{path}");
+    }
+    let encoded = String::from_iter(plain.bytes().map(|byte| format!("%{byte:02x}")));
+    let in_url = format!("/shop/_search?source={encoded}&source_content_type=application/json");
+    assert_eq!(total(&http.get(&in_url)?.ok()?), expected);
+    expect_error(http.post(&in_url, plain)?, 400, "[source]")
+}
+
+#[test]
+fn a_response_is_compressed_if_the_client_accepts_that() -> Result<()> {
+    let cluster = Cluster::options().nodes(1).stores(1).start()?;
+    sample_table::create(&cluster, 0)?;
+    let ask = |accepted: &str| -> Result<(bool, Vec<u8>)> {
+        let mut stream = TcpStream::connect(&cluster.nodes()[0].address)?;
+        write!(
+            stream,
+            "GET /shop/_search?size=10000&explain&q=title:red&filter_path=hits HTTP/1.1\r\n\
+             connection: close\r\naccept-encoding: {accepted}\r\n\r\n"
+        )?;
+        let mut head = Vec::new();
+        stream.read_to_end(&mut head)?;
+        let end = head.windows(4).position(|it| it == b"\r\n\r\n").context("no head")?;
+        let body = head.split_off(end + 4);
+        Ok((String::from_utf8(head)?.contains("content-encoding: gzip"), body))
+    };
+    let (is_compressed, plain) = ask("br, gzip;q=0")?;
+    assert!(!is_compressed);
+    let (is_compressed, packed) = ask("deflate, GZIP;q=0.5")?;
+    assert!(is_compressed && packed.len() < plain.len() / 2);
+    assert_eq!(std::io::read_to_string(GzDecoder::new(&packed[..]))?, String::from_utf8(plain)?);
     Ok(())
 }

@@ -48,7 +48,8 @@ fn compare(http: &Http, seed: u64, body: &Value) -> Result<()> {
     let text = body.to_string();
     let search = |name| http.post(&format!("/t{seed}_{name}/_search?timeout=2m"), &text)?.json();
     let (whole, parts) = (search("whole")?, search("part_*")?);
-    if ["\"collapse\"", "\"suggest\"", "\"top_hits\""].iter().any(|name| text.contains(name)) {
+    let refused = ["collapse", "suggest", "top_hits", "hybrid", "rescore"];
+    if refused.iter().any(|name| text.contains(&format!("\"{name}\""))) {
         ensure!(parts["status"] == 400, "{parts}");
         return Ok(());
     }

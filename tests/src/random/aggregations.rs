@@ -214,7 +214,7 @@ impl Random {
 }
 
 /// The paths to every figure of these aggregations that buckets can be ordered by.
-fn figures(subs: &Value) -> Vec<String> {
+pub(super) fn figures(subs: &Value) -> Vec<String> {
     let mut paths = Vec::new();
     for (name, sub) in subs.as_object().into_iter().flat_map(Map::iter) {
         if sub.get("stats").is_some() {

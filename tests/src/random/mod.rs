@@ -15,6 +15,7 @@ mod nested;
 mod queries;
 mod query_strings;
 mod ranking;
+mod rules;
 mod searches;
 mod suggest;
 mod table;

@@ -8,6 +8,12 @@ use super::table::COUNTABLE;
 impl Random {
     /// The body of a search. It never depends on the time.
     pub fn search(&mut self) -> Value {
+        let body = self.search_without_rules();
+        self.with_rules(body, false)
+    }
+
+    /// The same, without `hybrid` and the like, so that its query may stand anywhere.
+    pub fn search_without_rules(&mut self) -> Value {
         let mut body = json!({});
         let depth = self.below(4);
         self.maybe(0.8, &mut body, "query", |random| random.query(depth));
@@ -52,7 +58,9 @@ impl Random {
                 parameters.push(format!("{name}={}", self.pick(values)));
             }
         }
-        (parameters.join("&"), self.search())
+        let body = self.search_without_rules();
+        let is_sorted = parameters.iter().any(|it| it.starts_with("sort="));
+        (parameters.join("&"), self.with_rules(body, is_sorted))
     }
 
     pub(super) fn sort_key(&mut self) -> Value {

@@ -26,7 +26,7 @@ fn searches_beyond_the_limits() -> Result<()> {
         "[]".into(),
         r#"{"size": 1e999999999}"#.into(),
         r#"{"size": -1}"#.into(),
-        r#"{"query": {"match": {"title": "\ud800"}}}"#.into(),
+        r#"{"query": {"match": {"title": "\ud80"}}}"#.into(),
         "[".repeat(MAX_BODY_BYTES),
         nested(r#"{"a":"#, "1", "}", 500_000),
         must(MAX_DEPTH),

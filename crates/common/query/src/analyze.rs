@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 use snapdex_schema::analysis::{Analysis, Analyzer};
 use snapdex_schema::{FieldType, Mapping, Result};
 
-use crate::json::read_object;
+use crate::lenient_json::read_object;
 use crate::limits::{MAX_ANALYZE_TEXT_BYTES, MAX_ANALYZED_TOKENS, MAX_PATTERN_INPUT_BYTES};
 use crate::options::{JsonOptions, list, text};
 

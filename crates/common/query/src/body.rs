@@ -12,7 +12,7 @@ use serde_json::{Map, Value, json};
 use snapdex_schema::Result;
 
 use crate::cached_aggregations::CachedAggregations;
-use crate::json::read_object;
+use crate::lenient_json::read_object;
 use crate::limits::{MAX_HIT_PAGE, MAX_RESULT_WINDOW};
 use crate::options::{JsonOptions, count, flag, list, member, text};
 
@@ -86,7 +86,9 @@ impl Body {
 
     /// How long the request may wait, if it says.
     pub fn timeout(&self) -> Result<Option<Duration>> {
-        self.get("timeout").map(|timeout| parse_duration(text("timeout", timeout)?)).transpose()
+        let given = self.get("timeout").map(|timeout| text("timeout", timeout)).transpose()?;
+        // That is how OpenSearch's clients say that they set none.
+        given.filter(|&it| it != "-1").map(parse_duration).transpose()
     }
 
     /// `from` and `size`.

@@ -14,6 +14,7 @@ impl Body {
     /// Makes it the search of a scroll. Returns whether there was a sort.
     pub fn prepare_to_scroll(&mut self) -> Result<bool> {
         self.expect_none_of(&["pit", "search_after", "collapse"], "in a scroll")?;
+        self.expect_fixed_depth()?;
         if !matches!(self.window()?, (0, 1..)) {
             refuse!("a scroll takes no [from], and its [size] must be at least 1");
         }
@@ -88,7 +89,10 @@ impl Body {
         if self.members_of_aggregations().any(|(name, _)| name == "top_hits") {
             refuse!("[top_hits] is not supported {PLACE}");
         }
-        self.expect_none_of(&["collapse", "suggest"], PLACE)
+        if self.hybrid().is_some() {
+            refuse!("[hybrid] is not supported {PLACE}");
+        }
+        self.expect_none_of(&["collapse", "suggest", "rescore"], PLACE)
     }
 
     /// The `field` of every aggregation.
@@ -109,6 +113,18 @@ impl Body {
         let mut body = self.for_later_pages();
         body.members.extend([("from".into(), 0.into()), ("size".into(), (from + size).into())]);
         Ok(body)
+    }
+
+    /// Refuses a `hybrid` whose list of hits would depend on the size of each page.
+    pub(crate) fn expect_fixed_depth(&self) -> Result<()> {
+        if self.hybrid().is_some_and(|it| it.get("pagination_depth").is_none_or(Value::is_null)) {
+            refuse!("[hybrid] needs a [pagination_depth] to be paged, the same on every page");
+        }
+        Ok(())
+    }
+
+    fn hybrid(&self) -> Option<&Value> {
+        self.get("query")?.get("hybrid")
     }
 
     fn expect_none_of(&self, names: &[&str], place: &str) -> Result<()> {

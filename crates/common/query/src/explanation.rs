@@ -92,6 +92,7 @@ pub fn explain(
                     }
                     FunctionKind::Decay(it) => format!("decay({})", name(&it.field)),
                     FunctionKind::Random(_) => "random_score".into(),
+                    FunctionKind::ByKey(_) => "the score from hybrid or rescore".into(),
                 };
                 let description =
                     format!("function {place}: {what} times {:?}", function.weight as f32);

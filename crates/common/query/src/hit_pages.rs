@@ -29,7 +29,7 @@ const PAGE_BYTES: usize = 8 << 20;
 const UNUSED: &str = "highlight fields docvalue_fields stored_fields explain version \
     seq_no_primary_term profile";
 /// The members that `search_after` cannot go on from.
-const UNPAGED: [&str; 2] = ["collapse", "rescore"];
+const UNPAGED: [&str; 1] = ["collapse"];
 
 /// One page of a search's hits.
 pub struct HitPage {
@@ -229,6 +229,9 @@ impl Place {
         let skip = body.unbounded_count("from")?.unwrap_or(0);
         if skip > 0 && body.has_search_after() {
             refuse!("[from] must be 0 with [search_after]");
+        }
+        if skip > 0 {
+            body.expect_fixed_depth()?;
         }
         let left = body.hit_limit()?.unwrap_or(u64::MAX);
         Ok(Place { now_micros, skip, left, page_size: MAX_RESULT_WINDOW, after: None })

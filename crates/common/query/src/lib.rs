@@ -25,6 +25,7 @@ mod format;
 mod hashing;
 mod hit_pages;
 mod json;
+mod lenient_json;
 pub mod limits;
 mod options;
 mod parse;

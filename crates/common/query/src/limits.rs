@@ -31,6 +31,8 @@ pub const MAX_RESULT_WINDOW: usize = 10_000;
 pub const MAX_HIT_PAGE: usize = 100_000;
 /// The same in `top_hits` and `inner_hits`.
 pub const MAX_INNER_RESULT_WINDOW: usize = 1000;
+/// The clauses of a `hybrid`, and the items of a `rescore`.
+pub const MAX_STAGED_QUERIES: usize = 16;
 /// The keys of one `sort` or `order`, and the sources of one `composite`.
 pub const MAX_KEYS: usize = 16;
 /// The aggregations in a request, at all levels.

@@ -61,6 +61,7 @@ impl<'a> JointAggregations<'a> {
         let requests = if is_expanding { Default::default() } else { self.reducer.requests() };
         let of_index = |(_, terms): &(_, TermsRequest)| {
             (matches!(terms, TermsRequest::Find) == is_expanding).then(|| RoundRequest {
+                rankings: Vec::new(),
                 terms: terms.clone(),
                 questions: Vec::new(),
                 task: HitsRequest::None,

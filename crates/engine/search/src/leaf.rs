@@ -140,6 +140,12 @@ impl<'a> LeafSearch<'a> {
     pub fn reply(&mut self, round: &RoundRequest) -> Result<RoundResponse> {
         self.deadline.enter(ExecutionPhase::Query);
         self.deadline.check()?;
+        if self.request.stages.is_some() {
+            let stage = self.request.stage_after(&round.rankings);
+            let mut leaf = self.of_rewritten(&stage, Vec::new());
+            leaf.statistics = None;
+            return leaf.reply(round);
+        }
         match &round.terms {
             TermsRequest::Find => {
                 return Ok(RoundResponse {
@@ -221,7 +227,8 @@ impl<'a> LeafSearch<'a> {
         let Some(min_score) = self.request.min_score else { return Ok(matches) };
         let terms = ScoredTerms::of(self.request);
         let weights = terms.weights(self.statistics.clone().unwrap_or_default())?;
-        let query = &weights.with_given_scores(self.request).query;
+        let request = weights.with_given_scores(self.request);
+        let query = request.query_before_rescoring();
         Ok(scoring_at_least(min_score, (query, &weights), part, matches.listed()?)?.into())
     }
 

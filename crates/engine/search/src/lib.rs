@@ -48,6 +48,7 @@ mod reduce;
 mod restriction;
 mod root;
 mod scoring;
+mod stages;
 mod suggest;
 mod vector_distance;
 

@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use snapdex_query::{
-    Aggregation, AggregationKind, CountAnswer, CountQuestion, Metric, MetricKind, OrderBy, Request,
-    ValuesSource,
+    Aggregation, AggregationKind, CountAnswer, CountQuestion, Metric, MetricKind, OrderBy, Ranking,
+    Request, ValuesSource,
 };
 use snapdex_schema::{Error, ErrorKind, FieldType, Key, Mapping, Result};
 
@@ -21,6 +21,8 @@ use crate::prefix_counts::{NumberPrefix, PrefixCounts};
 /// What the root asks in one round. Every leaf that is asked gets the same request.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RoundRequest {
+    /// What the earlier [stages](crate::stages) of the search have found.
+    pub(crate) rankings: Vec<Ranking>,
     pub(crate) terms: TermsRequest,
     pub(crate) questions: Vec<CountQuestion>,
     pub(crate) task: HitsRequest,
@@ -132,6 +134,8 @@ pub(crate) struct Hit<Nested = Vec<ChildHits>> {
     pub ignored: String,
     /// Its `_explanation` as JSON, if that is wanted.
     pub explanation: String,
+    /// The places of the request's named queries that match it.
+    pub matched_queries: Vec<u32>,
     /// Its value of the field that hits are collapsed by, if they are.
     pub group: OrderedKey,
     /// For a row, its best children for each of the request's `nested_hits`. For a child, its offset.
@@ -357,7 +361,7 @@ impl TopHits {
         // Ordered keys tie only if the snapshot sees a key twice, and even then it has just one
         // answer.
         fn rank(hit: &Hit) -> impl Ord {
-            (&hit.ordered_key, &hit.source, hit.score.to_bits(), &hit.group)
+            (&hit.ordered_key, &hit.source, hit.score.to_bits(), &hit.group, &hit.matched_queries)
         }
         best.sort_unstable_by(|a, b| rank(a).cmp(&rank(b)));
         if request.collapse.is_some() {

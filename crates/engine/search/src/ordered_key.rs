@@ -34,7 +34,7 @@ const NULL_LAST: u8 = 0xff;
 pub(crate) struct OrderedKey(SmallVec<[u8; 24]>);
 
 /// One value of an ordered key. A number is what a column holds, so it may stand for a double.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum DecodedValue {
     Null,
     Number(i128),

@@ -42,6 +42,7 @@ pub fn outlines_suffice(
         Expansion::Neighbours { .. } => true,
     };
     let depends_on_others = request.suggest.is_some()
+        || request.stages.is_some()
         || request.aggregations.iter().any(reads_all_rows)
         || request.expansions().iter().any(expands_gathered)
         || ScoredTerms::of(request).fields().any(|field| is_gathered(mapping, field));

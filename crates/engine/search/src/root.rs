@@ -30,6 +30,7 @@ use crate::messages::{
 };
 use crate::reduce::AggregationReducer;
 use crate::scoring::ScoredTerms;
+use crate::stages::StagedSearch;
 use crate::suggest::SuggestReducer;
 
 /// One search over a list of leaves.
@@ -45,6 +46,8 @@ pub struct RootSearch<'a> {
     aggregation_reducer: Result<AggregationReducer<'a>>,
     /// All of the result but its `inner_hits`, while those are being collected.
     result: Option<SearchResult>,
+    /// If the request has stages, they do all the work.
+    staged: Option<Box<StagedSearch<'a>>>,
 }
 
 /// What follows a round.
@@ -73,7 +76,7 @@ impl<'a> RootSearch<'a> {
         let aggregation_reducer =
             AggregationReducer::new(&request.aggregations, mapping, leaves, merge_bytes);
         let expands = expansion::is_needed(request);
-        let root = RootSearch {
+        let mut root = RootSearch {
             request,
             asked: (0..leaves).collect(),
             leaves,
@@ -82,7 +85,13 @@ impl<'a> RootSearch<'a> {
             hit_reducer: HitReducer::new(request, leaves, expands),
             aggregation_reducer,
             result: None,
+            staged: None,
         };
+        if request.stages.is_some() {
+            let (staged, round) = StagedSearch::new(request, mapping, leaves, merge_bytes);
+            root.staged = Some(Box::new(staged));
+            return (root, round);
+        }
         let reducer = root.aggregation_reducer.as_ref().ok().filter(|_| !expands);
         let round = root.round(reducer.map(AggregationReducer::requests).unwrap_or_default());
         (root, round)
@@ -90,6 +99,7 @@ impl<'a> RootSearch<'a> {
 
     fn round(&self, requests: AggregationRequests) -> RoundRequest {
         RoundRequest {
+            rankings: Vec::new(),
             terms: self.terms.clone(),
             questions: self.suggest_reducer.questions.clone(),
             task: self.hit_reducer.task(),
@@ -110,6 +120,7 @@ impl<'a> RootSearch<'a> {
         self.asked.push(self.leaves);
         self.leaves += 1;
         self.hit_reducer.add_leaf();
+        self.staged.iter_mut().for_each(|staged| staged.add_leaf());
     }
 
     /// Takes the responses of the pending leaves, in that order. After an error or a result, the
@@ -119,6 +130,11 @@ impl<'a> RootSearch<'a> {
         mut responses: Vec<RoundResponse>,
         deadline: impl YieldCheck,
     ) -> Result<RoundOutcome> {
+        if let Some(staged) = &mut self.staged {
+            let outcome = staged.absorb(responses, deadline);
+            self.asked = staged.pending_leaves();
+            return outcome;
+        }
         let deadline = &Deadline::new(deadline);
         let aggregation_reducer =
             self.aggregation_reducer.as_mut().map_err(|error| error.clone())?;
@@ -186,7 +202,9 @@ pub fn search_locally(
     let (mut root, mut round) = RootSearch::new(request, mapping, 1);
     loop {
         // The leaf keeps its matches from round to round, so it must keep one rewritten request.
-        if let (TermsRequest::Rewrite(findings), None) = (&round.terms, rewritten.get()) {
+        if let (TermsRequest::Rewrite(findings), None) = (&round.terms, rewritten.get())
+            && request.stages.is_none()
+        {
             let (request, statistics) = findings.rewrite(request)?;
             leaf = leaf.of_rewritten(rewritten.get_or_init(|| request), statistics);
         }
@@ -198,11 +216,12 @@ pub fn search_locally(
 }
 
 /// Whether the answer would be the same without the rows that do not match. It would not be if
-/// terms are scored, expanded or suggested, if there is a `global`, or if a `terms` has a bucket
+/// terms are scored, expanded or suggested, if it has stages, if there is a `global`, or if a `terms` has a bucket
 /// for every value of the index.
 pub fn depends_only_on_matches(request: &Request) -> bool {
     ScoredTerms::of(request).is_empty()
         && request.expansions().is_empty()
+        && request.stages.is_none()
         && request.suggest.is_none()
         && !request.aggregations.iter().any(reads_all_rows)
 }

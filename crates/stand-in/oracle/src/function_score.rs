@@ -43,6 +43,7 @@ pub fn value(function: &ScoreFunction, row: &Document) -> Option<f64> {
                 Vec::from_iter(geo::points(row, decay.field).iter().map(|&it| origin.metres_to(it)))
             }
         }),
+        (FunctionKind::ByKey(scores), key) => scores.of(key)?,
         (FunctionKind::Random(random), Key::Int(key)) => random.of_integer(*key),
         (FunctionKind::Random(random), Key::Text(key)) => random.of_text(key.as_bytes()),
     };

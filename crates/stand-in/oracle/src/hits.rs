@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use std::fmt::Display;
 
 use snapdex_query::{
-    BucketHits, NestedHits, Query, Request, Scalar, SortBy, SortKey, SortMode, SourceColumn,
-    explain, iso_8601, position_as_string,
+    BucketHits, NestedHits, Query, Ranking, Request, Scalar, SortBy, SortKey, SortMode,
+    SourceColumn, explain, iso_8601, position_as_string,
 };
 use snapdex_schema::{ColumnType, Document, FieldType, Key, Mapping, Row, Value};
 
@@ -19,7 +19,7 @@ use crate::values::{self, OrderedValue};
 
 #[derive(Clone, Default)]
 pub struct HitCollector {
-    total: u64,
+    pub total: u64,
     max_score: Option<f32>,
     /// The best `from + size` so far, among others.
     best: Vec<Hit>,
@@ -69,12 +69,14 @@ impl HitCollector {
     fn trim(&mut self, request: &Request, mapping: &Mapping) {
         // Only a snapshot that sees one key twice gets as far as comparing `_source`.
         let source = |hit: &Hit| hit.source(request, mapping).map(|s| s.to_string());
+        let matched = |hit: &Hit| matched_queries(request, &Document::new(mapping, &hit.row));
         self.best.sort_by(|a, b| {
             (&a.rank, &a.row.key)
                 .cmp(&(&b.rank, &b.row.key))
                 .then_with(|| source(a).cmp(&source(b)))
                 .then(a.score.total_cmp(&b.score))
                 .then_with(|| a.group.cmp(&b.group))
+                .then_with(|| matched(a).cmp(&matched(b)))
         });
         let mut groups = BTreeSet::new();
         self.best.retain(|hit| hit.group.clone().is_none_or(|group| groups.insert(group)));
@@ -84,6 +86,12 @@ impl HitCollector {
     fn page(mut self, request: &Request, mapping: &Mapping) -> Vec<Hit> {
         self.trim(request, mapping);
         self.best.into_iter().skip(request.from).collect()
+    }
+
+    pub fn into_ranking(self, request: &Request, mapping: &Mapping) -> Ranking {
+        let total = self.total;
+        let hits = self.page(request, mapping).into_iter().map(|hit| (hit.row.key, hit.score));
+        Ranking { hits: hits.collect(), total }
     }
 
     /// The group of each hit on the page.
@@ -134,6 +142,7 @@ impl HitPrinter<'_> {
                 .reduce(JsonObject::followed_by);
             hit.print(request, &document, source, self.index_name)
                 .with_some("highlight", self.highlight(request, &self.searched.query, &fetched))
+                .with_some("matched_queries", print_matched_queries(request, &document))
                 .with_some(
                     "_explanation",
                     request.explain.then(|| self.explanation(&document, query)),
@@ -175,6 +184,7 @@ impl HitPrinter<'_> {
                         "highlight",
                         self.highlight(request, searched, &of.fetched(self.mapping, texts[offset])),
                     )
+                    .with_some("matched_queries", print_matched_queries(request, child))
                     .with_some(
                         "_explanation",
                         request.explain.then(|| self.explanation(child, &request.query)),
@@ -267,6 +277,17 @@ impl Hit {
             .with_some("fields", hit_fields::print(members, document, &id))
             .with_some("sort", request.sort_values.then(|| json::array(sort)))
     }
+}
+
+/// The places of the named queries that match a row.
+fn matched_queries(request: &Request, row: &Document) -> Vec<usize> {
+    let named = &request.named_queries;
+    (0..named.len()).filter(|&place| RowMatcher::new(row).matches(&named[place].1)).collect()
+}
+
+fn print_matched_queries(request: &Request, row: &Document) -> Option<String> {
+    let places = Some(matched_queries(request, row)).filter(|it| !it.is_empty())?;
+    Some(json::array(places.into_iter().map(|place| json::string(&request.named_queries[place].0))))
 }
 
 fn sort_value(key: &SortKey, row: &Document, score: f32) -> Option<Scalar> {

@@ -8,7 +8,8 @@
 //! The rows are usually read twice. The first pass finds what depends on the whole table: the BM25
 //! statistics, and the values that a `terms` may list with a count of 0. The second computes the
 //! answer. A row is kept only if it may be a hit. A request that expands words has one more pass
-//! before those, which lists the terms of their fields.
+//! before those, which lists the terms of their fields. Each stage of a `hybrid` or a `rescore` is a
+//! scan of its own.
 
 // Matches list every variant, so that the compiler shows each place that must handle a new kind of
 // query, aggregation or field.
@@ -26,6 +27,7 @@ mod json;
 mod matching;
 mod metric;
 mod nested;
+mod pipelines;
 mod print_aggregations;
 mod sloppy_phrase;
 mod table_statistics;
@@ -34,9 +36,13 @@ mod vectors;
 mod vocabulary;
 mod words;
 
+use std::sync::Arc;
+
 use rayon::prelude::*;
 use snapdex_query::limits::{MAX_RESPONSE_BYTES, response_too_large};
-use snapdex_query::{Aggregation, Collapse, Request, SortBy, SortKey};
+use snapdex_query::{
+    Aggregation, AggregationKind, Collapse, Query, Ranking, Request, SortBy, SortKey,
+};
 use snapdex_schema::{Document, Mapping, Result, Row};
 
 use crate::aggregate::{Bucket, BucketCounter};
@@ -79,7 +85,7 @@ impl TableRows for Vec<Row> {
 struct RestrictedRows<'a> {
     rows: &'a dyn TableRows,
     mapping: &'a Mapping,
-    restriction: Option<&'a snapdex_query::Query>,
+    restriction: Option<&'a Query>,
 }
 
 impl TableRows for RestrictedRows<'_> {
@@ -113,6 +119,25 @@ pub fn scan(
     rows: &impl TableRows,
 ) -> Result<String> {
     let rows = &RestrictedRows { rows, mapping, restriction: request.restriction.as_ref() };
+    let mut found = Vec::new();
+    for _ in 0..request.stages.as_ref().map_or(0, |it| it.rankings_needed()) {
+        let stage = request.stage_after(&found);
+        found.push(scan_stage(&stage, &stage, None, mapping, index_name, rows)?.1);
+    }
+    let total = request.total_among(&found);
+    Ok(scan_stage(&request.stage_after(&found), request, total, mapping, index_name, rows)?.0)
+}
+
+/// The response to a request without stages, and its ranking. `searched` is what the client asked
+/// for, and `total` replaces the count of matches.
+fn scan_stage(
+    request: &Request,
+    searched: &Request,
+    total: Option<u64>,
+    mapping: &Mapping,
+    index_name: &str,
+    rows: &RestrictedRows,
+) -> Result<(String, Ranking)> {
     let mut vocabulary = Vocabulary::needed_by(request);
     if !vocabulary.needs_no_rows() {
         let add = |vocabulary: &mut Vocabulary, row| {
@@ -130,11 +155,16 @@ pub fn scan(
         };
         neighbours = fold(rows, || neighbours.clone(), add, Neighbours::merge)?;
     }
-    let searched = request;
     let mut request = request.rewritten(&|it| {
         neighbours.rewrite(it).unwrap_or_else(|| expansion::rewrite(it, &vocabulary, request))
     });
     request.set_index_name(index_name)?;
+    let inner_hits_of_groups = request.collapse.iter_mut().flat_map(|it| &mut it.inner_hits);
+    for aggregation in
+        Arc::make_mut(&mut request.aggregations).iter_mut().chain(inner_hits_of_groups)
+    {
+        share_names(aggregation, &request.named_queries);
+    }
     let request = &request;
 
     let scored = request.nested_hits.iter().map(|it| &it.request.query).chain([&request.query]);
@@ -149,7 +179,9 @@ pub fn scan(
     }
 
     let score = |row: &RowMatcher| {
-        row.score(&request.query, &statistics).filter(|&score| request.min_score <= Some(score))
+        let first_score = || row.score(request.query_before_rescoring(), &statistics);
+        let is_enough = request.min_score.is_none() || request.min_score <= first_score();
+        row.score(&request.query, &statistics).filter(|_| is_enough)
     };
     let may_be_a_hit = |row: &RowMatcher| request.post_filter.iter().all(|it| row.matches(it));
     let counter = BucketCounter::new(rows);
@@ -165,10 +197,12 @@ pub fn scan(
         }
         Ok(())
     };
-    let (hits, all) = fold(rows, start, add, |(hits, all), (more_hits, more)| {
+    let (mut hits, all) = fold(rows, start, add, |(hits, all), (more_hits, more)| {
         hits.merge(more_hits);
         all.merge(more);
     })?;
+    hits.total = total.unwrap_or(hits.total);
+    let ranking = hits.clone().into_ranking(request, mapping);
 
     let printer =
         &HitPrinter { search: request, searched, mapping, statistics: &statistics, index_name };
@@ -187,9 +221,17 @@ pub fn scan(
     if let Some(suggest) = &request.suggest {
         response = response.with("suggest", vocabulary.suggest(suggest)?);
     }
-    Some(response.to_string())
-        .filter(|it| it.len() <= MAX_RESPONSE_BYTES)
+    Some((response.to_string(), ranking))
+        .filter(|it| it.0.len() <= MAX_RESPONSE_BYTES)
         .ok_or_else(response_too_large)
+}
+
+/// The hits of buckets list the search's named queries too.
+fn share_names(aggregation: &mut Aggregation, named_queries: &[(String, Query)]) {
+    if let AggregationKind::TopHits(it) = &mut aggregation.kind {
+        it.request.named_queries = named_queries.to_vec();
+    }
+    aggregation.subs.iter_mut().for_each(|sub| share_names(sub, named_queries));
 }
 
 /// The `inner_hits` of each hit, if they are asked for. That takes one more pass over the rows.

@@ -176,7 +176,7 @@ impl MetricValue {
     }
 }
 
-fn double_units(value: f64) -> BigInt {
+pub fn double_units(value: f64) -> BigInt {
     let exponent = (value.to_bits() >> 52) & 0x7ff;
     let fraction = value.to_bits() % (1 << 52);
     let size = match exponent {

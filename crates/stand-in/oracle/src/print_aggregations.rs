@@ -6,8 +6,8 @@ use std::collections::BTreeSet;
 use snapdex_query::limits::{MAX_BUCKETS, MAX_RESULTS};
 use snapdex_query::{
     Aggregation, AggregationKind, Composite, CompositeSource, Filters, Histogram, Metric,
-    MetricKind, MultiTerms, Nulls, Order, OrderBy, Percentiles, Ranges, Scalar, Spread, Terms,
-    ValuesSource, position_as_string,
+    MetricKind, MultiTerms, Nulls, Order, OrderBy, Percentiles, Pipeline, Ranges, Scalar, Spread,
+    Terms, ValuesSource, position_as_string,
 };
 use snapdex_schema::{FieldType, Mapping, Result};
 
@@ -17,6 +17,7 @@ use crate::buckets::{self, BucketKey, too_many};
 use crate::hits::HitPrinter;
 use crate::json::{self, JsonObject, NULL};
 use crate::metric::{MetricState, MetricValue};
+use crate::pipelines::{self, PrintedBucket};
 use crate::table_statistics::TableStatistics;
 use crate::values::OrderedValue;
 
@@ -32,6 +33,7 @@ pub struct AggregationPrinter<'a> {
 /// The buckets of one aggregation, the empty ones too.
 struct BucketsByKey<'a> {
     subs: &'a [Aggregation],
+    pipelines: &'a [Pipeline],
     state: &'a AggregationState,
     empty: Bucket,
 }
@@ -332,17 +334,25 @@ impl<'a> AggregationPrinter<'a> {
         keyed: bool,
         heads: impl Iterator<Item = (BucketKey, String, JsonObject)>,
     ) -> Result<JsonObject> {
-        let mut by_name = JsonObject::default();
-        let mut in_order = Vec::new();
-        for (bucket_key, name, head) in heads {
+        let mut printed = Vec::new();
+        for (key, name, head) in heads {
             take_one(&self.buckets_left)?;
             self.rows.may_continue()?;
-            let bucket = all.get(&bucket_key);
-            let printed = self.subs(head.with("doc_count", bucket.count), all.subs, bucket)?;
+            let bucket = all.get(&key);
+            let json = self.subs(head.with("doc_count", bucket.count), all.subs, bucket)?;
+            printed.push(PrintedBucket { key, name, count: bucket.count, json, sums: Vec::new() });
+        }
+        let figure = |key: &BucketKey, by: &OrderBy| {
+            let OrderBy::Sub { path, figure } = by else { return None };
+            self.metric_at(all.subs, all.get(key), path, *figure)
+        };
+        let mut by_name = JsonObject::default();
+        let mut in_order = Vec::new();
+        for PrintedBucket { name, json, .. } in pipelines::apply(all.pipelines, printed, figure) {
             if keyed {
-                by_name = by_name.with(&name, printed);
+                by_name = by_name.with(&name, json);
             } else {
-                in_order.push(printed);
+                in_order.push(json);
             }
         }
         Ok(out.with("buckets", if keyed { by_name.to_string() } else { json::array(in_order) }))
@@ -425,7 +435,8 @@ fn take_one(left: &Cell<usize>) -> Result<()> {
 
 impl<'a> BucketsByKey<'a> {
     fn new(aggregation: &'a Aggregation, state: &'a AggregationState) -> Self {
-        BucketsByKey { subs: &aggregation.subs, state, empty: Bucket::new(&aggregation.subs) }
+        let Aggregation { subs, pipelines, .. } = aggregation;
+        BucketsByKey { subs, pipelines, state, empty: Bucket::new(subs) }
     }
 
     fn get(&self, bucket_key: &BucketKey) -> &Bucket {

@@ -4,6 +4,7 @@ mod access;
 mod analyze;
 mod cat;
 mod cluster;
+mod compression;
 mod connections;
 mod console;
 mod cors;

@@ -96,6 +96,7 @@ impl HttpRequest {
         })??;
         let body = String::from_utf8(body)
             .map_err(|error| invalid(format!("the body is not UTF-8: {error}")))?;
+        let body = body_or_source(body, &mut parameters)?;
         let is_pretty = take(&mut parameters, "pretty").is_some_and(|value| value != "false");
         let filter_path = take(&mut parameters, "filter_path").map(FilterPath::new).transpose()?;
         let index_options = IndexOptions::DEFAULT.changed_by(&mut parameters)?;
@@ -163,7 +164,8 @@ impl HttpRequest {
 
     /// Takes a parameter such as `30s`.
     pub fn take_duration(&mut self, name: &str) -> Result<Option<Duration>> {
-        self.take(name).map(|text| parse_duration(&text)).transpose()
+        let is_set = |text: &String| name != "timeout" || text != "-1";
+        self.take(name).filter(is_set).map(|text| parse_duration(&text)).transpose()
     }
 
     /// Rejects the request if it has parameters that the handler did not take.
@@ -230,6 +232,18 @@ fn take_flag(parameters: &mut Vec<(String, String)>, name: &str) -> Result<Optio
         Some("false") => Ok(Some(false)),
         Some(other) => Err(invalid(format!("[{name}] must be true or false, not [{other}]"))),
     }
+}
+
+/// A client that cannot send a body with GET puts it in the URL.
+fn body_or_source(body: String, parameters: &mut Vec<(String, String)>) -> Result<String> {
+    let Some(source) = take(parameters, "source") else { return Ok(body) };
+    if take(parameters, "source_content_type").is_some_and(|kind| !kind.contains("json")) {
+        return Err(invalid("[source_content_type] supports only JSON"));
+    }
+    if !body.trim().is_empty() {
+        return Err(invalid("give a body or the parameter [source], not both"));
+    }
+    Ok(source)
 }
 
 /// A request's body, without its `Content-Encoding`.

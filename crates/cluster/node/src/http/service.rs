@@ -6,7 +6,7 @@ use std::sync::Arc;
 use axum::Router;
 use axum::body::{Body, to_bytes};
 use axum::extract::State;
-use axum::http::{HeaderValue, Method, Request, header};
+use axum::http::{HeaderValue, Method, Request, Uri, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures::FutureExt;
@@ -27,7 +27,7 @@ use super::request_body::{self, RequestBody, UnreadBody};
 use super::rights::Right;
 use super::search::search;
 use super::shared_socket::SharedSocket;
-use super::{shaping, tls};
+use super::{compression, shaping, tls};
 use crate::executor::{MAX_SMALL_BODY_BYTES, offload_if};
 use crate::node::Node;
 use crate::search::out_of_memory;
@@ -95,13 +95,26 @@ async fn respond(
     node: &Arc<Node>,
     router: &TowerToHyperService<Router>,
     access: &AccessControl,
-    request: Request<RequestBody>,
+    mut request: Request<RequestBody>,
     connection: &ConnectionState,
 ) -> Result<Response> {
+    if let Some(uri) = without_last_slash(request.uri()) {
+        *request.uri_mut() = uri;
+    }
+    let accepts_gzip = compression::accepts_gzip(request.headers());
     let budget = &node.coordinator.request_memory;
     let is_large = !is_small_search(&request, request.body().size_hint().upper());
     let routing = pin!(route(node, router, access, request).then(shaping::apply));
     let response = budget.track(offload_if(|| is_large, routing)).await.map_err(out_of_memory)?;
+    let response = match accepts_gzip {
+        false => response,
+        true => {
+            let size_bytes = response.body().size_hint().lower() as usize;
+            let _plain = budget.reserve(size_bytes).map_err(out_of_memory)?;
+            let mut packing = Box::pin(compression::gzip(response));
+            offload_if(|| size_bytes > MAX_SMALL_BODY_BYTES, packing.as_mut()).await
+        }
+    };
     let (head, body) = response.into_parts();
     // Every handler makes its body in one piece, so this neither waits nor copies.
     let bytes = to_bytes(body, usize::MAX)
@@ -111,6 +124,12 @@ async fn respond(
     connection.enter(ConnectionPhase::Sending);
     let body = UnsentBody { bytes, _memory: memory, connection: connection.clone() };
     Ok(Response::from_parts(head, Body::from(Bytes::from_owner(body))))
+}
+
+/// As in OpenSearch, a slash at the end of a path means nothing.
+fn without_last_slash(uri: &Uri) -> Option<Uri> {
+    let path = uri.path().strip_suffix('/').filter(|path| !path.is_empty())?;
+    uri.query().map_or_else(|| path.parse(), |query| format!("{path}?{query}").parse()).ok()
 }
 
 /// The router costs a request a dozen allocations and a few boxed futures, which is a noticeable part

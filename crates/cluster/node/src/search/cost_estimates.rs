@@ -38,7 +38,8 @@ impl SearchFingerprint {
         let mut shape = FixedState::default().build_hasher();
         let window = (request.from + request.size).checked_ilog2();
         (generation, window, request.highlight.len(), request.uses_cache).hash(&mut shape);
-        (request.collapse.is_some(), request.suggest.is_some()).hash(&mut shape);
+        (request.collapse.is_some(), request.suggest.is_some(), request.stages.is_some())
+            .hash(&mut shape);
         request.sort.iter().for_each(|key| discriminant(&key.by).hash(&mut shape));
         hash_query(&request.query, &mut shape);
         hash_aggregations(&request.aggregations, &mut shape);

@@ -6,13 +6,17 @@ use serde_json::{Map, Value};
 use snapdex_schema::{FieldType, Mapping, Result};
 
 use super::field::ParseContext;
-use super::{composite, grouped_hits, histogram, nested, percentiles, query, ranges, terms};
+use super::{
+    composite, grouped_hits, histogram, nested, percentiles, pipeline, query, ranges, terms,
+};
 use crate::cached_aggregations::BoundAggregations;
-use crate::options::{JsonOptions, finite, flag, object, repeated, text};
+use crate::options::{JsonOptions, finite, flag, member, object, repeated, text};
 use crate::{Aggregation, AggregationKind, Body, Bool, Filters, Metric, MetricKind, Query};
 
 /// The aggregations of a body.
 pub fn of_body(context: &ParseContext, body: &Body) -> Result<Arc<[Aggregation]>> {
+    let aggs = body.known.as_ref().map(|known| &known.tree).or(aggs_of(&body.members));
+    pipeline::parse(context, None, &[], aggs)?;
     let Some(known) = &body.known else { return top_level(below(context, &body.members)?) };
     let ParseContext { mapping, typed_keys, clauses, ranged_keywords, .. } = context;
     if let Some(bound) = known.bound_to(mapping, *typed_keys) {
@@ -50,6 +54,10 @@ fn top_level(aggregations: Vec<Aggregation>) -> Result<Arc<[Aggregation]>> {
     Ok(aggregations.into())
 }
 
+fn aggs_of(parent: &Map<String, Value>) -> Option<&Value> {
+    member(parent, "aggs").or(member(parent, "aggregations"))
+}
+
 fn below(context: &ParseContext, parent: &Map<String, Value>) -> Result<Vec<Aggregation>> {
     match (parent.get("aggs"), parent.get("aggregations")) {
         (Some(_), Some(_)) => refuse!("give [aggs] or [aggregations], not both"),
@@ -60,7 +68,8 @@ fn below(context: &ParseContext, parent: &Map<String, Value>) -> Result<Vec<Aggr
 
 fn each_named(context: &ParseContext, named: &Value) -> Result<Vec<Aggregation>> {
     let named = object("aggs", named)?;
-    named.iter().map(|(name, value)| aggregation(context, name, value)).collect()
+    let of_rows = named.iter().filter(|(_, value)| pipeline::kind_of(value).is_none());
+    of_rows.map(|(name, value)| aggregation(context, name, value)).collect()
 }
 
 fn aggregation(context: &ParseContext, name: &str, value: &Value) -> Result<Aggregation> {
@@ -111,7 +120,8 @@ fn aggregation(context: &ParseContext, name: &str, value: &Value) -> Result<Aggr
         AggregationKind::Percentiles(_) => format!("hdr_percentiles#{name}"),
         _ => format!("{kind_name}#{name}"),
     };
-    Ok(Aggregation { name, meta: meta.transpose()?, kind, subs })
+    let pipelines = pipeline::parse(context, Some(&kind), &subs, aggs_of(members))?;
+    Ok(Aggregation { name, meta: meta.transpose()?, kind, subs, pipelines })
 }
 
 fn kind(

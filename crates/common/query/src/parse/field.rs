@@ -51,6 +51,8 @@ pub struct ParseContext<'a> {
     pub scope: Cell<Scope>,
     /// The path, the query and the `inner_hits` of each `nested` query so far that has those.
     pub inner_hits: RefCell<Vec<(NestedId, Value, Value)>>,
+    /// The scope, the `_name` and the query of each query so far that has one.
+    pub named_queries: RefCell<Vec<(Scope, String, Query)>>,
     pub ranged_keywords: RefCell<RangedKeywords>,
 }
 
@@ -115,6 +117,7 @@ impl<'a> ParseContext<'a> {
             zone_rules: None,
             scope: Cell::new(None),
             inner_hits: RefCell::default(),
+            named_queries: RefCell::default(),
             ranged_keywords: RefCell::default(),
             clauses: count_limit("clauses", MAX_CLAUSES),
             aggregations: count_limit("aggregations", MAX_AGGREGATIONS),

@@ -4,7 +4,7 @@ use serde_json::Value;
 use snapdex_schema::{FieldId, Result};
 
 use super::field::ParseContext;
-use super::{clauses, highlight, hit_members, hits, query};
+use super::{clauses, highlight, hit_members, hits, names, query};
 use crate::limits::MAX_INNER_RESULT_WINDOW;
 use crate::options::{JsonOptions, count, repeated, text};
 use crate::{
@@ -112,6 +112,7 @@ pub fn add_collapse(
             meta: None,
             kind,
             subs,
+            pipelines: Vec::new(),
         }),
     }));
     request.fetch(context.mapping, field.id);
@@ -141,7 +142,13 @@ fn inner_hits(context: &ParseContext, body: &Value, field: &str) -> Result<Aggre
         refuse!("the [collapse] of [inner_hits] cannot have [inner_hits] itself");
     }
     let name = repeated("name", options.read("name", text)?.unwrap_or(field))?.to_owned();
-    Ok(Aggregation { name, meta: None, kind: of_buckets(request), subs: Vec::new() })
+    Ok(Aggregation {
+        name,
+        meta: None,
+        kind: of_buckets(request),
+        subs: Vec::new(),
+        pipelines: Vec::new(),
+    })
 }
 
 /// The `inner_hits` of the `nested` queries that have been parsed so far.
@@ -162,12 +169,15 @@ pub fn of_nested_queries(context: &ParseContext) -> Result<Vec<NestedHits>> {
         }
         // The boosts above the children's query do not count here.
         let query = context.within(Some(*path), || query::parse(context, of_children, 1.0))?;
+        let named_queries = names::take(context, Some(*path));
         let request = context.within(Some(*path), || hits_request(context, options))?;
+        // Names in a sort's filter or in a highlight's query are not shown.
+        context.named_queries.take();
         // As in OpenSearch, no sort but the default one shows scores.
         let scores =
             matches!(request.sort[..], [SortKey { by: SortBy::Score, descending: true, .. }]);
         let max_score = (scores || options.flag("track_scores")?) && request.size > 0;
-        let request = Request { query, scores, max_score, ..request };
+        let request = Request { query, named_queries, scores, max_score, ..request };
         all.push(NestedHits { name: repeated("name", name)?.to_owned(), path: *path, request });
     }
     Ok(all)

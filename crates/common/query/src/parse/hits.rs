@@ -67,8 +67,8 @@ fn sort_key<'a>(
         let descending = order.unwrap_or(name == "_score");
         return Ok((SortKey { by, descending, nulls: Nulls::Last, format: None }, None));
     }
-    let options =
-        JsonOptions::new("sort", &options, "order missing mode format unmapped_type nested")?;
+    let known = "order missing mode format unmapped_type nested nested_path nested_filter";
+    let options = JsonOptions::new("sort", &options, known)?;
     let descending = options.read("order", descending)?.unwrap_or(false);
     let (nulls, missing) = match options.get("missing") {
         Some(missing) if missing == "_first" => (Nulls::First, None),
@@ -81,7 +81,15 @@ fn sort_key<'a>(
         }
         return Ok((SortKey { by: SortBy::Unmapped, descending, nulls, format: None }, None));
     }
-    let children = options.read("nested", |_, body| sorted_children(context, body))?;
+    let older = match (options.get("nested_path"), options.get("nested_filter")) {
+        (None, None) => None,
+        (Some(path), filter) if options.get("nested").is_none() => {
+            Some(json!({"path": path, "filter": filter}))
+        }
+        _ => refuse!("[sort] takes [nested], or else [nested_path] with any [nested_filter]"),
+    };
+    let children = older.as_ref().or(options.get("nested"));
+    let children = children.map(|body| sorted_children(context, body)).transpose()?;
     let scope = children.as_ref().map(|&(path, _)| path).or(context.scope.get());
     let field = context.within(scope, || context.formatted(name, options))?;
     let mode = sort_mode(context, &field, options)?;

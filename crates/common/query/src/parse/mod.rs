@@ -17,13 +17,17 @@ mod hits;
 pub mod key_filter;
 mod keyword_order;
 mod knn;
+mod names;
 mod nested;
 mod order;
 mod pattern_queries;
 mod percentiles;
+mod pinned;
+mod pipeline;
 mod query;
 mod query_string;
 mod ranges;
+mod stages;
 mod suggest;
 mod terms;
 
@@ -39,7 +43,7 @@ use crate::{Body, Query, Request, SortBy, zone_rules};
 const MEMBERS: &str = "query post_filter size from sort search_after _source aggs aggregations \
     track_scores typed_keys pit timeout track_total_hits allow_partial_search_results \
     explain profile request_cache rest_total_hits_as_int stats min_score suggest highlight \
-    restriction collapse";
+    restriction collapse rescore";
 
 /// What the parser is about to do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -92,11 +96,22 @@ impl Request {
             options.read("min_score", finite)?,
             function_score::outermost_min_score(context, options.get("query"))?,
         ];
-        let parse_query = |_: &str, value| query::parse(context, value, 1.0);
+        if from > 0 || sort.after.is_some() {
+            body.expect_fixed_depth()?;
+        }
+        let (query, stages) = options
+            .read("query", |_, value| stages::top_query(context, value, size))?
+            .unwrap_or_else(|| (default_query(body), None));
+        let post_filter = options.read("post_filter", |_, value| query::filter(context, value))?;
+        let stages =
+            stages::with_rescorers(context, stages, options.list("rescore"), &sort.keys[0])?;
         let similarities = mapping.iter().map(|(id, field)| (id, field.options.bm25));
         let mut request = Request {
-            query: options.read("query", parse_query)?.unwrap_or_else(|| default_query(body)),
-            post_filter: options.read("post_filter", |_, value| query::filter(context, value))?,
+            query,
+            post_filter,
+            stages: stages.map(Box::new),
+            rescoring_depth: 0,
+            named_queries: names::take(context, None),
             nested_hits: grouped_hits::of_nested_queries(context)?,
             min_score: min_scores
                 .into_iter()

@@ -46,7 +46,7 @@ pub fn parse(
 }
 
 /// Follows a path such as `in_stock>prices.avg` down the sub-aggregations.
-fn follow(context: &ParseContext, text: &str, mut subs: &[Aggregation]) -> Option<OrderBy> {
+pub fn follow(context: &ParseContext, text: &str, mut subs: &[Aggregation]) -> Option<OrderBy> {
     let place_of = |name: &str, subs: &[Aggregation]| {
         subs.iter().position(|sub| match sub.name.split_once('#') {
             Some((_, untyped)) if context.typed_keys => untyped == name,

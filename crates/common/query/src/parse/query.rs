@@ -7,7 +7,7 @@ use snapdex_schema::{FieldType, Result};
 use super::clauses::{self, RangeBounds, boolean_term, boosted, field_options, term, times};
 use super::field::{ParseContext, ResolvedField};
 use super::{full_text_queries, fuzziness, pattern_queries, query_string};
-use super::{function_score, geo, key_filter, keyword_order, knn, nested};
+use super::{function_score, geo, key_filter, keyword_order, knn, names, nested, pinned};
 use crate::json::read_object;
 use crate::limits::MAX_TERMS;
 use crate::options::{JsonOptions, array, finite, flag, list, object, single, text};
@@ -24,7 +24,15 @@ pub fn parse(context: &ParseContext, query: &Value, boost: f32) -> Result<Query>
     (context.check)(ParseStep::Clause)?;
     context.clauses.spend(1)?;
     let (kind, body) = single("query", query)?;
-    let parsed = of_kind(context, kind, body, boost)?;
+    let parsed = match names::split_off(kind, body)? {
+        None => of_kind(context, kind, body, boost)?,
+        Some((name, body)) => {
+            let parsed = of_kind(context, kind, &body, boost)?;
+            let named = name.map(|name| (context.scope.get(), name, parsed.clone()));
+            context.named_queries.borrow_mut().extend(named);
+            parsed
+        }
+    };
     // Where it is negated, a clause with no condition hides more rows, and not fewer.
     if context.is_of_key && !context.is_negated.get() {
         key_filter::expect_condition(kind, body, &parsed)?;
@@ -55,6 +63,8 @@ fn of_kind(context: &ParseContext, kind: &str, body: &Value, boost: f32) -> Resu
         "knn" => knn::parse(context, body, boost, parse),
         "nested" => nested::query(context, body, boost, parse),
         "dis_max" => dis_max(context, body, boost),
+        "pinned" => pinned::parse(context, body, boost),
+        "hybrid" => refuse!("[hybrid] must be the whole [query] of a search"),
         "boosting" => boosting(context, body, boost),
         "exists" => {
             let options = JsonOptions::new(kind, body, "field boost")?;
@@ -244,7 +254,7 @@ fn any_date(context: &ParseContext, field: &ResolvedField, dates: &[Value]) -> R
     clauses::with_minimum(Bool { should, ..Bool::default() }, None)
 }
 
-fn ids(context: &ParseContext, values: &[Value]) -> Result<Query> {
+pub fn ids(context: &ParseContext, values: &[Value]) -> Result<Query> {
     context.expect_rows("_id")?;
     check_count("ids", values)?;
     let mut keys = Vec::new();

@@ -6,7 +6,7 @@
 
 use snapdex_schema::NestedId;
 
-use super::{BucketHits, Nulls, Query, Range, Scalar, Spread, TermFilter, ValuesSource};
+use super::{BucketHits, Nulls, Pipeline, Query, Range, Scalar, Spread, TermFilter, ValuesSource};
 use crate::decimal::print_like_double;
 use crate::format::java_number;
 use crate::{DateBucketing, Format};
@@ -22,6 +22,8 @@ pub struct Aggregation {
     pub kind: AggregationKind,
     /// The sub-aggregations, which are computed in each bucket. A metric has none.
     pub subs: Vec<Aggregation>,
+    /// What is done to its finished buckets, in order.
+    pub pipelines: Vec<Pipeline>,
 }
 
 /// The kinds of [`Aggregation`].

@@ -3,7 +3,9 @@
 //! Everything is computed in `f64`, and rounded to `f32` at the end. Logarithms and exponentials are
 //! `libm`'s, which gives the same bits on every processor.
 
-use snapdex_schema::{FieldId, GeoPoint};
+use std::sync::Arc;
+
+use snapdex_schema::{FieldId, GeoPoint, Key};
 
 use super::{Query, SortMode};
 use crate::hashing::{hash_text, mix};
@@ -45,6 +47,34 @@ pub enum FunctionKind {
     Decay(Decay),
     /// A hash of the primary key.
     Random(RandomScore),
+    /// What an earlier [stage](super::Stages) has given the primary key.
+    ByKey(KeyScores),
+}
+
+/// A score for each of some keys, which are ascending and distinct.
+#[derive(Clone, Debug, PartialEq)]
+pub struct KeyScores(Arc<[(Key, f32)]>);
+
+impl KeyScores {
+    /// A key that is repeated has its first score.
+    pub(crate) fn new(scores: impl Iterator<Item = (Key, f32)>) -> Self {
+        let mut scores = Vec::from_iter(scores);
+        scores.sort_by(|a, b| a.0.cmp(&b.0));
+        scores.dedup_by(|a, b| a.0 == b.0);
+        KeyScores(scores.into())
+    }
+
+    /// The rows with these keys.
+    pub(crate) fn ids(&self) -> Query {
+        let keys = Vec::from_iter(self.0.iter().map(|(key, _)| key.clone()));
+        if keys.is_empty() { Query::None } else { Query::Ids(keys) }
+    }
+
+    /// The score of a key, if it has one.
+    pub fn of(&self, key: &Key) -> Option<f64> {
+        let place = self.0.binary_search_by(|(other, _)| other.cmp(key)).ok()?;
+        Some(FunctionScore::bounded(self.0[place].1.into()))
+    }
 }
 
 /// `modifier(factor * value)`.

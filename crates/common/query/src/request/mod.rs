@@ -9,10 +9,12 @@ mod highlight;
 mod hit_members;
 mod knn;
 mod nested;
+mod pipeline;
 mod queries;
 mod query;
 mod scalar;
 mod spread;
+mod stages;
 mod term_filter;
 
 pub use aggregation::*;
@@ -24,9 +26,12 @@ pub use highlight::{FragmentBounds, HighlightOptions, HighlightedField};
 pub use hit_members::{HitField, HitMembers};
 pub use knn::VectorQuery;
 pub use nested::{ChildScoreMode, NestedHits, NestedQuery, NestedSort};
+pub use pipeline::{BucketSort, BucketSortBy, CumulativeSum, Pipeline};
 pub use query::{Bool, ConstantScore, Query, SpanPath, Spans, SpansKind};
 pub use scalar::{Range, Scalar, past_prefix};
 pub use spread::{Estimate, Spread};
+pub use stages::{Ranking, Rescorer, Stages};
+pub(crate) use stages::{combined, weight};
 use std::sync::Arc;
 pub use term_filter::TermFilter;
 pub(crate) use term_filter::ValueSet;
@@ -44,6 +49,12 @@ pub struct Request {
     pub post_filter: Option<Query>,
     /// A row that scores less does not match, for the hits or the aggregations. It is above 0.
     pub min_score: Option<f32>,
+    /// If set, this is answered by [other requests](Self::stage_after).
+    pub stages: Option<Box<Stages>>,
+    /// How many of the outermost layers of `query` have been added by rescoring.
+    pub rescoring_depth: usize,
+    /// The queries that have a `_name`, in the order of those. Each hit lists the ones that match it.
+    pub named_queries: Vec<(String, Query)>,
     /// The search is answered as if the index had only the rows that match this.
     pub restriction: Option<Query>,
     /// The fields whose parameters of BM25 are not the usual ones, in order.

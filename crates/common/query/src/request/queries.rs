@@ -12,6 +12,10 @@ impl Request {
         for query in [&self.query].into_iter().chain(&self.post_filter).chain(of_children) {
             in_query(query, &mut found);
         }
+        let named_in_children = self.nested_hits.iter().flat_map(|it| &it.request.named_queries);
+        for (_, query) in self.named_queries.iter().chain(named_in_children) {
+            in_query(query, &mut found);
+        }
         in_aggregations(&self.aggregations, &mut found);
         found
     }
@@ -23,6 +27,10 @@ impl Request {
         for query in
             [&mut request.query].into_iter().chain(&mut request.post_filter).chain(of_children)
         {
+            rewrite_query(query, rewrite);
+        }
+        let in_children = request.nested_hits.iter_mut().map(|it| &mut it.request.named_queries);
+        for (_, query) in in_children.chain([&mut request.named_queries]).flatten() {
             rewrite_query(query, rewrite);
         }
         // Requests share their aggregations, which are worth copying only if they change.

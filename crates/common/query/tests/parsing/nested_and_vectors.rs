@@ -86,3 +86,14 @@ fn requests_are_refused_by_name() {
         assert_refused(request(&mappings(), body), named);
     }
 }
+
+#[test]
+fn the_older_spelling_of_a_nested_sort_means_the_same() {
+    let filter = json!({"term": {"attrs.parts.name": "a"}});
+    let [older, newer] = [
+        json!({"nested_path": "attrs.parts", "nested_filter": filter}),
+        json!({"nested": {"path": "attrs.parts", "filter": filter}}),
+    ]
+    .map(|it| request(&mappings(), json!({"sort": {"attrs.parts.name": it}})).unwrap().sort);
+    assert_eq!(format!("{older:?}"), format!("{newer:?}"));
+}

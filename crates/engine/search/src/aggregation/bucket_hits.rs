@@ -44,6 +44,7 @@ impl BucketHitsCollector {
         // Like a `post_filter`, a bucket has only some of the query's matches.
         let mut request =
             Request { post_filter: Some(Query::All), uses_cache: false, ..of.request.clone() };
+        request.named_queries.clone_from(&context.request.named_queries);
         let is_scored = !of.is_global && request.needs_scores();
         if is_scored || !context.request.nested_hits.is_empty() {
             let terms = ScoredTerms::of(context.request);

@@ -22,6 +22,7 @@ mod collector;
 mod distances;
 mod lazy_scores;
 mod local_scoring;
+mod named_queries;
 mod nested_hits;
 mod nested_sort;
 mod ordered_keys;

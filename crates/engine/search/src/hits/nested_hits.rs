@@ -4,6 +4,7 @@ use snapdex_query::{NestedHits, Query, SortBy};
 use snapdex_schema::{Result, Value};
 use snapdex_segment::Doc;
 
+use super::named_queries::write_matched_queries;
 use super::ordered_keys::{BY_PRIMARY_KEY, ordered_keys_by};
 use crate::matching::QueryCompiler;
 use crate::messages::{ChildHits, ChildOffset, Hit, TopHits};
@@ -75,6 +76,8 @@ impl ChildHitFinder<'_> {
             });
         }
         self.write_sources(row, &mut best)?;
+        let with_docs = best.iter_mut().map(|hit| (Doc(first.0 + hit.nested.0), hit));
+        write_matched_queries(&request.named_queries, part.children(*path), with_docs)?;
         let max_score = scores.iter().copied().reduce(f32::max).filter(|_| request.max_score);
         Ok(TopHits { total: children.len() as u64, max_score, best, has_more: false })
     }

@@ -4,17 +4,19 @@ use snapdex_query::{Request, SourceColumn, iso_8601, real_json};
 use snapdex_schema::{ColumnType, FieldId, FieldType, Mapping, Result, Value};
 use snapdex_segment::{BorrowedValue, Doc, FieldValueReader, PartReader, ReadError, View};
 
+use super::named_queries::write_matched_queries;
 use super::source_cache::sources;
 use crate::cache::IndexCacheHandle;
 use crate::deadline::Deadline;
 use crate::json_writer::{JsonWriter, double_text, is_plain, number_text};
+use crate::matching::QueryCompiler;
 use crate::messages::Hit;
 
 /// How many rows' values are brought into the cache together.
 const ROWS_PER_PREFETCH: usize = 64;
 
-/// Writes `_source`, `_ignored` and the fetched columns into some hits, given each one's view and doc.
-/// Those of one part should be together.
+/// Writes `_source`, `_ignored`, `matched_queries` and the fetched columns into some hits, given each
+/// one's view and doc. Those of one part should be together.
 pub(super) fn write_sources(
     request: &Request,
     mapping: &Mapping,
@@ -31,6 +33,15 @@ pub(super) fn write_sources(
     if let columns @ [_, ..] = &request.fetched[..] {
         let fetched = read_rows(columns, mapping, rows, deadline)?;
         hits.iter_mut().zip(fetched).for_each(|(hit, json)| hit.fetched = json);
+    }
+    if !request.named_queries.is_empty() {
+        let mut hits = hits.iter_mut();
+        for rows in rows.chunk_by(|a, b| std::ptr::eq(a.0, b.0)) {
+            let reader = rows[0].0.part().reader();
+            let part = QueryCompiler::new(mapping, &reader, deadline);
+            let of_part = rows.iter().map(|&(_, doc)| doc).zip(&mut hits);
+            write_matched_queries(&request.named_queries, part, of_part)?;
+        }
     }
     request.hit_members.ignored.map_or(Ok(()), |field| write_ignored(field, rows, hits, deadline))
 }

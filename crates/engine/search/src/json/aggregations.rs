@@ -12,10 +12,10 @@ use snapdex_schema::{FieldType, Mapping};
 use super::metrics::{write_metric, write_percentiles};
 use super::size_guard::SizeGuard;
 use crate::histogram_steps::{key_of, key_text};
-use crate::json_writer::{JsonWriter, number_text};
+use crate::json_writer::{JsonWriter, metric_value_text, number_text};
 use crate::messages::TopHits;
 use crate::ordered_key::DecodedValue;
-use crate::reduce::{AggregationReduceState, Bucket};
+use crate::reduce::{AggregationReduceState, Bucket, PipedBucket, apply_pipelines};
 
 /// The keys of histograms' steps, as a number and in its format. A histogram inside a thousand
 /// buckets has the same ones in all of them.
@@ -253,8 +253,15 @@ impl AggregationWriter<'_> {
         names: Option<impl Fn(usize, &Bucket) -> String>,
         mut head: impl FnMut(&mut JsonWriter, usize, &Bucket),
     ) {
+        let buckets = self.state.buckets();
+        let piped = (!self.aggregation.pipelines.is_empty())
+            .then(|| apply_pipelines(buckets, self.aggregation, self.mapping));
         let write_each = |json: &mut JsonWriter| {
-            for (at, bucket) in self.state.buckets().iter().enumerate() {
+            for shown in 0..piped.as_ref().map_or(buckets.len(), Vec::len) {
+                let (at, bucket, sums) = match piped.as_ref().map(|it| &it[shown]) {
+                    Some(PipedBucket { place, bucket, sums }) => (*place, *bucket, &sums[..]),
+                    None => (shown, &buckets[shown], &[][..]),
+                };
                 if !self.shared.guard.allows(json.size_bytes()) {
                     break;
                 }
@@ -264,6 +271,12 @@ impl AggregationWriter<'_> {
                 json.object(|json| {
                     head(json, at, bucket);
                     self.contents(json, bucket);
+                    for (sum, value) in sums {
+                        json.name(&sum.name).object(|json| {
+                            sum.meta.iter().for_each(|meta| json.name("meta").raw(meta));
+                            json.name("value").number(&metric_value_text(value, sum.kind));
+                        });
+                    }
                 });
             }
         };

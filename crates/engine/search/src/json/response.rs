@@ -74,6 +74,7 @@ impl SearchResult {
         let hits_writer = HitsWriter {
             mapping,
             searched: &request.query,
+            named_queries: &request.named_queries,
             nested_hits: &request.nested_hits,
             index: metadata.index,
             is_total_a_number: request.is_total_a_number,
@@ -120,6 +121,7 @@ impl SearchResult {
 struct HitsWriter<'a> {
     mapping: &'a Mapping,
     searched: &'a Query,
+    named_queries: &'a [(String, Query)],
     nested_hits: &'a [NestedHits],
     index: &'a str,
     is_total_a_number: bool,
@@ -156,7 +158,8 @@ impl HitsWriter<'_> {
                 json.name("offset").integer(hit.nested.0);
             })
         };
-        let writer = HitsWriter { searched: &of.request.query, ..*self };
+        let Request { query: searched, named_queries, .. } = &of.request;
+        let writer = HitsWriter { searched, named_queries, ..*self };
         json.name("hits")
             .object(|json| writer.write_members(json, hits, &of.request, &write_place));
     }
@@ -195,6 +198,12 @@ impl HitsWriter<'_> {
                 json.object(|json| {
                     write_hit(json, hit, request, mapping, index);
                     write_highlight(json, &hit.fetched, &highlighter, guard);
+                    if !hit.matched_queries.is_empty() {
+                        let named = |&place| self.named_queries.get(place as usize);
+                        let matched = hit.matched_queries.iter().filter_map(named);
+                        json.name("matched_queries")
+                            .array(|json| matched.for_each(|(name, _)| json.string(name)));
+                    }
                     if request.explain {
                         json.name("_explanation").text(&hit.explanation);
                     }

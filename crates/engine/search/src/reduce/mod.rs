@@ -15,6 +15,7 @@ mod empty_buckets;
 mod order;
 mod paging;
 mod percentiles;
+mod pipelines;
 mod reducer;
 mod replies;
 mod requests;
@@ -22,5 +23,6 @@ mod state;
 mod top_by_count;
 mod top_by_metric;
 
+pub(crate) use pipelines::{PipedBucket, apply_pipelines};
 pub(crate) use reducer::AggregationReducer;
 pub(crate) use state::{AggregationReduceState, Bucket};

@@ -40,7 +40,8 @@ pub(super) fn sort(buckets: &mut Vec<Bucket>, aggregation: &Aggregation, mapping
     let mut ranked: Vec<_> =
         buckets.drain(..).map(|bucket| (metric_state(&bucket), bucket)).collect();
     ranked.sort_by(|(ours, a), (theirs, b)| {
-        let mut by_keys = (0..keys.len()).map(|at| compare(&ours[at], &theirs[at], &keys[at]));
+        let mut by_keys =
+            (0..keys.len()).map(|at| compare(&ours[at], &theirs[at], keys[at].descending));
         by_keys.find(|order| order.is_ne()).unwrap_or_else(|| a.ordered_key.cmp(&b.ordered_key))
     });
     buckets.extend(ranked.into_iter().map(|(_, bucket)| bucket));
@@ -83,15 +84,15 @@ pub(super) fn sort_all(
     }
 }
 
-fn compare(a: &Option<MetricValue>, b: &Option<MetricValue>, key: &Order) -> Ordering {
+pub(super) fn compare<T: Ord>(a: &Option<T>, b: &Option<T>, descending: bool) -> Ordering {
     match (a, b) {
-        (Some(a), Some(b)) if key.descending => b.cmp(a),
+        (Some(a), Some(b)) if descending => b.cmp(a),
         (Some(a), Some(b)) => a.cmp(b),
         _ => a.is_none().cmp(&b.is_none()),
     }
 }
 
-fn metric_value(
+pub(super) fn metric_value(
     bucket: &Bucket,
     by: &OrderBy,
     of: &Aggregation,

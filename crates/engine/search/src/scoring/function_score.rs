@@ -3,7 +3,7 @@
 use snapdex_query::{
     BoostMode, DecayOrigin, FunctionKind, FunctionScore, ScoreFunction, ScoreMode,
 };
-use snapdex_schema::{FieldType, GeoPoint, Result, Value};
+use snapdex_schema::{FieldType, GeoPoint, Key, Result, Value};
 use snapdex_segment::{Doc, KeyRef, number_to_double};
 
 use crate::doc_numbers::DocNumbers;
@@ -128,6 +128,14 @@ impl<'a> BoundFunction<'a> {
                     give(Some(match numbers {
                         [only] => decay.of(&mut [distance(only)]),
                         _ => decay.of(&mut Vec::from_iter(numbers.iter().map(distance))),
+                    }));
+                })?;
+            }
+            FunctionKind::ByKey(scores) => {
+                reader.keys().with_each(docs, |key| {
+                    give(scores.of(&match key {
+                        KeyRef::Int(key) => Key::Int(key),
+                        KeyRef::Text(key) => Key::Text(String::from_utf8_lossy(key).into_owned()),
                     }));
                 })?;
             }
