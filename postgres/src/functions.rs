@@ -137,7 +137,7 @@ pub unsafe extern "C-unwind" fn snapdex_backfill_scan(
 #[pg_extern]
 fn create_index(table: &[u8], body: AnyElement) {
     pg::end_dump();
-    indexes::create(text(table), text(&body_argument(&body)));
+    indexes::create(text(table), text(&body_argument("create_index", &body)));
 }
 
 #[pg_extern]
@@ -149,13 +149,13 @@ fn rebuild_index(table: &[u8]) {
 #[pg_extern]
 fn redefine_index(table: &[u8], body: AnyElement) {
     pg::end_dump();
-    indexes::rebuild(text(table), Some(text(&body_argument(&body))));
+    indexes::rebuild(text(table), Some(text(&body_argument("rebuild_index", &body))));
 }
 
 #[pg_extern]
 fn alter_index(table: &[u8], body: AnyElement) {
     pg::end_dump();
-    backend::alterations::alter(text(table), text(&body_argument(&body)));
+    backend::alterations::alter(text(table), text(&body_argument("alter_index", &body)));
 }
 
 #[pg_extern]
@@ -176,14 +176,14 @@ fn start_over() {
 
 #[pg_extern]
 fn search(table: &[u8], body: AnyElement) -> String {
-    searches::search(text(table), text(&body_argument(&body)))
+    searches::search(text(table), text(&body_argument("search", &body)))
 }
 
 #[pg_extern]
 fn hits(table: &[u8], body: AnyElement, call: FunctionCallInfo) {
     // SAFETY: it is this call's own, and the extension's scripts declare that result.
     let mut rows = unsafe { pg::HitRows::new(call) };
-    backend::hits::search(text(table), text(&body_argument(&body)), &mut rows);
+    backend::hits::search(text(table), text(&body_argument("hits", &body)), &mut rows);
 }
 
 /// The support function of `search` and `hits`. A null pointer leaves the plan as it is.

@@ -193,3 +193,24 @@ fn every_page_obeys_policies_and_the_planner_has_an_estimate() -> Result<()> {
     sql.run("SET ROLE clerk")?;
     expect_hits(&mut sql, json!({}), "ORDER BY id", ROWS / 2)
 }
+
+#[test]
+fn revoking_a_function_covers_every_type_of_body() -> Result<()> {
+    let cluster = Cluster::options().postgres().nodes(1).start()?;
+    let mut sql = cluster.sql()?;
+    sql.run("CREATE TABLE items (id bigint PRIMARY KEY); CREATE ROLE owner; ALTER TABLE items OWNER TO owner")?;
+    sql.run("SELECT snapdex.create_index('items', '{}')")?;
+    for function in ["create_index", "rebuild_index", "alter_index", "search", "hits"] {
+        sql.run(&format!(
+            "REVOKE EXECUTE ON FUNCTION snapdex.{function}(text, text) FROM PUBLIC; SET ROLE owner"
+        ))?;
+        for cast in ["text", "json", "jsonb"] {
+            let call = sql.run(&format!("SELECT snapdex.{function}('items', '{{}}'::{cast})"));
+            assert_fails(call, "42501", &format!("permission denied for function {function}"));
+        }
+        sql.run("RESET ROLE")?;
+    }
+    sql.run("GRANT EXECUTE ON FUNCTION snapdex.hits(text, text) TO owner; SET ROLE owner")?;
+    assert_eq!(sql.value("SELECT count(*) FROM snapdex.hits('items', '{}'::jsonb)")?, "0");
+    Ok(())
+}

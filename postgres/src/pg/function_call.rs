@@ -6,7 +6,8 @@ use std::ptr::null_mut;
 use pgrx::pg_sys::{self, Datum, NodeTag, Oid};
 use pgrx::{AnyElement, is_a};
 
-use super::{TableId, sql_type, triggers};
+use super::triggers::{self, own_function};
+use super::{TableId, sql_type, version};
 use crate::error::refuse;
 
 /// A call of one of our SQL functions.
@@ -67,8 +68,17 @@ impl FunctionCall {
     }
 }
 
-/// The text of an argument that the extension's scripts declare as `text`, `json` or `jsonb`.
-pub fn body_argument(body: &AnyElement) -> Vec<u8> {
+/// The text of the body of one of our functions, which has a form for `text`, `json` and `jsonb`.
+///
+/// The other forms need the right to call the one for `text`, so that one `REVOKE` covers all three.
+pub fn body_argument(function: &str, body: &AnyElement) -> Vec<u8> {
+    if body.oid() != pg_sys::TEXTOID {
+        let text_form = own_function(&format!("snapdex.{function}"), &[pg_sys::TEXTOID; 2]);
+        // SAFETY: a backend always has a current role.
+        if !version::may_execute(unsafe { pg_sys::GetUserId() }, text_form) {
+            refuse!(NO_PRIVILEGE, "permission denied for function {function}");
+        }
+    }
     // SAFETY: PostgreSQL has given it the declared type.
     unsafe { body_text(body.oid(), body.datum()) }
 }

@@ -116,8 +116,8 @@ fn replace(table: &Table) {
         // SAFETY: the table is open.
         unsafe { pg_sys::CheckTableNotInUse(table.0, c"snapdex.create_index".as_ptr()) };
     }
-    expect_own_function("snapdex.capture", &[pg_sys::OIDOID, pg_sys::TIDOID, pg_sys::TIDOID]);
-    expect_own_function("snapdex.truncated", &[]);
+    own_function("snapdex.capture", &[pg_sys::OIDOID, pg_sys::TIDOID, pg_sys::TIDOID]);
+    own_function("snapdex.truncated", &[]);
     remove(table);
     for (name, event, each) in needed(table) {
         let text = c_string(&format!(
@@ -231,8 +231,8 @@ pub(super) fn is_ours(trigger: &pg_sys::Trigger) -> bool {
         && argument().to_bytes() == TRIGGER_ARGUMENT.as_bytes()
 }
 
-/// Fails unless this name and these argument types mean a function of the extension.
-fn expect_own_function(name: &str, arguments: &[Oid]) {
+/// The function with this name and these argument types. It fails unless that is the extension's.
+pub(super) fn own_function(name: &str, arguments: &[Oid]) -> Oid {
     // SAFETY: the name and the types outlive the calls.
     let function = unsafe {
         let parts = version::parse_name(&c_string(name));
@@ -241,6 +241,7 @@ fn expect_own_function(name: &str, arguments: &[Oid]) {
     if !is_in_extension(pg_sys::ProcedureRelationId, function) {
         refuse!(WRONG_STATE, "{name} is not the extension's function; create the extension again");
     }
+    function
 }
 
 /// The OID of each of our triggers, and whether it always fires.
