@@ -17,7 +17,8 @@ use serde_json::Value;
 use snapdex_query::{Body, Request};
 use snapdex_schema::{Mapping, Result, Row};
 use snapdex_search::{
-    CacheLimits, LeafSearch, ResponseMetadata, RootSearch, RoundOutcome, SearchCaches, SearchResult,
+    CacheLimits, LeafSearch, ResponseMetadata, RootSearch, RoundOutcome, SearchCaches,
+    SearchResult, SummaryLimits,
 };
 use snapdex_segment::{Doc, Part, Tail, View};
 use snapdex_tests::random::{Random, next_page};
@@ -46,15 +47,17 @@ fn search_of_vectors_gives_the_oracles_response() {
 fn try_seeds(default: Range<u64>, source: fn(u64) -> Random) {
     let seeds = snapdex_tests::seeds(default);
     let searches = seeds.clone().count() * SEARCHES_PER_SEED;
-    let with_hits: usize = seeds.into_par_iter().map(|seed| try_seed(seed, source(seed))).sum();
+    let outcomes: Vec<_> = seeds.into_par_iter().map(|seed| try_seed(seed, source(seed))).collect();
+    let with_hits: usize = outcomes.iter().map(|it| it.0).sum();
+    assert!(searches < 1000 || outcomes.iter().any(|it| it.1 > 0), "no summary was used");
     assert!(
         searches < 1000 || with_hits > searches / 2,
         "only {with_hits} of {searches} found any row"
     );
 }
 
-/// Returns how many of the searches found something.
-fn try_seed(seed: u64, mut random: Random) -> usize {
+/// Returns how many of the searches found something, and how many summaries they used.
+fn try_seed(seed: u64, mut random: Random) -> (usize, u64) {
     let folder = tempfile::tempdir().unwrap();
     let index = RandomIndex::new(&mut random, folder.path());
     let mut with_hits = 0;
@@ -83,7 +86,7 @@ fn try_seed(seed: u64, mut random: Random) -> usize {
             index.compare(&mut random, &body, seed);
         }
     }
-    with_hits
+    (with_hits, index.caches.report().summary_hits)
 }
 
 struct RandomIndex {
@@ -96,7 +99,12 @@ struct RandomIndex {
 
 impl RandomIndex {
     fn new(random: &mut Random, folder: &Path) -> RandomIndex {
-        let limits = CacheLimits { entry_bytes: 1 << 24, min_matches: 1, ..Default::default() };
+        let limits = CacheLimits {
+            entry_bytes: 1 << 24,
+            min_matches: 1,
+            summaries: SummaryLimits::EAGER,
+            ..Default::default()
+        };
         let mapping = Arc::new(random.mapping());
         let caches = SearchCaches::new(limits);
         let mut index = RandomIndex { mapping, views: vec![], rows: vec![], caches };
@@ -183,9 +191,25 @@ impl RandomIndex {
         }
         let whole =
             snapdex_search::search_locally(&request, mapping, &views, cache, distant_deadline());
-        for (leaves, answer) in
-            [(1, whole), (leaves.len(), self.search_in_rounds(&request, &leaves))]
-        {
+        let mut answers =
+            vec![(1, whole), (leaves.len(), self.search_in_rounds(&request, &leaves))];
+        // With result caches off, a search that builds summaries is repeated, and so uses them.
+        let uncached = self.caches.of_index(0, false);
+        for _ in 0..2 {
+            let before = self.caches.report().entry_bytes;
+            let answer = snapdex_search::search_locally(
+                &request,
+                mapping,
+                &views,
+                uncached,
+                distant_deadline(),
+            );
+            answers.push((1, answer));
+            if self.caches.report().entry_bytes == before {
+                break;
+            }
+        }
+        for (leaves, answer) in answers {
             let metadata =
                 ResponseMetadata { index: "t", shards: 1, took: Duration::ZERO, pit_id: None };
             let found =

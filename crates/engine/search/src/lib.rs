@@ -50,9 +50,12 @@ mod root;
 mod scoring;
 mod stages;
 mod suggest;
+mod summary;
 mod vector_distance;
 
-pub use cache::{CacheLimits, CacheStatistics, IndexCacheHandle, SearchCaches, query_key};
+pub use cache::{
+    CacheLimits, CacheStatistics, IndexCacheHandle, SearchCaches, SummaryLimits, query_key,
+};
 pub use deadline::{ExecutionPhase, YieldCheck};
 pub use joint_aggregations::JointAggregations;
 pub use json::{HitRank, ResponseMetadata, SearchResult};

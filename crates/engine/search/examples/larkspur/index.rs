@@ -69,6 +69,14 @@ impl<'a> LarkspurIndex<'a> {
         LarkspurIndex { catalogue, rows, loaded, scratch, shards }
     }
 
+    /// Hides so many of every hundred docs.
+    pub fn hide(&mut self, percent: u64) {
+        let mut random = Random::new(4);
+        for view in self.shards.iter_mut().flatten().filter(|_| percent > 0) {
+            view.set((0..view.part().len()).map(Doc).filter(|_| random.percent(percent)), false);
+        }
+    }
+
     /// Gives one row a new version.
     pub fn write(&mut self, random: &mut Random) {
         let id = written_id(self.rows, random);

@@ -25,7 +25,7 @@ use snapdex_query::{Body, Request};
 use snapdex_schema::Mapping;
 use snapdex_search::{
     CacheLimits, IndexCacheHandle, LeafSearch, ResponseMetadata, RootSearch, RoundOutcome,
-    SearchCaches, SearchResult, query_key, search_locally,
+    SearchCaches, SearchResult, SummaryLimits, query_key, search_locally,
 };
 use snapdex_segment::{BlockCache, View};
 
@@ -90,9 +90,15 @@ struct BenchmarkOptions {
     /// The size of the cache, in MiB.
     #[arg(long, default_value_t = 1024)]
     cache_mib: usize,
-    /// Disables the cache.
+    /// Disables the result caches. Summaries are then built as the searches run, and count in their time.
     #[arg(long)]
     no_cache: bool,
+    /// Builds no summaries.
+    #[arg(long)]
+    no_summaries: bool,
+    /// Hides so many more of every hundred docs, as if the segments were older.
+    #[arg(long, default_value_t = 0)]
+    hidden_percent: u64,
     /// The memory that the segments may take, in MiB.
     #[arg(long)]
     segment_mib: Option<usize>,
@@ -145,7 +151,11 @@ fn main() {
     let mapping = Arc::new(Mapping { source: !options.no_source, ..table::mapping() });
     let mut index =
         LarkspurIndex::open(&options.dir, &catalogue, &mapping, options.rows, options.shards);
+    index.hide(options.hidden_percent);
+    let min_term_docs =
+        if options.no_summaries { u64::MAX } else { SummaryLimits::DEFAULT.min_term_docs };
     let caches = SearchCaches::new(CacheLimits {
+        summaries: SummaryLimits { min_term_docs, ..SummaryLimits::DEFAULT },
         entry_bytes: options.cache_mib << 20,
         ..Default::default()
     });

@@ -118,6 +118,11 @@ impl<'a, 'c> CollectorPlanner<'a, 'c> {
         }
     }
 
+    /// A planner for the same round that has read no request.
+    pub fn restarted(&self) -> Self {
+        CollectorPlanner::new(self.context, self.group_limit, self.new_collector)
+    }
+
     pub fn next_reply(&mut self) -> ReplyIndex {
         self.replies += 1;
         self.replies - 1

@@ -5,11 +5,12 @@
 //! baseline, either from the cache or from a pass. The state is then corrected with the docs that
 //! were added and removed (incremental view maintenance).
 //!
+//! With result caches off, a state may come from a heavy term's [summary](super::summaries) instead.
+//!
 //! A corrected state may not be enough. For example, a group that the cache left out may now be
 //! among the largest, or the row that held a `max` may be gone. The aggregation is then run again
 //! with the next [`AggregationStateSource`].
 
-use std::hash::Hasher;
 use std::slice;
 
 use snapdex_query::{Aggregation, AggregationKind, Query};
@@ -18,23 +19,21 @@ use snapdex_segment::View;
 
 use super::bucket_hits::BucketHitsCollector;
 use super::collection_pass::CollectionPass;
-use super::collector::{
-    AggregationCollector, AggregationNode, CollectorPlanner, ReplyBuilder, is_correctable,
-};
+use super::collector::{AggregationCollector, CollectorPlanner, ReplyBuilder, is_correctable};
 use super::filter_buckets::FilterBucketsCollector;
 use super::group_pages::GroupPageCollector;
 use super::metric::MetricCollector;
 use super::nested::NestedCollector;
 use super::number_prefixes::PrefixCollector;
 use super::part_scan::AggregationContext;
+use super::pending::{AggregationStateSource, PendingAggregation, nodes};
 use super::range_buckets::RangeBucketsCollector;
 use super::range_buckets_of_lists::ListRangeCollector;
-use super::saved_state::{CollectorStateReader, CollectorStateWriter};
+use super::saved_state::CollectorStateReader;
 use super::selected_groups::SelectedGroupsCollector;
+use super::summaries::{MissingSummaries, SummarisedTerm, is_shape};
 use super::top_groups::TopGroupsCollector;
-use crate::cache::{
-    AggregationCache, CacheEntryLevel, CacheKey, IndexCacheHandle, SavedAggregationState,
-};
+use crate::cache::{AggregationCache, CacheEntryLevel, IndexCacheHandle, SavedAggregationState};
 use crate::lazy_doc_set::LeafDocs;
 use crate::messages::{AggregationReply, AggregationRequest, AggregationRequests, malformed};
 
@@ -46,30 +45,6 @@ pub(crate) struct MatchAggregator<'a> {
     global: Option<Box<MatchAggregator<'a>>>,
     /// The outer `Option` is filled when something is first aggregated.
     aggregation_cache: Option<Option<AggregationCache<'a>>>,
-}
-
-/// Where an aggregation's state comes from. Each is more work than the one before.
-#[derive(Clone, Copy, PartialEq)]
-enum AggregationStateSource {
-    /// The cache, and then the corrections.
-    Load,
-    /// A pass over the baseline, whose result is saved, and then the corrections.
-    CollectBaseline,
-    /// A pass over the matches. This is always enough.
-    CollectMatches,
-}
-
-/// A top-level aggregation that has not been answered yet.
-struct PendingAggregation<'a> {
-    of: &'a Aggregation,
-    /// Its own request, followed by those for its sub-aggregations.
-    requests: &'a [AggregationRequest],
-    first_reply: usize,
-    node: AggregationNode<'a>,
-    state_source: AggregationStateSource,
-    /// Which baseline its state covers, or will cover.
-    level: CacheEntryLevel,
-    key: CacheKey,
 }
 
 impl<'a> MatchAggregator<'a> {
@@ -98,17 +73,23 @@ impl<'a> MatchAggregator<'a> {
 
         let mut planner = CollectorPlanner::new(context, group_limit, new_collector);
         planner.requests = &requests.list;
+        let summarised = SummarisedTerm::choose(self.query, &self.rows, cache, views, context)?;
         let tasks = aggregations.iter().map(|of| {
             let is_asked = !matches!(planner.requests.first(), Some(AggregationRequest::Skip));
-            let may_load = is_asked
-                && is_correctable(of, context.mapping)
-                && self.of_scope(is_global(of), views).open_cache(cache, views);
-            let state_source = if may_load {
+            let state_source = if !is_asked || !is_correctable(of, context.mapping) {
+                AggregationStateSource::CollectMatches
+            } else if summarised.is_some() {
+                AggregationStateSource::Summary
+            } else if self.of_scope(is_global(of), views).open_cache(cache, views) {
                 AggregationStateSource::Load
             } else {
                 AggregationStateSource::CollectMatches
             };
-            PendingAggregation::plan(of, state_source, &mut planner)
+            let mut task = PendingAggregation::plan(of, state_source, &mut planner)?;
+            if state_source == AggregationStateSource::Summary && !is_shape(of, task.requests) {
+                task.state_source = AggregationStateSource::CollectMatches;
+            }
+            Ok(task)
         });
         let mut tasks = tasks.collect::<Result<Vec<_>>>()?;
         tasks.retain(|task| !task.node.is_idle());
@@ -117,7 +98,13 @@ impl<'a> MatchAggregator<'a> {
         let globals = tasks.extract_if(.., |task| is_global(task.of)).collect();
         for (is_global, tasks) in [(false, tasks), (true, globals)] {
             if !tasks.is_empty() {
-                self.of_scope(is_global, views).run(tasks, &mut planner, &mut replies)?;
+                let summarised = summarised.as_ref().filter(|_| !is_global);
+                self.of_scope(is_global, views).run(
+                    tasks,
+                    summarised,
+                    &mut planner,
+                    &mut replies,
+                )?;
             }
         }
         Ok(replies.list)
@@ -144,6 +131,7 @@ impl<'a> MatchAggregator<'a> {
     fn run<'t>(
         &mut self,
         mut tasks: Vec<PendingAggregation<'t>>,
+        summarised: Option<&SummarisedTerm<'a>>,
         planner: &mut CollectorPlanner<'t, '_>,
         replies: &mut ReplyBuilder,
     ) -> Result<()> {
@@ -151,6 +139,7 @@ impl<'a> MatchAggregator<'a> {
         let uses_cache = tasks.iter().any(|it| it.state_source == AggregationStateSource::Load);
         let mut cache =
             self.aggregation_cache.as_mut().and_then(Option::as_mut).filter(|_| uses_cache);
+        let mut missing = MissingSummaries::default();
 
         // Each iteration collects all pending aggregations in one pass. An aggregation whose
         // corrected state was not enough is planned again with the next source, so there are at
@@ -160,6 +149,9 @@ impl<'a> MatchAggregator<'a> {
             let mut retries = Vec::new();
             if let Some(cache) = &mut cache {
                 collect_through(cache, &mut tasks, &mut retries, &mut pass)?;
+            }
+            if let Some(summarised) = summarised {
+                summarised.load(&self.rows, &mut tasks, &mut missing, &mut pass)?;
             }
             pass.collect(
                 &self.rows,
@@ -172,7 +164,13 @@ impl<'a> MatchAggregator<'a> {
                 task.node.reply(replies)?;
                 match (std::mem::take(&mut replies.is_incomplete), task.state_source, &mut cache) {
                     (false, AggregationStateSource::Load, Some(cache)) => cache.record_hit(),
+                    (false, AggregationStateSource::Summary, _) => {
+                        context.cache.record_summary_hit()
+                    }
                     (false, ..) => {}
+                    (true, AggregationStateSource::Summary, _) => {
+                        retries.push((task, AggregationStateSource::CollectMatches))
+                    }
                     (true, AggregationStateSource::Load, _) => {
                         retries.push((task, AggregationStateSource::CollectBaseline))
                     }
@@ -193,6 +191,9 @@ impl<'a> MatchAggregator<'a> {
         }
         if let Some(cache) = cache {
             cache.publish();
+        }
+        if let Some(summarised) = summarised {
+            summarised.build(missing, planner);
         }
         Ok(())
     }
@@ -255,42 +256,6 @@ fn new_collector<'a>(
         }
         _ => return Err(malformed()),
     })
-}
-
-impl<'a> PendingAggregation<'a> {
-    fn plan(
-        of: &'a Aggregation,
-        state_source: AggregationStateSource,
-        planner: &mut CollectorPlanner<'a, '_>,
-    ) -> Result<Self> {
-        let first_reply = planner.replies;
-        let requests = planner.requests;
-        let mut node = AggregationNode::new(of);
-        node.read_request(planner)?;
-        let requests = &requests[..requests.len() - planner.requests.len()];
-        let mut key = CacheKey::default();
-        if state_source != AggregationStateSource::CollectMatches {
-            let mut bytes = CollectorStateWriter::default();
-            bytes.put(requests);
-            key.write(&bytes.0);
-            node.write_cache_key(&mut key);
-        }
-        Ok(PendingAggregation {
-            of,
-            requests,
-            first_reply,
-            node,
-            state_source,
-            level: CacheEntryLevel::Recent,
-            key,
-        })
-    }
-
-    fn save(&self) -> Option<SavedAggregationState> {
-        let mut state = CollectorStateWriter::default();
-        self.node.save(&mut state)?;
-        Some(SavedAggregationState::Bytes(state.0.into()))
-    }
 }
 
 /// Brings the tasks that can use the cache up to date. Any that must start again go to `retries`.
@@ -367,12 +332,4 @@ fn collect_through<'a>(
     let mut nodes =
         nodes(tasks, |task| task.state_source != AggregationStateSource::CollectMatches);
     pass.correct(&cache.corrections.added, &cache.corrections.removed, &mut nodes)
-}
-
-fn nodes<'t, 'a>(
-    tasks: &'t mut [PendingAggregation<'a>],
-    is_wanted: impl Fn(&PendingAggregation) -> bool,
-) -> Vec<&'t mut dyn AggregationCollector<'a>> {
-    let wanted = tasks.iter_mut().filter(|task| is_wanted(task));
-    wanted.map(|task| &mut task.node as &mut dyn AggregationCollector).collect()
 }

@@ -116,7 +116,8 @@ impl<'a> AggregationCache<'a> {
         if recent_docs < min_matches.max(small_docs) {
             return None;
         }
-        let min_full_size = min_full_size(in_recent(), recent_docs);
+        let min_full_size =
+            min_lasting_size(in_recent().map(|(view, docs)| (segment_docs(view), docs.len())));
         let in_full = || in_recent().filter(|(view, _)| segment_docs(view) >= min_full_size);
 
         let term = commonest_term(query, in_full());
@@ -290,10 +291,11 @@ fn segment_docs(view: &View) -> u32 {
     view.part().segment().map_or(0, |segment| segment.len())
 }
 
-/// The size of the smallest segment that a full entry covers, given the parts and their total
-/// number of `matches`.
-fn min_full_size<'r>(parts: impl Iterator<Item = (&'r View, &'r LazyDocSet)>, matches: u64) -> u32 {
-    let mut parts: Vec<_> = parts.map(|(view, docs)| (segment_docs(view), docs.len())).collect();
+/// The size of the smallest segment that a full entry or a summary covers, given each segment's size
+/// and number of matches.
+pub(crate) fn min_lasting_size(parts: impl Iterator<Item = (u32, u64)>) -> u32 {
+    let mut parts = Vec::from_iter(parts);
+    let matches: u64 = parts.iter().map(|(_, docs)| docs).sum();
     parts.sort_unstable();
     let mut left_out = 0;
     let needed = parts.iter().find(|(_, docs)| {

@@ -28,10 +28,19 @@ impl<'a> IndexCacheHandle<'a> {
     /// The slot for a result that takes `work` to compute, measured in docs. It is `None` if
     /// caching is disabled or not worthwhile.
     pub(crate) fn slot<T: Any>(self, about: impl Hash, work: u64) -> Option<CacheSlot<'a, T>> {
-        self.is_worth_caching(work).then(|| {
-            let key = key::hash((TypeId::of::<T>(), about));
-            CacheSlot { cache: self, key, kind: Default::default() }
-        })
+        self.is_worth_caching(work).then(|| CacheSlot::new(self, about))
+    }
+
+    /// The slot for something that depends on no query, and so is kept even if caching is disabled.
+    pub(crate) fn summary_slot<T: Any>(self, about: impl Hash) -> CacheSlot<'a, T> {
+        assert!(self.uses_summaries(), "this search may not use summaries");
+        CacheSlot::new(self, about)
+    }
+}
+
+impl<'a, T: Any> CacheSlot<'a, T> {
+    fn new(cache: IndexCacheHandle<'a>, about: impl Hash) -> Self {
+        CacheSlot { cache, key: key::hash((TypeId::of::<T>(), about)), kind: Default::default() }
     }
 }
 

@@ -58,9 +58,10 @@ impl<'a> CachingMatcher<'a> {
         cache: IndexCacheHandle<'a>,
     ) -> Self {
         let mut matcher = CachingMatcher::without_splitting(Cow::Borrowed(query), mapping, cache);
+        let may_split = cache.is_enabled || views.iter().any(|view| cache.may_summarise(view));
         if let Query::Word { field, word: term, .. } = query {
             matcher.term = Some((*field, term));
-        } else if let Some((term, others)) = split(query, views).filter(|_| cache.is_enabled) {
+        } else if let Some((term, others)) = may_split.then(|| split(query, views)).flatten() {
             matcher.term = Some(term);
             matcher.others =
                 Some(CachingMatcher::without_splitting(Cow::Owned(others), mapping, cache).into());

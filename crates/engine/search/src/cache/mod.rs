@@ -13,6 +13,9 @@
 //! | [`term_visibility`] | the hidden docs of a common term | looks up the docs that have changed |
 //! | `scoring::champion_list` | the docs that score best for a term | scores those docs |
 //!
+//! The table also holds the [summaries](crate::summary) of heavy terms, which are not results of
+//! queries.
+//!
 //! The global ordinals and the table of entries each have a limit in bytes. Nothing here is ever
 //! invalidated: entries describe docs, which never change, and no entry depends on a snapshot.
 
@@ -34,10 +37,14 @@ use quick_cache::sync::{Cache as Table, DefaultLifecycle};
 use quick_cache::{DefaultHashBuilder, OptionsBuilder, Weighter};
 use snapdex_query::Request;
 use snapdex_schema::FieldId;
+use snapdex_segment::View;
 
 pub(crate) use self::aggregation_cache::{
-    AggregationCache, CacheEntryLevel, SavedAggregationState,
+    AggregationCache, CacheEntryLevel, SavedAggregationState, min_lasting_size,
 };
+pub(crate) use self::baseline::DocSetCorrections;
+pub(crate) use self::compressed_doc_set::DocSetDifference;
+pub(crate) use self::entry_table::CacheSlot;
 pub(crate) use self::global_ordinals::{GlobalOrdinals, NULL_ORDINAL, first_batch};
 pub(crate) use self::key::CacheKey;
 pub use self::key::of_query as query_key;
@@ -52,6 +59,9 @@ const TYPICAL_ENTRY_BYTES: usize = 2 << 10;
 /// The table of entries has one lock for every this many bytes, which is also the size of the
 /// largest entry. An aggregation over all of a node's rows takes one bit per row.
 const BYTES_PER_LOCK: usize = 256 << 20;
+/// The summaries of one shape take at most this fraction of the table, and at most this much.
+const ENTRY_BYTES_PER_SUMMARY_BYTE: usize = 16;
+const MAX_SUMMARY_BYTES: usize = BYTES_PER_LOCK / 4;
 
 /// The limits of the caches. They affect speed and memory, never an answer.
 #[derive(Clone, Copy, Debug)]
@@ -68,6 +78,30 @@ pub struct CacheLimits {
     /// The most memory for one search's groups in one leaf. Beyond that, the groups are read in
     /// pages.
     pub group_bytes: usize,
+    /// When heavy terms are summarised.
+    pub summaries: SummaryLimits,
+}
+
+/// When summaries are built, and how fast. They affect speed, never an answer.
+#[derive(Clone, Copy, Debug)]
+pub struct SummaryLimits {
+    /// With fewer docs, counting a term's rows is as quick as correcting a summary.
+    pub min_term_docs: u64,
+    /// A smaller segment is merged too soon.
+    pub min_segment_docs: u32,
+    /// How many searches must have wanted the summaries of a shape before any is built.
+    pub min_misses: u64,
+    /// How many rows are summarised for each row that a search has read for want of a summary.
+    pub pace: u64,
+}
+
+impl SummaryLimits {
+    /// The limits of a node.
+    pub const DEFAULT: Self =
+        SummaryLimits { min_term_docs: 2048, min_segment_docs: 1 << 18, min_misses: 16, pace: 1 };
+    /// For tests: the first search that could use a summary builds them all.
+    pub const EAGER: Self =
+        SummaryLimits { min_term_docs: 2, min_segment_docs: 1, min_misses: 1, pace: 1 << 16 };
 }
 
 impl Default for CacheLimits {
@@ -78,6 +112,7 @@ impl Default for CacheLimits {
             min_matches: 512,
             spare_groups: 128,
             group_bytes: 1 << 30,
+            summaries: SummaryLimits::DEFAULT,
         }
     }
 }
@@ -89,6 +124,8 @@ pub struct SearchCaches {
     entries: Table<u64, ValueWithSize<dyn Any + Send + Sync>, ByteSizeWeighter>,
     hits: AtomicU64,
     misses: AtomicU64,
+    summary_hits: AtomicU64,
+    visibility_hits: AtomicU64,
 }
 
 /// Counters and sizes of the caches, for metrics.
@@ -98,7 +135,11 @@ pub struct CacheStatistics {
     pub hits: u64,
     /// How many aggregations were eligible for the cache, but had to be counted in full.
     pub misses: u64,
-    /// The memory that cache entries use.
+    /// How many aggregations and rankings were answered from summaries.
+    pub summary_hits: u64,
+    /// How often a term's hidden docs came from a summary.
+    pub visibility_hits: u64,
+    /// The memory that cache entries and summaries use.
     pub entry_bytes: u64,
     /// The memory that global ordinals use.
     pub ordinal_bytes: u64,
@@ -113,6 +154,15 @@ pub struct IndexCacheHandle<'a> {
     is_enabled: bool,
     /// A hash of the request's restriction, so that each tenant has its own cached aggregations.
     restriction_key: u64,
+    summary_use: SummaryUse,
+}
+
+/// What a search may take from summaries.
+#[derive(Clone, Copy, PartialEq)]
+enum SummaryUse {
+    Nothing,
+    Hits,
+    HitsAndAggregations,
 }
 
 impl SearchCaches {
@@ -128,13 +178,21 @@ impl SearchCaches {
             ),
             hits: AtomicU64::new(0),
             misses: AtomicU64::new(0),
+            summary_hits: AtomicU64::new(0),
+            visibility_hits: AtomicU64::new(0),
         }
     }
 
     /// A handle for the index with this number. If two indexes had the same number, searches would
     /// be slower but still correct.
     pub fn of_index(&self, index: u64, is_enabled: bool) -> IndexCacheHandle<'_> {
-        IndexCacheHandle { caches: self, index, is_enabled, restriction_key: 0 }
+        IndexCacheHandle {
+            caches: self,
+            index,
+            is_enabled,
+            restriction_key: 0,
+            summary_use: SummaryUse::Nothing,
+        }
     }
 
     /// Changes the most memory for all cache entries, and evicts those that no longer fit.
@@ -149,6 +207,8 @@ impl SearchCaches {
         CacheStatistics {
             hits: self.hits.load(Ordering::Relaxed),
             misses: self.misses.load(Ordering::Relaxed),
+            summary_hits: self.summary_hits.load(Ordering::Relaxed),
+            visibility_hits: self.visibility_hits.load(Ordering::Relaxed),
             entry_bytes: self.entries.weight(),
             ordinal_bytes: self.ordinals.weight(),
         }
@@ -158,11 +218,46 @@ impl SearchCaches {
 impl IndexCacheHandle<'_> {
     /// This handle, disabled if the request forbids caching.
     pub(crate) fn for_request(self, request: &Request) -> Self {
+        let is_enabled = self.is_enabled && request.uses_cache;
+        let summary_use =
+            if is_enabled || request.restriction.is_some() || self.max_summary_bytes() == 0 {
+                SummaryUse::Nothing
+            } else if request.aggregations.is_empty() {
+                SummaryUse::Hits
+            } else {
+                SummaryUse::HitsAndAggregations
+            };
         IndexCacheHandle {
-            is_enabled: self.is_enabled && request.uses_cache,
+            is_enabled,
+            summary_use,
             restriction_key: request.restriction.as_ref().map_or(0, key::of_query),
             ..self
         }
+    }
+
+    pub(crate) fn uses_summaries(&self) -> bool {
+        self.summary_use != SummaryUse::Nothing
+    }
+
+    /// Whether the search's aggregations over a part may come from a summary, so that the matches of
+    /// a term need not be listed.
+    fn may_summarise(&self, view: &View) -> bool {
+        self.summary_use == SummaryUse::HitsAndAggregations
+            && view.part().len() >= self.limits().summaries.min_segment_docs
+    }
+
+    /// The most memory for the summaries of one shape.
+    pub(crate) fn max_summary_bytes(&self) -> usize {
+        (self.caches.entries.capacity() as usize / ENTRY_BYTES_PER_SUMMARY_BYTE)
+            .min(MAX_SUMMARY_BYTES)
+    }
+
+    pub(crate) fn record_summary_hit(&self) {
+        self.caches.summary_hits.fetch_add(1, Ordering::Relaxed);
+    }
+
+    fn record_visibility_hit(&self) {
+        self.caches.visibility_hits.fetch_add(1, Ordering::Relaxed);
     }
 
     /// Tells apart the entries of different indexes and tenants, so that they do not displace each other.

@@ -275,8 +275,11 @@ impl DocRangeSearch<'_> {
         docs.truncate(docs.partition_point(|&doc| doc < self.reach.end));
         docs.drain(..docs.partition_point(|&doc| doc < self.reach.start));
         self.deadline.spend(docs.len())?;
-        self.view.inspect(|view| view.retain(docs));
+        // Testing a doc in a large view is a cache miss, so a view that rules out few docs comes last.
+        let hides_few = |view: &View| 8 * view.count() >= 7 * u64::from(self.part_docs);
+        self.view.filter(|it| !hides_few(it)).inspect(|view| view.retain(docs));
         filter.retain(docs, self.deadline)?;
+        self.view.filter(|it| hides_few(it)).inspect(|view| view.retain(docs));
         matches.extend(docs);
         Ok(())
     }

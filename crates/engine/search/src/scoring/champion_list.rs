@@ -12,7 +12,10 @@
 //!
 //! Every omitted doc therefore ranks behind n cached docs, as long as the mean length stays close.
 //! If enough docs are visible in each such set of n, no omitted doc can be a hit.
+//!
+//! With result caches off, the lists of heavy terms are [summaries](crate::summary).
 
+use std::hash::Hash;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -20,8 +23,9 @@ use snapdex_schema::{FieldId, Result};
 use snapdex_segment::{Doc, Part, PartId, View};
 
 use super::bm25::{Bm25, SCORE_ROUNDINGS, UNIT_ROUNDOFF};
-use crate::cache::IndexCacheHandle;
+use crate::cache::{CacheKey, IndexCacheHandle};
 use crate::matching::QueryCompiler;
+use crate::summary::{HeavyTerm, Sweep, advance};
 
 /// Docs that score at least this fraction of the n-th best score are cached too.
 const MIN_SCORE_RATIO: f32 = 0.99;
@@ -101,8 +105,48 @@ impl SingleTermWeight<'_> {
             && matches >= MIN_DOCS_PER_HIT * hits as u64
             // The bound on rounding errors holds while nothing underflows or overflows.
             && (1e-9..1e9).contains(&self.bm25.weight());
-        let entry = if is_fit { self.entry(part, view, (hits, matches), cache)? } else { None };
+        if !is_fit || depth(8, hits, view) > MAX_DOCS / 4 {
+            return Ok(None);
+        }
+        if cache.uses_summaries() {
+            let summary = self.summary(part, view, (hits, matches), cache)?;
+            let candidates = summary.and_then(|it| it.candidates(self.bm25, view, hits));
+            return Ok(candidates.inspect(|_| cache.record_summary_hit()));
+        }
+        let entry = self.entry(part, view, (hits, matches), cache)?;
         Ok(entry.and_then(|entry| entry.champions.as_ref()?.candidates(self.bm25, view, hits)))
+    }
+
+    fn summary(
+        self,
+        part: QueryCompiler,
+        view: &View,
+        (hits, matches): (usize, u64),
+        cache: IndexCacheHandle,
+    ) -> Result<Option<Arc<ChampionList>>> {
+        let SingleTermWeight { field, term, bm25 } = self;
+        let limits = cache.limits().summaries;
+        if matches < limits.min_term_docs || view.part().len() < limits.min_segment_docs {
+            return Ok(None);
+        }
+        let Some(heavy) = HeavyTerm::find(cache, &[view], (field, term), matches, part.deadline)?
+        else {
+            return Ok(None);
+        };
+        // Rounding makes a shape last while docs are hidden and the mean length drifts.
+        let depth = depth(8, hits, view).max(3 * hits).next_multiple_of(hits.max(1));
+        let mut shape = CacheKey::default();
+        (depth, bm25.rounded(MAX_MEAN_LENGTH_DRIFT / 2.0)).hash(&mut shape);
+        let sweep = Sweep::<ChampionList>::open(&heavy, &shape);
+        if let Some(list) = sweep.summary() {
+            return Ok(list.formula.is_close_to(bm25, MAX_MEAN_LENGTH_DRIFT).then_some(list));
+        }
+        advance(&[sweep], matches, |term, _| {
+            let list = ChampionList::find(SingleTermWeight { field, term, bm25 }, part, depth)?;
+            let size_bytes = size_of_val(&list.docs[..]) + size_of_val(&list.guards[..]);
+            Ok(vec![Some((list, size_bytes))])
+        });
+        Ok(None)
     }
 
     fn entry(
@@ -118,15 +162,11 @@ impl SingleTermWeight<'_> {
         let fits = |it: &ChampionCacheEntry| {
             (it.part.address(), it.field, &*it.term) == (address, field, term)
         };
-        // The depth leaves room for somewhat more docs to be hidden than are hidden now.
-        let depth = |spare| {
-            (spare * hits as u64 * u64::from(part.reader.len()) / 4 / view.count()) as usize
-        };
+        let depth = |quarters| depth(quarters, hits, view);
         let serves = |it: &ChampionList| {
             it.depth >= depth(5) && it.formula.is_close_to(bm25, MAX_MEAN_LENGTH_DRIFT)
         };
         let champions = match slot.find(fits) {
-            _ if depth(8) > MAX_DOCS / 4 => return Ok(None),
             Some(entry) if entry.champions.as_ref().is_some_and(serves) => return Ok(Some(entry)),
             Some(_) => Some(ChampionList::find(self, part, depth(8))?),
             None => None,
@@ -141,6 +181,12 @@ impl SingleTermWeight<'_> {
         slot.insert(entry.clone(), term.len() + docs * size_of::<ChampionDoc>());
         Ok(Some(entry))
     }
+}
+
+/// How many docs have so many quarters of `hits` visible ones among them. That leaves room for more
+/// docs to be hidden than are hidden now.
+fn depth(quarters: u64, hits: usize, view: &View) -> usize {
+    (quarters * hits as u64 * u64::from(view.part().len()) / 4 / view.count()) as usize
 }
 
 impl ChampionList {

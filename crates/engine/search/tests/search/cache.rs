@@ -17,7 +17,7 @@ const NO_NULLS_OR_EXTREMES: RowGenerator =
     RowGenerator { key_type: KeyType::Int, null_percent: 0, extreme_percent: 0 };
 
 /// Some usual shapes of aggregation.
-fn kept_shapes() -> Value {
+pub fn kept_shapes() -> Value {
     let months = json!({"field": "at", "calendar_interval": "week", "time_zone": "Europe/London"});
     json!({
         "codes": {"terms": {"field": "code", "size": 2}},

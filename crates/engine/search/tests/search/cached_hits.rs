@@ -41,7 +41,7 @@ pub fn hide_hits(view: &mut View, response: &str) {
     }
 }
 
-fn hide_by_length(view: &mut View, is_hidden: impl Fn(u32) -> bool) {
+pub fn hide_by_length(view: &mut View, is_hidden: impl Fn(u32) -> bool) {
     let part = view.part().clone();
     let lengths: Vec<_> = {
         let reader = part.reader();

@@ -19,5 +19,6 @@ mod request_generator;
 mod rounds;
 mod row_generator;
 mod sorting;
+mod summaries;
 mod test_index;
 mod total_hits;

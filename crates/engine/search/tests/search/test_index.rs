@@ -13,7 +13,7 @@ use snapdex_query::{Aggregation, AggregationKind, Body, Request};
 use snapdex_schema::{ErrorKind, Mapping, Result, Row};
 use snapdex_search::{
     CacheLimits, LeafSearch, ResponseMetadata, RootSearch, RoundOutcome, RoundResponse,
-    SearchCaches, SearchResult, YieldCheck, search_locally,
+    SearchCaches, SearchResult, SummaryLimits, YieldCheck, search_locally,
 };
 use snapdex_segment::{Doc, Part, Tail, View, write};
 
@@ -32,6 +32,7 @@ pub const EAGER: CacheLimits = CacheLimits {
     min_matches: 1,
     spare_groups: 2,
     group_bytes: 1 << 30,
+    summaries: SummaryLimits::DEFAULT,
 };
 
 /// An index's views, leaf by leaf.
