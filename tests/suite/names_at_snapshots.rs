@@ -5,7 +5,7 @@ use serde_json::json;
 use snapdex_protocol::Credential;
 use snapdex_tests::{Cluster, Http, Sql, secret, wait_for};
 
-use crate::postgres::{assert_fails, restart_relay};
+use crate::postgres::{assert_fails, prevent_catalogue_handover, restart_relay};
 
 const IN_SALES: &str = r#"{"aliases": {"sales": {}}}"#;
 
@@ -131,6 +131,7 @@ fn no_pattern_is_answered_while_a_catalogue_cannot_be_read() -> Result<()> {
     shop.run("CREATE EXTENSION snapdex")?;
     add_member(&mut sql, "first", 1)?;
     add_member(&mut shop, "second", 2)?;
+    prevent_catalogue_handover(&cluster)?;
     shop.run("BEGIN; REINDEX TABLE pg_class")?;
     restart_relay(&mut sql)?;
     assert_eq!(wait_for("a search", || http.get("/sales/_count")?.ok())?["count"], 1);

@@ -103,7 +103,7 @@ pub(crate) fn restart_relay(sql: &mut Sql) -> Result<()> {
 
 /// Keeps each relay from leaving its copies of the catalogues to the next, which must then read them, as
 /// it must after a restart of the server.
-fn prevent_catalogue_handover(cluster: &Cluster) -> Result<()> {
+pub(crate) fn prevent_catalogue_handover(cluster: &Cluster) -> Result<()> {
     let file = cluster.process("store-1")?.dir.join(CATALOGUE_HANDOVER);
     wait_for("a folder to be in the file's place", || {
         _ = std::fs::remove_file(&file);
