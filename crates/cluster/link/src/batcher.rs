@@ -151,6 +151,11 @@ impl<T> Batcher<T> {
         }
     }
 
+    /// How many callers are waiting for their outcomes.
+    pub(crate) fn callers(&self) -> usize {
+        Arc::strong_count(&self.callers) - 1
+    }
+
     /// Drops the items that wait, and all that come later.
     pub fn close(&self) {
         let mut waiting = self.waiting.lock();

@@ -11,6 +11,7 @@
 
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use snapdex_protocol::failover::ConfirmEpoch;
 use snapdex_protocol::map::ReplicaGroup;
 use snapdex_protocol::record::Epoch;
@@ -30,23 +31,50 @@ const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
 /// Any more commits wait for a later round.
 const MAX_WAITING: usize = 4096;
 
+type Waiter = oneshot::Sender<bool>;
+
 /// Where commits wait for rounds.
-pub struct EpochConfirmation(mpsc::Sender<oneshot::Sender<bool>>);
+pub struct EpochConfirmation {
+    waiting: mpsc::Sender<Waiter>,
+    /// While group commit pauses, the commits whose changes have yet to be sent.
+    held: Mutex<Option<Vec<Waiter>>>,
+}
 
 /// Runs the rounds of an [`EpochConfirmation`].
-pub struct ConfirmationRounds(mpsc::Receiver<oneshot::Sender<bool>>);
+pub struct ConfirmationRounds(mpsc::Receiver<Waiter>);
 
 impl EpochConfirmation {
     pub fn new() -> (EpochConfirmation, ConfirmationRounds) {
         let (waiting, waiters) = mpsc::channel(MAX_WAITING);
-        (EpochConfirmation(waiting), ConfirmationRounds(waiters))
+        (EpochConfirmation { waiting, held: Mutex::default() }, ConfirmationRounds(waiters))
     }
 
     /// Whether no later epoch had been granted when this was called.
     pub async fn confirm(&self) -> bool {
         let (waiter, is_confirmed) = oneshot::channel();
-        let _ = self.0.send(waiter).await;
+        let _ = self.waiting.send(waiter).await;
         is_confirmed.await.unwrap_or(false)
+    }
+
+    /// The same for a commit that also waits for its shards. Its round need not begin before its changes
+    /// are sent.
+    pub async fn confirm_beside_shards(&self) -> bool {
+        let (waiter, is_confirmed) = oneshot::channel();
+        let is_held = self.held.lock().as_mut().map(|held| held.push(waiter)).is_some();
+        if is_held && let Ok(is_confirmed) = is_confirmed.await {
+            return is_confirmed;
+        }
+        self.confirm().await
+    }
+
+    /// Has all who [confirm beside their shards](Self::confirm_beside_shards) during `pause` share the
+    /// round after it.
+    pub async fn hold_during(&self, pause: impl Future<Output = ()>) {
+        *self.held.lock() = Some(Vec::new());
+        pause.await;
+        let held = self.held.lock().take();
+        // A waiter for which there is no room is dropped, and its commit then asks for itself.
+        held.into_iter().flatten().for_each(|waiter| _ = self.waiting.try_send(waiter));
     }
 }
 
@@ -54,7 +82,7 @@ impl ConfirmationRounds {
     /// Runs a round whenever one is wanted.
     pub async fn run(self, epoch: Epoch, nodes: &NodeClient) {
         let voters = VoterPoll::new(None);
-        let quickest_node = parking_lot::Mutex::new(None);
+        let quickest_node = Mutex::new(None);
         let round = || async {
             let map = nodes.map.get();
             let stamp = EpochStamp::of(&map).filter(|stamp| stamp.epoch == epoch);
@@ -82,6 +110,11 @@ impl ConfirmationRounds {
                 is_confirmed = through_node => is_confirmed,
             }
         };
+        self.run_with(round).await
+    }
+
+    /// The same, with `round` to say whether the epoch still holds.
+    pub async fn run_with<F: Future<Output = bool>>(self, round: impl Fn() -> F) {
         shared_calls::serve(self.0, round).await
     }
 }

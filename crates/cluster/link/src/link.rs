@@ -113,8 +113,10 @@ impl Link {
             // Its writers do not wait for the nodes' first reports, as a build does.
             index.streams().iter().for_each(|stream| stream.disk_gate.open_wide());
         }
-        let group_commit = link.0.group_commit.clone();
-        link.spawn(async move { group_commit.run().await });
+        let shared = link.0.clone();
+        link.spawn(async move {
+            shared.group_commit.run(&shared.nodes.is_busy, &shared.epoch_confirmation).await
+        });
         if let Some(epoch) = link.0.epoch {
             let shared = link.0.clone();
             link.spawn(async move { rounds.run(epoch, &shared.nodes).await });
@@ -155,8 +157,17 @@ impl Link {
     /// map's voters cannot say. A database acknowledges a commit to an indexed table only if this has
     /// succeeded since the commit became durable.
     pub async fn confirm_epoch(&self) -> Result<()> {
+        self.await_confirmation(self.0.epoch_confirmation.confirm()).await
+    }
+
+    /// The same for a commit that has yet to be logged, and waits for its shards meanwhile.
+    pub async fn confirm_epoch_beside_shards(&self) -> Result<()> {
+        self.await_confirmation(self.0.epoch_confirmation.confirm_beside_shards()).await
+    }
+
+    async fn await_confirmation(&self, confirming: impl Future<Output = bool>) -> Result<()> {
         self.0.held_epoch()?;
-        match self.0.stopped.run_until_cancelled(self.0.epoch_confirmation.confirm()).await {
+        match self.0.stopped.run_until_cancelled(confirming).await {
             Some(true) => Ok(()),
             Some(false) | None => Err(ErrorKind::Unavailable.because(
                 "this server no longer holds the search cluster's epoch, and may have been deposed",
@@ -168,7 +179,7 @@ impl Link {
     /// a server that has been replaced aborts, where it would otherwise leave the commit in doubt.
     pub async fn prepare(&self, transaction: &Transaction) -> Result<Option<Commit>> {
         let preparing = pin!(transaction.prepare());
-        match select(preparing, pin!(self.confirm_epoch())).await {
+        match select(preparing, pin!(self.confirm_epoch_beside_shards())).await {
             Either::Left((Ok(Some(commit)), confirming)) => confirming.await.map(|()| Some(commit)),
             Either::Left((outcome, _)) => outcome,
             Either::Right((Ok(()), preparing)) => preparing.await,

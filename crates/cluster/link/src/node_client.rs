@@ -1,7 +1,7 @@
 //! The link's client for the search nodes.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -32,6 +32,8 @@ pub struct NodeClient {
     /// The same peers, on the channel for searches.
     searches: Network,
     pub map: CachedMap,
+    /// Whether the node that last acknowledged a batch was busy with searches.
+    pub is_busy: AtomicBool,
     map_leader: LeaderClient,
     next_coordinator: AtomicUsize,
 }
@@ -55,6 +57,7 @@ impl NodeClient {
             searches: network.on(Channel::Search),
             network: network.clone(),
             map: map.clone(),
+            is_busy: AtomicBool::new(false),
             map_leader: LeaderClient::of(ReplicaGroup::Map),
             next_coordinator: AtomicUsize::new(0),
         }

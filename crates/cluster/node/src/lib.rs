@@ -205,7 +205,7 @@ async fn serve(
         &tokio::runtime::Handle::current(),
         Channel::Control,
     );
-    let database = DatabaseClient::new(me, network.clone(), epochs, requests);
+    let database = DatabaseClient::new(me, network.clone(), epochs.clone(), requests);
     let witness = witness::Witness::start(database.clone(), network.clone());
 
     let shards_dir = folder.path().join("shards");
@@ -244,6 +244,7 @@ async fn serve(
         discovery: discovery.clone(),
         map_voter,
         commit_epochs,
+        search_epochs: epochs,
         shards: shards.clone(),
         coordinator,
         executor: executor.clone(),

@@ -42,6 +42,8 @@ pub struct Node {
     pub map_voter: Arc<MapVoter>,
     /// Commits have rounds of their own, so that no search can hold them up.
     pub commit_epochs: EpochCheck,
+    /// The same for searches, which counts those that are at work.
+    pub search_epochs: EpochCheck,
     pub keys: KeyRing,
     pub shards: Arc<LocalReplicas>,
     pub coordinator: Arc<Coordinator>,
@@ -104,11 +106,14 @@ impl Node {
             tracing::debug_span!(target: "commit", "batch", shard = %append.shard).entered();
         let appending = self.shards.get(append.shard).map(|it| it.append(append.batch.clone()));
         async move {
-            if let Some(appending) = appending {
-                return appending.await;
-            }
-            let handle = timeout(GRACE_PERIOD, self.shards.wait_for(append.shard)).await;
-            handle.map_err(|_| NotLeader::default())?.append(append.batch).await
+            let (applied, logged) = match appending {
+                Some(appending) => appending.await?,
+                None => {
+                    let handle = timeout(GRACE_PERIOD, self.shards.wait_for(append.shard)).await;
+                    handle.map_err(|_| NotLeader::default())?.append(append.batch).await?
+                }
+            };
+            Ok(AppendReply { applied, logged, is_busy: self.search_epochs.is_busy() })
         }
     }
 

@@ -43,6 +43,8 @@ pub struct AppendReply {
     pub applied: AppliedSerial,
     /// Where the batch is.
     pub logged: LogEntryId,
+    /// Whether searches want all of the node's cores, so that it would rather have fewer batches.
+    pub is_busy: bool,
 }
 
 /// The index and Raft term of an entry in a shard's log.

@@ -608,7 +608,7 @@ impl ChangeStream {
             if !calls.is_empty() {
                 self.outage.record_sent();
             }
-            let (sent, AppendReply { applied, logged }) = tokio::select! {
+            let (sent, AppendReply { applied, logged, is_busy }) = tokio::select! {
                 biased;
                 Ok(()) = voided.changed() => {
                     calls.clear();
@@ -646,6 +646,7 @@ impl ChangeStream {
                 }
             };
             self.outage.record_answer();
+            nodes.is_busy.store(is_busy, Relaxed);
             unannounced = unannounced.max(Some(logged));
             notify_timer.as_mut().reset(Instant::now() + NOTIFY_DELAY);
             match window.answered(sent, applied) {

@@ -152,7 +152,8 @@ fn node(
             };
             async {
                 let applied = applied.await?;
-                Ok(AppendReply { applied, logged: LogEntryId { term: 1, index: applied.serial.0 } })
+                let logged = LogEntryId { term: 1, index: applied.serial.0 };
+                Ok(AppendReply { applied, logged, is_busy: false })
             }
         })
 }

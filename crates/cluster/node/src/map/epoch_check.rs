@@ -79,6 +79,12 @@ struct Rounds {
     ended: watch::Sender<(u64, Epoch)>,
 }
 
+impl Rounds {
+    fn is_busy(&self) -> bool {
+        self.working.load(SeqCst) > self.cores
+    }
+}
+
 /// A round that began after this was made.
 pub struct PendingEpoch<'a> {
     worker: Worker<'a>,
@@ -113,7 +119,7 @@ impl EpochCheck {
             loop {
                 shared.is_wanted.notified().await;
                 let has_idle_core = shared.has_idle_core.notified();
-                if shared.working.load(SeqCst) > cores {
+                if shared.is_busy() {
                     let _ = timeout(BUSY_DELAY, has_idle_core).await;
                 }
                 // This round serves all who have asked so far, so their request for another is dropped.
@@ -133,7 +139,12 @@ impl EpochCheck {
         PendingEpoch { worker: Worker(&self.0), round }
     }
 
-    /// Adds the answers to other nodes' rounds.
+    /// Whether more callers are at work than there are cores.
+    pub fn is_busy(&self) -> bool {
+        self.0.is_busy()
+    }
+
+    /// Adds the answers to other members' rounds.
     pub fn routes(voter: &Arc<MapVoter>, router: Router) -> Router {
         router
             .request_with(voter, async |voter, GetLoggedEpoch| {

@@ -13,7 +13,7 @@ use snapdex_protocol::maintenance::CleanupProgress;
 use snapdex_protocol::map::{ClusterMap, ReplicaGroup};
 use snapdex_protocol::status::ReplicaReport;
 use snapdex_protocol::to_database::FeedReply;
-use snapdex_protocol::to_node::{AppendReply, LogEntryId, NotLeader};
+use snapdex_protocol::to_node::{AppliedSerial, LogEntryId, NotLeader};
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep_until, timeout_at};
@@ -78,11 +78,11 @@ impl ReplicaHandle {
         }
     }
 
-    /// Commits a batch to the shard's log, and returns the stream's resulting serial.
+    /// Commits a batch to the shard's log, and returns the stream's resulting serial and the batch's entry.
     pub fn append(
         &self,
         batch: Bytes,
-    ) -> impl Future<Output = Result<AppendReply, NotLeader>> + use<> {
+    ) -> impl Future<Output = Result<(AppliedSerial, LogEntryId), NotLeader>> + use<> {
         let proposed =
             CommitStage::Replicate.time(raft_group_helpers::propose(&self.group, batch.clone()));
         let published = self.published.clone();
@@ -306,7 +306,7 @@ async fn acknowledge(
     published: watch::Receiver<PublishedReplicaState>,
     early_ack: watch::Sender<EarlyAck>,
     waker: ReplicaWaker,
-) -> Result<AppendReply, NotLeader> {
+) -> Result<(AppliedSerial, LogEntryId), NotLeader> {
     let is_small = batch.len() <= MAX_SMALL_BATCH_BYTES;
     let header = is_small.then(|| BatchHeader::of(&batch)).flatten();
     let logged @ LogEntryId { index, .. } = proposed.await?;
@@ -335,12 +335,12 @@ async fn acknowledge(
     // Answer as soon as the stream's serial is known: early, or else once the entry is applied.
     loop {
         if let Some(applied) = changes.borrow_and_update().reaching(index) {
-            return Ok(AppendReply { applied, logged });
+            return Ok((applied, logged));
         }
         tokio::select! {
             applied = states.wait_for(is_applied) => {
                 let applied = applied.map_err(|_| NotLeader::default())?.stream;
-                return Ok(AppendReply { applied, logged });
+                return Ok((applied, logged));
             }
             Ok(()) = changes.changed() => continue,
             () = sleep_until(next_report) => {}
@@ -402,7 +402,7 @@ mod tests {
                 ReplicaWaker::new(Arc::default()),
             );
             let reply = runtime.block_on(async { timeout(Duration::from_secs(600), reply).await });
-            reply.ok().map(|reply| reply.unwrap().applied.serial)
+            reply.ok().map(|reply| reply.unwrap().0.serial)
         };
 
         long_step_runner(early_ack.clone())(&mut || {

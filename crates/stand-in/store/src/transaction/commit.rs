@@ -103,7 +103,7 @@ pub async fn commit(
     let staged = futures::stream::iter(pieces).map(stage).buffered(PIECES_IN_FLIGHT);
     let outcome = match staged.try_collect().await {
         Ok(()) => {
-            let confirmation = confirm_epoch(leader, is_indexed);
+            let confirmation = begin_confirmation(leader, is_indexed);
             prepare_and_log(leader, forwarder, &transaction, last_piece, confirmation).await
         }
         Err(LeadershipLost) => Err(LeadershipLost.into()),
@@ -120,7 +120,7 @@ pub async fn commit(
         leader.sweep_generations(None);
     }
     outcome?;
-    if !confirm_epoch(leader, is_indexed).await {
+    if is_indexed && !succeeds_in_time(leader.link.confirm_epoch()).await {
         return Err(SqlState::TRANSACTION_RESOLUTION_UNKNOWN.because(
             "the stores have this commit, but the search cluster has not confirmed that they are \
              still its database; connect again to see whether it took effect",
@@ -141,16 +141,18 @@ fn writes_indexed_table(transaction: &Transaction) -> bool {
 }
 
 /// Begins to confirm the epoch, if that `is_needed`.
-fn confirm_epoch(leader: &Leader, is_needed: bool) -> Confirmation {
+fn begin_confirmation(leader: &Leader, is_needed: bool) -> Confirmation {
     let link = leader.link.clone();
-    let confirming = async move {
-        !is_needed
-            || matches!(timeout(CONFIRMATION_TIMEOUT, link.confirm_epoch()).await, Ok(Ok(())))
-    };
+    let confirming =
+        async move { !is_needed || succeeds_in_time(link.confirm_epoch_beside_shards()).await };
     let confirmation = confirming.boxed().shared();
     // The first poll asks for a round.
     _ = confirmation.clone().now_or_never();
     confirmation
+}
+
+async fn succeeds_in_time<E>(confirming: impl Future<Output = Result<(), E>>) -> bool {
+    matches!(timeout(CONFIRMATION_TIMEOUT, confirming).await, Ok(Ok(())))
 }
 
 async fn prepare_and_log(

@@ -107,7 +107,7 @@ impl LoneReplica {
         let batch = bytes::Bytes::from(postcard::to_stdvec(&batch).unwrap());
         loop {
             match self.handle.append(batch.clone()).await {
-                Ok(reply) => return assert_eq!(reply.applied.serial, self.sent),
+                Ok((applied, _)) => return assert_eq!(applied.serial, self.sent),
                 Err(_not_leader) => sleep(Duration::from_millis(10)).await,
             }
         }
