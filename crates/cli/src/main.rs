@@ -132,8 +132,9 @@ fn run(command: Command) -> Result<ExitCode> {
     builder.enable_all();
     let workers = match &command {
         Command::Store(_) => Some(snapdex_store::workers()),
-        // These threads only carry messages. Requests, searches and replicas have their own.
-        Command::Node(node) => Some(node.cores().min(8)),
+        // These threads only carry messages. Requests, searches and replicas have their own. Tokio
+        // wakes a spare thread for most messages, which costs more than they do, so there are few.
+        Command::Node(node) => Some(node.cores().div_ceil(4).min(8)),
         Command::Connector(_) => Some(std::thread::available_parallelism()?.get().clamp(2, 8)),
         _ => None,
     };
