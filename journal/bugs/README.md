@@ -298,6 +298,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 
 ## Hangs
 
+- [The map's leader gave way to a lost history, and then confirmed nothing](map-leader-gave-way-to-a-lost-history.md)
 - [A power cut made the stores forget that they had been restored](power-cut-made-the-stores-forget-a-restore.md)
 - [A promoted standby that could not reach the map's leader never got the epoch](promoted-standby-cannot-reach-the-maps-leader.md)
 - [A member that is out of date does not find stores that have moved](members-do-not-pass-on-the-stores-addresses.md)

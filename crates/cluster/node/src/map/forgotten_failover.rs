@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use snapdex_consensus::is_log_copied;
-use snapdex_protocol::map::ClusterMap;
+use snapdex_protocol::map::{ClusterMap, ReplicaGroup};
 use snapdex_protocol::{Router, requests, state_file};
 use tokio::task::block_in_place;
 use tokio::time::sleep;
@@ -134,5 +134,44 @@ impl MapGroupMember {
         let copy = self.copy.get();
         (copy.descends_from(logged.id()) && copy.record.has_replaced(&logged.record))
             .then_some(copy)
+    }
+}
+
+/// Whether a leader whose log has `logged` should give up `held`, its copy of the map, which is of
+/// another history.
+///
+/// A leader that takes a witness's record begins a history that conflicts with that witness's map. Until
+/// the other voters hear of it, most of them hold the witness's map, and the leader's copy may give way
+/// to that. But the very same voters have elected this leader, and `held` knows no later holder.
+pub(super) fn is_superseded(held: &ClusterMap, logged: &ClusterMap) -> bool {
+    let voters = |map: &ClusterMap| map.member_nodes(ReplicaGroup::Map);
+    held.conflicts_with(logged)
+        && held.group_nonce == logged.group_nonce
+        && logged.map_voters.len() > 1
+        && voters(held) == voters(logged)
+        && !held.record.has_replaced(&logged.record)
+}
+
+#[cfg(test)]
+mod tests {
+    use snapdex_protocol::MemberId;
+
+    use super::*;
+
+    fn map(term_nonce: u64, voters: &[u64]) -> ClusterMap {
+        let map_voters = voters.iter().copied().map(MemberId).collect();
+        let mut map = ClusterMap { version: 1, map_voters, ..ClusterMap::default() };
+        map.begin_term(term_nonce);
+        map
+    }
+
+    #[test]
+    fn a_log_supersedes_only_another_history_of_the_same_group_and_voters() {
+        let logged = map(1, &[1, 2, 3]);
+        assert!(is_superseded(&map(2, &[1, 2, 3]), &logged));
+        assert!(!is_superseded(&logged, &logged));
+        assert!(!is_superseded(&map(2, &[1, 2, 4]), &logged));
+        assert!(!is_superseded(&ClusterMap { group_nonce: 1, ..map(2, &[1, 2, 3]) }, &logged));
+        assert!(!is_superseded(&map(2, &[1]), &map(1, &[1])));
     }
 }

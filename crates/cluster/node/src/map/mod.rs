@@ -307,8 +307,12 @@ impl MapVoter {
 impl MapGroupMember {
     /// The live map, if this node leads.
     async fn confirm(&self) -> Result<Arc<ClusterMap>, NotLeader> {
+        let held = self.copy.get();
         let (map, term) = self.read().await?;
         if self.begun_term.load(Relaxed) == term {
+            if forgotten_failover::is_superseded(&held, &map) {
+                self.copy.offer_confirmed(&map, held.id(), &self.network);
+            }
             return self.expect_live(&map).map(|()| map);
         }
         Ok(self.edit(|_| ()).await?.1)
