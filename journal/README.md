@@ -113,6 +113,7 @@ in the history, at the commit that its page names. Many things have since been r
 - [On the way to two billion rows](full-size.md)
 - [Where searches and commits wait on forty machines](waits-at-full-size.md)
 - [Two billion rows with default settings](full-size-with-defaults.md)
+- [Where the time goes at full size](where-the-time-goes.md)
 - Every run before `86db9f1a`: [the benchmarks](benchmark-runs.md), and [those on many machines](scaling-runs.md)
 - [Bugs that fault checks found](bugs-found.md)
 - [Long runs of the checks before `86db9f1a`](check-runs.md), and [a verdict on each promise](promise-verdicts.md)

@@ -11,7 +11,7 @@ Only the full size shows whether 150 M rows fit a node's default memory and its 
 
 This is one run of `441d8f44`: 60 shards with three copies, on 40 nodes and 3 stores of 8 cores and 32 GiB (virtual, AMD EPYC, with tunnels that use those cores). The stores' unchanged rows were computed.
 The only setting was `--slow-search 100ms`. Hosts stole 0.8 of a core from the mean node, and 4.5 from the worst. **We gave the stores three of the quietest machines**, by a probe of 30 s. They did not stay quiet.
-The figures are the last line of [`bench/results/full.jsonl`](../bench/results/full.jsonl).
+The figures are the line with seed 9314 in [`bench/results/full.jsonl`](../bench/results/full.jsonl).
 
 Every step is listed, in order. A search fails if two nodes refuse it, or if the driver drops it because its backlog is full.
 
