@@ -242,6 +242,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 
 ## Crashes
 
+- [A node passed its memory limit on an overloaded machine](late-governor-let-a-node-pass-its-limit.md)
 - [A flipped bit in a log's header crashed its member at every start](flipped-alignment-crashed-a-start.md)
 - [The bodies of searches from SQL waited in a queue without being charged](bodies-of-sql-searches-were-not-charged.md)
 - [The feed grew without limit behind two followers that had lost their links with the database](feed-grew-behind-cut-off-followers.md)

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use snapdex_runtime::memory::{MemoryBudget, release_free_pages, resident_bytes};
 use snapdex_runtime::priority::Priority;
@@ -22,6 +22,8 @@ const FLOOR_DIVISOR: usize = 32;
 const GROWTH_BYTES_PER_MILLISECOND: usize = 4 << 20;
 const MIN_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_INTERVAL: Duration = Duration::from_secs(1);
+/// Requests wait for a measurement once it is this late, unless the process is far from its limit.
+const MAX_LATENESS: Duration = Duration::from_millis(15);
 
 /// The parts of a node whose memory can be resized while it runs, apart from the segments.
 pub struct ResizableMemory {
@@ -92,7 +94,10 @@ impl Governor {
             parts.resize(self.divide(resident, parts.used()));
         }
         let milliseconds = self.alarm_bytes.saturating_sub(resident) / GROWTH_BYTES_PER_MILLISECOND;
-        Ok(Duration::from_millis(milliseconds as u64).clamp(MIN_INTERVAL, MAX_INTERVAL))
+        let until_alarm = Duration::from_millis(milliseconds as u64).max(MIN_INTERVAL);
+        let expiry = Instant::now() + until_alarm + MAX_LATENESS;
+        parts.requests.iter().for_each(|budget| budget.renew_until(expiry));
+        Ok(until_alarm.min(MAX_INTERVAL))
     }
 
     /// What each part may take, in a process of `resident` bytes of which they have `used` some.

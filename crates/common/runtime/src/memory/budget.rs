@@ -12,14 +12,22 @@ use std::fmt;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::task::Poll;
+use std::thread;
+use std::time::{Duration, Instant};
 
 use crate::memory::AllocationMeter;
 
 /// Reservations are rounded down to a multiple of this. So most requests never touch the shared
 /// counter, and small ones, such as health checks, are never refused.
 const GRANULE_BYTES: usize = 64 << 10;
+
+/// A request waits at most this long for an expired limit to be renewed, since it may hold a lock that
+/// the renewal needs.
+const MAX_RENEWAL_WAIT: Duration = Duration::from_millis(100);
+const RENEWAL_POLL_INTERVAL: Duration = Duration::from_millis(1);
+const NEVER: u64 = u64::MAX;
 
 /// Memory that requests share. Clones refer to the same budget.
 #[derive(Clone)]
@@ -28,6 +36,9 @@ pub struct MemoryBudget(Arc<BudgetCounters>);
 struct BudgetCounters {
     limit_bytes: AtomicUsize,
     reserved_bytes: AtomicUsize,
+    created: Instant,
+    /// When the limit expires, in milliseconds since `created`.
+    expiry_millis: AtomicU64,
 }
 
 /// One request's part of a budget, which is returned when this is dropped.
@@ -47,13 +58,39 @@ pub struct BudgetExceeded {
 impl MemoryBudget {
     /// An empty budget.
     pub fn new(limit_bytes: usize) -> Self {
-        let limit_bytes = AtomicUsize::new(limit_bytes);
-        MemoryBudget(Arc::new(BudgetCounters { limit_bytes, reserved_bytes: AtomicUsize::new(0) }))
+        MemoryBudget(Arc::new(BudgetCounters {
+            limit_bytes: limit_bytes.into(),
+            reserved_bytes: 0.into(),
+            created: Instant::now(),
+            expiry_millis: NEVER.into(),
+        }))
     }
 
     /// Changes the limit. A request that holds too much for the new one is refused when it grows.
     pub fn set_limit(&self, limit_bytes: usize) {
         self.0.limit_bytes.store(limit_bytes, Relaxed);
+    }
+
+    /// Makes the limit good until `expiry`. After that, a request that grows first waits for the next call.
+    ///
+    /// A limit that follows from a measurement of the process says nothing once that is old. If the thread
+    /// that measures is starved, requests thus stop allocating, and leave their cores to it.
+    pub fn renew_until(&self, expiry: Instant) {
+        let millis = expiry.saturating_duration_since(self.0.created).as_millis();
+        self.0.expiry_millis.store(millis as u64, Relaxed);
+    }
+
+    fn has_expired(&self) -> bool {
+        let expiry_millis = self.0.expiry_millis.load(Relaxed);
+        expiry_millis != NEVER && self.0.created.elapsed().as_millis() as u64 >= expiry_millis
+    }
+
+    fn await_renewal(&self) {
+        let mut waited = Duration::ZERO;
+        while self.has_expired() && waited < MAX_RENEWAL_WAIT {
+            thread::sleep(RENEWAL_POLL_INTERVAL);
+            waited += RENEWAL_POLL_INTERVAL;
+        }
     }
 
     /// The most that one request may hold, when it is alone.
@@ -103,7 +140,10 @@ impl Reservation {
         if wanted_bytes == self.bytes {
             return Ok(());
         }
-        let BudgetCounters { limit_bytes, reserved_bytes } = &*self.budget.0;
+        if wanted_bytes > self.bytes {
+            self.budget.await_renewal();
+        }
+        let BudgetCounters { limit_bytes, reserved_bytes, .. } = &*self.budget.0;
         let limit_bytes = limit_bytes.load(Relaxed);
         let update = |reserved: usize| {
             let total = (reserved - self.bytes).saturating_add(wanted_bytes);
@@ -151,6 +191,18 @@ mod tests {
     static ALLOCATOR: crate::memory::Allocator = crate::memory::Allocator;
 
     const MIB: usize = 1 << 20;
+
+    #[test]
+    fn a_request_waits_for_an_expired_limit_but_not_for_ever() {
+        let budget = MemoryBudget::new(64 * GRANULE_BYTES);
+        assert!(!budget.has_expired());
+        budget.renew_until(Instant::now());
+        let began = Instant::now();
+        assert!(budget.reserve(GRANULE_BYTES).is_ok());
+        assert!(began.elapsed() >= MAX_RENEWAL_WAIT);
+        budget.renew_until(Instant::now() + Duration::from_secs(3600));
+        assert!(!budget.has_expired());
+    }
 
     #[test]
     fn large_requests_leave_room_for_small_ones() {
