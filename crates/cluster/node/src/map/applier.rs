@@ -153,7 +153,8 @@ impl MapApplier {
                 Event::Export(export) => {
                     self.repair(group)?;
                     self.save(group)?;
-                    export.provide(self.saved.applied, std::slice::from_ref(&self.path));
+                    let files = std::slice::from_ref(&self.path);
+                    block_in_place(|| export.provide(self.saved.applied, files));
                 }
                 Event::Import(import) => {
                     let Ok(Some(fetched)) = state_file::read::<SavedMap>(&import.dir.join(FILE))

@@ -201,7 +201,7 @@ impl MapVoter {
                 self.keep(&map, cluster).await?;
             }
             self.consensus.remove(group_id(map.group_nonce));
-            MapApplier::delete(&self.dir)?;
+            block_in_place(|| MapApplier::delete(&self.dir))?;
             // The witnesses of the cluster that this node is in now have not been asked.
             if std::mem::replace(&mut cluster, identity.id()) != cluster {
                 self.check_map_if_alone(|group| group == ReplicaGroup::Map).await;
@@ -213,8 +213,9 @@ impl MapVoter {
     /// Runs a member of the group, until the map removes this node, or its replica turns out to be
     /// of an abandoned history, or the node leaves `cluster`.
     async fn keep(&self, map: &ClusterMap, cluster: Option<ClusterId>) -> Result<()> {
-        let applier =
-            MapApplier::open(&self.dir, map.group_nonce, &self.disk, self.discovery.map.clone())?;
+        let applier = block_in_place(|| {
+            MapApplier::open(&self.dir, map.group_nonce, &self.disk, self.discovery.map.clone())
+        })?;
         let applied = applier.subscribe();
         let origin = raft_group_helpers::origin(map, ReplicaGroup::Map);
         let joined = block_in_place(|| {
