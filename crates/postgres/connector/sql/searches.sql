@@ -127,7 +127,7 @@ CREATE OR REPLACE FUNCTION snapdex.timeout_of(body text) RETURNS interval LANGUA
 DECLARE
     given pg_catalog.text;
 BEGIN
-    given := pg_catalog.lower(body::pg_catalog.json ->> 'timeout');
+    given := nullif(pg_catalog.lower(body::pg_catalog.json ->> 'timeout'), '-1');
     -- An interval has all the other units.
     RETURN coalesce(CASE WHEN given LIKE '%nanos' THEN (pg_catalog.left(given, -5) || 'us')::interval / 1000
         ELSE pg_catalog.replace(given, 'micros', 'us')::interval END, '10s');
