@@ -15,6 +15,9 @@ const TIME_LIMIT: Duration = Duration::from_secs(20 * 60);
 
 /// For this long after its start, the load of a test may not show yet, and it counts as a busy core.
 const WARM_UP: Duration = Duration::from_secs(1);
+/// A test that is listed as long takes longer to start its load, and that is heavier.
+const LONG_WARM_UP: Duration = Duration::from_secs(8);
+const LONG_WARM_UP_CORES: usize = 4;
 
 /// There are 45 ranges of ports, and some tests take several.
 const MAX_TESTS_WITH_SERVERS: usize = 36;
@@ -92,7 +95,7 @@ pub fn run(mut waiting: Vec<Test>, logs: &Path) -> Result<Vec<Outcome>> {
 }
 
 fn has_room(running: &[RunningTest], runnable: f64, cores: usize) -> bool {
-    let warming_up = running.iter().filter(|it| it.began.elapsed() < WARM_UP).count();
+    let warming_up = running.iter().map(RunningTest::cores_to_come).sum::<usize>();
     // A few tests always run, so that the queue ends however busy other programs keep the machine.
     running.len() <= cores / 8 || runnable + (warming_up as f64) < 1.25 * cores as f64
 }
@@ -115,6 +118,14 @@ impl RunningTest {
         // The command holds the log open.
         test.command.stdout(Stdio::null()).stderr(Stdio::null());
         Ok(RunningTest { test, child, log, began: Instant::now() })
+    }
+
+    /// The cores that it may be about to use.
+    fn cores_to_come(&self) -> usize {
+        match self.began.elapsed() {
+            age if self.test.usual_seconds > 0 && age < LONG_WARM_UP => LONG_WARM_UP_CORES,
+            age => usize::from(age < WARM_UP),
+        }
     }
 
     /// How it ended, if it has. Its clusters end with it.
