@@ -58,7 +58,7 @@ fn main() -> Result<ExitCode> {
     for test in &mut tests {
         test.usual_seconds = long_tests.get(test.label.as_str()).copied().unwrap_or(0);
     }
-    tests.sort_by_key(|test| Reverse((test.usual_seconds, test.has_servers)));
+    tests.sort_by_key(|test| Reverse((test.is_benchmark, test.usual_seconds, test.has_servers)));
 
     let logs = target.join("test-logs");
     _ = fs::remove_dir_all(&logs);

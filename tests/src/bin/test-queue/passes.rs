@@ -46,6 +46,7 @@ impl Pass {
                     label: format!("{}:{}:{name}", pass.get_name(), program.name),
                     command,
                     has_servers: has_servers(program, &name),
+                    is_benchmark: is_benchmark(program, &name),
                     resource: self.resource(program),
                     usual_seconds: 0,
                 });
@@ -123,6 +124,10 @@ impl Pass {
 fn has_servers(program: &Program, name: &str) -> bool {
     match program.name.as_str() {
         SCENARIOS | SUITE | PROMISES | "tests/parity" | "tests/opensearch" => true,
-        other => other.starts_with("bench/") && name.starts_with("tests::"),
+        _ => is_benchmark(program, name),
     }
+}
+
+fn is_benchmark(program: &Program, name: &str) -> bool {
+    program.name.starts_with("bench/") && name.starts_with("tests::")
 }

@@ -26,12 +26,17 @@ const MAX_TESTS_WITH_SERVERS: usize = 36;
 /// room. So only some cores run such tests at one time.
 const LONG_SECONDS: u64 = 40;
 
+const MAX_BENCHMARKS: usize = 4;
+
 /// One run of one test.
 pub struct Test {
     /// Its pass, its program and its name.
     pub label: String,
     pub command: Command,
     pub has_servers: bool,
+    /// It offers a fixed rate to members that are pinned to their cores, and no request may be refused.
+    /// So it runs beside no long test, and with less of other load.
+    pub is_benchmark: bool,
     pub resource: Option<Resource>,
     /// How long it takes, or 0 if that is not long.
     pub usual_seconds: u64,
@@ -96,8 +101,10 @@ pub fn run(mut waiting: Vec<Test>, logs: &Path) -> Result<Vec<Outcome>> {
 
 fn has_room(running: &[RunningTest], runnable: f64, cores: usize) -> bool {
     let warming_up = running.iter().map(RunningTest::cores_to_come).sum::<usize>();
+    let has_benchmark = running.iter().any(|it| it.test.is_benchmark);
+    let limit = cores as f64 * if has_benchmark { 1.0 } else { 1.5 };
     // A few tests always run, so that the queue ends however busy other programs keep the machine.
-    running.len() <= cores / 8 || runnable + (warming_up as f64) < 1.25 * cores as f64
+    running.len() <= cores / 8 || runnable + (warming_up as f64) < limit
 }
 
 fn may_start(test: &Test, running: &[RunningTest], cores: usize) -> bool {
@@ -105,7 +112,12 @@ fn may_start(test: &Test, running: &[RunningTest], cores: usize) -> bool {
         |is_such: &dyn Fn(&Test) -> bool| running.iter().filter(|it| is_such(&it.test)).count();
     let is_long = |test: &Test| test.usual_seconds >= LONG_SECONDS;
     let max_with_servers = (cores + cores / 8).min(MAX_TESTS_WITH_SERVERS);
-    (test.resource.is_none() || count(&|other| other.resource == test.resource) == 0)
+    let benchmarks = count(&|other| other.is_benchmark);
+    if test.is_benchmark {
+        return benchmarks < MAX_BENCHMARKS.min(cores.div_ceil(8));
+    }
+    (benchmarks == 0 || test.usual_seconds == 0)
+        && (test.resource.is_none() || count(&|other| other.resource == test.resource) == 0)
         && (!test.has_servers || count(&|other| other.has_servers) < max_with_servers)
         && (!is_long(test) || count(&is_long) < cores.div_ceil(2))
 }
