@@ -103,6 +103,7 @@ in the history, at the commit that its page names. Many things have since been r
 - [One answer, from two implementations](one-answer.md)
 - [Checking the stand-in's SQL against PostgreSQL](sql-against-postgres.md)
 - [Can the scenarios fail?](scenarios.md)
+- [What the summaries and the direct confirmations gained together](speed-against-15ecc4aa.md)
 - [One queue for all the tests](test-queue.md)
 - [Testing beside PostgreSQL](testing-beside-postgres.md)
 - [The model check](model-check.md)

@@ -61,6 +61,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 
 ## Wrong answers
 
+- [Two rows with one key had no order if `_source` was left out](tied-rows-without-source-had-no-order.md)
 - [Ranges and sorts of enums, addresses and collated texts differed from SQL's](orders-differed-from-sql.md)
 - [Under the connector, a migration came between a search and the rest of its statement](connectors-search-took-no-lock.md)
 - [The connector did not notice `SET ACCESS METHOD`](connector-missed-an-access-method.md) (partly fixed)

@@ -361,7 +361,8 @@ impl TopHits {
         // Ordered keys tie only if the snapshot sees a key twice, and even then it has just one
         // answer.
         fn rank(hit: &Hit) -> impl Ord {
-            (&hit.ordered_key, &hit.source, hit.score.to_bits(), &hit.group, &hit.matched_queries)
+            let Hit { ordered_key, source, score, group, matched_queries, fetched, .. } = hit;
+            (ordered_key, source, score.to_bits(), group, matched_queries, fetched)
         }
         best.sort_unstable_by(|a, b| rank(a).cmp(&rank(b)));
         if request.collapse.is_some() {

@@ -70,6 +70,7 @@ impl HitCollector {
         // Only a snapshot that sees one key twice gets as far as comparing `_source`.
         let source = |hit: &Hit| hit.source(request, mapping).map(|s| s.to_string());
         let matched = |hit: &Hit| matched_queries(request, &Document::new(mapping, &hit.row));
+        let fetched = |hit: &Hit| hit.columns(&request.fetched, mapping).to_string();
         self.best.sort_by(|a, b| {
             (&a.rank, &a.row.key)
                 .cmp(&(&b.rank, &b.row.key))
@@ -77,6 +78,7 @@ impl HitCollector {
                 .then(a.score.total_cmp(&b.score))
                 .then_with(|| a.group.cmp(&b.group))
                 .then_with(|| matched(a).cmp(&matched(b)))
+                .then_with(|| fetched(a).cmp(&fetched(b)))
         });
         let mut groups = BTreeSet::new();
         self.best.retain(|hit| hit.group.clone().is_none_or(|group| groups.insert(group)));

@@ -207,8 +207,11 @@ fn groups_that_outgrow_a_reply_are_read_in_pages() {
 #[test]
 fn a_key_that_is_seen_twice_has_one_order() {
     let [a, b] = ["a", "b"].map(|name| row_with(7, "name", Value::Text(name.into())));
-    let first = |rows| search(&of_rows(rows), r#"{"size": 1}"#).0["hits"]["hits"][0].clone();
-    assert_eq!(first(vec![vec![a.clone(), b.clone()]]), first(vec![vec![b], vec![a]]));
+    for body in [r#"{"size": 1}"#, r#"{"size": 1, "_source": false, "fields": ["name"]}"#] {
+        let first = |rows| search(&of_rows(rows), body).0["hits"]["hits"][0].clone();
+        let together = first(vec![vec![a.clone(), b.clone()]]);
+        assert_eq!(together, first(vec![vec![b.clone()], vec![a.clone()]]), "{body}");
+    }
 }
 
 #[test]
