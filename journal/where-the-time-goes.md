@@ -5,6 +5,9 @@
 At 2 billion rows on 40 nodes, how far are a search, a commit and the build from what the machines allow, and what do they wait for?
 One machine cannot say: it has no network between the leaves, no machine that is slower than the rest, and no room for the rows. A smaller cluster asks fewer leaves, so it hides the wait for the slowest.
 
+A second run asks whether the work since then, on the engine, the commits and the routing, lets these machines hold 6,000 searches and 25,000 transactions per second, and what the four faults and an overload cost at that rate.
+That work was measured on one machine, where a round trip is free and no host starves a node. So this too takes all 40 nodes, 3 stores and 3 drivers.
+
 ## The answer
 
 **The target was missed, and no rate met either limit on p99**, not even 200 searches and 200 transactions per second. The most that was served was 5,358 searches per second in one step, and about 12,500 commits in another.
