@@ -43,6 +43,8 @@ pub enum CoverageEvent {
     SqlAnswer,
     /// An answer to a transaction that had changed something.
     OwnAnswer,
+    /// A refusal to page on from two rows that have one key and tie.
+    TiedRows,
     CursorAnswer,
     TokenAnswer,
     TokenRolledBack,

@@ -2,8 +2,8 @@
 
 use std::io::Write as _;
 
-use anyhow::{Context, Result, ensure};
-use serde_json::Value;
+use anyhow::{Context, Result, bail, ensure};
+use serde_json::{Value, json};
 use snapdex_tests::random::{Random, next_page};
 use snapdex_tests::{Sql, finish_scan, sqlstate, wait_for};
 
@@ -137,10 +137,43 @@ impl<'a> Writer<'a> {
                 CoverageEvent::SqlAnswer
             });
         }
-        if let Some(next) = next_page(&body, &answer) {
-            self.sql.checked_search(TABLE, &next.to_string())?;
+        let Some(next) = next_page(&body, &answer) else { return Ok(()) };
+        if self.ends_on_tied_rows(&body, &answer)? {
+            return self.expect_refusal_to_go_on(&next);
         }
-        Ok(())
+        self.sql.checked_search(TABLE, &next.to_string()).map(drop)
+    }
+
+    /// Whether the sort has `_id`, and the scan finds two rows with the last hit's sort values. That
+    /// takes a transaction which sees a key twice.
+    fn ends_on_tied_rows(&mut self, body: &Value, answer: &Value) -> Result<bool> {
+        let has_id = items(&body["sort"]).iter().any(|key| key.get("_id").is_some());
+        let is_paged_by_id = has_id && body.get("collapse").is_none();
+        let Some(last) = items(&answer["hits"]["hits"]).last().filter(|_| is_paged_by_id) else {
+            return Ok(false);
+        };
+        let of_key = json!({"ids": {"values": [last["_id"]]}});
+        let filters = Vec::from_iter(body.get("post_filter").into_iter().chain([&of_key]));
+        let mut rows_of_key = body.clone();
+        rows_of_key["post_filter"] = json!({"bool": {"filter": filters}});
+        rows_of_key["from"] = 0.into();
+        rows_of_key["size"] = 2.into();
+        let scan = self.sql.scan(TABLE, &rows_of_key.to_string())?;
+        let rows = items(&scan["hits"]["hits"]);
+        Ok(rows.len() == 2 && rows.iter().all(|row| row["sort"] == last["sort"]))
+    }
+
+    /// The next page could skip the second of two tied rows, so it must be refused.
+    fn expect_refusal_to_go_on(&mut self, next: &Value) -> Result<()> {
+        self.say("SAVEPOINT tied".into())?;
+        match self.sql.search(TABLE, &next.to_string()) {
+            Ok(answer) => bail!("{next} went on from two tied rows, to {answer}"),
+            Err(error) if format!("{error:#}").contains("could skip one") => {
+                self.run.count(CoverageEvent::TiedRows);
+                self.say("ROLLBACK TO tied".into())
+            }
+            Err(error) => Err(error),
+        }
     }
 
     /// A cursor is read after another write, and must not see it.
@@ -269,4 +302,8 @@ impl Transaction {
     fn new(era: IndexChangeCount) -> Self {
         Transaction { era, writes: vec![], savepoints: vec![], tokens: vec![], event_log: vec![] }
     }
+}
+
+fn items(list: &Value) -> &[Value] {
+    list.as_array().map_or(&[], Vec::as_slice)
 }
