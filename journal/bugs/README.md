@@ -639,6 +639,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 
 ## Faults of tests
 
+- [The comparison with the scan took a documented refusal for a failure](test-paged-on-from-tied-rows.md)
 - [The comparison with SQL expected an answer that the connector now refuses](test-began-its-reader-before-a-partition-changed.md)
 - [The checker notes Patroni's promotion late, and calls a right answer stale](test-checker-notes-a-promotion-late.md)
 - [The checker took the old primary's answers for its successor's](test-checker-took-the-old-primarys-answer-for-the-successors.md)

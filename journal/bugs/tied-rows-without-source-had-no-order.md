@@ -8,6 +8,7 @@ Found by: `differential::postgres_asynchronous_repeatable_read_without_copies`, 
 
 **Cause.** Such a tie was broken by the printed `_source`, which both rows lacked.
 
-**Fix.** The columns that `fields` and `highlight` read break it last. Two such rows that differ only in `_ignored`, `_explanation` or their inner hits may still come in either order.
+**Fix.** The columns that `fields` and `highlight` read break it last. Two such rows that differ only in `_ignored`, `_explanation` or their inner hits may still come in either order, which the comparison with the oracle allows for.
+Scores break such a tie only if the request needs them. The oracle used to compare them always, and the index computes none for a sort by a field.
 
 **Test.** `a_key_that_is_seen_twice_has_one_order` in `crates/engine/search/tests/search/rounds.rs`.

@@ -360,11 +360,13 @@ impl TopHits {
         let mut best: Vec<_> = leaves.into_iter().flat_map(|leaf| leaf.best).collect();
         // Ordered keys tie only if the snapshot sees a key twice, and even then it has just one
         // answer.
-        fn rank(hit: &Hit) -> impl Ord {
+        fn rank(hit: &Hit, has_score: bool) -> impl Ord {
             let Hit { ordered_key, source, score, group, matched_queries, fetched, .. } = hit;
-            (ordered_key, source, score.to_bits(), group, matched_queries, fetched)
+            let score = has_score.then_some(score.to_bits());
+            (ordered_key, source, score, group, matched_queries, fetched)
         }
-        best.sort_unstable_by(|a, b| rank(a).cmp(&rank(b)));
+        let has_scores = request.needs_scores();
+        best.sort_unstable_by(|a, b| rank(a, has_scores).cmp(&rank(b, has_scores)));
         if request.collapse.is_some() {
             let mut seen = foldhash::HashSet::default();
             best.retain(|hit| seen.insert(hit.group.clone()));

@@ -71,11 +71,12 @@ impl HitCollector {
         let source = |hit: &Hit| hit.source(request, mapping).map(|s| s.to_string());
         let matched = |hit: &Hit| matched_queries(request, &Document::new(mapping, &hit.row));
         let fetched = |hit: &Hit| hit.columns(&request.fetched, mapping).to_string();
+        let score = |hit: &Hit| if request.needs_scores() { hit.score } else { 0.0 };
         self.best.sort_by(|a, b| {
             (&a.rank, &a.row.key)
                 .cmp(&(&b.rank, &b.row.key))
                 .then_with(|| source(a).cmp(&source(b)))
-                .then(a.score.total_cmp(&b.score))
+                .then_with(|| score(a).total_cmp(&score(b)))
                 .then_with(|| a.group.cmp(&b.group))
                 .then_with(|| matched(a).cmp(&matched(b)))
                 .then_with(|| fetched(a).cmp(&fetched(b)))
