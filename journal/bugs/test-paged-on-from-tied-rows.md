@@ -1,6 +1,6 @@
 # The comparison with the scan took a documented refusal for a failure
 
-Harm: none, the test was wrong
+Harm: test fault
 State: fixed
 Found by: `differential::postgres_one_shard`, in a rare run
 
