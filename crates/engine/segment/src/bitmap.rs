@@ -202,6 +202,26 @@ mod avx512 {
     /// sixteen.
     const DENSE_BITS: u32 = 64 * 12;
 
+    /// The place of each bit of a word.
+    const PLACES: [u8; 64] = {
+        let mut places = [0; 64];
+        let mut at = 0;
+        while at < places.len() {
+            places[at] = at as u8;
+            at += 1;
+        }
+        places
+    };
+
+    /// Writes sixteen docs at the start of `room`. Copying a slice would call `memmove`.
+    #[target_feature(enable = "avx512f")]
+    #[inline]
+    fn store(room: &mut [MaybeUninit<Doc>], docs: __m512i) {
+        assert!(room.len() >= LANES);
+        // SAFETY: there is room for the vector, and any 32 bits are a doc.
+        unsafe { _mm512_storeu_si512(room.as_mut_ptr().cast(), docs) }
+    }
+
     /// Writes a word's docs at the start of `room`. The rest of `room` may be overwritten.
     #[target_feature(enable = "avx512f,popcnt,bmi1,bmi2")]
     #[inline]
@@ -209,16 +229,15 @@ mod avx512 {
         let steps = _mm512_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15);
         for shift in [0, 16, 32, 48] {
             let all = _mm512_add_epi32(steps, _mm512_set1_epi32(first.wrapping_add(shift) as i32));
-            let chosen: [Doc; LANES] =
-                cast(_mm512_maskz_compress_epi32((word >> shift) as u16, all));
+            let chosen = _mm512_maskz_compress_epi32((word >> shift) as u16, all);
             let before = (word & !(u64::MAX << shift)).count_ones() as usize;
-            room[before..][..LANES].write_copy_of_slice(&chosen);
+            store(&mut room[before..], chosen);
         }
     }
 
     #[target_feature(enable = "avx512f,avx512bw,avx512vbmi2,popcnt,bmi1,bmi2")]
     pub fn push_bits(docs: &mut Vec<Doc>, first: Doc, words: &[u64]) {
-        let places: __m512i = cast(std::array::from_fn::<u8, 64, _>(|at| at as u8));
+        let places: __m512i = cast(PLACES);
         if words.iter().all(|&word| word == u64::MAX) {
             return docs
                 .extend((0..64 * words.len() as u32).map(|at| Doc(first.0.wrapping_add(at))));
@@ -248,13 +267,14 @@ mod avx512 {
                 let chosen: [__m128i; 4] = cast(_mm512_maskz_compress_epi8(word, places));
                 let mut write = |quarter: usize| {
                     let places = _mm512_cvtepu8_epi32(chosen[quarter]);
-                    let docs: [Doc; LANES] =
-                        cast(_mm512_add_epi32(places, _mm512_set1_epi32(first as i32)));
-                    room[quarter * LANES..][..LANES].write_copy_of_slice(&docs);
+                    let docs = _mm512_add_epi32(places, _mm512_set1_epi32(first as i32));
+                    store(&mut room[quarter * LANES..], docs);
                 };
                 write(0);
                 if bits > DENSE_BITS || word.count_ones() as usize > LANES {
-                    (1..4).for_each(write);
+                    write(1);
+                    write(2);
+                    write(3);
                 }
                 len += word.count_ones() as usize;
             }

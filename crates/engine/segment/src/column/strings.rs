@@ -79,9 +79,13 @@ impl<'a> OffsetTable<'a> {
                 let mut places = vec![0; total + SHORT];
                 let mut rest = &mut places[..];
                 for (&start, &len) in starts.iter().zip(&lengths) {
-                    let first: [u32; SHORT] =
-                        std::array::from_fn(|at| start.wrapping_add(at as u32));
-                    rest[..SHORT].copy_from_slice(&first);
+                    // A plain loop becomes one vector store. `array::from_fn` is not inlined here.
+                    let first = &mut rest[..SHORT];
+                    let mut at = 0;
+                    while at < SHORT {
+                        first[at] = start.wrapping_add(at as u32);
+                        at += 1;
+                    }
                     (SHORT as u32..len).for_each(|at| rest[at as usize] = start + at);
                     rest = &mut rest[len as usize..];
                 }
