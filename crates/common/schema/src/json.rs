@@ -4,12 +4,27 @@
 //! be read here, because `serde_json`'s `Value` and `RawValue` give a meaning to some members' names.
 
 use std::borrow::Cow;
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
 
 use serde::de::IgnoredAny;
 
 /// An object's members. Of several with one name the last counts, as in PostgreSQL.
-pub(crate) type Members<'a> = BTreeMap<Cow<'a, str>, &'a str>;
+pub(crate) type Members<'a> = BTreeMap<Cow<'a, str>, MemberValue<'a>>;
+
+/// The value of a member. It is taken apart only once, however many fields lie inside it.
+#[derive(Clone, Debug)]
+pub(crate) struct MemberValue<'a> {
+    pub text: &'a str,
+    objects: OnceCell<Vec<Members<'a>>>,
+}
+
+impl<'a> MemberValue<'a> {
+    /// Its [`objects`].
+    pub fn objects(&self) -> &[Members<'a>] {
+        self.objects.get_or_init(|| objects(self.text))
+    }
+}
 
 /// The values in a text, with nothing but white space and `separators` between them.
 fn values<'a>(mut rest: &'a str, separators: &'static str) -> impl Iterator<Item = &'a str> {
@@ -50,7 +65,7 @@ pub fn member<'a>(json: &'a str, name: &str) -> Option<&'a str> {
 pub fn children(json: &str) -> impl Iterator<Item = (Option<&str>, &str)> {
     let last = object(json);
     let counts = move |&(name, value): &(&str, &str)| {
-        scalar_text(name).is_none_or(|name| std::ptr::eq(last[&*name], value))
+        scalar_text(name).is_none_or(|name| std::ptr::eq(last[&*name].text, value))
     };
     let members = members(json).filter(counts).map(|(name, value)| (Some(name), value));
     members.chain(items(json).map(|it| (None, it)))
@@ -58,7 +73,8 @@ pub fn children(json: &str) -> impl Iterator<Item = (Option<&str>, &str)> {
 
 /// The members of an object, by name.
 pub(crate) fn object(json: &str) -> Members<'_> {
-    members(json).filter_map(|(name, value)| Some((scalar_text(name)?, value))).collect()
+    let value = |text| MemberValue { text, objects: OnceCell::new() };
+    members(json).filter_map(|(name, text)| Some((scalar_text(name)?, value(text)))).collect()
 }
 
 /// The members of each object among the [`elements`].
@@ -71,11 +87,11 @@ pub(crate) fn objects(json: &str) -> Vec<Members<'_>> {
 pub(crate) fn visit<'a>(parents: &[Members<'a>], path: &str, each: &mut impl FnMut(&'a str)) {
     for members in parents {
         if let Some(value) = members.get(path) {
-            each(value);
+            each(value.text);
         }
         for (dot, _) in path.match_indices('.') {
             if let Some(inner) = members.get(&path[..dot]) {
-                visit(&objects(inner), &path[dot + 1..], each);
+                visit(inner.objects(), &path[dot + 1..], each);
             }
         }
     }
@@ -95,4 +111,15 @@ pub fn scalar_text(element: &str) -> Option<Cow<'_, str>> {
 fn an_overridden_member_is_no_child() {
     let found = Vec::from_iter(children(r#"{"a": 1, "b": 2, "a": 3}"#));
     assert_eq!(found, [(Some(r#""b""#), "2"), (Some(r#""a""#), "3")]);
+}
+
+#[test]
+fn an_object_that_has_been_taken_apart_gives_each_path_its_own_values() {
+    let row = objects(r#"{"a": [{"b": {"c": 1, "d": 2}}, {"b.c": 3}], "a.b": {"d": 4}}"#);
+    for (path, expected) in [("a.b.c", ["1", "3"]), ("a.b.d", ["2", "4"]), ("a.b.c", ["1", "3"])] {
+        let mut found = Vec::new();
+        visit(&row, path, &mut |value| found.push(value));
+        assert_eq!(found, expected, "{path}");
+    }
+    assert!(row[0]["a"].objects()[0]["b"].objects.get().is_some(), "an inner object was not kept");
 }

@@ -35,8 +35,8 @@ impl<'a> PrintedRow<'a> {
     fn visit(&self, id: FieldId, mut each: impl FnMut(&'a str)) {
         for Origin { column, path } in &self.mapping.field(id).origins {
             match self.columns.get(self.mapping.column(*column).name.as_str()) {
-                Some(value) if path.is_empty() => each(value),
-                Some(value) => json::visit(&json::objects(value), path, &mut each),
+                Some(value) if path.is_empty() => each(value.text),
+                Some(value) => json::visit(value.objects(), path, &mut each),
                 None => {}
             }
         }
