@@ -27,7 +27,7 @@ use crate::messages::{
     RoundResponse, StatisticsSource, TermFindings, TermStatistics, TermsRequest, TopHits,
     malformed,
 };
-use crate::scoring::{ScoredTerms, scoring_at_least};
+use crate::scoring::{ScoredTerms, organic_and_pins, scoring_at_least};
 use crate::suggest;
 
 /// A request, and the views that it is run over.
@@ -297,6 +297,10 @@ impl<'a> LeafSearch<'a> {
         terms: &ScoredTerms,
         statistics: Vec<TermStatistics>,
     ) -> Result<Option<LocallyScoredHits>> {
+        // The scores of pins are so large that the root could prove nothing about the others.
+        if organic_and_pins(&self.request.query).is_some() {
+            return Ok(None);
+        }
         let hits = hits.min(wanted(self.request));
         let weights = terms.weights(statistics)?;
         let mut collector = LocalScoreCollector::new(self.request, hits);

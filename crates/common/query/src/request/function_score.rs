@@ -181,6 +181,17 @@ impl FieldValueFactor {
             Modifier::Reciprocal => 1.0 / value,
         }))
     }
+
+    /// The most that it gives any value in a range, but for the rounding of a logarithm.
+    pub fn max_between(&self, least: f64, most: f64) -> f64 {
+        let [a, b] = [least, most].map(|it| it * self.factor);
+        let has_pole = self.modifier == Modifier::Reciprocal && a.min(b) <= 0.0 && a.max(b) >= 0.0;
+        if has_pole || !a.is_finite() || !b.is_finite() {
+            return FunctionScore::bounded(f64::INFINITY);
+        }
+        // Each modifier is monotonic or convex, so its maximum is at an end.
+        [least, most].into_iter().flat_map(|it| self.of(Some(it))).fold(0.0, f64::max)
+    }
 }
 
 impl Decay {

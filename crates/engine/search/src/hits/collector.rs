@@ -33,6 +33,7 @@ use crate::messages::{Hit, TopHits};
 use crate::ordered_key::OrderedKey;
 use crate::scoring::{
     QueryWeights, ScoreKind, ScoreTiers, TopScoreTier, clauses_with_terms, explain_doc, max_score,
+    organic_and_pins, rare_clauses,
 };
 
 const BY_SCORE: &SortKey =
@@ -41,9 +42,9 @@ const BY_SCORE: &SortKey =
 /// With fewer matches than this, scoring them all is quicker than splitting them into tiers.
 const MIN_MATCHES_FOR_TIERS: u64 = 1024;
 const MIN_MATCHES_FOR_TOP_TIER: u64 = 64;
-/// Matches that have scored terms are collected separately if they are at most one in this many
-/// matches.
-const MIN_MATCHES_PER_MATCH_WITH_TERMS: u64 = 4;
+/// Matches that have scored terms or rare clauses are collected separately if they are at most one in
+/// this many matches.
+const MIN_MATCHES_PER_SEPARATE_MATCH: u64 = 4;
 
 /// The best hits so far.
 pub(crate) struct TopHitsCollector<'a> {
@@ -151,6 +152,11 @@ impl<'a> TopHitsCollector<'a> {
             best_by_score.collect(matches)?;
             self.max_score = best_by_score.max_score;
         }
+        self.collect_scored(matches)
+    }
+
+    /// Takes the hits in the way that suits the query that gives the scores.
+    fn collect_scored(&mut self, matches: PartMatches<'a, '_>) -> Result<()> {
         match max_score(self.scored, &[]) {
             score if self.collapse.is_some() => {
                 self.collect_set(matches, score.filter(|_| has_constant_score(self.scored)))
@@ -159,9 +165,37 @@ impl<'a> TopHitsCollector<'a> {
                 self.collect_by_fields(matches, score)
             }
             Some(_) if begins_with_best_score(self.sort) => self.collect_tiers(matches),
-            None if begins_with_best_score(self.sort) => self.collect_by_terms(matches),
+            None if begins_with_best_score(self.sort) => match organic_and_pins(self.scored) {
+                Some((organic, pins)) => self.collect_pinned(matches, organic, pins),
+                None => self.collect_by_terms(matches),
+            },
             _ => self.collect_set(matches, None),
         }
+    }
+
+    /// Scores the pinned matches, and collects the others as those of the organic query. Beside the
+    /// scores of pins, no bound could tell them apart.
+    fn collect_pinned(
+        &mut self,
+        matches: PartMatches<'a, '_>,
+        organic: &'a Query,
+        pins: &[Query],
+    ) -> Result<()> {
+        let PartMatches { view, part, .. } = matches;
+        let filters = pins.iter().map(|pin| part.filter(pin)).collect::<Result<_>>()?;
+        let all = matches.docs.all()?;
+        let pinned = matches.docs.passing(Filter::at_least(1, filters))?;
+        let others = LazyDocSet::from(all.without(&pinned));
+        self.collect_docs(matches, pinned, None)?;
+        let count = others.len();
+        if count == 0 {
+            return Ok(());
+        }
+        let docs = &LazyMatches::new(part, view, &others, organic);
+        let whole = std::mem::replace(&mut self.scored, organic);
+        let collected = self.collect_scored(PartMatches { docs, count, ..matches });
+        self.scored = whole;
+        collected
     }
 
     /// Takes the hits among matches that all have one score.
@@ -193,24 +227,45 @@ impl<'a> TopHitsCollector<'a> {
     /// others tie in large numbers, and no bound on scores can separate them. So those are
     /// collected in tiers.
     fn collect_by_terms(&mut self, matches: PartMatches<'a, '_>) -> Result<()> {
+        let clauses = match matches.count < MIN_MATCHES_FOR_TIERS {
+            true => Vec::new(),
+            false => clauses_with_terms(self.scored),
+        };
+        let has_constants = clauses.first().is_some_and(|&it| !std::ptr::eq(it, self.scored));
+        if has_constants && self.collect_separately(matches, clauses)? {
+            return Ok(());
+        }
+        self.collect_set(matches, None)
+    }
+
+    /// Scores the matches that have a rare clause or one of the `clauses` with terms, and collects
+    /// the others in tiers. Returns `false`, and takes no hit, if the former are none or too many.
+    fn collect_separately(
+        &mut self,
+        matches: PartMatches<'a, '_>,
+        mut clauses: Vec<&'a Query>,
+    ) -> Result<bool> {
         let PartMatches { part, count, .. } = matches;
-        let clauses =
-            if count < MIN_MATCHES_FOR_TIERS { vec![] } else { clauses_with_terms(self.scored) };
-        if clauses.first().is_none_or(|&clause| std::ptr::eq(clause, self.scored)) {
-            return self.collect_set(matches, None);
+        let max_docs = count / MIN_MATCHES_PER_SEPARATE_MATCH;
+        let any_of = |clauses: &[&Query]| {
+            let filters = clauses.iter().map(|clause| part.filter(clause));
+            filters.collect::<Result<_>>().map(|filters| Filter::at_least(1, filters))
+        };
+        let has_terms = any_of(&clauses)?;
+        let Some(spare_docs) = max_docs.checked_sub(has_terms.cost()) else { return Ok(false) };
+        let rare = rare_clauses(self.scored, part, spare_docs)?;
+        clauses.extend(&rare);
+        if clauses.is_empty() {
+            return Ok(false);
         }
-        let filters = clauses.iter().map(|clause| part.filter(clause)).collect::<Result<_>>()?;
-        let has_terms = Filter::at_least(1, filters);
-        if has_terms.cost() > count / MIN_MATCHES_PER_MATCH_WITH_TERMS {
-            return self.collect_set(matches, None);
-        }
-        let with_terms = matches.docs.passing(has_terms)?;
-        self.collect_docs(matches, with_terms.clone(), None)?;
+        let separate =
+            matches.docs.passing(Filter::at_least(1, vec![has_terms, any_of(&rare)?]))?;
+        self.collect_docs(matches, separate.clone(), None)?;
         if self.min_score() <= max_score(self.scored, &clauses) {
-            let others = matches.docs.all()?.without(&with_terms);
+            let others = matches.docs.all()?.without(&separate);
             self.collect_each_tier(matches, ScoreTiers::new(self.scored, part, &others, clauses))?;
         }
-        Ok(())
+        Ok(true)
     }
 
     /// Takes the hits of a query whose clauses all have constant scores, best score first.
@@ -221,6 +276,9 @@ impl<'a> TopHitsCollector<'a> {
         }
         if count < MIN_MATCHES_FOR_TIERS {
             return self.collect_set(matches, None);
+        }
+        if self.collect_separately(matches, Vec::new())? {
+            return Ok(());
         }
         self.collect_each_tier(
             matches,

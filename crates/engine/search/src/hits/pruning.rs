@@ -1,7 +1,8 @@
 //! Offers a part's matches to the top-k, skipping blocks that cannot hold a hit.
 //!
 //! What bounds a block depends on the first sort column. A field or the primary key has a zone map,
-//! and scores have the impacts of their postings. Bounds only ever rule out docs that lie beyond
+//! and scores have the impacts of their postings or the zone maps of their functions.
+//! Bounds only ever rule out docs that lie beyond
 //! the threshold, so they change the cost of a search and never its answer.
 
 use snapdex_query::{Bool, Query, Request};
@@ -15,12 +16,14 @@ use crate::cache::IndexCacheHandle;
 use crate::doc_set::DocSet;
 use crate::lazy_doc_set::LazyDocSet;
 use crate::matching::{Filter, LazyMatches, QueryCompiler};
-use crate::scoring::{BlockMaxScorer, QueryWeights, ScoreKind};
+use crate::scoring::{BlockMaxScorer, FunctionBounds, QueryWeights, ScoreKind};
 
 /// With fewer matches than this, reading bounds costs more than it saves.
 const MIN_MATCHES_TO_PRUNE: u64 = 256;
 /// The same is true of a zone map with fewer matches per zone than this.
 const MIN_MATCHES_PER_ZONE: u64 = 4;
+/// And of a `function_score`, whose bounds cost more.
+const MIN_MATCHES_PER_BOUNDED_ZONE: u64 = 8;
 /// With fewer zones left than this, reading them costs less than making a filter.
 const MIN_ZONES_TO_FILTER: usize = 16;
 
@@ -269,7 +272,10 @@ pub(super) fn offer_by_score(
     cache: IndexCacheHandle,
 ) -> Result<()> {
     let PartMatches { view, part, count, .. } = matches;
-    let keeps_all_matches = request.post_filter.is_none() && request.min_score.is_none();
+    // The organic query of a `pinned` is not offered its pinned matches.
+    let keeps_all_matches = std::ptr::eq(query, &request.query)
+        && request.post_filter.is_none()
+        && request.min_score.is_none();
     let is_first_page = request.search_after.is_none();
     // A term's cached champion list holds its best docs, with ties broken by primary key.
     if is_first_page
@@ -282,6 +288,12 @@ pub(super) fn offer_by_score(
         return top.offer_scored(&docs, &scores);
     }
     let mut scores = LazyScores::new(query, weights, part);
+    if count >= MIN_MATCHES_TO_PRUNE
+        && let Some(bounds) = FunctionBounds::of(query)
+        && offer_by_function(top, matches, &bounds, &mut scores)?
+    {
+        return Ok(());
+    }
     if count < MIN_MATCHES_TO_PRUNE || ScoreKind::of(query).is_unbounded() {
         let offer = |docs: &[Doc]| top.offer_scored(docs, scores.of(docs)?);
         return matches.docs.all()?.each_block(part.deadline, offer);
@@ -308,6 +320,38 @@ pub(super) fn offer_by_score(
             return Ok(());
         }
         top.offer_scored(&docs, scores.of(&docs)?)?;
+    }
+}
+
+/// Offers the matches of a `function_score` zone by zone, with the highest bounds first. Returns
+/// `false`, and offers none, if the zones have too few matches for that to pay.
+fn offer_by_function(
+    top: &mut impl ScoreCollector,
+    PartMatches { part, docs: matches, count, .. }: PartMatches,
+    bounds: &FunctionBounds,
+    scores: &mut LazyScores,
+) -> Result<bool> {
+    let reach = matches.all()?.reach();
+    let end = reach.end.0.min(part.reader.len()).div_ceil(NumericColumn::ZONE_DOCS);
+    let range = reach.start.0 / NumericColumn::ZONE_DOCS..end;
+    if count < MIN_MATCHES_PER_BOUNDED_ZONE * range.len() as u64 {
+        return Ok(false);
+    }
+    let mut zones = Vec::from_iter(bounds.in_zones(range.clone(), part)?.into_iter().zip(range));
+    let mut batch_size = top.k();
+    loop {
+        part.deadline.spend(zones.len())?;
+        // A doc that ties with the threshold may still win by a later sort column.
+        top.min_score()?.inspect(|&threshold| zones.retain(|&(bound, _)| bound >= threshold));
+        if zones.is_empty() {
+            return Ok(true);
+        }
+        let rest = zones.len().saturating_sub(batch_size);
+        zones.select_nth_unstable_by(rest, |a, b| a.0.total_cmp(&b.0));
+        let mut batch = Vec::from_iter(zones.drain(rest..).map(|(_, zone)| zone));
+        batch.sort_unstable();
+        matches.each_block_in(&batch, |docs| top.offer_scored(docs, scores.of(docs)?))?;
+        batch_size = batch_size.saturating_mul(4);
     }
 }
 

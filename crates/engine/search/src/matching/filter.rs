@@ -174,6 +174,23 @@ impl<'a> Filter<'a> {
         }
     }
 
+    /// Whether it is quick to tell that none of some ascending docs match. A query may have hundreds
+    /// of clauses that each match a doc or two, and most blocks then need no test.
+    pub fn rules_out(&mut self, docs: &[Doc]) -> bool {
+        let Some((&first, &last)) = docs.first().zip(docs.last()) else { return true };
+        match self {
+            Filter::None => true,
+            Filter::Term(cursor) => cursor.skips(first..=last),
+            Filter::Set(set, _) => match &**set {
+                DocSet::List { docs: own, .. } => {
+                    own.get(own.partition_point(|&doc| doc < first)).is_none_or(|&doc| doc > last)
+                }
+                DocSet::Bits(_) => false,
+            },
+            _ => false,
+        }
+    }
+
     /// Keeps the docs that match. The caller charges the deadline for one pass over the docs, and
     /// this function charges any further work.
     pub fn retain(&mut self, docs: &mut Vec<Doc>, deadline: &Deadline) -> Result<()> {

@@ -1,7 +1,7 @@
 //! Finding which docs of a block have a term.
 
 use std::hint::select_unpredictable;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use snapdex_segment::{
     Doc, Positions, Postings, ReadError, and, count_through, equal_bits, set_bits, vectorised,
@@ -131,6 +131,14 @@ impl<'a> PostingsCursor<'a> {
         self.postings.seek(Doc(0))?;
         let first = self.postings.docs()[0];
         (first.0.checked_add(self.postings.len())? == end).then_some(first..Doc(end))
+    }
+
+    /// Whether the term has only one block of postings, and none of them in a range.
+    pub fn skips(&mut self, docs: RangeInclusive<Doc>) -> bool {
+        self.len() <= Postings::BLOCK_DOCS as u64
+            && self.postings.bitmap().is_none()
+            && (self.postings.seek(*docs.start()))
+                .is_none_or(|place| self.postings.docs()[place] > *docs.end())
     }
 
     /// Keeps the docs that have the term.

@@ -65,19 +65,24 @@ impl<'a> FunctionScorer<'a> {
                 (Some(sum), ScoreMode::Avg) => sum / weights,
                 (value, _) => value.unwrap_or(1.0),
             };
-            let factor = factor.min(self.max_boost);
-            let own = f64::from(*score);
-            *score = FunctionScore::bounded(match self.boost_mode {
-                BoostMode::Multiply => own * factor,
-                BoostMode::Replace => factor,
-                BoostMode::Sum => own + factor,
-                BoostMode::Avg => (own + factor) / 2.0,
-                BoostMode::Max => own.max(factor),
-                BoostMode::Min => own.min(factor),
-            }) as f32;
+            *score = boosted(*score, factor.min(self.max_boost), self.boost_mode);
         }
         Ok(())
     }
+}
+
+/// A query's score with a factor applied. It never falls if either rises.
+#[inline]
+pub(super) fn boosted(own: f32, factor: f64, mode: BoostMode) -> f32 {
+    let own = f64::from(own);
+    FunctionScore::bounded(match mode {
+        BoostMode::Multiply => own * factor,
+        BoostMode::Replace => factor,
+        BoostMode::Sum => own + factor,
+        BoostMode::Avg => (own + factor) / 2.0,
+        BoostMode::Max => own.max(factor),
+        BoostMode::Min => own.min(factor),
+    }) as f32
 }
 
 impl<'a> BoundFunction<'a> {
@@ -94,6 +99,9 @@ impl<'a> BoundFunction<'a> {
     #[inline]
     pub fn each_value(&mut self, docs: &[Doc], mut each: impl FnMut(usize, f64)) -> Result<()> {
         let QueryCompiler { mapping, reader, deadline, .. } = self.part;
+        if self.filter.rules_out(docs) {
+            return deadline.spend(0);
+        }
         let mut places = Vec::with_capacity(docs.len());
         let passing;
         let docs = if let Filter::All = self.filter {
@@ -153,7 +161,7 @@ impl<'a> BoundFunction<'a> {
 }
 
 /// Converts a column's numbers to doubles. A date becomes milliseconds.
-fn double_reader(field: FieldType) -> impl Fn(i128) -> f64 {
+pub(super) fn double_reader(field: FieldType) -> impl Fn(i128) -> f64 {
     let units_in_one = units_in_one(field);
     move |number| match i64::try_from(number) {
         Ok(number) if field.is_double() => number_to_double(number) + 0.0,

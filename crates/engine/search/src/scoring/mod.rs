@@ -6,6 +6,7 @@
 mod bm25;
 mod champion_list;
 mod explanation;
+mod function_bounds;
 mod function_score;
 mod max_score;
 mod min_score;
@@ -19,10 +20,13 @@ mod statistics;
 pub(crate) use bm25::Bm25;
 pub(crate) use champion_list::CHAMPION_MARGIN;
 pub(crate) use explanation::explain_doc;
+pub(crate) use function_bounds::FunctionBounds;
 pub(crate) use max_score::BlockMaxScorer;
 pub(crate) use min_score::scoring_at_least;
 pub(crate) use rescoring::{read_inputs, rescore, upper_bound};
-pub(crate) use score_kind::ScoreKind;
-pub(crate) use score_tiers::{ScoreTiers, TopScoreTier, clauses_with_terms, max_score};
+pub(crate) use score_kind::{ScoreKind, organic_and_pins};
+pub(crate) use score_tiers::{
+    ScoreTiers, TopScoreTier, clauses_with_terms, max_score, rare_clauses,
+};
 pub(crate) use scorer::Scorer;
 pub(crate) use statistics::{QueryWeights, ScoredTerms};

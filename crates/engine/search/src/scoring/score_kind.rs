@@ -143,6 +143,17 @@ impl<'a> ScoreKind<'a> {
     }
 }
 
+/// The organic query and the pins of a `pinned` query, which is a `dis_max` of the first and of
+/// constant scores for ids. A match without any of the ids has just its organic score.
+pub(crate) fn organic_and_pins(query: &Query) -> Option<(&Query, &[Query])> {
+    let Query::DisMax { queries, .. } = query else { return None };
+    let is_pin = |it: &Query| {
+        matches!(it, Query::None)
+            || matches!(it, Query::Constant { filter, .. } if matches!(**filter, Query::Ids(_) | Query::None))
+    };
+    queries.split_first().filter(|(_, pins)| !pins.is_empty() && pins.iter().all(is_pin))
+}
+
 /// Whether it has an expansion or a boolean whose score has not been filled in yet.
 fn awaits_statistics(query: &Query) -> bool {
     matches!(

@@ -6,7 +6,7 @@
 //! clause, until it has none left. Sets that cannot reach the page are never split.
 //!
 //! A query may have [clauses with terms](clauses_with_terms) too. The matches that lack them all
-//! still fall into tiers.
+//! still fall into tiers. So do those that lack all its [rare clauses](rare_clauses).
 
 use std::borrow::Cow;
 
@@ -154,6 +154,26 @@ pub(crate) fn clauses_with_terms(query: &Query) -> Vec<&Query> {
         | ScoreKind::DisMax { .. } => vec![query],
         ScoreKind::Zero | ScoreKind::Constant(_) => Vec::new(),
     }
+}
+
+/// The optional clauses that together match at most `max_docs` docs of a part, if the query has too
+/// many for tiers. Hundreds of rows may be boosted by their ids, each in a clause of its own.
+pub(crate) fn rare_clauses<'q>(
+    query: &'q Query,
+    part: QueryCompiler,
+    max_docs: u64,
+) -> Result<Vec<&'q Query>> {
+    let mut optional = Vec::new();
+    add_optional_clauses(query, &mut optional);
+    let mut rare = Vec::new();
+    if optional.len() > MAX_SPLITS {
+        for &clause in optional.iter().filter(|it| max_score(it, &[]).is_some()) {
+            if part.filter(clause)?.cost() <= max_docs / optional.len() as u64 {
+                rare.push(clause);
+            }
+        }
+    }
+    Ok(rare)
 }
 
 fn has_constant(query: &Query) -> bool {

@@ -95,6 +95,17 @@ impl<'a> Scorer<'a> {
         })
     }
 
+    /// Whether it is quick to tell that some docs all score 0.
+    fn rules_out(&mut self, docs: &[Doc]) -> bool {
+        if let Scorer::Filtered(filter, _) = self {
+            filter.rules_out(docs)
+        } else if let (Scorer::Term(cursor, ..), &[first, .., last]) = (self, docs) {
+            cursor.skips(first..=last)
+        } else {
+            false
+        }
+    }
+
     /// Replaces `scores` with those of `docs`.
     pub fn score(
         &mut self,
@@ -160,6 +171,10 @@ fn sum(
 ) -> Result<()> {
     let mut sums = vec![0.0; docs.len()];
     for clause in clauses {
+        if clause.rules_out(docs) {
+            deadline.spend(0)?;
+            continue;
+        }
         deadline.spend(docs.len())?;
         clause.score(docs, scores, deadline)?;
         sums.iter_mut().zip(&*scores).for_each(|(sum, &score)| *sum += f64::from(score));
@@ -176,10 +191,16 @@ fn best(
     scores: &mut Vec<f32>,
     deadline: &Deadline,
 ) -> Result<()> {
-    let mut all = vec![Vec::new(); clauses.len()];
-    for (clause, scores) in clauses.iter_mut().zip(&mut all) {
+    let mut all = Vec::new();
+    for clause in clauses {
+        if clause.rules_out(docs) {
+            deadline.spend(0)?;
+            continue;
+        }
         deadline.spend(docs.len())?;
-        clause.score(docs, scores, deadline)?;
+        let mut scores = Vec::new();
+        clause.score(docs, &mut scores, deadline)?;
+        all.push(scores);
     }
     scores.extend(
         (0..docs.len())

@@ -223,3 +223,147 @@ proptest! {
         }
     }
 }
+
+/// Clauses that each match a row or a few, and perhaps some that match many.
+fn rare_filters(random: &mut Random) -> Vec<Json> {
+    let count = pick(random, &[3, 40, 100]);
+    let one = |_| {
+        let id = random.below(ROWS as u64 + 100) as i64 - 20;
+        let rare = [
+            json!({"ids": {"values": [id.to_string()]}}),
+            json!({"ids": {"values": [id.to_string(), (id / 50).to_string()]}}),
+            json!({"term": {"code": format!("a common headc{}", 50 + random.below(20))}}),
+            json!({"match": {"title": format!("r{}", 40 + random.below(40))}}),
+        ];
+        if random.percent(3) { filter(0, random) } else { rare[skewed(random, 4) as usize].clone() }
+    };
+    (0..count).map(one).collect()
+}
+
+fn boosted_rows(random: &mut Random) -> Json {
+    let is_by_functions = random.percent(20);
+    let mut boosts = rare_filters(random);
+    for filter in &mut boosts {
+        let boost = pick(random, &[0.0, 0.1, 3.0, 700.5]);
+        if is_by_functions {
+            *filter = json!({"filter": filter, "weight": boost});
+        } else if random.percent(95) {
+            *filter = json!({"constant_score": {"filter": filter, "boost": boost}});
+        }
+    }
+    let all = json!({"match_all": {}});
+    let queries = [all.clone(), all, filter(1, random), json!({"match": {"title": "w1 w9"}})];
+    let query = pick(random, &queries);
+    match is_by_functions {
+        true => json!({"function_score": {"query": query, "functions": boosts}}),
+        false => json!({"bool": {"must": query, "should": boosts}}),
+    }
+}
+
+/// Some pins are the organic query's own best rows, which must not come twice.
+fn pinned_rows(random: &mut Random) -> Json {
+    let count = pick(random, &[1, 4, 30, 300]);
+    let id = |_| (2 * random.below(ROWS as u64 / 2 + 9) as i64 - 20).to_string();
+    let ids = Vec::from_iter((0..count).map(id));
+    let queries = [
+        json!({"match": {"title": rare_word(random)}}),
+        json!({"match": {"title": words(2, random)}}),
+        json!({"match_all": {}}),
+        body(random)["query"].take(),
+        browsing_by_functions(random),
+    ];
+    let organic = pick(random, &queries);
+    if random.percent(70) {
+        return json!({"pinned": {"ids": ids, "organic": organic}});
+    }
+    let boost = pick(random, &[0.01, 2.0]);
+    let pin = json!({"constant_score": {"filter": {"ids": {"values": ids}}, "boost": boost}});
+    json!({"dis_max": {"queries": [organic, pin], "tie_breaker": pick(random, &[0.0, 0.4])}})
+}
+
+fn score_function(random: &mut Random) -> Json {
+    let field = pick(random, &["count", "count", "count", "ratio", "price", "small"]);
+    let modifiers = ["none", "log", "log1p", "ln2p", "square", "sqrt", "reciprocal"];
+    let mut value = json!({
+        "field": field,
+        "factor": pick(random, &[1.0, 1.0, 0.001, -2.0, 0.0]),
+        "modifier": pick(random, &modifiers),
+    });
+    if random.percent(40) {
+        value["missing"] = pick(random, &[0, 1, 9000]).into();
+    }
+    let origin = pick(random, &[-50, 0, 1700, 5000]);
+    let decay =
+        json!({"origin": origin, "scale": pick(random, &[3, 900]), "offset": skewed(random, 9)});
+    let functions = [
+        json!({"field_value_factor": value}),
+        json!({pick(random, &["gauss", "exp", "linear"]): {field: decay}}),
+        json!({"weight": 2}),
+        json!({"random_score": {"seed": 7}}),
+    ];
+    let mut function = functions[skewed(random, 4) as usize].clone();
+    if random.percent(30) {
+        function["filter"] = filter(0, random);
+    }
+    if random.percent(40) {
+        function["weight"] = pick(random, &[0.0, 1e-4, 0.5, 30.0]).into();
+    }
+    function
+}
+
+fn browsing_by_functions(random: &mut Random) -> Json {
+    let queries = [json!({"match_all": {}}), filter(1, random)];
+    let query = json!({"function_score": {
+        "query": pick(random, &queries),
+        "functions": Vec::from_iter((0..=skewed(random, 3)).map(|_| score_function(random))),
+        "score_mode": pick(random, &["multiply", "multiply", "sum", "sum", "avg", "first", "max", "min"]),
+        "boost_mode": pick(random, &["multiply", "replace", "sum", "avg", "max", "min"]),
+        "max_boost": pick(random, &[1e30, 1e30, 1e30, 50.0, 0.5]),
+    }});
+    if random.percent(70) {
+        query
+    } else {
+        json!({"bool": {"must": query, "filter": filter(0, random)}})
+    }
+}
+
+/// Compares pages of some queries with the oracle's. In most zones `count` has a narrow range of
+/// values, so that bounds differ from zone to zone.
+fn assert_boosts_lose_no_hit(seed: u64, searches: usize, query: fn(&mut Random) -> Json) {
+    let random = &mut Random::new(seed);
+    let [null_percent, extreme_percent] = [seed % 2, seed / 2 % 2];
+    let table = RowGenerator { key_type: KeyType::Int, null_percent, extreme_percent };
+    let mapping = Arc::new(mapping(table.key_type, (seed % 3 != 2).then_some(5)));
+    let rows = OracleRows((0..ROWS / 2).map(|id| row(&table, 2 * id, random)).collect());
+    let hidden: Vec<_> = (0..ROWS / 20).map(|id| row(&table, 20 * id, random)).collect();
+    let layout = TestIndex::random(&mapping, &rows.0, &hidden, random);
+    for _ in 0..searches {
+        let size = pick(random, &[1, 10, 200]);
+        let mut body = json!({"query": query(random), "size": size, "_source": false});
+        if random.percent(30) {
+            body["sort"] = json!(["_score", {"_id": "desc"}]);
+            if random.percent(50) {
+                body["search_after"] = json!([pick(random, &[0.5, 1.0, 4.0, 2000.0]), "9000"]);
+            }
+        }
+        let request = layout.request(&body.to_string()).unwrap();
+        let scanned = snapdex_oracle::scan(&request, &mapping, "things", &rows).unwrap();
+        assert_eq!(layout.answer(&request).unwrap(), scanned, "seed {seed}: {body}");
+        assert_eq!(layout.search_in_rounds(&request).unwrap().json, scanned, "seed {seed}: {body}");
+    }
+}
+
+#[test]
+fn rows_with_boosts_of_their_own_rank_as_in_a_scan() {
+    (0..3).for_each(|seed| assert_boosts_lose_no_hit(seed, 25, boosted_rows));
+}
+
+#[test]
+fn pinned_rows_rank_as_in_a_scan() {
+    (0..3).for_each(|seed| assert_boosts_lose_no_hit(seed, 40, pinned_rows));
+}
+
+#[test]
+fn bounds_on_functions_rule_out_no_hit() {
+    (0..6).for_each(|seed| assert_boosts_lose_no_hit(seed, 120, browsing_by_functions));
+}
