@@ -79,6 +79,7 @@ in the history, at the commit that its page names. Many things have since been r
 - [A scored search in one round](one-round.md)
 - [What a search costs a cluster](cluster-cost.md)
 - [Keeping the nodes equally busy](even-covers.md)
+- [Fewer leaves, and starved nodes](starved-nodes.md)
 
 **PostgreSQL**
 

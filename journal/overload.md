@@ -56,3 +56,18 @@ It also fills the clients' pools of connections. On ten nodes, one driver with 2
 
 Simply lowering the limits would refuse bursts that the cluster can absorb. So, as in CoDel, a node that has refused a search in the last half second goes by 50 to 150 ms. The nodes' mean queues were then 50 to 110 ms.
 A root also used to remember the longest recent queue of each node, and now goes by the latest. The cost is that a burst which does pass 200 ms loses more searches than before.
+
+## Refusing before the snapshot
+
+[At full size](where-the-time-goes.md), 14,800 searches per second waited for a snapshot, and 4,600 were answered. So in an overload the same decision is now made first (`node/search/early_admission.rs`).
+It needs the search's shape and shards, so the root guesses the index from the cluster map, and parses the body once more. Searches of aliases or patterns, and those with a token or a scoped key, are still decided afterwards.
+
+We considered a second, cheaper gate in front of the first, which would refuse a share of all searches. It could not tell cheap searches from heavy ones, and would be one more rule that guards another, so we did not build it.
+Nor do we always decide early: searches that wait out an election would fill the window, and the rest of that backlog would be refused.
+
+These are from `overload_model.rs`, with 40 roots that are offered twice their peak for 10 s. No real cluster has measured it.
+
+| | snapshots | served | the worst latency once settled, ms |
+|---|---:|---:|---:|
+| deciding after the snapshot | 40,000 | 20,275 | 205 |
+| deciding before it | 20,324 | 20,220 | 181 |

@@ -117,6 +117,7 @@ async fn rows(
                 at.clone(),
                 now_micros(),
                 deadline,
+                None,
             );
             count = Cell::Count(counting.await?.total);
         }

@@ -24,6 +24,8 @@ const HEALTH_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Clients read `version` to learn which dialect to speak. Typed clients require all its members,
 /// so it has those of an OpenSearch 3.0 that knows nothing of its build.
+///
+/// It is also what clients and load balancers ping, so a starved node gives it the status 503.
 pub async fn welcome(State(node): State<Arc<Node>>, call: HttpRequest) -> HandlerResult {
     let cluster = &node.coordinator.network.cluster().name;
     let welcome = json!({
@@ -44,7 +46,9 @@ pub async fn welcome(State(node): State<Arc<Node>>, call: HttpRequest) -> Handle
         },
         "tagline": "Exactly what the database would say",
     });
-    call.reply(welcome.to_string())
+    let is_starved = node.coordinator.is_starved();
+    let code = if is_starved { StatusCode::SERVICE_UNAVAILABLE } else { StatusCode::OK };
+    call.reply_with(code, welcome.to_string())
 }
 
 pub async fn health(State(node): State<Arc<Node>>, mut call: HttpRequest) -> HandlerResult {

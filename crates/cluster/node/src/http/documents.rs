@@ -220,6 +220,7 @@ impl<'a> RowReader<'a> {
             at.clone(),
             now_micros(),
             self.deadline,
+            None,
         );
         let response = searching.await?;
         let mut hits = HashMap::new();

@@ -152,7 +152,7 @@ async fn page(
             tokio::task::yield_now().await;
         }
         let searches: Vec<_> = searches.iter().map(|(it, body)| (*it, body)).collect();
-        node.coordinator.search_together(indexes, &searches, at, *now_micros, deadline).await
+        node.coordinator.search_together(indexes, &searches, at, *now_micros, deadline, None).await
     };
     let searching = || node.coordinator.at_snapshot(Some(&pit), deadline, search);
     let response = node.searches.run_search(SearchOrigin::Http, body, searching).await?;

@@ -7,6 +7,7 @@ use axum::extract::State;
 use futures::{StreamExt, stream};
 use serde_json::{Map, Value, json};
 use snapdex_protocol::map::KeyRight;
+use snapdex_protocol::to_database::SearchSnapshot;
 use snapdex_query::Body;
 use snapdex_query::limits::MAX_RESPONSE_BYTES;
 use snapdex_schema::{ErrorKind, Result};
@@ -15,7 +16,7 @@ use super::request::{HandlerResult, HttpError, HttpRequest, IndexOptions, invali
 use super::scroll;
 use crate::diagnosis::SearchOrigin;
 use crate::node::Node;
-use crate::search::{Deadline, IndexSelector, Response, all_shards, now_micros};
+use crate::search::{AdmittedSearch, Deadline, IndexSelector, Response, all_shards, now_micros};
 
 const MAX_SEARCHES_IN_ONE_CALL: usize = 1000;
 const MAX_HEADER_BYTES: usize = 16 << 10;
@@ -116,29 +117,42 @@ async fn respond(
     body: &Body,
     deadline: Deadline,
 ) -> Result<Response> {
-    let search = |at| async move {
-        let generations = Vec::from_iter(indexes.generations(&at)?.into_iter().map(|it| it.1));
-        let by_index =
-            (generations.len() > 1).then(|| body.sorted_by_index_of_last_hit()).flatten();
-        let body = by_index.as_ref().unwrap_or(body);
-        let searches = Vec::from_iter(generations.into_iter().map(|it| (it, body)));
-        if searches.is_empty() {
-            return Response::merge(body, &[], false, deadline);
-        }
-        let coordinator = &node.coordinator;
-        let now = now_micros();
-        if searches.len() > 1 && body.has_search_after() {
-            Box::pin(coordinator.expect_no_tied_indexes(indexes, &searches, &at, now, deadline))
-                .await?;
-        }
-        coordinator.search_together(indexes, &searches, at, now, deadline).await
-    };
     let pit = body.pit()?;
     if pit.as_ref().is_some_and(|pit| pit.keep_alive.is_some()) {
         call.expect_right(KeyRight::Pin)?;
     }
-    let searching = || node.coordinator.at_snapshot(pit.as_ref(), deadline, search);
+    let searching = || async {
+        // A token may be a writer's, and writers are not refused.
+        let admitted =
+            if pit.is_none() { node.coordinator.admit_early(indexes, body)? } else { None };
+        let search = |at| search_selected(node, indexes, body, at, deadline, admitted.as_ref());
+        node.coordinator.at_snapshot(pit.as_ref(), deadline, search).await
+    };
     node.searches.run_search(SearchOrigin::Http, body, searching).await
+}
+
+async fn search_selected(
+    node: &Node,
+    indexes: IndexSelector<'_>,
+    body: &Body,
+    at: SearchSnapshot,
+    deadline: Deadline,
+    admitted: Option<&AdmittedSearch<'_>>,
+) -> Result<Response> {
+    let generations = Vec::from_iter(indexes.generations(&at)?.into_iter().map(|it| it.1));
+    let by_index = (generations.len() > 1).then(|| body.sorted_by_index_of_last_hit()).flatten();
+    let body = by_index.as_ref().unwrap_or(body);
+    let searches = Vec::from_iter(generations.into_iter().map(|it| (it, body)));
+    if searches.is_empty() {
+        return Response::merge(body, &[], false, deadline);
+    }
+    let coordinator = &node.coordinator;
+    let now = now_micros();
+    if searches.len() > 1 && body.has_search_after() {
+        Box::pin(coordinator.expect_no_tied_indexes(indexes, &searches, &at, now, deadline))
+            .await?;
+    }
+    coordinator.search_together(indexes, &searches, at, now, deadline, admitted).await
 }
 
 fn parse(node: &Node, text: &str, parameters: &[(String, String)]) -> Result<Body> {

@@ -11,7 +11,7 @@ use snapdex_schema::{IndexDefinition, KeyType, Mapping, PrimaryKey};
 
 use super::node_reports::ReplicaReportsSummary;
 use super::*;
-use crate::search::{LoadSpread, spread};
+use crate::search::{LoadSpread, spread, spread_on_shared_hosts};
 
 #[derive(Default)]
 struct SimulatedCluster {
@@ -578,6 +578,23 @@ fn the_nodes_of_a_new_index_are_equally_busy_and_share_the_work_of_one_that_is_d
         assert!(asked < nodes as f32 / 3.0 + 2.0 && affinity > 0.92);
         assert!(busiest < 1.12 && worst < 1.35);
     }
+}
+
+#[test]
+fn on_uneven_machines_a_search_keeps_near_one_cover_and_avoids_the_starved() {
+    let mut world = SimulatedCluster::new(40, 0);
+    world.add_index(60, 2);
+    let shards = &world.map.routings[&Generation(1)].shards;
+    let starved = [4, 6, 34, 46, 52].map(|shard| shards[shard][0]);
+    let [asked, _, busiest] = spread_on_shared_hosts(shards, &[], 3000.0);
+    assert!(asked < 15.0 && busiest < 0.55, "{asked} asked, {busiest} busy");
+    // A cover has about two of the five, and each is replaced by two neighbours.
+    let [asked, asked_starved, busiest] = spread_on_shared_hosts(shards, &starved, 3000.0);
+    assert!(asked < 16.3 && busiest < 0.65, "{asked} asked, {busiest} busy");
+    assert!(asked_starved < 0.01, "{asked_starved}");
+    // Starved nodes help again once their neighbours are saturated.
+    let [_, asked_starved, _] = spread_on_shared_hosts(shards, &starved, 6000.0);
+    assert!(asked_starved > 0.05, "{asked_starved}");
 }
 
 /// An earlier release accepted such a definition.

@@ -15,6 +15,9 @@
 //! So in an overload it also keeps to a *window*, like TCP's: only so many searches run at once.
 //! Each that ends widens the window a little if the queues are short, and narrows it if they are long.
 //!
+//! In an overload it decides before the search asks for its snapshot, so that the database does no work
+//! for searches that are refused. At other times it decides afterwards, from fresher reports.
+//!
 //! A long queue does not always mean overload. While the database elects a leader no search can
 //! finish, and afterwards they all arrive at once. Those must be served. So twice the time for which
 //! searches were in progress and none finished is added to both limits. This *stall allowance* then
@@ -91,6 +94,7 @@ struct AdmissionState {
     /// The stall allowance as of `last_progress`.
     allowance: Duration,
     last_refusal: Option<Instant>,
+    last_success: Option<Instant>,
     /// How many searches may be admitted at once, while an overload lasts.
     window: f32,
     /// The admitted searches that count against the window, which spared ones do not.
@@ -118,6 +122,7 @@ impl AdmissionControl {
             last_progress: Instant::now(),
             allowance: Duration::ZERO,
             last_refusal: None,
+            last_success: None,
             window: MIN_WINDOW,
             in_window: 0,
             has_long_queue: false,
@@ -128,10 +133,24 @@ impl AdmissionControl {
     /// Runs a search. Its wait for a snapshot must be part of `search`, or stalls go unnoticed.
     pub async fn track<T>(&self, search: impl Future<Output = Result<T>>) -> Result<T> {
         let _in_progress = SearchInProgressGuard::begin(self);
-        search.await.inspect(|_| self.state.lock().record_progress(Instant::now()))
+        search.await.inspect(|_| {
+            let now = Instant::now();
+            let mut state = self.state.lock();
+            state.record_progress(now);
+            state.last_success = Some(now);
+        })
     }
 
-    /// Fails if a tracked search should be refused. `delay` gives the longest queueing delay among
+    /// Whether to decide on a search before it has its snapshot. In a stall, the searches that wait for
+    /// the database would fill the window, and all others would be refused instead of waiting too.
+    pub fn decides_early(&self) -> bool {
+        let now = Instant::now();
+        let state = self.state.lock();
+        state.has_refused_within(OVERLOAD_MEMORY, now)
+            && state.last_success.is_some_and(|at| now < at + MIN_STALL)
+    }
+
+    /// Fails if a search should be refused. `delay` gives the longest queueing delay among
     /// the nodes that the search would use, and is called only when this node is busy.
     pub fn admit(
         &self,
@@ -164,7 +183,7 @@ impl AdmissionControl {
         }
         let delay = MutexGuard::unlocked(&mut state, delay);
         if delay >= OVERLOAD_DELAYS.start {
-            // This search has its snapshot, and a queue explains why others have not finished.
+            // The database is answering, and a queue explains why others have not finished.
             state.record_progress(now);
         }
         let allowance = state.allowance_at(now);
@@ -192,8 +211,8 @@ impl AdmissionControl {
 }
 
 impl AdmittedSearch<'_> {
-    /// Ends a search that has succeeded, and kept a core of its busiest leaf for `cost`.
-    pub fn finish(self, cost: Duration) {
+    /// Records that the search has succeeded, and kept a core of its busiest leaf for `cost`.
+    pub fn finish(&self, cost: Duration) {
         self.control.costs.record(self.search, cost.min(LONG));
     }
 }
@@ -352,6 +371,24 @@ mod tests {
         tokio::time::advance(Duration::from_secs(1)).await;
         control.track(async { Ok(()) }).await.unwrap();
         assert!(control.admit(ANY, || Duration::from_secs(2)).is_ok());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn searches_are_decided_early_only_in_an_overload_that_is_not_stalled() {
+        let control = AdmissionControl::new(1);
+        let _flood: Vec<_> = (0..100).map(|_| SearchInProgressGuard::begin(&control)).collect();
+        let succeed = async || control.track(async { Ok(()) }).await.unwrap();
+        succeed().await;
+        assert!(!control.decides_early());
+        assert!(control.admit(ANY, || BURST_DELAYS.end).is_err());
+        assert!(control.decides_early());
+        tokio::time::advance(MIN_STALL).await;
+        assert!(!control.decides_early());
+        succeed().await;
+        assert!(control.decides_early());
+        tokio::time::advance(OVERLOAD_MEMORY).await;
+        succeed().await;
+        assert!(!control.decides_early());
     }
 
     #[tokio::test(start_paused = true)]

@@ -18,11 +18,13 @@ use snapdex_schema::{Error, ErrorKind, Result, TextOrder};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::admission::AdmissionControl;
+use super::admission::{AdmissionControl, AdmittedSearch};
 use super::cost_estimates::SearchFingerprint;
 use super::leaf::{Leaf, SearchResources};
 use super::leaf_client::{BusyNotice, LeafClient};
-use super::leaf_messages::{IsAttemptRunning, LeafError, RemoteLeafRequest, TimedResponse};
+use super::leaf_messages::{
+    GetLoadReport, IsAttemptRunning, LeafError, RemoteLeafRequest, TimedResponse,
+};
 use super::plan::SearchPlan;
 use super::replica_costs::ReplicaCosts;
 use super::request::{ParsedIndexRequest, Response};
@@ -101,6 +103,7 @@ impl Coordinator {
             local: Leaf::new(shards, resources, metrics.search_stages.clone())?,
             loads: Default::default(),
             round_trips: Default::default(),
+            starvation: Default::default(),
             hedges: metrics.hedges.clone(),
             retries: metrics.retries.clone(),
             rounds: metrics.rounds.clone(),
@@ -125,10 +128,11 @@ impl Coordinator {
         self.database
             .routes(router)
             .request_with(self, async |this, request| {
-                (this.serve(request).await, this.leaves.local.scheduler.load_report())
+                (this.serve(request).await, this.leaves.load_report())
             })
             .cancellable::<RemoteLeafRequest>()
             .request_with(self, async |this, IsAttemptRunning(id)| this.leaves.local.is_running(id))
+            .request_with(self, async |this, GetLoadReport| this.leaves.load_report())
             .request_with(self, async |this, ReachesMostNodes| this.leaves.reaches_most_nodes())
             .message(move |BusyNotice { node, report }| listening.leaves.loads.record(node, report))
     }
@@ -137,6 +141,11 @@ impl Coordinator {
         let routing = self.routing(remote.request.generation, Deadline::after(Some(MAP_TIMEOUT)));
         let _memory = self.request_memory.reserve(remote.body.len()).map_err(out_of_memory)?;
         self.leaves.local.serve(remote, async { routing.await.ok() }).await
+    }
+
+    /// Whether this node's host steals so much of its time that clients should use other nodes.
+    pub fn is_starved(&self) -> bool {
+        self.leaves.starvation.is_starved()
     }
 
     /// How this node's caches are doing.
@@ -160,7 +169,7 @@ impl Coordinator {
     /// Exchanges load reports and expires search contexts. It never returns.
     pub async fn run_background_tasks(&self) {
         tokio::join!(
-            self.leaves.exchange_load_reports(),
+            self.leaves.exchange_load_reports(&self.map),
             self.leaves.local.shared.contexts.sweep()
         );
     }
@@ -278,8 +287,21 @@ impl Coordinator {
     }
 
     /// Searches a generation at a snapshot that is known to be open.
-    pub async fn search_at(
+    pub fn search_at(
         &self,
+        index: SearchedIndex<'_>,
+        body: &Body,
+        snapshot: Snapshot,
+        now_micros: i64,
+        deadline: Deadline,
+    ) -> impl Future<Output = Result<Response>> {
+        self.admit_and_search(None, index, body, snapshot, now_micros, deadline)
+    }
+
+    /// The same for a search that may have been admitted `early`.
+    pub(super) async fn admit_and_search(
+        &self,
+        early: Option<&AdmittedSearch<'_>>,
         index: SearchedIndex<'_>,
         body: &Body,
         snapshot: Snapshot,
@@ -314,7 +336,7 @@ impl Coordinator {
             let costs = ReplicaCosts::new(&plan, &[]);
             let selection = costs.select(&plan.shards);
             // A writer holds row locks while it searches, and would have to roll back if refused.
-            let admitted = snapshot.own.is_none().then(|| {
+            let admitted = (early.is_none() && snapshot.own.is_none()).then(|| {
                 let search = SearchFingerprint::of(generation, &request.parsed);
                 self.admission.admit(search, || costs.queueing_delay(&selection))
             });
@@ -325,7 +347,9 @@ impl Coordinator {
                 .map_err(|_| plan.timeout_error())??
             {
                 Some(response) => {
-                    admitted.into_iter().for_each(|it| it.finish(*plan.longest_execution.lock()));
+                    early
+                        .or(admitted.as_ref())
+                        .inspect(|it| it.finish(*plan.longest_execution.lock()));
                     return Ok(response);
                 }
                 None => routing = self.routing(generation, deadline).await?,

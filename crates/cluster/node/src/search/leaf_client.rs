@@ -7,8 +7,11 @@ use std::time::Duration;
 use prometheus_client::metrics::counter::Counter;
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
+use snapdex_protocol::map::ClusterMap;
 use snapdex_protocol::{MemberId, Message, Network};
 use snapdex_query::limits::response_too_large;
+use snapdex_runtime::stolen_time;
+use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use super::leaf::Leaf;
@@ -19,8 +22,10 @@ use super::leaf_messages::{
 use super::node_loads::{LoadReport, NodeLoads};
 use super::request::ParsedIndexRequest;
 use super::round_trips::RoundTripTimes;
+use super::starvation::Starvation;
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(25);
+const STARVATION_INTERVAL: Duration = Duration::from_secs(1);
 /// A shorter wait is not worth reporting unasked.
 const NOTABLE_WAIT: Duration = Duration::from_millis(3);
 /// The limit on nodes that get an unrequested load report. In a larger cluster every node is always
@@ -47,6 +52,7 @@ pub struct LeafClient {
     pub local: Leaf,
     pub loads: NodeLoads,
     pub round_trips: RoundTripTimes,
+    pub starvation: Starvation,
     pub hedges: Counter,
     pub retries: Counter,
     pub rounds: Counter,
@@ -106,16 +112,48 @@ impl LeafClient {
         matches!(reply, Ok(Ok(true)))
     }
 
+    /// What this node says of itself.
+    pub fn load_report(&self) -> LoadReport {
+        LoadReport {
+            stolen_percent: stolen_time::percent(),
+            is_starved: self.starvation.is_starved(),
+            ..self.local.scheduler.load_report()
+        }
+    }
+
     /// Keeps this node and the others informed about one another. It never returns.
-    pub async fn exchange_load_reports(&self) {
-        let measuring = self.round_trips.measure(&self.network, || self.others());
-        tokio::join!(measuring, self.report_when_busy());
+    pub async fn exchange_load_reports(&self, map: &watch::Receiver<Arc<ClusterMap>>) {
+        let measuring = self.round_trips.measure(&self.network, &self.loads, || self.others());
+        tokio::join!(measuring, self.report_when_busy(), self.watch_for_starvation(map));
+    }
+
+    async fn watch_for_starvation(&self, map: &watch::Receiver<Arc<ClusterMap>>) {
+        loop {
+            sleep(STARVATION_INTERVAL).await;
+            let map = map.borrow().clone();
+            let member = |node: &MemberId| map.roster.get(node).map(|entry| &entry.info.member);
+            let Some(me) = member(&self.me) else { continue };
+            let others: Vec<_> = (self.loads.statuses().into_iter())
+                .filter(|&(node, _)| node != self.me && !self.network.is_down(node))
+                .filter_map(|(node, status)| Some((member(&node)?, status.report.stolen_percent)))
+                .collect();
+            let was_starved = self.starvation.is_starved();
+            let stolen = stolen_time::percent();
+            self.starvation.check(me, stolen, &others);
+            match (was_starved, self.starvation.is_starved()) {
+                (false, true) => tracing::warn!(
+                    "this node's host steals {stolen}% of its time, so searches will avoid it"
+                ),
+                (true, false) => tracing::info!("searches no longer avoid this node"),
+                _ => {}
+            }
+        }
     }
 
     async fn report_when_busy(&self) {
         loop {
             sleep(REPORT_INTERVAL).await;
-            let busy = BusyNotice { node: self.me, report: self.local.scheduler.load_report() };
+            let busy = BusyNotice { node: self.me, report: self.load_report() };
             if busy.report.wait >= NOTABLE_WAIT {
                 let mut others = self.others();
                 others.shuffle(&mut rand::rng());

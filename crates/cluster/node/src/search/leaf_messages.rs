@@ -76,9 +76,14 @@ pub struct RemoteLeafRequest {
 #[derive(Serialize, Deserialize)]
 pub struct IsAttemptRunning(pub AttemptId);
 
+/// Asks a node for its load, so that a root knows it without sending it searches.
+#[derive(Serialize, Deserialize)]
+pub struct GetLoadReport;
+
 requests! {
     RemoteLeafRequest = 40 => (Result<TimedResponse, LeafError>, LoadReport), MAX_SEARCH_SCALAR_BYTES;
     IsAttemptRunning = 58 => bool;
+    GetLoadReport = 57 => LoadReport;
 }
 
 impl AttemptId {

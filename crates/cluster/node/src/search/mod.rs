@@ -19,6 +19,7 @@ mod contexts;
 mod coordinator;
 mod cost_estimates;
 mod deadline;
+mod early_admission;
 mod hit_pages;
 mod index_selector;
 mod joint_root;
@@ -40,15 +41,17 @@ mod run_queue;
 mod scheduler;
 mod several_indexes;
 mod shard_pruning;
+mod starvation;
 mod tied_rows;
 mod time_zones;
 
+pub use admission::AdmittedSearch;
 pub use coordinator::{Coordinator, NamedRouting, SearchedIndex, shards_of};
 pub use deadline::Deadline;
 pub use index_selector::IndexSelector;
 pub use leaf::SearchResources;
 #[cfg(test)]
-pub use replica_selection::tests::{LoadSpread, spread};
+pub use replica_selection::tests::{LoadSpread, spread, spread_on_shared_hosts};
 pub use request::{Response, malformed_page};
 pub use several_indexes::{MAX_INDEXES, all_shards, too_many_indexes};
 pub use snapdex_protocol::known_keys::now_micros;

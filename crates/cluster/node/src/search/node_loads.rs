@@ -30,6 +30,8 @@ const MAX_DISTANCE: Duration = Duration::from_millis(100);
 pub const LOAD_HALF_LIFE: Duration = Duration::from_millis(1400);
 /// A node's reported load starts to decay once it has been silent for this long.
 const LOAD_GRACE: Duration = Duration::from_millis(100);
+/// A node has cores to spare while its load is below this.
+pub const SPARE_BELOW_LOAD: f32 = 0.7;
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(10);
 const MAX_DELAY: Duration = Duration::from_secs(5);
 pub const MIN_LATENESS: Duration = Duration::from_millis(10);
@@ -44,6 +46,10 @@ pub struct LoadReport {
     pub wait: Duration,
     /// The recent mean number of searches per core.
     pub load: f32,
+    /// How much of its machine's time the host steals.
+    pub stolen_percent: u32,
+    /// Whether that is far more than the other nodes lose.
+    pub is_starved: bool,
 }
 
 /// What is expected of one node.
@@ -178,9 +184,9 @@ fn faded((status, since): (NodeStatus, Instant), now: Instant) -> NodeStatus {
     let of_waits = left_after(age, WAIT_HALF_LIFE);
     let of_overhead = left_after(age, OVERHEAD_HALF_LIFE);
     let of_load = left_after(age.saturating_sub(LOAD_GRACE), LOAD_HALF_LIFE);
-    let LoadReport { wait, load } = status.report;
+    let LoadReport { wait, load, .. } = status.report;
     NodeStatus {
-        report: LoadReport { wait: wait.mul_f32(of_waits), load: load * of_load },
+        report: LoadReport { wait: wait.mul_f32(of_waits), load: load * of_load, ..status.report },
         delay: status.delay.mul_f32(of_waits),
         overhead: status.overhead.mul_f32(of_overhead),
         transit: status.transit.mul_f32(of_overhead),
@@ -252,11 +258,15 @@ mod tests {
     async fn a_slow_node_is_forgiven() {
         let loads = NodeLoads::default();
         let node = MemberId(1);
-        loads.record(node, LoadReport { wait: Duration::from_millis(400), load: 1.0 });
+        loads.record(
+            node,
+            LoadReport { wait: Duration::from_millis(400), load: 1.0, ..Default::default() },
+        );
         loads.record_delay(node, Duration::from_millis(800));
         tokio::time::sleep(2 * WAIT_HALF_LIFE).await;
         loads.record_delay(node, Duration::from_millis(10));
-        let NodeStatus { report: LoadReport { wait, load }, delay, .. } = loads.statuses()[&node];
+        let NodeStatus { report: LoadReport { wait, load, .. }, delay, .. } =
+            loads.statuses()[&node];
         assert!(matches!((wait.as_millis(), load), (99..=100, 0.94..0.96)));
         assert!(matches!(delay.as_millis(), 199..=200));
         tokio::time::sleep(FORGOTTEN_AFTER).await;

@@ -20,7 +20,26 @@ use super::{Coordinator, Deadline};
 
 const MAX_INLINE_TIME: Duration = Duration::from_millis(10);
 
-type Parser<I, T> = fn(&I, &Mapping, i64, &dyn Fn(ParseStep) -> Result<()>) -> Result<T>;
+pub type Parser<I, T> = fn(&I, &Mapping, i64, &dyn Fn(ParseStep) -> Result<()>) -> Result<T>;
+
+/// Returns `None` if the input needs a search thread.
+pub fn parse_inline<I, T>(
+    parser: Parser<I, T>,
+    input: &I,
+    mapping: &Mapping,
+    now_micros: i64,
+) -> Option<Result<T>> {
+    let began = Instant::now();
+    let too_slow = || ErrorKind::Overloaded.because("parsing needs a search thread");
+    let is_quick = |step| match step {
+        ParseStep::Clause if began.elapsed() < MAX_INLINE_TIME => Ok(()),
+        ParseStep::Clause | ParseStep::Pattern => Err(too_slow()),
+    };
+    match parser(input, mapping, now_micros, &is_quick) {
+        Err(error) if error == too_slow() => None,
+        parsed => Some(parsed),
+    }
+}
 
 impl Coordinator {
     pub(super) async fn bind(
@@ -56,15 +75,8 @@ impl Coordinator {
         now_micros: i64,
         deadline: Deadline,
     ) -> Result<T> {
-        let began = Instant::now();
-        let too_slow = || ErrorKind::Overloaded.because("parsing needs a search thread");
-        let is_quick = |step| match step {
-            ParseStep::Clause if began.elapsed() < MAX_INLINE_TIME => Ok(()),
-            ParseStep::Clause | ParseStep::Pattern => Err(too_slow()),
-        };
-        match parser(input, &routing.definition.mapping, now_micros, &is_quick) {
-            Err(error) if error == too_slow() => {}
-            parsed => return parsed,
+        if let Some(parsed) = parse_inline(parser, input, &routing.definition.mapping, now_micros) {
+            return parsed;
         }
         let input = input.clone();
         let routing = routing.clone();

@@ -8,9 +8,12 @@ use std::time::Duration;
 use foldhash::HashMap;
 use snapdex_mvcc::ShardId;
 use snapdex_protocol::MemberId;
+use snapdex_protocol::map::IndexRouting;
+use snapdex_query::Request;
 use snapdex_search::query_key;
 
-use super::node_loads::{LoadReport, NodeStatus};
+use super::leaf_client::LeafClient;
+use super::node_loads::{LoadReport, NodeStatus, SPARE_BELOW_LOAD};
 use super::plan::SearchPlan;
 use super::replica_selection::{self, CostModel, SelectedNode};
 
@@ -19,12 +22,12 @@ pub const UNAVAILABLE_WAIT: Duration = Duration::from_secs(60);
 /// The wait that is added each time a replica fails this search, so that replicas are tried in
 /// turn.
 const WAIT_PER_FAILURE: Duration = Duration::from_secs(3600);
-/// A node has cores to spare while its load is below this.
-const SPARE_BELOW_LOAD: f32 = 0.7;
 
 /// What a search expects of the replicas, at one moment.
 pub struct ReplicaCosts<'a> {
-    plan: &'a SearchPlan<'a>,
+    leaves: &'a LeafClient,
+    routing: &'a IndexRouting,
+    request: &'a Request,
     nodes: HashMap<MemberId, NodeStatus>,
     failures: Vec<(MemberId, u16)>,
 }
@@ -32,11 +35,21 @@ pub struct ReplicaCosts<'a> {
 impl<'a> ReplicaCosts<'a> {
     /// The costs as they are now. Nodes that have been `tried` count as having failed.
     pub fn new(plan: &'a SearchPlan<'a>, tried: &[MemberId]) -> Self {
-        let leaves = plan.leaves;
+        let costs = Self::without_failures(plan.leaves, plan.routing, &plan.request.parsed, tried);
+        ReplicaCosts { failures: plan.failures.list(), ..costs }
+    }
+
+    /// The same for a search that has not begun.
+    pub fn without_failures(
+        leaves: &'a LeafClient,
+        routing: &'a IndexRouting,
+        request: &'a Request,
+        tried: &[MemberId],
+    ) -> Self {
         let mut statuses = leaves.loads.statuses();
-        statuses.entry(leaves.me).or_default().report = leaves.local.scheduler.load_report();
+        statuses.entry(leaves.me).or_default().report = leaves.load_report();
         let mut nodes = HashMap::default();
-        for &node in plan.routing.shards.iter().flatten() {
+        for &node in routing.shards.iter().flatten() {
             nodes.entry(node).or_insert_with(|| {
                 let mut status = statuses.get(&node).copied().unwrap_or_default();
                 let is_down = node != leaves.me && leaves.network.is_down(node);
@@ -47,17 +60,17 @@ impl<'a> ReplicaCosts<'a> {
                 status
             });
         }
-        ReplicaCosts { plan, nodes, failures: plan.failures.list() }
+        ReplicaCosts { leaves, routing, request, nodes, failures: Vec::new() }
     }
 
     /// The best replicas of `shards`.
     pub fn select(&self, shards: &[u16]) -> Vec<SelectedNode> {
-        let SearchPlan { routing, leaves, request, .. } = self.plan;
+        let ReplicaCosts { routing, leaves, request, .. } = self;
         replica_selection::choose(
             &routing.shards,
             shards,
             leaves.me,
-            query_key(&request.parsed.query),
+            query_key(&request.query),
             self,
         )
     }
@@ -78,7 +91,7 @@ impl<'a> ReplicaCosts<'a> {
 
     /// The longest queue among the selected nodes.
     pub fn queueing_delay(&self, selection: &[SelectedNode]) -> Duration {
-        let round_trips = &self.plan.leaves.round_trips;
+        let round_trips = &self.leaves.round_trips;
         let delay = |node| self.nodes[&node].queueing_delay(round_trips.round_trip(node));
         selection.iter().map(|it| delay(it.node)).max().unwrap_or_default()
     }
@@ -86,7 +99,7 @@ impl<'a> ReplicaCosts<'a> {
 
 impl CostModel for ReplicaCosts<'_> {
     fn delay(&self, node: MemberId, number: u16) -> Duration {
-        let SearchPlan { leaves, routing, .. } = self.plan;
+        let ReplicaCosts { leaves, routing, .. } = self;
         let shard = ShardId { generation: routing.generation, number };
         let is_behind = node == leaves.me && !leaves.local.seems_current(shard);
         let failures = self.failures.iter().filter(|&&failure| failure == (node, number)).count();

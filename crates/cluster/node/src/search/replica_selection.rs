@@ -17,8 +17,9 @@
 //!   node d           ━━━━━━━━━       and of those with shard 4, d has
 //! ```
 //!
-//! Then single shards move off nodes that are unavailable, or much busier or slower to reach than
-//! another node with that shard. A move leaves the rest of the cover alone. The difference in load
+//! Then single shards move off nodes that are unavailable or starved, or much busier or slower to reach
+//! than another node with that shard. A move usually adds a leaf, so all nodes that have cores to spare
+//! count as equally busy. A move leaves the rest of the cover alone. The difference in load
 //! that a move needs is derived from a hash of the query, so a busy node always sheds the same
 //! queries first, and they warm the caches where they go.
 //!
@@ -32,7 +33,7 @@ use foldhash::HashMap;
 use foldhash::quality::FixedState;
 use snapdex_protocol::MemberId;
 
-use super::node_loads::LoadReport;
+use super::node_loads::{LoadReport, SPARE_BELOW_LOAD};
 
 /// A replica is passed over if it would wait this much longer than another, and twice as long.
 const TOLERANCE: Duration = Duration::from_millis(10);
@@ -47,6 +48,10 @@ const QUEUE_DIVISOR: u32 = 10;
 const MAX_STICKINESS: f32 = 0.25;
 /// The extra cost of a node that would not otherwise be a leaf.
 const EXTRA_LEAF_COST: f32 = 0.04;
+/// Among such nodes, this favours those that could take over most of the usual node's shards.
+const SPLIT_COST: f32 = 0.01;
+/// The extra cost of a starved node, which is thus used only when the other replicas have queues.
+const STARVED_COST: f32 = 0.75;
 /// A queue of this length adds 1. Every query thus leaves a queue long before it would be refused for it.
 const QUEUE_PER_LOAD: Duration = Duration::from_millis(500);
 /// A delay counts if it is this much longer than the best other node's wait, and half as long again.
@@ -102,7 +107,8 @@ pub fn choose(
         let limit = least + (least + TOLERANCE).min(MAX_TOLERANCE);
         nodes.filter(move |&node| wait(node, shard) <= limit)
     };
-    if has_all && shards.iter().all(|&shard| prompt_replica_nodes(shard).any(|node| node == me)) {
+    let may_stay = has_all && !costs.report(me).is_starved;
+    if may_stay && shards.iter().all(|&shard| prompt_replica_nodes(shard).any(|node| node == me)) {
         return vec![SelectedNode { node: me, shards: shards.into() }];
     }
 
@@ -112,21 +118,31 @@ pub fn choose(
     nodes.iter().for_each(|&node| *shard_counts.entry(node).or_default() += 1);
     // Step 2: move each shard to its cheapest prompt replica. The usual node has a discount.
     let stickiness = MAX_STICKINESS * fraction(query);
+    let usual_nodes = nodes.clone();
+    // The part of the shards of `usual` that `node` holds too.
+    let overlap = |usual, node| {
+        let of_usual = shards.iter().zip(&usual_nodes).filter(|&(_, &it)| it == usual);
+        let holds = |&(&shard, _): &(&u16, _)| replica_nodes[usize::from(shard)].contains(&node);
+        of_usual.clone().filter(holds).count() as f32 / of_usual.count() as f32
+    };
     for (&shard, chosen) in shards.iter().zip(&mut nodes) {
         let usual = *chosen;
         let others = replica_nodes[usize::from(shard)].iter().filter(|&&node| node != me);
         let least_wait = others.map(|&node| wait(node, shard)).min().unwrap_or_default();
         let cost = |node| {
             let delay = costs.delay(node, shard).saturating_sub(least_wait * 3 / 2 + DELAY_NOISE);
-            let LoadReport { wait, load } = costs.report(node);
+            let LoadReport { wait, load, is_starved, .. } = costs.report(node);
             let is_asked = shard_counts.get(&node).is_some_and(|&count| count > 0);
-            let busyness = load
+            let busyness = load.max(SPARE_BELOW_LOAD)
+                + if is_starved { STARVED_COST } else { 0.0 }
                 + wait.div_duration_f32(QUEUE_PER_LOAD)
                 + delay.div_duration_f32(DELAY_PER_LOAD.max(2 * least_wait));
             match (node == usual, is_asked) {
                 (true, _) => busyness - stickiness,
                 (false, true) => busyness,
-                (false, false) => busyness + EXTRA_LEAF_COST,
+                (false, false) => {
+                    busyness + EXTRA_LEAF_COST + SPLIT_COST * (1.0 - overlap(usual, node))
+                }
             }
         };
         let priced = prompt_replica_nodes(shard).map(|node| (node, cost(node)));
@@ -276,6 +292,70 @@ pub mod tests {
         }
     }
 
+    /// Machines like those of `journal/where-the-time-goes.md`, as one root sees them.
+    struct SharedHosts {
+        /// The share of each node's cores that searches keep busy.
+        busy: HashMap<MemberId, f32>,
+        starved: Vec<MemberId>,
+        search: u64,
+    }
+
+    impl SharedHosts {
+        /// How long a leaf request of three shards keeps a core, in milliseconds.
+        fn execution(&self, node: MemberId) -> f32 {
+            if self.starved.contains(&node) { 7.0 } else { 1.3 + 1.5 * fraction(node).powi(2) }
+        }
+    }
+
+    /// A number from -1 to 1, which is seldom near either.
+    fn noise(from: impl Hash + Copy) -> f32 {
+        fraction((from, 0)) + fraction((from, 1)) - 1.0
+    }
+
+    impl CostModel for SharedHosts {
+        fn delay(&self, node: MemberId, _: u16) -> Duration {
+            let millis = 3.0 + 2.0 * self.execution(node);
+            Duration::from_secs_f32(millis * (0.8 * noise((node, self.search))).exp() / 1000.0)
+        }
+
+        fn report(&self, node: MemberId) -> LoadReport {
+            // Queued searches count too, and heavy searches come and go.
+            let load = 1.5 * self.busy[&node] * (1.0 + 0.4 * noise((self.search / 500, node)));
+            let is_starved = self.starved.contains(&node);
+            LoadReport { load: load.min(2.0), is_starved, ..Default::default() }
+        }
+    }
+
+    /// Runs searches over nodes of 8 cores that differ in speed, and whose reports are noisy. Returns how
+    /// many nodes a search asked, how many of those were `starved`, and how busy the busiest became.
+    pub fn spread_on_shared_hosts(
+        replica_nodes: &[Vec<MemberId>],
+        starved: &[MemberId],
+        searches_per_second: f32,
+    ) -> [f32; 3] {
+        const SEARCHES: u64 = 3000;
+        const MEMORY: f32 = 500.0;
+        let busy = replica_nodes.iter().flatten().map(|&node| (node, 0.0)).collect();
+        let mut hosts = SharedHosts { busy, starved: starved.into(), search: 0 };
+        let mut sums = [0.0; 3];
+        for search in 0..2 * SEARCHES {
+            hosts.search = search;
+            hosts.busy.values_mut().for_each(|busy| *busy -= *busy / MEMORY);
+            let cover = cover(replica_nodes, FixedState::default().hash_one(search), &hosts);
+            for SelectedNode { node, shards } in &cover {
+                let millis = hosts.execution(*node) * (0.25 + 0.25 * shards.len() as f32);
+                *hosts.busy.entry(*node).or_default() +=
+                    millis / 8000.0 * searches_per_second / MEMORY;
+            }
+            if search >= SEARCHES {
+                sums[0] += cover.len() as f32;
+                sums[1] += cover.iter().filter(|it| starved.contains(&it.node)).count() as f32;
+                sums[2] += hosts.busy.values().copied().fold(0.0, f32::max);
+            }
+        }
+        sums.map(|sum| sum / SEARCHES as f32)
+    }
+
     /// Sixty shards on twelve nodes, in threes.
     fn threes() -> Vec<Vec<MemberId>> {
         (0..60).map(|at| (0..3).map(|copy| MemberId((3 * at + copy) % 12)).collect()).collect()
@@ -334,7 +414,7 @@ pub mod tests {
             }
 
             fn report(&self, node: MemberId) -> LoadReport {
-                LoadReport { wait: self.0 * u32::from(node.0 == 0), load: 0.0 }
+                LoadReport { wait: self.0 * u32::from(node.0 == 0), ..Default::default() }
             }
         }
         let replica_nodes = [vec![MemberId(0), MemberId(1)]];
@@ -351,6 +431,28 @@ pub mod tests {
         for query in 0..20 {
             let cover = cover(&threes(), query, &FixedCosts(HashMap::default(), wait));
             assert!(cover.iter().all(|leaf_search| leaf_search.node != MemberId(7)));
+        }
+    }
+
+    #[test]
+    fn work_leaves_a_starved_node_that_has_it_all_unless_the_others_are_down() {
+        let replica_nodes = vec![[6, 7, 8].map(MemberId).to_vec(); 5];
+        struct Starved(Duration);
+        impl CostModel for Starved {
+            fn delay(&self, node: MemberId, _: u16) -> Duration {
+                self.0 * u32::from(node.0 != 7)
+            }
+
+            fn report(&self, node: MemberId) -> LoadReport {
+                LoadReport { is_starved: node.0 == 7, ..Default::default() }
+            }
+        }
+        for query in 0..20 {
+            let stays = |millis| {
+                let cover = cover(&replica_nodes, query, &Starved(Duration::from_millis(millis)));
+                cover.iter().any(|it| it.node == MemberId(7))
+            };
+            assert_eq!([3, 1000].map(stays), [false, true]);
         }
     }
 

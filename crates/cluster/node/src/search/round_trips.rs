@@ -3,15 +3,19 @@
 //! They are measured and not configured, because zones of one region may be only a millisecond
 //! apart, and then all their replicas should share the work. Load can only add to a round trip, so
 //! the minimum of the last few is used.
+//!
+//! Each reply has the node's load too. That is how a root learns that a node which it avoids has recovered.
 
 use std::time::Duration;
 
 use foldhash::HashMap;
 use futures::future::join_all;
 use parking_lot::RwLock;
-use snapdex_protocol::to_node::Ping;
 use snapdex_protocol::{MemberId, Network};
 use tokio::time::{Instant, sleep, timeout};
+
+use super::leaf_messages::GetLoadReport;
+use super::node_loads::NodeLoads;
 
 /// Each interval, this many nodes are pinged, in turn. That keeps the cost the same in any cluster.
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
@@ -34,12 +38,17 @@ impl RoundTripTimes {
     }
 
     /// Keeps measuring the distances to the nodes that `others` lists. It never returns.
-    pub async fn measure(&self, network: &Network, others: impl Fn() -> Vec<MemberId>) {
+    pub async fn measure(
+        &self,
+        network: &Network,
+        loads: &NodeLoads,
+        others: impl Fn() -> Vec<MemberId>,
+    ) {
         loop {
             let others = others();
             self.0.write().retain(|node, _| others.contains(node));
             for nodes in others.chunks(NODES_PER_PROBE) {
-                join_all(nodes.iter().map(|&node| self.probe(network, node))).await;
+                join_all(nodes.iter().map(|&node| self.probe(network, loads, node))).await;
                 sleep(PROBE_INTERVAL).await;
             }
             if others.is_empty() {
@@ -48,9 +57,10 @@ impl RoundTripTimes {
         }
     }
 
-    async fn probe(&self, network: &Network, node: MemberId) {
+    async fn probe(&self, network: &Network, loads: &NodeLoads, node: MemberId) {
         let sent = Instant::now();
-        if let Ok(Ok(())) = timeout(PROBE_TIMEOUT, network.call(node, &Ping)).await {
+        if let Ok(Ok(report)) = timeout(PROBE_TIMEOUT, network.call(node, &GetLoadReport)).await {
+            loads.record(node, report);
             self.record(node, sent.elapsed());
         }
     }

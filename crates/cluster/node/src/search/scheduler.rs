@@ -143,7 +143,11 @@ impl Scheduler {
     pub fn load_report(&self) -> LoadReport {
         let mut state = self.0.state.lock();
         let now = Instant::now();
-        LoadReport { wait: state.queue.expected_wait(now), load: state.queue.load(now) }
+        LoadReport {
+            wait: state.queue.expected_wait(now),
+            load: state.queue.load(now),
+            ..Default::default()
+        }
     }
 
     /// Fails if no more searches should begin.

@@ -16,6 +16,7 @@ use snapdex_query::{Body, Request};
 use snapdex_schema::{Error, ErrorKind, FieldType, IndexDefinition, Result};
 use tokio::time::timeout_at;
 
+use super::admission::AdmittedSearch;
 use super::coordinator::{Coordinator, SearchedIndex};
 use super::plan::SearchPlan;
 use super::request::{ParsedIndexRequest, Response};
@@ -40,6 +41,7 @@ impl Coordinator {
         at: SearchSnapshot,
         now_micros: i64,
         deadline: Deadline,
+        admitted: Option<&AdmittedSearch<'_>>,
     ) -> Result<Response> {
         if caller.key.is_some()
             && let [(_, body), ..] = searches
@@ -73,7 +75,7 @@ impl Coordinator {
                 let entries = at.indexes.clone();
                 let index = SearchedIndex::among(&entries, generation);
                 let snapshot = at.into_snapshot(generation);
-                self.search_at(index, body, snapshot, now_micros, deadline).await
+                self.admit_and_search(admitted, index, body, snapshot, now_micros, deadline).await
             }
             [_, _, ..] if searches.len() <= MAX_INDEXES => {
                 // Merging reads every page, which would hold up small searches.

@@ -51,8 +51,9 @@ impl Coordinator {
             }
             if place_of_index.is_none() {
                 let search = [(generation, &last_hit)];
-                let found =
-                    self.search_together(caller, &search, at.clone(), now_micros, deadline).await?;
+                let found = self
+                    .search_together(caller, &search, at.clone(), now_micros, deadline, None)
+                    .await?;
                 if !found.ranks.into_iter().all(|rank| ranks.insert(rank)) {
                     return refusal("several of these indexes have a row with these sort values");
                 }
