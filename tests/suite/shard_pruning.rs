@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use serde_json::json;
-use snapdex_tests::{Cluster, expect_same_answer};
+use snapdex_tests::{Cluster, expect_same_answer, wait_for};
 
 const SELLERS: usize = 24;
 
@@ -50,5 +50,26 @@ fn a_routed_search_is_exact_and_does_not_need_the_other_shards() -> Result<()> {
         }
     }
     ensure!((1..SELLERS).contains(&answered), "{answered} sellers' searches were answered");
+
+    // A search that needs a dead shard gives the others no work, and goes on when it is back.
+    wait_for("a search that fails without a round", || {
+        let before = rounds(&cluster)?;
+        let failure = search("{}")?.text;
+        ensure!(failure.contains("no replica of shard"), "{failure}");
+        ensure!(rounds(&cluster)? == before, "the healthy shards were searched");
+        Ok(())
+    })?;
+    let waited = std::thread::scope(|scope| {
+        let waiting = scope.spawn(|| cluster.http(0).post("/t/_count?timeout=5m", "{}"));
+        cluster.restart("node-3")?;
+        waiting.join().unwrap()
+    })?;
+    ensure!(waited.ok()?["count"] == 500);
     Ok(())
+}
+
+fn rounds(cluster: &Cluster) -> Result<u64> {
+    let text = cluster.http(0).get("/metrics")?.text;
+    let count = text.lines().find_map(|line| line.strip_prefix("snapdex_search_rounds_total "));
+    Ok(count.unwrap_or_default().parse()?)
 }

@@ -333,6 +333,12 @@ impl Coordinator {
         let snapshot = Arc::new(snapshot);
         loop {
             let plan = SearchPlan::new(&self.leaves, &routing, body, &request, snapshot.clone());
+            let waiting =
+                timeout_at(deadline.instant(), root::wait_for_dead_shards(&plan, &self.map));
+            if !waiting.await.map_err(|_| plan.timeout_error())? {
+                routing = self.routing(generation, deadline).await?;
+                continue;
+            }
             let costs = ReplicaCosts::new(&plan, &[]);
             let selection = costs.select(&plan.shards);
             // A writer holds row locks while it searches, and would have to roll back if refused.

@@ -35,6 +35,10 @@ impl Coordinator {
             return Ok(None);
         };
         let shards = shards_to_visit(&request, &routing.definition);
+        // A search that must wait for a dead shard would take up room in the window meanwhile.
+        if shards.iter().any(|&it| self.leaves.are_all_down(&routing.shards[usize::from(it)])) {
+            return Ok(None);
+        }
         let delay = || {
             let costs = ReplicaCosts::without_failures(&self.leaves, routing, &request, &[]);
             costs.queueing_delay(&costs.select(&shards))

@@ -1,13 +1,17 @@
 //! The root's client for leaves. It calls this node's leaf directly, and the others over the
 //! network.
 
+use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use prometheus_client::metrics::counter::Counter;
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 use snapdex_protocol::map::ClusterMap;
+use snapdex_protocol::to_node::Ping;
 use snapdex_protocol::{MemberId, Message, Network};
 use snapdex_query::limits::response_too_large;
 use snapdex_runtime::stolen_time;
@@ -110,6 +114,23 @@ impl LeafClient {
         }
         let reply = timeout(time_limit, self.network.call(node, &IsAttemptRunning(attempt))).await;
         matches!(reply, Ok(Ok(true)))
+    }
+
+    /// Whether none of these nodes was reached at the last try.
+    pub fn are_all_down(&self, nodes: &[MemberId]) -> bool {
+        nodes.iter().all(|&node| node != self.me && self.network.is_down(node))
+    }
+
+    /// Returns as soon as one of these nodes answers, and never if none does.
+    pub async fn reach_any(&self, nodes: &[MemberId]) {
+        let mut pings: FuturesUnordered<_> =
+            nodes.iter().map(|&node| self.network.call(node, &Ping)).collect();
+        while let Some(reply) = pings.next().await {
+            if reply.is_ok() {
+                return;
+            }
+        }
+        pending().await
     }
 
     /// What this node says of itself.

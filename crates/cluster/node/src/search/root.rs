@@ -14,7 +14,7 @@ use snapdex_runtime::memory::{AllocationMeter, MemoryBudget, Reservation};
 use snapdex_schema::{Error, ErrorKind, Result};
 use snapdex_search::{RootSearch, RoundOutcome, RoundRequest, RoundResponse, YieldCheck};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::attempts::{self, LeafAssignment};
 use super::leaf_messages::{LeafError, LeafResponse, LeafWork};
@@ -26,6 +26,8 @@ use super::request::Response;
 use crate::executor::offload_if;
 
 pub const RETRY_PAUSE: Duration = Duration::from_millis(20);
+/// How often a search tries the nodes of a shard that are all down.
+const DEAD_SHARD_INTERVAL: Duration = Duration::from_millis(100);
 /// A round with this many aggregation requests, over all its leaves, takes milliseconds to send and
 /// reduce.
 const LARGE_ROUND_REQUESTS: usize = 10_000;
@@ -57,9 +59,38 @@ pub async fn run(
             Err(_) if tries > 1 => sleep(RETRY_PAUSE).await,
             Err(_) => {}
         }
+        if !wait_for_dead_shards(plan, map).await {
+            break;
+        }
         selection = ReplicaCosts::new(plan, &[]).select(&plan.shards);
     }
     Ok(None)
+}
+
+/// Waits while all the nodes of some shard are down, since the other shards would be searched in vain.
+/// Returns false if the replicas have moved meanwhile. The caller enforces the deadline.
+pub async fn wait_for_dead_shards(
+    plan: &SearchPlan<'_>,
+    map: &watch::Receiver<Arc<ClusterMap>>,
+) -> bool {
+    for &shard in &plan.shards {
+        let nodes = &plan.routing.shards[usize::from(shard)];
+        if !plan.leaves.are_all_down(nodes) {
+            continue;
+        }
+        // This names the shard in the error of a search that times out.
+        for &node in nodes {
+            plan.record_failure(node, LeafError::Behind(vec![shard]));
+        }
+        while plan.leaves.are_all_down(nodes)
+            && timeout(DEAD_SHARD_INTERVAL, plan.leaves.reach_any(nodes)).await.is_err()
+        {
+            if have_replicas_moved(plan, &map.borrow()) {
+                return false;
+            }
+        }
+    }
+    true
 }
 
 pub fn have_replicas_moved(plan: &SearchPlan<'_>, map: &ClusterMap) -> bool {
