@@ -67,6 +67,7 @@ in the history, at the commit that its page names. Many things have since been r
 - [Notes from one search to the next](notes.md)
 - [What a leaf request costs at full size](leaf-cost.md)
 - [Summaries of heavy terms](summaries.md)
+- [What a leaf costs with caches on, and the storefront's cliffs](storefront-cliffs.md)
 - [Exact top terms](exact-top-terms.md)
 - [Scores that are exact at a snapshot](exact-scores.md)
 - [Score bounds that rest on an argument](score-bounds.md)
