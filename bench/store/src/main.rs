@@ -129,6 +129,7 @@ fn main() -> Result<()> {
         &mut builder,
         snapdex_runtime::priority::Priority::Urgent,
     )?;
+    snapdex_runtime::stolen_time::watch()?;
     let outcome = runtime.block_on(snapdex_store::run(config));
     runtime.shutdown_background();
     outcome

@@ -275,6 +275,7 @@ pub async fn store(arguments: StoreArguments, shutdown: Shutdown) -> Result<()> 
         session_memory_bytes,
         shutdown,
     };
+    snapdex_runtime::stolen_time::watch()?;
     serve(snapdex_store::run(config)).await
 }
 

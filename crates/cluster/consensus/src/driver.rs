@@ -41,7 +41,7 @@ use crate::member::{
     Attestation, CheckpointOrigin, CheckpointRequest, InstallWaiter, LogId, Member,
     MessageEnvelope, Proposal, ReadIndexWaiter, TICK_MS,
 };
-use crate::types::{Challenge, Completeness, Entry, GroupId, Progress, Status};
+use crate::types::{Challenge, Completeness, Entry, GroupId, Progress, Status, WorkAtRisk};
 
 const TICK: Duration = Duration::from_millis(TICK_MS);
 /// Larger input is left to the driver's own thread.
@@ -103,6 +103,7 @@ pub enum RaftGroupCommand {
     PrepareInstall(CheckpointOrigin, InstallWaiter),
     RestartAfter { origin: CheckpointOrigin, epoch: u64 },
     Abstain(bool),
+    SetWorkAtRisk(WorkAtRisk),
     AcceptLoss,
     SetCompleteness(Completeness),
     Challenge(oneshot::Sender<Challenge>),
@@ -244,6 +245,7 @@ impl RunningMember {
                 }
             }
             RaftGroupCommand::Abstain(is_abstaining) => self.member.abstain(is_abstaining),
+            RaftGroupCommand::SetWorkAtRisk(work) => self.member.set_work_at_risk(work),
             RaftGroupCommand::AcceptLoss => self.member.accept_loss(),
             RaftGroupCommand::SetCompleteness(it) => self.member.set_completeness(it),
             RaftGroupCommand::Challenge(reply) => _ = reply.send(self.member.challenge()),

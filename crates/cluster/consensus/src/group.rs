@@ -14,7 +14,7 @@ use crate::events::{Event, EventReceiver};
 use crate::member::{Attestation, CheckpointOrigin, LogId, Proposal};
 use crate::types::{
     Challenge, Completeness, Entry, Error, GroupId, NotLeader, Progress, ProposeError, ReadIndex,
-    Status,
+    Status, WorkAtRisk,
 };
 
 /// This process's member of a group.
@@ -115,6 +115,12 @@ impl Group {
     /// nothing meanwhile, so it needs no recovery afterwards.
     pub fn abstain(&self, is_abstaining: bool) {
         self.inbox.call(self.join_id, RaftGroupCommand::Abstain(is_abstaining));
+    }
+
+    /// Says what a transfer of leadership would cost. It holds until the next call, or the end of the
+    /// term that this member leads.
+    pub fn set_work_at_risk(&self, work: WorkAtRisk) {
+        self.inbox.call(self.join_id, RaftGroupCommand::SetWorkAtRisk(work));
     }
 
     /// Records an operator's decision to go on although a majority may have lost commits. It has no

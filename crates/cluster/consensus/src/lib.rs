@@ -42,7 +42,7 @@ pub use log_store::LogFailure;
 pub use member::{CheckpointOrigin, Lineage};
 pub use types::{
     Challenge, Completeness, Entry, Error, GroupId, MemberProgress, NotLeader, Options, Progress,
-    ProposeError, ReadIndex, StartMode, Status,
+    ProposeError, ReadIndex, StartMode, Status, WorkAtRisk,
 };
 
 /// The rejoin rule by itself, so that a model checker can run the real thing.

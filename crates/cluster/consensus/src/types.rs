@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -57,6 +58,15 @@ impl Default for Options {
             memory_bytes: 256 << 20,
         }
     }
+}
+
+/// What a leader's caller would lose if leadership moved now.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct WorkAtRisk {
+    /// Whether an index is being built. The leader then stays unless it is cut off or stopping.
+    pub has_build: bool,
+    /// The age of the oldest open transaction. A starved leader stays until it has been starved for longer.
+    pub oldest_transaction: Duration,
 }
 
 /// What the caller knows of this member's past in a group.

@@ -15,6 +15,7 @@ use bytes::Bytes;
 use raft::eraftpb::{Entry, MessageType};
 use raft::{ProgressState, Raft};
 use snapdex_protocol::failure_detector::NOTICE_ROUNDS;
+use snapdex_protocol::fitness::{LeaderFitness, UnfitReason};
 use snapdex_protocol::{MemberId, Membership};
 use tokio::sync::oneshot;
 
@@ -24,7 +25,7 @@ use super::log::GroupLog;
 use super::membership::in_force;
 use super::wire::{LeaderFitnessReport, MessageBody};
 use super::{HEARTBEAT_TICKS, Member};
-use crate::types::{MemberProgress, NotLeader, ProposeError, ReadIndex};
+use crate::types::{MemberProgress, NotLeader, ProposeError, ReadIndex, WorkAtRisk};
 
 /// On a congested network, more rounds would only make each of them slower.
 const MAX_ROUNDS_IN_FLIGHT: usize = 4;
@@ -75,6 +76,7 @@ pub struct LeaderState {
     transfer: LeadershipTransfer,
     /// The tick at which the last leadership transfer was given up.
     transfer_failed_at: Option<u64>,
+    pub work_at_risk: WorkAtRisk,
     /// A change of voters that may begin once the entry at this index has committed.
     pub barrier: Option<(Membership, u64)>,
 }
@@ -89,6 +91,8 @@ struct FollowerState {
     fitness_report: LeaderFitnessReport,
     /// How many rounds of probes it has reported since the present reason for a transfer arose.
     probe_rounds: u64,
+    /// For how long the leader has been starved beside it, without a break.
+    starved_ticks: u64,
 }
 
 struct ReadIndexRound {
@@ -124,6 +128,7 @@ impl LeaderState {
             recent_commits: [raft.raft_log.last_index(); 2],
             transfer: LeadershipTransfer::Watching(None, 0),
             transfer_failed_at: None,
+            work_at_risk: WorkAtRisk::default(),
             barrier: None,
         };
         leadership.lead(peers);
@@ -143,6 +148,7 @@ impl LeaderState {
                     told: 0,
                     fitness_report,
                     probe_rounds: 0,
+                    starved_ticks: 0,
                 });
             }
         }
@@ -175,9 +181,23 @@ impl LeaderState {
     fn may_be_unaware(&self, id: MemberId) -> bool {
         self.followers.iter().any(|follower| {
             follower.id == id
-                && follower.fitness_report.fitness.probe_round.is_some()
+                && follower.fitness_report.fitness.is_of_store()
                 && follower.probe_rounds < NOTICE_ROUNDS
         })
+    }
+
+    /// Counts one tick in which the leader had `fitness`.
+    fn tick_starvation(&mut self, fitness: &LeaderFitness) {
+        for follower in &mut self.followers {
+            // A silent follower's last report may be from before the machine that they share was starved.
+            let is_starved = follower.silent_ticks < LIVE_TICKS
+                && fitness.is_starved_beside(&follower.fitness_report.fitness);
+            follower.starved_ticks = if is_starved { follower.starved_ticks + 1 } else { 0 };
+        }
+    }
+
+    pub fn starved_ticks_beside(&self, id: MemberId) -> u64 {
+        self.followers.iter().find(|follower| follower.id == id).map_or(0, |it| it.starved_ticks)
     }
 
     pub fn fitness_report_of(&self, id: MemberId) -> Option<LeaderFitnessReport> {
@@ -391,6 +411,7 @@ impl Member {
         for follower in &mut leadership.followers {
             follower.silent_ticks = follower.silent_ticks.saturating_add(1);
         }
+        leadership.tick_starvation(&self.fitness);
         let log = &self.raft.raft_log;
         if self.ticks.is_multiple_of(RECENT_TICKS) {
             let [_, newer] = leadership.recent_commits;
@@ -448,6 +469,9 @@ impl Member {
         let is_in_doubt = successor.is_some_and(|(id, reason)| {
             matches!(reason, TransferReason::Unfit(_)) && leadership.may_be_unaware(id)
         });
+        // The reason's time runs on during a build, so that a series of builds cannot prevent the transfer.
+        let awaits_build = leadership.work_at_risk.has_build
+            && reason == Some(TransferReason::Unfit(UnfitReason::Degraded));
         let is_due = |reason: TransferReason, held_ticks| {
             let may_retry = |tick| self.ticks >= tick + u64::from(reason.retry_ticks());
             held_ticks >= reason.hold_ticks() && leadership.transfer_failed_at.is_none_or(may_retry)
@@ -458,7 +482,7 @@ impl Member {
                 LeadershipTransfer::Watching(reason, 0)
             }
             LeadershipTransfer::Watching(Some(reason), held_ticks)
-                if is_due(reason, held_ticks) && !is_in_doubt =>
+                if is_due(reason, held_ticks) && !is_in_doubt && !awaits_build =>
             {
                 LeadershipTransfer::Draining(reason.timeout_ticks())
             }

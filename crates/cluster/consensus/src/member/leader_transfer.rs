@@ -16,18 +16,27 @@
 //!   leadership *backs off*, for twice as long each time. Meanwhile it does not get leadership back
 //!   merely because it is preferred. If it was slow, it does not take over from a slow leader
 //!   either.
+//!
+//! A transfer between stores also aborts every open transaction, so a store weighs its [`WorkAtRisk`].
+//! While it builds an index, it stays for as long as commits go on. And stolen time, which comes and
+//! goes, counts only once it has lasted for longer than any open transaction.
 
 use snapdex_protocol::MemberId;
 use snapdex_protocol::fitness::{LeaderFitness, UnfitReason};
 
+use super::leader::LeaderState;
 use super::wire::LeaderFitnessReport;
 use super::{Member, TICK_MS};
+use crate::types::WorkAtRisk;
 
 const TICKS_PER_SECOND: u64 = 1000 / TICK_MS;
 const FIRST_BACKOFF_TICKS: u64 = 20 * TICKS_PER_SECOND;
 const MAX_BACKOFF_TICKS: u64 = 3600 * TICKS_PER_SECOND;
 /// The backoff returns to its first length when this much time has passed since the last one ended.
 const BACKOFF_RESET_TICKS: u64 = 3600 * TICKS_PER_SECOND;
+/// A store must be starved for at least this long. Stores on one machine read the same stolen time, and
+/// their figures differ only for the few seconds that a moving average takes to follow a change.
+const MIN_STARVED_STORE_TICKS: u64 = 15 * TICKS_PER_SECOND;
 
 /// Why leadership should move.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -101,6 +110,12 @@ impl Member {
         self.fitness = fitness;
     }
 
+    pub fn set_work_at_risk(&mut self, work: WorkAtRisk) {
+        if let Some(leadership) = &mut self.leadership {
+            leadership.work_at_risk = work;
+        }
+    }
+
     /// Gives up leadership as soon as another member can take it, and asks not to be given it again.
     pub fn prepare_to_stop(&mut self) {
         let leads = self.leadership.is_some();
@@ -117,6 +132,23 @@ impl Member {
     pub(super) fn fitness_report(&self) -> LeaderFitnessReport {
         let backoff = self.backoff.cause.filter(|_| self.ticks < self.backoff.until_tick);
         LeaderFitnessReport { fitness: self.fitness, backoff, is_stopping: self.stopping.is_some() }
+    }
+
+    /// Why this leader should give way to the follower `id`, if it should.
+    fn unfit_beside(
+        &self,
+        leadership: &LeaderState,
+        id: MemberId,
+        other: &LeaderFitness,
+    ) -> Option<UnfitReason> {
+        let oldest_ticks = leadership.work_at_risk.oldest_transaction.as_millis() as u64 / TICK_MS;
+        let mut own = self.fitness;
+        if own.is_of_store()
+            && leadership.starved_ticks_beside(id) < MIN_STARVED_STORE_TICKS.max(oldest_ticks)
+        {
+            own.stolen_percent = 0;
+        }
+        own.unfit_compared_to(other)
     }
 
     /// The member that this one should transfer leadership to, if any is ready to take it.
@@ -137,7 +169,7 @@ impl Member {
         }
 
         let fitter = candidates.clone().filter_map(|(id, fitness_report)| {
-            let unfit_reason = self.fitness.unfit_compared_to(&fitness_report.fitness)?;
+            let unfit_reason = self.unfit_beside(leadership, id, &fitness_report.fitness)?;
             let is_eligible = unfit_reason == UnfitReason::CutOff
                 || fitness_report.backoff != Some(UnfitReason::Degraded);
             // A candidate that is itself much worse than another would soon have to transfer again.

@@ -73,6 +73,11 @@ impl ChangeCaptureRegistry {
         self.find(|capture| capture.generation() == generation).is_some()
     }
 
+    /// Whether some generation belongs to a transaction that has yet to end.
+    pub fn has_build(&self) -> bool {
+        self.all.read().iter().any(|(_, owner)| *owner != ChangeCaptureOwner::Table)
+    }
+
     /// Runs `action` if the number of started captures is still `starts`. No capture can start
     /// while it runs.
     pub fn unless_started_since(&self, starts: u64, action: impl FnOnce()) {

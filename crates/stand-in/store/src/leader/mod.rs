@@ -12,6 +12,7 @@
 mod change_capture;
 mod horizons;
 mod losses;
+mod open_transactions;
 mod overtaken_writers;
 mod pins;
 mod proposal_queue;
@@ -22,6 +23,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use snapdex_consensus::WorkAtRisk;
 use snapdex_link::{Claimant, Link, PinDeadlines, Token, is_orphaned_pin};
 use snapdex_mvcc::{
     self as mvcc, Generation, Incarnation, IncarnationNonce, IncarnationStart, OwnChanges, Position,
@@ -41,12 +43,16 @@ use tokio_util::sync::CancellationToken;
 pub use self::change_capture::{ChangeCapture, ChangeCaptureOwner, ChangeCaptureRegistry};
 pub use self::horizons::describe;
 use self::horizons::{HorizonHolders, HorizonManager};
+pub use self::open_transactions::OpenTransactionGuard;
+use self::open_transactions::OpenTransactions;
 use self::overtaken_writers::OvertakenWriters;
 use self::pins::PinManager;
 use self::proposal_queue::ProposalQueue;
 pub use self::proposal_queue::{ApplyNotifier, LeadershipLost};
 use crate::index_descriptor::{IndexDescriptor, Projection, catalogue_entry, entries_at};
 use crate::replica::{LogOperation, PinnedSnapshot, StoreReplica};
+
+const WORK_REPORT_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The leading store, for one incarnation.
 pub struct Leader {
@@ -55,6 +61,7 @@ pub struct Leader {
     pub queue: ProposalQueue,
     pub captures: ChangeCaptureRegistry,
     pub overtaken_writers: OvertakenWriters,
+    pub open_transactions: OpenTransactions,
     /// The tokens of open transactions.
     pub exports: Mutex<HashMap<Token, ExportedSnapshot>>,
     replica: StoreReplica,
@@ -131,6 +138,7 @@ impl Leader {
             queue: ProposalQueue::new(),
             captures: ChangeCaptureRegistry::default(),
             overtaken_writers: OvertakenWriters::default(),
+            open_transactions: OpenTransactions::default(),
             exports: Mutex::default(),
             deadlines: pins::restart_clocks(&replica.state, &outdated),
             replica,
@@ -162,7 +170,19 @@ impl Leader {
             LeadershipLost = pins.expire(|pin| self.is_orphaned(pin)) => {}
             LeadershipLost = horizons.run() => {}
             () = self.watch_for_losses() => {}
+            () = self.report_work_at_risk() => {}
             () = self.ended() => {}
+        }
+    }
+
+    /// Keeps Raft told of what a transfer of leadership would abort.
+    async fn report_work_at_risk(&self) {
+        loop {
+            self.replica.group.set_work_at_risk(WorkAtRisk {
+                has_build: self.captures.has_build(),
+                oldest_transaction: self.open_transactions.greatest_age(),
+            });
+            tokio::time::sleep(WORK_REPORT_INTERVAL).await;
         }
     }
 

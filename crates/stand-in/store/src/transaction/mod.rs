@@ -22,7 +22,7 @@ use snapdex_sql::{NoticeSender, SnapdexFunctionCall, SnapshotPurpose};
 use self::change_forwarder::ChangeForwarder;
 use self::index_build::IndexBuild;
 use self::tokens::TransactionTokens;
-use crate::leader::{Leader, LeadershipLost};
+use crate::leader::{Leader, LeadershipLost, OpenTransactionGuard};
 use crate::memory_budgets::MemoryBudgets;
 use crate::write_budget::WriteMemoryReservation;
 
@@ -36,6 +36,7 @@ pub struct StoreTransaction {
     answered: HashMap<TableId, (Position, Generation)>,
     memory: WriteMemoryReservation,
     budgets: Arc<MemoryBudgets>,
+    open: OpenTransactionGuard,
     leader: Arc<Leader>,
     /// Whether the transaction used a snapshot for which leadership has not been confirmed.
     is_unconfirmed: bool,
@@ -45,6 +46,7 @@ impl StoreTransaction {
     pub fn new(leader: Arc<Leader>, budgets: Arc<MemoryBudgets>) -> StoreTransaction {
         let exports = TransactionTokens::new(leader.clone());
         let forwarder = ChangeForwarder::new(&leader);
+        let open = leader.open_transactions.open(forwarder.writer());
         StoreTransaction {
             exports,
             forwarder,
@@ -52,6 +54,7 @@ impl StoreTransaction {
             answered: HashMap::new(),
             memory: budgets.changes.empty_reservation(),
             budgets,
+            open,
             leader,
             is_unconfirmed: false,
         }
@@ -134,6 +137,7 @@ impl snapdex_sql::TransactionHooks for StoreTransaction {
             builds,
             memory,
             budgets,
+            open,
             leader,
             is_unconfirmed,
             ..
@@ -150,7 +154,7 @@ impl snapdex_sql::TransactionHooks for StoreTransaction {
         } else {
             Ok(())
         };
-        drop((builds, memory));
+        drop((builds, memory, open));
         outcome
     }
 }

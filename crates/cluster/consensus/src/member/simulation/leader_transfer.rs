@@ -6,7 +6,7 @@ use snapdex_protocol::fitness::LeaderFitness;
 
 use super::scenarios::{A, B, C};
 use super::simulated_group::SimulatedGroup;
-use crate::types::{Options, StartMode};
+use crate::types::{Options, StartMode, WorkAtRisk};
 
 const CUT_OFF: LeaderFitness = LeaderFitness { unreachable_groups: 1, ..slow(0) };
 
@@ -81,6 +81,64 @@ fn a_store_is_no_fitter_for_being_slow_to_notice_a_death() {
         };
         assert_eq!(elections(&mut group(), 10, fitness), expected);
     }
+}
+
+/// A store's figures in this second, if its host steals so much of its time.
+fn store_losing(stolen_percent: u32, second: u64) -> LeaderFitness {
+    LeaderFitness { stolen_percent, probe_round: Some(second as u8), ..slow(0) }
+}
+
+fn only_a_is_starved(_: &SimulatedGroup, at: usize, second: u64) -> LeaderFitness {
+    store_losing([45, 30, 5][at], second)
+}
+
+#[test]
+fn a_store_that_stays_starved_gives_way_to_one_that_is_not() {
+    let mut world = group();
+    assert_eq!(elections(&mut world, 15, only_a_is_starved), 0);
+    assert_eq!(elections(&mut world, 60, only_a_is_starved), 1);
+    assert!(world.leads(C));
+}
+
+#[test]
+fn stores_on_one_machine_do_not_move_for_its_stolen_time() {
+    for followers_lag in [0, 10] {
+        let bursts = |_: &SimulatedGroup, at, second: u64| {
+            let seen = if at == A { second + followers_lag } else { second };
+            store_losing(if seen % 60 < 30 { 0 } else { 90 }, second)
+        };
+        assert_eq!(elections(&mut group(), 180, bursts), 0);
+    }
+}
+
+#[test]
+fn a_starved_store_waits_until_that_has_lasted_longer_than_its_oldest_transaction() {
+    let mut world = group();
+    let work = WorkAtRisk { has_build: false, oldest_transaction: Duration::from_secs(60) };
+    world.member(A).unwrap().set_work_at_risk(work);
+    assert_eq!(elections(&mut world, 60, only_a_is_starved), 0);
+    assert_eq!(elections(&mut world, 10, only_a_is_starved), 1);
+}
+
+#[test]
+fn a_leader_that_builds_an_index_stays_unless_it_is_cut_off_or_stopping() {
+    let building = || {
+        let mut world = group();
+        let work = WorkAtRisk { has_build: true, ..WorkAtRisk::default() };
+        world.member(A).unwrap().set_work_at_risk(work);
+        world
+    };
+    let mut world = building();
+    let only_a_is_slow = |_: &SimulatedGroup, at, _| slow(if at == A { 900 } else { 0 });
+    assert_eq!(elections(&mut world, 60, only_a_is_starved), 0);
+    assert_eq!(elections(&mut world, 60, only_a_is_slow), 0);
+    world.member(A).unwrap().set_work_at_risk(WorkAtRisk::default());
+    assert_eq!(elections(&mut world, 1, only_a_is_slow), 1);
+
+    assert_eq!(elections(&mut building(), 2, |_, at, _| [CUT_OFF, slow(0), slow(0)][at]), 1);
+    let mut world = building();
+    world.member(A).unwrap().prepare_to_stop();
+    assert_eq!(elections(&mut world, 1, |_, _, _| slow(0)), 1);
 }
 
 #[test]
