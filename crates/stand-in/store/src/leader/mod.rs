@@ -10,6 +10,7 @@
 //! for the log.
 
 mod change_capture;
+mod epoch_confirmation;
 mod horizons;
 mod losses;
 mod open_transactions;
@@ -41,6 +42,7 @@ use tokio::sync::SetOnce;
 use tokio_util::sync::CancellationToken;
 
 pub use self::change_capture::{ChangeCapture, ChangeCaptureOwner, ChangeCaptureRegistry};
+pub use self::epoch_confirmation::{Confirmation, begin_confirmation};
 pub use self::horizons::describe;
 use self::horizons::{HorizonHolders, HorizonManager};
 pub use self::open_transactions::OpenTransactionGuard;
@@ -166,7 +168,7 @@ impl Leader {
         let pins = self.pins();
         let horizons = self.horizons();
         tokio::select! {
-            LeadershipLost = self.queue.drain(&self.replica, self.term) => {}
+            LeadershipLost = self.queue.drain(&self.replica, self.term, || self.confirm_epoch()) => {}
             LeadershipLost = pins.expire(|pin| self.is_orphaned(pin)) => {}
             LeadershipLost = horizons.run() => {}
             () = self.watch_for_losses() => {}
@@ -229,6 +231,12 @@ impl Leader {
             Ok(_) if !self.has_ended() => Ok(()),
             _ => Err(self.end()),
         }
+    }
+
+    /// Begins to confirm that no other server had been granted the epoch when this was called.
+    pub fn confirm_epoch(&self) -> Confirmation {
+        let link = self.link.clone();
+        begin_confirmation(async move { link.confirm_epoch().await })
     }
 
     /// Makes the large commit of `writer` take effect, once this store has written its rows.

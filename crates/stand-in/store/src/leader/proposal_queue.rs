@@ -4,6 +4,10 @@
 //! flight at once, and the operations that arrive meanwhile form the next entry. Each entry also
 //! becomes a batch of the feed for every node. So under load, operations wait briefly to form
 //! larger entries.
+//!
+//! A commit to an indexed table is acknowledged only after a confirmation of the epoch that began once it
+//! had been applied. That is asked for here, once for each entry, so the round is under way while the
+//! sessions wait for their threads and release their locks.
 
 use std::time::Duration;
 
@@ -13,6 +17,7 @@ use snapdex_link::{BatchInFlightGuard, Batcher};
 use snapdex_protocol::latency::CommitStage;
 use tokio::sync::oneshot;
 
+use super::Confirmation;
 use crate::replica::{LogOperation, StoreReplica};
 
 /// An entry ends after the first operation that makes it this large.
@@ -21,8 +26,9 @@ const MAX_ENTRIES_IN_FLIGHT: usize = 8;
 /// The longest that the next entry waits for the previous one to finish.
 const MAX_BATCH_WAIT: Duration = Duration::from_millis(1);
 
-/// Fires when this store has applied an operation. It is dropped if the incarnation ends first.
-pub type ApplyNotifier = oneshot::Sender<()>;
+/// Fires when this store has applied an operation. It is dropped if the incarnation ends first. If the
+/// entry has commits for the shards, it carries a confirmation that began after they were all applied.
+pub type ApplyNotifier = oneshot::Sender<Option<Confirmation>>;
 
 /// The error for an incarnation that has ended. Operations that it had proposed may still commit
 /// under the next leader.
@@ -46,7 +52,7 @@ impl ProposalQueue {
         let batch_guard = self.push_with(operation, notifier);
         async move {
             let _batch_guard = batch_guard;
-            applied.await.map_err(|_| LeadershipLost)
+            applied.await.map(drop).map_err(|_| LeadershipLost)
         }
     }
 
@@ -64,18 +70,28 @@ impl ProposalQueue {
     }
 
     /// Proposes what is queued, until an entry fails.
-    pub async fn drain(&self, replica: &StoreReplica, term: u64) -> LeadershipLost {
+    pub async fn drain(
+        &self,
+        replica: &StoreReplica,
+        term: u64,
+        confirm_epoch: impl Fn() -> Confirmation,
+    ) -> LeadershipLost {
         let mut in_flight = FuturesOrdered::new();
         loop {
             tokio::select! {
                 Some(outcome) = in_flight.next() => {
-                    let Ok(notifiers): Result<Vec<ApplyNotifier>, _> = outcome else { return LeadershipLost };
-                    notifiers.into_iter().for_each(|notifier| _ = notifier.send(()));
+                    let Ok((notifiers, is_for_shards)): Result<(Vec<ApplyNotifier>, bool), _> = outcome else {
+                        return LeadershipLost;
+                    };
+                    let confirmation = is_for_shards.then(&confirm_epoch);
+                    notifiers.into_iter().for_each(|notifier| _ = notifier.send(confirmation.clone()));
                 }
                 batch = self.next_batch(), if in_flight.len() < MAX_ENTRIES_IN_FLIGHT => {
                     let (operations, notifiers) = batch;
                     let logged = log(replica, term, &operations);
-                    in_flight.push_back(async { logged.await.map(|()| notifiers) });
+                    let is_for_shards =
+                        operations.iter().any(|it| matches!(it, LogOperation::Commit { for_feed: Some(_), .. }));
+                    in_flight.push_back(async move { logged.await.map(|()| (notifiers, is_for_shards)) });
                 }
             }
         }

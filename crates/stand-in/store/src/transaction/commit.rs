@@ -20,7 +20,6 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use futures::future::{BoxFuture, Shared};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use snapdex_link::BatchInFlightGuard;
@@ -33,7 +32,7 @@ use tokio::time::timeout;
 
 use super::change_forwarder::{CatchUp, ChangeForwarder};
 use crate::index_descriptor::{catalogue_entry, expect_rebuildable};
-use crate::leader::{ApplyNotifier, Leader, LeadershipLost};
+use crate::leader::{ApplyNotifier, Confirmation, Leader, LeadershipLost, begin_confirmation};
 use crate::replica::{LogOperation, Spacing};
 use crate::table_budget::TableMemoryBudget;
 
@@ -53,11 +52,6 @@ const MAX_CHANGES_AWAITED: usize = 20_000;
 
 /// After this time, a waiting session checks whether its commit has been queued.
 const CHECK_AFTER: Duration = Duration::from_millis(100);
-
-const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
-
-/// Whether the epoch was confirmed, or did not have to be.
-type Confirmation = Shared<BoxFuture<'static, bool>>;
 
 /// Passes a commit from its session to the link's thread. The side that takes `unqueued` owns the
 /// commit: the link's thread queues it, and the session retries or aborts it.
@@ -103,7 +97,7 @@ pub async fn commit(
     let staged = futures::stream::iter(pieces).map(stage).buffered(PIECES_IN_FLIGHT);
     let outcome = match staged.try_collect().await {
         Ok(()) => {
-            let confirmation = begin_confirmation(leader, is_indexed);
+            let confirmation = confirm_beside_shards(leader, is_indexed);
             prepare_and_log(leader, forwarder, &transaction, last_piece, confirmation).await
         }
         Err(LeadershipLost) => Err(LeadershipLost.into()),
@@ -119,8 +113,8 @@ pub async fn commit(
     if has_definitions {
         leader.sweep_generations(None);
     }
-    outcome?;
-    if is_indexed && !succeeds_in_time(leader.link.confirm_epoch()).await {
+    let begun = outcome?;
+    if is_indexed && !begun.unwrap_or_else(|| leader.confirm_epoch()).await {
         return Err(SqlState::TRANSACTION_RESOLUTION_UNKNOWN.because(
             "the stores have this commit, but the search cluster has not confirmed that they are \
              still its database; connect again to see whether it took effect",
@@ -140,28 +134,22 @@ fn writes_indexed_table(transaction: &Transaction) -> bool {
     })
 }
 
-/// Begins to confirm the epoch, if that `is_needed`.
-fn begin_confirmation(leader: &Leader, is_needed: bool) -> Confirmation {
+/// Begins the first confirmation of the epoch. It succeeds at once unless it `is_needed`.
+fn confirm_beside_shards(leader: &Leader, is_needed: bool) -> Confirmation {
     let link = leader.link.clone();
-    let confirming =
-        async move { !is_needed || succeeds_in_time(link.confirm_epoch_beside_shards()).await };
-    let confirmation = confirming.boxed().shared();
-    // The first poll asks for a round.
-    _ = confirmation.clone().now_or_never();
-    confirmation
+    begin_confirmation(async move {
+        if is_needed { link.confirm_epoch_beside_shards().await } else { Ok(()) }
+    })
 }
 
-async fn succeeds_in_time<E>(confirming: impl Future<Output = Result<(), E>>) -> bool {
-    matches!(timeout(CONFIRMATION_TIMEOUT, confirming).await, Ok(Ok(())))
-}
-
+/// Returns the second confirmation, if one has begun since the commit became visible.
 async fn prepare_and_log(
     leader: &Arc<Leader>,
     mut forwarder: ChangeForwarder,
     transaction: &Transaction,
     last_piece: Bytes,
     confirmation: Confirmation,
-) -> Result<()> {
+) -> Result<Option<Confirmation>> {
     let writer = forwarder.writer();
     let spacing = spacing_before(transaction);
     let mut catch_up = CatchUp::begin(leader);
@@ -220,7 +208,7 @@ async fn prepare_and_log(
     };
     // A large commit is durable now, but becomes visible only when it is published.
     let visible = match applied {
-        Ok(()) if spacing.is_some() => leader.publish(writer).await,
+        Ok(_) if spacing.is_some() => leader.publish(writer).await.map(|()| None),
         applied => applied.map_err(|_| LeadershipLost),
     };
     CommitStage::Log.record(queued_at.elapsed());
