@@ -28,8 +28,12 @@ use snapdex_protocol::to_node::AppliedSerial;
 
 use super::EncodedChanges;
 
-/// More would make batches smaller, and each costs every replica an entry in its log.
-const MAX_BATCHES: usize = 4;
+/// Group commit makes a batch about every 4 ms, so this covers a shard that answers within 30 ms. More
+/// would make batches smaller, and each costs every replica an entry in its log.
+const MAX_BATCHES: usize = 8;
+/// A commit waits for all that is ahead of it, so there are fewer while they hold bulk work.
+const MAX_LARGE_BATCHES: usize = 4;
+const MAX_SMALL_WINDOW_BYTES: usize = 32 << 10;
 
 /// The sending end of one incarnation's stream to one shard.
 pub struct SendWindow {
@@ -132,7 +136,8 @@ impl SendWindow {
     /// Whether another batch may be added.
     pub fn has_room(&self) -> bool {
         let bytes: usize = self.batches.iter().map(|batch| batch.encoded.len()).sum();
-        self.durable.is_some() && self.batches.len() < MAX_BATCHES && bytes < self.capacity_bytes
+        let limit = if bytes <= MAX_SMALL_WINDOW_BYTES { MAX_BATCHES } else { MAX_LARGE_BATCHES };
+        self.durable.is_some() && self.batches.len() < limit && bytes < self.capacity_bytes
     }
 
     /// Makes a batch of the stream's next changes.
@@ -216,14 +221,27 @@ mod tests {
 
     /// A window that is full of batches of one change each.
     fn filled() -> SendWindow {
+        filled_with(1)
+    }
+
+    fn filled_with(changes_per_batch: usize) -> SendWindow {
         let mut window = SendWindow::new(INCARNATION, 1 << 20);
         assert!(!window.has_room(), "the first batch goes alone");
         let first = sent(&mut window)[0];
         assert_eq!(window.answered(first, at(0)), AckOutcome::Durable);
         while window.has_room() {
-            window.add([Change::Abort(Writer { incarnation: INCARNATION, id: 1 })].into());
+            let mut run = EncodedChanges::default();
+            for _ in 0..changes_per_batch {
+                run.push(&Change::Abort(Writer { incarnation: INCARNATION, id: 1 }));
+            }
+            window.add(run);
         }
         window
+    }
+
+    #[test]
+    fn fewer_batches_are_in_flight_while_they_are_large() {
+        assert_eq!(sent(&mut filled_with(10_000)).len(), MAX_LARGE_BATCHES);
     }
 
     #[test]
@@ -270,7 +288,8 @@ mod tests {
         ] {
             let mut window = filled().retaining(limit_bytes);
             let first: Vec<_> = std::iter::from_fn(|| window.send()).collect();
-            assert_eq!(window.answered(first[3].1, at(4)), AckOutcome::Durable);
+            let last = first[MAX_BATCHES - 1].1;
+            assert_eq!(window.answered(last, at(MAX_BATCHES as u64)), AckOutcome::Durable);
             window.release(Serial(everywhere));
             window.probe();
             let probe = sent(&mut window)[0];
