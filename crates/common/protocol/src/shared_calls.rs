@@ -13,7 +13,7 @@ use futures::stream::FuturesUnordered;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
-const MAX_IN_FLIGHT: u32 = 3;
+const MAX_IN_FLIGHT: u32 = 6;
 /// Calls that are quicker than this do not overlap, since there is little to gain.
 const MIN_SPACING: Duration = Duration::from_millis(2);
 
@@ -72,7 +72,7 @@ mod tests {
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn a_waiter_gets_a_later_call_after_a_third_of_a_round_trip_at_most() {
+    async fn a_waiter_gets_a_later_call_after_a_sixth_of_a_round_trip_at_most() {
         const ROUND_TRIP: Duration = Duration::from_millis(30);
         let (waiting, waiters) = mpsc::channel(100);
         tokio::spawn(serve(waiters, async || {
@@ -87,10 +87,10 @@ mod tests {
             waiting.send(waiter).await.unwrap();
             let began = reply.await.unwrap();
             assert!(began >= asked);
-            assert!(millis < 60 || began - asked <= ROUND_TRIP / 3);
+            assert!(millis < 60 || began - asked <= ROUND_TRIP / 6);
             began
         };
         let calls = BTreeSet::from_iter(join_all((0..600).map(ask)).await);
-        assert!(calls.len() <= 600 / 10 + 1);
+        assert!(calls.len() <= 600 / 5 + 1);
     }
 }

@@ -7,13 +7,14 @@
 //! The voters may have changed without the caller's knowledge. The map lists such a move before it
 //! begins, so each voter also says since when its latest map has had its voters.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::map::{ClusterMap, ReplicaGroup};
 use crate::record::Epoch;
@@ -59,12 +60,15 @@ pub struct VoterPoll {
     me: Option<MemberId>,
     /// The voters that ended the last round.
     quickest: Mutex<Vec<MemberId>>,
+    /// Whether the last round outlasted [`HEDGE_AFTER`]. The next would probably ask every voter in the
+    /// end, so it does that at once.
+    was_slow: AtomicBool,
 }
 
 impl VoterPoll {
     /// `me` is the caller, if it is a node.
     pub fn new(me: Option<MemberId>) -> Self {
-        VoterPoll { me, quickest: Mutex::default() }
+        VoterPoll { me, quickest: Mutex::default(), was_slow: AtomicBool::default() }
     }
 
     /// Waits until every majority of the voters of `map` has one whose log ends with that map's stamp,
@@ -92,7 +96,9 @@ impl VoterPoll {
             }
             voter
         };
-        let mut calls: FuturesUnordered<_> = voters.drain(..needed).map(ask).collect();
+        let began = Instant::now();
+        let at_once = if self.was_slow.load(Relaxed) { voters.len() } else { needed };
+        let mut calls: FuturesUnordered<_> = voters.drain(..at_once).map(ask).collect();
         let mut hedge = std::pin::pin!(sleep(HEDGE_AFTER));
         let mut agreeing = Vec::with_capacity(needed);
         while agreeing.len() < needed {
@@ -103,12 +109,13 @@ impl VoterPoll {
             }
         }
         *self.quickest.lock() = agreeing;
+        self.was_slow.store(began.elapsed() >= HEDGE_AFTER, Relaxed);
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use tokio::time::{Instant, timeout};
+    use tokio::time::timeout;
 
     use super::*;
 
@@ -135,5 +142,13 @@ mod tests {
         assert_eq!(round(&poll, &[3, 4, 5]).await, Some(HEDGE_AFTER));
         assert_eq!(round(&poll, &[3, 4, 5]).await, Some(Duration::ZERO));
         assert_eq!(round(&poll, &[4, 5]).await, None);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn all_voters_are_asked_at_once_only_after_a_slow_round() {
+        let poll = VoterPoll::new(None);
+        assert_eq!(round(&poll, &[3, 4, 5]).await, Some(HEDGE_AFTER));
+        assert_eq!(round(&poll, &[1, 2, 3]).await, Some(Duration::ZERO));
+        assert_eq!(round(&poll, &[3, 4, 5]).await, Some(HEDGE_AFTER));
     }
 }
