@@ -94,6 +94,7 @@ in the history, at the commit that its page names. Many things have since been r
 - [Commits with 1 and 16 clients, and designs for faster writes](commits-of-few-clients.md)
 - [Fewer wake-ups for a commit, groups that overlap, and unchanged text](borrowed-turns.md)
 - [What a commit's confirmations and rounds cost](cost-of-confirmations.md)
+- [What a commit still waits for, and when a store hands over](waits-of-a-commit.md)
 - [Short commits beside bulk work](short-commits-first.md)
 - [Parallel builds, and capture in bulk](parallel-builds.md)
 - [PostgreSQL and the map's epoch](postgres-epochs.md)
