@@ -29,9 +29,42 @@ Each was compared with its former self. One had lost an assertion, that a promot
 - Three searches that the connector's tests expected to be answered are now expected to be refused: two loops beside a namesake, and one from before an `ATTACH`. Each test still checks the form that works.
 - `plain_reads` fixes the values on both sides of each race, for the search and for two plain reads. It would fail if either changed.
 
+## The new tests on the old code
+
+A second tester ran the tests of `02f657c3` against the programs of 15ecc4aa, with `SNAPDEX_BINARY` and `SNAPDEX_EXTENSION`. All 44 that were tried failed, and each fix has some that fail on its bug.
+The last column has those that stop earlier, at something which the old release lacks. They prove nothing about it.
+
+| fix | failed on the bug | how | stopped earlier |
+|---|---|---|---|
+| Partial bodies | 4 | The alias is gone after a body with only settings. Two first stop because an empty body is accepted, so they were run again with a malformed one. | 1, which waits for marks |
+| Values inside JSON | 6 | `"1999"` finds nothing, or 3.3000000000000003 is refused. Three first stop at the format `dd/MM/yyyy`, so they were run again with another. | |
+| Orders | 4 | A range of an enum or in a language's collation is answered, and the median of two is the higher. | |
+| The search's lock | 9 | A search counts 3 rows where its statement counts 0. A namesake is searched, another access method goes unnoticed, and a renamed table has no index. | |
+| The fence | 5 | A promoted server takes an indexed write, and a dead or silent standby stops searches. | 2, which look for the accepted timeline or for a refusal of the old primary |
+| Marks | 4 | A restore that could show a namesake is not refused, and a fresh dump stays stale. | 3, which wait for marks |
+| Admission | 4 | Nodes that have all moved turn green by themselves. After a failover they stay red, and the status names no remedy. Settings that were reset stay in the table. | |
+| The demo's editor | 1 | A double click halves prices twice. The browser's test ends there, so its check of an overwritten field was not seen to fail. | 1, which reads a new member of the reply |
+
+The five tests of `plain_reads` pass on both, as they should: they record what PostgreSQL itself does.
+
+Seven small reproductions from outside the repository all fail on 15ecc4aa and pass on `02f657c3`: a body with only settings, which showed `password_hash`, a year, a fraction and a computed price inside JSON, a range of an enum, a range in a language's collation, and the median of two.
+With the connector it is the same, but that the one about collations needs the extension.
+
+## Partial dumps of 15ecc4aa
+
+Such a dump now needs a body, though that release restored it by itself. That is the ambiguous case, so it stays. These two histories were played on 15ecc4aa:
+
+1. `note` is mapped, and the table is dumped.
+2. `note` is private, and the table is dumped. The column is then replaced by one of the same name, which is mapped, and the table is restored from a fresh dump.
+
+The live columns and mappings were then the same. So were the two dumps, byte for byte, and restoring the second showed the private values. No rule can accept the first dump and refuse the second.
+The connector's dumps also have the index's body. They too differed only in how often that body had been given, once a private column had replaced the mapped one before the dump.
+
 ## Two old reproductions that can no longer be set up
 
 | it checked | now |
 |---|---|
 | A reset WAL that begins just at the relay's place leaves every index stale. A checkpoint now logs its nonce, so that place is never a segment's start. | `postgres::wraparound::an_index_is_stale_if_a_reset_wal_begins_in_the_relays_segment` is new, and comes as near as one can. `postgres::wal::a_checkpoint_that_is_later_than_the_wal_begins_a_new_feed` checks the nonce. |
 | A node that restarts in place keeps no old file of its log open. | `full_disks::nodes_that_cannot_write_acknowledge_nothing_and_come_back_by_themselves` reads its descriptors, and allows none that is deleted or open twice. |
+
+The second tester compared these three tests with the old reproductions, and saw them pass. The reset WAL loses a commit whose id is then used again, as it did there. A descriptor that outlives a restart is open twice or deleted, so one restart is enough.
