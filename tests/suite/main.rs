@@ -46,6 +46,7 @@ mod postgres;
 mod random_migrations;
 mod rebuild;
 mod rebuild_bodies;
+mod recipes;
 mod relays;
 mod request_options;
 mod restores;
