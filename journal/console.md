@@ -29,6 +29,16 @@ The seller's pane searches over HTTP with the token of `snapdex.snapshot()`, so 
 With `fuzziness` on every word, "boot" would also find books and boats. So the console first counts each word as typed and as a prefix, at the pane's snapshot, and allows typos only in a word that nothing has.
 A prefix does not match a stem ("hikin" and "hike"), so titles are also indexed unstemmed.
 
+## Values of several words
+
+"free shipping" found nothing, because each word was looked up alone and the tag is one keyword. The same first search now also counts each run of two or three words as the start of a keyword's value, in any case. A word may then match by itself or through such a run.
+Giving every keyword a text subfield would have mended only the demo, and not a user's index.
+
+## Waiting and silence
+
+Results are marked `aria-busy` while a request is out, and fade only after 0.4 s, so the demo's polling does not flicker. A paused node accepts connections, so the page warns after 5 s and does not wait for its timeout of 30 s.
+The links to other nodes carry no key: from the browser's network, a node's address might be another machine's.
+
 ## Wrong guesses
 
 - The first version called any of the seller's hits "uncommitted" if it differed from the present row. That is also true of a row that somebody else has committed since. The node now lists the rows that the transaction has updated.

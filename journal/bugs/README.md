@@ -479,6 +479,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 ## Other broken promises
 
 - [Searches that waited for a dead shard overloaded the healthy ones](searches-of-a-dead-shard-overloaded-the-others.md)
+- [Losing one node turned health red, and the status advised `vouch`](lost-node-turned-health-red.md)
 - [A retired column's names count against its successor](retired-column-counts-against-its-successor.md)
 - [With the connector, `integer` to `bigint` left the index stale](connector-did-not-widen-a-field.md) (partly fixed)
 - [`snapdex rebuild DATABASE.TABLE` rebuilt another index](rebuild-took-a-database-for-a-schema.md)

@@ -51,6 +51,37 @@ fn it_shows_and_searches_any_cluster_over_tls() -> Result<()> {
 }
 
 #[test]
+fn vouching_is_advised_only_while_survivors_wait_for_a_member() -> Result<()> {
+    let cluster = Cluster::options().demo(10).start()?;
+    cluster.wait_for_green()?;
+    let status = || cluster.http(0).get("/_status")?.ok();
+    let advises_it = |status: &Value| status["problems"].to_string().contains("cannot come back");
+
+    cluster.kill("node-3")?;
+    let mut advice = None;
+    wait_for("the other nodes to take over", || {
+        let status = status()?;
+        advice = advice.take().or_else(|| advises_it(&status).then(|| status.clone()));
+        ensure!(status["health"] == "yellow", "{status}");
+        Ok(())
+    })?;
+    assert_eq!(advice, None);
+
+    // After a restart of all, two stores cannot tell whether the third has later commits.
+    cluster.restart("node-3")?;
+    cluster.wait_for_green()?;
+    cluster.kill_all()?;
+    ["store-1", "store-2", "node-1", "node-2"]
+        .into_iter()
+        .try_for_each(|it| cluster.restart(it))?;
+    wait_for("the advice", || {
+        let status = status()?;
+        ensure!(advises_it(&status) && status["health"] == "red", "{status}");
+        Ok(())
+    })
+}
+
+#[test]
 fn a_plain_node_has_no_writes() -> Result<()> {
     let cluster = small().demo(10).start()?;
     let response = cluster.http(0).post(SELLER, DELETE)?;

@@ -27,22 +27,32 @@ try {
 
   sql(`CREATE TABLE books (id bigint PRIMARY KEY, title text, author text, pages integer, in_print boolean, work_id bigint, kilos real);
     INSERT INTO books VALUES (1, 'The <i>Whale</i>', '<u>Melville</u>', 600, true, 9007199254740993, NULL),
-      (2, 'The Sea-Wolf', 'London', 350, true, NULL, 'NaN'), (3, 'White Fang', 'London', 250, false, NULL, 0.4)`);
+      (2, 'The Sea-Wolf', 'Jack London', 350, true, NULL, 'NaN'), (3, 'White Fang', 'Jack London', 250, false, NULL, 0.4)`);
   sql(`SELECT snapdex.create_index('books', '{"settings": {"number_of_shards": 2}, "mappings": {"properties": {
     "title": {"type": "text"}, "author": {"type": "keyword"}, "pages": {"type": "integer"},
     "in_print": {"type": "boolean"}, "work_id": {"type": "long"}, "kilos": {"type": "float"}}}}')`);
   await expectTexts("#results legend", ["author", "pages", "in_print", "kilos"]);
   await expectTexts("#results .facet:last-child .value", ["Under 0.2", "0.2 to 0.4", "0.4 to 0.8", "0.8 and up"]);
-  await page.click("#results [title=London]");
+  await page.click("#results [title='Jack London']");
   await expectTexts("#results h3", ["The Sea-Wolf", "White Fang"]);
   await page.click("#results [title=false]");
   await expectTexts("#results h3", ["White Fang"]);
 
   await page.reload();
+  await page.selectOption("#sort", { label: "pages, ascending" });
+  await expectTexts("#results h3", ["White Fang", "The Sea-Wolf", "The <i>Whale</i>"]);
+  // Two of these words are a keyword's value.
+  await page.fill("#words", "jack london wolf");
+  await expectTexts("#results h3", ["The Sea-Wolf"]);
   await page.fill("#words", "whlae");
   await expectTexts("#results h3, #results dd", ["The <i>Whale</i>", "<u>Melville</u>", "600", "true", "9007199254740993"]);
   await expectTexts("#results :is(mark, i, u)", ["Whale"]);
   await expectToFitTheWindow();
+
+  // The next search follows a column that has been renamed.
+  sql("ALTER TABLE books RENAME author TO writer");
+  await page.fill("#words", "");
+  await expectTexts("#results legend", ["writer", "pages", "in_print", "kilos"]);
 
   await page.click("#json summary");
   await page.fill("#json-body", '{"query": {"term": {"publisher": "x"}}}');
@@ -83,6 +93,16 @@ try {
   sql(`SELECT snapdex.rebuild_index('accounts', '{"mappings": {"_source": {"enabled": false}, "properties": {"note": {"type": "text"}}}}')`);
   await page.reload();
   await expectTexts("#results .total, #results dd", ["1 result"]);
+
+  // This page's own node falls silent, and then refuses connections.
+  const other = `${nodes[1].replace("http", "https")}/_console#search`;
+  let refuse;
+  const refusing = new Promise((resolve) => (refuse = resolve));
+  await page.route("**/_status", (route) => refusing.then(() => route.abort()));
+  await expectTexts("#health", ["waiting"]);
+  refuse();
+  await expectTexts("#health", ["no answer"]);
+  assert.equal(await page.getByRole("link", { name: "node-2" }).getAttribute("href"), other);
   assert.deepEqual(errors, []);
 } finally {
   await browser.close();

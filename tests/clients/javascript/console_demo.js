@@ -5,6 +5,7 @@ import { nodes, sql } from "./cluster.js";
 
 const MARKUP = `<img src=x onerror="alert(1)"> <b>unicorn</b> &amp; '); DELETE FROM listings; --`;
 const DOLLARS = new Intl.NumberFormat("en", { style: "currency", currency: "USD" });
+const dollars = (cents) => DOLLARS.format(cents / 100).replace(".00", "");
 const { browser, page, expectTexts } = await openBrowser();
 const errors = [];
 page.on("pageerror", (error) => errors.push(error));
@@ -22,8 +23,8 @@ async function expectPanes(rowsByPane) {
     const bands = edges.slice(1).map((to, at) => rows.filter(({ price }) => price >= edges[at] && price < to).length);
     await expectTexts(`#${pane} .total`, [`${rows.length} result${rows.length === 1 ? "" : "s"}`]);
     await expectTexts(`#${pane} .facet:first-child .count`, bands.map(String));
-    const mean = rows.reduce((sum, { price }) => sum + price, 0) / rows.length / 100;
-    await expectTexts(`#${pane} .mean`, rows.length ? [DOLLARS.format(mean).replace(".00", "")] : []);
+    const mean = rows.reduce((sum, { price }) => sum + price, 0) / rows.length;
+    await expectTexts(`#${pane} .mean`, rows.length ? [dollars(mean)] : []);
   }
 }
 
@@ -56,6 +57,37 @@ try {
   // The button has been drawn again, and has kept the focus.
   await page.keyboard.press("Space");
 
+  // All three panes sort and page together.
+  const byPrice = original.toSorted((a, b) => b.price - a.price || a.id - b.id).map(({ price }) => dollars(price));
+  const pages = Math.ceil(original.length / 4);
+  await page.selectOption("#demo-sort", { label: "Highest price" });
+  await expectTexts(".price", Array(3).fill(byPrice.slice(0, 4)).flat());
+  await page.click("#next");
+  await expectTexts(".price", Array(3).fill(byPrice.slice(4, 8)).flat());
+  await expectTexts("#page-number", [`Page 2 of ${pages}`]);
+  await page.click("#previous");
+  await expectTexts("#shopper .price", byPrice.slice(0, 4));
+  await page.click("#next");
+  await expectTexts("#page-number", [`Page 2 of ${pages}`]);
+
+  // Other words go back to the first page. These are a tag's value, and in no text.
+  await page.fill("#demo-words", "Free Shipping");
+  const tagged = sql("SELECT tags FROM listings").split("\n").filter((tags) => tags.includes("free shipping")).length;
+  await expectTexts(".total", Array(3).fill(`${tagged} results`));
+  await expectTexts("#page-number", [`Page 1 of ${Math.ceil(tagged / 4)}`]);
+
+  // The old hits are marked for as long as the new words have no answer.
+  let answer;
+  const answering = new Promise((resolve) => (answer = resolve));
+  await page.route("**/_search", (route) => answering.then(() => route.continue()));
+  await page.fill("#demo-words", "vintge boots");
+  await page.waitForFunction(() => globalThis.getComputedStyle(globalThis.panes, "::after").visibility === "visible");
+  await page.waitForSelector("#panes[aria-busy=true]");
+  answer();
+  await page.selectOption("#demo-sort", { label: "Best match" });
+  await expectPanes({ seller: original, shopper: original, report: original });
+  await page.waitForSelector("#panes[aria-busy=false]");
+
   const halved = original.map((row) => ({ ...row, price: row.price / 2 }));
   await page.click("#halve");
   await expectPanes({ seller: halved, shopper: original, report: original });
@@ -73,6 +105,11 @@ try {
   await endWith("#commit");
   await expectPanes({ seller: rest, shopper: vintageBoots(), report: original });
   await expectTexts(`#report [data-id="${deleted}"] .badge`, ["since removed"]);
+  // A reload keeps the report.
+  const pinned = await page.locator("#report-state").textContent();
+  await page.reload();
+  await expectPanes({ seller: rest, shopper: rest, report: original });
+  await expectTexts("#report-state", [pinned]);
   await page.click("#pin");
   await expectPanes({ seller: rest, shopper: rest, report: rest });
 
@@ -113,6 +150,14 @@ try {
   await expectPanes({ seller: [], shopper: [], report: [] });
   await page.fill("#demo-words", "leather hikin");
   await expectTexts("#shopper .hit:first-child mark", ["leather", "hiking"]);
+
+  // A report whose pin has gone says so, and is not replaced until that is asked for.
+  const { token } = JSON.parse(await page.evaluate('sessionStorage.getItem("snapdex-report")'));
+  assert((await page.request.delete(`${nodes[0]}/_search/point_in_time`, { headers, data: { pit_id: token } })).ok());
+  await page.reload();
+  await expectTexts("#report .error", ["This report's snapshot has ended. Pin the present to start another."]);
+  await page.click("#pin");
+  await expectPanes({ report: vintageBoots() });
   assert.deepEqual(errors, []);
 } finally {
   await browser.close();

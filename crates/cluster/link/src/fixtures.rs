@@ -79,5 +79,6 @@ pub fn node_report(replica: Option<ReplicaReport>) -> NodeReport {
         unusable_shards: Vec::new(),
         map_group_nonce: None,
         awaited_witnesses: Vec::new(),
+        http: String::new(),
     }
 }

@@ -41,8 +41,6 @@ export function send(method, path, body) {
     headers: { "content-type": "application/json", ...(key && { authorization: `Bearer ${key}` }) },
     // Otherwise the browser would answer a 401 with a dialogue of its own.
     credentials: "omit",
-    // A pin is released as its page closes.
-    keepalive: method === "DELETE",
     signal: AbortSignal.timeout(TIMEOUT_MS),
   });
 }
@@ -81,15 +79,19 @@ function significantDigits(number) {
 /**
  * Wraps a request that may be made again before its reply comes. Only the newest reply is handed on.
  * @template Reply
+ * @param {HTMLElement} results It is marked as busy until that reply has come.
  * @param {() => Promise<Reply>} ask
  * @param {(reply: Reply) => void} onReply
  */
-export function newestOnly(ask, onReply) {
+export function newestOnly(results, ask, onReply) {
   let asked = 0;
   return async () => {
     const turn = ++asked;
+    results.ariaBusy = "true";
     const reply = await ask();
-    if (turn === asked) onReply(reply);
+    if (turn !== asked) return;
+    results.ariaBusy = "false";
+    onReply(reply);
   };
 }
 

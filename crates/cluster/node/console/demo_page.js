@@ -2,12 +2,12 @@
 // node holds. The shopper's is fresh each time, and the report's is pinned.
 
 /** @import { Hit, SearchResponse } from "./types.js" */
-import { newestOnly, poll, request } from "./api.js";
+import { HttpError, newestOnly, poll, request } from "./api.js";
 import { renderActions, renderListing } from "./demo_listing.js";
 import { byId, element, show } from "./dom.js";
 import { Facet, rangesAround } from "./facets.js";
-import { count, dollars, duration, reason } from "./format.js";
-import { search, searchBody } from "./search.js";
+import { count, dollars, duration, number, reason } from "./format.js";
+import { MAX_HITS, chosenSort, search, searchBody } from "./search.js";
 
 /**
  * @typedef {object} Seller
@@ -20,12 +20,14 @@ import { search, searchBody } from "./search.js";
 
 export const SELLER_PATH = "_demo/seller";
 const HITS = 4;
-const MAX_HALVED = 10_000;
+const PIN_ITEM = "snapdex-report";
 
 const words = byId("demo-words", HTMLInputElement);
+const sort = byId("demo-sort", HTMLSelectElement);
 const form = {
   index: "",
-  fields: ["title^3", "title.unstemmed^2", "description", "brand.text", "category.text", "seller.text", "colours.text"],
+  fields: ["title^3", "title.unstemmed^2", "description", "brand.text", "category.text", "seller.text", "colours.text", "tags"],
+  keywords: ["tags"],
   facets: [
     new Facet("Price", "price", rangesAround([5000, 10_000, 20_000], dollars)),
     new Facet("Brand", "brand", 4),
@@ -34,15 +36,18 @@ const form = {
 };
 /** @type {Promise<string> | undefined} The token of the report's snapshot. */
 let pin;
+/** It counts from 0, and all three panes show it. */
+let page = 0;
 let hasTransaction = false;
 let lastAction = Promise.resolve();
 
 const refresh = newestOnly(
+  byId("panes"),
   async () => {
     /** @type {Promise<Seller>} */
     const seller = request("GET", SELLER_PATH);
-    pin ??= pinPresent();
-    return Promise.allSettled([seller, seller.then((it) => searchAt(it.transaction?.token, it.transaction?.updated_ids)), searchAt(), pin.then(searchAt)]);
+    pin ??= reportPin();
+    return Promise.allSettled([seller, seller.then((it) => searchAt(it.transaction?.token, it.transaction?.updated_ids)), searchAt(), pin.then(searchReport)]);
   },
   ([state, seller, shopper, report]) => {
     if (state.status === "fulfilled") showTransaction(state.value);
@@ -50,8 +55,30 @@ const refresh = newestOnly(
     showPane("seller", seller, baseline);
     showPane("shopper", shopper, baseline);
     showPane("report", report, baseline);
+    showPager([seller, shopper, report].flatMap((it) => (it.status === "fulfilled" ? [it.value.hits.total.value] : [])));
   },
 );
+
+function searchAnew() {
+  turnTo(0);
+}
+
+/** @param {number} wanted */
+function turnTo(wanted) {
+  page = Math.max(0, Math.min(wanted, MAX_HITS / HITS - 1));
+  refresh();
+}
+
+/** @param {number[]} totals Those of the panes that have an answer. */
+function showPager(totals) {
+  if (totals.length === 0) return;
+  const pages = Math.max(1, Math.ceil(Math.min(Math.max(...totals), MAX_HITS) / HITS));
+  // The last page's rows may have been deleted.
+  if (page >= pages) return turnTo(pages - 1);
+  show(byId("page-number"), `Page ${number(page + 1)} of ${number(pages)}`);
+  byId("previous", HTMLButtonElement).disabled = page === 0;
+  byId("next", HTMLButtonElement).disabled = page + 1 === pages;
+}
 
 /** @param {string} index The view's if there is one, or else the table's. */
 export function openDemoPage(index) {
@@ -59,13 +86,15 @@ export function openDemoPage(index) {
   form.index = index;
   show(byId("shopper-request"), element("code", "", `POST /${index}/_search`));
   show(byId("report-request"), element("code", "", `POST /${index}/_search {"pit": {"id": …}}`));
-  words.oninput = refresh;
+  words.oninput = searchAnew;
+  sort.onchange = searchAnew;
+  byId("previous").onclick = () => turnTo(page - 1);
+  byId("next").onclick = () => turnTo(page + 1);
   byId("halve").onclick = () => act(halvePrices);
   byId("commit").onclick = () => act(() => command("commit"));
   byId("rollback").onclick = () => act(() => command("rollback"));
-  byId("pin").onclick = () => act(async () => unpin());
+  byId("pin").onclick = () => act(unpin);
   ignoreRepeatedPresses(byId("seller"));
-  addEventListener("pagehide", unpin);
   // Commits from elsewhere, such as psql, show up too.
   poll(async () => (byId("demo-page").hidden ? undefined : refresh()));
 }
@@ -107,22 +136,40 @@ async function halvePrices() {
   /** @type {Seller} */
   const { transaction } = await request("GET", SELLER_PATH);
   const { pit, query, post_filter } = await searchBody(form, words.value, transaction?.token);
-  const { hits } = await search(form.index, { pit, query, post_filter, size: MAX_HALVED, _source: false });
+  const { hits } = await search(form.index, { pit, query, post_filter, size: MAX_HITS, _source: false });
   const ids = hits.hits.map((hit) => Number(hit._id)).filter(Number.isSafeInteger);
   await command({ write: { halve_prices: { ids } } });
 }
 
-/** @returns {Promise<string>} */
-async function pinPresent() {
-  const { pit_id } = await request("POST", `${form.index}/_search/point_in_time?keep_alive=30m`);
-  show(byId("report-state"), `pinned at ${new Date().toLocaleTimeString("en-GB")}`);
-  return pit_id;
+/** The tab remembers the report's pin, so that a reload shows the same report. */
+async function reportPin() {
+  const saved = sessionStorage.getItem(PIN_ITEM);
+  /** @type {{token: string, time: string}} */
+  const report = saved ? JSON.parse(saved) : await pinPresent();
+  sessionStorage.setItem(PIN_ITEM, JSON.stringify(report));
+  show(byId("report-state"), `pinned at ${report.time}`);
+  return report.token;
 }
 
-function unpin() {
-  // If this fails, the pin has expired or soon will.
-  pin?.then((pit_id) => request("DELETE", "_search/point_in_time", { pit_id })).catch(() => {});
+async function pinPresent() {
+  const { pit_id } = await request("POST", `${form.index}/_search/point_in_time?keep_alive=30m`);
+  return { token: pit_id, time: new Date().toLocaleTimeString("en-GB") };
+}
+
+async function unpin() {
+  const pit_id = await pin?.catch(() => undefined);
+  sessionStorage.removeItem(PIN_ITEM);
   pin = undefined;
+  // If this fails, the pin has expired or soon will.
+  if (pit_id) request("DELETE", "_search/point_in_time", { pit_id }).catch(() => {});
+}
+
+/** @param {string} token */
+function searchReport(token) {
+  return searchAt(token).catch((error) => {
+    const hasEnded = error instanceof HttpError && error.status === 404;
+    throw hasEnded ? new Error("This report's snapshot has ended. Pin the present to start another.") : error;
+  });
 }
 
 /**
@@ -133,7 +180,7 @@ function unpin() {
 async function searchAt(token, ownIds = []) {
   const body = await searchBody(form, words.value, token);
   const aggs = { ...body.aggs, results: { filter: body.post_filter, aggs: { mean: { avg: { field: "price" } } } } };
-  const response = await search(form.index, { ...body, aggs, size: HITS });
+  const response = await search(form.index, { ...body, aggs, sort: chosenSort(sort), from: page * HITS, size: HITS });
   return { ...response, differences: token ? await compareWithPresent(response.hits.hits, ownIds) : new Map() };
 }
 
@@ -190,7 +237,7 @@ function showPane(pane, outcome, baseline) {
   show(
     results,
     element("p", "summary", total, listings.length > 0 && element("span", "", "average price ", mean)),
-    element("div", "facets", ...form.facets.map((facet) => facet.render(response, refresh, baseline))),
-    listings.length ? element("ol", "hits", ...listings) : element("p", "empty", "Nothing matches at this snapshot."),
+    element("div", "facets", ...form.facets.map((facet) => facet.render(response, searchAnew, baseline))),
+    listings.length ? element("ol", "hits", ...listings) : element("p", "empty", `Nothing ${response.hits.total.value ? "more " : ""}matches at this snapshot.`),
   );
 }

@@ -1,23 +1,30 @@
 // Starts the console: asks for a key if the node wants one, polls the status, and switches pages.
 
-/** @import { Status } from "./types.js" */
+/** @import { Member, Status } from "./types.js" */
 import { HttpError, hasKey, needsAnotherKey, poll, rememberKey, request } from "./api.js";
 import { showCluster } from "./cluster_page.js";
 import { SELLER_PATH, openDemoPage } from "./demo_page.js";
-import { byId, show } from "./dom.js";
+import { byId, element, show } from "./dom.js";
 import { reason } from "./format.js";
 import { updatePlots } from "./plot.js";
 import { listIndexes, openSearchPage } from "./search_page.js";
+
+/** The status takes up to 4 s while the nodes elect new leaders. */
+const SILENCE_MS = 5000;
 
 /** @type {Status | undefined} */
 let status;
 /** @type {"absent" | "locked" | "open" | undefined} Unknown until the node has accepted the key. */
 let demo;
+/** @type {Map<string, URL>} The console of each node that has answered since this page was loaded. */
+const consoles = new Map();
 
 async function update() {
+  const silence = setTimeout(() => showSilence("yellow", "waiting", "This node is slow to answer"), SILENCE_MS);
   try {
     status = /** @type {Status} */ (await request("GET", "_status"));
-    showHealth(status.health, status.health, "");
+    showHealth(status.health, status.health);
+    rememberConsoles(status.nodes);
     showCluster(status);
     listIndexes(status);
     if (!demo) {
@@ -28,22 +35,48 @@ async function update() {
   } catch (error) {
     if (needsAnotherKey(error)) {
       demo = undefined;
-      showHealth("yellow", "needs a key", "");
+      showHealth("yellow", "needs a key");
       askForKey(hasKey() ? "That is neither the search key nor the admin key of this cluster." : "");
     } else {
-      showHealth("red", "no answer", `This node does not answer (${reason(error)}), so this page may be out of date. Try another node's console.`);
+      showSilence("red", "no answer", `This node does not answer (${reason(error)})`);
     }
+  } finally {
+    clearTimeout(silence);
   }
 }
 
 /**
  * @param {string} colour
  * @param {string} text
- * @param {string} warning
+ * @param {...(Node | string)} warning
  */
-function showHealth(colour, text, warning) {
+function showHealth(colour, text, ...warning) {
   Object.assign(byId("health"), { className: `state ${colour}`, textContent: text });
-  show(byId("unreachable"), warning);
+  byId("cluster-page").classList.toggle("outdated", warning.length > 0);
+  show(byId("unreachable"), ...warning);
+}
+
+/**
+ * Warns that this node is silent, and links to the others. The links have no key, because from the
+ * browser's network such an address might be another machine's.
+ * @param {string} colour
+ * @param {string} text
+ * @param {string} trouble
+ */
+function showSilence(colour, text, trouble) {
+  const others = [...consoles].filter(([, url]) => url.host !== location.host);
+  const links = others.flatMap(([name, url]) => [" ", Object.assign(element("a", "", name), { href: url.href + location.hash })]);
+  showHealth(colour, text, `${trouble}, so this page may be out of date.`, links.length ? " Try another node:" : "", ...links);
+}
+
+/** @param {Member[]} nodes */
+function rememberConsoles(nodes) {
+  for (const { name, http, address } of nodes) {
+    // A node that listens on every interface is looked for at the host that its peers know.
+    const host = http?.replace(/^(0\.0\.0\.0|\[::\])(?=:)/, address.replace(/:\d+$/, ""));
+    const url = `${location.protocol}//${host}/_console`;
+    if (host && URL.canParse(url)) consoles.set(name, new URL(url));
+  }
 }
 
 async function findDemo() {

@@ -12,21 +12,38 @@ const VALUES_PER_FACET = 5;
 const TERM_TYPES = ["keyword", "boolean"];
 const NUMBER_TYPES = ["long", "integer", "short", "byte", "double", "float", "scaled_float"];
 const TEXT_TYPES = ["text", "match_only_text", "search_as_you_type"];
+const SORTABLE_TYPES = [...NUMBER_TYPES, "date", "keyword"];
 
 /** @typedef {Mapping & {name: string, type: string}} Field */
 
+/** @typedef {SearchForm & {mappingJson: string, sortable: string[]}} IndexForm */
+
 /**
  * @param {string} index
- * @returns {Promise<SearchForm>}
+ * @param {IndexForm} [known] It is kept, with its ticks, unless the index or its mapping differs.
+ * @returns {Promise<IndexForm>}
  */
-export async function searchFormOf(index) {
+export async function searchFormOf(index, known) {
   /** @type {Record<string, {mappings: Mapping}>} */
   const reply = await request("GET", `${encodeURIComponent(index)}/_mapping`);
   const { mappings } = Object.values(reply)[0];
+  const mappingJson = JSON.stringify(mappings);
+  if (known?.index === index && known.mappingJson === mappingJson) return known;
   const fields = fieldsOf(mappings, "").filter((field) => field.index !== false);
   const searched = [TEXT_TYPES, ["keyword"]].flatMap((types) => fields.filter(({ type }) => types.includes(type)));
   const names = searched.slice(0, MAX_SEARCHED_FIELDS).map(({ name }) => name);
-  return { index, fields: names.length ? names : ["*"], facets: await facetsOf(index, fields), lacksSource: mappings._source?.enabled === false };
+  const facets = await facetsOf(index, fields);
+  const keywords = fields.filter(({ name, type }) => type === "keyword" && facets.some(({ field }) => field === name));
+  const sortable = fields.filter(({ type, doc_values }) => doc_values !== false && SORTABLE_TYPES.includes(type));
+  return {
+    index,
+    mappingJson,
+    fields: names.length ? names : ["*"],
+    keywords: keywords.map(({ name }) => name),
+    sortable: sortable.map(({ name }) => name),
+    facets,
+    lacksSource: mappings._source?.enabled === false,
+  };
 }
 
 /**

@@ -5,6 +5,8 @@
 import { request } from "./api.js";
 import { element } from "./dom.js";
 
+/** How far `from` and `size` can reach. */
+export const MAX_HITS = 10_000;
 const MAX_WORDS = 12;
 const MAX_SHOWN_LENGTH = 300;
 // These private-use characters surround each match, in place of HTML's tags.
@@ -15,6 +17,7 @@ const MARK_END = "\uE001";
  * @typedef {object} SearchForm
  * @property {string} index
  * @property {string[]} fields Those in which to look for words, each with any boost.
+ * @property {string[]} keywords Those in which to look for values of several words.
  * @property {Facet[]} facets
  * @property {boolean} [lacksSource] Whether the index has no `_source`, and so nothing to highlight.
  */
@@ -49,13 +52,22 @@ export async function searchBody(form, text, token) {
 }
 
 /**
+ * The `sort` that a menu stands for. Its values are JSON, apart from the empty one for the best match.
+ * @param {HTMLSelectElement} menu
+ */
+export function chosenSort(menu) {
+  return menu.value ? [JSON.parse(menu.value)] : undefined;
+}
+
+/**
  * Requires every word. Each is taken as typed if some row has it, or else as the start of a word, or
- * else as a typo. So "boot" does not also find books and boats.
+ * else as a typo. So "boot" does not also find books and boats. Neighbouring words may also
+ * be a keyword's value together, as "free shipping" is.
  * @param {SearchForm} form
  * @param {string} text
  * @param {object} [pit]
  */
-async function wordsQuery({ index, fields }, text, pit) {
+async function wordsQuery({ index, fields, keywords }, text, pit) {
   const words = text.split(/\s+/).filter(Boolean);
   if (words.length === 0) return { match_all: {} };
   if (words.length > MAX_WORDS) throw new Error(`Search for at most ${MAX_WORDS} words.`);
@@ -67,12 +79,30 @@ async function wordsQuery({ index, fields }, text, pit) {
     [`exact-${word}`, { filter: exact }],
     [`prefix-${word}`, { filter: prefix }],
   ]);
-  const { aggregations } = await search(index, { pit, size: 0, aggs: Object.fromEntries(counts) });
+  const runs = keywords.length ? runsOf(words, keywords) : [];
+  const aggs = Object.fromEntries([...counts, ...runs.map(({ name, filter }) => [name, { filter }])]);
+  const { aggregations } = await search(index, { pit, size: 0, aggs });
   const must = readings.map(([exact, prefix, fuzzy], word) => {
+    const values = runs.filter(({ name, first, end }) => first <= word && word < end && aggregations[name].doc_count > 0);
+    if (values.length > 0) return { bool: { should: [exact, ...values.map(({ filter }) => filter)] } };
     if (aggregations[`exact-${word}`].doc_count > 0) return exact;
     return aggregations[`prefix-${word}`].doc_count > 0 ? prefix : fuzzy;
   });
   return { bool: { must } };
+}
+
+/**
+ * Each run of two or three words, with a query for the keywords that begin with it.
+ * @param {string[]} words
+ * @param {string[]} keywords
+ */
+function runsOf(words, keywords) {
+  const bounds = words.flatMap((_, first) => [first + 2, first + 3].map((end) => ({ first, end })));
+  return bounds.filter(({ end }) => end <= words.length).map(({ first, end }) => {
+    const prefix = { value: words.slice(first, end).join(" "), case_insensitive: true };
+    const filter = { bool: { should: keywords.map((field) => ({ prefix: { [field]: prefix } })) } };
+    return { name: `run-${first}-${end}`, first, end, filter };
+  });
 }
 
 /**

@@ -1,25 +1,27 @@
 // The page that searches any index, by words and facets or with JSON.
 
 /** @import { Hit, Status } from "./types.js" */
-/** @import { SearchForm } from "./search.js" */
+/** @import { IndexForm } from "./mapping.js" */
 import { newestOnly, send } from "./api.js";
 import { button, byId, element, show } from "./dom.js";
 import { count, reason } from "./format.js";
 import { searchFormOf } from "./mapping.js";
-import { highlighted, search, searchBody } from "./search.js";
+import { MAX_HITS, chosenSort, highlighted, search, searchBody } from "./search.js";
 
 const HITS_PER_PAGE = 10;
 
 const indexes = byId("index", HTMLSelectElement);
 const words = byId("words", HTMLInputElement);
+const sort = byId("sort", HTMLSelectElement);
 const jsonBody = byId("json-body", HTMLTextAreaElement);
-/** @type {SearchForm | undefined} */
+/** @type {IndexForm | undefined} */
 let form;
 let isChoosingFacets = false;
 let lastBody = {};
 let size = HITS_PER_PAGE;
 
 const refresh = newestOnly(
+  byId("results"),
   () => results().catch((error) => [element("p", "error", reason(error))]),
   (children) => show(byId("results"), ...children),
 );
@@ -41,14 +43,27 @@ export function listIndexes(status) {
   if (form?.index !== indexes.value && !isChoosingFacets && !byId("search-page").hidden) openSearchPage();
 }
 
+/** Reads the mapping for each search, since a column may have been renamed or the index rebuilt. */
+async function currentForm() {
+  isChoosingFacets = true;
+  const read = await searchFormOf(indexes.value, form).finally(() => (isChoosingFacets = false));
+  // An overlapping search may have made the same form, whose facets are on the page by now.
+  if (form?.index === read.index && form.mappingJson === read.mappingJson) return form;
+  if (read.index !== indexes.value) return read;
+  form = read;
+  const orders = read.sortable.flatMap((field) => [
+    new Option(`${field}, ascending`, JSON.stringify({ [field]: "asc" })),
+    new Option(`${field}, descending`, JSON.stringify({ [field]: "desc" })),
+  ]);
+  show(sort, new Option("Best match", ""), ...orders);
+  return read;
+}
+
 async function results() {
-  if (form?.index !== indexes.value) {
-    isChoosingFacets = true;
-    form = await searchFormOf(indexes.value).finally(() => (isChoosingFacets = false));
-  }
-  const { index, facets } = form;
-  lastBody = { size, ...(await searchBody(form, words.value)) };
-  const response = await search(index, lastBody);
+  const current = await currentForm();
+  const body = { size, sort: chosenSort(sort), ...(await searchBody(current, words.value)) };
+  lastBody = body;
+  const response = await search(current.index, body);
   const { total, hits } = response.hits;
   const showMore = () => {
     size += HITS_PER_PAGE;
@@ -56,13 +71,13 @@ async function results() {
   };
   return [
     element("p", "summary", element("strong", "total", count(total.value, "result")), element("span", "took", `${response.took} ms`)),
-    element("div", "facets", ...facets.map((facet) => facet.render(response, openSearchPage))),
+    element("div", "facets", ...current.facets.map((facet) => facet.render(response, openSearchPage))),
     element(
       "div",
       "",
       element("ol", "hits", ...hits.map(renderHit)),
       hits.length === 0 && element("p", "empty", "Nothing matches."),
-      hits.length < total.value && element("p", "empty", button("more", showMore, "Show more")),
+      hits.length < Math.min(total.value, MAX_HITS) && element("p", "empty", button("more", showMore, "Show more")),
     ),
   ];
 }
@@ -83,6 +98,7 @@ function renderHit(hit) {
 }
 
 indexes.onchange = openSearchPage;
+sort.onchange = openSearchPage;
 words.oninput = openSearchPage;
 byId("json-copy").onclick = () => (jsonBody.value = JSON.stringify(lastBody, null, 2));
 byId("json-form").onsubmit = async (event) => {

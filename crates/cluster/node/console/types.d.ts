@@ -22,6 +22,7 @@ export interface Group {
 export interface Member {
   name: string;
   address: string;
+  http?: string;
   up: boolean;
   group: Group | null;
   disk: { free_bytes: number } | null;

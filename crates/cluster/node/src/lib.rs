@@ -19,6 +19,7 @@ mod executor;
 mod feed_bookmark;
 mod format7;
 mod http;
+mod leaderless_groups;
 mod lease;
 mod map;
 mod memory;
@@ -241,6 +242,7 @@ async fn serve(
     let node = Arc::new(Node {
         keys: map::KeyRing::new(discovery.clone(), database.clone()),
         name,
+        http_address: http.socket.local_addr()?,
         discovery: discovery.clone(),
         map_voter,
         commit_epochs,
@@ -256,7 +258,7 @@ async fn serve(
         store_metrics,
         cleanup: cleanup_rounds::start_cleanup_rounds(discovery.clone(), network.clone()),
     });
-    tracing::info!("{} serves HTTP on {}", node.name, http.socket.local_addr()?);
+    tracing::info!("{} serves HTTP on {}", node.name, node.http_address);
 
     let mut parts = tokio::task::JoinSet::<Result<()>>::new();
     let router =

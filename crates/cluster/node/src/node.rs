@@ -1,5 +1,6 @@
 //! A running node, and its handlers for requests from links and other nodes.
 
+use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,6 +26,7 @@ use crate::cleanup_rounds::CleanupRound;
 use crate::coalesced_poll::CoalescedPoll;
 use crate::diagnosis::{SearchMonitor, SearchOrigin};
 use crate::executor::{MAX_SMALL_BODY_BYTES, RequestExecutor, offload_if};
+use crate::leaderless_groups::{after_elections, are_replacing_a_leader};
 use crate::map::{ChangeRoster, EpochCheck, KeyRing, MapVoter, forwarding};
 use crate::memory::MemoryShares;
 use crate::metrics::Metrics;
@@ -38,6 +40,7 @@ const GRACE_PERIOD: Duration = Duration::from_millis(200);
 /// The parts of a node.
 pub struct Node {
     pub name: String,
+    pub http_address: SocketAddr,
     pub discovery: NodeDiscovery,
     pub map_voter: Arc<MapVoter>,
     /// Commits have rounds of their own, so that no search can hold them up.
@@ -132,6 +135,13 @@ impl Node {
         timeout(LONG_POLL, self.map_voter.offer(&watch)).await.ok()
     }
 
+    /// The cluster's status. If a node has just been lost, the others may first elect new leaders.
+    pub async fn cluster_status(&self) -> Result<Arc<ClusterStatus>> {
+        let is_electing =
+            |status: &Result<Arc<_>>| status.as_deref().is_ok_and(are_replacing_a_leader);
+        after_elections(|| self.status.get(), is_electing).await
+    }
+
     pub async fn report(
         self: Arc<Self>,
         GetNodeReport { expected, aborted }: GetNodeReport,
@@ -154,6 +164,7 @@ impl Node {
             unusable_shards: self.shards.unusable(),
             map_group_nonce,
             awaited_witnesses: self.map_voter.witnesses.awaited(),
+            http: self.http_address.to_string(),
         }
     }
 

@@ -14,6 +14,8 @@ use snapdex_protocol::status::{
 };
 use snapdex_protocol::{MemberId, Network};
 
+use crate::leaderless_groups;
+
 /// The problems that the members' `reports` show, in a cluster whose `status` is otherwise complete.
 pub fn diagnose(
     status: &ClusterStatus,
@@ -77,7 +79,7 @@ fn is_down(status: &ClusterStatus, member: &MemberStatus) -> ClusterProblem {
     if status.nodes.iter().any(|node| node.name == *name) {
         message += &format!(" If it is gone for good, run `snapdex remove {name}`.");
     }
-    if status.health == Health::Red {
+    if leaderless_groups::await_a_silent_member(status) {
         message += " If it cannot come back, and the others wait for it although their disks are \
                     intact, run `snapdex vouch`.";
     }

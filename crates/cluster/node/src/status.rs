@@ -124,6 +124,7 @@ async fn gather_groups(discovery: &NodeDiscovery, me: MemberId) -> ClusterStatus
     let member = |member: &Member, report: Option<Option<GroupReport>>| MemberStatus {
         name: member.name.clone(),
         address: member.address.clone(),
+        http: nodes.get(&member.id()).map(|report| report.http.clone()),
         up: report.is_some(),
         group: report.flatten(),
         versions: stores.get(&member.id()).map(|report| report.versions),

@@ -124,6 +124,9 @@ pub struct MemberStatus {
     pub name: String,
     /// Where its peers reach it.
     pub address: String,
+    /// For a node that answered, the address on which it listens for HTTP.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub http: Option<String>,
     /// Whether it answered just now.
     pub up: bool,
     /// Its part in the database's group, for a store, or in the map's, for a node.
@@ -291,6 +294,8 @@ pub struct NodeReport {
     pub map_group_nonce: Option<u32>,
     /// The addresses of the servers that it must hear from before its map can go on.
     pub awaited_witnesses: Vec<String>,
+    /// The address on which it listens for HTTP.
+    pub http: String,
 }
 
 /// The table of an index, in a PostgreSQL server.

@@ -58,6 +58,7 @@ async fn gives_up_index(database: IdleDatabase, answer: ClusterMap) -> bool {
             unusable_shards: Vec::new(),
             map_group_nonce: None,
             awaited_witnesses: Vec::new(),
+            http: String::new(),
         })
         .request_with(&Arc::new((Arc::new(answer), asked.clone())), async |state, _: ChangeMap| {
             state.1.send_modify(|asked| *asked += 1);

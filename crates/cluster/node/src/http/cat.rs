@@ -58,7 +58,7 @@ pub async fn indices(State(node): State<Arc<Node>>, mut call: HttpRequest) -> Ha
     let columns = names.split(',').map(|name| Ok((name, column(name)?)));
     let columns = columns.collect::<Result<Vec<_>>>()?;
 
-    let status = node.status.get().await?;
+    let status = node.cluster_status().await?;
     let list = |at| rows(&node, call.selector(), &status, at, deadline);
     let mut rows = node.coordinator.at_snapshot(None, deadline, list).await?;
     for key in order.iter().flat_map(|keys| keys.rsplit(',')) {

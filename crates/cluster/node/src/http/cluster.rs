@@ -67,7 +67,7 @@ pub async fn health(State(node): State<Arc<Node>>, mut call: HttpRequest) -> Han
     let is_acceptable =
         |status: &ClusterStatus| status.health >= wanted && (status.settled || !wants_no_moves);
     let status = loop {
-        let status = node.status.get().await?;
+        let status = node.cluster_status().await?;
         if is_acceptable(&status) || deadline.has_passed() {
             break status;
         }
@@ -117,7 +117,7 @@ fn health_json(status: &ClusterStatus, timed_out: bool) -> Value {
 
 pub async fn status(State(node): State<Arc<Node>>, call: HttpRequest) -> HandlerResult {
     call.expect_no_more()?;
-    let status = node.status.get().await?;
+    let status = node.cluster_status().await?;
     call.reply(json!(*status).to_string())
 }
 
@@ -135,7 +135,7 @@ pub async fn metrics(State(node): State<Arc<Node>>) -> Response {
 }
 
 pub async fn cluster_metrics(State(node): State<Arc<Node>>) -> HandlerResult {
-    Ok(prometheus_response(render_cluster(&*node.status.get().await?)))
+    Ok(prometheus_response(render_cluster(&*node.cluster_status().await?)))
 }
 
 pub async fn store_metrics(State(node): State<Arc<Node>>) -> HandlerResult {

@@ -121,6 +121,7 @@ mod tests {
             unusable_shards: Vec::new(),
             map_group_nonce: None,
             awaited_witnesses: Vec::new(),
+            http: String::new(),
             replicas: Vec::new(),
         };
         let is_resting = |&at: &u64| {
