@@ -2,7 +2,7 @@
 
 One page for each key decision: the problem, what was tried and its numbers, what was chosen, and what
 we guessed wrong. Pages are written at the time, so the code may have moved on. A design that lost is
-in the history, at the commit that its page names. Many things have since been renamed: see [the key to the old names](old-names.md).
+in the history, at the commit that its page names. Many things have since been renamed: `git show 15ecc4aa:journal/old-names.md` prints the key.
 
 **Visibility**
 

@@ -1,7 +1,7 @@
 # Names that a newcomer can guess
 
 An outside reader who knew Lucene, PostgreSQL and Raft could not guess 91 of our 192 terms, and was misled by 31 more. We renamed most types and modules, grouped the crates, and rewrote
-the comments. [The key](old-names.md) has the old and new names.
+the comments. `git show 15ecc4aa:journal/old-names.md` prints the old and new names.
 
 ## The test
 

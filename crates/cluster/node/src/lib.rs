@@ -28,6 +28,7 @@ mod node;
 mod placement;
 mod problem_diagnosis;
 mod raft_group_helpers;
+mod scoped_keys;
 mod search;
 mod shard_problems;
 mod shards;
@@ -67,6 +68,7 @@ pub use crate::http::WebOrigin;
 use crate::map::{EpochCheck, MapVoter};
 pub use crate::memory::{MIN_MEMORY_BYTES, MemoryShares};
 use crate::node::Node;
+use crate::scoped_keys::{KeyGatherer, KeyRing};
 use crate::search::{Coordinator, SearchResources};
 use crate::shards::{LocalReplicas, ReplicaResources};
 
@@ -238,9 +240,9 @@ async fn serve(
     });
     let polled = network.clone();
     let store_metrics = CoalescedPoll::start(move || metrics::fetch_from_stores(polled.clone()));
-    let key_gatherer = map::KeyGatherer::new(map_voter.clone(), database.clone());
+    let key_gatherer = KeyGatherer::new(map_voter.clone(), database.clone());
     let node = Arc::new(Node {
-        keys: map::KeyRing::new(discovery.clone(), database.clone()),
+        keys: KeyRing::new(discovery.clone(), database.clone()),
         name,
         http_address: http.socket.local_addr()?,
         discovery: discovery.clone(),

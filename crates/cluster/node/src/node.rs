@@ -27,9 +27,10 @@ use crate::coalesced_poll::CoalescedPoll;
 use crate::diagnosis::{SearchMonitor, SearchOrigin};
 use crate::executor::{MAX_SMALL_BODY_BYTES, RequestExecutor, offload_if};
 use crate::leaderless_groups::{after_elections, are_replacing_a_leader};
-use crate::map::{ChangeRoster, EpochCheck, KeyRing, MapVoter, forwarding};
+use crate::map::{ChangeRoster, EpochCheck, MapVoter, forwarding};
 use crate::memory::MemoryShares;
 use crate::metrics::Metrics;
+use crate::scoped_keys::KeyRing;
 use crate::search::{Coordinator, Deadline, SearchedIndex, now_micros, out_of_memory};
 use crate::shards::LocalReplicas;
 

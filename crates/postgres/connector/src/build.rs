@@ -15,8 +15,8 @@ use tokio::time::sleep;
 
 use crate::alteration;
 use crate::backfill::{self, RowsError};
+use crate::build_record::record_failure;
 use crate::catalogue::{CatalogueRow, TableId};
-use crate::definition::record_failure;
 use crate::earlier_writers::await_writers;
 use crate::generations::{Build, BuiltGeneration, Capture};
 use crate::labels::Labels;

@@ -16,10 +16,10 @@ use snapdex_mvcc::{FeedEvent, Generation};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::decoder::RETRY_PAUSE;
 use crate::log::Log;
 use crate::tenure::{DecodedCommit, Ended, Retirement, State, Step, Tenure};
 use crate::tokens::TokenMessage;
+use crate::writer::RETRY_PAUSE;
 
 /// The most steps that wait in each stage.
 pub const MAX_STEPS: usize = 8192;

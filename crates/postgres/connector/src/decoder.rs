@@ -7,7 +7,6 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
-use std::time::Duration;
 
 use anyhow::{Context, Result};
 use snapdex_link::Index;
@@ -23,7 +22,6 @@ use crate::tenure::{DecodedCommit, Ended, Retirement, Step, Tenure};
 use crate::tokens::TokenMessage;
 use crate::writer::{Others, Writer};
 
-pub const RETRY_PAUSE: Duration = Duration::from_millis(20);
 const MAX_QUEUED_TOKEN_BYTES: usize = 128 << 20;
 
 pub struct Decoder<'a> {

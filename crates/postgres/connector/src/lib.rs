@@ -17,6 +17,7 @@
 mod alteration;
 mod backfill;
 mod build;
+mod build_record;
 mod catalogue;
 mod channel_binding;
 mod check;
@@ -35,6 +36,7 @@ mod login;
 mod other_hosts;
 mod own_edits;
 mod pgoutput;
+mod prepared_transactions;
 mod probe;
 mod replication;
 mod restored_columns;

@@ -13,24 +13,19 @@ use std::time::{Duration, SystemTime};
 use anyhow::Result;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use snapdex_protocol::to_database::DatabaseError;
-use snapdex_schema::ErrorKind;
+use snapdex_schema::{Error, ErrorKind};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::login::{Login, SERVER_TIMEOUT, Server, Session};
 use crate::probe::Probe;
-use crate::tenure::{Ended, Tenure};
-use crate::upkeep;
 
 /// How long a host is given to answer somebody who is waiting.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 /// A rival that is overlooked would be deposed, so it is given longer.
 const RIVAL_TIMEOUT: Duration = Duration::from_secs(4);
-/// How long a search waits for prepared transactions while a host is silent.
-const PREPARED_TIMEOUT: Duration = Duration::from_secs(2);
-const POLL_INTERVAL: Duration = Duration::from_millis(10);
+const WATCH_INTERVAL: Duration = Duration::from_millis(500);
 
 /// It uses nothing in our schema, which the server may lack.
 const IDENTIFY: &str = "
@@ -145,13 +140,25 @@ impl OtherHosts {
         Some(refusal(transaction, &silent.address))
     }
 
+    /// Whether another host could take over while the primary still answers.
+    pub fn may_take_over_unnoticed(&self) -> bool {
+        !self.hosts.is_empty() && !self.is_old_primary_fenced
+    }
+
+    /// Refuses a search because `host` may have committed these prepared transactions.
+    pub fn refuse(&self, in_doubt: Vec<String>, host: &str) -> Error {
+        let reason = refusal(&in_doubt[0], host);
+        *self.in_doubt.lock() = in_doubt;
+        ErrorKind::Unavailable.because(reason)
+    }
+
     async fn ask_all(&self, patience: Duration) -> Vec<Option<Identity>> {
         let ask = async |host: &Host| timeout(patience, host.ask()).await.ok().flatten();
         join_all(self.hosts.iter().map(ask)).await
     }
 
     /// A host that does not say now that it is no successor.
-    async fn possible_successor(&self) -> Option<&str> {
+    pub async fn possible_successor(&self) -> Option<&str> {
         let mut answers = self.hosts.iter().zip(self.ask_all(ANSWER_TIMEOUT).await);
         let (host, _) = answers.find(|(_, it)| it.is_none_or(|it| it.succeeds(self.primary)))?;
         Some(&host.address)
@@ -184,11 +191,11 @@ async fn watch_host(
                 if identity.succeeds(primary) {
                     promoted.send_replace(Some(Promoted(server.address())));
                 }
-                sleep(upkeep::INTERVAL).await;
+                sleep(WATCH_INTERVAL).await;
             }
         }
         connection.send_replace(Connection::Failed);
-        sleep(upkeep::INTERVAL).await;
+        sleep(WATCH_INTERVAL).await;
     }
 }
 
@@ -198,42 +205,4 @@ fn refusal(transaction: &str, host: &str) -> String {
          promoted, and have committed the prepared transaction {transaction}. End that \
          transaction, or bring the host back"
     )
-}
-
-impl Tenure {
-    /// Fails if a successor may have committed one of the transactions that `probe` found prepared,
-    /// and the latest snapshot lacks it.
-    pub async fn settle_prepared(&self, probe: &Probe) -> Result<(), DatabaseError> {
-        let hosts = &self.other_hosts;
-        if probe.prepared.is_empty() || hosts.hosts.is_empty() || hosts.is_old_primary_fenced {
-            return Ok(());
-        }
-        let mut in_doubt = probe.prepared.clone();
-        let ending = async {
-            while !in_doubt.is_empty() {
-                sleep(POLL_INTERVAL).await;
-                let later = self.probe(Vec::new()).await?;
-                in_doubt.retain(|it| later.prepared.contains(it));
-            }
-            Ok::<_, Ended>(())
-        };
-        let asking = async {
-            hosts.possible_successor().await?;
-            sleep(PREPARED_TIMEOUT).await;
-            hosts.possible_successor().await
-        };
-        let doubted = tokio::select! {
-            ended = ending => {
-                ended?;
-                // The probe that found them gone took its snapshot before it looked.
-                self.catch_up(Vec::new()).await?;
-                None
-            }
-            doubted = asking => doubted,
-        };
-        let Some(host) = doubted else { return Ok(()) };
-        let reason = refusal(&in_doubt[0], host);
-        *hosts.in_doubt.lock() = in_doubt;
-        Err(ErrorKind::Unavailable.because(reason).into())
-    }
 }

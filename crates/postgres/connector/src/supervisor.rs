@@ -32,7 +32,7 @@ use crate::stuck_slot::DecodingFailures;
 use crate::tenure::{Ended, State, Tenure};
 use crate::token_cipher::TokenKey;
 use crate::tokens::Tokens;
-use crate::{build, check, definition, timeline, upkeep};
+use crate::{build, build_record, check, timeline, upkeep};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -214,7 +214,7 @@ impl Supervisor {
             log.state.serving.clear();
         }
         for (&table, built) in &mut log.state.serving {
-            definition::migrate(&log.session, table, &built.capture).await?;
+            build_record::migrate(&log.session, table, &built.capture).await?;
             let capture = Arc::get_mut(&mut built.capture).expect("it has just been read");
             capture.labels = Labels::read(&log.session, table, &capture.layout).await?;
         }

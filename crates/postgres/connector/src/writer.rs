@@ -6,6 +6,7 @@
 
 use std::collections::HashMap;
 use std::ops::Range;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use snapdex_link::{Index, Link, RefusalCost, Transaction};
@@ -15,12 +16,13 @@ use snapdex_relay::xid::Xid;
 use snapdex_schema::ErrorKind;
 use tokio::sync::{mpsc, oneshot};
 
-use crate::decoder::RETRY_PAUSE;
 use crate::login::Session;
 use crate::pgoutput::Change;
 use crate::replication::Lsn;
 use crate::tenure::{DecodedCommit, Retirement, Step, Tenure};
 use crate::text_row::TextRow;
+
+pub const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
 const TOO_LARGE: &str =
     "a transaction was too large for --change-memory, beside the others that were open";

@@ -29,8 +29,8 @@ use tokio_rustls::TlsAcceptor;
 use super::cors::WebOrigin;
 use super::request::{Caller, HttpError, error_json, json, missing_right};
 use super::rights::{Right, right_for};
-use crate::map::KeyRing;
 use crate::node::Node;
+use crate::scoped_keys::KeyRing;
 use crate::search::now_micros;
 
 /// How long a request waits for this node to learn whether its scoped key is good.

@@ -13,8 +13,8 @@ use snapdex_schema::{ErrorKind, Result};
 use tokio::time::timeout_at;
 
 use super::request::{HandlerResult, HttpRequest, error_json, invalid};
-use crate::map::KeyRing;
 use crate::node::Node;
+use crate::scoped_keys::KeyRing;
 use crate::search::{Deadline, IndexSelector, SearchedIndex, now_micros};
 
 const MAX_NAME_BYTES: usize = 128;

@@ -23,7 +23,6 @@ use tokio_util::io::{ReaderStream, StreamReader};
 
 use super::connections::TRANSFER_TIMEOUT;
 use super::filter_path::FilterPath;
-use super::shaping::Shape;
 use crate::search::{Deadline, IndexSelector};
 
 const MAX_DISCARDED_BYTES: usize = 256 << 20;
@@ -45,6 +44,15 @@ pub struct HttpRequest {
     pub key_hash: Option<KeyHash>,
     caller: Caller,
     shape: Shape,
+}
+
+/// The form in which a request wants its response, of which this is an extension.
+#[derive(Clone)]
+pub struct Shape {
+    pub is_pretty: bool,
+    pub filter_path: Option<FilterPath>,
+    /// That of the search. Any other response gets the default time to be filtered.
+    pub deadline: Option<Deadline>,
 }
 
 /// What a request says to do about names that stand for no index. See [`IndexSelector`].

@@ -4,21 +4,11 @@ use axum::body::to_bytes;
 use axum::http::header::CONTENT_LENGTH;
 use axum::response::Response;
 
-use super::filter_path::FilterPath;
-use super::request::{HttpError, json};
+use super::request::{HttpError, Shape, json};
 use crate::search::Deadline;
 
 /// `?pretty` is ignored if the response would become larger, since it is applied in one step.
 const MAX_PRETTY_BYTES: usize = 8 << 20;
-
-/// The form in which a request wants its response, of which this is an extension.
-#[derive(Clone)]
-pub struct Shape {
-    pub is_pretty: bool,
-    pub filter_path: Option<FilterPath>,
-    /// That of the search. Any other response gets the default time to be filtered.
-    pub deadline: Option<Deadline>,
-}
 
 /// Gives a response its [`Shape`], if it has one.
 pub async fn apply(mut response: Response) -> Response {

@@ -20,7 +20,7 @@ use snapdex_schema::{Error, ErrorKind, Result};
 use tokio::time::{Instant, sleep};
 
 use super::MapGroupMember;
-use super::grants::refusal;
+use super::changes::refusal;
 use super::witnesses::{maps_of, reach};
 
 const SAVE_TIMEOUT: Duration = Duration::from_secs(2);

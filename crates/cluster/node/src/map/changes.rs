@@ -218,7 +218,7 @@ fn assign(map: &mut ClusterMap, name: &str, desired_state: DesiredNodeState) -> 
     Ok(())
 }
 
-fn refusal(reason: String) -> Error {
+pub(super) fn refusal(reason: String) -> Error {
     ErrorKind::Invalid.because(reason)
 }
 

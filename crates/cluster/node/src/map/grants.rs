@@ -14,9 +14,10 @@ use snapdex_protocol::record::{
     Seat, Standing, Terms, Testimony, testimony_at,
 };
 use snapdex_protocol::to_node::NotLeader;
-use snapdex_schema::{ErrorKind, Result};
+use snapdex_schema::Result;
 
 use super::MapGroupMember;
+use super::changes::refusal;
 use super::standbys::{forget, mark_absent};
 use super::witnesses::reach;
 
@@ -209,8 +210,4 @@ impl MapGroupMember {
         }
         Ok(seats)
     }
-}
-
-pub(super) fn refusal(reason: String) -> snapdex_schema::Error {
-    ErrorKind::Invalid.because(reason)
 }

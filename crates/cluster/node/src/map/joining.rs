@@ -7,10 +7,11 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use serde::{Deserialize, Serialize};
 use snapdex_protocol::discovery::{ClusterDescription, NodeDiscovery, describe_at};
-use snapdex_protocol::map::{ClusterMap, NodeInfo, ReplicaGroup};
+use snapdex_protocol::map::{ClusterMap, MapId, NodeInfo, ReplicaGroup};
 use snapdex_protocol::to_node::NotLeader;
-use snapdex_protocol::{Cluster, Member, MemberId, Request, state_file};
+use snapdex_protocol::{Cluster, Member, MemberId, Request, requests, state_file};
 use snapdex_schema::Result;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -21,6 +22,14 @@ const FILE: &str = "known-stores";
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 const REFUSAL_PAUSE: Duration = Duration::from_secs(10);
 const ATTEMPT: Duration = Duration::from_secs(3);
+
+/// Asks the map's leader for the live map's id, which it confirms with a majority.
+#[derive(Serialize, Deserialize)]
+pub struct GetLiveMapId;
+
+requests! {
+    GetLiveMapId = 45 => Result<MapId, NotLeader>;
+}
 
 /// Waits until `seeds`, or the members saved in `dir`, describe the cluster. There must be at least
 /// one seed.

@@ -22,10 +22,7 @@ mod forgotten_failover;
 pub mod forwarding;
 mod grants;
 mod joining;
-mod key_gathering;
-mod keys;
 mod pending_proposal;
-mod protocol_version;
 mod refounding;
 mod stalled_copies;
 mod standbys;
@@ -58,9 +55,7 @@ pub use self::bootstrap::bootstrap_if_new;
 pub use self::changes::ChangeRoster;
 pub use self::epoch_check::{EpochCheck, PendingEpoch};
 pub use self::forgotten_failover::note_if_copied;
-pub use self::joining::{ask_leader, call_leader, discover_cluster, stay_registered};
-pub use self::key_gathering::KeyGatherer;
-pub use self::keys::KeyRing;
+pub use self::joining::{GetLiveMapId, ask_leader, call_leader, discover_cluster, stay_registered};
 use self::pending_proposal::PendingProposal;
 pub use self::witnesses::Witnesses;
 use crate::raft_group_helpers;
@@ -82,13 +77,13 @@ fn group_id(group_nonce: u32) -> GroupId {
 
 /// Runs this node's member of the map's Raft group, whenever the map makes the node a voter.
 pub struct MapVoter {
-    me: MemberId,
+    pub me: MemberId,
     dir: PathBuf,
     /// The id of its [`Birthmark`], unless that cannot be read.
     folder_id: Option<u64>,
     disk: DiskMonitor,
     consensus: Consensus,
-    discovery: NodeDiscovery,
+    pub discovery: NodeDiscovery,
     pub witnesses: Witnesses,
     member: RwLock<Option<Arc<MapGroupMember>>>,
 }
@@ -292,9 +287,8 @@ impl MapVoter {
             }
             outcome = applier.run(&group, events) => outcome,
             () = member.keep_attesting(&self.witnesses) => Ok(()),
-            () = self.witnesses.end_vouches(|| call_leader(&self.discovery, &keys::GetLiveMapId)) => Ok(()),
+            () = self.witnesses.end_vouches(|| call_leader(&self.discovery, &GetLiveMapId)) => Ok(()),
             () = allocator::run(&member, self.me) => Ok(()),
-            () = protocol_version::keep_raising(&member, self.me) => Ok(()),
             () = self.hear_for_new_leader(&member) => Ok(()),
             () = following_target => Ok(()),
         };
@@ -307,7 +301,7 @@ impl MapVoter {
 
 impl MapGroupMember {
     /// The live map, if this node leads.
-    async fn confirm(&self) -> Result<Arc<ClusterMap>, NotLeader> {
+    pub async fn confirm(&self) -> Result<Arc<ClusterMap>, NotLeader> {
         let held = self.copy.get();
         let (map, term) = self.read().await?;
         if self.begun_term.load(Relaxed) == term {
@@ -321,7 +315,7 @@ impl MapGroupMember {
 
     /// Applies `change` to the map and commits the result, if this node leads. Returns the result
     /// of `change` and the new map.
-    async fn edit<T>(
+    pub async fn edit<T>(
         &self,
         change: impl FnOnce(&mut ClusterMap) -> T,
     ) -> Result<(T, Arc<ClusterMap>), NotLeader> {
@@ -467,7 +461,7 @@ impl MapGroupMember {
         if is_live { Ok(()) } else { Err(NotLeader::default()) }
     }
 
-    fn leader(&self) -> Option<MemberId> {
+    pub fn leader(&self) -> Option<MemberId> {
         self.group.status().borrow().leader
     }
 

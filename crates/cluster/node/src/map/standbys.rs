@@ -11,7 +11,7 @@ use snapdex_protocol::to_node::NotLeader;
 use snapdex_schema::Result;
 
 use super::MapGroupMember;
-use super::grants::refusal;
+use super::changes::refusal;
 
 /// Every standby may be a witness, and be asked whenever the map needs one.
 const MAX_STANDBYS: usize = 64;

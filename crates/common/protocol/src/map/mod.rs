@@ -60,7 +60,7 @@ pub struct ClusterMap {
     /// Which database the cluster follows. Its floors rise without a new version, so only the map's
     /// voters have the latest.
     pub record: DatabaseRecord,
-    /// The version of the protocol that the last rolling upgrade reached, or 0. It never falls.
+    /// The version of the protocol that a rolling upgrade has reached, or 0. No release has raised it yet.
     pub raised_protocol_version: u16,
     /// The keys that operators have issued.
     pub keys: Arc<ScopedKeys>,

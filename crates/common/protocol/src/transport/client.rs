@@ -296,12 +296,6 @@ impl Network {
         timeout(limit, Network::call_once(&client, address, callee, request)).await?
     }
 
-    /// The newest version of the protocol that both this process and `member` speak, if it answers.
-    pub async fn version_with(cluster: &Cluster, member: &Member) -> Option<u16> {
-        let greeting = greet(cluster, &member.address, Some(member.id()), Channel::Control);
-        Some(timeout(ONE_CALL_TIMEOUT, greeting).await.ok()?.ok()?.1.version)
-    }
-
     /// The cluster id of whatever answers as `member` at its address.
     pub(crate) async fn sight(cluster: &Cluster, member: &Member) -> Sighting {
         let client = Cluster { identity: ClusterIdentity::default(), ..cluster.clone() };

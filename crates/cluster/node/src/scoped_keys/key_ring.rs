@@ -8,7 +8,7 @@
 //! Requests renew the lease in the background. A node that sees no scoped key never asks.
 //!
 //! The map itself may have gone back, so its leader gives no lease until it has gathered the other
-//! copies of the keys (`key_gathering.rs`).
+//! copies of the keys (`gathering.rs`).
 
 use std::future::ready;
 use std::sync::Arc;
@@ -19,16 +19,16 @@ use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 use snapdex_protocol::discovery::{NodeDiscovery, SaveMap};
 use snapdex_protocol::known_keys::ExchangeKeys;
-use snapdex_protocol::map::{ClusterMap, KeyHash, MapId, ScopedKey, ScopedKeys};
+use snapdex_protocol::map::{ClusterMap, KeyHash, ScopedKey, ScopedKeys};
 use snapdex_protocol::to_node::NotLeader;
 use snapdex_protocol::{Member, Router, requests};
 use snapdex_schema::{ErrorKind, Result};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::key_gathering::GetKeyLease;
-use super::{MapVoter, call_leader};
+use super::gathering::GetKeyLease;
 use crate::database::DatabaseClient;
+use crate::map::{GetLiveMapId, MapVoter, call_leader};
 
 /// It is long enough to outlast an election.
 const LEASE: Duration = Duration::from_secs(3);
@@ -44,10 +44,6 @@ const MAX_TOTAL_BYTES: usize = 1 << 20;
 /// about 60 bytes.
 const MAX_ENTRIES: usize = 50_000;
 
-/// Asks the map's leader for the live map's id, which it confirms with a majority.
-#[derive(Serialize, Deserialize)]
-pub(super) struct GetLiveMapId;
-
 /// Changes the keys. It may be repeated.
 #[derive(Serialize, Deserialize)]
 enum ChangeKeys {
@@ -61,7 +57,6 @@ enum ChangeKeys {
 }
 
 requests! {
-    GetLiveMapId = 45 => Result<MapId, NotLeader>;
     ChangeKeys = 46 => Result<Result<()>, NotLeader>;
 }
 

@@ -16,8 +16,8 @@ use snapdex_protocol::to_node::NotLeader;
 use snapdex_protocol::{Router, requests};
 use tokio::time::{sleep, timeout};
 
-use super::MapVoter;
 use crate::database::DatabaseClient;
+use crate::map::MapVoter;
 
 const INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
