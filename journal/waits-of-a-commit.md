@@ -38,7 +38,8 @@ The first run at 6 ms gained 11% even with one client, which none of the changes
 Beside PostgreSQL, before this work, the median transaction took 21.9, 24.1 and 30.0 ms with 1, 16 and 128 clients, in one run at 6 ms. The goal for a `COMMIT` is 3 ms plus 1.3 times its log write, one trip and a node's fsync.
 With folders in memory that is about 11 ms beside PostgreSQL and 19 beside the stand-in, so **both miss it**. We did not time the changed extension, or run `bench/pgbench`.
 
-In one of a dozen runs, the new build's cluster stayed red after `bench/pair` had killed it to insert its proxies, before any table existed. Its logs were lost, and the cause is not known. It did not recur in 22 such restarts without proxies.
+`bench/pair` kills each new cluster as soon as it is green, and starts it again behind its proxies. At a load of about 200, one of the two clusters then did not recover within 45 s in 3 of 13 runs of the earlier build, and in 1 of 19 of the new one.
+Its members refused each other as being of "another cluster of the same name". **We did not find the cause.** It did not happen in 30 such restarts without proxies.
 
 ## Not done
 
