@@ -171,6 +171,7 @@ in the history, at the commit that its page names. Many things have since been r
 - [A node's replicas share its memory](replicas-share-memory.md)
 - [What a rebuild's body leaves out](partial-bodies.md)
 - [An independent check of the fixes after 15ecc4aa](check-after-15ecc4aa.md)
+- [An independent check of the promises, at protocol 16](check-of-protocol-16.md)
 - [Every hit in SQL](every-hit-in-sql.md)
 - [Altering an index without a rebuild](altering-an-index.md)
 - [Rescore and hybrid as stages](rescore-and-hybrid.md)
