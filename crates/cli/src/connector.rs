@@ -3,13 +3,14 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::Result;
+use anyhow::{Context, Result, bail};
 use clap::Args;
 use snapdex_connector::{Config, Finding, Login};
 
+use crate::connection_string::ConnectionString;
 use crate::serve::{MemberArguments, parse_address, raise_open_file_limit};
 use crate::terminal::say;
-use crate::tls::Trust;
+use crate::tls::{Trust, client_config_for_any_name};
 
 /// Follow a PostgreSQL that cannot load the extension, such as a managed one
 ///
@@ -62,16 +63,26 @@ struct DatabaseArguments {
     /// A file with the role's password. It is read again for each connection
     #[arg(long, value_name = "PATH")]
     password_file: Option<PathBuf>,
-    /// A PEM file with the authorities of the server's certificate [default: the system's]
+    /// A PEM file with the authorities of the server's certificate [default: sslrootcert, or the system's]
     #[arg(long, value_name = "PATH")]
     database_ca: Option<PathBuf>,
 }
 
 impl DatabaseArguments {
     fn login(self) -> Result<Login> {
-        let is_tls_expected = self.database_ca.is_some();
-        let tls = self.database_ca.map_or(Trust::System, Trust::File).client_config()?;
-        Login::new(&self.database, self.password_file, tls, is_tls_expected)
+        let ConnectionString { for_driver, trust, accepts_any_name } =
+            ConnectionString::parse(&self.database).context("cannot read the connection string")?;
+        let trust = self.database_ca.map(Trust::File).or(trust);
+        let is_tls_expected = trust.is_some();
+        let tls = match trust {
+            Some(Trust::File(path)) if accepts_any_name => client_config_for_any_name(&path)?,
+            // A public authority gives a certificate to anybody.
+            _ if accepts_any_name => {
+                bail!("sslmode=verify-ca needs the server's own authority in sslrootcert")
+            }
+            trust => trust.unwrap_or(Trust::System).client_config()?,
+        };
+        Login::new(&for_driver, self.password_file, tls, is_tls_expected)
     }
 }
 

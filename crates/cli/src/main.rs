@@ -7,6 +7,7 @@ mod cluster_http_client;
 mod cluster_location;
 mod cluster_manifest;
 mod config;
+mod connection_string;
 mod connector;
 mod credentials;
 mod database_commands;

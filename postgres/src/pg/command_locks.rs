@@ -71,7 +71,13 @@ unsafe fn replaced_by(command: *mut pg_sys::Node) -> Vec<TableId> {
         let name = match (*command).type_ {
             NodeTag::T_TruncateStmt => return truncated_by(&*command.cast()),
             NodeTag::T_ViewStmt => {
-                Some(&*command.cast::<pg_sys::ViewStmt>()).filter(|it| it.replace).map(|it| it.view)
+                let pg_sys::ViewStmt { view, replace, .. } = *command.cast();
+                // It replaces no namesake in a later schema of the search path.
+                let is_replaced = |found: TableId| {
+                    pg_sys::get_rel_namespace(found.oid())
+                        == pg_sys::RangeVarGetCreationNamespace(view)
+                };
+                (replace && TableId::of_name(view).is_some_and(is_replaced)).then_some(view)
             }
             NodeTag::T_RenameStmt => {
                 let rename = &*command.cast::<pg_sys::RenameStmt>();

@@ -106,7 +106,28 @@ fn expect_tls_and_credentials(cluster: &Cluster) -> Result<()> {
 
 #[test]
 fn postgres_and_its_standby_need_tls_and_credentials() -> Result<()> {
-    expect_tls_and_credentials(&start_secure(Cluster::options().nodes(1).postgres().standbys(1))?)
+    let options = Cluster::options().nodes(1).postgres().standbys(1);
+    let cluster = start_secure(options.env("PGPASSWORD", "that of another server"))?;
+    expect_tls_and_credentials(&cluster)?;
+    expect_check_to_verify_the_server(&cluster)
+}
+
+fn expect_check_to_verify_the_server(cluster: &Cluster) -> Result<()> {
+    let Client { authority, secret, .. } = Client::of(cluster)?;
+    let password = secret.derive(Credential::SqlPassword);
+    let authority = format!("sslrootcert={}", authority.display());
+    for (options, logs_in) in [
+        (format!("sslmode=verify-full {authority}"), true),
+        (format!("sslmode=verify-ca {authority} gssencmode=disable"), true),
+        ("sslmode=verify-full sslrootcert=system".into(), false),
+        ("sslmode=verify-ca".into(), false),
+    ] {
+        let database = format!("{} password={password} {options}", cluster.connection_string());
+        let mut check = Command::new(snapdex_tests::binary());
+        let output = check.arg("check-database").env("SNAPDEX_DATABASE", database).output()?;
+        assert_eq!(output.status.code() != Some(2), logs_in, "{options}: {output:?}");
+    }
+    Ok(())
 }
 
 #[test]

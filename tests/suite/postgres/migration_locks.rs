@@ -252,3 +252,14 @@ fn a_build_holds_no_table_while_it_waits_for_a_redefinition() -> Result<()> {
     }
     expect_all_exact(&mut sql)
 }
+
+#[test]
+fn a_new_view_waits_for_no_reader_of_a_namesake_in_a_later_schema() -> Result<()> {
+    let (cluster, mut sql) = with_three_indexes()?;
+    let mut reader = cluster.sql()?;
+    reader.run("BEGIN; TABLE v")?;
+    sql.run("CREATE SCHEMA own; SET search_path = own, public; SET lock_timeout = '20s'")?;
+    sql.run("CREATE OR REPLACE VIEW v AS SELECT 7 AS id")?;
+    assert_eq!(sql.value("TABLE own.v")?, "7");
+    expect_all_exact(&mut reader)
+}

@@ -285,6 +285,8 @@ impl PostgresServer {
     fn command(&self, program: &str, data: &str) -> Command {
         let mut command = Command::new(self.installation.program(program));
         command.current_dir("/").env("PGDATA", self.path(data)).env("LC_ALL", "C");
+        // A standby would try it in place of the password in its own file.
+        command.env_remove("PGPASSWORD");
         if let Some(user) = &self.user {
             // libpq fails if it may not look for a client's certificate in the home folder.
             command.uid(user.uid.as_raw()).gid(user.gid.as_raw()).env("HOME", &user.dir);

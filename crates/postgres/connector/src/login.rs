@@ -58,7 +58,7 @@ pub struct Session {
 }
 
 impl Login {
-    /// Reads a connection string or URL as libpq has them. Unless it says `sslmode=disable`, any host
+    /// Reads a connection string or URL as the driver has them. Unless it says `sslmode=disable`, any host
     /// but loopback must use TLS, and so must loopback if `is_tls_expected`.
     pub fn new(
         text: &str,
@@ -66,7 +66,6 @@ impl Login {
         tls: ClientConfig,
         is_tls_expected: bool,
     ) -> Result<Login> {
-        let text = text.replace("sslmode=verify-full", "sslmode=require");
         let mut config: Config = text.parse().context("cannot read the connection string")?;
         ensure!(config.get_user().is_some(), "the connection string names no user");
         ensure!(config.get_hostaddrs().is_empty(), "give host in place of hostaddr");
