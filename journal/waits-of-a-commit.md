@@ -39,7 +39,8 @@ Beside PostgreSQL, before this work, the median transaction took 21.9, 24.1 and 
 With folders in memory that is about 11 ms beside PostgreSQL and 19 beside the stand-in, so **both miss it**. We did not time the changed extension, or run `bench/pgbench`.
 
 `bench/pair` kills each new cluster as soon as it is green, and starts it again behind its proxies. At a load of about 200, one of the two clusters then did not recover within 45 s in 3 of 13 runs of the earlier build, and in 1 of 19 of the new one.
-Its members refused each other as being of "another cluster of the same name". **We did not find the cause.** It did not happen in 30 such restarts without proxies.
+Its members refused each other as being of "another cluster of the same name". It did not happen in 30 such restarts without proxies.
+The logs show why. Behind proxies, a store's nodes all have new addresses, so it counts as moved. The stores were started first, and one that reached no node drew a new id, as a copy must. The benchmark now starts the nodes first.
 
 ## Not done
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::future::OptionFuture;
-use snapdex_tests::{Cluster, Process};
+use snapdex_tests::{Cluster, Http, Process, Role, wait_for};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
@@ -61,7 +61,13 @@ impl FaultProxies {
     pub fn insert_in_all(&self, cluster: &mut Cluster) -> Result<()> {
         cluster.kill_all()?;
         cluster.processes_mut().iter_mut().try_for_each(|process| self.insert_in(process))?;
-        cluster.processes().iter().try_for_each(|process| cluster.restart(&process.name))?;
+        // A store whose nodes all have new addresses founds another cluster unless one of them answers.
+        for node in cluster.nodes() {
+            cluster.restart(&node.name)?;
+            wait_for("a node to answer", || Http::new(&node.address).get("/"))?;
+        }
+        let mut others = cluster.processes().iter().filter(|process| process.role != Role::Node);
+        others.try_for_each(|process| cluster.restart(&process.name))?;
         cluster.wait_for_green()
     }
 
