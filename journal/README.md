@@ -106,7 +106,7 @@ in the history, at the commit that its page names. Many things have since been r
 - [One answer, from two implementations](one-answer.md)
 - [Checking the stand-in's SQL against PostgreSQL](sql-against-postgres.md)
 - [Can the scenarios fail?](scenarios.md)
-- [What the summaries and the direct confirmations gained together](speed-against-15ecc4aa.md)
+- [Speed against the release 15ecc4aa, and against OpenSearch](speed-against-15ecc4aa.md)
 - [One queue for all the tests](test-queue.md)
 - [Testing beside PostgreSQL](testing-beside-postgres.md)
 - [The model check](model-check.md)
