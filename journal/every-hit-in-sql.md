@@ -32,4 +32,6 @@ The planner's estimate does not ask the cluster, since `EXPLAIN` and planning wo
 | 1,000,000 by score | 2.3 to 2.8 s | 3.1 to 3.2 s |
 | 1,000,000 by `_id` | 1.9 to 2.1 s | 2.3 to 2.4 s |
 
+One later run, of a million out of two million rows beside compilers on every core, took 14 s. A tenth of that table took 0.7 s.
+
 The goal of a million in a second is missed, and the time has not been profiled. Two things are known to be wasted: a node prints each page as a whole response and then parses it, and no page is searched while SQL stores the last.

@@ -15,8 +15,17 @@ Each stage is a whole `RootSearch`, so it has exact statistics and survives a le
 
 ## What it costs
 
-A `hybrid` of n clauses is n + 2 searches in turn, and a `rescore` is 3. The last scores every match, because a function has no bound to prune by. None of this has been timed.
+A `hybrid` of n clauses is n + 2 searches in turn, and a `rescore` is 3. The last scores every match, because a function has no bound to prune by.
 The stages of a `hybrid` are independent and could share their rounds, and the rows outside a window could be ranked with pruning.
+
+These are the nodes' ms of CPU for one search through SQL, as the mean of 20 with different words. It is one run of a release build on three nodes, at a load of about 80. The table had six words a row.
+
+| | a word with `_name` | `pinned` | `rescore` | `hybrid` | a histogram | with `cumulative_sum` and `bucket_sort` |
+|---|---:|---:|---:|---:|---:|---:|
+| 200,000 rows | 1.1 | 1.6 | 1.8 | 2.2 | 1.7 | 1.0 |
+| 2 million rows | 1.4 | 1.9 | 3.9 | 3.1 | 2.0 | 2.0 |
+
+A plain word took 1.7 ms on the larger table. It came first, so its 4.1 ms on the smaller includes warming up, and differences under 1 ms are noise.
 
 The oracle runs the stages with its own scans, but shares the code that derives them. So the fusion's arithmetic is checked by hand-computed cases, and `rescore` by OpenSearch too.
 
