@@ -16,6 +16,8 @@ pub enum Release {
     Format8,
     /// The commit 15ecc4aa.
     Format9,
+    /// The commit cb9dfb1e.
+    Format10,
 }
 
 impl Release {
@@ -25,6 +27,7 @@ impl Release {
             Release::Format7 => "86db9f1a",
             Release::Format8 => "0a4003d0",
             Release::Format9 => "15ecc4aa",
+            Release::Format10 => "cb9dfb1e",
         };
         let mut build = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/build-released"));
         let output = build.arg(commit).env_remove("PG_CONFIG").stderr(Stdio::inherit()).output()?;

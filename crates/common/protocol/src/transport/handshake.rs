@@ -28,7 +28,7 @@ use crate::secret::SecretValue;
 use crate::{Cluster, ClusterId, MemberId, stable_hash};
 
 /// The versions of the protocol that this release speaks.
-pub const PROTOCOL_VERSIONS: RangeInclusive<u16> = 16..=16;
+pub const PROTOCOL_VERSIONS: RangeInclusive<u16> = 17..=17;
 /// The least that follows a greeting's length.
 const GREETING_BYTES: usize = 46;
 
