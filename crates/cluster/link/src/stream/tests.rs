@@ -1,6 +1,8 @@
 use snapdex_mvcc::Generation;
+use tokio::time::sleep;
 
 use super::*;
+use crate::node_client::PROGRESS_TIMEOUT;
 
 #[tokio::test(start_paused = true)]
 async fn a_batch_is_waited_for_as_long_as_the_leader_applies_more_of_it() {
