@@ -13,7 +13,6 @@ use snapdex_link::Index;
 use snapdex_mvcc::Snapshot;
 use tokio::time::sleep;
 
-use crate::alteration;
 use crate::backfill::{self, RowsError};
 use crate::build_record::record_failure;
 use crate::catalogue::{CatalogueRow, TableId};
@@ -23,6 +22,7 @@ use crate::labels::Labels;
 use crate::layout::Layout;
 use crate::login::Session;
 use crate::tenure::{Retirement, State, Step, Tenure};
+use crate::{alteration, restored_triggers};
 
 /// How many tables are built at once.
 pub const MAX_BUILDS: usize = 2;
@@ -125,6 +125,7 @@ async fn attempt(tenure: &Arc<Tenure>, row: &mut CatalogueRow) -> Result<bool> {
     session.execute("DELETE FROM snapdex.builds WHERE relation = $1", &[&table]).await?;
     if !row.is_prepared {
         session.execute("SELECT snapdex.reinstate($1::oid)", &[&table]).await?;
+        restored_triggers::await_all(&session, table).await?;
         session.execute("SELECT snapdex.prepare($1::oid)", &[&table]).await?;
     }
     session.execute("SELECT snapdex.mark_columns($1::oid)", &[&table]).await?;

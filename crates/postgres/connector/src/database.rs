@@ -19,6 +19,7 @@ use snapdex_protocol::to_database::{
 };
 use snapdex_relay::report::{lone_store_report, oldest_snapshots};
 
+use crate::hosts::{Hosts, Identity};
 use crate::log::Log;
 use crate::tenure::{Ended, Retirement, State, Step, Tenure};
 use crate::{backfill, build};
@@ -31,6 +32,7 @@ const NEW_SLOT_PATIENCE: Duration = Duration::from_secs(2);
 pub struct Connector {
     pub me: MemberId,
     pub feed: Arc<CommitFeed>,
+    pub hosts: Arc<Hosts>,
     pub standing: Mutex<Standing>,
     /// The log, from when the lock has been taken until the epoch has been granted.
     pub claiming: tokio::sync::Mutex<Option<Log>>,
@@ -50,11 +52,25 @@ pub struct Standing {
     pub problem: Option<String>,
     /// Since when it has been creating its slot.
     pub creating_slot: Option<Instant>,
+    /// Why standbys could not be searched after a failover.
+    pub unfit_standbys: Vec<String>,
 }
 
 impl Connector {
     pub fn tenure(&self) -> Result<Arc<Tenure>, Ended> {
         self.standing.lock().tenure.clone().ok_or(Ended)
+    }
+
+    /// What is down while there is no tenure, given the last `problem`.
+    fn outage(&self, problem: Option<&str>) -> Option<String> {
+        let Some(fenced) = self.hosts.find(Identity::is_fenced) else {
+            return problem.map(String::from);
+        };
+        let last = problem.map_or(String::new(), |it| format!(". The connector last said: {it}"));
+        Some(format!(
+            "the server {fenced} has been promoted or restored, and takes no write to an indexed \
+             table until a connector has reached most of the map's voters and accepted it{last}"
+        ))
     }
 
     async fn retire(&self, generation: Generation, why: Retirement) {
@@ -231,8 +247,8 @@ impl Database for Connector {
     async fn describe(&self) -> StoreReport {
         let standing = self.standing.lock();
         let Some(tenure) = &standing.tenure else {
-            let warnings = Vec::from_iter(standing.problem.clone());
-            return StoreReport { warnings, ..lone_store_report(self.me, None) };
+            let outage = self.outage(standing.problem.as_deref());
+            return StoreReport { outage, ..lone_store_report(self.me, None) };
         };
         let state = &*tenure.state.lock();
         let State { latest, generations, .. } = state;
@@ -259,7 +275,11 @@ impl Database for Connector {
                 .chain(tenure.link.rebuilds())
                 .collect(),
             outage: tenure.other_hosts.outage(latest),
-            warnings: generations.waits(&latest.catalogue).chain(state.warning.clone()).collect(),
+            warnings: generations
+                .waits(&latest.catalogue)
+                .chain(state.warning.clone())
+                .chain(standing.unfit_standbys.clone())
+                .collect(),
             ..lone_store_report(self.me, Some(standing.last_incarnation))
         }
     }

@@ -27,22 +27,24 @@ mod decoder;
 mod definition;
 mod earlier_writers;
 mod generations;
+mod hosts;
 mod installation;
 mod key_table;
 mod labels;
 mod layout;
 mod log;
 mod login;
-mod other_hosts;
 mod own_edits;
 mod pgoutput;
 mod prepared_transactions;
 mod probe;
 mod replication;
 mod restored_columns;
+mod restored_triggers;
 mod search_port;
 mod snapshots;
 mod spare_definitions;
+mod standbys;
 mod stuck_slot;
 mod supervisor;
 mod tenure;
@@ -66,6 +68,7 @@ use tokio::runtime::Handle;
 
 pub use self::check::{Finding, check};
 use self::database::Connector;
+use self::hosts::Hosts;
 pub use self::login::Login;
 use self::spare_definitions::SpareDefinitions;
 use self::supervisor::Supervisor;
@@ -100,7 +103,9 @@ pub async fn run(config: Config) -> Result<()> {
         feed: Arc::default(),
         standing: Default::default(),
         claiming: Default::default(),
+        hosts: Arc::new(Hosts::watch(&login)),
     });
+    tokio::spawn(essential(standbys::watch(connector.clone())));
     if let Some((_, listen)) = &dblink {
         let tls = certificate.clone().map(search_port::Tls::new);
         tokio::spawn(essential(search_port::serve(bind(listen).await?, tls, connector.clone())));
@@ -111,7 +116,6 @@ pub async fn run(config: Config) -> Result<()> {
         connector: connector.clone(),
         claimant: member.claimant.clone(),
         network: member.network.clone(),
-        login,
         search_address: dblink.and_then(|(address, _)| {
             search_port::connection_string(&address, certificate.is_some())
         }),

@@ -22,6 +22,7 @@ use tokio_util::task::AbortOnDropHandle;
 pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// A server that does not answer for this long is given up, and the primary is looked for again.
 pub const SERVER_TIMEOUT: Duration = Duration::from_secs(20);
+const LOGOUT_TIMEOUT: Duration = Duration::from_secs(1);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
 const DEFAULT_PORT: u16 = 5432;
 
@@ -54,7 +55,9 @@ pub struct Server {
 /// A session, whose connection is closed when it is dropped, even in the middle of a statement.
 pub struct Session {
     client: Client,
-    _connection: AbortOnDropHandle<Result<(), tokio_postgres::Error>>,
+    /// It is taken only by `drop`.
+    connection: Option<AbortOnDropHandle<Result<(), tokio_postgres::Error>>>,
+    logs_out: bool,
 }
 
 impl Login {
@@ -90,37 +93,8 @@ impl Login {
         Ok(Login { servers: servers.collect::<Result<_>>()? })
     }
 
-    /// A session on the first host that is a primary.
-    pub(crate) async fn find_primary(&self) -> Result<(Server, Session)> {
-        let mut failures = Vec::new();
-        for server in &self.servers {
-            let attempt = async {
-                let session = server.connect().await?;
-                let row = session.query_one("SELECT pg_is_in_recovery()", &[]).await?;
-                ensure!(!row.get::<_, bool>(0), "it is a standby");
-                Ok(session)
-            };
-            match attempt.await {
-                Ok(session) => return Ok((server.clone(), session)),
-                Err(error) => failures.push(format!("{}: {error:#}", server.address())),
-            }
-        }
-        bail!("cannot reach the database's primary: {}", failures.join("; "))
-    }
-
     pub(crate) fn servers(&self) -> &[Server] {
         &self.servers
-    }
-
-    /// Has the next search for the primary begin with another host.
-    pub(crate) fn rotate(&mut self) {
-        self.servers.rotate_left(1);
-    }
-
-    /// Has it begin with the host at `address`.
-    pub(crate) fn begin_with(&mut self, address: &str) {
-        let at = self.servers.iter().position(|server| server.address() == address);
-        self.servers.rotate_left(at.unwrap_or(0));
     }
 }
 
@@ -133,9 +107,9 @@ impl Server {
         let connecting = async {
             let (client, connection) =
                 self.config()?.connect_raw(self.dial().await?, self.tls()?).await?;
-            let _connection = AbortOnDropHandle::new(tokio::spawn(connection));
+            let connection = Some(AbortOnDropHandle::new(tokio::spawn(connection)));
             client.batch_execute(SETTINGS).await?;
-            Ok(Session { client, _connection })
+            Ok(Session { client, connection, logs_out: false })
         };
         timeout(CONNECT_TIMEOUT, connecting).await.context("it does not answer")?
     }
@@ -183,6 +157,23 @@ impl Server {
 
 fn is_loopback(host: &str) -> bool {
     host == "localhost" || host.parse().is_ok_and(|it: IpAddr| it.is_loopback())
+}
+
+impl Session {
+    /// Has it log out when it is dropped, so that the server's log does not report a lost connection.
+    pub fn logging_out(mut self) -> Session {
+        self.logs_out = true;
+        self
+    }
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        // The driver logs out once its client has gone.
+        if let Some(connection) = self.connection.take_if(|_| self.logs_out) {
+            tokio::spawn(async move { timeout(LOGOUT_TIMEOUT, connection).await });
+        }
+    }
 }
 
 impl Deref for Session {

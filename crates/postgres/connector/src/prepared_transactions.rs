@@ -1,4 +1,4 @@
-//! Holding a search back while [another host](crate::other_hosts) may have committed a prepared transaction.
+//! Holding a search back while [another host](crate::hosts::OtherHosts) may have committed a prepared transaction.
 
 use std::time::Duration;
 
@@ -44,6 +44,6 @@ impl Tenure {
             doubted = asking => doubted,
         };
         let Some(host) = doubted else { return Ok(()) };
-        Err(hosts.refuse(in_doubt, host).into())
+        Err(hosts.refuse(in_doubt, &host).into())
     }
 }

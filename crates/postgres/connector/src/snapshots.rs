@@ -33,6 +33,7 @@ impl Tenure {
     /// Waits until the latest snapshot has every commit that was acknowledged before this call.
     pub async fn refresh(&self) -> Result<(), DatabaseError> {
         let probe = self.catch_up(Vec::new()).await?;
+        self.other_hosts.expect_one_primary()?;
         self.settle_prepared(&probe).await?;
         self.await_placement(None, None).await;
         Ok(())

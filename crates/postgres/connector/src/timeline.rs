@@ -11,7 +11,7 @@
 //! the old server lacks. Nodes confirm the epoch for each search without a token. So none that begins
 //! after the new server's first write is answered from the old one.
 //!
-//! `COMMIT PREPARED` fires no trigger. [`crate::other_hosts`] deals with that.
+//! `COMMIT PREPARED` fires no trigger. [`OtherHosts`](crate::hosts::OtherHosts) deals with that.
 
 use std::time::Duration;
 
