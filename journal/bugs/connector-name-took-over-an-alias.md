@@ -12,4 +12,4 @@ After `create_index` with an `index_name` that was an alias, the alias's clients
 
 **Test.** `managed::definitions::an_alias_moves_at_one_commit_and_no_name_takes_it_over`.
 
-**Cost.** None. `ALTER TABLE … RENAME` can still hide an alias, since the connector cannot refuse it.
+**Cost.** None. `ALTER TABLE … RENAME` needed [its own fix](renamed-table-took-over-an-alias.md).

@@ -2,8 +2,12 @@
 
 mod change_memory;
 mod column_marks;
+mod copies;
 pub(crate) mod definitions;
+mod failovers;
 mod migrations;
+mod movable_name;
+mod names;
 mod open_transactions;
 mod outages;
 mod own_edits;

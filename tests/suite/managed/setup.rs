@@ -8,7 +8,7 @@ use snapdex_tests::{binary, sql_password};
 
 use super::*;
 
-fn check_database(connection: &str, flags: &[&str]) -> Result<(Option<i32>, String)> {
+pub(super) fn check_database(connection: &str, flags: &[&str]) -> Result<(Option<i32>, String)> {
     let mut check = Command::new(binary());
     let output =
         check.arg("check-database").args(flags).env("SNAPDEX_DATABASE", connection).output()?;

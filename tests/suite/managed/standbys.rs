@@ -12,7 +12,7 @@ fn with_standby() -> Result<(Cluster, Sql)> {
 }
 
 /// Waits until a standby has all that the server of `primary` has committed.
-fn await_replay(cluster: &Cluster, primary: &mut Sql, standby: &str) -> Result<()> {
+pub(super) fn await_replay(cluster: &Cluster, primary: &mut Sql, standby: &str) -> Result<()> {
     let end = primary.value("SELECT pg_current_wal_flush_lsn()")?;
     wait_until(
         &mut cluster.sql_on(standby)?,
@@ -20,7 +20,7 @@ fn await_replay(cluster: &Cluster, primary: &mut Sql, standby: &str) -> Result<(
     )
 }
 
-fn promote(cluster: &Cluster, standby: &str) -> Result<Sql> {
+pub(super) fn promote(cluster: &Cluster, standby: &str) -> Result<Sql> {
     let mut administrator = cluster.administrator(standby)?;
     administrator.run("SELECT pg_promote(wait => false)")?;
     wait_until(&mut administrator, "SELECT NOT pg_is_in_recovery()")?;
@@ -28,7 +28,7 @@ fn promote(cluster: &Cluster, standby: &str) -> Result<Sql> {
 }
 
 /// Runs a write on a promoted server, as soon as that has been accepted.
-fn write_once_accepted(sql: &mut Sql, statement: &str) -> Result<()> {
+pub(super) fn write_once_accepted(sql: &mut Sql, statement: &str) -> Result<()> {
     wait_for("the timeline to be accepted", || sql.run(statement)).map(drop)
 }
 
@@ -38,7 +38,7 @@ fn assert_fenced(sql: &mut Sql, statement: &str) {
 }
 
 /// A search without a token must be refused, or agree with the server of `sql`.
-fn expect_no_stale_answer(cluster: &Cluster, sql: &mut Sql) -> Result<()> {
+pub(super) fn expect_no_stale_answer(cluster: &Cluster, sql: &mut Sql) -> Result<()> {
     let response = cluster.http(0).post("/items/_search?timeout=1s", SUMMARY)?;
     if response.status != 503 {
         assert_eq!(summary_of(&response.ok()?), in_sql(sql)?);
@@ -46,7 +46,7 @@ fn expect_no_stale_answer(cluster: &Cluster, sql: &mut Sql) -> Result<()> {
     Ok(())
 }
 
-fn accept_loss(cluster: &Cluster) -> Result<()> {
+pub(super) fn accept_loss(cluster: &Cluster) -> Result<()> {
     let address = format!("127.0.0.1:{}", cluster.process(CONNECTOR)?.peer_port()?);
     wait_for("the adoption", || {
         crate::command_line::printed(cluster.command(&["adopt", &address, "--accept-loss"])?)
@@ -60,11 +60,15 @@ fn set_hosts(cluster: &mut Cluster, servers: &[&str]) -> Result<()> {
         servers.iter().filter_map(|it| cluster.process(it).ok()?.address.split_once(':'));
     let (hosts, ports): (Vec<_>, Vec<_>) = addresses.unzip();
     let database = format!("host={} port={} user=postgres", hosts.join(","), ports.join(","));
-    let connector = cluster.processes_mut().iter_mut().find(|it| it.name == CONNECTOR).unwrap();
-    connector.set_flag("--database", &database)
+    set_database(cluster, &database)
 }
 
-fn restart_with_hosts(cluster: &mut Cluster, servers: &[&str]) -> Result<()> {
+pub(super) fn set_database(cluster: &mut Cluster, database: &str) -> Result<()> {
+    let connector = cluster.processes_mut().iter_mut().find(|it| it.name == CONNECTOR).unwrap();
+    connector.set_flag("--database", database)
+}
+
+pub(super) fn restart_with_hosts(cluster: &mut Cluster, servers: &[&str]) -> Result<()> {
     cluster.kill(CONNECTOR)?;
     set_hosts(cluster, servers)?;
     cluster.restart(CONNECTOR)

@@ -84,7 +84,7 @@ fn a_search_that_has_waited_for_a_migration_agrees_with_its_statement_or_is_refu
     for (table, migration, rows_left) in RACES {
         create_tables(&mut sql, table)?;
         match read_behind(&cluster, &mut sql, migration)? {
-            outcome if migration == SWAP => assert_eq!(outcome?, "5 5"),
+            outcome if migration == SWAP => assert_fails(outcome, "72000", "another table"),
             Ok(counts) => {
                 let (found, counted) = counts.split_once(' ').unwrap();
                 assert_eq!(found, counted, "{migration}");
@@ -103,6 +103,54 @@ fn a_search_that_has_waited_for_a_migration_agrees_with_its_statement_or_is_refu
     let and_back = "ALTER TABLE t SET ACCESS METHOD other; ALTER TABLE t SET ACCESS METHOD heap";
     assert_fails(read_behind(&cluster, &mut sql, and_back)?, "72000", "rewritten");
     assert_fails(read_behind(&cluster, &mut sql, "DROP TABLE t")?, "42P01", "does not exist");
+    Ok(())
+}
+
+#[test]
+fn a_search_that_has_waited_for_changes_to_the_rows_is_refused() -> Result<()> {
+    let (cluster, mut sql) = start_cluster()?;
+    for (table, locked) in [(PLAIN, "t"), (PARTITIONED, "rest")] {
+        create_tables(&mut sql, table)?;
+        let migration = format!("LOCK {locked}; DELETE FROM t WHERE id = 3");
+        assert_fails(read_behind(&cluster, &mut sql, &migration)?, "72000", "changed rows");
+        expect_rows(&mut sql, "2")?;
+    }
+
+    // A report's own SELECT would not see them either. Nor does anybody if they are rolled back.
+    for (level, end) in [("READ COMMITTED", "ROLLBACK"), ("REPEATABLE READ", "COMMIT")] {
+        sql.run("BEGIN; LOCK t; DELETE FROM t")?;
+        let reader =
+            start(&cluster, &format!("BEGIN ISOLATION LEVEL {level}; SELECT {TOTAL}, counted()"))?;
+        sql.run(end)?;
+        assert_eq!(reader.join().unwrap()?, "2 2");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_search_is_refused_if_its_name_meant_another_table_at_its_snapshot() -> Result<()> {
+    let (cluster, mut sql) = start_cluster()?;
+    sql.run("CREATE SCHEMA earlier")?;
+    let hits = "(SELECT count(*) FROM snapdex.hits('t', '{}'))";
+    for (search, swap) in [
+        (TOTAL, SWAP),
+        (hits, SWAP),
+        (TOTAL, "DROP TABLE t; ALTER TABLE next RENAME TO t"),
+        (TOTAL, "ALTER TABLE next SET SCHEMA earlier; ALTER TABLE earlier.next RENAME TO t"),
+    ] {
+        create_tables(&mut sql, PLAIN)?;
+        // It commits between the statement's snapshot and its search, which thus waits for no lock.
+        sql.run("SELECT pg_advisory_lock(1)")?;
+        let reader = start(
+            &cluster,
+            &format!(
+                "SET search_path = earlier, public; SELECT pg_advisory_xact_lock(1)::text, {search}"
+            ),
+        )?;
+        sql.run(&format!("INSERT INTO next VALUES (6); {swap}"))?;
+        sql.run("SELECT pg_advisory_unlock(1)")?;
+        assert_fails(reader.join().unwrap(), "72000", "another table");
+    }
     Ok(())
 }
 

@@ -1,5 +1,8 @@
 //! The connector's schema as earlier releases made it, and its dumps.
 
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+
 use anyhow::{Result, ensure};
 use serde_json::json;
 use snapdex_tests::{Cluster, Release, Signal, wait_for};
@@ -120,6 +123,54 @@ fn an_upgrade_waits_for_no_open_transaction() -> Result<()> {
     cluster.sql()?.search("users", "{}")?;
     report.run("COMMIT")?;
     assert_eq!(report.search("users", "{}")?["hits"]["total"]["value"], 2);
+    Ok(())
+}
+
+#[test]
+fn an_upgrade_from_format_10_fails_no_write_and_rebuilds_nothing() -> Result<()> {
+    let mut cluster = Cluster::options().nodes(1).managed().released(Release::Format10)?.start()?;
+    let mut sql = cluster.sql()?;
+    // The name `plain` hides that alias, and must go on doing so.
+    sql.run(
+        r#"CREATE TABLE plain (id int PRIMARY KEY); CREATE TABLE parts (id int PRIMARY KEY) PARTITION BY LIST (id);
+        CREATE TABLE rest PARTITION OF parts DEFAULT; CREATE SEQUENCE ids; INSERT INTO plain VALUES (0);
+        SELECT snapdex.create_index('plain'), snapdex.create_index('parts', '{"aliases": {"plain": {}}}')"#,
+    )?;
+    sql.run("SELECT snapdex.wait_for_index('plain'), snapdex.wait_for_index('parts')")?;
+    let mut open = cluster.sql()?;
+    open.run("BEGIN; INSERT INTO plain VALUES (-1); SELECT snapdex.search('plain', '{}')")?;
+
+    let is_over = &AtomicBool::new(false);
+    let writes = [
+        "INSERT INTO plain VALUES (nextval('ids')); INSERT INTO parts VALUES (lastval())",
+        "DO $$ BEGIN UPDATE plain SET id = id WHERE id = 0; END $$",
+    ];
+    std::thread::scope(|scope| {
+        let writers = writes.map(|write| {
+            let writer = cluster.sql();
+            scope.spawn(move || {
+                let mut writer = writer?;
+                while !is_over.load(SeqCst) {
+                    writer.run(&format!("{write}; SELECT pg_sleep(0.002)"))?;
+                }
+                anyhow::Ok(())
+            })
+        });
+        let upgraded = upgrade_members(&mut cluster)
+            .and_then(|()| wait_for("an answer", || sql.search("parts", "{}")));
+        is_over.store(true, SeqCst);
+        writers.into_iter().try_for_each(|it| it.join().unwrap()).and(upgraded)
+    })?;
+    open.run("INSERT INTO plain VALUES (-2); COMMIT")?;
+
+    for table in ["plain", "parts"] {
+        let counted = cluster.http(0).get(&format!("/{table}/_count?timeout=50s"))?.ok()?;
+        assert_eq!(
+            counted["count"].to_string(),
+            sql.value(&format!("SELECT count(*) FROM {table}"))?
+        );
+    }
+    assert_eq!(cluster.log("connector-1")?.matches("has been built").count(), 2);
     Ok(())
 }
 

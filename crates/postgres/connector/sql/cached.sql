@@ -97,6 +97,31 @@ BEGIN
     RETURN root;
 END $$;
 
+-- Returns `root`, which the name means now, unless it meant another table at the caller's snapshot. That snapshot
+-- would show the table as it was before it took the name, such as a successor that had yet to be filled.
+CREATE OR REPLACE FUNCTION snapdex.expect_same_table("table" text, root regclass) RETURNS regclass
+LANGUAGE plpgsql STABLE STRICT AS $$
+DECLARE
+    present pg_catalog.text[] := snapdex.cached_name(root);
+    schemas pg_catalog.name[] := CASE WHEN "table" IN (present[2], '"' || pg_catalog.replace(present[2], '"', '""') || '"')
+        THEN pg_catalog.current_schemas(true) ELSE present[1:1]::pg_catalog.name[] END;
+    meant pg_catalog.oid := (
+        SELECT c.oid FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
+        WHERE relname = present[2]::pg_catalog.name AND nspname = ANY (schemas)
+        ORDER BY pg_catalog.array_position(schemas, nspname), c.oid <> root LIMIT 1);
+BEGIN
+    IF meant = root THEN
+        RETURN root;
+    -- A report's SQL also reads a table that has merely been renamed at the report's snapshot.
+    ELSIF meant IS NOT NULL OR pg_catalog.current_setting('transaction_isolation') = 'read committed'
+        AND EXISTS (SELECT FROM pg_catalog.pg_class WHERE oid = root)
+    THEN
+        RAISE SQLSTATE '72000' USING MESSAGE =
+            pg_catalog.format('the name %s meant another table, or none, when this snapshot was taken; try again', "table");
+    END IF;
+    RETURN root;
+END $$;
+
 -- A plan has its tables' OIDs, but a search looks its name up at each call. If the two differ under one search path, the
 -- transaction has locked a table of that name in another schema, and one of the two has had another full name since it began.
 CREATE OR REPLACE FUNCTION snapdex.expect_settled_name(root regclass) RETURNS void LANGUAGE plpgsql STABLE AS $$

@@ -89,9 +89,12 @@ CREATE OR REPLACE FUNCTION snapdex.catalogue() RETURNS json
 LANGUAGE plpgsql STABLE SET jit = off SET enable_hashjoin = off SET enable_mergejoin = off AS $$
 BEGIN
     RETURN (
+        WITH indexes AS MATERIALIZED (SELECT * FROM snapdex.current_indexes())
         SELECT coalesce(json_agg(json_build_object(
             'table', c.oid::bigint,
-            'name', coalesce(i.name, c.relname::text),
+            'name', coalesce(i.name,
+                CASE WHEN c.relname::text IN (SELECT unnest(aliases) FROM indexes) THEN snapdex.default_name(c.oid) END,
+                c.relname::text COLLATE "default"),
             'aliases', i.aliases,
             'request', i.request,
             'accepted_request', i.accepted_request,
@@ -117,7 +120,7 @@ BEGIN
                 FROM pg_attribute a WHERE a.attrelid = c.oid AND a.attnum > 0
             )
         ) ORDER BY c.oid), '[]')
-        FROM snapdex.current_indexes() i,
+        FROM indexes i,
             LATERAL (SELECT * FROM pg_class WHERE oid = i.relation OFFSET 0) c,
             LATERAL (SELECT jsonb_object_agg(version, former_versions) AS markings FROM snapdex.markings k WHERE k.relation = c.oid) k,
             LATERAL (

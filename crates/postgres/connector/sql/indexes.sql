@@ -78,6 +78,7 @@ DECLARE
     former_body text;
     merging jsonb;
     marks jsonb;
+    ids_by_name jsonb;
 BEGIN
     PERFORM snapdex.expect_owner(root);
     IF NOT is_new THEN
@@ -100,6 +101,7 @@ BEGIN
     PERFORM snapdex.reinstate(root);
     PERFORM FROM snapdex.indexes WHERE relation = root FOR UPDATE;
     former_body := snapdex.described_body(root);
+    ids_by_name := snapdex.ids_by_name();
     SELECT * INTO present FROM snapdex.current_indexes() WHERE relation = root;
     IF FOUND AND is_new THEN
         RAISE duplicate_table USING MESSAGE = format('%s already has an index', root);
@@ -141,6 +143,8 @@ BEGIN
     END IF;
     details.asked := (SELECT to_jsonb(i) - 'relation' FROM snapdex.indexes i WHERE relation = root) || coalesce(merging, '{}')
         || jsonb_build_object('marks', marks);
+    details.asked := details.asked || snapdex.hidden_aliases(
+        (SELECT aliases FROM snapdex.indexes WHERE relation = root) || details.former_aliases, ids_by_name);
     INSERT INTO snapdex.request_details VALUES (details.*);
     PERFORM snapdex.prepare(root);
     IF snapdex.described_body(root) IS DISTINCT FROM former_body THEN

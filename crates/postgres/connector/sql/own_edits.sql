@@ -25,17 +25,26 @@ END $$;
 --
 -- A cascade runs it as the table's owner, with another role's search path. So every name has its schema,
 -- which costs a writer less than a SET clause would.
+--
+-- The writer may lack the use of our schema, as on a copy that was restored without privileges. It then cannot call
+-- our other functions by name, so this returns true, and the trigger's own function does the fencing.
 CREATE OR REPLACE FUNCTION snapdex.note(root regclass, old_key anyelement, new_key anyelement) RETURNS boolean
 LANGUAGE plpgsql AS $$
 DECLARE
     notes pg_catalog.text := pg_catalog.current_setting('snapdex_edits.keys', true);
     chunks integer;
     callers pg_catalog.text;
+    is_fence_left_to_trigger boolean := false;
+    is_restricted boolean := false;
     is_nested boolean := pg_catalog.current_setting('snapdex_edits.has_long_callers', true) OPERATOR(pg_catalog.=) 'on';
 BEGIN
     -- A transaction's first row has no notes, and no transaction that writes outlasts a promotion.
-    IF (notes OPERATOR(pg_catalog.<>) '') IS NOT TRUE AND NOT snapdex.is_timeline_accepted() THEN
-        PERFORM snapdex.await_acceptance();
+    IF (notes OPERATOR(pg_catalog.<>) '') IS NOT TRUE THEN
+        IF NOT pg_catalog.has_schema_privilege('snapdex', 'USAGE') THEN
+            is_fence_left_to_trigger := true;
+        ELSIF NOT snapdex.is_timeline_accepted() THEN
+            PERFORM snapdex.await_acceptance();
+        END IF;
     END IF;
     -- The context has the whole text of each calling statement, so a long one must not be read for every row.
     IF is_nested IS NOT TRUE THEN
@@ -45,19 +54,26 @@ BEGIN
             PERFORM pg_catalog.set_config('snapdex_edits.has_long_callers', 'on', true);
         END IF;
     END IF;
+    IF is_nested THEN
+        is_restricted := true;
+        IF pg_catalog.has_schema_privilege('snapdex', 'USAGE') THEN
+            is_restricted := snapdex.is_security_restricted();
+        END IF;
+    END IF;
     -- Where the setting would be lost, two marks make any search of the edits fail. A subscription's worker,
     -- which has no query, loses it after each row. A restricted operation can write only through a function.
     IF (notes OPERATOR(pg_catalog.<>) '') IS NOT TRUE AND pg_catalog.current_query() IS NULL
             AND pg_catalog.current_setting('session_replication_role') OPERATOR(pg_catalog.=) 'replica'
-        OR is_nested AND snapdex.is_security_restricted()
+        OR is_restricted
     THEN
         PERFORM pg_catalog.pg_advisory_xact_lock_shared(1936613476, 0), pg_catalog.pg_advisory_xact_lock_shared(1936613476, 1);
-        RETURN false;
+        RETURN is_fence_left_to_trigger;
     ELSIF (notes OPERATOR(pg_catalog.<>) '') IS NOT TRUE THEN
         -- The lock's function returns an empty text.
-        RETURN pg_catalog.set_config('snapdex_edits.keys', pg_catalog.concat(
+        notes := pg_catalog.set_config('snapdex_edits.keys', pg_catalog.concat(
             pg_catalog.pg_advisory_xact_lock_shared(1936613476, pg_catalog.date_part('us', pg_catalog.clock_timestamp())::integer),
-            '0,', pg_catalog.json_build_array(root::pg_catalog.oid, old_key, new_key)), true) IS NULL;
+            '0,', pg_catalog.json_build_array(root::pg_catalog.oid, old_key, new_key)), true);
+        RETURN is_fence_left_to_trigger;
     ELSIF notes OPERATOR(pg_catalog.=) 'full' THEN
         RETURN false;
     ELSIF pg_catalog.octet_length(notes) OPERATOR(pg_catalog.>) 8192 THEN
@@ -73,8 +89,13 @@ BEGIN
         pg_catalog.concat(',', pg_catalog.json_build_array(root::pg_catalog.oid, old_key, new_key)), true) IS NULL;
 END $$;
 
-CREATE OR REPLACE FUNCTION snapdex.never_called() RETURNS trigger LANGUAGE plpgsql AS $$
+-- The row triggers' function. It is called only for such a writer, but every dump has this name.
+CREATE OR REPLACE FUNCTION snapdex.never_called() RETURNS trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
+    IF NOT snapdex.is_timeline_accepted() THEN
+        PERFORM snapdex.await_acceptance();
+    END IF;
     RETURN NULL;
 END $$;
 

@@ -12,7 +12,7 @@ CREATE OR REPLACE FUNCTION snapdex.public_functions() RETURNS regproc[] LANGUAGE
         snapdex.rows_with_keys, snapdex.may_read, snapdex.status_of, snapdex.has_committed, snapdex.members,
         snapdex.base_type, snapdex.is_security_restricted, snapdex.requests, snapdex.full_id, snapdex.find_searched,
         snapdex.lock_searched, snapdex.await_read_lock, snapdex.timeout_of,
-        snapdex.has_searching_cursor}')
+        snapdex.expect_same_table, snapdex.cached_name, snapdex.note_migrations, snapdex.has_searching_cursor}')
 $$;
 
 -- Takes from other roles whatever goes beyond the grants below. Default privileges give them more

@@ -106,6 +106,10 @@ BEGIN
                 AND EXISTS (SELECT FROM pg_class WHERE oid = member AND pg_relation_filenode(reltoastrelid) IS NULL)
         ) END,
         'outdated', snapdex.outdated_tables(),
+        'migrations', ARRAY(
+            SELECT snapdex.full_id(parts[2]::xid)
+            FROM regexp_matches(current_setting('snapdex_edits.migrations', true), '([0-9]+):([0-9]{1,10})', 'g') parts
+            WHERE parts[1] = searched::text),
         'edits_id', CASE WHEN last[4]::boolean THEN lock || digest END,
         'edits', edits
     )::text)) FROM snapdex.installation;
@@ -155,8 +159,25 @@ EXCEPTION WHEN lock_not_available THEN
         MESSAGE = pg_catalog.format('the search has timed out waiting for a lock on %s', root);
 END $$;
 
+-- Notes the transactions for which a search of this table is about to wait. A SELECT would take its snapshot after
+-- that wait, and see their rows. A search cannot, so the connector refuses it if they have changed any.
+-- Whoever asks for such a lock has a transaction id.
+CREATE OR REPLACE FUNCTION snapdex.note_migrations(root regclass) RETURNS void LANGUAGE plpgsql
+SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF current_setting('transaction_isolation') = 'read committed' THEN
+        PERFORM set_config('snapdex_edits.migrations', concat_ws(' ', current_setting('snapdex_edits.migrations', true), (
+            WITH locks AS MATERIALIZED (TABLE pg_locks)
+            SELECT string_agg(DISTINCT root::oid || ':' || own.transactionid, ' ')
+            FROM locks blocking JOIN locks own USING (virtualtransaction)
+            WHERE blocking.mode = 'AccessExclusiveLock' AND blocking.relation IN (SELECT member FROM snapdex.members(root))
+                AND blocking.database = (SELECT oid FROM pg_database WHERE datname = current_database())
+                AND own.locktype = 'transactionid' AND own.mode = 'ExclusiveLock')), true);
+    END IF;
+END $$;
+
 -- Locks the table that a search names. Otherwise it could be truncated, rewritten or replaced before the rest of
--- the statement reads it. If that happens while we wait, the connector refuses the snapshot, which is from before.
+-- the statement reads it. If that happens while we wait, the search is refused, since its snapshot is from before.
 --
 -- Only a VOLATILE function may lock. The search keeps its statement's snapshot all the same.
 CREATE OR REPLACE FUNCTION snapdex.lock_searched("table" text, body text) RETURNS regclass LANGUAGE plpgsql STRICT AS $$
@@ -172,6 +193,7 @@ BEGIN
             BEGIN
                 EXECUTE pg_catalog.format('LOCK TABLE %s IN ACCESS SHARE MODE NOWAIT', root);
             EXCEPTION WHEN lock_not_available THEN
+                PERFORM snapdex.note_migrations(root);
                 PERFORM snapdex.await_read_lock(root, snapdex.timeout_of(body) - (pg_catalog.clock_timestamp() - began));
             END;
             locked := root;
@@ -279,14 +301,16 @@ BEGIN
 END $$;
 
 CREATE OR REPLACE FUNCTION snapdex.search("table" text, body text) RETURNS json
-LANGUAGE sql STABLE STRICT AS $$ SELECT snapdex.search_table(snapdex.lock_searched("table", body), body, snapdex.own_edits()) $$;
+LANGUAGE sql STABLE STRICT AS $$
+    SELECT snapdex.search_table(snapdex.expect_same_table("table", snapdex.lock_searched("table", body)), body, snapdex.own_edits())
+$$;
 
 -- It asks for a page at a time, as `hit_pages.rs` describes. Being STABLE, it gives each the statement's snapshot.
 -- Only a superuser could give it a support function, so the planner expects the same of every call.
 CREATE OR REPLACE FUNCTION snapdex.hits("table" text, body text) RETURNS TABLE (key text, score double precision)
 LANGUAGE plpgsql STABLE STRICT ROWS 1000 AS $$
 DECLARE
-    root pg_catalog.regclass := snapdex.lock_searched("table", body);
+    root pg_catalog.regclass := snapdex.expect_same_table("table", snapdex.lock_searched("table", body));
     edits pg_catalog.json := snapdex.own_edits();
     spaces constant pg_catalog.text := E' \t\r\n';
     -- The body is not parsed here, so that it gets the same errors as any other search.

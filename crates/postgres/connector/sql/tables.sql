@@ -47,6 +47,7 @@ CREATE TABLE IF NOT EXISTS snapdex.indexes (
 -- Only `earlier_writers` can have written to it before it was published, and only to its snapdex.new_leaves.
 -- `asked` is a copy of the row of snapdex.indexes, which goes with its table, and which a restore may fail to load.
 -- For a body of rebuild_index it also has `is_partial`, and in `unbuilt` the `asked` of each earlier request that had yet to be built.
+-- `names.sql` describes its `hidden_aliases`.
 -- Its `marks` are those of that row's columns. With `is_alteration`, the generation that serves may go on doing so.
 CREATE TABLE IF NOT EXISTS snapdex.request_details (
     request uuid PRIMARY KEY,

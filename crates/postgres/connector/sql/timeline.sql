@@ -52,8 +52,9 @@ BEGIN
 END $$;
 
 -- TRUNCATE fires no row's trigger, so each leaf has this one. It may outlast the index on a partition that was detached.
+-- It has our rights, since the caller may lack the use of our schema.
 CREATE OR REPLACE FUNCTION snapdex.fence_truncate() RETURNS trigger
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     IF NOT snapdex.is_timeline_accepted()
         AND EXISTS (SELECT FROM pg_trigger WHERE tgrelid = TG_RELID AND tgfoid = 'snapdex.never_called'::regproc)

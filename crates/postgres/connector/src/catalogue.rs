@@ -90,7 +90,9 @@ impl CatalogueRow {
 
     /// Whether SQL now means another table, or none, by the name that this index has from its table.
     pub fn is_renamed_in(&self, latest: &CatalogueRow) -> bool {
-        self.name == self.table_name && self.table_name != latest.table_name
+        let schema = self.name.strip_suffix(&self.table_name);
+        schema.is_some_and(|it| it.is_empty() || it.ends_with('.'))
+            && self.table_name != latest.table_name
     }
 
     /// Whether an `ALTER TABLE` may have hidden the rows from SQL at the snapshot that sees this row.

@@ -41,6 +41,9 @@ pub struct TokenMessage {
     rewritten: Vec<TableId>,
     #[serde(default)]
     outdated: Vec<TableId>,
+    /// The transactions whose locks on the searched table it has waited for.
+    #[serde(default)]
+    migrations: Vec<Xid>,
     edits_id: Option<String>,
     edits: Option<BTreeMap<TableId, TableEdits>>,
     #[serde(skip)]
@@ -113,6 +116,11 @@ impl Tokens {
         }
         let pg_snapshot = read_snapshot(&message.snapshot, message.own);
         let pg_snapshot = pg_snapshot.ok_or_else(Token::not_open_error)?;
+        if message.migrations.iter().any(|&it| order.has(it) && !pg_snapshot.includes(it)) {
+            return Err(ErrorKind::SnapshotClosed.because(
+                "this search has waited for a transaction that locked its table and changed rows; try again",
+            ));
+        }
         let feed_snapshot = order.to_feed_snapshot(&pg_snapshot, &latest.snapshot)?;
         let edits =
             message.edits_id.map(|id| self.edits(id, message.own, edits, bytes)).transpose()?;

@@ -86,6 +86,11 @@ impl CommitOrder {
         self.positions.insert(xid, position);
     }
 
+    /// Whether this transaction's commit has been pushed, and is still remembered.
+    pub fn has(&self, xid: Xid) -> bool {
+        self.positions.contains_key(&xid)
+    }
+
     /// Notes that `xid` has committed with no record in the feed, and so is not a forgotten commit.
     pub fn note_commit(&mut self, xid: Xid) {
         if xid <= self.highest_forgotten {

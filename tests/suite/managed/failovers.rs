@@ -1,0 +1,205 @@
+//! A successor takes the application's writes, whatever the connector was doing when it was promoted.
+
+use std::time::Instant;
+
+use super::movable_name::MovableName;
+use super::setup::check_database;
+use super::standbys::{
+    accept_loss, await_replay, expect_no_stale_answer, promote, restart_with_hosts, set_database,
+    write_once_accepted,
+};
+use super::*;
+
+/// What the connector is waiting for on the old primary.
+#[derive(Clone, Copy, Debug)]
+enum Wait {
+    Changes,
+    /// Another connector has it.
+    Lock,
+    /// Its first commit waits for a synchronous standby that is gone.
+    Commit,
+    /// This table of its own is locked, so that it cannot install, open the log, claim or probe.
+    Table(&'static str),
+    /// A new slot waits for an open writer.
+    Slot,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum OldPrimary {
+    Dead,
+    Silent,
+    Alive,
+}
+
+const IS_BLOCKED: &str = "SELECT count(*) > 0 FROM pg_stat_activity
+    WHERE application_name = 'snapdex connector' AND (wait_event_type = 'Lock' OR wait_event = 'SyncRep')";
+
+fn with_standby() -> Result<(Cluster, Sql)> {
+    let cluster = Cluster::options().nodes(1).managed().standbys(1).start()?;
+    let mut sql = add_items(&cluster, 10)?;
+    await_replay(&cluster, &mut sql, "store-2")?;
+    Ok((cluster, sql))
+}
+
+/// Starts the connector, and returns once it waits so. It does until `sql` ends.
+fn start_waiting(cluster: &Cluster, sql: &mut Sql, wait: Wait) -> Result<()> {
+    let mut administrator = cluster.administrator("store-1")?;
+    let has_left =
+        "SELECT count(*) = 0 FROM pg_stat_activity WHERE application_name = 'snapdex connector'";
+    wait_until(&mut administrator, has_left)?;
+    await_replay(cluster, sql, "store-2")?;
+    match wait {
+        Wait::Changes => {}
+        Wait::Lock => _ = sql.run("SELECT pg_advisory_lock(1936613478, 0)")?,
+        Wait::Commit => cluster.configure("store-1", "synchronous_standby_names", "absent")?,
+        Wait::Table(lock) => _ = sql.run(&format!("BEGIN; LOCK snapdex.{lock}"))?,
+        Wait::Slot => {
+            sql.run("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE plugin = 'pgoutput'")?;
+            sql.run("BEGIN; SELECT pg_current_xact_id()")?;
+        }
+    }
+    cluster.restart(CONNECTOR)?;
+    match wait {
+        Wait::Changes => wait_until_exact(cluster, sql),
+        Wait::Lock => wait_for("the connector to stand by", || {
+            ensure!(cluster.log(CONNECTOR)?.contains("stands by"));
+            Ok(())
+        }),
+        Wait::Commit | Wait::Table(_) | Wait::Slot => wait_until(&mut administrator, IS_BLOCKED),
+    }
+}
+
+/// Waits until the successor takes a write, which no search may then miss.
+fn expect_takeover(cluster: &Cluster, successor: &mut Sql, case: &str) -> Result<()> {
+    let began = Instant::now();
+    write_once_accepted(successor, "DELETE FROM items WHERE id = 1")?;
+    println!("{case}: writes resumed after {:.2} s", began.elapsed().as_secs_f64());
+    expect_no_stale_answer(cluster, successor)?;
+    // The connector may have logged an entry that the standby lacks.
+    accept_loss(cluster)?;
+    wait_until_exact(cluster, successor)
+}
+
+fn fail_over(wait: Wait, has_one_name: bool) -> Result<()> {
+    for old_primary in [OldPrimary::Dead, OldPrimary::Silent, OldPrimary::Alive] {
+        let (mut cluster, mut sql) = with_standby()?;
+        let name = MovableName::leading_to(&cluster.process("store-1")?.address)?;
+        cluster.kill(CONNECTOR)?;
+        if has_one_name {
+            set_database(
+                &mut cluster,
+                &format!("host=127.0.0.1 port={} user=postgres", name.port),
+            )?;
+        }
+        start_waiting(&cluster, &mut sql, wait)?;
+        match old_primary {
+            OldPrimary::Dead => cluster.kill("store-1")?,
+            OldPrimary::Silent => cluster.pause("store-1")?,
+            OldPrimary::Alive => {}
+        }
+        let mut successor = promote(&cluster, "store-2")?;
+        name.move_to(&cluster.process("store-2")?.address);
+        let case = format!("{wait:?}, {old_primary:?}, one name: {has_one_name}");
+        expect_takeover(&cluster, &mut successor, &case)?;
+    }
+    Ok(())
+}
+
+macro_rules! at_each_wait {
+    ($($name:ident: $wait:expr,)*) => {$(
+        mod $name {
+            use super::*;
+
+            #[test]
+            fn a_listed_successor_takes_writes() -> Result<()> {
+                fail_over($wait, false)
+            }
+
+            #[test]
+            fn a_successor_behind_the_primarys_name_takes_writes() -> Result<()> {
+                fail_over($wait, true)
+            }
+        }
+    )*};
+}
+
+at_each_wait! {
+    while_it_serves: Wait::Changes,
+    while_it_stands_by: Wait::Lock,
+    while_it_commits: Wait::Commit,
+    while_it_installs: Wait::Table("installation IN SHARE MODE"),
+    while_it_opens_the_log: Wait::Table("log"),
+    while_it_claims: Wait::Table("log IN SHARE MODE"),
+    while_it_creates_its_slot: Wait::Slot,
+    while_it_first_probes: Wait::Table("markings"),
+}
+
+/// If they were tried in turn, so many would take longer than the test waits.
+#[test]
+fn silent_hosts_do_not_keep_the_connector_from_the_successor() -> Result<()> {
+    let (mut cluster, _) = with_standby()?;
+    cluster.pause("store-1")?;
+    restart_with_hosts(&mut cluster, &[&["store-1"; 15][..], &["store-2"]].concat())?;
+    expect_takeover(&cluster, &mut promote(&cluster, "store-2")?, "dialling, Silent")
+}
+
+fn wait_for_red_health(cluster: &Cluster, reason: &str) -> Result<()> {
+    wait_for(&format!("health to say {reason:?}"), || {
+        let health = cluster.http(0).get("/_cluster/health")?.text;
+        ensure!(health.contains(r#""red""#) && health.contains(reason), "{health}");
+        Ok(())
+    })
+}
+
+#[test]
+fn a_successor_that_fails_a_check_takes_writes_and_is_searched_once_it_passes() -> Result<()> {
+    let (cluster, mut sql) = with_standby()?;
+    let setting = "max_slot_wal_keep_size";
+    cluster.configure("store-2", setting, "-1")?;
+    let (code, said) = check_database(&cluster.connection_string(), &[])?;
+    let address = &cluster.process("store-2")?.address;
+    let warning = format!("searches would stop if {address} were promoted. There, set {setting}");
+    assert!(code == Some(0) && said.contains(&warning), "{said}");
+    wait_for_status(&cluster, &warning)?;
+
+    cluster.kill(CONNECTOR)?;
+    await_replay(&cluster, &mut sql, "store-2")?;
+    cluster.kill("store-1")?;
+    cluster.restart(CONNECTOR)?;
+    let mut successor = promote(&cluster, "store-2")?;
+    write_once_accepted(&mut successor, "DELETE FROM items WHERE id = 1")?;
+    wait_for_red_health(&cluster, setting)?;
+    // Nothing was lost, so no operator has to adopt it.
+    cluster.configure("store-2", setting, "1GB")?;
+    wait_until_exact(&cluster, &mut successor)
+}
+
+#[test]
+fn health_says_that_a_successor_refuses_writes() -> Result<()> {
+    let (cluster, _) = with_standby()?;
+    let mut rival = cluster.sql_on("store-2")?;
+    rival.run("SELECT pg_advisory_lock(1936613478, 0)")?;
+    let mut successor = promote(&cluster, "store-2")?;
+    wait_for_red_health(&cluster, "takes no write to an indexed table")?;
+    drop(rival);
+    expect_takeover(&cluster, &mut successor, "after another connector")
+}
+
+#[test]
+fn searches_are_refused_while_a_standby_has_been_restarted_as_a_primary() -> Result<()> {
+    let (mut cluster, mut sql) = with_standby()?;
+    cluster.kill("store-2")?;
+    let standby = cluster.processes_mut().iter_mut().find(|it| it.name == "store-2").unwrap();
+    std::fs::remove_file(standby.dir.join("data/standby.signal"))?;
+    let flag = standby.command.iter().position(|it| it == "--standby-of").unwrap();
+    standby.command.drain(flag..flag + 2);
+    cluster.restart("store-2")?;
+    wait_for("a write", || cluster.sql_on("store-2")?.run("DELETE FROM items"))?;
+    wait_for_red_health(&cluster, "second primary")?;
+    assert_refused(over_http(&cluster, None), 503, "second primary");
+    compare(&mut sql)?;
+
+    cluster.kill("store-2")?;
+    wait_until_exact(&cluster, &mut sql)?;
+    cluster.wait_for_green()
+}
