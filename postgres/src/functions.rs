@@ -155,6 +155,8 @@ fn redefine_index(table: &[u8], body: AnyElement) {
 #[pg_extern]
 fn alter_index(table: &[u8], body: AnyElement) {
     pg::end_dump();
+    // It does a part of what that function does, so a `REVOKE` of that covers it.
+    pg::expect_right_to_call("rebuild_index");
     backend::alterations::alter(text(table), text(&body_argument("alter_index", &body)));
 }
 

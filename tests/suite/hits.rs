@@ -195,12 +195,45 @@ fn every_page_obeys_policies_and_the_planner_has_an_estimate() -> Result<()> {
 }
 
 #[test]
+fn revoking_rebuild_index_covers_alter_index() -> Result<()> {
+    let cluster = Cluster::options().postgres().nodes(1).start()?;
+    let mut sql = cluster.sql()?;
+    sql.run("CREATE TABLE items (id bigint PRIMARY KEY); CREATE ROLE owner; ALTER TABLE items OWNER TO owner")?;
+    sql.run("SELECT snapdex.create_index('items', '{}')")?;
+    sql.run(
+        "REVOKE EXECUTE ON FUNCTION snapdex.rebuild_index(text, text) FROM PUBLIC; SET ROLE owner",
+    )?;
+    let call = sql.run(r#"SELECT snapdex.alter_index('items', '{"aliases": {"shop": {}}}')"#);
+    assert_fails(call, "42501", "permission denied for function rebuild_index");
+    Ok(())
+}
+
+#[test]
+fn granting_a_function_covers_every_type_of_body() -> Result<()> {
+    let cluster = Cluster::options().postgres().nodes(1).start()?;
+    let mut sql = cluster.sql()?;
+    sql.run(
+        "DROP EXTENSION snapdex CASCADE; ALTER DEFAULT PRIVILEGES REVOKE EXECUTE ON FUNCTIONS FROM PUBLIC;
+         CREATE EXTENSION snapdex; CREATE TABLE items (id bigint PRIMARY KEY)",
+    )?;
+    sql.run("SELECT snapdex.create_index('items', '{}')")?;
+    sql.run("CREATE ROLE clerk; GRANT SELECT ON items TO clerk; SET ROLE clerk")?;
+    let search = "SELECT count(*) FROM snapdex.hits('items', '{}'::jsonb)";
+    assert_fails(sql.run(search), "42501", "permission denied for function hits");
+    sql.run(
+        "RESET ROLE; GRANT EXECUTE ON FUNCTION snapdex.hits(text, text) TO clerk; SET ROLE clerk",
+    )?;
+    assert_eq!(sql.value(search)?, "0");
+    Ok(())
+}
+
+#[test]
 fn revoking_a_function_covers_every_type_of_body() -> Result<()> {
     let cluster = Cluster::options().postgres().nodes(1).start()?;
     let mut sql = cluster.sql()?;
     sql.run("CREATE TABLE items (id bigint PRIMARY KEY); CREATE ROLE owner; ALTER TABLE items OWNER TO owner")?;
     sql.run("SELECT snapdex.create_index('items', '{}')")?;
-    for function in ["create_index", "rebuild_index", "alter_index", "search", "hits"] {
+    for function in ["create_index", "alter_index", "rebuild_index", "search", "hits"] {
         sql.run(&format!(
             "REVOKE EXECUTE ON FUNCTION snapdex.{function}(text, text) FROM PUBLIC; SET ROLE owner"
         ))?;

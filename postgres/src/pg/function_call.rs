@@ -73,14 +73,19 @@ impl FunctionCall {
 /// The other forms need the right to call the one for `text`, so that one `REVOKE` covers all three.
 pub fn body_argument(function: &str, body: &AnyElement) -> Vec<u8> {
     if body.oid() != pg_sys::TEXTOID {
-        let text_form = own_function(&format!("snapdex.{function}"), &[pg_sys::TEXTOID; 2]);
-        // SAFETY: a backend always has a current role.
-        if !version::may_execute(unsafe { pg_sys::GetUserId() }, text_form) {
-            refuse!(NO_PRIVILEGE, "permission denied for function {function}");
-        }
+        expect_right_to_call(function);
     }
     // SAFETY: PostgreSQL has given it the declared type.
     unsafe { body_text(body.oid(), body.datum()) }
+}
+
+/// Fails unless the current role may call the form `(text, text)` of one of our functions.
+pub fn expect_right_to_call(function: &str) {
+    let text_form = own_function(&format!("snapdex.{function}"), &[pg_sys::TEXTOID; 2]);
+    // SAFETY: a backend always has a current role.
+    if !version::may_execute(unsafe { pg_sys::GetUserId() }, text_form) {
+        refuse!(NO_PRIVILEGE, "permission denied for function {function}");
+    }
 }
 
 /// # Safety

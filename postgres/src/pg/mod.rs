@@ -90,7 +90,7 @@ pub use self::collation::is_database_bytewise;
 pub use self::database::{Database, DatabaseId, ServerTable};
 pub use self::dependencies::Dependency;
 pub use self::dump_session::{end_dump, is_restoring_a_dump};
-pub use self::function_call::{FunctionCall, body_argument, rewritten_table};
+pub use self::function_call::{FunctionCall, body_argument, expect_right_to_call, rewritten_table};
 pub use self::future_changes::{RunningTransactions, updaters};
 pub use self::hit_rows::HitRows;
 pub use self::hooks::{Hooks, TransactionEvent, install_hooks, is_preloading, reserve_settings};
