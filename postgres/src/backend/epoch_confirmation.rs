@@ -42,14 +42,15 @@ impl BackendSession {
     /// The first confirmation, for a transaction that has no changes for the shards. Returns whether it
     /// needed one.
     pub fn confirm_if_indexed(&mut self, deadline: Instant) -> Result<bool> {
-        let is_indexed = match self.transaction.written {
+        let written = self.transaction.written;
+        let is_indexed = match written {
             _ if !transaction::has_xid() => false,
             _ if self.transaction.index_changes.change_rows() => true,
             // Dropping an index is a way out of an outage, as suspending it is.
             _ if self.transaction.index_changes.has_any() && !has_rival() => false,
             _ if self.transaction.index_changes.has_any() => true,
             WrittenTables::Indexed => true,
-            _ if self.has_written_without_triggers() => true,
+            _ if self.has_written_without_triggers(deadline)? => true,
             WrittenTables::Unindexed => false,
             WrittenTables::WithTriggers => {
                 self.call_any_relay(|| Call::MayHaveStaleIndex, deadline)?
@@ -61,17 +62,27 @@ impl BackendSession {
         Ok(is_indexed)
     }
 
-    fn has_written_without_triggers(&self) -> bool {
+    fn has_written_without_triggers(&mut self, deadline: Instant) -> Result<bool> {
         // A subscription names no targets, and with `track_counts` off nothing is counted.
         let mut written = self.transaction.targets.clone();
         written.extend(ChangedRowCounts::written_tables());
         // A lone server's restore must not fail between dropping a table and loading it.
-        triggerless_tables::include_any(written)
-            && if pg::is_restoring_a_dump() { has_rival() } else { is_member(&known_map()) }
+        let is_concerned =
+            || if pg::is_restoring_a_dump() { has_rival() } else { is_member(&known_map()) };
+        let has_relay = || shared().incarnation().is_some();
+        Ok(match triggerless_tables::include_any(written) {
+            Some(is_indexed) => is_indexed && is_concerned(),
+            // Only a stale index has such tables. A lone server's commits do not wait for a relay to start.
+            None if is_concerned() && (has_relay() || has_rival()) => {
+                self.call_any_relay(|| Call::MayHaveStaleIndex, deadline)?
+            }
+            None => false,
+        })
     }
 
     fn confirm_epoch(&mut self, deadline: Instant) -> Result<()> {
-        self.call_any_relay(|| Call::ConfirmEpoch, deadline)
+        let is_restoring = pg::is_restoring_a_dump();
+        self.call_any_relay(|| Call::ConfirmEpoch { is_restoring }, deadline)
     }
 }
 

@@ -24,32 +24,34 @@ thread_local! {
 }
 
 /// Whether any of the tables that the committing transaction has written is indexed, and has no triggers.
-pub fn include_any(mut written: BTreeSet<TableId>) -> bool {
+/// It is unknown while a catalogue is locked, since other tables' commits must not wait for that.
+pub fn include_any(mut written: BTreeSet<TableId>) -> Option<bool> {
     written.retain(|&it| !triggers::are_in_catalogue(it));
     if written.is_empty() {
-        return false;
+        return Some(false);
     }
-    let indexed = IndexedTables::current();
-    written.into_iter().any(|table| {
+    let indexed = IndexedTables::current()?;
+    Some(written.into_iter().any(|table| {
         indexed.tables.contains(&table)
             || (indexed.has_unbuilt_index && indexed.tables.contains(&table.root()))
-    })
+    }))
 }
 
 impl IndexedTables {
-    /// While a catalogue is locked, this is the last that was read. Other tables' commits must not wait.
-    fn current() -> Rc<IndexedTables> {
+    fn current() -> Option<Rc<IndexedTables>> {
         // The variable is gone only while the process exits.
         let cached = CACHE.try_with(|it| it.borrow().clone()).ok();
-        let Some((cached, shared)) = cached.zip(shared_memory::get()) else { return Rc::default() };
+        let Some((cached, shared)) = cached.zip(shared_memory::get()) else {
+            return Some(Rc::default());
+        };
         let version = Some(shared.captures_version());
         if cached.as_of == version {
-            return cached;
+            return Some(cached);
         }
         // An editor raises the version before its change becomes visible.
         let as_of = version.filter(|_| shared_memory::catalogue_editors().is_empty());
         let read = pg::without_keeping_locks(|| IndexedTables::read(as_of));
-        read.map(Rc::new).inspect(|it| CACHE.set(it.clone())).unwrap_or(cached)
+        read.map(Rc::new).inspect(|it| CACHE.set(it.clone()))
     }
 
     fn read(as_of: Option<u64>) -> Option<IndexedTables> {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use snapdex_link::Database;
 use snapdex_protocol::record::Standing;
-use snapdex_schema::Result;
+use snapdex_schema::{ErrorKind, Result};
 use tokio::time::sleep;
 
 use super::Relay;
@@ -25,12 +25,12 @@ const SILENT_INTERVALS: usize = 5;
 
 impl Relay {
     /// Succeeds if the map had not replaced this server when it was called, or if that is waived.
-    pub(super) async fn confirm_epoch(&self) -> Result<()> {
+    pub(super) async fn confirm_epoch(&self, is_restoring: bool) -> Result<()> {
         let mut waiver = self.waiver.subscribe();
         tokio::select! {
             biased;
             _ = async { waiver.wait_for(|&it| self.is_waived_by(it)).await.is_ok() } => Ok(()),
-            outcome = self.ask_map() => outcome,
+            outcome = self.ask_map(is_restoring) => outcome,
         }
     }
 
@@ -45,19 +45,20 @@ impl Relay {
         })
     }
 
-    async fn ask_map(&self) -> Result<()> {
+    async fn ask_map(&self, is_restoring: bool) -> Result<()> {
         if let Some(link) = self.link.get() {
             return link.confirm_epoch().await;
         }
         // The cluster has never had an index of this server.
         if self.ask(|it| it.log.wal_state.ownership == ClusterOwnership::New).await {
-            return Ok(());
+            return self.expect_no_other_primary(is_restoring).await;
         }
         // A grant ends this relay, and the backend then asks the next.
         loop {
             match self.claimant.standing() {
-                _ if self.began_detached => return Ok(()),
-                Standing::Detached => return Ok(()),
+                standing if self.began_detached || standing == Standing::Detached => {
+                    return self.expect_no_other_primary(is_restoring).await;
+                }
                 Standing::NotEnrolled if self.is_holder_with_new_folder().await => return Ok(()),
                 Standing::NotEnrolled => {
                     let address = &self.network.cluster().stores[0].address;
@@ -67,6 +68,22 @@ impl Relay {
                 _ => sleep(RETRY_PAUSE).await,
             }
         }
+    }
+
+    /// A new server or a restored backup has no epoch to confirm. It may stand in for a primary that has
+    /// since been replaced, and then takes only a dump's own writes.
+    async fn expect_no_other_primary(&self, is_restoring: bool) -> Result<()> {
+        if is_restoring {
+            return Ok(());
+        }
+        let Some(other) = self.claimant.holder_elsewhere().await else { return Ok(()) };
+        let address = &self.network.cluster().stores[0].address;
+        Err(ErrorKind::Unavailable.because(format!(
+            "the search cluster follows the database at {other}, and this one is new or restored. \
+             Use that one, or GIVE UP what only it has with `snapdex adopt {address} --accept-loss`. \
+             To run this one apart from the cluster, a superuser can SET snapdex.only_primary = on \
+             and call snapdex.start_over()"
+        )))
     }
 
     /// The map does not know a server that has lost its folder, though nothing has replaced it, nor a
@@ -89,7 +106,7 @@ impl Relay {
                 std::future::pending().await
             };
             tokio::select! {
-                _ = self.ask_map() => self.is_map_silent.store(false, SeqCst),
+                _ = self.ask_map(false) => self.is_map_silent.store(false, SeqCst),
                 () = silence => {}
             }
             sleep(WAIVER_INTERVAL).await;

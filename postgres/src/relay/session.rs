@@ -231,7 +231,9 @@ impl RelaySession {
             Call::AdmitReplicas { generation, replicas, owned } => {
                 frame(number, self.admit_replicas(generation, replicas, owned).await)
             }
-            Call::ConfirmEpoch => frame(number, self.relay.confirm_epoch().await),
+            Call::ConfirmEpoch { is_restoring } => {
+                frame(number, self.relay.confirm_epoch(is_restoring).await)
+            }
             Call::MayHaveStaleIndex => {
                 let asking =
                     self.relay.ask_after_readers(move |it| it.may_have_stale_index(database));

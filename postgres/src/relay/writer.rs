@@ -80,7 +80,7 @@ impl Writer {
 /// Sends a prepared transaction's changes again, if they were sent in an earlier incarnation. That
 /// runs to its end even if nobody waits for it, or they could be sent twice.
 pub async fn resume(relay: &Arc<Relay>, xid: Xid) -> Result<()> {
-    relay.confirm_epoch().await?;
+    relay.confirm_epoch(false).await?;
     let resumed = tokio::spawn(send_again(relay.clone(), xid)).await;
     resumed.map_err(|error| ErrorKind::Unavailable.because(error.to_string()))?
 }

@@ -368,3 +368,41 @@ fn a_server_that_has_lost_its_folder_takes_no_write_while_another_answers_at_its
     assert_fails(displaced.run("DELETE FROM items"), "57014", "not enrolled");
     expect_only_count(&cluster, 100)
 }
+
+#[test]
+fn a_restored_backup_takes_no_write_while_the_cluster_follows_another_server() -> Result<()> {
+    let (mut cluster, _) = with_standbys(0)?;
+    let elsewhere = twin_address(&cluster)?;
+    let mut restored = start_backup(&mut cluster, &elsewhere, &[], "")?;
+    restored.run("SET snapdex.timeout = '100s'")?;
+    let follows = format!("follows the database at {}", address(&cluster, "store-1")?);
+    assert_fails(restored.run("DELETE FROM items"), "57014", &follows);
+    restored.run("INSERT INTO other VALUES (1)")?;
+
+    restored.run("SET snapdex.only_primary = on; SELECT snapdex.start_over()")?;
+    wait_for("a commit", || restored.run("DELETE FROM items"))?;
+    expect_only_count(&cluster, 100)
+}
+
+#[test]
+fn a_deposed_primary_takes_no_write_without_triggers_while_its_catalogue_is_locked() -> Result<()> {
+    let (cluster, mut old) = with_standbys(1)?;
+    let view = "CREATE OR REPLACE VIEW joined AS SELECT items.id, parts.id AS part";
+    let tables = "FROM items LEFT JOIN parts ON code = price";
+    old.run(&format!(
+        "CREATE TABLE parts (id bigint PRIMARY KEY, code bigint); CREATE UNIQUE INDEX code ON parts (code);
+         CREATE TABLE added (id bigint PRIMARY KEY); {view} {tables}"
+    ))?;
+    old.run("SELECT snapdex.create_index('joined', '{}')")?;
+    // The index can no longer be built, so the table that joins the view gets no triggers.
+    old.run("DROP INDEX CONCURRENTLY code")?;
+    old.run(&format!("{view}, added.id AS extra {tables} LEFT JOIN added ON added.id = price"))?;
+    let mut new = promote(&cluster, "store-2")?;
+    wait_for("a commit", || new.run("DELETE FROM items WHERE id <= 40"))?;
+
+    old.run("BEGIN; REINDEX TABLE snapdex.indexes")?;
+    let mut writer = cluster.sql_on("store-1")?;
+    writer.run("SET snapdex.timeout = '3s'")?;
+    assert_fails(writer.run("INSERT INTO added VALUES (1)"), "57014", "");
+    Ok(())
+}

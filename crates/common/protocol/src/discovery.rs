@@ -22,6 +22,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::known_keys::{ExchangeKeys, KnownKeys};
 use crate::map::{ClusterMap, NodeInfo, format7};
+use crate::record::GetRecord;
 use crate::{
     CachedMap, Cluster, ClusterId, Member, MemberId, Message, Network, Router, essential, requests,
     state_file,
@@ -162,6 +163,11 @@ impl NodeDiscovery {
                 std::future::ready(discovery.describe_cluster(node.as_ref()))
             })
             .request_with(&self.map, async |map, GetMapCopy| map.get())
+            .request_with(self, async |discovery, GetRecord| {
+                let record = discovery.map.get().record.clone();
+                let cluster = discovery.network.cluster().identity.id();
+                record.holder_in(cluster).is_some().then_some(record)
+            })
             .request_with(self, async |discovery, SaveMap(map)| {
                 timeout(SAVE_TIMEOUT, discovery.save(map)).await.is_ok()
             })

@@ -25,6 +25,7 @@ requests! {
     Adopt = 84 => Result<Result<Epoch>, NotLeader>;
     // To any node.
     ReportStranded = 85 => ();
+    GetRecord = 96 => Option<DatabaseRecord>;
     CallServer = 91 => Option<Testimony>;
     // To any voter.
     Forward<AskTerms> = 92 => <AskTerms as Request>::Reply;
@@ -199,6 +200,10 @@ pub struct Adopt {
 /// Tells a node that a server which is not enrolled runs at this address, so that the status can say so.
 #[derive(Serialize, Deserialize)]
 pub struct ReportStranded(pub String);
+
+/// Asks a node for the record in its copy of the map, unless that is vacant.
+#[derive(Serialize, Deserialize)]
+pub struct GetRecord;
 
 /// The holder tells a voter where it is, in case that voter's disk is from before it was enrolled.
 #[derive(Serialize, Deserialize)]

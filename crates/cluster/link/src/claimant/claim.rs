@@ -20,7 +20,7 @@ use snapdex_protocol::record::{
     Adopt, AskTerms, ClaimEpoch, Epoch, Floor, RaiseFloors, ReportStranded, Standing, Terms,
     Testify,
 };
-use snapdex_protocol::{Cluster, Member, Network};
+use snapdex_protocol::{Member, Network};
 use snapdex_schema::{ErrorKind, Result};
 use tokio::time::{sleep, timeout};
 
@@ -234,8 +234,7 @@ impl Claimant {
         let process = &self.0.process;
         let address = process.member.address.clone();
         let adopt = Adopt { address, accepts_loss: true, asked_by: Some(process.clone()) };
-        let identity = Default::default();
-        let client = Network::new(&Cluster { identity, ..self.cluster().clone() });
+        let client = self.new_client();
         loop {
             let nodes = self.0.discovery.network.nodes();
             nodes.iter().for_each(|node| client.learn_unless_told(node));

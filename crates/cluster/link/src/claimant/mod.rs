@@ -29,9 +29,9 @@ use snapdex_protocol::discovery::{NodeDiscovery, SaveMap};
 use snapdex_protocol::map::{BootId, ClusterMap};
 use snapdex_protocol::record::{
     ApplyForEnrolment, AskTerms, CallServer, Detach, DetachOnlyPrimary, Epoch, Floor, FolderId,
-    JoinCluster, Process, ShareGrant, Standing, Succession, Testify, Testimony,
+    GetRecord, JoinCluster, Process, ShareGrant, Standing, Succession, Testify, Testimony,
 };
-use snapdex_protocol::{Cluster, ClusterId, Member, Router};
+use snapdex_protocol::{Cluster, ClusterId, Member, Network, Router};
 use snapdex_schema::{ErrorKind, Result};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
@@ -99,6 +99,7 @@ struct SharedClaimant {
     process: Process,
     discovery: NodeDiscovery,
     nodes: NodeClient,
+    client: OnceLock<Network>,
     server: OnceLock<Arc<dyn Server>>,
     role: watch::Sender<Tenure>,
     standing: watch::Sender<Standing>,
@@ -130,6 +131,7 @@ impl Claimant {
             process: Process { member: me, boot },
             nodes: NodeClient::new(&discovery),
             discovery,
+            client: OnceLock::new(),
             server: OnceLock::new(),
             role: watch::Sender::new(Tenure { number: 0, role: Role::Follower }),
             standing: watch::Sender::new(Standing::Idle),
@@ -265,6 +267,23 @@ impl Claimant {
             *self.0.reached_in.lock() = Some(epoch);
         }
         ask_through_node(epoch, &self.0.nodes, None).await.1
+    }
+
+    /// The address of the server that the cluster follows, if the nodes that answer know of one at another
+    /// address than this process has. It asks as a client, since a backup has no part in the cluster.
+    pub async fn holder_elsewhere(&self) -> Option<String> {
+        let client = self.0.client.get_or_init(|| self.new_client());
+        let mut nodes = client.nodes();
+        nodes.retain(|node| !client.is_down(node.id()));
+        let records = client.call_all(&nodes, &GetRecord, CALL_TIMEOUT).await;
+        let holder = records.into_values().flatten().max_by_key(|it| it.epoch.number)?.holder?;
+        let is_here = holder.is_at(&self.0.process.member.address);
+        holder.seats.into_iter().next().map(|seat| seat.member.address).filter(|_| !is_here)
+    }
+
+    /// Connections that any cluster with this name and secret accepts, whatever its id.
+    fn new_client(&self) -> Network {
+        Network::new(&Cluster { identity: Default::default(), ..self.cluster().clone() })
     }
 
     /// The epoch under which this process may supply fresh snapshots and the feed.
