@@ -1,4 +1,5 @@
-//! Telling the relay whether an idle backend can still search at a snapshot that it has taken.
+//! Telling the relay whether an idle backend can still search at a snapshot that it has taken, and
+//! whether its transaction will take no other.
 //!
 //! Its `xmin` does not say so. A token's guard keeps that set, and so does a driver's last portal, which
 //! stays open after its last row. Under READ COMMITTED, only a query that can still be run uses an old
@@ -78,10 +79,22 @@ pub(super) fn roll_back(aborted: Subtransaction) {
 pub(super) fn transaction_ends() {
     with_open(Vec::clear);
     publish(false);
+    if shared_memory::get().is_some() {
+        own_slot().with_only_snapshot.store(0, SeqCst);
+    }
 }
 
 pub(super) fn statement_begins() {
     publish(false);
+    // SAFETY: these read this process's own state.
+    unsafe {
+        if transaction::isolation() != Isolation::ReadCommitted
+            && pg_sys::FirstSnapshotSet
+            && shared_memory::get().is_some()
+        {
+            own_slot().with_only_snapshot.store(version::local_transaction(pg_sys::MyProc), SeqCst);
+        }
+    }
 }
 
 pub(super) fn statement_ends() {

@@ -74,6 +74,8 @@ pub(super) struct ProcessSlot {
     edit: AtomicU64,
     /// Whether its last statement left it no snapshot that it can still search at.
     pub is_done_with_snapshots: AtomicBool,
+    /// Its own number for its transaction, if that has taken the only snapshot that it will have, or 0.
+    pub with_only_snapshot: AtomicU32,
 }
 
 /// A process that holds an [`IncarnationCommitFence`].

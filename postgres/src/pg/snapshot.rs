@@ -282,16 +282,26 @@ pub fn processes(databases: &BTreeSet<DatabaseId>) -> Vec<BackendProcess> {
             fence(SeqCst);
             let slot = shared_memory::slots().get(at);
             let is_done = is_idle && slot.is_some_and(|it| it.is_done_with_snapshots.load(SeqCst));
+            let transaction = version::local_transaction(it);
+            let has_only_snapshot = transaction != 0
+                && slot.is_some_and(|it| it.with_only_snapshot.load(SeqCst) == transaction);
             (is_ours && pid != 0 && !is_vacuum).then(|| BackendProcess {
-                backend: BackendTransaction { pid, transaction: version::local_transaction(it) },
+                backend: BackendTransaction { pid, transaction },
+                id_after_only_snapshot: has_only_snapshot.then_some(next),
                 xmin: (xmin != TransactionId::INVALID && !is_done)
                     .then(|| next.nearest(xmin.into())),
                 waits_for_lock: !(&raw const (*it).waitLock).read_volatile().is_null(),
             })
         };
         pg_sys::LWLockAcquire(lock, pg_sys::LWLockMode::LW_EXCLUSIVE);
-        let processes = (0..(*all).allProcCount as usize).filter_map(describe).collect();
+        let mut processes = Vec::from_iter((0..(*all).allProcCount as usize).filter_map(describe));
         pg_sys::LWLockRelease(lock);
+        // A snapshot may have been taken since `next` was read.
+        let later = next_xid();
+        processes
+            .iter_mut()
+            .flat_map(|it| &mut it.id_after_only_snapshot)
+            .for_each(|it| *it = later);
         processes
     }
 }

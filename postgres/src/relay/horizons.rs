@@ -58,8 +58,7 @@ impl MainThread {
     pub fn poll_backends(&mut self) -> Vec<pg::BackendProcess> {
         let processes = pg::processes(&self.searched_databases());
         let latest = self.settled();
-        self.backends
-            .record_poll(&processes, latest, |xmin| self.commit_order.before_any_from(xmin));
+        self.backends.record_poll(&processes, latest, &self.commit_order);
         processes
     }
 

@@ -142,8 +142,7 @@ impl StandbySearches {
         let mut backends = self.backends.borrow_mut();
         if let Some(order) = &mut self.commit_order {
             let processes = pg::processes(&state.indexed_databases().collect());
-            backends
-                .record_poll(&processes, order.settled(latest), |xmin| order.before_any_from(xmin));
+            backends.record_poll(&processes, order.settled(latest), order);
             order.forget(latest.xmin, latest);
         }
         let position = backends.floor().into_iter().fold(state.last_change, Position::min);

@@ -1,6 +1,6 @@
 //! What an open transaction keeps from cleanup in the index.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use snapdex_tests::{Cluster, wait_for};
 
 use super::{create_index, with_items};
@@ -33,6 +33,33 @@ fn a_token_under_read_committed_keeps_only_what_it_sees() -> Result<()> {
     let cheap =
         serde_json::json!({"pit": {"id": token}, "query": {"range": {"price": {"lte": 100}}}});
     assert_eq!(cluster.http(0).search("items", &cheap.to_string())?["hits"]["total"]["value"], 100);
+    Ok(())
+}
+
+#[test]
+fn a_report_that_has_yet_to_search_keeps_nothing_of_later_commits() -> Result<()> {
+    let (cluster, mut sql) = with_items(100)?;
+    create_index(&mut sql)?;
+    let mut report = cluster.sql()?;
+    report.run("BEGIN ISOLATION LEVEL REPEATABLE READ")?;
+    let total = report.value("SELECT sum(price) FROM items")?;
+    let horizon = || cluster.status()?["cleanup"]["horizon"].as_u64().context("it has no horizon");
+    let mut update = || sql.run("UPDATE items SET price = price + 1000");
+    // The horizon must go on rising, and not only reach the report's snapshot.
+    let mut updates = 0;
+    for _ in 0..4 {
+        let before = wait_for("a horizon", horizon)?;
+        wait_for("the horizon to pass the report", || {
+            updates += 1;
+            update()?;
+            ensure!(horizon()? > before);
+            Ok(())
+        })?;
+    }
+    (0..20).try_for_each(|_| update().map(drop))?;
+    clean_up_to(&cluster, 100 * updates)?;
+    let sum = report.search("items", r#"{"aggs": {"all": {"sum": {"field": "price"}}}}"#)?;
+    assert_eq!(sum["aggregations"]["all"]["value"].as_f64(), Some(total.parse()?));
     Ok(())
 }
 

@@ -160,15 +160,14 @@ pub async fn advance_horizons(tenure: &Tenure) -> Result<()> {
             BackendProcess {
                 backend: BackendTransaction { pid: row.get(0), transaction: xmin },
                 xmin: Some(before.xmax.nearest(xmin)),
+                id_after_only_snapshot: None,
                 waits_for_lock: false,
             }
         }));
         let horizon = {
             let state = &mut *tenure.state.lock();
             let settled = state.order.settled(before);
-            state
-                .backends
-                .record_poll(&processes, Position(0), |it| state.order.before_any_from(it));
+            state.backends.record_poll(&processes, Position(0), &state.order);
             let xmin = state.backends.xmin().into_iter().fold(before.xmin, Ord::min);
             state.order.forget(xmin, &state.latest.snapshot);
 

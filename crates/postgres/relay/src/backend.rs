@@ -23,6 +23,8 @@ pub struct BackendProcess {
     pub backend: BackendTransaction,
     /// The least `xmin` of its snapshots, if it has any that it may still search at.
     pub xmin: Option<Xid>,
+    /// If its transaction has one snapshot and will take no other: an id that was handed out after that.
+    pub id_after_only_snapshot: Option<Xid>,
     /// Whether it is waiting in the lock manager.
     pub waits_for_lock: bool,
 }

@@ -8,8 +8,10 @@
 //! - If it had none at the last poll, they include all that the latest snapshot did then. So a
 //!   writer that stays open, and holds everybody's `xmin` back, does not hold back the horizon.
 //!
-//! A REPEATABLE READ transaction has only one snapshot. Once it has shown us that, by searching,
-//! it is *registered*, and keeps just what it sees.
+//! A REPEATABLE READ transaction has only one snapshot, and says so once it has taken it. It then gets
+//! a *ceiling* too, which is just before the first commit of any transaction that began later. So a
+//! report or a dump does not make the replicas remember every commit beside it. Once it has shown us
+//! its snapshot, by searching, it is *registered*, and keeps just what it sees.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -19,6 +21,7 @@ use snapdex_mvcc::{Position, Snapshot};
 use snapdex_protocol::status::OpenSnapshot;
 
 use crate::backend::{BackendProcess, BackendTransaction};
+use crate::commit_order::CommitOrder;
 use crate::xid::{PgSnapshot, Xid};
 
 /// The snapshots of all backends, as of the last poll.
@@ -35,6 +38,8 @@ pub struct BackendSnapshots {
 struct UnregisteredBackend {
     xmin: Xid,
     floor: Position,
+    id_after_only_snapshot: Option<Xid>,
+    ceiling: Option<Position>,
     since: Instant,
 }
 
@@ -52,7 +57,7 @@ impl BackendSnapshots {
         &mut self,
         processes: &[BackendProcess],
         latest: Position,
-        floor_of: impl Fn(Xid) -> Position,
+        order: &CommitOrder,
     ) {
         self.registered
             .retain(|_, it| processes.iter().any(|process| process.backend == it.backend));
@@ -62,10 +67,15 @@ impl BackendSnapshots {
                 let known = self.unregistered.get(&process.backend);
                 let (floor, since) = known
                     .map_or((self.last_poll_position, Instant::now()), |it| (it.floor, it.since));
-                Some((
-                    process.backend,
-                    UnregisteredBackend { xmin, floor: floor.max(floor_of(xmin)), since },
-                ))
+                let floor = floor.max(order.before_any_from(xmin));
+                let id_after_only_snapshot = known
+                    .and_then(|it| it.id_after_only_snapshot)
+                    .or(process.id_after_only_snapshot);
+                let ceiling = (known.and_then(|it| it.ceiling))
+                    .or_else(|| order.before_first_from(id_after_only_snapshot?));
+                let backend =
+                    UnregisteredBackend { xmin, floor, id_after_only_snapshot, ceiling, since };
+                Some((process.backend, backend))
             });
         (self.unregistered, self.last_poll_position) = (unregistered.collect(), latest);
     }
@@ -111,12 +121,13 @@ impl BackendSnapshots {
 
     /// Cleanup must keep everything from this position on.
     pub fn floor(&self) -> Option<Position> {
-        self.unregistered.values().map(|it| it.floor).min()
+        self.unregistered.values().filter(|it| it.ceiling.is_none()).map(|it| it.floor).min()
     }
 
-    /// The spans of the registered snapshots, which cleanup must keep too.
+    /// The spans of the transactions that have only one snapshot, which cleanup must keep too.
     pub fn spans(&self) -> impl Iterator<Item = RangeInclusive<Position>> {
-        self.registered.values().map(|it| it.feed_snapshot.span())
+        let bounded = self.unregistered.values().filter_map(|it| Some(it.floor..=it.ceiling?));
+        self.registered.values().map(|it| it.feed_snapshot.span()).chain(bounded)
     }
 
     /// The backends' snapshots, for status reports.
@@ -141,6 +152,31 @@ impl BackendSnapshots {
 mod tests {
     use super::*;
 
+    /// Commits, each with its position and its id.
+    fn order_of(commits: &[(u64, u64)]) -> CommitOrder {
+        let mut order = CommitOrder::new(Default::default(), Xid(0), BTreeMap::new(), |_| true);
+        commits.iter().for_each(|&(position, xid)| order.push(Position(position), Xid(xid)));
+        order
+    }
+
+    #[test]
+    fn an_only_snapshot_keeps_nothing_from_the_first_commit_that_began_after_it() {
+        let mut backends = BackendSnapshots::default();
+        let commits = [(1, 4), (2, 6), (3, 5), (4, 8), (5, 7), (6, 9)];
+        for (read, next_id) in [(2, 8), (3, 9), (4, 10), (6, 10)] {
+            let report = BackendProcess {
+                backend: BackendTransaction { pid: 1, transaction: 1 },
+                xmin: Some(Xid(5)),
+                id_after_only_snapshot: Some(Xid(next_id)),
+                waits_for_lock: false,
+            };
+            backends.record_poll(&[report], Position(read as u64), &order_of(&commits[..read]));
+            let has_ceiling = read >= 4;
+            assert_eq!(backends.floor(), (!has_ceiling).then_some(Position(1)));
+            assert!(backends.spans().eq(has_ceiling.then_some(Position(1)..=Position(3))));
+        }
+    }
+
     fn record_poll(
         backends: &mut BackendSnapshots,
         latest: u64,
@@ -149,10 +185,11 @@ mod tests {
         let process = |&(pid, transaction)| BackendProcess {
             backend: BackendTransaction { pid, transaction },
             xmin: Some(Xid(5)),
+            id_after_only_snapshot: None,
             waits_for_lock: false,
         };
         let processes: Vec<_> = transactions.iter().map(process).collect();
-        backends.record_poll(&processes, Position(latest), |_| Position(2));
+        backends.record_poll(&processes, Position(latest), &order_of(&[(2, 4)]));
         backends.floor().map(|floor| floor.0)
     }
 

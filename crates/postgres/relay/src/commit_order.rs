@@ -174,6 +174,14 @@ impl CommitOrder {
         self.inherited.range(xid..).map(|(_, (_, at))| Position(at.0 - 1)).fold(own, Position::min)
     }
 
+    /// The same, once there is such a commit, so that the answer is final.
+    pub fn before_first_from(&self, xid: Xid) -> Option<Position> {
+        self.commits
+            .back()
+            .is_some_and(|last| last.highest >= xid)
+            .then(|| self.before_any_from(xid))
+    }
+
     /// Forgets what every snapshot includes, given that none has an `xmin` before this.
     pub fn forget(&mut self, xmin: Xid, latest: &PgSnapshot) {
         loop {
