@@ -43,6 +43,7 @@ mod folder;
 mod incarnation_chain;
 mod job;
 mod merge_policy;
+mod overlay_keys;
 mod own_changes;
 mod part_state;
 mod past_views;

@@ -17,9 +17,11 @@
 //! | a part, after a seal or a merge | a step for each of its docs or each ended key, whichever are fewer |
 //! | the commands that count, after a rollback to a savepoint | undoing the changes from the first such command on |
 //! | further changes | applying them |
+//! | an older state, which lacks some changes | undoing them |
 //!
 //! Searches may come in any order, and need not use the newest state of the replica. The overlay
-//! relies on one fact only: every state has a prefix of the same list of the writer's changes.
+//! relies on one fact only: every state has a prefix of the same list of the writer's changes. A writer's
+//! searches take turns with its one overlay, so that takes memory in proportion to its changes alone.
 //!
 //! As at commit, each side record must name exactly one version, or the search is refused. There is
 //! one difference. A REPEATABLE READ writer may insert a key that another has deleted since its
@@ -30,17 +32,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use indexmap::IndexMap;
-use indexmap::map::Entry;
 use smallvec::SmallVec;
 use snapdex_mvcc::{Command, OwnChanges, Writer};
 use snapdex_schema::Key;
-use snapdex_segment::{Doc, ReadError, View, are_intact};
+use snapdex_segment::{Doc, Part, ReadError, View, are_intact};
 
 use crate::commit_replay::visible_versions;
 use crate::error::CatchUpError;
 use crate::folder::FileId;
 use crate::merge_policy::ReplicaSizeThresholds;
+use crate::overlay_keys::OverlayKeys;
 use crate::part_state::PartWithVisibility;
 use crate::unresolved_changes::PendingChange;
 
@@ -63,7 +64,7 @@ struct OwnChangesOverlay {
     /// One for each change, in the order of the stream.
     steps: Vec<UndoableOverlayChange>,
     /// The keys of the changes that count, in the order of their first changes.
-    keys: IndexMap<Key, OverlayPrimaryKeyState, foldhash::fast::RandomState>,
+    keys: OverlayKeys<OverlayPrimaryKeyState>,
     /// One for each part of the state that was last searched, in the same order.
     parts: Vec<CommittedAndOwnViews>,
     /// The first side record that follows another of its key, or two versions of it.
@@ -108,7 +109,7 @@ struct CommittedAndOwnViews {
 }
 
 /// Docs to show, and then docs to hide, in each part.
-struct VisibilityChanges(Vec<(Vec<Doc>, Vec<Doc>)>);
+struct VisibilityChanges(Vec<(FileId, Vec<Doc>, Vec<Doc>)>);
 
 impl OverlayCache {
     /// What a writer sees, given the committed versions that its snapshot sees in each of
@@ -122,23 +123,37 @@ impl OverlayCache {
     ) -> Result<Vec<View>, CatchUpError> {
         let changes =
             part_states.iter().map(|part_state| part_state.unresolved.count_of(own.writer)).sum();
-        let Some(cached) = self.find(own.writer, changes, limits) else {
+        let Some(shared) = self.find(own.writer, changes, limits) else {
             return OwnChangesOverlay::default().views(part_states, committed, own, changes);
         };
-        let mut cached = lock(&cached);
-        if cached.steps.len() > changes {
-            // This state is older than the overlay, and cannot say where its last versions are.
-            drop(cached);
-            return OwnChangesOverlay::default().views(part_states, committed, own, changes);
-        }
+        let mut cached = lock(&shared);
         // The overlay is taken out while it changes, so that a panic cannot leave half of a change.
         let mut overlay = std::mem::take(&mut *cached);
+        let earlier_parts =
+            Vec::from_iter(overlay.parts.iter().map(|it| it.committed.part().clone()));
         let views = overlay.views(part_states, committed, own, changes);
         // A read that failed has left half of a change.
-        if are_intact(part_states.iter().filter_map(|part_state| part_state.part().segment())) {
+        let parts = part_states.iter().map(|part_state| part_state.part()).chain(&earlier_parts);
+        if are_intact(parts.filter_map(Part::segment)) {
             *cached = overlay;
         }
+        drop(cached);
+        drop(shared);
+        self.evict(limits);
         views
+    }
+
+    /// The overlay of the writer with the fewest changes is the cheapest to rebuild. One that is in use
+    /// stays, or its writer's next search would build another beside it.
+    fn evict(&self, limits: &ReplicaSizeThresholds) {
+        let mut writers = lock(&self.0);
+        let mut by_size = Vec::from_iter(writers.iter().map(|(&writer, it)| (it.changes, writer)));
+        by_size.sort_unstable();
+        for (_, writer) in by_size.into_iter().rev().skip(limits.cached_writers) {
+            if Arc::strong_count(&writers[&writer].overlay) == 1 {
+                writers.remove(&writer);
+            }
+        }
     }
 
     /// Forgets a writer that has committed or aborted.
@@ -173,13 +188,7 @@ impl OverlayCache {
         let mut writers = lock(&self.0);
         let cached = writers.entry(writer).or_default();
         cached.changes = cached.changes.max(changes);
-        let overlay = cached.overlay.clone();
-        if writers.len() > limits.cached_writers {
-            // The overlay of the writer with the fewest changes is the cheapest to rebuild.
-            let (&smallest, _) = writers.iter().min_by_key(|(_, cached)| cached.changes)?;
-            writers.remove(&smallest);
-        }
-        Some(overlay)
+        Some(cached.overlay.clone())
     }
 }
 
@@ -197,10 +206,11 @@ impl OwnChangesOverlay {
         own: &OwnChanges,
         changes: usize,
     ) -> Result<Vec<View>, CatchUpError> {
-        assert!(self.steps.len() <= changes, "the state must have all that has been applied");
+        // An older state cannot say where the later versions are, so they go while the parts are known.
+        self.undo_beyond(changes)?;
         self.rebase(part_states, committed, own.writer)?;
         if let Some(command) = self.own.as_ref().and_then(|before| before.first_difference(own)) {
-            self.undo_from(part_states, command)?;
+            self.undo_beyond(self.steps.partition_point(|step| step.max_command < command))?;
         }
         self.own = Some(own.clone());
         self.apply(part_states, own, changes)?;
@@ -216,11 +226,12 @@ impl OwnChangesOverlay {
     ) -> Result<(), CatchUpError> {
         let repeated = |key: &Key| Err(CatchUpError::RepeatedKey(key.clone()));
         if let Some(place) = self.out_of_turn_step.and_then(|step| self.steps[step].key) {
-            return repeated(self.keys.get_index(place as usize).expect("a step has its key").0);
+            return repeated(self.keys.ended_key(place as usize));
         }
         let mut cleared = Vec::new();
         for &place in &self.doubtful_keys {
-            let (key, state) = self.keys.get_index(place).expect("an undone key is not in doubt");
+            let key = self.keys.ended_key(place);
+            let state = &self.keys[place];
             let committed = self.committed_versions(key)?;
             if !state.is_in_doubt(committed.len()) {
                 cleared.push(place);
@@ -270,7 +281,7 @@ impl OwnChangesOverlay {
         let mut ended = Vec::new();
         let reader = committed.part().reader();
         Doc::try_retain(&mut shown, |doc| {
-            let is_ended = self.meet_committed(&reader.keys().key(doc)?);
+            let is_ended = self.meet_committed(reader.keys().key(doc)?);
             ended.extend(is_ended.then_some(doc));
             Ok::<_, ReadError>(!is_ended)
         })?;
@@ -311,11 +322,13 @@ impl OwnChangesOverlay {
         if committed.count() < self.keys.len() as u64 {
             let keys = reader.keys();
             for doc in committed.docs() {
-                hidden.extend(self.meet_committed(&keys.key(doc)?).then_some(doc));
+                hidden.extend(self.meet_committed(keys.key(doc)?).then_some(doc));
             }
         } else {
-            let keys = self.keys.iter().enumerate();
-            for (place, (key, state)) in keys.filter(|(_, (_, state))| state.side_records > 0) {
+            for (place, state) in
+                self.keys.states().enumerate().filter(|(_, it)| it.side_records > 0)
+            {
+                let key = self.keys.ended_key(place);
                 for (_, doc) in visible_versions([(&committed, &reader)].into_iter(), key)? {
                     self.doubtful_keys.insert(place);
                     hidden.extend(state.ends_committed.then_some(doc));
@@ -329,21 +342,23 @@ impl OwnChangesOverlay {
 
     /// Notes that a committed version of `key` has come into view, and returns whether the writer
     /// has ended it. Another part may show one too, so the key must be checked again.
-    fn meet_committed(&mut self, key: &Key) -> bool {
-        let Some((place, _, state)) = self.keys.get_full(key) else { return false };
+    fn meet_committed(&mut self, key: Key) -> bool {
+        let Some(place) = self.keys.place_of(key) else { return false };
+        let state = &self.keys[place];
         self.doubtful_keys.extend((state.side_records > 0).then_some(place));
         state.ends_committed
     }
 
-    /// Undoes every step from the first whose command is `command` or later, newest first.
-    fn undo_from(
-        &mut self,
-        part_states: &[Arc<PartWithVisibility>],
-        command: Command,
-    ) -> Result<(), ReadError> {
-        let mut flips = VisibilityChanges::new(part_states);
-        while let Some(step) = self.steps.pop_if(|step| step.max_command >= command) {
-            step.version.into_iter().for_each(|version| flips.hide(part_states, version));
+    /// Undoes all but so many steps, newest first.
+    fn undo_beyond(&mut self, kept: usize) -> Result<(), ReadError> {
+        if self.steps.len() <= kept {
+            return Ok(());
+        }
+        let mut flips = VisibilityChanges::new(&self.parts);
+        while self.steps.len() > kept
+            && let Some(step) = self.steps.pop()
+        {
+            step.version.into_iter().for_each(|version| flips.hide(version));
             let Some(place) = step.key else { continue };
             self.out_of_turn_step.take_if(|step| *step == self.steps.len());
             self.keys[place as usize].side_records -= u32::from(step.version.is_none());
@@ -351,22 +366,23 @@ impl OwnChangesOverlay {
                 self.keys[place as usize].last_step = previous;
                 let previous = &mut self.steps[previous as usize];
                 if std::mem::take(&mut previous.is_ended) {
-                    flips.show(part_states, previous.version.expect("only a version can be ended"));
+                    flips.show(previous.version.expect("only a version can be ended"));
                 }
                 continue;
             }
-            let (key, state) = self.keys.pop().expect("each first step added a key");
+            let place = place as usize;
             assert_eq!(
                 self.keys.len(),
-                place as usize,
+                place + 1,
                 "keys go in the opposite order to which they came"
             );
-            self.doubtful_keys.remove(&self.keys.len());
-            if state.ends_committed {
-                for (part, doc) in self.committed_versions(&key)? {
-                    flips.show(part_states, DocAddress { part: part_states[part].id, doc });
+            if self.keys[place].ends_committed {
+                for (part, doc) in self.committed_versions(self.keys.ended_key(place))? {
+                    flips.show(DocAddress { part: self.parts[part].id, doc });
                 }
             }
+            self.keys.pop();
+            self.doubtful_keys.remove(&place);
         }
         flips.apply(&mut self.parts);
         Ok(())
@@ -390,7 +406,7 @@ impl OwnChangesOverlay {
         self.steps.reserve(new.len());
         self.keys.reserve(new.len() / 2);
 
-        let mut flips = VisibilityChanges::new(part_states);
+        let mut flips = VisibilityChanges::new(&self.parts);
         let mut ended_keys = Vec::new();
         for (part_state, command, change) in new.into_iter().rev() {
             let max_command =
@@ -410,7 +426,7 @@ impl OwnChangesOverlay {
                         self.link(&mut step, part_state.part().key(doc)?, false);
                     }
                     step.version = Some(version);
-                    flips.show(part_states, version);
+                    flips.show(version);
                 }
                 PendingChange::SideRecord(key) => {
                     let place = self.link(&mut step, key.clone(), true);
@@ -423,7 +439,7 @@ impl OwnChangesOverlay {
                         let previous = &mut self.steps[previous as usize];
                         previous.is_ended = previous.version.is_some();
                         if let Some(version) = previous.version {
-                            flips.hide(part_states, version);
+                            flips.hide(version);
                         }
                     }
                 }
@@ -437,7 +453,7 @@ impl OwnChangesOverlay {
             let state = &self.keys[place];
             self.doubtful_keys.extend(state.is_in_doubt(committed.len()).then_some(place));
             for (part, doc) in committed.into_iter().filter(|_| state.ends_committed) {
-                flips.hide(part_states, DocAddress { part: part_states[part].id, doc });
+                flips.hide(DocAddress { part: self.parts[part].id, doc });
             }
         }
         flips.apply(&mut self.parts);
@@ -454,21 +470,12 @@ impl OwnChangesOverlay {
     fn link(&mut self, step: &mut UndoableOverlayChange, key: Key, is_side_record: bool) -> usize {
         let last_step =
             u32::try_from(self.steps.len()).expect("memory cannot hold so many changes");
-        let entry = self.keys.entry(key);
-        let place = entry.index();
+        let new =
+            OverlayPrimaryKeyState { ends_committed: is_side_record, side_records: 0, last_step };
+        let place = self.keys.find_or_add(key, is_side_record, new);
+        let previous = std::mem::replace(&mut self.keys[place].last_step, last_step);
         step.key = Some(place as u32);
-        match entry {
-            Entry::Vacant(new) => {
-                _ = new.insert(OverlayPrimaryKeyState {
-                    ends_committed: is_side_record,
-                    side_records: 0,
-                    last_step,
-                })
-            }
-            Entry::Occupied(mut known) => {
-                step.previous = Some(std::mem::replace(&mut known.get_mut().last_step, last_step));
-            }
-        }
+        step.previous = (previous != last_step).then_some(previous);
         place
     }
 
@@ -502,31 +509,27 @@ impl CommittedAndOwnViews {
 }
 
 impl VisibilityChanges {
-    fn new(part_states: &[Arc<PartWithVisibility>]) -> Self {
-        VisibilityChanges(vec![Default::default(); part_states.len()])
+    fn new(parts: &[CommittedAndOwnViews]) -> Self {
+        VisibilityChanges(parts.iter().map(|part| (part.id, Vec::new(), Vec::new())).collect())
     }
 
-    fn show(&mut self, part_states: &[Arc<PartWithVisibility>], version: DocAddress) {
-        self.of(part_states, version).0.push(version.doc);
+    fn show(&mut self, version: DocAddress) {
+        self.of(version).into_iter().for_each(|(_, shown, _)| shown.push(version.doc));
     }
 
-    fn hide(&mut self, part_states: &[Arc<PartWithVisibility>], version: DocAddress) {
-        self.of(part_states, version).1.push(version.doc);
+    fn hide(&mut self, version: DocAddress) {
+        self.of(version).into_iter().for_each(|(_, _, hidden)| hidden.push(version.doc));
     }
 
-    fn of(
-        &mut self,
-        part_states: &[Arc<PartWithVisibility>],
-        version: DocAddress,
-    ) -> &mut (Vec<Doc>, Vec<Doc>) {
-        let place = part_states.iter().position(|part_state| part_state.id == version.part);
-        &mut self.0[place.expect("rebasing gave every version an address in this state")]
+    /// A part that has been [trimmed](OverlayCache::trim) has no views to change.
+    fn of(&mut self, version: DocAddress) -> Option<&mut (FileId, Vec<Doc>, Vec<Doc>)> {
+        self.0.iter_mut().find(|(id, ..)| *id == version.part)
     }
 
     /// Hiding comes last, because applying or undoing steps never shows a doc after it has hidden
     /// it.
     fn apply(self, parts: &mut [CommittedAndOwnViews]) {
-        for (part, (shown, hidden)) in parts.iter_mut().zip(self.0) {
+        for (part, (_, shown, hidden)) in parts.iter_mut().zip(self.0) {
             part.flip(shown, hidden);
         }
     }
