@@ -252,6 +252,7 @@ async fn serve(
         shards: shards.clone(),
         coordinator,
         executor: executor.clone(),
+        gzip_encoders: tokio::sync::Semaphore::new(cores),
         memory,
         searches: SearchMonitor::new(metrics.searches.clone(), slow_search, network.clone()),
         shutdown: shutdown.clone(),

@@ -52,6 +52,8 @@ pub struct Node {
     pub shards: Arc<LocalReplicas>,
     pub coordinator: Arc<Coordinator>,
     pub executor: RequestExecutor,
+    /// One permit for each core.
+    pub gzip_encoders: tokio::sync::Semaphore,
     /// The database keeps the changes of open writers within this.
     pub memory: MemoryShares,
     pub searches: SearchMonitor,

@@ -7,6 +7,7 @@ use axum::http::header::{ACCEPT_ENCODING, CONTENT_ENCODING, CONTENT_LENGTH, VARY
 use axum::http::{HeaderMap, HeaderValue};
 use axum::response::Response;
 use tokio::io::AsyncReadExt;
+use tokio::sync::Semaphore;
 
 /// A smaller response fits in one packet as it is.
 const MIN_BYTES: u64 = 1024;
@@ -23,12 +24,19 @@ pub fn accepts_gzip(headers: &HeaderMap) -> bool {
 }
 
 /// The body stays in one piece, so that the memory budget can count it.
-pub async fn gzip(response: Response) -> Response {
+///
+/// An encoder takes far more memory than a connection's share. So a response that may need several steps
+/// waits for one of the `encoders`.
+pub async fn gzip(response: Response, encoders: &Semaphore) -> Response {
     if response.body().size_hint().lower() < MIN_BYTES {
         return response;
     }
     let (mut head, body) = response.into_parts();
     let plain = to_bytes(body, usize::MAX).await.expect("the body is in memory");
+    let _turn = match plain.len() as u64 >= STEP_BYTES / 2 {
+        true => encoders.acquire().await.ok(),
+        false => None,
+    };
     let mut encoder = GzipEncoder::with_quality(&plain[..], Level::Fastest);
     let mut packed = Vec::new();
     while (&mut encoder).take(STEP_BYTES).read_to_end(&mut packed).await.expect("it reads memory")
@@ -41,4 +49,32 @@ pub async fn gzip(response: Response) -> Response {
     head.headers.insert(CONTENT_ENCODING, HeaderValue::from_static("gzip"));
     head.headers.append(VARY, HeaderValue::from_name(ACCEPT_ENCODING));
     Response::from_parts(head, Body::from(packed))
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use futures::future::join_all;
+    use snapdex_protocol::stable_hash;
+    use snapdex_runtime::memory::{AllocationMeter, Allocator};
+
+    use super::*;
+
+    #[global_allocator]
+    static ALLOCATOR: Allocator = Allocator;
+
+    #[tokio::test]
+    async fn responses_that_wait_for_their_turn_hold_no_encoder() {
+        const RESPONSES: usize = 200;
+        let noise = (0..8000_u32).flat_map(|it| stable_hash(&it.to_le_bytes()).to_le_bytes());
+        let plain = bytes::Bytes::from_iter(noise);
+        let encoders = Semaphore::new(2);
+        let pack = |_| Box::pin(gzip(Response::new(Body::from(plain.clone())), &encoders));
+        let mut packing = Vec::from_iter((0..RESPONSES).map(pack));
+        let meter = AllocationMeter::start();
+        assert!(packing.iter_mut().all(|it| it.now_or_never().is_none()));
+        let held_bytes = meter.net_bytes() as usize;
+        assert!((1..RESPONSES * (16 << 10)).contains(&held_bytes), "they hold {held_bytes} bytes");
+        assert!(join_all(packing).await.iter().all(|it| it.headers()[CONTENT_ENCODING] == "gzip"));
+    }
 }

@@ -111,7 +111,7 @@ async fn respond(
         true => {
             let size_bytes = response.body().size_hint().lower() as usize;
             let _plain = budget.reserve(size_bytes).map_err(out_of_memory)?;
-            let mut packing = Box::pin(compression::gzip(response));
+            let mut packing = Box::pin(compression::gzip(response, &node.gzip_encoders));
             offload_if(|| size_bytes > MAX_SMALL_BODY_BYTES, packing.as_mut()).await
         }
     };
