@@ -15,12 +15,13 @@ use snapdex_protocol::map::IndexRouting;
 use snapdex_query::AggregationParseCache;
 use snapdex_schema::Result;
 use snapdex_search::{CacheLimits, SearchCaches};
-use snapdex_segment::are_intact;
 use tokio::time::{Instant, timeout_at};
 
 use super::Deadline;
 use super::contexts::SearchContexts;
-use super::leaf_job::{LeafJob, RequestSource, SharedLeafResources, proof_error};
+use super::leaf_job::{
+    LeafJob, ProvenStates, RequestSource, SharedLeafResources, expect_intact, leaf_error,
+};
 use super::leaf_messages::{
     AttemptId, LeafError, LeafRequest, LeafWork, RemoteLeafRequest, TimedResponse,
 };
@@ -32,6 +33,10 @@ use crate::shards::LocalReplicas;
 
 /// How long a replica may take to catch up before the root is told to look elsewhere.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_millis(250);
+
+/// A replica's state keeps its tail alive, even after that has been sealed. So a search that will wait
+/// longer than this for a core gives its states up, and takes the newest when it runs.
+const MAX_WAIT_WITH_STATES: Duration = Duration::from_millis(50);
 
 /// What a node has to search with.
 #[derive(Clone, Copy)]
@@ -135,28 +140,23 @@ impl Leaf {
         self.shared.stages.catch_up.observe((queued - arrived).as_secs_f64());
         let shards = request.shards.clone();
         expect_intact(&shards, &states)?;
-        if matches!(request.work, LeafWork::Whole | LeafWork::Round { is_first: true, .. }) {
-            self.scheduler.admit()?;
-        }
+        let is_first =
+            matches!(request.work, LeafWork::Whole | LeafWork::Round { is_first: true, .. });
+        let states = match is_first && self.scheduler.admit()? > MAX_WAIT_WITH_STATES {
+            true => {
+                drop(states);
+                ProvenStates::Newest(self.shards.clone())
+            }
+            false => ProvenStates::Held(states),
+        };
 
         self.running.lock().insert(request.attempt);
         let _running = RunningAttemptGuard(self, request.attempt);
         let priority =
             SearchPriority { age: request.age, is_writer: request.snapshot.own.is_some() };
         let shared = self.shared.clone();
-        let job = LeafJob {
-            shared,
-            request,
-            source,
-            states: states.clone(),
-            context,
-            arrived,
-            queued,
-            span,
-        };
+        let job = LeafJob { shared, request, source, states, context, arrived, queued, span };
         let response = self.scheduler.run(priority, |permit| Ok(job.run(permit))).await;
-        // If a read has failed, other replicas must answer.
-        expect_intact(&shards, &states)?;
         // A panic may be due to something that only this node has, so other replicas are tried.
         response.map_err(|panic| match shards.first() {
             Some(&shard) => LeafError::Broken(shard, panic),
@@ -183,8 +183,7 @@ impl Leaf {
                 Ok(state) => states.push(state),
                 Err(CatchUpError::Behind) if Bug::FailedShardLeftOut.is_planted() => {}
                 Err(CatchUpError::Behind) => behind.push(number),
-                Err(CatchUpError::Closed) => return Err(proof_error(CatchUpError::Closed).into()),
-                Err(failed) => return Err(LeafError::Broken(number, proof_error(failed))),
+                Err(error) => return Err(leaf_error(number, error)),
             }
         }
         assert!(
@@ -200,14 +199,4 @@ impl Drop for RunningAttemptGuard<'_> {
     fn drop(&mut self) {
         self.0.running.lock().remove(&self.1);
     }
-}
-
-/// Fails if a replica has a damaged segment, so that the result is discarded and other replicas are
-/// tried.
-fn expect_intact(shards: &[u16], states: &[ReplicaState]) -> Result<(), LeafError> {
-    if are_intact(states.iter().flat_map(ReplicaState::segments)) {
-        return Ok(());
-    }
-    let damaged = shards.iter().zip(states).filter(|(_, state)| !state.is_intact());
-    Err(LeafError::Behind(damaged.map(|(&number, _)| number).collect()))
 }

@@ -5,12 +5,13 @@ use std::cell::Cell;
 use std::sync::Arc;
 
 use snapdex_index::{CatchUpError, Outlines, ReplicaState, Searcher};
+use snapdex_mvcc::ShardId;
 use snapdex_protocol::map::IndexRouting;
 use snapdex_query::{AggregationParseCache, Request};
 use snapdex_runtime::memory::{MemoryBudget, uncharged};
 use snapdex_schema::{Error, ErrorKind, Result};
 use snapdex_search::{SearchCaches, YieldCheck, outlines_suffice};
-use snapdex_segment::View;
+use snapdex_segment::{View, are_intact};
 use tokio::time::Instant;
 
 use super::Deadline;
@@ -20,6 +21,7 @@ use super::request::ParsedIndexRequest;
 use super::scheduler::CorePermit;
 use crate::diagnosis::{LeafTimings, SlowLog};
 use crate::metrics::SearchStageTimings;
+use crate::shards::LocalReplicas;
 
 /// Where a leaf gets the search from.
 pub enum RequestSource {
@@ -44,13 +46,19 @@ pub struct SharedLeafResources {
     pub slow_log: SlowLog,
 }
 
+/// A state for each of a request's shards, all of which have proved its snapshot.
+pub enum ProvenStates {
+    Held(Arc<[ReplicaState]>),
+    /// The job takes them when it runs, and proves them again.
+    Newest(Arc<LocalReplicas>),
+}
+
 /// The part of a request that runs on a search thread.
 pub struct LeafJob {
     pub shared: Arc<SharedLeafResources>,
     pub request: LeafRequest,
     pub source: RequestSource,
-    /// One for each shard. They have all been proved.
-    pub states: Arc<[ReplicaState]>,
+    pub states: ProvenStates,
     /// What the last round left, if there was one and that is still here.
     pub context: Option<SearchContext>,
     pub arrived: Instant,
@@ -77,7 +85,20 @@ impl LeafJob {
     }
 
     fn execute(self, permit: CorePermit) -> Result<LeafResponse, LeafError> {
-        let LeafJob { shared, request, source, states, context, .. } = self;
+        let states = self.states.get(&self.request)?;
+        let shards = self.request.shards.clone();
+        let response = self.search(states.clone(), permit);
+        // If a read has failed, other replicas must answer.
+        expect_intact(&shards, &states)?;
+        response
+    }
+
+    fn search(
+        self,
+        states: Arc<[ReplicaState]>,
+        permit: CorePermit,
+    ) -> Result<LeafResponse, LeafError> {
+        let LeafJob { shared, request, source, context, .. } = self;
         let (bound, views, saved_matches) = match context {
             Some(context) => (context.request, context.views, Some(context.saved_matches)),
             None => {
@@ -107,6 +128,23 @@ impl LeafJob {
             shared.contexts.keep(request.context, context);
         }
         Ok(LeafResponse::Partial(partial))
+    }
+}
+
+impl ProvenStates {
+    fn get(&self, request: &LeafRequest) -> Result<Arc<[ReplicaState]>, LeafError> {
+        let replicas = match self {
+            ProvenStates::Held(states) => return Ok(states.clone()),
+            ProvenStates::Newest(replicas) => replicas,
+        };
+        let prove = |&number: &u16| {
+            let handle = replicas.get(ShardId { generation: request.generation, number });
+            let proven =
+                handle.map_or(Err(CatchUpError::Behind), |it| it.proven_now(&request.snapshot));
+            proven.map_err(|error| leaf_error(number, error))
+        };
+        let states: Arc<[_]> = request.shards.iter().map(prove).collect::<Result<_, _>>()?;
+        expect_intact(&request.shards, &states).map(|()| states)
     }
 }
 
@@ -197,6 +235,25 @@ fn oversized_error(shard: u16, id: String, bound: &ParsedIndexRequest) -> LeafEr
     let is_restricted = bound.parsed.restriction.is_some();
     let id = if is_restricted { "whose id is in the nodes' logs".into() } else { id };
     LeafError::Broken(shard, proof_error(CatchUpError::OversizedDocument(id)))
+}
+
+/// Fails if a replica has a damaged segment, so that the result is discarded and other replicas are
+/// tried.
+pub fn expect_intact(shards: &[u16], states: &[ReplicaState]) -> Result<(), LeafError> {
+    if are_intact(states.iter().flat_map(ReplicaState::segments)) {
+        return Ok(());
+    }
+    let damaged = shards.iter().zip(states).filter(|(_, state)| !state.is_intact());
+    Err(LeafError::Behind(damaged.map(|(&number, _)| number).collect()))
+}
+
+/// What the root is told of a shard that cannot prove a snapshot.
+pub fn leaf_error(shard: u16, error: CatchUpError) -> LeafError {
+    match error {
+        CatchUpError::Behind => LeafError::Behind(vec![shard]),
+        CatchUpError::Closed => proof_error(error).into(),
+        failed => LeafError::Broken(shard, proof_error(failed)),
+    }
 }
 
 pub fn proof_error(error: CatchUpError) -> Error {

@@ -150,14 +150,16 @@ impl Scheduler {
         }
     }
 
-    /// Fails if no more searches should begin.
-    pub fn admit(&self) -> Result<()> {
-        if self.0.state.lock().queue.is_overloaded(Instant::now()) {
+    /// Fails if no more searches should begin. Otherwise it returns how long one would wait for a core.
+    pub fn admit(&self) -> Result<Duration> {
+        let queue = &mut self.0.state.lock().queue;
+        let now = Instant::now();
+        if queue.is_overloaded(now) {
             return Err(
                 ErrorKind::Overloaded.because("too many searches are waiting; try again shortly")
             );
         }
-        Ok(())
+        Ok(queue.expected_wait(now))
     }
 
     /// Queues `work`, and runs it on a search thread. Dropping the future cancels it.

@@ -167,6 +167,13 @@ impl ReplicaHandle {
         verdict.map(|()| self.waker.wake_siblings(snapshot.position)).map(|()| state)
     }
 
+    /// The newest state, if that proves the snapshot.
+    pub fn proven_now(&self, snapshot: &Snapshot) -> Result<ReplicaState, CatchUpError> {
+        let mut state = self.published.borrow().state.clone();
+        state.skip_empty_range(&self.empty_range.clone().range());
+        state.proves(snapshot).map(|()| state)
+    }
+
     /// The first state that is acceptable, or the latest state at the deadline.
     async fn state(
         &self,
