@@ -369,7 +369,8 @@ fn wait_for_enough(shared: &SharedRunState) -> Result<()> {
     let mut shortfalls = RunStatistics::shortfalls(&shared.record());
     while !shortfalls.is_empty() && Instant::now() < deadline {
         shortfalls = wait_for("more to happen", || {
-            if shortfalls.iter().any(|it| it.contains("across a")) {
+            // On a starved machine, the hasty clients that read at pins give up on every `SELECT`.
+            if shortfalls.iter().any(|it| it.contains("across a") || it.contains("pinned")) {
                 holder.read_across_a_cleanup();
             }
             shared.note_cache_hits();
