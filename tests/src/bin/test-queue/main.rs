@@ -13,11 +13,12 @@ mod queue;
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
-use std::fs;
 use std::path::PathBuf;
-use std::process::ExitCode;
+use std::process::{self, ExitCode};
+use std::time::UNIX_EPOCH;
+use std::{env, fs};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::Parser;
 
 use crate::passes::Pass;
@@ -60,15 +61,26 @@ fn main() -> Result<ExitCode> {
     }
     tests.sort_by_key(|test| Reverse((test.is_benchmark, test.usual_seconds, test.has_servers)));
 
-    let logs = target.join("test-logs");
-    _ = fs::remove_dir_all(&logs);
-    fs::create_dir_all(&logs)?;
+    let logs = new_log_folder()?;
     let mut outcomes = queue::run(tests, &logs)?;
+    // It is empty unless a test has failed.
+    _ = fs::remove_dir(&logs);
 
     outcomes.sort_by_key(|outcome| Reverse(outcome.seconds));
     let times = outcomes.iter().map(|outcome| format!("{} {}\n", outcome.seconds, outcome.label));
     fs::write(target.join("test-times.txt"), times.collect::<String>())?;
     report(&outcomes)
+}
+
+/// It is in the user's cache, so that a failure's log outlives the checkout.
+fn new_log_folder() -> Result<PathBuf> {
+    let cache = env::var_os("XDG_CACHE_HOME").map(PathBuf::from);
+    let cache =
+        cache.or_else(|| Some(env::home_dir()?.join(".cache"))).context("HOME is not set")?;
+    let run = format!("{}-{}", UNIX_EPOCH.elapsed()?.as_secs(), process::id());
+    let folder = cache.join("snapdex/test-logs").join(run);
+    fs::create_dir_all(&folder)?;
+    Ok(folder)
 }
 
 fn long_tests() -> Result<HashMap<&'static str, u64>> {
