@@ -22,4 +22,4 @@ An earlier page said that forwarding could not work, because the leader must cal
 - A commit that is in flight when the relay restarts waits for the next relay. If the map stays silent for `snapdex.timeout`, and at least 5 s, its session ends with 08007.
 - The status opens a connection to each enrolled standby.
 
-**What is left.** A restored backup takes writes unconfirmed. So does a server whose feed has never had an index. Where no other server is enrolled, a transaction that drops an index and sends the shards nothing is not confirmed. Nor is a restore's own loading of a table whose index it has yet to build.
+**What is left.** A restored backup takes writes unconfirmed, [unless a node tells it of a holder elsewhere](bugs/restored-backup-wrote-beside-its-successor.md). So does a server whose feed has never had an index. Where no other server is enrolled, a transaction that drops an index and sends the shards nothing is not confirmed. Nor is a restore's own loading of a table whose index it has yet to build.

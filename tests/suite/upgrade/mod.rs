@@ -10,6 +10,7 @@ mod keys;
 mod pins;
 mod stores_of_format_6;
 mod views_of_format_8;
+mod widened_indexes;
 
 use std::fs;
 use std::process::Command;
