@@ -8,12 +8,16 @@
 //! reader would copy all of it, or fail to allocate the memory, again after each restart. So a long
 //! record that does not concern us is only verified, a page at a time, and skipped. If anything about
 //! it is wrong, it is left to PostgreSQL's reader, which reads it afresh and reports any damage.
+//!
+//! A standby that restores a segment from the archive replaces the file that it had streamed a part of.
+//! So its readers open their files anew for each read, after they have learnt how far to read.
 
 use std::ffi::c_char;
 use std::mem::offset_of;
 use std::ops::Range;
 use std::panic::AssertUnwindSafe;
 use std::ptr::{null, null_mut};
+use std::time::Duration;
 
 use pgrx::pg_sys::{self, RmgrIds};
 use pgrx::{PgSqlErrorCode, PgTryBuilder};
@@ -40,6 +44,10 @@ const PAGE_BYTES: u64 = pg_sys::XLOG_BLCKSZ as u64;
 const MAX_SHORT_RECORD_BYTES: u32 = 64 << 10;
 /// The resource managers whose records [`decode`] looks at.
 const MANAGERS: [u32; 3] = [RmgrIds::RM_XLOG_ID, RmgrIds::RM_XACT_ID, RmgrIds::RM_DBASE_ID];
+
+/// PostgreSQL removes a segment's file a moment before it puts the restored one there.
+const REPLACEMENT_PAUSE: Duration = Duration::from_millis(20);
+const MAX_REPLACEMENT_PAUSES: usize = 100;
 
 /// A log sequence number: a byte position in the WAL.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -72,6 +80,7 @@ pub struct WalReader {
     headers: WalHeaderReader,
     /// Where the next record is.
     next: Lsn,
+    is_of_standby: bool,
     /// As far as it has read.
     pub unfinished: UnfinishedWriters,
     /// Every earlier transaction has ended, as far as it has read.
@@ -197,6 +206,7 @@ impl WalReader {
             progress,
             headers,
             next,
+            is_of_standby: is_standby(),
             unfinished: UnfinishedWriters::default(),
             oldest_running: Xid(0),
             stops_at_checkpoints: false,
@@ -242,12 +252,42 @@ impl WalReader {
         &mut self,
         mut take: impl FnMut(&pg_sys::DecodedXLogRecord) -> Result<(), String>,
     ) -> Result<(), String> {
-        let flushed = match is_standby() {
+        let is_replaying = is_standby();
+        let flushed = match is_replaying {
             true => recovery_end().unwrap_or_default(),
             // SAFETY: recovery is over.
             false => Lsn(unsafe { pg_sys::GetFlushRecPtr(null_mut()) }),
         };
         self.stopped_at = None;
+        let mut pauses = if self.is_of_standby { MAX_REPLACEMENT_PAUSES } else { 0 };
+        while !self.read_to(flushed, &mut take)? {
+            // A file that `pg_resetwal` or an operator has removed will never come back.
+            pauses = pauses
+                .checked_sub(1)
+                .ok_or("a file of the WAL that the relay needs has been removed")?;
+            std::thread::sleep(REPLACEMENT_PAUSE);
+        }
+        // A standby's searches rely on this. Unlike a flush, a replay never stops within a record.
+        let is_short = self.next.0 + page_header_bytes(self.next.0) < flushed.0;
+        if is_replaying && is_short && self.stopped_at.is_none() {
+            return Err("some of the WAL that has been replayed cannot be read".into());
+        }
+        Ok(())
+    }
+
+    /// Returns whether it has found all the files.
+    fn read_to(
+        &mut self,
+        flushed: Lsn,
+        take: &mut impl FnMut(&pg_sys::DecodedXLogRecord) -> Result<(), String>,
+    ) -> Result<bool, String> {
+        if self.is_of_standby && self.next < flushed {
+            self.headers.page.clear();
+            close_file(self.headers.state);
+            close_file(self.state);
+            // SAFETY: a record begins or ends there.
+            unsafe { pg_sys::XLogBeginRead(self.state, self.next.0) };
+        }
         let read_all = AssertUnwindSafe(|| {
             while self.next < flushed && self.stopped_at.is_none() {
                 match self.headers.skip(self.next, flushed) {
@@ -267,15 +307,12 @@ impl WalReader {
                 }
                 pgrx::check_for_interrupts!();
             }
-            Ok(())
+            Ok(true)
         });
-        // Other errors may be temporary, so they end the process and the next one tries again. A
-        // file that `pg_resetwal` or an operator has removed will never come back.
+        // Other errors may be temporary, so they end the process and the next one tries again.
         in_top_memory_context(|| {
             PgTryBuilder::new(read_all)
-                .catch_when(PgSqlErrorCode::ERRCODE_UNDEFINED_FILE, |_| {
-                    Err("a file of the WAL that the relay needs has been removed".into())
-                })
+                .catch_when(PgSqlErrorCode::ERRCODE_UNDEFINED_FILE, |_| Ok(false))
                 .execute()
         })
     }
@@ -527,6 +564,17 @@ fn allocate_reader() -> (*mut pg_sys::XLogReaderState, *mut pg_sys::ReadLocalXLo
     });
     assert!(!state.is_null(), "there is no memory to read the WAL with");
     (state, progress)
+}
+
+/// Has a reader forget its file, and the page that it has read from that.
+fn close_file(state: *mut pg_sys::XLogReaderState) {
+    // SAFETY: `allocate_reader` made it, and `WALRead` opens a file whenever none is open.
+    unsafe {
+        if (*state).seg.ws_file >= 0 {
+            pg_sys::ffi::pg_guard_ffi_boundary(|| wal_segment_close(state));
+        }
+        (*state).readLen = 0;
+    }
 }
 
 fn free_reader(state: *mut pg_sys::XLogReaderState) {

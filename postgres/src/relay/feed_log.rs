@@ -21,7 +21,7 @@ use snapdex_relay::wal_history::WalHistory;
 use tokio::runtime::Handle;
 
 use super::checkpoint_file::{self, SavedFeed};
-use super::feed_replay::FeedReplay;
+use super::feed_replay::{FeedReplay, replay_spool};
 use super::promotion::Promotion;
 use super::wal_state::{ClusterOwnership, STARTED_OVER, WalReplayState};
 use crate::catalogue::FeedId;
@@ -30,10 +30,10 @@ use crate::pg::shared_memory::RelaySharedCounters;
 use crate::pg::unfinished_writers::UnfinishedWriters;
 use crate::pg::wal::{self, DecodedRecord, Lsn};
 use crate::pg::{ReplicationSlot, replication};
-use crate::run_marker;
 use crate::single_user_recovery::SingleUserRecovery;
 use crate::wal_record::WalRecord;
 use crate::xid::Xid;
+use crate::{run_marker, spool};
 
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(10);
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
@@ -239,7 +239,7 @@ impl DurableFeedLog {
                 return Ok(Err(LostFeed::new(reason, slot)));
             }
         };
-        Ok(DurableFeedLog::resume(saved, slot))
+        Ok(DurableFeedLog::resume(saved, slot, |_| {}))
     }
 
     /// The same for a promoted standby, which has no slot and is on a new timeline.
@@ -251,18 +251,25 @@ impl DurableFeedLog {
         // The check after a recovery needs the WAL from there.
         let earlier = SingleUserRecovery::read().map(|it| it.end);
         earlier.or_else(wal::recovery_end).into_iter().for_each(|end| slot.advance(end));
-        let mut log = DurableFeedLog::resume(saved, slot);
+        // The standby's worker may not have lived to read the last of the WAL.
+        let mut log = DurableFeedLog::resume(saved, slot, replay_spool);
+        spool::sync_all()?;
         if let Ok(log) = &mut log {
             log.flush_and_read();
         }
         Ok(log)
     }
 
-    fn resume(saved: SavedFeed, slot: ReplicationSlot) -> Result<DurableFeedLog, LostFeed> {
+    fn resume(
+        saved: SavedFeed,
+        slot: ReplicationSlot,
+        visit: impl Fn(&DecodedRecord),
+    ) -> Result<DurableFeedLog, LostFeed> {
         let nonce = saved.checkpoint.nonce;
         let mut log = DurableFeedLog::new(FeedReplay::resume(saved), slot);
         let mut is_same_wal = false;
         let logged = |record: &DecodedRecord| {
+            visit(record);
             if let DecodedRecord::Snapdex(WalRecord::Checkpoint { nonce: logged }) = record {
                 is_same_wal |= *logged == nonce;
             }

@@ -14,6 +14,7 @@ use super::catalogues::Announcements;
 use super::checkpoint_file::SavedFeed;
 use super::wal_state::{Checkpoint, WalReplayState};
 use crate::pg::wal::{DecodedRecord, Lsn, Timeline, WalReader};
+use crate::spool;
 use crate::wal_record::WalRecord;
 
 pub struct FeedReplay {
@@ -117,5 +118,13 @@ impl FeedReplay {
             let feed = self.feed.clone();
             runtime.spawn(async move { feed.trim(trim) });
         }
+    }
+}
+
+/// Writes `record` to its spool, if it is part of one. Without that, committing the prepared transaction
+/// after a promotion costs a rebuild.
+pub fn replay_spool(record: &DecodedRecord) {
+    if let DecodedRecord::Snapdex(WalRecord::Spooled { xid, offset, bytes }) = record {
+        spool::replay(*xid, *offset, bytes).unwrap_or_else(|error| pgrx::warning!("{error}"));
     }
 }

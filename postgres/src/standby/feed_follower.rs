@@ -18,7 +18,7 @@ use tokio::task::{JoinHandle, block_in_place};
 
 use crate::pg::wal::{self, DecodedRecord, Timeline};
 use crate::relay::checkpoint_file::{self, GetSavedFeed, SavedFeed};
-use crate::relay::feed_replay::FeedReplay;
+use crate::relay::feed_replay::{FeedReplay, replay_spool};
 use crate::wal_record::WalRecord;
 use crate::xid::Xid;
 use crate::{run_marker, spool};
@@ -91,7 +91,7 @@ impl FeedFollower {
         let logged = |record: &DecodedRecord| match record {
             DecodedRecord::Snapdex(WalRecord::Checkpoint { nonce }) => nonces.push(*nonce),
             DecodedRecord::Committed(xid, children) => commits.extend(children.iter().chain([xid])),
-            other => super::replay_spool(other),
+            other => replay_spool(other),
         };
         if let Err(reason) = replay.try_read(appended, logged) {
             pgrx::log!("this standby needs a new checkpoint of Snapdex's feed, because {reason}");

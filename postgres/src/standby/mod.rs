@@ -34,7 +34,7 @@ use crate::folder::{Attachment, Folder, random};
 use crate::membership;
 use crate::pg::wal::{self, DecodedRecord, WalReader};
 use crate::pg::{ReplicationSlot, replication, shared_memory, transaction, worker};
-use crate::relay::feed_replay::FeedReplay;
+use crate::relay::feed_replay::{FeedReplay, replay_spool};
 use crate::relay::promotion::Promotion;
 use crate::relay::recovery_check::RecoveryCheck;
 use crate::succession::SuccessionFile;
@@ -183,14 +183,6 @@ fn note_redo_start() {
     let start = wal::redo_start();
     if let Some(shared) = shared_memory::get().filter(|_| transaction::is_standby()) {
         shared.standby_redo.store(start.0, SeqCst);
-    }
-}
-
-/// Writes `record` to its spool, if it is part of one. Without that, committing the prepared transaction
-/// after a promotion costs a rebuild.
-fn replay_spool(record: &DecodedRecord) {
-    if let DecodedRecord::Snapdex(WalRecord::Spooled { xid, offset, bytes }) = record {
-        spool::replay(*xid, *offset, bytes).unwrap_or_else(|error| pgrx::warning!("{error}"));
     }
 }
 

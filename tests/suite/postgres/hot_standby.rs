@@ -5,7 +5,7 @@ use std::{fs, thread};
 use anyhow::{Context, Result, ensure};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
-use snapdex_tests::{Sql, wait_for};
+use snapdex_tests::{Cluster, Sql, wait_for};
 
 use super::failover::{expect_only_count, promote, wait_for_standbys, with_standbys};
 use super::repair::{await_replay, disconnect};
@@ -54,30 +54,31 @@ fn it_keeps_its_snapshots_while_the_primary_goes_on_and_cleans_up() -> Result<()
     Ok(())
 }
 
+/// The worker of the standby `store-2`.
+pub(super) fn worker(cluster: &Cluster) -> Result<Pid> {
+    let postmaster = cluster.process("store-2")?.pid()?;
+    let children = fs::read_to_string(format!("/proc/{postmaster}/task/{postmaster}/children"))?;
+    let is_worker = |pid: &&str| {
+        fs::read_to_string(format!("/proc/{pid}/cmdline"))
+            .is_ok_and(|it| it.contains("snapdex standby"))
+    };
+    let pid = children.split_whitespace().find(is_worker).context("there is no worker")?;
+    Ok(Pid::from_raw(pid.parse()?))
+}
+
 #[test]
 fn a_report_that_has_searched_outlasts_restarts_of_the_worker() -> Result<()> {
     let (cluster, mut primary) = with_standbys(1)?;
     let [mut standby, mut report] = [cluster.sql_on("store-2")?, cluster.sql_on("store-2")?];
     report.run("BEGIN ISOLATION LEVEL REPEATABLE READ")?;
     assert_eq!(count(&mut report)?, 100);
-    let postmaster = cluster.process("store-2")?.pid()?;
-    let worker = || {
-        let children =
-            fs::read_to_string(format!("/proc/{postmaster}/task/{postmaster}/children"))?;
-        let is_worker = |pid: &&str| {
-            fs::read_to_string(format!("/proc/{pid}/cmdline"))
-                .is_ok_and(|it| it.contains("snapdex standby"))
-        };
-        let pid = children.split_whitespace().find(is_worker).context("there is no worker")?;
-        anyhow::Ok(Pid::from_raw(pid.parse()?))
-    };
     for rows in [101, 102] {
         primary.run(&format!("INSERT INTO items VALUES ({rows})"))?;
         await_replay(&mut primary, &mut standby)?;
-        let ended = worker()?;
+        let ended = worker(&cluster)?;
         kill(ended, Signal::SIGTERM)?;
         wait_for("the next worker to answer", || {
-            ensure!(worker()? != ended && count(&mut standby)? == rows);
+            ensure!(worker(&cluster)? != ended && count(&mut standby)? == rows);
             Ok(())
         })?;
         assert!(cluster.command(&["cleanup"])?.status.success());

@@ -51,6 +51,7 @@ mod versions;
 pub(crate) mod views;
 mod waits;
 mod wal;
+mod wal_archive;
 pub(crate) mod wraparound;
 
 use anyhow::{Result, ensure};

@@ -1,0 +1,15 @@
+# A standby's search missed commits after a segment came from the archive
+
+Harm: wrong answer
+State: fixed
+Found by: an independent tester (a model)
+
+**How it showed.** A standby had a `restore_command`, and streaming broke. In one statement SQL had rows 2, 3 and 4, and `snapdex.hits` had 1, 2 and 3, for as long as replay waited. More often the worker died of "invalid record length", which ended every report there.
+
+**Cause.** PostgreSQL restores a segment by replacing the file that it had streamed a part of. Our reader kept the old file open, whose tail was a recycled segment's. It took those bytes for the length of a long record that had yet to be flushed, and stopped with no error. A search then assumed that the feed had all that was replayed.
+
+**Fix.** A standby's reader opens its files anew for each read, after it has learnt how far replay has got, and waits out the moment in which a file is being replaced. A read that stops short of the replay is now an error, so searches are refused whatever the cause.
+
+**Test.** `a_segment_that_replaces_the_streamed_one_is_read_and_ends_no_report`.
+
+**Cost.** An `open` and one more page for each read that has new WAL. A file that is really gone is noticed 2 s later.
