@@ -178,14 +178,22 @@ fn start_over() {
 
 #[pg_extern]
 fn search(table: &[u8], body: AnyElement) -> String {
-    searches::search(text(table), text(&body_argument("search", &body)))
+    searches::search(text(table), &search_body("search", &body))
 }
 
 #[pg_extern]
 fn hits(table: &[u8], body: AnyElement, call: FunctionCallInfo) {
     // SAFETY: it is this call's own, and the extension's scripts declare that result.
     let mut rows = unsafe { pg::HitRows::new(call) };
-    backend::hits::search(text(table), text(&body_argument("hits", &body)), &mut rows);
+    backend::hits::search(text(table), &search_body("hits", &body), &mut rows);
+}
+
+fn search_body(function: &str, body: &AnyElement) -> String {
+    let given = body_argument(function, body);
+    match body.oid() {
+        pg_sys::JSONBOID => snapdex_query::mark_as_jsonb(text(&given)),
+        _ => text(&given).into(),
+    }
 }
 
 /// The support function of `search` and `hits`. A null pointer leaves the plan as it is.

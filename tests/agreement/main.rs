@@ -71,6 +71,9 @@ fn try_seed(seed: u64, mut random: Random) -> (usize, u64) {
     }
     for _ in 0..RESTRICTIONS_PER_SEED {
         let restriction = random.search_without_rules()["query"].take();
+        if restriction.is_null() {
+            continue;
+        }
         let alone = Body::parse(&serde_json::json!({"query": restriction}).to_string()).unwrap();
         if !Request::parse(&alone, &index.mapping, 0).unwrap().expansions().is_empty() {
             assert!(

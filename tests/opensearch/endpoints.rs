@@ -38,7 +38,7 @@ fn endpoints_and_options_are_answered_as_opensearch_answers_them() -> Result<()>
 }
 
 /// `stock` is the mapping of a field that only one index has.
-fn create_shop(
+pub fn create_shop(
     both: &BothSystems,
     name: &str,
     keys: std::ops::Range<usize>,

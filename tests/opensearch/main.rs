@@ -19,6 +19,7 @@ mod frameworks;
 mod highlight;
 mod manual;
 mod mappings;
+mod nulls;
 mod table;
 mod typing;
 

@@ -23,7 +23,7 @@ fn await_index(cluster: &Cluster, sql: &mut Sql) -> Result<()> {
 
 /// How many rows a name has, at a pin or afresh, unless there is no such name.
 fn count(cluster: &Cluster, name: &str, pin: Option<&Value>) -> Result<Option<u64>> {
-    let body = json!({"pit": pin.map(|id| json!({"id": id}))}).to_string();
+    let body = pin.map_or(json!({}), |id| json!({"pit": {"id": id}})).to_string();
     let response = cluster.http(0).post(&format!("/{name}/_count?timeout=50s"), &body)?;
     Ok(if response.status == 404 { None } else { response.ok()?["count"].as_u64() })
 }

@@ -124,10 +124,7 @@ fn a_body_may_have_any_type(cluster: &Cluster, sql: &mut Sql) -> Result<()> {
     }
     assert_eq!(sql.value("SELECT count(*) FROM snapdex.hits('items', NULL::jsonb)")?, "0");
     sql.run("DELETE FROM items WHERE id > 12")?;
-    for blank in ["", " { } "] {
-        let count = format!("SELECT count(*) FROM snapdex.hits('items', '{blank}')");
-        assert_eq!(sql.value(&count)?, "12");
-    }
+    assert_eq!(sql.value("SELECT count(*) FROM snapdex.hits('items', ' { } ')")?, "12");
     for cast in ["json", "jsonb"] {
         let body = json!({"aliases": {cast: {}}});
         sql.run(&format!("SELECT snapdex.rebuild_index('items', '{body}'::{cast})"))?;

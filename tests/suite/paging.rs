@@ -230,7 +230,10 @@ fn a_composite_returns_each_bucket_once() -> Result<()> {
             json!({name: {kind: options}})
         });
         let page = |size: usize, after: &Value| {
-            let composite = json!({"sources": sources, "size": size, "after": after});
+            let mut composite = json!({"sources": sources, "size": size});
+            if !after.is_null() {
+                composite["after"] = after.clone();
+            }
             let body = json!({"size": 0, "aggs": {"a": {"composite": composite}}});
             anyhow::Ok(
                 search(http, &format!("{tables}_*"), &body)?.ok()?["aggregations"]["a"].take(),

@@ -149,3 +149,19 @@ fn the_rows_of_groups_and_buckets_show_their_matching_children() -> Result<()> {
     assert_eq!(children(&grouped["aggregations"]["top"]), expected);
     Ok(())
 }
+
+#[test]
+fn an_inferred_keyword_has_texts_of_any_length() -> Result<()> {
+    let cluster = Cluster::options().nodes(1).stores(1).start()?;
+    let mut sql = cluster.sql()?;
+    sql.run(
+        "CREATE TABLE pages (id bigint PRIMARY KEY, url text);
+         INSERT INTO pages VALUES (1, '/'), (2, repeat('/', 257)), (3, repeat('/', 100000));
+         SELECT snapdex.create_index('pages', '{}')",
+    )?;
+    for length in [1, 257, 100_000] {
+        let body = json!({"query": {"term": {"url.keyword": "/".repeat(length)}}});
+        assert_eq!(sql.checked_search("pages", &body.to_string())?["hits"]["total"]["value"], 1);
+    }
+    Ok(())
+}

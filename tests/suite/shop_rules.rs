@@ -1,6 +1,7 @@
 //! `pinned`, `_name`, `rescore`, `hybrid` and pipelines, with answers that were worked out by hand.
 
 use anyhow::Result;
+use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::{Value, json};
 use snapdex_tests::Cluster;
 
@@ -95,6 +96,44 @@ fn rules_hold_over_all_shards_and_pages() -> Result<()> {
         (json!({"aggs": {"a": {"bucket_sort": {"size": 1}}}}), "[bucket_sort]"),
     ] {
         expect_error(http.post("/shop/_search", &body.to_string())?, 400, named)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn boosting_multiplies_scores_that_ignore_boosts() -> Result<()> {
+    let cluster = Cluster::options().nodes(1).stores(1).start()?;
+    let mut sql = cluster.sql()?;
+    sql.run(SHOP)?;
+    let mut boosting = |positive: &Value, factor: f64| {
+        let negative = json!({"ids": {"values": [6]}});
+        let query = json!({"positive": positive, "negative": negative, "negative_boost": factor});
+        sql.checked_search("shop", &json!({"query": {"boosting": query}}).to_string())
+    };
+    let wrapped =
+        json!({"wrapper": {"query": BASE64_STANDARD.encode(by_price("none").to_string())}});
+    assert_eq!(of_hits(&boosting(&wrapped, 0.75)?, "_score"), "5.0 4.5 4.0 3.0 2.0 1.0");
+    let pinned = json!({"pinned": {"ids": [2, 4, 6], "organic": {"match_none": {}}}});
+    assert_eq!(of_hits(&boosting(&pinned, 1.0)?, "_id"), "2 4 6");
+    Ok(())
+}
+
+#[test]
+fn the_filter_of_a_hybrid_reaches_every_knn() -> Result<()> {
+    let cluster = Cluster::options().nodes(1).postgres().start()?;
+    let mut sql = cluster.sql()?;
+    sql.run(
+        r#"CREATE TABLE shop (id bigint PRIMARY KEY, look real[]);
+        INSERT INTO shop SELECT n, ARRAY[n] FROM generate_series(1, 6) n;
+        SELECT snapdex.create_index('shop', '{"mappings": {"properties": {"id": {"type": "long"},
+            "look": {"type": "knn_vector", "dimension": 1}}}}')"#,
+    )?;
+    let near = json!({"knn": {"look": {"vector": [0], "k": 2, "_name": "near"}}});
+    for clause in [json!({"bool": {"must": near}}), near] {
+        let hybrid = json!({"queries": [clause], "filter": {"range": {"id": {"gt": 3}}}});
+        let response = sql.search("shop", &json!({"query": {"hybrid": hybrid}}).to_string())?;
+        assert_eq!(of_hits(&response, "_id"), "4 5", "{clause}");
+        assert_eq!(of_hits(&response, "matched_queries"), "[near] [near]", "{clause}");
     }
     Ok(())
 }

@@ -14,7 +14,7 @@ const DEFAULT_ROWS: f64 = 1000.0;
 /// Adds each hit's key and score to `rows`.
 pub fn search(name: &str, body: &str, rows: &mut HitRows) {
     let table = open_searched(name, body);
-    let body = Body::parse(body).or_raise();
+    let body = Body::from_sql(body, Body::parse).or_raise();
     let mut next = Some(String::new());
     while let Some(page) = next {
         let reply = search_table(&table, name, &body.for_hit_page(&page).or_raise().to_text());

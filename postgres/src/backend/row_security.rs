@@ -37,7 +37,7 @@ pub fn search_visible_rows(
     let restricted = base_table.as_ref().unwrap_or(table);
     let Some(condition) = restricted.visible_rows() else { return Ok(search(body)?.1) };
     let condition = condition.unwrap_or_else(|reason| refuse_policy(table, reason));
-    let body = Body::parse(body)?;
+    let body = Body::from_sql(body, Body::parse)?;
     let attempt = |index: &IndexDescriptor, restriction| {
         let (generation, response) = search(&body.clone().restricted_to(restriction).to_text())?;
         Result::Ok((generation == index.generation).then_some(response))

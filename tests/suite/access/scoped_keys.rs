@@ -55,7 +55,7 @@ fn searches() -> Vec<Value> {
         json!({"query": {"query_string": {"query": "tenant:zb OR title:woo*"}}}),
         json!({"restriction": {"term": {"tenant": "zb"}}}),
         json!({"restriction": {"match_all": {}}, "post_filter": {"match_all": {}}}),
-        json!({"restriction": null, "sort": [{"price": "desc"}], "collapse": {"field": "tag"}}),
+        json!({"sort": [{"price": "desc"}], "collapse": {"field": "tag"}}),
         json!({"suggest": {"term": spelling("term"), "phrase": spelling("phrase")}}),
         json!({"query": wool, "aggs": {
             "tags": tags,

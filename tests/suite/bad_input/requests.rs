@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 use snapdex_query::limits::{MAX_BODY_BYTES, MAX_CLAUSES, MAX_DEPTH, MAX_TERMS};
 use snapdex_tests::random::Random;
-use snapdex_tests::{Sql, sqlstate};
+use snapdex_tests::{Sql, expect_same_answer, sqlstate};
 
 use super::survives;
 use crate::sample_table::{expect_error, expect_state};
@@ -80,6 +80,17 @@ fn spoil(random: &mut Random, value: &mut Value) {
     *value = random.pick(&serde_json::from_str::<Vec<Value>>(oddities).unwrap());
 }
 
+fn without_null_members(value: &Value) -> Value {
+    match value {
+        Value::Object(members) => {
+            let given = members.iter().filter(|(_, it)| !it.is_null());
+            given.map(|(name, it)| (name, without_null_members(it))).collect()
+        }
+        Value::Array(elements) => elements.iter().map(without_null_members).collect(),
+        _ => value.clone(),
+    }
+}
+
 #[test]
 fn spoilt_searches_are_refused_or_answered_exactly() -> Result<()> {
     survives(|cluster, sql| {
@@ -93,10 +104,20 @@ fn spoilt_searches_are_refused_or_answered_exactly() -> Result<()> {
         for node in 0..3000 {
             let mut body = random.search();
             spoil(&mut random, &mut body);
+            let whole = without_null_members(&body).to_string();
             let body = body.to_string();
             let response = cluster.http(node).post("/t/_search", &body).context(body.clone())?;
             if response.status == 200 {
-                sql.checked_search("t", &body)?;
+                // SQL takes no `null` in a query, and no empty `should` by itself.
+                match sql.scan("t", &body) {
+                    Ok(_) => _ = sql.checked_search("t", &body)?,
+                    Err(error) => {
+                        let same = whole.replace(r#""should":[]"#, r#""should":[],"must":[]"#);
+                        ensure!(same != body, "{body} gets {error:#}");
+                        expect_state(sql.search("t", &body), "22023")?;
+                        expect_same_answer(&response.ok()?, &sql.checked_search("t", &same)?)?;
+                    }
+                }
                 answered += 1;
             } else {
                 expect_error(response, 400, "").context(body.clone())?;

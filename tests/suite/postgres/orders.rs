@@ -79,12 +79,18 @@ fn with_order(field: &str) -> Vec<Value> {
     let aggregation = |it: Value| json!({"aggs": {"it": it}});
     let terms = |order: Value| aggregation(json!({"terms": {"field": field, "order": order}}));
     let both = json!([{"field": "owner"}, {"field": field}]);
+    let paged = |mut parent: Value, sort: Value| {
+        parent["aggs"] = json!({"page": {"bucket_sort": {"sort": sort}}});
+        aggregation(parent)
+    };
     vec![
         json!({"sort": [field]}),
         json!({"sort": ["owner", {field: {"order": "desc", "mode": "max"}}]}),
         aggregation(json!({"top_hits": {"sort": [field]}})),
         terms(json!({"_key": "asc"})),
         terms(json!([{"_count": "desc"}, {"_key": "desc"}])),
+        paged(json!({"terms": {"field": field}}), json!(["_key"])),
+        paged(json!({"multi_terms": {"terms": both}}), json!(["_count", {"_key": "desc"}])),
         aggregation(json!({"multi_terms": {"terms": both, "order": {"_key": "asc"}}})),
         aggregation(json!({"composite": {"sources": [{"it": {"terms": {"field": field}}}]}})),
     ]
@@ -97,9 +103,13 @@ fn expect_refused_key(cluster: &Cluster, index: &str, filter: Value) -> Result<(
 }
 
 fn check_types(cluster: &Cluster, sql: &mut Sql, table: &str) -> Result<()> {
-    let properties = keywords(&["size", "fits", "host", "net", "owner", "code"], "label");
+    let mut properties =
+        keywords(&["size", "fits", "host", "net", "owner", "code", "any"], "label");
+    for field in ["size", "fits"] {
+        properties[field]["copy_to"] = "any".into();
+    }
     create_index(sql, table, json!({"collation": "C", "properties": properties}))?;
-    for field in ["size", "fits", "host", "net"] {
+    for field in ["size", "fits", "host", "net", "any"] {
         for body in with_range(field, "medium").into_iter().chain(with_order(field)) {
             expect_refusal(cluster, sql, table, &body, field);
         }

@@ -18,7 +18,7 @@ use snapdex_protocol::to_node::{
     NotLeader, Ping, SearchAtSnapshot, WatchMap,
 };
 use snapdex_protocol::{Router, Shutdown};
-use snapdex_query::HitPage;
+use snapdex_query::{Body, HitPage};
 use snapdex_schema::{ErrorKind, Result};
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -220,8 +220,8 @@ impl Node {
     async fn answer_for_sql(&self, search: SearchAtSnapshot) -> Result<String> {
         let SearchAtSnapshot { index, generation, text_order, body, snapshot, zone_files } = search;
         self.coordinator.zones.offer(zone_files)?;
-        let body =
-            self.coordinator.parse(&body).inspect_err(|it| self.metrics.searches.refuse(it))?;
+        let body = Body::from_sql(&body, |text| self.coordinator.parse(text));
+        let body = body.inspect_err(|it| self.metrics.searches.refuse(it))?;
         if body.pit()?.is_some() {
             return Err(ErrorKind::Invalid.because(
                 "[pit] cannot be used in SQL, which searches at the statement's snapshot; \

@@ -14,7 +14,7 @@ use snapdex_schema::Result;
 use crate::cached_aggregations::CachedAggregations;
 use crate::lenient_json::read_object;
 use crate::limits::{MAX_HIT_PAGE, MAX_RESULT_WINDOW};
-use crate::options::{JsonOptions, count, flag, list, member, text};
+use crate::options::{JsonOptions, count, expect_no_null, flag, list, member, text};
 
 /// JSON within the limits on size and depth, not yet bound to a mapping.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -25,6 +25,8 @@ pub struct Body {
     pub(crate) known: Option<Arc<CachedAggregations>>,
     /// See [`Body::made_by_node`].
     pub(crate) is_from_node: bool,
+    /// See [`Body::from_sql`].
+    pub(crate) is_from_sql: bool,
 }
 
 /// The snapshot that a request names.
@@ -65,7 +67,10 @@ const FLAG_PARAMETERS: &[&str] = &[
 impl Body {
     /// Reads a JSON object. Blank text is `{}`.
     pub fn parse(text: &str) -> Result<Body> {
-        read_object(text).map(|members| Body { members, ..Body::default() })
+        let members = read_object(text)?;
+        // The parser would be too late, since a page or a URL's parameter can replace a member.
+        expect_no_null(&members)?;
+        Ok(Body { members, ..Body::default() })
     }
 
     /// Marks it as a node's, and not a client's. Its window may then be as long as a later page of
@@ -187,10 +192,14 @@ impl Body {
         Ok(())
     }
 
-    /// Turns the body of a `_count` into the search whose total is that count.
-    pub fn into_count(mut self) -> Result<Body> {
+    /// Turns the body and the parameters of a `_count` into the search whose total is that count.
+    pub fn into_count(mut self, parameters: &[(String, String)]) -> Result<Body> {
         JsonOptions::of("_count", &self.members, "query restriction pit timeout request_cache")?;
+        if self.get("query").is_some() && parameters.iter().any(|(name, _)| name == "q") {
+            refuse!("[_count] takes the parameter [q] or a [query] in its body, not both");
+        }
         self.members.insert("size".to_owned(), 0.into());
+        self.set_parameters(parameters)?;
         Ok(self)
     }
 

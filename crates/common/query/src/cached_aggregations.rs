@@ -7,6 +7,7 @@ use serde_json::Value;
 use serde_json::value::RawValue;
 use snapdex_schema::Mapping;
 
+use crate::parse::BodyRules;
 use crate::{Aggregation, RangedKeywords};
 
 /// The `aggs` of a body.
@@ -22,6 +23,7 @@ pub(crate) struct CachedAggregations {
 pub(crate) struct BoundAggregations {
     pub mapping: Mapping,
     pub typed_keys: bool,
+    pub rules: BodyRules,
     /// How many clauses they count towards the request's limit.
     pub clauses: usize,
     pub ranged_keywords: RangedKeywords,
@@ -33,9 +35,15 @@ impl CachedAggregations {
         CachedAggregations { text: text.to_owned(), tree, bound: Mutex::default() }
     }
 
-    pub fn bound_to(&self, mapping: &Mapping, typed_keys: bool) -> Option<Arc<BoundAggregations>> {
+    pub fn bound_to(
+        &self,
+        mapping: &Mapping,
+        typed_keys: bool,
+        rules: BodyRules,
+    ) -> Option<Arc<BoundAggregations>> {
         let bound = self.bound.lock().clone()?;
-        (bound.typed_keys == typed_keys && bound.mapping == *mapping).then_some(bound)
+        (bound.typed_keys == typed_keys && bound.rules == rules && bound.mapping == *mapping)
+            .then_some(bound)
     }
 
     pub fn keep(&self, bound: BoundAggregations) {

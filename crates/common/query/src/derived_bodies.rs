@@ -47,11 +47,12 @@ impl Body {
 
     /// The same search after a hit, whose sort values are given as JSON.
     pub fn after(&self, sort_values: Option<&str>) -> Result<Body> {
-        let Some(values) = sort_values.map_or(Some(Value::Null), read_member) else {
-            refuse!("the sort values to go on from are malformed");
-        };
         let mut body = self.clone();
-        body.members.insert("search_after".into(), values);
+        match sort_values.map(read_member) {
+            None => body.members.shift_remove("search_after"),
+            Some(None) => refuse!("the sort values to go on from are malformed"),
+            Some(Some(values)) => body.members.insert("search_after".into(), values),
+        };
         Ok(body)
     }
 
@@ -77,9 +78,9 @@ impl Body {
         let mut body = self.for_later_pages();
         body.members.extend([
             ("post_filter".into(), json!({"bool": {"filter": filters}})),
-            ("search_after".into(), Value::Null),
             ("size".into(), 2.into()),
         ]);
+        body.members.shift_remove("search_after");
         body
     }
 
@@ -117,7 +118,7 @@ impl Body {
 
     /// Refuses a `hybrid` whose list of hits would depend on the size of each page.
     pub(crate) fn expect_fixed_depth(&self) -> Result<()> {
-        if self.hybrid().is_some_and(|it| it.get("pagination_depth").is_none_or(Value::is_null)) {
+        if self.hybrid().is_some_and(|it| it.get("pagination_depth").is_none()) {
             refuse!("[hybrid] needs a [pagination_depth] to be paged, the same on every page");
         }
         Ok(())

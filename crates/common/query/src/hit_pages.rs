@@ -167,7 +167,9 @@ impl HitPage {
     /// Makes the page shorter, and returns whether it could. The pages that follow it grow again.
     pub fn shrink(&mut self) -> bool {
         let size = self.place.size();
-        let can_shrink = size > MIN_PAGE && self.unpaged_member().is_none();
+        // The depth of a `hybrid` is the page's size, unless it is given.
+        let can_page = self.unpaged_member().is_none() && self.body.expect_fixed_depth().is_ok();
+        let can_shrink = size > MIN_PAGE && can_page;
         if can_shrink {
             self.place.page_size = (size / 4).max(MIN_PAGE);
         }
@@ -304,6 +306,16 @@ mod tests {
         let (found, sizes) = read("{}", &keys, |page| page == 1);
         assert_eq!(found, keys);
         assert_eq!(sizes, [10_000, 100, 200, 400, 800, 1600, 3200, 6400, 12_800]);
+    }
+
+    #[test]
+    fn a_refusal_never_changes_the_depth_of_a_hybrid() {
+        let shrinks = |hybrid: Value| {
+            let body = Body::parse(&json!({"query": {"hybrid": hybrid}}).to_string()).unwrap();
+            HitPage::of(&body.for_hit_page("").unwrap(), 0).unwrap().unwrap().shrink()
+        };
+        assert!(!shrinks(json!({"queries": []})));
+        assert!(shrinks(json!({"queries": [], "pagination_depth": 500})));
     }
 
     #[test]

@@ -16,13 +16,21 @@ const ESCAPE_BYTES: usize = r"\u0000".len();
 pub fn read_object(text: &str) -> Result<Map<String, Value>> {
     json::read_object(text).or_else(|error| {
         let repaired = (text.len() <= MAX_BODY_BYTES).then(|| repaired(text)).flatten();
-        json::read_object(&repaired.ok_or(error)?)
+        let repaired = repaired.ok_or(error)?;
+        if repaired.trim().is_empty() {
+            refuse!(
+                "the body has only a comment; one that begins with // needs a line break to end it"
+            );
+        }
+        json::read_object(&repaired)
     })
 }
 
 /// The text with spaces for its comments, and U+FFFD for each lone surrogate, if that changes it.
 fn repaired(text: &str) -> Option<String> {
-    let stripped = CommentSettings::c_style().strip_comments(text.as_bytes());
+    // A carriage return ends a line too. Inside a string, neither character is valid.
+    let lines = text.replace('\r', "\n");
+    let stripped = CommentSettings::c_style().strip_comments(lines.as_bytes());
     let mut json = read_to_string(stripped).ok()?;
     let next_escape = |rest: &[u8]| rest.iter().position(|&byte| byte == b'\\');
     let mut at = 0;
@@ -41,7 +49,7 @@ fn repaired(text: &str) -> Option<String> {
             _ => 2,
         };
     }
-    Some(json).filter(|json| json != text)
+    Some(json).filter(|json| *json != lines)
 }
 
 #[test]

@@ -35,6 +35,7 @@ mod request;
 mod row_condition;
 mod scroll_id;
 mod source;
+mod sql_bodies;
 mod suggest;
 mod zone_rules;
 
@@ -59,5 +60,6 @@ pub use scroll_id::{ScrollId, ScrollIdKind};
 pub use snapdex_schema::date::{CalendarUnit, DateBucketing, DateInterval, iso_8601};
 use snapdex_schema::decimal;
 pub use source::{SourceColumn, array_value, real_json};
+pub use sql_bodies::mark_as_jsonb;
 pub use suggest::{CountAnswer, CountQuestion, Suggest, SuggestProgress, TermCounts};
 pub use zone_rules::ZoneRules;

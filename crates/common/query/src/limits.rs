@@ -23,6 +23,8 @@ pub const MAX_ANALYZE_TEXT_BYTES: usize = 128 << 10;
 pub const MAX_ANALYZED_TOKENS: usize = 10_000;
 /// The values in one `terms` or `ids` query, and all the terms that a request's words expand to.
 pub const MAX_TERMS: usize = 65_536;
+/// The copies of a request's queries that each `_name`, and the `filter` of a `hybrid`, call for.
+pub const MAX_COPIED_QUERY_BYTES: usize = 16 << 20;
 /// The `k` of a `knn` query.
 pub const MAX_NEIGHBOURS: usize = 10_000;
 /// The most that `from + size` may be.

@@ -2,7 +2,7 @@
 //!
 //! An object is opened with the list of all that it may hold, so no option is ever ignored by
 //! accident. As in OpenSearch, numbers and flags may be quoted, one item may stand for a list, and
-//! `null` is the same as leaving an option out.
+//! few options of a search may be `null`. A value that has gone missing must not widen it.
 
 use serde_json::{Map, Value};
 use snapdex_schema::Result;
@@ -19,7 +19,8 @@ pub struct JsonOptions<'a> {
 }
 
 impl<'a> JsonOptions<'a> {
-    /// Opens the options of `owner`. `known` has their names, with spaces in between.
+    /// Opens the options of `owner`. `known` has their names, with spaces in between. A name that ends
+    /// in `?` may be `null`, which is then the same as leaving it out.
     pub fn new(owner: &'a str, value: &'a Value, known: &str) -> Result<Self> {
         Self::of(owner, object(owner, value)?, known)
     }
@@ -40,10 +41,37 @@ impl<'a> JsonOptions<'a> {
         members: &'a Map<String, Value>,
         known: &[&str],
     ) -> Result<Self> {
-        let names = || known.iter().flat_map(|names| names.split_ascii_whitespace());
-        let is_known = |name: &str| names().any(|known| known == name);
-        if let Some(name) = members.keys().find(|name| !is_known(name)) {
-            refuse!("[{owner}] does not support [{name}]");
+        Self::open(owner, members, known, false)
+    }
+
+    /// Opens a part of an index's definition. Any option may be `null` there, as stored ones are.
+    pub fn in_definition(owner: &'a str, value: &'a Value, known: &str) -> Result<Self> {
+        Self::of_definition(owner, object(owner, value)?, known)
+    }
+
+    /// Like [`JsonOptions::in_definition`], for what is known to be an object.
+    pub fn of_definition(
+        owner: &'a str,
+        members: &'a Map<String, Value>,
+        known: &str,
+    ) -> Result<Self> {
+        Self::open(owner, members, &[known], true)
+    }
+
+    fn open(
+        owner: &'a str,
+        members: &'a Map<String, Value>,
+        known: &[&str],
+        takes_any_null: bool,
+    ) -> Result<Self> {
+        for (name, value) in members {
+            let mut names = known.iter().flat_map(|names| names.split_ascii_whitespace());
+            let Some(listed) = names.find(|it| it.strip_suffix('?').unwrap_or(it) == name) else {
+                refuse!("[{owner}] does not support [{name}]");
+            };
+            if value.is_null() && !takes_any_null && !listed.ends_with('?') {
+                return refuse_null(name);
+            }
         }
         Ok(JsonOptions { owner, members })
     }
@@ -85,6 +113,27 @@ impl<'a> JsonOptions<'a> {
             _ => Ok(()),
         }
     }
+}
+
+/// Refuses an object that has a member which is `null`.
+pub fn expect_no_null(members: &Map<String, Value>) -> Result<()> {
+    members.iter().find(|(_, value)| value.is_null()).map_or(Ok(()), |(name, _)| refuse_null(name))
+}
+
+/// The same for the objects at any depth.
+pub fn expect_no_null_within(value: &Value) -> Result<()> {
+    match value {
+        Value::Object(members) => {
+            expect_no_null(members)?;
+            members.values().try_for_each(expect_no_null_within)
+        }
+        Value::Array(items) => items.iter().try_for_each(expect_no_null_within),
+        _ => Ok(()),
+    }
+}
+
+fn refuse_null<T>(name: &str) -> Result<T> {
+    refuse!("[{name}] is null; give it a value, or leave it out")
 }
 
 /// An object's member, unless it is `null`. Among a few, looking at each is quicker than hashing.

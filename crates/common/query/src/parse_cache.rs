@@ -37,7 +37,9 @@ impl AggregationParseCache {
             Some(aggs) => Some(self.find(aggs)?),
             None => None,
         };
-        Some(Body { members, known, is_from_node: false })
+        // The aggregations that were left unread are the only member that may be `null`.
+        let nulls = members.values().filter(|it| it.is_null()).count();
+        (nulls == usize::from(known.is_some())).then(|| Body { members, known, ..Body::default() })
     }
 
     fn find(&self, aggs: &RawValue) -> Option<Arc<CachedAggregations>> {

@@ -314,7 +314,7 @@ DECLARE
     edits pg_catalog.json := snapdex.own_edits();
     spaces constant pg_catalog.text := E' \t\r\n';
     -- The body is not parsed here, so that it gets the same errors as any other search.
-    rest pg_catalog.text := coalesce(nullif(pg_catalog.ltrim(body, spaces), ''), '{}');
+    rest pg_catalog.text := pg_catalog.ltrim(body, spaces);
     place pg_catalog.text := '';
     keys pg_catalog.text[];
     scores double precision[];

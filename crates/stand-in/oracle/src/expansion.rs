@@ -23,7 +23,7 @@ pub fn rewrite(expansion: &Expansion, vocabulary: &Vocabulary, request: &Request
                 let weight = boost * terms.idf(most_rows);
                 let parameters = request.bm25_parameters(field);
                 let score = saturate(weight, parameters, 1.0, (1, terms.mean_length()));
-                let filter = Query::Terms { field, values: vec![Scalar::Text(term.into())] };
+                let filter = Query::Terms { field, values: [Scalar::Text(term.into())].into() };
                 Query::Constant { filter: filter.into(), score: ConstantScore::Given(score) }
             };
             Query::any_of(near.into_iter().map(clause).collect())

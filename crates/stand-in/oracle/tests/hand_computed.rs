@@ -58,6 +58,12 @@ impl OneFieldTable {
     }
 }
 
+/// A first page leaves out the option that says where to go on from.
+fn without_nulls(mut options: Json) -> Json {
+    options.as_object_mut().unwrap().retain(|_, value| !value.is_null());
+    options
+}
+
 #[test]
 fn a_whole_response() {
     let table = OneFieldTable::new(MONEY, [Value::Decimal(-5), Value::Null, Value::Decimal(1250)]);
@@ -122,7 +128,8 @@ fn phrases_overlap_and_clauses_add_up() {
 fn sorts_put_missing_last_and_page_through_it() {
     let table = OneFieldTable::tags(&["b d", "", "c", "NULL", "a e", "c"]);
     let sorted = |key: Json, after: Json| {
-        table.hits(json!({"sort": [{"f": key}, "_id"], "size": 4, "search_after": after}), "sort")
+        let body = json!({"sort": [{"f": key}, "_id"], "size": 4, "search_after": after});
+        table.hits(without_nulls(body), "sort")
     };
     assert_eq!(sorted(json!("asc"), Json::Null), "5=[a,5] 1=[b,1] 3=[c,3] 6=[c,6]");
     assert_eq!(sorted(json!("desc"), json!(["c", "3"])), "6=[c,6] 2=[null,2] 4=[null,4]");
@@ -272,9 +279,11 @@ fn the_calendar_goes_beyond_9999() {
 fn composites_page_through_every_combination() {
     let table = OneFieldTable::tags(&["a b", "", "b"]);
     let page = |after: Json| {
-        table.aggregate(json!({"composite": {"size": 2, "after": after, "sources": [
+        table.aggregate(
+            json!({"composite": without_nulls(json!({"size": 2, "after": after, "sources": [
             {"x": {"terms": {"field": "f", "order": "desc", "missing_bucket": true}}},
-            {"y": {"terms": {"field": "f", "missing_bucket": true}}}]}}))
+            {"y": {"terms": {"field": "f", "missing_bucket": true}}}]}))}),
+        )
     };
     assert_eq!(
         page(Json::Null),

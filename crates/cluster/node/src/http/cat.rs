@@ -99,7 +99,7 @@ async fn rows(
     at: SearchSnapshot,
     deadline: Deadline,
 ) -> Result<Vec<Row>> {
-    let count_all = Body::default().into_count()?;
+    let count_all = Body::default().into_count(&[])?;
     let mut rows = Vec::new();
     for name in indexes.select(&at)? {
         let generation = at.generation(name).ok();

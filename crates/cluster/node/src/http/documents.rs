@@ -200,12 +200,13 @@ impl<'a> RowReader<'a> {
         // A key has several spellings, such as a uuid in capitals, and a hit has the usual one.
         let as_in_hit = |(_, id): &(usize, String)| key.parse(id).map(|it| key.print(&it));
         let ids: Vec<_> = group.ids.iter().map(as_in_hit).collect();
-        let search = json!({
+        let mut search = json!({
             "query": {"ids": {"values": Vec::from_iter(ids.iter().flatten())}},
             "size": ids.len(),
             "_source": group.first.source,
             "stored_fields": group.first.stored_fields,
         });
+        search.as_object_mut().expect("it is an object").retain(|_, value| !value.is_null());
         // A row's own options win over the URL's.
         let is_replaced = |name: &str| {
             !search[if name == "stored_fields" { "stored_fields" } else { "_source" }].is_null()

@@ -38,8 +38,7 @@ pub async fn search(State(node): State<Arc<Node>>, mut call: HttpRequest) -> Han
 
 pub async fn count(State(node): State<Arc<Node>>, mut call: HttpRequest) -> HandlerResult {
     let timeout = call.take_duration("timeout")?;
-    let mut body = Body::parse(&call.body)?.into_count()?;
-    body.set_parameters(&call.parameters)?;
+    let body = Body::parse(&call.body)?.into_count(&call.parameters)?;
     let deadline = deadline_of(&body, timeout)?;
     let answered = respond(&node, &call, call.selector(), &body, deadline).await?;
     let count = answered.total;
@@ -177,6 +176,9 @@ fn split(call: &HttpRequest) -> Result<Vec<(MultiSearchHeader, String)>> {
             "_msearch takes 1 to {MAX_SEARCHES_IN_ONE_CALL} searches, each as a header line and a \
              body line"
         )));
+    }
+    if pairs.iter().any(|[_, body]| body.trim().is_empty()) {
+        return Err(invalid("a body line of _msearch is empty; to search every row, give {}"));
     }
     pairs
         .iter()

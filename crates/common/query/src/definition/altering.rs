@@ -26,7 +26,7 @@ pub fn alter_body(former: &str, given: &str) -> Result<AlteredBody> {
         refuse!("the body is empty; give [aliases] or [{REPLICAS}]");
     }
     let changes = read_object(given)?;
-    let changes = JsonOptions::of("alter_index", &changes, BODY_MEMBERS)?;
+    let changes = JsonOptions::of_definition("alter_index", &changes, BODY_MEMBERS)?;
     let mut settings = Vec::new();
     if let Some(given) = changes.read("settings", object)? {
         list_settings("", given, &mut settings);
@@ -60,13 +60,13 @@ fn list_settings(prefix: &str, settings: &Map<String, Value>, names: &mut Vec<St
 impl AlteredBody {
     fn read(body: String) -> Result<AlteredBody> {
         let members = read_object(&body)?;
-        let members = JsonOptions::of("alter_index", &members, BODY_MEMBERS)?;
+        let members = JsonOptions::of_definition("alter_index", &members, BODY_MEMBERS)?;
         let mut settings = Map::new();
         if let Some(given) = members.read("settings", object)? {
             super::flatten("", given, &mut settings)?;
         }
         settings.retain(|name, _| name == REPLICAS);
-        let replicas = replicas(JsonOptions::of("settings", &settings, REPLICAS)?)?;
+        let replicas = replicas(JsonOptions::of_definition("settings", &settings, REPLICAS)?)?;
         Ok(AlteredBody { aliases: names::aliases(members)?, replicas, body })
     }
 }

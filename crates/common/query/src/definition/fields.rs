@@ -31,15 +31,16 @@ struct MappingReader<'a> {
 }
 
 pub fn mapping(key: PrimaryKey, table: &[Column], mappings: &Value) -> Result<Mapping> {
-    let options = JsonOptions::new(
+    let options = JsonOptions::in_definition(
         "mappings",
         mappings,
         "properties _source _meta _routing dynamic collation",
     )?;
-    options.read("_routing", |_, value| JsonOptions::new("_routing", value, "required"))?;
+    options
+        .read("_routing", |_, value| JsonOptions::in_definition("_routing", value, "required"))?;
     options.read("dynamic", |name, value| choice(name, value, &[("strict", ()), ("false", ())]))?;
-    let of_source =
-        options.read("_source", |_, it| JsonOptions::new("_source", it, SOURCE_OPTIONS))?;
+    let of_source = options
+        .read("_source", |_, it| JsonOptions::in_definition("_source", it, SOURCE_OPTIONS))?;
     let source = of_source.map(|it| it.read("enabled", flag)).transpose()?.flatten();
     let mut reader = MappingReader {
         table,
@@ -188,7 +189,7 @@ impl MappingReader<'_> {
 
     fn object(&mut self, name: &str, property: &Value, origin: &Origin) -> Result<()> {
         let known = "type properties dynamic enabled include_in_parent include_in_root";
-        let options = JsonOptions::new(name, property, known)?;
+        let options = JsonOptions::in_definition(name, property, known)?;
         options.only("include_in_parent", "false")?;
         options.only("include_in_root", "false")?;
         // Members that are not mapped are only in `_source`. To refuse them would fail the INSERT.
@@ -342,8 +343,8 @@ fn field_type(name: &str, options: JsonOptions, column: &Column) -> Result<Field
 }
 
 fn field_options<'a>(name: &'a str, property: &'a Value) -> Result<JsonOptions<'a>> {
-    let known = [&analysis_options::OPTIONS[..], &[FIELD_OPTIONS]].concat();
-    let options = JsonOptions::among(name, property, &known)?;
+    let known = [&analysis_options::OPTIONS[..], &[FIELD_OPTIONS]].concat().join(" ");
+    let options = JsonOptions::in_definition(name, property, &known)?;
     // Every field has its column, and leaves out what its type cannot hold.
     options.flag("doc_values")?;
     options.only("ignore_malformed", "true")?;

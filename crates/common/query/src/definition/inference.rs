@@ -144,10 +144,8 @@ fn property(column: &Column, templates: &Templates) -> Option<Value> {
         // Its members are not known: the rows that show them may be rolled back.
         _ if column.kind.is_json() => json!({"type": "object"}),
         FieldType::Text if column.is_array => json!({"type": "keyword"}),
-        // As OpenSearch maps a string that it has not been told about.
-        FieldType::Text => {
-            json!({"type": "text", "fields": {"keyword": {"type": "keyword", "ignore_above": 256}}})
-        }
+        // As OpenSearch maps a string that it has not been told about, but no long one is left out.
+        FieldType::Text => json!({"type": "text", "fields": {"keyword": {"type": "keyword"}}}),
         kind => json!({"type": kind.name()}),
     }))
 }

@@ -23,14 +23,14 @@ pub struct MergedBody {
 
 /// The body that has what `given` says, and otherwise what `former` does.
 ///
-/// `aliases` are replaced as a whole. So are `mappings` that say which fields there are; any others only
-/// change the options that they give. Settings are replaced one by one, and a `null` resets one.
+/// `aliases` are replaced as a whole. So are `mappings` that say which fields there are, apart from
+/// `_source`; any others only change the options that they give. Settings are replaced one by one, and a `null` resets one.
 pub fn merge_bodies(former: &str, given: &str) -> Result<MergedBody> {
     if given.trim().is_empty() {
         refuse!("the body is empty; to keep the index's definition, leave the body out");
     }
     let given = read_object(given)?;
-    let given = JsonOptions::of("rebuild_index", &given, BODY_MEMBERS)?;
+    let given = JsonOptions::of_definition("rebuild_index", &given, BODY_MEMBERS)?;
     let mut body = read_object(former)?;
     if let Some(aliases) = given.get("aliases") {
         body.insert("aliases".into(), aliases.clone());
@@ -43,8 +43,9 @@ pub fn merge_bodies(former: &str, given: &str) -> Result<MergedBody> {
     let mappings = given.read("mappings", object)?;
     let keeps_fields = !mappings.is_some_and(chooses_fields);
     if let Some(mappings) = mappings {
-        let former = member(&body, "mappings").and_then(Value::as_object).filter(|_| keeps_fields);
+        let former = member(&body, "mappings").and_then(Value::as_object);
         let mut merged = former.cloned().unwrap_or_default();
+        merged.retain(|name, _| keeps_fields || name == "_source");
         let is_about_fields = |name: &str| matches!(name, "properties" | "dynamic_templates");
         for (name, value) in mappings {
             if !(is_about_fields(name) && (keeps_fields || value.is_null())) {
@@ -63,11 +64,13 @@ fn chooses_fields(mappings: &Map<String, Value>) -> bool {
 }
 
 /// The options of `_source` are replaced one by one too, so that enabling it shows no excluded column.
+/// Nor does a `null`, which is what a missing value becomes in SQL.
 fn merge_option(options: &mut Map<String, Value>, name: &str, value: &Value) {
     match (options.get_mut(name), value) {
+        (_, Value::Null) if name == "_source" => {}
         (_, Value::Null) => _ = options.shift_remove(name),
         (Some(Value::Object(former)), Value::Object(given)) if name == "_source" => {
-            given.iter().for_each(|(name, value)| merge_option(former, name, value));
+            former.extend(given.clone().into_iter().filter(|(_, value)| !value.is_null()));
         }
         _ => _ = options.insert(name.into(), value.clone()),
     }

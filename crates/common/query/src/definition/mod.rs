@@ -61,14 +61,14 @@ pub fn parse_definition(
     body: &str,
 ) -> Result<IndexDefinition> {
     let body = read_object(body)?;
-    let body = JsonOptions::of("create_index", &body, BODY_MEMBERS)?;
+    let body = JsonOptions::of_definition("create_index", &body, BODY_MEMBERS)?;
     let mut flat = Map::new();
     if let Some(settings) = body.read("settings", object)? {
         flatten("", settings, &mut flat)?;
     }
     let analysis = analysis_options::take_analysis(&mut flat)?;
     let similarities = similarity::Similarities::take(&mut flat)?;
-    let settings = JsonOptions::of("settings", &flat, SETTINGS)?;
+    let settings = JsonOptions::of_definition("settings", &flat, SETTINGS)?;
 
     let key = primary_key(key_columns, columns)?;
     let mapping = fields::mapping(key, columns, body.get("mappings").unwrap_or(&json!({})))?;

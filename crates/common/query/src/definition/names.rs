@@ -10,7 +10,7 @@ const MAX_ALIASES: usize = 64;
 pub fn aliases(body: JsonOptions) -> Result<Vec<String>> {
     let mut aliases = Vec::new();
     for (name, options) in body.read("aliases", object)?.into_iter().flatten() {
-        JsonOptions::new("aliases", options, "is_write_index")?;
+        JsonOptions::in_definition("aliases", options, "is_write_index")?;
         aliases.push(checked("aliases", name)?.to_owned());
     }
     if aliases.len() > MAX_ALIASES {

@@ -79,7 +79,7 @@ fn rename_in_source(
 
 /// The places in `columns` of those that the mapping's `_source` leaves out.
 fn hidden_places(source: &Map<String, Value>, columns: &[&str]) -> Result<Vec<usize>> {
-    let filter = source_filter(JsonOptions::of("_source", source, SOURCE_OPTIONS)?)?;
+    let filter = source_filter(JsonOptions::of_definition("_source", source, SOURCE_OPTIONS)?)?;
     Ok((0..columns.len()).filter(|&place| !filter.shows(columns[place])).collect())
 }
 

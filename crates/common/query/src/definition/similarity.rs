@@ -21,7 +21,8 @@ impl Similarities {
             false
         });
         let read = |(name, definition): (String, Value)| {
-            let options = JsonOptions::new(&name, &definition, "type k1 b discount_overlaps")?;
+            let options =
+                JsonOptions::in_definition(&name, &definition, "type k1 b discount_overlaps")?;
             options.require("type")?;
             options.only("type", "BM25")?;
             options.only("discount_overlaps", "true")?;

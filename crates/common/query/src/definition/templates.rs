@@ -104,7 +104,7 @@ impl<'a> Templates<'a> {
 impl<'a> Template<'a> {
     fn read(named: &'a Value) -> Result<Self> {
         let (name, template) = single("dynamic_templates", named)?;
-        let options = JsonOptions::new(name, template, OPTIONS)?;
+        let options = JsonOptions::in_definition(name, template, OPTIONS)?;
         let mapping = options.require("mapping")?;
         object("mapping", mapping)?;
         let syntaxes = [("simple", false), ("regex", true)];

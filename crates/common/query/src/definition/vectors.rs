@@ -8,10 +8,10 @@ use crate::options::{JsonOptions, choice, count};
 /// The options that tune an approximate index are accepted, and change nothing.
 pub fn read(name: &str, property: &Value, column: &Column) -> Result<VectorType> {
     let known = "type dimension space_type data_type method mode compression_level doc_values";
-    let options = JsonOptions::new(name, property, known)?;
+    let options = JsonOptions::in_definition(name, property, known)?;
     options.only("data_type", "float")?;
     let method = options.read("method", |_, it| {
-        JsonOptions::new("method", it, "name space_type engine parameters")
+        JsonOptions::in_definition("method", it, "name space_type engine parameters")
     })?;
     let space_in = |options: JsonOptions| {
         options.read("space_type", |name, it| choice(name, it, &VectorSpace::NAMES))

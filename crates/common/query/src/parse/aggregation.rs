@@ -19,7 +19,7 @@ pub fn of_body(context: &ParseContext, body: &Body) -> Result<Arc<[Aggregation]>
     pipeline::parse(context, None, &[], aggs)?;
     let Some(known) = &body.known else { return top_level(below(context, &body.members)?) };
     let ParseContext { mapping, typed_keys, clauses, ranged_keywords, .. } = context;
-    if let Some(bound) = known.bound_to(mapping, *typed_keys) {
+    if let Some(bound) = known.bound_to(mapping, *typed_keys, context.rules) {
         ranged_keywords.borrow_mut().append(bound.ranged_keywords.clone());
         return clauses.spend(bound.clauses).map(|()| bound.aggregations.clone());
     }
@@ -29,6 +29,7 @@ pub fn of_body(context: &ParseContext, body: &Body) -> Result<Arc<[Aggregation]>
     known.keep(BoundAggregations {
         mapping: Mapping::clone(mapping),
         typed_keys: *typed_keys,
+        rules: context.rules,
         clauses: clauses.used() - before,
         ranged_keywords: ranged_keywords.borrow().clone(),
         aggregations: aggregations.clone(),
@@ -61,8 +62,8 @@ fn aggs_of(parent: &Map<String, Value>) -> Option<&Value> {
 fn below(context: &ParseContext, parent: &Map<String, Value>) -> Result<Vec<Aggregation>> {
     match (parent.get("aggs"), parent.get("aggregations")) {
         (Some(_), Some(_)) => refuse!("give [aggs] or [aggregations], not both"),
-        (Some(named), None) | (None, Some(named)) if !named.is_null() => each_named(context, named),
-        _ => Ok(Vec::new()),
+        (Some(named), None) | (None, Some(named)) => each_named(context, named),
+        (None, None) => Ok(Vec::new()),
     }
 }
 

@@ -55,7 +55,7 @@ pub fn term(field: &ResolvedField, value: &Value, boost: f32) -> Result<Query> {
 
 /// The rows that have one of the two values of a boolean, whichever kind of query asks for them.
 pub fn boolean_term(field: FieldId, value: bool, boost: f32) -> Query {
-    let filter = Box::new(Query::Terms { field, values: vec![Scalar::Int(value.into())] });
+    let filter = Box::new(Query::Terms { field, values: [Scalar::Int(value.into())].into() });
     Query::Constant { filter, score: ConstantScore::Boolean { field, value, boost } }
 }
 
@@ -70,7 +70,7 @@ pub fn equal(field: &ResolvedField, value: &Value) -> Result<Query> {
         }
     }
     let held = field.exactly(value)?;
-    Ok(held.map_or(Query::None, |value| Query::Terms { field: field.id, values: vec![value] }))
+    Ok(held.map_or(Query::None, |value| Query::Terms { field: field.id, values: [value].into() }))
 }
 
 /// The bounds of a `range`, as the request wrote them.

@@ -3,20 +3,23 @@
 use std::cell::{Cell, RefCell};
 
 use jiff::tz::TimeZone;
-use serde_json::Value;
+use serde_json::{Map, Value};
 use snapdex_schema::analysis::Analyzer;
 use snapdex_schema::{ColumnType, FieldId, FieldType, Mapping, NestedId, Result, Scope};
 
 use crate::decimal::FlooredDecimal;
 use crate::format::{DateFormat, FormatKind, NumberFormat, Rounding};
 use crate::limits::{
-    MAX_AGGREGATIONS, MAX_ANALYSED_BYTES, MAX_BODY_BYTES, MAX_CLAUSES, MAX_REQUEST_AUTOMATON_BYTES,
-    MAX_TERMS,
+    MAX_AGGREGATIONS, MAX_ANALYSED_BYTES, MAX_BODY_BYTES, MAX_CLAUSES, MAX_COPIED_QUERY_BYTES,
+    MAX_REQUEST_AUTOMATON_BYTES, MAX_TERMS,
 };
-use crate::options::{JsonOptions, check_pattern, fits, flag, repeated, text};
+use crate::options::{JsonOptions, check_pattern, fits, flag, object, repeated, text};
 use crate::request::is_far_date;
 use crate::source::leads_into;
-use crate::{Format, ParseStep, Query, RangedKeywords, Scalar, TermPattern, ValuesSource};
+use crate::{Bool, Format, ParseStep, Query, RangedKeywords, Scalar, TermPattern, ValuesSource};
+
+/// How to give a list of keys in an order that `jsonb` keeps.
+pub const ONE_OBJECT_EACH: &str = "give an array with one object for each";
 
 /// Parses a query below boosts with the given product.
 pub type QueryParser = fn(&ParseContext, &Value, f32) -> Result<Query>;
@@ -29,6 +32,7 @@ pub struct ParseContext<'a> {
     pub check: &'a dyn Fn(ParseStep) -> Result<()>,
     /// Whether this is the [filter of a key](super::key_filter).
     pub is_of_key: bool,
+    pub rules: BodyRules,
     /// Whether an odd number of `must_not` are above this place.
     pub is_negated: Cell<bool>,
     pub clauses: RequestItemLimit,
@@ -42,6 +46,9 @@ pub struct ParseContext<'a> {
     pub expanded_terms: RequestItemLimit,
     pub neighbours: RequestItemLimit,
     automaton_bytes: RequestItemLimit,
+    copied_bytes: RequestItemLimit,
+    /// The `filter` of the `hybrid` whose queries are being parsed.
+    pub hybrid_filter: RefCell<Option<Query>>,
     /// Whether the next `function_score` may have a `min_score`.
     pub takes_min_score: Cell<bool>,
     pub now_micros: i64,
@@ -54,6 +61,26 @@ pub struct ParseContext<'a> {
     /// The scope, the `_name` and the query of each query so far that has one.
     pub named_queries: RefCell<Vec<(Scope, String, Query)>>,
     pub ranged_keywords: RefCell<RangedKeywords>,
+}
+
+/// What is refused because of where a body or a part of it comes from.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct BodyRules {
+    /// Whether a query that has lost a part is refused even where OpenSearch takes it. That is so in
+    /// [SQL](crate::sql_bodies), and in whatever hides rows.
+    pub needs_whole_queries: bool,
+    /// Whether `jsonb` has reordered the members of objects.
+    pub is_jsonb: bool,
+}
+
+impl BodyRules {
+    /// Call it where the order of some members of one object changes the answer.
+    pub fn expect_written_order(self, members: &str, remedy: &str) -> Result<()> {
+        if self.is_jsonb {
+            refuse!("the order of {members} matters, and jsonb does not keep it; {remedy}");
+        }
+        Ok(())
+    }
 }
 
 /// A limit on how many of something a whole request may have.
@@ -112,6 +139,7 @@ impl<'a> ParseContext<'a> {
             typed_keys,
             check,
             is_of_key: false,
+            rules: BodyRules::default(),
             is_negated: Cell::new(false),
             takes_min_score: Cell::new(false),
             zone_rules: None,
@@ -140,8 +168,25 @@ impl<'a> ParseContext<'a> {
                 "bytes in the automata of its patterns",
                 MAX_REQUEST_AUTOMATON_BYTES,
             ),
+            copied_bytes: count_limit(
+                "bytes in the queries that a [_name] or a [hybrid] repeats",
+                MAX_COPIED_QUERY_BYTES,
+            ),
+            hybrid_filter: RefCell::default(),
             now_micros,
         }
+    }
+
+    /// Copies a query, within the request's limits.
+    pub fn copy(&self, query: &Query) -> Result<Query> {
+        self.copied_bytes.spend(query.copy_bytes()).map(|()| query.clone())
+    }
+
+    /// The matches of a query that pass the `filter` of the `hybrid` around it, if there is one.
+    pub fn within_hybrid_filter(&self, query: Query) -> Result<Query> {
+        let Some(filter) = &*self.hybrid_filter.borrow() else { return Ok(query) };
+        let filter = vec![self.copy(filter)?];
+        Ok(Query::Bool(Bool { must: vec![query], filter, ..Bool::default() }))
     }
 
     /// Compiles a pattern, within the request's limits.
@@ -150,6 +195,19 @@ impl<'a> ParseContext<'a> {
         let pattern = compile()?;
         self.automaton_bytes.spend(pattern.size_bytes())?;
         Ok(pattern)
+    }
+
+    /// The members of an item of the list `owner`, which count in their order.
+    pub fn ordered_members<'v>(
+        &self,
+        owner: &str,
+        item: &'v Value,
+    ) -> Result<&'v Map<String, Value>> {
+        let members = object(owner, item)?;
+        if members.len() > 1 {
+            self.rules.expect_written_order(&format!("the keys of [{owner}]"), ONE_OBJECT_EACH)?;
+        }
+        Ok(members)
     }
 
     /// Parses something that is about rows, or about the children at a path.

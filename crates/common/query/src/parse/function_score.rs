@@ -13,8 +13,9 @@ use crate::{
     Modifier, Query, RandomScore, Scalar, ScoreFunction, ScoreMode, SortMode, parse_duration,
 };
 
-const KINDS: &str = "field_value_factor gauss exp linear random_score";
-const OPTIONS: &str = "query functions score_mode boost_mode max_boost min_score boost weight";
+const KINDS: &str = "field_value_factor? gauss? exp? linear? random_score?";
+const OPTIONS: &str =
+    "query? functions? score_mode? boost_mode? max_boost? min_score? boost? weight?";
 
 /// Parses any query, below boosts with the given product.
 type QueryParser = fn(&ParseContext, &Value, f32) -> Result<Query>;
@@ -40,7 +41,7 @@ pub fn parse(
     }
     for item in options.list("functions") {
         context.clauses.spend(1)?;
-        let options = JsonOptions::among("functions", item, &["filter weight", KINDS])?;
+        let options = JsonOptions::among("functions", item, &["filter? weight?", KINDS])?;
         let filter = options.read("filter", |_, filter| {
             context.without_inner_hits(|| parse_query(context, filter, 1.0))
         })?;
@@ -81,16 +82,6 @@ pub fn outermost_min_score(context: &ParseContext, query: Option<&Value>) -> Res
     let min_score = given.map(|given| finite("min_score", given)).transpose()?;
     context.takes_min_score.set(min_score > Some(0.0));
     Ok(min_score)
-}
-
-/// Whether a query's JSON has a `function_score` at any depth.
-pub fn is_within(query: &Value) -> bool {
-    match query {
-        Value::Object(members) => {
-            members.iter().any(|(name, it)| name == "function_score" || is_within(it))
-        }
-        _ => query.as_array().is_some_and(|items| items.iter().any(is_within)),
-    }
 }
 
 /// A query whose score is multiplied by the weight of each filter that a row passes.
@@ -159,7 +150,8 @@ fn function(
     filter: Query,
 ) -> Result<Option<ScoreFunction>> {
     let weight = options.read("weight", not_negative)?;
-    let given = KINDS.split(' ').filter_map(|name| Some((name, options.get(name)?)));
+    let names = KINDS.split(' ').map(|name| name.trim_end_matches('?'));
+    let given = names.filter_map(|name| Some((name, options.get(name)?)));
     let kind = match Vec::from_iter(given)[..] {
         [] if weight.is_none() => return Ok(None),
         [] => FunctionKind::Weight,
@@ -175,7 +167,7 @@ fn function(
 
 fn field_value_factor(context: &ParseContext, body: &Value) -> Result<FieldValueFactor> {
     use Modifier::{Ln, Log, Reciprocal, Sqrt, Square};
-    let options = JsonOptions::new("field_value_factor", body, "field factor modifier missing")?;
+    let options = JsonOptions::new("field_value_factor", body, "field factor? modifier? missing?")?;
     let field = context.field(text("field", options.require("field")?)?)?;
     field.must_be(
         field.is_number() || matches!(field.kind, FieldType::Date | FieldType::Boolean),
@@ -204,7 +196,7 @@ fn field_value_factor(context: &ParseContext, body: &Value) -> Result<FieldValue
 
 fn random_score(context: &ParseContext, body: &Value) -> Result<RandomScore> {
     context.expect_rows("random_score")?;
-    let options = JsonOptions::new("random_score", body, "seed field")?;
+    let options = JsonOptions::new("random_score", body, "seed? field?")?;
     // OpenSearch needs a field that tells rows apart. The primary key always does.
     if let Some(name) = options.read("field", text)?.filter(|&it| it != "_seq_no" && it != "_id") {
         context.field(name)?;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde_json::Value;
 use snapdex_schema::{FieldType, Result};
 
-use super::field::ParseContext;
+use super::field::{ONE_OBJECT_EACH, ParseContext};
 use super::hit_members::is_readable;
 use super::query;
 use crate::options::{
@@ -26,7 +26,8 @@ pub fn parse(context: &ParseContext, value: &Value) -> Result<Vec<HighlightedFie
     let shared_query = shared.read("highlight_query", read_query)?;
     let mut fields: Vec<HighlightedField> = Vec::new();
     for named in shared.list("fields") {
-        for (pattern, own) in object("fields", named)? {
+        let patterns = object("fields", named)?;
+        for (place, (pattern, own)) in patterns.iter().enumerate() {
             check_pattern(pattern)?;
             context.clauses.spend(1)?;
             let own = JsonOptions::new("highlight", own, OPTIONS)?;
@@ -36,6 +37,13 @@ pub fn parse(context: &ParseContext, value: &Value) -> Result<Vec<HighlightedFie
             for (id, field) in context.mapping.searchable() {
                 let is_in_hit = context.scope.get().is_none_or(|path| field.scope == Some(path));
                 if is_in_hit && field.kind.is_string() && fits(pattern, &field.name) {
+                    let differs = |(other, its): (&String, &Value)| {
+                        fits(other, &field.name) && *its != patterns[pattern]
+                    };
+                    if context.rules.is_jsonb && patterns.iter().take(place).any(differs) {
+                        let names = format!("the [fields] that fit [{}]", field.name);
+                        context.rules.expect_written_order(&names, ONE_OBJECT_EACH)?;
+                    }
                     let mut options = options.clone();
                     if field.kind == FieldType::Keyword {
                         options.bounds = FragmentBounds::Value;

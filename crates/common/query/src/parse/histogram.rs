@@ -183,7 +183,7 @@ fn bounds(
     steps: &HistogramInterval,
     value: &Value,
 ) -> Result<Bounds> {
-    let options = JsonOptions::new(name, value, "min max")?;
+    let options = JsonOptions::new(name, value, "min? max?")?;
     let bound = |name: &str, value| match steps {
         HistogramInterval::Exact(steps) => Ok(Scalar::Int(exact_key(steps, name, value)?.floor)),
         HistogramInterval::Doubles { .. } => finite(name, value).map(Scalar::double),

@@ -53,7 +53,7 @@ pub fn add_to(request: &mut Request, context: &ParseContext, options: JsonOption
         }
         for item in items {
             let item = field_options(item, "field");
-            let item = JsonOptions::new(owner, &item, "field format")?;
+            let item = JsonOptions::new(owner, &item, "field format?")?;
             match text(owner, item.require("field")?)? {
                 "_id" => request.hit_members.has_id_field |= list == FieldList::DocValues,
                 // A hit has these elsewhere.

@@ -9,7 +9,7 @@ use super::clauses::field_options;
 use super::field::{ParseContext, ResolvedField};
 use super::{geo, keyword_order, nested, query};
 use crate::limits::MAX_KEYS;
-use crate::options::{JsonOptions, array, choice, descending, list, object, text};
+use crate::options::{JsonOptions, array, choice, descending, list, text};
 use crate::source::{SourceColumn, SourceFilter, leads_into, source_patterns};
 use crate::{NestedSort, Nulls, Query, Scalar, SortBy, SortKey, SortMode};
 
@@ -25,7 +25,7 @@ pub fn sort(context: &ParseContext, items: &[Value], after: Option<&Value>) -> R
     for item in items {
         match item {
             Value::String(name) => named.push((name, &no_options)),
-            item => named.extend(object("sort", item)?),
+            item => named.extend(context.ordered_members("sort", item)?),
         }
     }
     if named.len() > MAX_KEYS {
@@ -67,7 +67,7 @@ fn sort_key<'a>(
         let descending = order.unwrap_or(name == "_score");
         return Ok((SortKey { by, descending, nulls: Nulls::Last, format: None }, None));
     }
-    let known = "order missing mode format unmapped_type nested nested_path nested_filter";
+    let known = "order missing? mode format unmapped_type nested nested_path nested_filter";
     let options = JsonOptions::new("sort", &options, known)?;
     let descending = options.read("order", descending)?.unwrap_or(false);
     let (nulls, missing) = match options.get("missing") {
@@ -83,7 +83,8 @@ fn sort_key<'a>(
     }
     let older = match (options.get("nested_path"), options.get("nested_filter")) {
         (None, None) => None,
-        (Some(path), filter) if options.get("nested").is_none() => {
+        (Some(path), None) if options.get("nested").is_none() => Some(json!({"path": path})),
+        (Some(path), Some(filter)) if options.get("nested").is_none() => {
             Some(json!({"path": path, "filter": filter}))
         }
         _ => refuse!("[sort] takes [nested], or else [nested_path] with any [nested_filter]"),

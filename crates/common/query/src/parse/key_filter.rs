@@ -27,6 +27,7 @@ pub fn check(
 ) -> Result<RangedKeywords> {
     let mut context = ParseContext::new(mapping, now_micros, false, check);
     context.is_of_key = true;
+    context.rules.needs_whole_queries = true;
     let parsed = super::restriction(&context, filter)?;
     if lets_in_any_value(&parsed, false) {
         refuse!(
@@ -40,7 +41,7 @@ pub fn check(
 /// What an `exists` is parsed to. It says what it means, so in a key's filter, which is parsed only to be
 /// judged, some other condition stands for it.
 pub(super) fn deliberate(context: &ParseContext, exists: Query) -> Query {
-    if context.is_of_key { Query::Ids(Vec::new()) } else { exists }
+    if context.is_of_key { Query::Ids([].into()) } else { exists }
 }
 
 /// Refuses a `null` or an empty clause, which needs no mapping to be seen.

@@ -70,15 +70,29 @@ pub fn expect_order_of_type(
     remedy: &str,
 ) -> Result<()> {
     let field = context.mapping.field(id);
-    let column = field.whole_column().filter(|_| !field.options.is_bytewise);
-    let order_in_sql = match column.map(|it| context.mapping.column(it).kind) {
-        Some(ColumnType::Enum) => "an enum as its labels were declared",
-        Some(ColumnType::Inet | ColumnType::Cidr) => "addresses by their numbers",
-        _ => return Ok(()),
-    };
+    // The target of a `copy_to` can have several columns.
+    let mut origins = field.origins.iter().filter(|_| !field.options.is_bytewise);
+    let order_in_sql = origins.find_map(|it| match context.mapping.column(it.column).kind {
+        ColumnType::Enum => Some("an enum as its labels were declared"),
+        ColumnType::Inet | ColumnType::Cidr => Some("addresses by their numbers"),
+        _ => None,
+    });
+    let Some(order_in_sql) = order_in_sql else { return Ok(()) };
     refuse!(
         "{owner} would order [{}] by its text, but SQL orders {order_in_sql}; {remedy}, or accept the \
          order of the text by adding \"collation\": \"C\" to this field's mapping",
         field.name
     )
+}
+
+/// Fails if an order of buckets by their keys would go by the text of an enum or an address. `place` is
+/// that of `_key` in the order. Ascending keys break ties unasked, and clients spell that out.
+pub fn check_bucket_keys(
+    context: &ParseContext,
+    fields: impl IntoIterator<Item = FieldId>,
+    place: usize,
+    is_descending: bool,
+) -> Result<()> {
+    let mut fields = fields.into_iter().filter(|_| place == 0 || is_descending);
+    fields.try_for_each(|id| expect_order_of_type(context, id, "[_key]", "order by [_count]"))
 }

@@ -53,7 +53,7 @@ pub fn parse(
     }
     // OpenSearch takes it for the least product, and not for the negated product that is the distance.
     let sign = if kind.space == VectorSpace::InnerProduct { -1.0 } else { 1.0 };
-    let query = VectorQuery {
+    let mut query = VectorQuery {
         field: field.id,
         space: kind.space,
         vector: vector.into(),
@@ -68,6 +68,10 @@ pub fn parse(
         None => Ok(Query::Vector(Box::new(query))),
         Some(k @ 1..=MAX_NEIGHBOURS) => {
             context.neighbours.spend(k)?;
+            query.filter = context.within_hybrid_filter(query.filter)?;
+            if query.filter.depends_on_other_rows() {
+                refuse!("the [filter] of a [hybrid] with [knn] cannot depend on other rows");
+            }
             Ok(Query::Expansion(Box::new(Expansion::Neighbours { query, k })))
         }
         Some(k) => refuse!("[k] must be from 1 to {MAX_NEIGHBOURS}, not {k}"),

@@ -34,13 +34,16 @@ mod terms;
 use serde_json::Value;
 use snapdex_schema::{Mapping, Result};
 
+pub(crate) use self::field::BodyRules;
 use self::field::ParseContext;
 pub use self::keyword_order::RangedKeywords;
 pub(crate) use self::query::wrapped_query;
 use crate::options::{JsonOptions, finite, flag};
+use crate::sql_bodies::JSONB_MEMBER;
 use crate::{Body, Query, Request, SortBy, zone_rules};
 
-const MEMBERS: &str = "query post_filter size from sort search_after _source aggs aggregations \
+/// The aggregations are `null` if they come from the cache. A client's never are.
+const MEMBERS: &str = "query post_filter size from sort search_after _source aggs? aggregations? \
     track_scores typed_keys pit timeout track_total_hits allow_partial_search_results \
     explain profile request_cache rest_total_hits_as_int stats min_score suggest highlight \
     restriction collapse rescore";
@@ -70,20 +73,22 @@ impl Request {
         let options = JsonOptions::checked(
             "_search",
             &body.members,
-            &[MEMBERS, hit_members::OPTIONS, zone_rules::MEMBER],
+            &[MEMBERS, hit_members::OPTIONS, zone_rules::MEMBER, JSONB_MEMBER],
         )?;
         body.wants_profile()?;
         body.pit()?;
         body.timeout()?;
         let typed_keys = options.flag("typed_keys")?;
-        let new_context = || {
+        let is_jsonb = options.flag(JSONB_MEMBER)?;
+        let new_context = |needs_whole_queries| {
             let mut context = ParseContext::new(mapping, now_micros, typed_keys, check);
             context.zone_rules = body.get(zone_rules::MEMBER);
+            context.rules = BodyRules { needs_whole_queries, is_jsonb };
             context
         };
-        let context = &new_context();
+        let context = &new_context(body.is_from_sql);
         // It has limits of its own, since the caller may not have written it.
-        let of_restriction = new_context();
+        let of_restriction = new_context(true);
 
         let (from, size) = body.window()?;
         let sort = hits::sort(context, options.list("sort"), options.get("search_after"))?;

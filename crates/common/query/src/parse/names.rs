@@ -11,8 +11,8 @@ use crate::options::{repeated, text};
 
 const NAME: &str = "_name";
 
-/// If a query's body has `_name`, that name unless it is `null`, and the body without it.
-pub fn split_off(kind: &str, body: &Value) -> Result<Option<(Option<String>, Value)>> {
+/// If a query's body has `_name`, that name, and the body without it.
+pub fn split_off(kind: &str, body: &Value) -> Result<Option<(String, Value)>> {
     let is_under_field = matches!(
         kind,
         "match" | "match_phrase" | "match_phrase_prefix" | "match_bool_prefix" | "term" | "range"
@@ -25,14 +25,14 @@ pub fn split_off(kind: &str, body: &Value) -> Result<Option<(Option<String>, Val
     // In a `terms`, an array is the values of a field.
     let name = options.and_then(|it| it.iter().find(|(key, it)| *key == NAME && !it.is_array()));
     let Some((_, name)) = name else { return Ok(None) };
-    let name = (!name.is_null()).then(|| repeated(NAME, text(NAME, name)?)).transpose()?;
+    let name = repeated(NAME, text(NAME, name)?)?;
     let mut rest = body.clone();
     let options = match is_under_field {
         true => rest.as_object_mut().and_then(|it| it.values_mut().next()?.as_object_mut()),
         false => rest.as_object_mut(),
     };
     options.expect("it has the name").shift_remove(NAME);
-    Ok(Some((name.map(str::to_owned), rest)))
+    Ok(Some((name.to_owned(), rest)))
 }
 
 /// Forgets the named queries so far, and returns those of one scope in the order of their names. As

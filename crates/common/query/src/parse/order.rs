@@ -5,7 +5,7 @@ use snapdex_schema::Result;
 
 use super::field::ParseContext;
 use crate::limits::MAX_KEYS;
-use crate::options::{descending, object};
+use crate::options::descending;
 use crate::{Aggregation, AggregationKind, MetricKind, Order, OrderBy, Spread};
 
 /// The order that `items` ask for, or else `default`, made total by the buckets' keys.
@@ -17,7 +17,7 @@ pub fn parse(
 ) -> Result<Vec<Order>> {
     let mut order = Vec::new();
     for item in items {
-        for (name, direction) in object("order", item)? {
+        for (name, direction) in context.ordered_members("order", item)? {
             let by = match name.as_str() {
                 "_key" => OrderBy::Key,
                 "_count" => OrderBy::Count,

@@ -15,10 +15,10 @@ pub fn parse(context: &ParseContext, kind: &str, body: &Value, boost: f32) -> Re
     let body = field_options(body, "value");
     let own = match kind {
         "wildcard" => "wildcard",
-        "regexp" => "flags max_determinized_states",
+        "regexp" => "flags? max_determinized_states",
         _ => "",
     };
-    let options = JsonOptions::among(kind, &body, &["value boost case_insensitive rewrite", own])?;
+    let options = JsonOptions::among(kind, &body, &["value boost case_insensitive rewrite?", own])?;
     check_rewrite(options)?;
     let value = text(kind, options.get("wildcard").map_or_else(|| options.require("value"), Ok)?)?;
     let any_case = options.flag("case_insensitive")?;

@@ -1,10 +1,11 @@
 //! `bucket_sort` and `cumulative_sum`.
 
 use serde_json::{Value, json};
-use snapdex_schema::{FieldType, Result};
+use snapdex_schema::{FieldId, FieldType, Result};
 
 use super::clauses::field_options;
 use super::field::ParseContext;
+use super::keyword_order::check_bucket_keys;
 use super::order;
 use crate::limits::MAX_KEYS;
 use crate::options::{JsonOptions, choice, count, descending, object, repeated, text};
@@ -41,16 +42,37 @@ pub fn parse(
         match (kind, parent) {
             (SUM, Some(Histogram(_))) => _ = parser.sum(name, value)?,
             (SUM, _) => refuse!("the [{SUM}] [{name}] must be inside a histogram"),
-            (_, Some(Terms(_) | MultiTerms(_) | Histogram(_))) => {
-                parser.sort(options.require(SORT)?, true)?;
+            (_, Some(Terms(it))) => {
+                parser.sort(options.require(SORT)?, Some(&[it.values.field]))?
             }
+            (_, Some(MultiTerms(it))) => {
+                let fields = Vec::from_iter(it.sources.iter().map(|it| it.values.field));
+                parser.sort(options.require(SORT)?, Some(&fields))?;
+            }
+            (_, Some(Histogram(_))) => parser.sort(options.require(SORT)?, Some(&[]))?,
             (_, Some(Filters(_) | Ranges(_) | Composite(_))) => {
-                parser.sort(options.require(SORT)?, false)?;
+                parser.sort(options.require(SORT)?, None)?;
             }
             _ => refuse!("the [{SORT}] [{name}] must be inside an aggregation that has [buckets]"),
         }
     }
+    if depends_on_order(&parser.steps) {
+        let remedy = "pass the body as json or text";
+        context.rules.expect_written_order("an aggregation's pipelines", remedy)?;
+    }
     Ok(parser.steps)
+}
+
+/// Sums do not affect each other, and one that a sort names runs before it wherever it was written.
+fn depends_on_order(steps: &[Pipeline]) -> bool {
+    let sorts = Vec::from_iter(steps.iter().filter_map(|step| match step {
+        Pipeline::BucketSort(sort) => Some(sort),
+        Pipeline::CumulativeSum(_) => None,
+    }));
+    let [sort] = sorts[..] else { return sorts.len() > 1 };
+    let is_named =
+        |sum| sort.keys.iter().any(|it| matches!(it.0, BucketSortBy::Sum(it) if it == sum));
+    !(0..steps.len() - 1).all(is_named)
 }
 
 struct PipelineParser<'a, 'c> {
@@ -75,7 +97,7 @@ impl<'a> PipelineParser<'a, '_> {
             _ => refuse!("[{SUM}] needs one [buckets_path]"),
         };
         let of = self.figure("buckets_path", path)?;
-        let meta = value.get("meta").filter(|it| !it.is_null());
+        let meta = value.get("meta");
         if let Some(meta) = meta {
             object("meta", meta)?;
             repeated("meta", &meta.to_string())?;
@@ -91,14 +113,15 @@ impl<'a> PipelineParser<'a, '_> {
         Ok(self.sums.len() - 1)
     }
 
-    fn sort(&mut self, body: &Value, has_ordered_keys: bool) -> Result<()> {
+    /// `key_fields` are those whose values are the parent's keys. It is `None` if the keys have no order.
+    fn sort(&mut self, body: &Value, key_fields: Option<&[FieldId]>) -> Result<()> {
         let options = JsonOptions::new(SORT, body, "sort from size gap_policy")?;
         let no_options = json!({});
         let mut named = Vec::new();
         for item in options.list("sort") {
             match item {
                 Value::String(name) => named.push((name, &no_options)),
-                item => named.extend(object("sort", item)?),
+                item => named.extend(self.context.ordered_members("sort", item)?),
             }
         }
         if named.len() > MAX_KEYS {
@@ -112,7 +135,11 @@ impl<'a> PipelineParser<'a, '_> {
             let by = match self.asked.iter().find(|it| it.1 == SUM && is_named(it.0)) {
                 Some(&(name, _, value)) => BucketSortBy::Sum(self.sum(name, value)?),
                 None if path != "_key" => BucketSortBy::Figure(self.figure(SORT, path)?),
-                None if has_ordered_keys => BucketSortBy::Figure(OrderBy::Key),
+                None if let Some(fields) = key_fields => {
+                    let fields = fields.iter().copied();
+                    check_bucket_keys(self.context, fields, keys.len(), order == Some(true))?;
+                    BucketSortBy::Figure(OrderBy::Key)
+                }
                 None => refuse!("[{SORT}] can use [_key] only inside terms or a histogram"),
             };
             keys.push((by, order.unwrap_or(false)));

@@ -1,5 +1,7 @@
 //! Queries: the compound ones, and those that take values as they are.
 
+use std::sync::Arc;
+
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::Value;
 use snapdex_schema::{FieldType, Result};
@@ -8,9 +10,12 @@ use super::clauses::{self, RangeBounds, boolean_term, boosted, field_options, te
 use super::field::{ParseContext, ResolvedField};
 use super::{full_text_queries, fuzziness, pattern_queries, query_string};
 use super::{function_score, geo, key_filter, keyword_order, knn, names, nested, pinned};
+use crate::derived_bodies::nested_members;
 use crate::json::read_object;
 use crate::limits::MAX_TERMS;
-use crate::options::{JsonOptions, array, finite, flag, list, object, single, text};
+use crate::options::{
+    JsonOptions, array, expect_no_null_within, finite, flag, list, object, single, text,
+};
 use crate::pattern::WildcardPart;
 use crate::{Bool, ParseStep, Query, Scalar};
 
@@ -24,12 +29,15 @@ pub fn parse(context: &ParseContext, query: &Value, boost: f32) -> Result<Query>
     (context.check)(ParseStep::Clause)?;
     context.clauses.spend(1)?;
     let (kind, body) = single("query", query)?;
+    if context.rules.needs_whole_queries {
+        expect_no_null_within(body)?;
+    }
     let parsed = match names::split_off(kind, body)? {
         None => of_kind(context, kind, body, boost)?,
         Some((name, body)) => {
             let parsed = of_kind(context, kind, &body, boost)?;
-            let named = name.map(|name| (context.scope.get(), name, parsed.clone()));
-            context.named_queries.borrow_mut().extend(named);
+            let named = (context.scope.get(), name, context.copy(&parsed)?);
+            context.named_queries.borrow_mut().push(named);
             parsed
         }
     };
@@ -81,10 +89,6 @@ fn of_kind(context: &ParseContext, kind: &str, body: &Value, boost: f32) -> Resu
         }
         "wrapper" => {
             let query = wrapped_query(body)?;
-            // Each would get the whole limit on depth again.
-            if query.to_string().contains(r#""wrapper":"#) {
-                refuse!("[wrapper] cannot hold another");
-            }
             if context.is_of_key {
                 key_filter::expect_no_blanks(&query)?;
             }
@@ -99,7 +103,12 @@ pub(crate) fn wrapped_query(body: &Value) -> Result<Value> {
     let encoded = text("query", JsonOptions::new("wrapper", body, "query")?.require("query")?)?;
     let json = BASE64_STANDARD.decode(encoded).ok().and_then(|it| String::from_utf8(it).ok());
     let Some(json) = json else { refuse!("[wrapper] needs JSON in Base64") };
-    read_object(&json).map(Value::from)
+    let query = Value::from(read_object(&json)?);
+    // Each would get the whole limit on depth again.
+    if query.to_string().contains(r#""wrapper":"#) {
+        refuse!("[wrapper] cannot hold another");
+    }
+    Ok(query)
 }
 
 /// Parses a query whose score is not used.
@@ -111,9 +120,18 @@ pub fn filter(context: &ParseContext, query: &Value) -> Result<Query> {
 }
 
 fn boolean(context: &ParseContext, body: &Value, boost: f32) -> Result<Query> {
-    let known = "must filter should must_not minimum_should_match boost adjust_pure_negative";
+    let known = "must? filter? should? must_not? minimum_should_match? boost adjust_pure_negative";
     let options = JsonOptions::new("bool", body, known)?;
     options.only("adjust_pure_negative", "true")?;
+    if context.rules.needs_whole_queries {
+        let has = |name| options.get(name).is_some();
+        if has("should") && options.list("should").is_empty() && !has("must") && !has("filter") {
+            refuse!(
+                "[should] is empty, so it would keep no row out; give it a query, or say \
+                 [match_none] or [match_all]"
+            );
+        }
+    }
     let boost = boosted(options, boost)?;
     let scored = |name| -> Result<Vec<Query>> {
         options.list(name).iter().map(|query| parse(context, query, boost)).collect()
@@ -152,8 +170,7 @@ fn boosting(context: &ParseContext, body: &Value, boost: f32) -> Result<Query> {
     let options = JsonOptions::new("boosting", body, "positive negative negative_boost boost")?;
     let boost = boosted(options, boost)?;
     let factor = finite("negative_boost", options.require("negative_boost")?)?;
-    if function_score::is_within(options.require("positive")?) {
-        // Boosts do not scale the values of functions, so the whole score must be multiplied.
+    if ignores_boosts(options.require("positive")?) {
         let positive = parse(context, options.require("positive")?, 1.0)?;
         let negative = filter(context, options.require("negative")?)?;
         return Ok(function_score::weighted(
@@ -168,9 +185,24 @@ fn boosting(context: &ParseContext, body: &Value, boost: f32) -> Result<Query> {
     };
     let lower = positive(factor.min(1.0))?;
     let mut difference = positive((1.0 - factor).abs())?;
-    let condition = if factor < 1.0 { &mut difference.must_not } else { &mut difference.filter };
-    condition.push(filter(context, options.require("negative")?)?);
+    let mut lower_rows = filter(context, options.require("negative")?)?;
+    if factor >= 1.0 {
+        // As a `filter`, its words would be highlighted.
+        let must_not = vec![lower_rows];
+        lower_rows = Query::Bool(Bool { filter: vec![Query::All], must_not, ..Bool::default() });
+    }
+    difference.must_not.push(lower_rows);
     Ok(Query::Bool(Bool { should: vec![Query::Bool(difference)], ..lower }))
+}
+
+/// Whether a query has a score at any depth that boosts do not scale: a function's or a pin's.
+fn ignores_boosts(query: &Value) -> bool {
+    nested_members([query]).any(|(name, body)| match name.as_str() {
+        "function_score" => true,
+        "pinned" => body.get("organic").is_some(),
+        "wrapper" => wrapped_query(body).is_ok_and(|it| ignores_boosts(&it)),
+        _ => false,
+    })
 }
 
 fn one_term(context: &ParseContext, body: &Value, boost: f32) -> Result<Query> {
@@ -243,7 +275,7 @@ fn any_date(context: &ParseContext, field: &ResolvedField, dates: &[Value]) -> R
     let mut should = Vec::new();
     for date in dates {
         match clauses::equal(field, date)? {
-            Query::Terms { values, .. } => instants.extend(values),
+            Query::Terms { values, .. } => instants.extend_from_slice(&values),
             stretch => should.push(stretch),
         }
     }
@@ -266,7 +298,7 @@ pub fn ids(context: &ParseContext, values: &[Value]) -> Result<Query> {
 
 fn range(context: &ParseContext, body: &Value, boost: f32) -> Result<Query> {
     let (name, body) = single("range", body)?;
-    let known = "gt gte lt lte from to include_lower include_upper format time_zone boost";
+    let known = "gt? gte? lt? lte? from? to? include_lower include_upper format time_zone boost";
     let options = JsonOptions::new("range", body, known)?;
     let field = context.formatted(name, options)?;
     let boost = boosted(options, boost)?;
@@ -302,8 +334,8 @@ fn check_count(kind: &str, values: &[Value]) -> Result<()> {
     Ok(())
 }
 
-fn sorted<T: Ord>(mut items: Vec<T>) -> Vec<T> {
+fn sorted<T: Ord>(mut items: Vec<T>) -> Arc<[T]> {
     items.sort_unstable();
     items.dedup();
-    items
+    items.into()
 }

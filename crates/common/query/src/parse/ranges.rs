@@ -65,7 +65,7 @@ fn bucket(
     field: &ResolvedField,
     range: &Value,
 ) -> Result<(impl Ord + use<>, RangeBucket)> {
-    let options = JsonOptions::new("ranges", range, "key from to")?;
+    let options = JsonOptions::new("ranges", range, "key from? to?")?;
     let bound = |side| options.read(side, |_, value| Bound::read(kind, field, value));
     let from = bound("from")?;
     let to = bound("to")?;

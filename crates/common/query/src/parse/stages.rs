@@ -7,7 +7,7 @@ use super::field::ParseContext;
 use super::query;
 use crate::limits::{MAX_RESULT_WINDOW, MAX_STAGED_QUERIES};
 use crate::options::{JsonOptions, choice, count, finite, single};
-use crate::{Bool, BoostMode, Expansion, Query, Rescorer, SortBy, SortKey, Stages};
+use crate::{BoostMode, Expansion, Query, Rescorer, SortBy, SortKey, Stages};
 
 /// A request's query, and its stages if that is a `hybrid`.
 pub fn top_query(
@@ -24,31 +24,22 @@ pub fn top_query(
         refuse!("[hybrid] needs from 1 to {MAX_STAGED_QUERIES} [queries]");
     }
     let filter = options.read("filter", |_, it| query::filter(context, it))?;
-    let clause = |value| filtered(query::parse(context, value, 1.0)?, filter.as_ref());
+    context.hybrid_filter.replace(filter);
+    let clause = |value| match query::parse(context, value, 1.0)? {
+        // It has chosen its neighbours among the rows that pass the filter.
+        Query::Expansion(it) if matches!(*it, Expansion::Neighbours { .. }) => {
+            Ok(Query::Expansion(it))
+        }
+        query => context.within_hybrid_filter(query),
+    };
     let queries = given.iter().map(clause).collect::<Result<Vec<_>>>()?;
+    context.hybrid_filter.take();
     let depth = match options.read("pagination_depth", count)? {
         Some(depth @ 1..=MAX_RESULT_WINDOW) => depth,
         Some(_) => refuse!("[pagination_depth] must be from 1 to {MAX_RESULT_WINDOW}"),
         None => size,
     };
     Ok((Query::any_of(queries.clone()), Some(Stages::Hybrid { queries, depth })))
-}
-
-/// A `knn` finds its neighbours among the rows that pass the filter.
-fn filtered(mut query: Query, filter: Option<&Query>) -> Result<Query> {
-    let Some(filter) = filter else { return Ok(query) };
-    let both =
-        |it| Query::Bool(Bool { must: vec![it], filter: vec![filter.clone()], ..Bool::default() });
-    if let Query::Expansion(expansion) = &mut query
-        && let Expansion::Neighbours { query: vector, .. } = &mut **expansion
-    {
-        if filter.depends_on_other_rows() {
-            refuse!("the [filter] of a [hybrid] with [knn] cannot depend on other rows");
-        }
-        vector.filter = both(std::mem::take(&mut vector.filter));
-        return Ok(query);
-    }
-    Ok(both(query))
 }
 
 /// The stages of a request, given those of its query and the items of its `rescore`.

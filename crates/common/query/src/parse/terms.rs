@@ -12,12 +12,13 @@ use crate::{
     ValueSet,
 };
 
-const SOURCE: &str = "field missing format time_zone";
+const SOURCE: &str = "field format time_zone";
 const SELECTION: &str = "size order min_doc_count shard_size shard_min_doc_count execution_hint \
     collect_mode show_term_doc_count_error";
 
 pub fn of_one_field(context: &ParseContext, body: &Value, subs: &[Aggregation]) -> Result<Terms> {
-    let options = JsonOptions::among("terms", body, &[SOURCE, SELECTION, "include exclude"])?;
+    let options =
+        JsonOptions::among("terms", body, &[SOURCE, SELECTION, "missing include exclude"])?;
     let (field, values) = context.values(options)?;
     let include = options.read("include", |name, value| value_set(context, name, value, &field))?;
     let exclude = options.read("exclude", |name, value| value_set(context, name, value, &field))?;
@@ -44,7 +45,8 @@ pub fn of_several_fields(
         refuse!("[multi_terms] takes from 2 to {MAX_KEYS} [terms], not {}", items.len());
     }
     let source = |item| {
-        let (field, values) = context.values(JsonOptions::new("terms", item, SOURCE)?)?;
+        let (field, values) =
+            context.values(JsonOptions::among("terms", item, &[SOURCE, "missing?"])?)?;
         Ok(MultiTermsSource { values, format: field.format })
     };
     let min_doc_count = options.read("min_doc_count", count)?.unwrap_or(1) as u64;
@@ -76,12 +78,9 @@ fn bucket_order(
 ) -> Result<Vec<Order>> {
     let most_first = Order { by: OrderBy::Count, descending: true };
     let order = order::parse(context, options.list("order"), Some(most_first), subs)?;
-    // Every order ends with the keys. Ascending ones break ties unasked, and clients spell that out.
-    if order.len() == 1 || order.last().is_some_and(|by_key| by_key.descending) {
-        for field in key_fields {
-            keyword_order::expect_order_of_type(context, field, "[_key]", "order by [_count]")?;
-        }
-    }
+    // Every order ends with the keys.
+    let place = order.len() - 1;
+    keyword_order::check_bucket_keys(context, key_fields, place, order[place].descending)?;
     Ok(order)
 }
 

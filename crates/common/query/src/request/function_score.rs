@@ -67,7 +67,7 @@ impl KeyScores {
     /// The rows with these keys.
     pub(crate) fn ids(&self) -> Query {
         let keys = Vec::from_iter(self.0.iter().map(|(key, _)| key.clone()));
-        if keys.is_empty() { Query::None } else { Query::Ids(keys) }
+        if keys.is_empty() { Query::None } else { Query::Ids(keys.into()) }
     }
 
     /// The score of a key, if it has one.

@@ -36,14 +36,14 @@ impl VectorQuery {
         // be just as far as the furthest neighbour.
         let mut twins = keys_of(nearer);
         twins.retain(|key| furthest.binary_search_by_key(&key, |it| &it.1).is_err());
-        let twins = Query::Ids(twins);
+        let twins = Query::Ids(twins.into());
         let too_far = Bool {
             filter: vec![twins.clone()],
             must_not: vec![self.within(max_distance.next_down(), twins)],
             ..Bool::default()
         };
         let filter = Bool {
-            filter: vec![Query::Ids(keys_of(neighbours)), self.filter.clone()],
+            filter: vec![Query::Ids(keys_of(neighbours).into()), self.filter.clone()],
             must_not: vec![Query::Bool(too_far)],
             ..Bool::default()
         };

@@ -1,6 +1,7 @@
 //! The parsed request: plain data, bound to one mapping.
 
 mod aggregation;
+mod copy_size;
 mod expansion;
 mod function_score;
 mod geo;

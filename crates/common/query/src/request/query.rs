@@ -5,6 +5,7 @@
 //! [`Query::Constant`]. Boosts are already multiplied down into the leaves, as in Lucene.
 
 use std::slice::{from_mut, from_ref};
+use std::sync::Arc;
 
 use snapdex_schema::{FieldId, Key};
 
@@ -24,7 +25,7 @@ pub enum Query {
         /// The field.
         field: FieldId,
         /// Ascending, distinct, and at least one.
-        values: Vec<Scalar>,
+        values: Arc<[Scalar]>,
     },
     /// Rows with a value (for `text`, a word) in the range. A prefix is a range too.
     Range {
@@ -45,7 +46,7 @@ pub enum Query {
     /// Rows where the field is not NULL; for an array, where some element is not.
     Exists(FieldId),
     /// Rows with one of these keys, which are ascending, distinct and of the mapping's key type.
-    Ids(Vec<Key>),
+    Ids(Arc<[Key]>),
     /// Rows with this word in a `text` field, scored by BM25.
     Word {
         /// The field.

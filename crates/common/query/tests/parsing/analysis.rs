@@ -66,7 +66,9 @@ fn a_query_is_analysed_as_its_field_or_its_own_option_says() {
     let Ok(Query::Constant { filter, .. }) = query(json!({"term": {"brand": "É"}})) else {
         panic!()
     };
-    assert!(matches!(*filter, Query::Terms { values, .. } if values == [Scalar::Text("e".into())]));
+    assert!(
+        matches!(*filter, Query::Terms { values, .. } if *values == [Scalar::Text("e".into())])
+    );
 }
 
 #[test]

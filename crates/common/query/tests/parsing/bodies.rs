@@ -158,8 +158,8 @@ fn parameters_travel_in_the_body() {
     let request = request(&body.to_text()).unwrap();
     assert_eq!((request.size, request.sort.len(), request.sort[0].descending), (7, 2, true));
     assert!(request.source.unwrap().iter().map(|it| it.id).eq([ColumnId(2), ColumnId(5)]));
-    assert_refused(body.into_count(), "[size]");
-    assert_eq!(Body::parse("").unwrap().into_count().unwrap().to_text(), r#"{"size":0}"#);
+    assert_refused(body.into_count(&[]), "[size]");
+    assert_eq!(Body::parse("").unwrap().into_count(&[]).unwrap().to_text(), r#"{"size":0}"#);
 }
 
 #[test]

@@ -6,6 +6,7 @@ mod dates;
 mod definitions;
 mod mapping_options;
 mod merging;
+mod missing_values;
 mod nested_and_vectors;
 mod parse_cache;
 mod queries;

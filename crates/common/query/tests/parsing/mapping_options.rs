@@ -20,8 +20,10 @@ fn a_page_goes_on_from_the_printed_date_whatever_the_mapping_s_format() {
         (None, json!("7"), 7_000_000),
         (Some("epoch_second"), json!(7), 7_000_000),
     ] {
-        let source = json!({"a": {"terms": {"field": "listed", "format": format}}});
-        let body = json!({"sort": {"listed": {"format": format}}, "search_after": [printed],
+        let options = format.map_or(json!({}), |format| json!({"format": format}));
+        let mut source = json!({"a": {"terms": options}});
+        source["a"]["terms"]["field"] = "listed".into();
+        let body = json!({"sort": {"listed": options}, "search_after": [printed],
             "aggs": {"c": {"composite": {"sources": [source], "after": {"a": printed}}}}});
         let request = request(&mappings, body).unwrap();
         let expected = Some(vec![Some(Scalar::Int(micros.into()))]);

@@ -58,6 +58,8 @@ fn a_body_that_gives_nothing_changes_nothing() {
         json!({"mappings": {"properties": null, "dynamic": false}}),
         json!({"mappings": {"dynamic_templates": []}}),
         json!({"mappings": {"_source": {}}}),
+        json!({"mappings": {"_source": null}}),
+        json!({"mappings": {"_source": {"excludes": null}}}),
         json!({"mappings": {"_source": {"enabled": true}}}),
     ] {
         assert!(check(given, |_| ()));
@@ -94,10 +96,13 @@ fn a_part_of_the_analysis_keeps_its_options_unless_it_is_defined_anew() {
 }
 
 #[test]
-fn aliases_and_fields_are_replaced_as_a_whole() {
+fn aliases_and_fields_are_replaced_as_a_whole_but_what_was_hidden_stays_so() {
     assert!(check(json!({"aliases": {}}), |it| it["aliases"] = json!({})));
     for mappings in [json!({"properties": {"stock": {"type": "long"}}}), json!({"dynamic": true})] {
-        assert!(!check(json!({"mappings": mappings}), |it| it["mappings"] = mappings.clone()));
+        assert!(!check(json!({"mappings": mappings}), |it| {
+            it["mappings"] = mappings.clone();
+            it["mappings"]["_source"] = former()["mappings"]["_source"].take();
+        }));
     }
 }
 
@@ -107,7 +112,6 @@ fn an_option_of_the_source_replaces_only_itself() {
     for (name, value) in [("enabled", json!(false)), ("excludes", json!([]))] {
         assert!(check(giving(json!({name: value})), |it| it["mappings"]["_source"][name] = value));
     }
-    check(giving(json!({"excludes": null})), |it| it["mappings"]["_source"] = json!({}));
 
     // The stand-in keeps only the definition between two bodies.
     let merged = |former: &Value, enabled: bool| {

@@ -70,7 +70,7 @@ fn boosts_reach_the_leaves() {
         Query::Constant {
             filter: Box::new(Query::Terms {
                 field: FieldId(1),
-                values: vec![Scalar::Text("Red".into())],
+                values: [Scalar::Text("Red".into())].into(),
             }),
             score: ConstantScore::Given(2.0),
         },
@@ -108,7 +108,7 @@ fn minimum_should_match_takes_every_form() {
 #[test]
 fn ids_are_text() {
     let ids = json!({"ids": {"values": ["7", "07", "x", -2, 7]}});
-    assert_eq!(filter(ids), Query::Ids(vec![Key::Int(-2), Key::Int(7)]));
+    assert_eq!(filter(ids), Query::Ids([Key::Int(-2), Key::Int(7)].into()));
 }
 
 #[test]

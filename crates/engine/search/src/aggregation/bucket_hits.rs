@@ -24,8 +24,8 @@ use crate::scoring::{QueryWeights, ScoredTerms};
 const BUDGET_BYTES_PER_DOC: usize = 1024;
 
 /// Answers [`AggregationRequest::Hits`].
-pub(super) struct BucketHitsCollector {
-    request: Request,
+pub(super) struct BucketHitsCollector<'a> {
+    of: &'a BucketHits,
     buckets: Vec<BucketInProgress>,
     listed_docs: usize,
 }
@@ -39,22 +39,28 @@ struct BucketInProgress {
     best: SuspendedHits,
 }
 
-impl BucketHitsCollector {
-    pub fn new(of: &BucketHits, context: AggregationContext) -> Result<Self> {
+impl<'a> BucketHitsCollector<'a> {
+    pub fn new(of: &'a BucketHits) -> Self {
+        BucketHitsCollector { of, buckets: Vec::new(), listed_docs: 0 }
+    }
+
+    /// The search for a bucket's hits. It has copies of the outer search's queries, and there can be
+    /// hundreds of collectors, so none keeps it.
+    fn request(&self, weights: &QueryWeights, context: AggregationContext) -> Result<Request> {
+        context.deadline.check()?;
         // Like a `post_filter`, a bucket has only some of the query's matches.
         let mut request =
-            Request { post_filter: Some(Query::All), uses_cache: false, ..of.request.clone() };
+            Request { post_filter: Some(Query::All), uses_cache: false, ..self.of.request.clone() };
         request.named_queries.clone_from(&context.request.named_queries);
-        let is_scored = !of.is_global && request.needs_scores();
+        let is_scored = !self.of.is_global && request.needs_scores();
         if is_scored || !context.request.nested_hits.is_empty() {
-            let terms = ScoredTerms::of(context.request);
-            let search = weights(&terms, context)?.with_given_scores(context.request);
+            let search = weights.with_given_scores(context.request);
             request.nested_hits = search.nested_hits.clone();
             if is_scored {
                 request.query = search.query.clone();
             }
         }
-        Ok(BucketHitsCollector { request, buckets: Vec::new(), listed_docs: 0 })
+        Ok(request)
     }
 }
 
@@ -75,7 +81,7 @@ fn resume<'a>(
         .resume(hits, context.views)
 }
 
-impl<'a> AggregationCollector<'a> for BucketHitsCollector {
+impl<'a> AggregationCollector<'a> for BucketHitsCollector<'a> {
     fn add_bucket(
         &mut self,
         _: &'a AggregationRequest,
@@ -101,6 +107,7 @@ impl<'a> AggregationCollector<'a> for BucketHitsCollector {
         }
         let terms = ScoredTerms::of(context.request);
         let weights = weights(&terms, context)?;
+        let request = self.request(&weights, context)?;
         let term_states = terms.all_term_states([view].into_iter())?;
         let part = QueryCompiler::new(context.mapping, reader, context.deadline)
             .with_term_states(&term_states[0]);
@@ -108,7 +115,7 @@ impl<'a> AggregationCollector<'a> for BucketHitsCollector {
             let mut listed = take(&mut bucket.docs);
             let count = listed.len() as u64;
             bucket.total += count;
-            if self.request.size == 0 {
+            if request.size == 0 {
                 continue;
             }
             context.deadline.spend(256)?;
@@ -116,8 +123,8 @@ impl<'a> AggregationCollector<'a> for BucketHitsCollector {
             let mut docs = DocSet::new(reader.len());
             docs.extend(&listed);
             let docs = docs.into();
-            let docs = &LazyMatches::new(part, view, &docs, &self.request.query);
-            let mut collector = resume(&self.request, &weights, take(&mut bucket.best), context);
+            let docs = &LazyMatches::new(part, view, &docs, &request.query);
+            let mut collector = resume(&request, &weights, take(&mut bucket.best), context);
             collector.collect(PartMatches { view, part, docs, count })?;
             bucket.best = collector.suspend(context.views);
         }
@@ -128,8 +135,9 @@ impl<'a> AggregationCollector<'a> for BucketHitsCollector {
         let context = replies.context;
         let terms = ScoredTerms::of(context.request);
         let weights = weights(&terms, context)?;
+        let request = self.request(&weights, context)?;
         for bucket in self.buckets.drain(..) {
-            let collector = resume(&self.request, &weights, bucket.best, context);
+            let collector = resume(&request, &weights, bucket.best, context);
             let hits = collector.finish(bucket.total, 0, context.mapping, context.deadline)?;
             replies.set_if_known(bucket.slot, Some(AggregationReply::Hits(hits)))?;
         }

@@ -213,6 +213,8 @@ fn new_collector<'a>(
         Terms, TopHits,
     };
     let context = planner.context;
+    // A collector may allocate much, and the check is where the memory budget can stop a search.
+    context.deadline.spend(1024)?;
     Ok(match (request, &of.kind) {
         (AggregationRequest::Metric, Metric(metric)) => {
             Box::new(MetricCollector::new(metric, context))
@@ -241,7 +243,7 @@ fn new_collector<'a>(
         (AggregationRequest::FixedBuckets, Filter(query)) => {
             Box::new(FilterBucketsCollector::new(of, slice::from_ref(query), planner))
         }
-        (AggregationRequest::Hits, TopHits(it)) => Box::new(BucketHitsCollector::new(it, context)?),
+        (AggregationRequest::Hits, TopHits(it)) => Box::new(BucketHitsCollector::new(it)),
         (AggregationRequest::FixedBuckets, &(Nested(path) | ReverseNested(path))) => {
             Box::new(NestedCollector::new(of, path))
         }

@@ -26,7 +26,8 @@ pub(super) fn to_plain_query(
                 }
                 let bm25 = Bm25::new(boost, [found.statistics(most_docs)].into_iter());
                 let score = bm25.with(request.bm25_parameters(field)).score(1, 1);
-                let filter = Query::Terms { field, values: vec![Scalar::Text(term.text.clone())] };
+                let filter =
+                    Query::Terms { field, values: [Scalar::Text(term.text.clone())].into() };
                 Query::Constant { filter: filter.into(), score: ConstantScore::Given(score) }
             };
             combine(found.terms.iter().map(clause).collect(), Query::any_of)

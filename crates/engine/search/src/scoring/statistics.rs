@@ -129,8 +129,9 @@ impl<'a> ScoredTerms<'a> {
             };
             let docs = count(Query::Exists(field))?;
             sum.field_docs += docs;
-            let with =
-                |flag: bool| count(Query::Terms { field, values: vec![Scalar::Int(flag.into())] });
+            let with = |flag: bool| {
+                count(Query::Terms { field, values: [Scalar::Int(flag.into())].into() })
+            };
             let term_docs = with(value)?;
             sum.term_docs += term_docs;
             // An array may have both values.

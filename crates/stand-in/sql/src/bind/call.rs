@@ -161,7 +161,7 @@ impl Binder<'_> {
         name: &str,
         session_function: SessionFunction,
         parameters: &[Type],
-        args: Vec<Expr>,
+        mut args: Vec<Expr>,
     ) -> Result<Expr> {
         // A driver may well send a request's body as JSON.
         let fits = |(arg, to): (&Expr, &Type)| {
@@ -173,6 +173,11 @@ impl Binder<'_> {
         }
         if !args.iter().all(Expr::is_fixed) {
             return Err(error::unsupported(format!("calling {name} for each row")));
+        }
+        if matches!(session_function, SessionFunction::Search | SessionFunction::Scan)
+            && let Some(body) = args.pop_if(|body| body.kind == Type::Jsonb)
+        {
+            args.push(self.apply(function::SEARCH_BODY, vec![body])?);
         }
         let args = args.into_iter().zip(parameters).map(|(arg, to)| self.convert(arg, *to));
         let args = args.collect::<Result<_>>()?;

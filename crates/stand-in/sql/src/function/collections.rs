@@ -35,6 +35,9 @@ pub(super) static FUNCTIONS: &[Function] = &[
         Ok((!x[0].is_null()).then(|| rest.collect::<Vec<_>>()).into())
     })
     .taking_nulls(),
+    function(super::SEARCH_BODY, &[Jsonb], Text, |x, _| {
+        Ok(snapdex_query::mark_as_jsonb(x[0].text()).into())
+    }),
     function("->", &[Json, Text], Json, |x, _| Ok(child(x)?.into())),
     function("->", &[Json, Int4], Json, |x, _| Ok(child(x)?.into())),
     function("->", &[Jsonb, Text], Jsonb, |x, _| Ok(child(x)?.into())),

@@ -19,6 +19,9 @@ use crate::value::{Type, Value};
 const ELEMENT: Type = Type::Unknown;
 const ARRAY: Type = Type::Array(&ELEMENT);
 
+/// The function that makes a search's body of a `jsonb`.
+pub(crate) const SEARCH_BODY: &str = "snapdex.search_body";
+
 /// The session state that a function can read.
 #[derive(Clone)]
 pub(crate) struct FunctionContext {

@@ -68,7 +68,7 @@ pub async fn answer(
     body: &str,
     memory: Reservation,
 ) -> Result<String> {
-    let body = Body::parse(body)?;
+    let body = Body::from_sql(body, Body::parse)?;
     if body.pit()?.is_some() {
         let reason = "[pit] cannot be used in SQL, which scans at the statement's snapshot; \
                       use SET TRANSACTION SNAPSHOT";

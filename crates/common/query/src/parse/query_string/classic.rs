@@ -194,6 +194,10 @@ impl<'a> Parser<'a> {
     ) -> Result<Option<Query>> {
         let leaves = &self.leaves;
         match (token, tilde, name) {
+            // It is judged before its escapes are removed, since a key may begin with such a sign.
+            (Token::Word(word), _, Some("_id")) if word.starts_with(['<', '>']) => {
+                syntax_error("cannot compare [_id], but can compare the field of the key's column")
+            }
             (Token::Word(word) | Token::Sign(word), None, _)
             | (Token::Quoted(word), _, Some("_id" | "_exists_")) => {
                 self.word(name, scope, &unescape(word))
@@ -246,7 +250,7 @@ impl<'a> Parser<'a> {
             }
             (Some("_id"), _) => {
                 context.expect_rows("_id")?;
-                context.mapping.key.parse(word).map_or(Query::None, |key| Query::Ids(vec![key]))
+                context.mapping.key.parse(word).map_or(Query::None, |key| Query::Ids([key].into()))
             }
             (Some(_), Some((sign @ ("<" | ">"), bound))) if !bound.is_empty() => {
                 let included = bound.strip_prefix('=').filter(|it| !it.is_empty());
