@@ -3,6 +3,7 @@
 //! Followers send their [`LeaderFitness`] with each answer to a heartbeat. The leader transfers to
 //! one that is clearly fitter than itself, and otherwise to the member that the caller prefers.
 //! A leader whose process is stopping transfers to any member that can lead.
+//! A transfer that can wait does so until the successor has applied its log, and not only received it.
 //! None of this affects safety: a transfer is an ordinary election that starts early.
 //!
 //! Three rules keep leadership from flapping:
@@ -37,6 +38,9 @@ const BACKOFF_RESET_TICKS: u64 = 3600 * TICKS_PER_SECOND;
 /// A store must be starved for at least this long. Stores on one machine read the same stolen time, and
 /// their figures differ only for the few seconds that a moving average takes to follow a change.
 const MIN_STARVED_STORE_TICKS: u64 = 15 * TICKS_PER_SECOND;
+/// A member with more of its log than this to deliver is catching up. Under bulk work, one that keeps
+/// pace has a quarter of that.
+const MAX_UNDELIVERED_BYTES: u64 = 4 << 20;
 
 /// Why leadership should move.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -131,7 +135,13 @@ impl Member {
 
     pub(super) fn fitness_report(&self) -> LeaderFitnessReport {
         let backoff = self.backoff.cause.filter(|_| self.ticks < self.backoff.until_tick);
-        LeaderFitnessReport { fitness: self.fitness, backoff, is_stopping: self.stopping.is_some() }
+        let undelivered_bytes = self.raft.store().bytes_after(self.applied.delivered());
+        LeaderFitnessReport {
+            fitness: self.fitness,
+            backoff,
+            is_stopping: self.stopping.is_some(),
+            is_catching_up: undelivered_bytes > MAX_UNDELIVERED_BYTES,
+        }
     }
 
     /// Why this leader should give way to the follower `id`, if it should.
@@ -161,6 +171,7 @@ impl Member {
         let candidates = candidates.filter(|(_, fitness_report)| !fitness_report.is_stopping);
         let is_acceptable = |(_, fitness_report): &(MemberId, LeaderFitnessReport)| {
             fitness_report.backoff.is_none()
+                && !fitness_report.is_catching_up
                 && fitness_report.fitness.is_about_as_good_as(&self.fitness)
         };
         if self.stopping.is_some() {
@@ -171,16 +182,15 @@ impl Member {
         let fitter = candidates.clone().filter_map(|(id, fitness_report)| {
             let unfit_reason = self.unfit_beside(leadership, id, &fitness_report.fitness)?;
             let is_eligible = unfit_reason == UnfitReason::CutOff
-                || fitness_report.backoff != Some(UnfitReason::Degraded);
+                || fitness_report.backoff != Some(UnfitReason::Degraded)
+                    && !fitness_report.is_catching_up;
             // A candidate that is itself much worse than another would soon have to transfer again.
             let is_outdone = candidates.clone().any(|(_, other)| {
                 fitness_report.fitness.unfit_compared_to(&other.fitness).is_some()
             });
-            is_eligible.then_some((unfit_reason, is_outdone, id))
+            is_eligible.then_some(((unfit_reason, fitness_report.is_catching_up, is_outdone), id))
         });
-        let fittest =
-            fitter.min_by_key(|&(unfit_reason, is_outdone, _)| (unfit_reason, is_outdone));
-        if let Some((unfit_reason, _, id)) = fittest {
+        if let Some(((unfit_reason, ..), id)) = fitter.min_by_key(|&(rank, _)| rank) {
             return Some((id, TransferReason::Unfit(unfit_reason)));
         }
 

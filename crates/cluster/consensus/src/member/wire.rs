@@ -115,6 +115,8 @@ pub struct LeaderFitnessReport {
     pub backoff: Option<UnfitReason>,
     /// Whether its process is about to end.
     pub is_stopping: bool,
+    /// Whether its caller has much of the log still to apply.
+    pub is_catching_up: bool,
 }
 
 /// What a member tells one that has restarted.

@@ -6,6 +6,7 @@ use snapdex_protocol::fitness::LeaderFitness;
 
 use super::scenarios::{A, B, C};
 use super::simulated_group::SimulatedGroup;
+use crate::member::Proposal;
 use crate::types::{Options, StartMode, WorkAtRisk};
 
 const CUT_OFF: LeaderFitness = LeaderFitness { unreachable_groups: 1, ..slow(0) };
@@ -166,4 +167,23 @@ fn a_leader_that_is_stopping_hands_over_at_once_to_one_that_is_not_and_for_good(
     world.member(C).unwrap().prepare_to_stop();
     assert!(!world.member(C).unwrap().is_handing_over());
     assert_eq!(elections(&mut world, 60, |_, _, _| slow(0)), 0);
+}
+
+#[test]
+fn a_preferred_member_that_returns_leads_only_once_it_has_applied_its_log() {
+    let mut world = group();
+    world.machines[A].crash(0);
+    world.run_until(|world| world.leads(B) || world.leads(C));
+    let leader = if world.leads(B) { B } else { C };
+    for _ in 0..8 {
+        let (reply, _) = tokio::sync::oneshot::channel();
+        let data = vec![0xff; 1 << 20].into();
+        world.member(leader).unwrap().propose(Proposal { data, in_term: None, reply });
+    }
+    world.busy = Some(A);
+    world.start(A);
+    world.run(8);
+    assert!(world.is_recovered(A) && world.leads(leader));
+    world.busy = None;
+    world.run_until(|world| world.leads(A));
 }

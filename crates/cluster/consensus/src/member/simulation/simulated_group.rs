@@ -49,6 +49,8 @@ pub struct SimulatedGroup {
     pub suspects: BTreeSet<usize>,
     /// A machine that runs on in an abandoned history, and that the checker leaves alone.
     pub unjudged: Option<usize>,
+    /// A machine whose caller takes no entries for the time being.
+    pub busy: Option<usize>,
     pub now: u64,
 }
 
@@ -100,6 +102,7 @@ impl SimulatedGroup {
             abandoned: 0,
             suspects: BTreeSet::new(),
             unjudged: None,
+            busy: None,
             now: 0,
         };
         (0..size).for_each(|at| world.start_as(at, origin.clone()));
@@ -521,7 +524,8 @@ impl SimulatedGroup {
         if is_judged {
             self.checker.inspect(&process.member, process.boot);
         }
-        for entry in process.member.take_committed() {
+        let entries = (self.busy != Some(at)).then(|| process.member.take_committed());
+        for entry in entries.into_iter().flatten() {
             if is_judged {
                 self.checker.delivered(&entry);
             }
