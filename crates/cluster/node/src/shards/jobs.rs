@@ -4,7 +4,10 @@
 //! they get a third of the cores, and searches keep the rest. If a third is not a whole number, a
 //! slot stays idle for a while after each job.
 //!
-//! Seals can therefore outrun merges, and each segment takes memory. So while the segments' share of it
+//! Seals can therefore outrun merges, and each segment makes searches dearer. So while any replica is
+//! behind with its merges, no slot pauses, and merges run at the searches' priority.
+//!
+//! Each segment also takes memory. While the segments' share of it
 //! is full, small merges queue for the seals' slots too, which slows writes to what can be merged.
 
 use std::pin::pin;
@@ -16,9 +19,9 @@ use snapdex_disk::DiskMonitor;
 use snapdex_index::{BackgroundJob, FinishedJob};
 use snapdex_runtime::disk_budget::{DiskBudget, DiskUse};
 use snapdex_runtime::memory::MemoryShare;
-use snapdex_runtime::priority::in_background;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::{sleep, timeout};
+use snapdex_runtime::priority::{Priority, on_own_thread};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
+use tokio::time::timeout;
 
 const CORES_PER_MERGE: usize = 3;
 const MAX_PAUSE: Duration = Duration::from_secs(60);
@@ -47,21 +50,27 @@ pub struct JobPool {
     free: Arc<Semaphore>,
     /// How long a slot pauses after a job, as a multiple of the time that the job took.
     pause_ratio: f64,
+    /// How many replicas are behind with this kind of job.
+    behind: watch::Sender<usize>,
+}
+
+/// Makes a pool hurry for as long as it is held.
+pub struct Hurry(watch::Sender<usize>);
+
+impl Drop for Hurry {
+    fn drop(&mut self) {
+        self.0.send_modify(|behind| *behind -= 1);
+    }
 }
 
 impl JobPools {
     pub fn new(cores: usize, merge_bytes: usize, disk: DiskMonitor) -> JobPools {
-        let slots = |count, pause_ratio| JobPool {
-            count,
-            free: Arc::new(Semaphore::new(count)),
-            pause_ratio,
-        };
         let merges = cores.div_ceil(CORES_PER_MERGE);
         let pause_ratio = (merges * CORES_PER_MERGE - cores) as f64 / cores as f64;
         let max_merge_docs = (merge_bytes / MERGE_BYTES_PER_DOC).try_into().unwrap_or(u32::MAX);
         JobPools {
-            checkpoints: slots(cores.max(2), 0.0),
-            merges: slots(merges, pause_ratio),
+            checkpoints: JobPool::new(cores.max(2), 0.0),
+            merges: JobPool::new(merges, pause_ratio),
             disk: disk.budget().clone(),
             max_merge_docs,
             free_merge_docs: Arc::new(Semaphore::new(max_merge_docs as usize)),
@@ -104,6 +113,11 @@ impl JobPools {
 }
 
 impl JobPool {
+    fn new(count: usize, pause_ratio: f64) -> JobPool {
+        let free = Arc::new(Semaphore::new(count));
+        JobPool { count, free, pause_ratio, behind: watch::Sender::new(0) }
+    }
+
     /// How many are running a job, or pausing after one.
     pub fn busy(&self) -> usize {
         self.count - self.free.available_permits()
@@ -113,14 +127,48 @@ impl JobPool {
         self.run_in(self.free.clone().acquire_owned().await?, job).await
     }
 
+    /// Says that a replica is behind with these jobs.
+    pub fn hurry(&self) -> Hurry {
+        self.behind.send_modify(|behind| *behind += 1);
+        Hurry(self.behind.clone())
+    }
+
     async fn run_in(&self, slot: OwnedSemaphorePermit, job: BackgroundJob) -> Result<FinishedJob> {
         let began = Instant::now();
-        let done = in_background("job", || job.run()).await?;
-        let pause = began.elapsed().mul_f64(self.pause_ratio).min(MAX_PAUSE);
+        let is_behind = *self.behind.borrow() > 0;
+        let priority = if is_behind { Priority::Search } else { Priority::Background };
+        let done = on_own_thread("job", priority, || job.run()).await?;
+        self.pause(slot, began.elapsed());
+        Ok(done)
+    }
+
+    /// Frees the slot of a job that `took` so long, after its pause.
+    fn pause(&self, slot: OwnedSemaphorePermit, took: Duration) {
+        let pause = took.mul_f64(self.pause_ratio).min(MAX_PAUSE);
+        let mut behind = self.behind.subscribe();
         tokio::spawn(async move {
-            sleep(pause).await;
+            let _ = timeout(pause, behind.wait_for(|&behind| behind > 0)).await;
             drop(slot);
         });
-        Ok(done)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::Instant;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slot_pauses_only_while_no_replica_is_behind() {
+        let pool = JobPool::new(1, 2.0);
+        let mut slot = pool.free.clone().acquire_owned().await.unwrap();
+        for (is_behind, seconds) in [(false, 20), (true, 0), (false, 20)] {
+            let began = Instant::now();
+            pool.pause(slot, Duration::from_secs(10));
+            let _hurry = is_behind.then(|| pool.hurry());
+            slot = pool.free.clone().acquire_owned().await.unwrap();
+            assert_eq!(began.elapsed().as_secs(), seconds);
+        }
     }
 }

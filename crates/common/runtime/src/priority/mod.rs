@@ -34,7 +34,7 @@ pub enum Priority {
     Urgent,
     /// A client waits for it: a statement or a replica.
     Ordinary,
-    /// It executes searches. However many there are, they must not delay commits.
+    /// It executes searches, or merges that searches need. Those must not delay commits.
     Search,
     /// Nothing waits for it yet: a seal or a merge.
     Background,
@@ -53,15 +53,16 @@ impl Priority {
     }
 }
 
-/// Runs `work` to completion on its own [`Priority::Background`] thread, even if the caller stops
-/// waiting. It fails if no thread can be started, or if `work` panics.
-pub async fn in_background<T: Send + 'static>(
+/// Runs `work` to completion on its own thread, even if the caller stops waiting. It fails if no
+/// thread can be started, or if `work` panics.
+pub async fn on_own_thread<T: Send + 'static>(
     name: &str,
+    priority: Priority,
     work: impl FnOnce() -> T + Send + 'static,
 ) -> io::Result<T> {
     let (reply, result) = oneshot::channel();
     std::thread::Builder::new().name(name.into()).spawn(move || {
-        Priority::Background.adopt();
+        priority.adopt();
         let _ = reply.send(work());
     })?;
     result.await.map_err(|_| io::Error::other(format!("the thread {name} failed as shown above")))
@@ -109,13 +110,15 @@ mod tests {
     #[tokio::test]
     async fn only_the_background_thread_is_nicer() {
         let before = niceness();
-        let of_background = in_background("test", niceness).await.unwrap();
+        let of_background = on_own_thread("test", Priority::Background, niceness).await.unwrap();
         assert!(of_background > before || before == 19);
         assert_eq!(niceness(), before);
     }
 
     #[tokio::test]
     async fn a_panic_is_an_error() {
-        assert!(in_background("test", || panic!("on purpose")).await.is_err());
+        assert!(
+            on_own_thread("test", Priority::Background, || panic!("on purpose")).await.is_err()
+        );
     }
 }

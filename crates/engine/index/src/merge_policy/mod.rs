@@ -34,6 +34,10 @@ const IDLE_VERSIONS_PER_CHANGE: u64 = 10_000;
 /// Each tick without any change allows this many versions to be copied, however few that removes.
 const VERSIONS_PER_SILENT_TICK: u64 = 100_000;
 
+/// With more live segments than this still to be merged, a replica is *crowded*: searches and commits
+/// cost several times as much. It leaves room for a full merge beside the segments that are usual.
+const MAX_LIVE_SEGMENTS: usize = 24;
+
 /// The sizes at which a replica acts. They change speed and memory, never an answer.
 #[derive(Clone, Copy, Debug)]
 pub struct ReplicaSizeThresholds {
@@ -250,6 +254,15 @@ impl MergePolicy {
     fn removes_from(&self, id: FileId) -> bool {
         self.cleanup == CleanupMode::Automatic || self.is_requested(id)
     }
+}
+
+/// Whether fresh searches must read too many of these segments, of those that could be merged.
+pub fn is_crowded(segments: &[PartVersionCounts], segment_docs: u32) -> bool {
+    let is_small_and_live = |(_, version_counts): &&PartVersionCounts| {
+        version_counts.kind() == VersionKind::Live
+            && version_counts.current <= u64::from(segment_docs / 2)
+    };
+    segments.iter().filter(is_small_and_live).count() > MAX_LIVE_SEGMENTS
 }
 
 /// Adjacent segments of one kind that are worth merging, judged by the versions that would remain.

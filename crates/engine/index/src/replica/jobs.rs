@@ -13,7 +13,9 @@ use crate::checkpoint::Manifest;
 use crate::error::Result;
 use crate::folder::{discard, is_segment};
 use crate::job::{BackgroundJob, CheckpointInput, FinishedJob, JobKind, JobResult};
-use crate::merge_policy::{OutputVersionKinds, PartVersionCounts, VersionCounts, VersionKind};
+use crate::merge_policy::{
+    OutputVersionKinds, PartVersionCounts, VersionCounts, VersionKind, is_crowded,
+};
 use crate::part_state::{PartSet, PartWithVisibility};
 use crate::rewrite::{RewritePlan, SegmentRewrite};
 
@@ -111,6 +113,16 @@ impl Replica {
         let mut sets = Vec::from_iter(self.sets());
         sets.sort_by_key(|&set| set == self.last_merged_set);
         sets.into_iter().find_map(|set| self.start_merge_of(set))
+    }
+
+    /// Whether it serves searches from far too many segments, and a merge has been started. Segments
+    /// that cannot be merged, for want of disk space or memory, are no reason for anybody to wait.
+    pub fn is_behind_with_merges(&self) -> bool {
+        let has_too_many = |set| {
+            let segments = self.state.parts(set).iter().filter(|it| !it.is_tail());
+            is_crowded(&version_counts(segments), self.state.limits.segment_docs)
+        };
+        self.state.is_ready() && !self.merging.is_empty() && self.sets().any(has_too_many)
     }
 
     fn start_merge_of(&mut self, set: PartSet) -> Option<BackgroundJob> {

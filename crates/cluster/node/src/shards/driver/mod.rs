@@ -37,7 +37,7 @@ use super::feed::{EmptyFeedRange, FeedInbox, OwnFeedReads};
 use super::feed_silence::FeedSilence;
 use super::idle_checkpoints::IdleCheckpoints;
 use super::input_batching::{LatestSearchedPosition, LingerTimer, ReplicaWaker};
-use super::jobs::JobPools;
+use super::jobs::{Hurry, JobPools};
 use super::published_state::{CleanupPhase, PublishedReplicaState};
 use super::replica_handle::{ForecastRequest, ReplicaHandle};
 use super::tail_budget::TailMemoryBudget;
@@ -104,6 +104,8 @@ pub struct ReplicaDriver {
     aborted: watch::Receiver<Vec<(Serial, Writer)>>,
     forecasts: mpsc::Receiver<ForecastRequest>,
     jobs: JoinSet<Result<FinishedJob>>,
+    /// It is held while the replica is behind with its merges.
+    merge_hurry: Option<Hurry>,
     run_long: LongStepRunner,
     published: watch::Sender<PublishedReplicaState>,
 }
@@ -150,6 +152,7 @@ impl ReplicaDriver {
             aborted: handle.aborted.subscribe(),
             forecasts,
             jobs: JoinSet::new(),
+            merge_hurry: None,
             run_long: handle.long_step_runner(),
             published,
         };
@@ -257,6 +260,7 @@ impl ReplicaDriver {
             }
             if !self.is_intact() {
                 self.replica.stop_sharing_memory();
+                self.merge_hurry = None;
                 inbox.discard_during(self.repair(events)).await?;
                 reading = Some(self.read_feed(Duration::ZERO));
             }
@@ -474,6 +478,7 @@ impl ReplicaDriver {
         while let Some(done) = self.jobs.join_next().await {
             self.apply_job_result(done)?;
         }
+        self.merge_hurry = None;
         let shard = self.config.shard;
         let mapping = self.config.mapping.clone();
         match block_in_place(|| Replica::install(&self.config.dir, fetched, shard, mapping)) {
@@ -508,12 +513,14 @@ impl ReplicaDriver {
         self.apply_setting();
         self.replica.set_room(self.merge_room());
         self.replica.limit_segment_docs(self.node.job_pools.max_merge_docs);
-        if self.may_write()
+        while self.may_write()
             && let Some(job) = self.replica.start_merge()
         {
             let segments = self.node.tails.memory.segments.clone();
             self.jobs.spawn(self.node.job_pools.clone().merge(job, segments));
         }
+        let is_behind = self.replica.is_behind_with_merges();
+        self.merge_hurry = is_behind.then(|| self.node.job_pools.merges.hurry());
     }
 
     fn apply_setting(&mut self) {
@@ -536,8 +543,9 @@ impl ReplicaDriver {
 
     fn finish(&mut self, done: Result<Result<FinishedJob>, JoinError>) -> Result<()> {
         self.apply_job_result(done)?;
-        self.note_checkpoint();
+        // The next merge comes first, so that no published state looks as if there were none.
         self.start_merge();
+        self.note_checkpoint();
         Ok(())
     }
 
