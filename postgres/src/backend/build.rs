@@ -20,7 +20,7 @@
 
 use std::cmp::Ordering;
 
-use snapdex_link::RewindAllowance;
+use snapdex_link::{Readiness, RewindAllowance};
 use snapdex_mvcc::{self as mvcc, Generation};
 use snapdex_relay::definition::{IndexName, StoredDefinition};
 use snapdex_schema::{IndexDefinition, Result};
@@ -33,7 +33,7 @@ use crate::catalogue::{self, FeedId, IndexDescriptor, StoredRow};
 use crate::error::too_early;
 use crate::index_projection::IndexProjection;
 use crate::pg::transaction::{self, Isolation};
-use crate::pg::{BuildProgress, PartitionIdentity, Snapshot, Table, Tid, command_locks};
+use crate::pg::{BuildProgress, LockMode, PartitionIdentity, Snapshot, Table, Tid, command_locks};
 use crate::wire::{Call, Change};
 
 /// The inputs of a build. The caller's lock keeps other builds and every `ALTER` off the table
@@ -88,13 +88,12 @@ impl IndexBuild<'_> {
         backfill::send(connection, &heaps, &snapshot, &definition, &progress)?;
         let scanned = snapshot.to_pg_snapshot();
         let (backfill, allowance) = connection.call(Call::CompleteBackfill(scanned.clone()))?;
-        if definition.mapping.joins.is_some() {
-            // This can take longer than any one call may.
-            while !connection
-                .call::<bool>(Call::AwaitDocuments(generation, crate::settings::timeout() / 4))?
-            {
-            }
-        }
+        let is_served_meanwhile = retired.is_some() && !table.id().is_locked(LockMode::Share);
+        let readiness = if is_served_meanwhile { Readiness::Merged } else { Readiness::Indexed };
+        // This can take longer than any one call may.
+        let await_ready =
+            || Call::AwaitReady(generation, readiness, crate::settings::timeout() / 4);
+        while !connection.call::<bool>(await_ready())? {}
         let rebuilt_at = predecessor.map(|_| scanned.clone());
         let (rewind, rewind_refusal) = match Difference::find(table, &heaps, &snapshot, allowance) {
             Ok(None) => (None, None),

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use serde::Serialize;
-use snapdex_link::{Database, Index, Link, RewindAllowance, Token};
+use snapdex_link::{Database, Index, Link, Readiness, RewindAllowance, Token};
 use snapdex_mvcc::{Command, Commit, Generation, RolledBackCommands, Snapshot};
 use snapdex_relay::held_snapshots::{HeldSnapshot, SnapshotOwner};
 use snapdex_relay::key_table::merge_rows;
@@ -214,8 +214,8 @@ impl RelaySession {
                 frame(number, created.await)
             }
             Call::CompleteBackfill(scanned) => frame(number, self.complete_backfill(scanned).await),
-            Call::AwaitDocuments(generation, most) => {
-                frame(number, self.await_documents(generation, most).await)
+            Call::AwaitReady(generation, readiness, most) => {
+                frame(number, self.await_ready(generation, readiness, most).await)
             }
             Call::CompleteCatalogue { snapshot, committing, lacks_marks } => {
                 let rows = std::mem::take(&mut self.catalogue);
@@ -530,9 +530,14 @@ impl RelaySession {
         Ok((snapshot, self.link()?.rewind_allowance()))
     }
 
-    async fn await_documents(&mut self, generation: Generation, most: Duration) -> Result<bool> {
+    async fn await_ready(
+        &mut self,
+        generation: Generation,
+        readiness: Readiness,
+        most: Duration,
+    ) -> Result<bool> {
         if let Some(index) = self.link()?.index(generation) {
-            let Ok(outcome) = tokio::time::timeout(most, index.await_documents()).await else {
+            let Ok(outcome) = tokio::time::timeout(most, index.await_ready(readiness)).await else {
                 return Ok(false);
             };
             outcome?;

@@ -205,6 +205,11 @@ impl Group {
         Some(entries)
     }
 
+    /// The first few of those.
+    pub async fn some_entries_after(&self, applied: u64) -> Option<Vec<Entry>> {
+        Some(self.read_after(applied).await?.1)
+    }
+
     async fn read_after(&self, index: u64) -> Option<(LogId, Vec<Entry>)> {
         let (reply, entries) = oneshot::channel();
         self.inbox.call(self.join_id, RaftGroupCommand::ReadAfter(index, reply));

@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 
-use snapdex_mvcc::{FeedCursor, Generation, Position, ShardId};
-use snapdex_protocol::MemberId;
+use snapdex_mvcc::{FeedCursor, Generation, Incarnation, Position, ShardId};
 use snapdex_protocol::map::{BootId, ClusterMap, IndexRouting};
 use snapdex_protocol::status::{GroupReport, NodeReport, ReplicaReport};
+use snapdex_protocol::{CachedMap, Cluster, MemberId, Network};
 use snapdex_schema::{IndexDefinition, KeyType, Mapping, PrimaryKey};
+
+use crate::stream::{ChangeStream, ShardReplicas};
 
 pub const GENERATION: Generation = Generation(1);
 pub const SHARD: ShardId = ShardId { generation: GENERATION, number: 0 };
@@ -37,6 +39,19 @@ pub fn map() -> ClusterMap {
         routings: [(GENERATION, Arc::new(layout))].into(),
         ..ClusterMap::default()
     }
+}
+
+/// A stream to that shard, whose nodes cannot be reached.
+pub fn stream() -> ChangeStream {
+    let network = Network::new(&Cluster {
+        name: "shop".into(),
+        secret: [7; 32].into(),
+        identity: Default::default(),
+        nodes: Vec::new(),
+        stores: Vec::new(),
+    });
+    let replicas = ShardReplicas::new(network, CachedMap::default(), SHARD, Incarnation(1));
+    ChangeStream::new(replicas, &map().routings[&GENERATION].definition)
 }
 
 /// A sound follower.

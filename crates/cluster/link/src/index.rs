@@ -2,24 +2,39 @@
 
 use std::sync::atomic::{AtomicU16, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
+use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
-use snapdex_mvcc::{Change, Generation, Serial, ShardId, Snapshot};
+use serde::{Deserialize, Serialize};
+use snapdex_mvcc::{Change, Generation, Incarnation, Serial, ShardId, Snapshot};
 use snapdex_protocol::shard_of;
 use snapdex_protocol::status::BackfillProgress;
+use snapdex_protocol::to_node::Backlog;
 use snapdex_schema::{Document, ErrorKind, IndexDefinition, Key, Result, Row, Value};
-use tokio::sync::Notify;
 use tokio::time::Instant;
 
+use crate::node_client::NodeClient;
 use crate::node_memory::{NodeMemory, RowLimit};
-use crate::stream::ChangeStream;
+use crate::stream::{ChangeStream, ShardReplicas};
 
 /// The most that the mapped columns of one row may hold.
 pub const MAX_ROW_BYTES: usize = 16 << 20;
 
-/// The total bytes that an index's streams may have in flight, unless it has very few or very many
-/// shards.
-const WINDOW_BYTES: usize = 64 << 20;
+/// A build stops waiting for replicas that have indexed nothing more for this long.
+const MAX_INDEXING_STALL: Duration = Duration::from_secs(30);
+/// A build waits for its merges for at most this many times as long as it took, since other writes may
+/// keep the replicas merging for ever.
+const MERGE_TIME_FACTOR: u32 = 10;
+
+/// What a new generation waits for before it serves searches.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Readiness {
+    /// Its backfill has been indexed. Searches or writers are waiting for it.
+    Indexed,
+    /// It has been merged too, so that a search costs no more than in the generation that still serves.
+    Merged,
+}
 
 /// A handle on one generation of an index.
 #[derive(Clone)]
@@ -35,9 +50,8 @@ pub struct Index {
     pub(crate) row_limit: RowLimit,
     /// How much of the backfill may not be durable yet.
     backfill_bytes: Arc<AtomicUsize>,
-    documents_awaited_since: Arc<OnceLock<Instant>>,
-    /// Has the link ask the nodes at once how far their replicas have got.
-    poll_wanted: Arc<Notify>,
+    opened_at: Instant,
+    readiness_awaited_since: Arc<OnceLock<Instant>>,
 }
 
 impl Index {
@@ -45,16 +59,14 @@ impl Index {
         generation: Generation,
         definition: Arc<IndexDefinition>,
         memory: NodeMemory,
-        poll_wanted: Arc<Notify>,
+        nodes: &NodeClient,
+        incarnation: Incarnation,
     ) -> Self {
-        let capacity_bytes =
-            (WINDOW_BYTES / usize::from(definition.shards)).clamp(256 << 10, 4 << 20);
-        let text_growth = definition.mapping.text_growth();
         let stream = |number| {
-            Arc::new(
-                ChangeStream::new(ShardId { generation, number }, &definition.name, capacity_bytes)
-                    .with_text_growth(text_growth),
-            )
+            let shard = ShardId { generation, number };
+            let replicas =
+                ShardReplicas::new(nodes.network.clone(), nodes.map.clone(), shard, incarnation);
+            Arc::new(ChangeStream::new(replicas, &definition))
         };
         let streams = (0..definition.shards).map(stream).collect();
         Index {
@@ -66,8 +78,8 @@ impl Index {
             backfill_ends: Arc::default(),
             progress: Arc::default(),
             backfill_bytes: Arc::default(),
-            documents_awaited_since: Arc::default(),
-            poll_wanted,
+            opened_at: Instant::now(),
+            readiness_awaited_since: Arc::default(),
         }
     }
 
@@ -137,16 +149,24 @@ impl Index {
         Ok(())
     }
 
-    /// Waits until the shards have made a view's documents of its completed backfill. It fails if they
-    /// do not fit on the disks, which a few small rows can bring about.
-    pub async fn await_documents(&self) -> Result<()> {
-        let began = *self.documents_awaited_since.get_or_init(Instant::now);
-        for (stream, &serial) in self.streams.iter().zip(self.backfill_ends().unwrap_or_default()) {
+    /// Waits until the shards are ready to serve its completed backfill. It fails if a view's documents
+    /// do not fit on the disks, which a few small rows can bring about. A call that is cancelled can be
+    /// repeated, and goes on with the same limits of time.
+    pub async fn await_ready(&self, readiness: Readiness) -> Result<()> {
+        let began = *self.readiness_awaited_since.get_or_init(Instant::now);
+        let ends = || self.streams.iter().zip(self.backfill_ends().unwrap_or_default());
+        let indexed = ends().map(|(stream, &serial)| async move {
+            let deadline = || began.max(stream.replicas.advanced_at()) + MAX_INDEXING_STALL;
             tokio::select! {
                 biased;
-                () = stream.applied_or_stalled(serial, began, &self.poll_wanted) => {}
-                refusal = stream.disk_refusal(true, began) => return Err(refusal),
+                () = stream.indexed(serial, Backlog::Excess, deadline) => Ok(()),
+                refusal = stream.disk_refusal(true, began) => Err(refusal),
             }
+        });
+        try_join_all(indexed).await?;
+        if readiness == Readiness::Merged {
+            let deadline = || began + (began - self.opened_at) * MERGE_TIME_FACTOR;
+            join_all(ends().map(|(it, &serial)| it.indexed(serial, Backlog::None, deadline))).await;
         }
         Ok(())
     }

@@ -60,7 +60,7 @@ struct SharedLinkState {
     /// map.
     indexes: Mutex<BTreeMap<Generation, Index>>,
     created_one: Notify,
-    maintenance_wanted: Arc<Notify>,
+    maintenance_wanted: Notify,
     /// Each clone keeps unwanted generations in the cluster, so that their lost commits can be counted.
     counting: Arc<()>,
     rebuilds: Mutex<RebuildSchedule>,
@@ -101,7 +101,7 @@ impl Link {
             stopped: CancellationToken::new(),
             indexes: Mutex::default(),
             created_one: Notify::new(),
-            maintenance_wanted: Arc::default(),
+            maintenance_wanted: Notify::new(),
             counting: Arc::default(),
             rebuilds: Mutex::default(),
             divergence: DivergenceDetector::default(),
@@ -240,8 +240,8 @@ impl Link {
     }
 
     /// Places an empty generation on the nodes. The caller then starts capturing changes, sends the
-    /// backfill, and calls [`Index::complete_backfill`]. If this call fails or is cancelled,
-    /// maintenance removes what it left.
+    /// backfill, and calls [`Index::complete_backfill`] and [`Index::await_ready`]. If this call fails
+    /// or is cancelled, maintenance removes what it left.
     ///
     /// If the index has an owner that must leave room for others, `owned` names that owner's other
     /// indexes.
@@ -402,7 +402,8 @@ impl Link {
             generation,
             definition,
             self.0.node_memory.clone(),
-            self.0.maintenance_wanted.clone(),
+            &self.0.nodes,
+            self.0.incarnation,
         );
         self.0.indexes.lock().insert(generation, index.clone());
         self.0.created_one.notify_one();
@@ -411,6 +412,8 @@ impl Link {
                 stream.close_fenced();
                 continue;
             }
+            let followed = stream.clone();
+            self.spawn(async move { followed.follow_replicas().await });
             let shared = self.0.clone();
             let stream = stream.clone();
             self.spawn(async move {

@@ -11,7 +11,7 @@ use snapdex_schema::{Document, ErrorKind, IndexDefinition, Result, Row};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-/// A shard's leader holds each batch until it has been applied, and one node may lead every shard. So
+/// A shard's leader holds each batch until it is durable, and one node may lead every shard. So
 /// one writer or build may have only one part in this many of its memory on the way.
 const IN_FLIGHT_DIVISOR: usize = 16;
 const ORDINARY_BYTES_PER_BYTE: usize = 8;

@@ -6,24 +6,29 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
+use futures::future::join_all;
 use snapdex_mvcc::{
     Change, Command, Commit, HighWaterMarks, OwnChanges, RolledBackCommands, Serial, ShardId,
     Stamp, Writer,
 };
 use snapdex_planted_bugs::Bug;
 use snapdex_protocol::latency::CommitStage;
+use snapdex_protocol::to_node::Backlog;
 use snapdex_schema::{Error, ErrorKind, Key, Result, Row, Value};
+use tokio::time::timeout_at;
 
 use crate::Index;
 use crate::change_budget::ChangeReservation;
 use crate::group_commit::GroupCommit;
 use crate::latch::CountdownLatch;
-use crate::stream::ChangeStream;
+use crate::stream::{ChangeStream, Work};
 
 /// A writer that has sent more than this is doing bulk work, which gives way to short commits.
 const MAX_SHORT_BYTES: usize = 64 << 10;
+/// A bulk writer commits after this long even if its changes have not been indexed.
+const MAX_INDEXING_WAIT: Duration = Duration::from_secs(4);
 
 /// An open writer. Dropping it tells the shards that it aborted, so close its tokens first, and
 /// call [`Transaction::disarm_abort`] if its commit may have been logged.
@@ -212,7 +217,7 @@ impl Transaction {
             self.wait_for_disks(stream).await.map_err(|it| self.refusal(it))?;
         }
         self.replica_memory.add(&change)?;
-        let (serial, bytes) = stream.send(change, self.is_bulk()).await?;
+        let (serial, bytes) = stream.send(change, self.is_bulk(), self.work()).await?;
         if self.refusal_cost != RefusalCost::Statement {
             stream.disk_gate.spend_costly(bytes);
         }
@@ -274,6 +279,7 @@ impl Transaction {
     /// what to log with the commit, if it changed anything. On an error the database must abort.
     pub async fn prepare(&self) -> Result<Option<Commit>> {
         let Some(commit) = self.commit() else { return Ok(None) };
+        self.await_indexing().await?;
         let began = Instant::now();
         let _span = commit_span(&commit);
         let _guard = self.group_commit.join(self.marks_to_commit());
@@ -285,8 +291,28 @@ impl Transaction {
         Ok(Some(commit))
     }
 
-    /// Like [`prepare`](Self::prepare), but with a callback. It saves the database from waking one
-    /// of its own tasks between the shards' answers and its log write.
+    /// Gives the replicas time to index a bulk writer's changes. Once it has committed, every fresh
+    /// search would have to wait for that.
+    pub async fn await_indexing(&self) -> Result<()> {
+        if self.work() == Work::Urgent {
+            return Ok(());
+        }
+        // It is boxed so that the futures of short commits stay small.
+        Box::pin(async {
+            let deadline = tokio::time::Instant::now() + MAX_INDEXING_WAIT;
+            self.touched.values().for_each(|(stream, serial)| stream.flush(*serial));
+            self.durable().await?;
+            let marks = self.touched.values();
+            let indexed = marks.map(|(it, mark)| it.indexed(*mark, Backlog::Excess, || deadline));
+            let _ = timeout_at(deadline, join_all(indexed)).await;
+            Ok(())
+        })
+        .await
+    }
+
+    /// Like [`prepare`](Self::prepare), but with a callback, for a caller that has [awaited
+    /// indexing](Self::await_indexing). It saves the database from waking one of its own tasks between
+    /// the shards' answers and its log write.
     pub fn preparation(&self) -> PendingCommit {
         let marks = self.marks_to_commit();
         PendingCommit { commit: self.commit(), marks, group_commit: self.group_commit.clone() }
@@ -310,6 +336,13 @@ impl Transaction {
     /// Whether it has sent so much that it gives way to short transactions.
     pub fn is_bulk(&self) -> bool {
         self.sent_bytes > MAX_SHORT_BYTES
+    }
+
+    /// Holding back changes that the database has made already would only keep searches waiting.
+    fn work(&self) -> Work {
+        let can_wait =
+            self.refusal_cost == RefusalCost::Statement && self.replica_memory.may_be_refused;
+        if self.is_bulk() && can_wait { Work::Bulk } else { Work::Urgent }
     }
 
     fn marks_to_commit(&self) -> Vec<(Arc<ChangeStream>, Serial)> {

@@ -14,8 +14,8 @@ use snapdex_protocol::map::ClusterMap;
 use snapdex_protocol::record::{Adopt, AskTerms, ChangeEnrolment, ClaimEpoch, RaiseFloors};
 use snapdex_protocol::status::{ClusterStatus, NodeReport};
 use snapdex_protocol::to_node::{
-    AppendBatch, AppendReply, ChangeMap, CommitNotice, GetNodeReport, LONG_POLL, MapOffer,
-    NotLeader, Ping, SearchAtSnapshot, WatchMap,
+    AppendBatch, AppendReply, AwaitIndexing, ChangeMap, CommitNotice, GetNodeReport,
+    IndexingProgress, LONG_POLL, MapOffer, NotLeader, Ping, SearchAtSnapshot, WatchMap,
 };
 use snapdex_protocol::{Router, Shutdown};
 use snapdex_query::{Body, HitPage};
@@ -37,6 +37,8 @@ use crate::shards::LocalReplicas;
 /// How long to wait for a replica to open or to reach a position, before reporting its current
 /// state.
 const GRACE_PERIOD: Duration = Duration::from_millis(200);
+/// Bulk work rests while searches wait longer than this for a core. They are refused from ten times as long.
+const MAX_WAIT_BESIDE_BULK_WORK: Duration = Duration::from_millis(5);
 
 /// The parts of a node.
 pub struct Node {
@@ -83,6 +85,7 @@ impl Node {
             })
             .request_with(voter, async |it, adopt: Adopt| it.member()?.adopt(adopt).await)
             .request_with(self, Node::append)
+            .request_with(self, Node::await_indexing)
             .request_with(self, Node::change_map)
             .request_with(self, Node::change_roster)
             .request_with(self, Node::watch_map)
@@ -121,6 +124,17 @@ impl Node {
             };
             Ok(AppendReply { applied, logged, is_busy: self.search_epochs.is_busy() })
         }
+    }
+
+    async fn await_indexing(
+        self: Arc<Self>,
+        AwaitIndexing { shard, through, tolerated }: AwaitIndexing,
+    ) -> Option<IndexingProgress> {
+        let until = Instant::now() + LONG_POLL;
+        let handle = timeout(GRACE_PERIOD, self.shards.wait_for(shard)).await.ok()?;
+        let (stream, backlog) = handle.indexed(through, tolerated, until).await?;
+        let searches_wait = self.coordinator.wait_for_core() > MAX_WAIT_BESIDE_BULK_WORK;
+        Some(IndexingProgress { stream, backlog, searches_wait })
     }
 
     async fn change_map(self: Arc<Self>, change: ChangeMap) -> Result<Arc<ClusterMap>, NotLeader> {

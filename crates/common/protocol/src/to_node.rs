@@ -25,6 +25,7 @@ requests! {
     SearchAtSnapshot = 24 => Result<String>, MAX_SEARCH_SCALAR_BYTES;
     ReachesMostNodes = 25 => bool;
     Ping = 39 => ();
+    AwaitIndexing = 47 => Option<IndexingProgress>;
 }
 
 /// Puts a batch in a shard's log. The reply comes once a majority has it on disk.
@@ -45,6 +46,41 @@ pub struct AppendReply {
     pub logged: LogEntryId,
     /// Whether searches want all of the node's cores, so that it would rather have fewer batches.
     pub is_busy: bool,
+}
+
+/// Waits until a replica has indexed its stream so far, up to [`LONG_POLL`]. There is no progress to
+/// report if the node lacks the replica, or if that needs a peer's files or more disk space.
+#[derive(Serialize, Deserialize)]
+pub struct AwaitIndexing {
+    /// The shard.
+    pub shard: ShardId,
+    /// The change to wait for.
+    pub through: AppliedSerial,
+    /// It also waits while the replica has more backlog than this.
+    pub tolerated: Backlog,
+}
+
+/// How far a replica has got with its stream.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct IndexingProgress {
+    /// The last change that it has indexed.
+    pub stream: AppliedSerial,
+    /// What it has left to do for those changes.
+    pub backlog: Backlog,
+    /// Whether searches are waiting for its node's cores.
+    pub searches_wait: bool,
+}
+
+/// The seals and merges that a replica has yet to do.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Backlog {
+    /// There are none.
+    #[default]
+    None,
+    /// It keeps up with them.
+    Ordinary,
+    /// It has so many segments that searches and commits cost several times as much.
+    Excess,
 }
 
 /// The index and Raft term of an entry in a shard's log.

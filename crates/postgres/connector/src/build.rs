@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use snapdex_link::Index;
+use snapdex_link::{Index, Readiness};
 use snapdex_mvcc::Snapshot;
 use tokio::time::sleep;
 
@@ -218,6 +218,13 @@ async fn fill(
     }
     session.batch_execute("COMMIT").await?;
     index.complete_backfill(&backfill).await.context(RowsError)?;
+    let is_served_meanwhile = {
+        let State { latest, generations, .. } = &*tenure.state.lock();
+        let served = generations.serving.get(&table).zip(latest.catalogue.get(table));
+        served.is_some_and(|(it, row)| row.matches(&it.capture.layout.fingerprint))
+    };
+    let readiness = if is_served_meanwhile { Readiness::Merged } else { Readiness::Indexed };
+    index.await_ready(readiness).await.context(RowsError)?;
 
     let first_unseen = (pg_snapshot.xmax.0 as u32).to_string();
     let replaces_another = tenure.state.lock().generations.serving.contains_key(&table);

@@ -1,12 +1,18 @@
 //! When a writer may add to a stream's queue.
 
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use snapdex_mvcc::{Change, Serial};
+use snapdex_protocol::to_node::Backlog;
 use snapdex_schema::{Error, ErrorKind, Result};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
-use super::{ChangeQueue, ChangeStream, EncodedChanges, StreamState};
+use super::{
+    ChangeQueue, ChangeStream, EncodedChanges, IndexingPoll, ReplicaDebt, StreamState, Work,
+};
+
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
 impl ChangeStream {
     /// Waits until the shard's disks have room for a writer's new row, or fails if they have none.
@@ -63,29 +69,89 @@ impl ChangeStream {
     }
 
     /// Queues a writer's change, once there is room. Returns its serial and its size in bytes.
-    pub async fn send(&self, change: Change, is_bulk: bool) -> Result<(Serial, usize)> {
+    pub async fn send(&self, change: Change, is_bulk: bool, work: Work) -> Result<(Serial, usize)> {
+        self.await_replicas(work).await;
         if !self.has_room(is_bulk) {
             self.as_writer(self.room(is_bulk)).await?;
         }
-        Ok(self.enqueue(is_bulk, |queue| queue.push(&change)))
+        Ok(self.enqueue(is_bulk, work, |queue| queue.push(&change)))
     }
 
     /// Empties `run`, which is bulk work, into the queue once there is room.
     pub async fn send_encoded(&self, run: &mut EncodedChanges) -> Result<()> {
         self.admit(true, || self.room(true)).await?;
+        self.await_replicas(Work::Bulk).await;
         if !self.has_room(true) {
             self.room(true).await?;
         }
-        self.enqueue(true, |queue| queue.append(run));
+        self.enqueue(true, Work::Bulk, |queue| queue.append(run));
         Ok(())
     }
 
-    fn has_room(&self, is_bulk: bool) -> bool {
-        let durable = match *self.state.borrow() {
+    fn debt(&self, work: Work) -> &ReplicaDebt {
+        match work {
+            Work::Urgent => &self.urgent_debt,
+            Work::Bulk => &self.bulk_debt,
+        }
+    }
+
+    /// Waits until the replicas have little enough left to do for this kind of work.
+    async fn await_replicas(&self, work: Work) {
+        if self.debt(work).has_room() {
+            return;
+        }
+        Box::pin(async {
+            tokio::select! {
+                biased;
+                () = self.ended() => {}
+                () = self.debt(work).until_room() => {}
+            }
+        })
+        .await;
+    }
+
+    /// Follows the replicas' debts, until the stream ends.
+    pub async fn follow_replicas(&self) {
+        let follow = |work| self.debt(work).follow(&self.replicas, || self.durable_serial());
+        tokio::select! {
+            () = self.ended() => {}
+            never = follow(Work::Urgent) => never,
+            never = follow(Work::Bulk) => never,
+        }
+    }
+
+    /// Waits until the replicas have indexed the changes up to `serial`, with no more than the
+    /// `tolerated` backlog, or until the `deadline`, which may move.
+    pub async fn indexed(
+        &self,
+        serial: Serial,
+        tolerated: Backlog,
+        deadline: impl Fn() -> Instant,
+    ) {
+        let polling = async {
+            while Instant::now() < deadline() {
+                match self.replicas.ask(serial, tolerated).await.indexed {
+                    Some(indexed) if indexed >= serial => return,
+                    _ => sleep(RETRY_PAUSE).await,
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            () = self.ended() => {}
+            () = polling => {}
+        }
+    }
+
+    fn durable_serial(&self) -> Serial {
+        match *self.state.borrow() {
             StreamState::Durable(durable) => durable,
             _ => Serial(u64::MAX),
-        };
-        self.has_room_at(durable, is_bulk)
+        }
+    }
+
+    fn has_room(&self, is_bulk: bool) -> bool {
+        self.has_room_at(self.durable_serial(), is_bulk)
     }
 
     fn has_room_at(&self, durable: Serial, is_bulk: bool) -> bool {
@@ -104,16 +170,25 @@ impl ChangeStream {
     fn enqueue(
         &self,
         is_bulk: bool,
+        work: Work,
         add: impl FnOnce(&mut ChangeQueue) -> Serial,
     ) -> (Serial, usize) {
         self.update_queue(|queue| {
             let before = queue.size_bytes();
             let (last, bytes) = (add(queue), queue.size_bytes() - before);
+            let mut window_bytes = usize::MAX;
             if is_bulk {
                 self.disk_gate.spend(bytes);
-                if self.pacer.lock().add(last, bytes) {
+                let mut pacer = self.pacer.lock();
+                if pacer.add(last, bytes) {
                     queue.flush(last);
                 }
+                if work == Work::Bulk {
+                    window_bytes = pacer.max_unindexed_bytes();
+                }
+            }
+            if self.debt(work).add(last, bytes, window_bytes) {
+                queue.flush(last);
             }
             (last, bytes)
         })

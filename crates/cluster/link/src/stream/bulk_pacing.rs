@@ -12,6 +12,8 @@ use tokio::time::Instant;
 
 /// The size of a slice, for each millisecond of a round trip.
 const SLICE_BYTES: usize = 16 << 10;
+/// A search waits for a short commit, and so for all that is ahead of it to be indexed.
+const MAX_UNINDEXED_SLICES: usize = 8;
 /// Bulk changes are paced for this long after a short commit.
 const PACED_FOR: Duration = Duration::from_millis(250);
 /// With each answer, the quickest round trip is forgotten by this factor.
@@ -40,17 +42,29 @@ impl BulkPacer {
 
     /// Counts bulk changes up to `last`. Returns true if they fill a slice, which must then be sent.
     pub fn add(&mut self, last: Serial, bytes: usize) -> bool {
-        let millis = self.quickest_round_trip.unwrap_or_default().as_millis().max(1);
         self.filled_bytes += bytes;
-        if self.filled_bytes < SLICE_BYTES * millis as usize {
+        if self.filled_bytes < self.slice_bytes() {
             return false;
         }
         self.filled_bytes = 0;
-        let is_paced = self.last_short_commit.is_some_and(|it| it.elapsed() < PACED_FOR);
+        let is_paced = self.is_paced();
         if is_paced {
             self.earlier = std::mem::replace(&mut self.latest, last);
         }
         is_paced
+    }
+
+    /// How far bulk changes may be ahead of what the replicas have indexed, for short commits' sake.
+    pub fn max_unindexed_bytes(&self) -> usize {
+        if self.is_paced() { MAX_UNINDEXED_SLICES * self.slice_bytes() } else { usize::MAX }
+    }
+
+    fn is_paced(&self) -> bool {
+        self.last_short_commit.is_some_and(|it| it.elapsed() < PACED_FOR)
+    }
+
+    fn slice_bytes(&self) -> usize {
+        SLICE_BYTES * self.quickest_round_trip.unwrap_or_default().as_millis().max(1) as usize
     }
 
     /// The change that must be durable before any more are added.

@@ -16,8 +16,10 @@ mod admission;
 mod bulk_pacing;
 mod disk_gate;
 mod encoded_changes;
+mod indexing_poll;
 mod outage;
 mod queue;
+mod replica_debt;
 mod send_window;
 mod sender;
 mod waiters;
@@ -28,6 +30,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use snapdex_mvcc::{Change, Serial, ShardId, Writer};
+use snapdex_schema::IndexDefinition;
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 
@@ -35,14 +38,19 @@ use self::bulk_pacing::BulkPacer;
 use self::disk_gate::DiskGate;
 pub use self::disk_gate::LastRoom;
 pub use self::encoded_changes::{EncodedChanges, encode};
+pub use self::indexing_poll::{IndexingPoll, ShardReplicas};
 use self::outage::OutageDetector;
 pub use self::queue::{ChangeQueue, FlushUrgency};
+pub use self::replica_debt::{ReplicaDebt, Work};
 pub use self::send_window::{AckOutcome, SendWindow, SentBatch};
 use self::waiters::{StreamState, Waiters};
 
 /// Changes that nobody waits for are held this long, so that a short transaction's changes are sent
 /// together at its commit.
 const LINGER: Duration = Duration::from_millis(20);
+/// The total bytes that an index's streams may have in flight, unless it has very few or very many
+/// shards.
+const WINDOW_BYTES: usize = 64 << 20;
 /// A queue is much shorter than the window, since a commit waits for all that is ahead of it.
 const QUEUES_PER_WINDOW: usize = 4;
 
@@ -78,6 +86,9 @@ pub struct ChangeStream {
     has_blocked_writer: AtomicBool,
     outage: OutageDetector,
     pub disk_gate: DiskGate,
+    urgent_debt: ReplicaDebt,
+    bulk_debt: ReplicaDebt,
+    pub replicas: ShardReplicas,
     /// What has left the queue, and is not durable yet.
     undurable_bytes: AtomicUsize,
     unapplied_aborts: Mutex<VecDeque<(Serial, Writer)>>,
@@ -93,10 +104,13 @@ pub struct ReplicationProgress {
 }
 
 impl ChangeStream {
-    pub fn new(shard: ShardId, index_name: &str, capacity_bytes: usize) -> Self {
+    pub fn new(replicas: ShardReplicas, definition: &IndexDefinition) -> Self {
+        let shard = replicas.shard;
+        let capacity_bytes =
+            (WINDOW_BYTES / usize::from(definition.shards)).clamp(256 << 10, 4 << 20);
         ChangeStream {
             shard,
-            label: format!("shard {} of index [{index_name}]", shard.number),
+            label: format!("shard {} of index [{}]", shard.number, definition.name),
             capacity_bytes,
             queue: Mutex::new(ChangeQueue::new(capacity_bytes / QUEUES_PER_WINDOW)),
             pacer: Mutex::default(),
@@ -111,19 +125,12 @@ impl ChangeStream {
             has_blocked_writer: AtomicBool::new(false),
             outage: OutageDetector::default(),
             disk_gate: DiskGate::default(),
+            urgent_debt: ReplicaDebt::urgent(),
+            bulk_debt: ReplicaDebt::bulk(definition.shards, definition.mapping.text_growth()),
+            replicas,
             undurable_bytes: AtomicUsize::new(0),
             unapplied_aborts: Mutex::default(),
         }
-    }
-
-    /// The same for an index whose analysers multiply its texts. A batch is acknowledged once it has
-    /// been indexed, so its batches must be smaller, or a busy shard would seem to be down.
-    pub fn with_text_growth(mut self, growth: usize) -> Self {
-        const MIN_QUEUE_BYTES: usize = 16 << 10;
-        const ORDINARY_GROWTH: usize = 8;
-        let bytes = self.capacity_bytes / QUEUES_PER_WINDOW / growth.div_ceil(ORDINARY_GROWTH);
-        *self.queue.get_mut() = ChangeQueue::new(bytes.max(MIN_QUEUE_BYTES));
-        self
     }
 
     pub fn shard(&self) -> ShardId {

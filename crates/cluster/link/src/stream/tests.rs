@@ -1,4 +1,3 @@
-use snapdex_mvcc::Generation;
 use tokio::time::sleep;
 
 use super::*;
@@ -6,7 +5,7 @@ use crate::node_client::PROGRESS_TIMEOUT;
 
 #[tokio::test(start_paused = true)]
 async fn a_batch_is_waited_for_as_long_as_the_leader_applies_more_of_it() {
-    let stream = ChangeStream::new(ShardId { generation: Generation(1), number: 0 }, "v", 1 << 20);
+    let stream = crate::fixtures::stream();
     let began = Instant::now();
     let applying = async {
         for serial in 1..=60 {

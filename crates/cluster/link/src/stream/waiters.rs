@@ -7,10 +7,10 @@ use std::time::Duration;
 use parking_lot::MutexGuard;
 use snapdex_mvcc::Serial;
 use snapdex_schema::{ErrorKind, Result};
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::{ChangeStream, LINGER, ReplicationProgress};
+use super::{ChangeStream, ReplicationProgress};
 use crate::latch::CountdownLatch;
 use crate::node_client::PROGRESS_TIMEOUT;
 
@@ -21,9 +21,6 @@ const BLOCKED_WRITER_DELAY: Duration = Duration::from_secs(6);
 /// How often a waiting writer asks whether its shard is down. It waits this long even in an outage,
 /// which may just have ended.
 const OUTAGE_POLL_INTERVAL: Duration = Duration::from_millis(20);
-
-/// For so long, whoever waits for the replicas' reports has them fetched early.
-const EAGER_POLLING: Duration = Duration::from_millis(200);
 
 const NOT_DURABLE: &str =
     "cannot make changes durable; run `snapdex status` to see which nodes are down";
@@ -59,21 +56,6 @@ impl ChangeStream {
     /// Waits until a majority of the shard's replicas has the changes up to `serial` on disk.
     pub async fn durable(&self, serial: Serial) -> Result<()> {
         self.wait_until(serial, |durable| durable >= serial).await
-    }
-
-    /// Waits until the shard's leader reports having applied the changes up to `serial`, or has reported
-    /// no progress for a whole timeout since the caller `began` to wait.
-    pub async fn applied_or_stalled(&self, serial: Serial, began: Instant, poll_wanted: &Notify) {
-        while self.replicated.borrow().at_leader < Some(serial)
-            && matches!(*self.state.borrow(), StreamState::Durable(_))
-            && began.max(*self.applied_at.lock()).elapsed() < PROGRESS_TIMEOUT
-        {
-            // The link polls each second in any case, but a small build should not take so long.
-            if began.elapsed() < EAGER_POLLING {
-                poll_wanted.notify_one();
-            }
-            sleep(LINGER).await;
-        }
     }
 
     /// Counts `latch` down when the changes up to `serial` are durable. That is at once if they are

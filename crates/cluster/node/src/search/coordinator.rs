@@ -148,6 +148,11 @@ impl Coordinator {
         self.leaves.starvation.is_starved()
     }
 
+    /// How long a search of this node's replicas would wait for a core.
+    pub fn wait_for_core(&self) -> Duration {
+        self.leaves.local.scheduler.load_report().wait
+    }
+
     /// How this node's caches are doing.
     pub fn cache_report(&self) -> snapdex_search::CacheStatistics {
         self.leaves.local.shared.caches.report()

@@ -5,8 +5,8 @@
 //! own, on threads apart from the network's, so that applying a huge commit delays only the searches
 //! that need it.
 
+mod acknowledgement;
 mod driver;
-mod early_ack;
 mod feed;
 mod feed_silence;
 mod idle_checkpoints;

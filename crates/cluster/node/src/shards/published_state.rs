@@ -3,7 +3,7 @@
 use snapdex_index::{Replica, ReplicaState};
 use snapdex_mvcc::{FeedCursor, Position};
 use snapdex_protocol::status::LackOfRoom;
-use snapdex_protocol::to_node::AppliedSerial;
+use snapdex_protocol::to_node::{AppliedSerial, Backlog};
 
 /// A replica at one moment.
 #[derive(Clone)]
@@ -17,8 +17,8 @@ pub struct PublishedReplicaState {
     /// Whether it needs feed that is no longer kept.
     pub lacks_feed: bool,
     pub lacks_room: Option<LackOfRoom>,
-    /// Whether a checkpoint or a merge is running, or waiting for its turn.
-    pub has_jobs: bool,
+    /// There is some while a checkpoint or a merge is running, or waiting for its turn.
+    pub backlog: Backlog,
     pub cleanup_phase: CleanupPhase,
 }
 
@@ -48,7 +48,7 @@ impl PublishedReplicaState {
             is_cleaning: replica.is_cleaning(),
             lacks_feed: replica.received() < feed_trimmed,
             lacks_room: None,
-            has_jobs: false,
+            backlog: Backlog::None,
             cleanup_phase,
         }
     }

@@ -2,32 +2,27 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
 
 use bytes::Bytes;
 use snapdex_consensus::{Challenge, Entry, Group};
-use snapdex_index::{CatchUpError, CatchUpForecast, LongStepRunner, ReplicaState};
+use snapdex_index::{CatchUpError, CatchUpForecast, ReplicaState};
 use snapdex_mvcc::{LostCommits, Position, Serial, ShardId, Snapshot, Writer};
 use snapdex_protocol::latency::CommitStage;
 use snapdex_protocol::maintenance::CleanupProgress;
 use snapdex_protocol::map::{ClusterMap, ReplicaGroup};
 use snapdex_protocol::status::ReplicaReport;
 use snapdex_protocol::to_database::FeedReply;
-use snapdex_protocol::to_node::{AppliedSerial, LogEntryId, NotLeader};
+use snapdex_protocol::to_node::{AppliedSerial, Backlog, LogEntryId, NotLeader};
 use tokio::sync::{Notify, mpsc, oneshot, watch};
-use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
-use super::early_ack::{BatchHeader, EarlyAck, MAX_SMALL_BATCH_BYTES};
+use super::acknowledgement::Acknowledger;
 use super::feed::EmptyFeedRange;
 use super::input_batching::ReplicaWaker;
 use super::published_state::{CleanupPhase, PublishedReplicaState};
 use crate::database::DatabaseClient;
 use crate::raft_group_helpers::{self, Standing};
 use crate::witness::{Testimony, Voiding};
-
-/// How often a batch that waits for the replica checks whether it may be acknowledged early now.
-const REPORT_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Asks the driver for the last entry that the replica has applied, and for a forecast from there.
 pub type ForecastRequest = oneshot::Sender<(u64, CatchUpForecast)>;
@@ -39,7 +34,7 @@ pub struct ReplicaHandle {
     published: watch::Receiver<PublishedReplicaState>,
     empty_range: EmptyFeedRange,
     waker: ReplicaWaker,
-    early_ack: watch::Sender<EarlyAck>,
+    acknowledger: Acknowledger,
     forecasts: mpsc::Sender<ForecastRequest>,
     voiding: Voiding,
     has_attested: AtomicBool,
@@ -63,11 +58,11 @@ impl ReplicaHandle {
     ) -> Self {
         ReplicaHandle {
             shard,
+            acknowledger: Acknowledger::new(group.clone(), published.clone(), waker.clone()),
             group,
             published,
             empty_range,
             waker,
-            early_ack: watch::Sender::default(),
             forecasts,
             voiding: Voiding::default(),
             has_attested: AtomicBool::new(false),
@@ -85,19 +80,31 @@ impl ReplicaHandle {
     ) -> impl Future<Output = Result<(AppliedSerial, LogEntryId), NotLeader>> + use<> {
         let proposed =
             CommitStage::Replicate.time(raft_group_helpers::propose(&self.group, batch.clone()));
-        let published = self.published.clone();
-        let early_ack = self.early_ack.clone();
-        CommitStage::Append.time(acknowledge(
-            batch,
-            proposed,
-            published,
-            early_ack,
-            self.waker.clone(),
-        ))
+        CommitStage::Append.time(self.acknowledger.clone().acknowledge(batch, proposed))
     }
 
-    pub(super) fn long_step_runner(&self) -> LongStepRunner {
-        long_step_runner(self.early_ack.clone())
+    /// How far it has indexed its stream, and its backlog, once both are good enough or at the deadline.
+    /// It says nothing if waiting for it would not help.
+    pub async fn indexed(
+        &self,
+        through: AppliedSerial,
+        tolerated: Backlog,
+        until: Instant,
+    ) -> Option<(AppliedSerial, Backlog)> {
+        let order = |it: AppliedSerial| (it.incarnation, it.serial);
+        let is_enough = |now: &PublishedReplicaState| {
+            let has_changes = order(now.stream) >= order(through);
+            if !has_changes {
+                self.waker.wake();
+            }
+            has_changes && now.backlog <= tolerated
+        };
+        if !self.is_held_up() {
+            drop(timeout_at(until, self.published.clone().wait_for(is_enough)).await);
+        }
+        let is_held_up = self.is_held_up();
+        let now = self.published.borrow();
+        (!is_held_up).then_some((now.stream, now.backlog))
     }
 
     /// What the database has shown about this replica since it was opened.
@@ -246,7 +253,7 @@ impl ReplicaHandle {
                 now.state.position() == position && (!has_leader || self.is_held_up())
             }
             // No rewrite fits on the disk, or the disk has failed.
-            None => now.is_cleaning && !now.has_jobs,
+            None => now.is_cleaning && now.backlog == Backlog::None,
         };
         let removable_versions = now.state.stats().removable_versions;
         CleanupProgress { done: done || is_stuck, removable_versions, is_stuck }
@@ -303,121 +310,5 @@ impl ReplicaHandle {
             segments: stats.segments,
             disk_bytes: stats.disk_bytes,
         }
-    }
-}
-
-/// Waits until the `proposed` batch is committed, and the stream's resulting serial is known.
-async fn acknowledge(
-    batch: Bytes,
-    proposed: impl Future<Output = Result<LogEntryId, NotLeader>>,
-    published: watch::Receiver<PublishedReplicaState>,
-    early_ack: watch::Sender<EarlyAck>,
-    waker: ReplicaWaker,
-) -> Result<(AppliedSerial, LogEntryId), NotLeader> {
-    let is_small = batch.len() <= MAX_SMALL_BATCH_BYTES;
-    let header = is_small.then(|| BatchHeader::of(&batch)).flatten();
-    let logged @ LogEntryId { index, .. } = proposed.await?;
-    let report = |header: Option<BatchHeader>| {
-        let applied = {
-            let now = published.borrow();
-            (now.log_index, now.stream)
-        };
-        early_ack.send_if_modified(|early_ack| {
-            header.into_iter().for_each(|header| early_ack.add(index, header));
-            early_ack.advance(applied, Instant::now())
-        });
-    };
-    report(header);
-    // Decoding a large batch is worth it only if the replica has fallen behind.
-    let mut undecoded = (!is_small).then_some(batch);
-    let mut changes = early_ack.subscribe();
-    let mut states = published.clone();
-    let is_applied = |now: &PublishedReplicaState| {
-        if now.log_index < index {
-            waker.wake();
-        }
-        now.log_index >= index
-    };
-    let mut next_report = Instant::now() + REPORT_INTERVAL;
-    // Answer as soon as the stream's serial is known: early, or else once the entry is applied.
-    loop {
-        if let Some(applied) = changes.borrow_and_update().reaching(index) {
-            return Ok((applied, logged));
-        }
-        tokio::select! {
-            applied = states.wait_for(is_applied) => {
-                let applied = applied.map_err(|_| NotLeader::default())?.stream;
-                return Ok((applied, logged));
-            }
-            Ok(()) = changes.changed() => continue,
-            () = sleep_until(next_report) => {}
-        }
-        let batch = undecoded.take_if(|_| early_ack.borrow().is_behind());
-        report(batch.and_then(|batch| BatchHeader::of(&batch)));
-        next_report = Instant::now() + REPORT_INTERVAL;
-    }
-}
-
-/// Runs a replica's long steps so that neither its thread's other replicas nor the shard's writers
-/// have to wait for them.
-fn long_step_runner(early_ack: watch::Sender<EarlyAck>) -> LongStepRunner {
-    Arc::new(move |step| {
-        early_ack.send_modify(|early_ack| early_ack.begin_long_step(Instant::now()));
-        block_in_place(step);
-        early_ack.send_modify(EarlyAck::end_long_step);
-    })
-}
-
-#[cfg(test)]
-mod tests {
-    use std::future::ready;
-
-    use snapdex_index::Replica;
-    use snapdex_mvcc::{Change, ChangeBatch, FeedCursor, Generation, Incarnation};
-    use snapdex_schema::{KeyType, Mapping, PrimaryKey};
-    use tokio::runtime::Builder;
-    use tokio::time::timeout;
-
-    use super::*;
-
-    #[test]
-    fn large_batches_are_acknowledged_while_the_replica_replays_a_large_commit() {
-        const CHANGES: u64 = 100_000;
-        let dir = tempfile::tempdir().unwrap();
-        let shard = ShardId { generation: Generation(1), number: 0 };
-        let mapping = Arc::new(Mapping {
-            source: false,
-            ..Mapping::plain(PrimaryKey::single("id", KeyType::Int), [])
-        });
-        let replica = Replica::open(dir.path(), shard, mapping, FeedCursor::default()).unwrap();
-        let state =
-            PublishedReplicaState::of(&replica, Position(0), CleanupPhase::None, Position(0));
-        let published = watch::Sender::new(state);
-        let early_ack = watch::Sender::default();
-        let runtime =
-            Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
-        let append = |index: u64| {
-            let incarnation = Incarnation(1);
-            let changes = vec![Change::Abort(Writer { incarnation, id: 1 }); CHANGES as usize];
-            let batch =
-                ChangeBatch { incarnation, first: Serial((index - 1) * CHANGES + 1), changes };
-            let reply = acknowledge(
-                postcard::to_stdvec(&batch).unwrap().into(),
-                ready(Ok(LogEntryId { index, term: 1 })),
-                published.subscribe(),
-                early_ack.clone(),
-                ReplicaWaker::new(Arc::default()),
-            );
-            let reply = runtime.block_on(async { timeout(Duration::from_secs(600), reply).await });
-            reply.ok().map(|reply| reply.unwrap().0.serial)
-        };
-
-        long_step_runner(early_ack.clone())(&mut || {
-            for index in 1..=40 {
-                assert_eq!(append(index), Some(Serial(index * CHANGES)));
-            }
-        });
-        // Without a long step the credit runs out, and writers wait for the replica.
-        assert!((41..=50).any(|index| append(index).is_none()));
     }
 }

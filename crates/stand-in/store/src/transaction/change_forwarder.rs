@@ -123,6 +123,11 @@ impl ChangeForwarder {
         self.link.own(Command(transaction.last_change()?.0 + 1))
     }
 
+    /// Gives the shards time to index the changes of a large transaction, before it commits.
+    pub async fn await_indexing(&self) -> Result<()> {
+        Ok(self.link.await_indexing().await?)
+    }
+
     /// The prepare phase of the commit, which makes all sent changes durable on the shards.
     pub fn preparation(&self) -> link::PendingCommit {
         self.link.preparation()

@@ -158,6 +158,7 @@ async fn prepare_and_log(
         // this.
         let starts = leader.captures.starts();
         forwarder.continue_catch_up(leader, transaction, &mut catch_up).await?;
+        forwarder.await_indexing().await?;
 
         // The link's thread queues the commit as soon as the shards have answered. If this session
         // were woken to do that, it would wait behind every statement that needs a thread.

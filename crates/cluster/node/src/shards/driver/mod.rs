@@ -25,6 +25,7 @@ use snapdex_protocol::MemberId;
 use snapdex_protocol::map::{ClusterMap, ReplicaGroup};
 use snapdex_protocol::status::{CleanupStatus, DiskState, LackOfRoom};
 use snapdex_protocol::to_database::FeedReply;
+use snapdex_protocol::to_node::Backlog;
 use snapdex_schema::Mapping;
 use tokio::sync::{mpsc, watch};
 use tokio::task::{JoinError, JoinSet, block_in_place, yield_now};
@@ -153,7 +154,8 @@ impl ReplicaDriver {
             forecasts,
             jobs: JoinSet::new(),
             merge_hurry: None,
-            run_long: handle.long_step_runner(),
+            // The thread's other replicas must not wait for a long step.
+            run_long: Arc::new(|step| block_in_place(step)),
             published,
         };
         (driver, handle)
@@ -375,7 +377,10 @@ impl ReplicaDriver {
             self.feed_trimmed,
         );
         state.lacks_room = self.node.room.lacks;
-        state.has_jobs = !self.jobs.is_empty();
+        if !self.jobs.is_empty() {
+            state.backlog =
+                if self.merge_hurry.is_some() { Backlog::Excess } else { Backlog::Ordinary };
+        }
         self.published.send_replace(state);
     }
 

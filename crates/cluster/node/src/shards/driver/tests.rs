@@ -140,7 +140,6 @@ impl LoneReplica {
 /// The replay is held until all those writes have been acknowledged, so no speed matters.
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn bulk_commits_are_acknowledged_during_the_replay_of_a_large_one_and_applied_after_it() {
-    /// Together they have more than the 8 MiB by which small batches may be ahead.
     const BULK_COMMITS: u64 = 30;
     let dir = tempfile::tempdir().unwrap();
     let (mut replica, mut driver, events, inbox) = LoneReplica::open(dir.path()).await;
@@ -178,4 +177,26 @@ async fn bulk_commits_are_acknowledged_during_the_replay_of_a_large_one_and_appl
     }
     stop.cancel();
     running.await.unwrap().unwrap();
+}
+
+/// The driver does not run, as if it were busy with a long log. Another leader's batch is one that this
+/// member's handle has not seen.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_leader_whose_replica_has_applied_nothing_acknowledges_after_another_leaders_batches() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut replica, driver, _events, _inbox) = LoneReplica::open(dir.path()).await;
+    let writer = Writer { incarnation: INCARNATION, id: 1 };
+    let changes = vec![Change::Abort(writer); 3];
+    let earlier = ChangeBatch { incarnation: INCARNATION, first: Serial(1), changes };
+    let earlier = bytes::Bytes::from(postcard::to_stdvec(&earlier).unwrap());
+    let writes = async {
+        while driver.group.propose(earlier.clone(), None).await.is_err() {
+            sleep(Duration::from_millis(10)).await;
+        }
+        replica.sent = Serial(3);
+        for _ in 0..3 {
+            replica.insert_batch(writer).await;
+        }
+    };
+    timeout(TIMEOUT, writes).await.expect("the writes wait for the replica");
 }
