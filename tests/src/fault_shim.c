@@ -17,7 +17,7 @@
 #include <time.h>
 #include <unistd.h>
 
-enum { SOUND, LOW, FULL, SYNC_FAILS, SLOW, STALLED };
+enum { SOUND, LOW, FULL, SYNC_FAILS, SLOW, STALLED, SEGMENTS_STALLED };
 
 static struct machine {
     int64_t disk, clock_seconds, free_mebibytes, watched;
@@ -92,12 +92,19 @@ static void note_write(int file, size_t count, off_t offset) {
     free(replaced);
 }
 
+static int is_segment(int file) {
+    char link[32], path[4096] = {0};
+    snprintf(link, sizeof link, "/proc/self/fd/%d", file);
+    return readlink(link, path, sizeof path - 1) > 0 && strstr(path, ".segment") != NULL;
+}
+
 static int sync_by(int (*real)(int), int file) {
     struct entry entry = {.is_sync = 1};
     struct stat before;
     if (machine->disk == SYNC_FAILS) return errno = EIO, -1;
     if (machine->disk == SLOW) usleep(400000);
     while (machine->disk == STALLED) usleep(10000);
+    while (machine->disk == SEGMENTS_STALLED && is_segment(file)) usleep(10000);
     int watched = describe(file, &entry) && fstat(diary, &before) == 0;
     int outcome = real(file);
     if (watched && outcome == 0) entry.offset = before.st_size, enter(&entry, NULL);

@@ -46,6 +46,8 @@ pub enum DiskBehavior {
     Slow,
     /// No fsync returns, as when a network volume is lost.
     Stalled,
+    /// No fsync of a segment returns. The node still logs rows, but soon indexes no more.
+    SegmentsStalled,
 }
 
 /// The machines of one cluster. They keep their settings when their processes restart.

@@ -5,6 +5,7 @@ mod addresses;
 mod alterations;
 mod backups;
 mod bad_input;
+mod bulk_work;
 mod cache;
 mod checkpoint_transfer;
 mod cleanup;

@@ -29,7 +29,7 @@ use snapdex_protocol::to_node::Backlog;
 use snapdex_schema::Mapping;
 use tokio::sync::{mpsc, watch};
 use tokio::task::{JoinError, JoinSet, block_in_place, yield_now};
-use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep};
+use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use self::disk_room::ReplicaRoom;
@@ -48,6 +48,7 @@ use crate::metrics::Stopwatch;
 /// This bounds how much log and feed a restart replays, and so how much of each must be kept.
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(10);
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
+const LEADER_TIMEOUT: Duration = Duration::from_secs(2);
 /// A turn ends with the entries that bring it to this size. It does not linger then, because more
 /// may be waiting.
 const TURN_BYTES: usize = 256 << 10;
@@ -98,6 +99,8 @@ pub struct ReplicaDriver {
     repair_backoff: RepairBackoff,
     /// How far the database said that it has trimmed the feed, when it last refused to give it.
     feed_trimmed: Position,
+    /// Whether its last attempt to copy a peer for that reason went to the leader.
+    has_asked_leader: bool,
     feed_silence: FeedSilence,
     /// An operator's request for a full cleanup, once the replica has reached this position.
     cleanup_wanted: watch::Sender<Option<Position>>,
@@ -147,6 +150,7 @@ impl ReplicaDriver {
             damage: None,
             repair_backoff: RepairBackoff::default(),
             feed_trimmed: Position(0),
+            has_asked_leader: false,
             feed_silence: FeedSilence::begin(),
             cleanup_wanted: handle.cleanup_wanted.clone(),
             cleanup_phase,
@@ -446,11 +450,18 @@ impl ReplicaDriver {
     /// The group's events are taken meanwhile: commits wait for them if this replica leads, and so
     /// does the peer if it is trying to copy this one.
     async fn copy_from_peer(&mut self, trimmed: Position, events: &mut Events) -> Result<()> {
-        let Some(peer) = self.any_peer() else { return Ok(()) };
+        let Some(any_peer) = self.any_peer() else { return Ok(()) };
         let shard = self.config.shard;
         let group = self.group.clone();
         tracing::warn!("shard {shard} needs feed that is no longer kept, so it copies a peer");
-        let mut fetching = pin!(group.fetch(peer));
+        // A follower's checkpoint may be from before the leader's log begins, and a second copy would
+        // follow. But the leader may lack the feed too, so every other attempt asks any peer.
+        self.has_asked_leader = !self.has_asked_leader;
+        let (me, asks_leader) = (self.node.me, self.has_asked_leader);
+        let mut fetching = pin!(async {
+            let leader = OptionFuture::from(asks_leader.then(|| await_leader(&group))).await;
+            group.fetch(leader.flatten().filter(|&leader| leader != me).unwrap_or(any_peer)).await
+        });
         while self.replica.received() < trimmed && self.is_intact() {
             tokio::select! {
                 fetched = &mut fetching => {
@@ -559,6 +570,16 @@ impl ReplicaDriver {
         self.group.checkpointed(checkpoint.log_index);
         self.publish_at(checkpoint.position);
     }
+}
+
+/// The group's leader, unless there is none for a while. A new member hears of it once it has been added.
+async fn await_leader(group: &Group) -> Option<MemberId> {
+    let mut status = group.status();
+    timeout(LEADER_TIMEOUT, status.wait_for(|status| status.leader.is_some()))
+        .await
+        .ok()?
+        .ok()?
+        .leader
 }
 
 /// The batch in a log entry. Raft's own entries, such as a new leader's first, are empty and have none.
