@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use snapdex_link::{BackfillChunk, Readiness, Token};
+use snapdex_link::{BackfillChunk, Token};
 use snapdex_mvcc::{Command, Generation, Incarnation, RolledBackCommands, Snapshot};
 use snapdex_protocol::status::BackfillProgress;
 use snapdex_protocol::to_database::IndexCatalogueEntry;
@@ -105,7 +105,8 @@ pub enum Call {
     /// Completes the backfill, as this snapshot saw it: `(Snapshot, RewindAllowance)`.
     CompleteBackfill(PgSnapshot),
     /// Waits at most so long for a completed backfill to be ready, and says whether that is over: `bool`.
-    AwaitReady(Generation, Readiness, Duration),
+    /// The flag says whether another generation serves meanwhile, and no writer waits.
+    AwaitReady(Generation, bool, Duration),
     /// Says that the rows so far are the whole catalogue at this snapshot: `()`.
     CompleteCatalogue {
         snapshot: PgSnapshot,

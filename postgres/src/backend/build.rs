@@ -20,7 +20,7 @@
 
 use std::cmp::Ordering;
 
-use snapdex_link::{Readiness, RewindAllowance};
+use snapdex_link::RewindAllowance;
 use snapdex_mvcc::{self as mvcc, Generation};
 use snapdex_relay::definition::{IndexName, StoredDefinition};
 use snapdex_schema::{IndexDefinition, Result};
@@ -89,10 +89,9 @@ impl IndexBuild<'_> {
         let scanned = snapshot.to_pg_snapshot();
         let (backfill, allowance) = connection.call(Call::CompleteBackfill(scanned.clone()))?;
         let is_served_meanwhile = retired.is_some() && !table.id().is_locked(LockMode::Share);
-        let readiness = if is_served_meanwhile { Readiness::Merged } else { Readiness::Indexed };
         // This can take longer than any one call may.
         let await_ready =
-            || Call::AwaitReady(generation, readiness, crate::settings::timeout() / 4);
+            || Call::AwaitReady(generation, is_served_meanwhile, crate::settings::timeout() / 4);
         while !connection.call::<bool>(await_ready())? {}
         let rebuilt_at = predecessor.map(|_| scanned.clone());
         let (rewind, rewind_refusal) = match Difference::find(table, &heaps, &snapshot, allowance) {

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use serde::Serialize;
-use snapdex_link::{Database, Index, Link, Readiness, RewindAllowance, Token};
+use snapdex_link::{Database, Index, Link, RewindAllowance, Token};
 use snapdex_mvcc::{Command, Commit, Generation, RolledBackCommands, Snapshot};
 use snapdex_relay::held_snapshots::{HeldSnapshot, SnapshotOwner};
 use snapdex_relay::key_table::merge_rows;
@@ -214,8 +214,8 @@ impl RelaySession {
                 frame(number, created.await)
             }
             Call::CompleteBackfill(scanned) => frame(number, self.complete_backfill(scanned).await),
-            Call::AwaitReady(generation, readiness, most) => {
-                frame(number, self.await_ready(generation, readiness, most).await)
+            Call::AwaitReady(generation, is_served_meanwhile, most) => {
+                frame(number, self.await_ready(generation, is_served_meanwhile, most).await)
             }
             Call::CompleteCatalogue { snapshot, committing, lacks_marks } => {
                 let rows = std::mem::take(&mut self.catalogue);
@@ -533,11 +533,13 @@ impl RelaySession {
     async fn await_ready(
         &mut self,
         generation: Generation,
-        readiness: Readiness,
+        is_served_meanwhile: bool,
         most: Duration,
     ) -> Result<bool> {
         if let Some(index) = self.link()?.index(generation) {
-            let Ok(outcome) = tokio::time::timeout(most, index.await_ready(readiness)).await else {
+            let Ok(outcome) =
+                tokio::time::timeout(most, index.await_ready(is_served_meanwhile)).await
+            else {
                 return Ok(false);
             };
             outcome?;

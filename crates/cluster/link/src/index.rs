@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use snapdex_mvcc::{Change, Generation, Incarnation, Serial, ShardId, Snapshot};
 use snapdex_protocol::shard_of;
 use snapdex_protocol::status::BackfillProgress;
@@ -26,15 +25,6 @@ const MAX_INDEXING_STALL: Duration = Duration::from_secs(30);
 /// A build waits for its merges for at most this many times as long as it took, since other writes may
 /// keep the replicas merging for ever.
 const MERGE_TIME_FACTOR: u32 = 10;
-
-/// What a new generation waits for before it serves searches.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Readiness {
-    /// Its backfill has been indexed. Searches or writers are waiting for it.
-    Indexed,
-    /// It has been merged too, so that a search costs no more than in the generation that still serves.
-    Merged,
-}
 
 /// A handle on one generation of an index.
 #[derive(Clone)]
@@ -152,7 +142,10 @@ impl Index {
     /// Waits until the shards are ready to serve its completed backfill. It fails if a view's documents
     /// do not fit on the disks, which a few small rows can bring about. A call that is cancelled can be
     /// repeated, and goes on with the same limits of time.
-    pub async fn await_ready(&self, readiness: Readiness) -> Result<()> {
+    ///
+    /// If another generation `is_serving` meanwhile and no writer waits, this one must also have been
+    /// merged, so that searches cost no more when it takes over.
+    pub async fn await_ready(&self, is_serving: bool) -> Result<()> {
         let began = *self.readiness_awaited_since.get_or_init(Instant::now);
         let ends = || self.streams.iter().zip(self.backfill_ends().unwrap_or_default());
         let indexed = ends().map(|(stream, &serial)| async move {
@@ -164,7 +157,7 @@ impl Index {
             }
         });
         try_join_all(indexed).await?;
-        if readiness == Readiness::Merged {
+        if is_serving {
             let deadline = || began + (began - self.opened_at) * MERGE_TIME_FACTOR;
             join_all(ends().map(|(it, &serial)| it.indexed(serial, Backlog::None, deadline))).await;
         }

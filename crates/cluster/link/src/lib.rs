@@ -72,7 +72,7 @@ pub use claimant::{Claimant, Role, Server};
 pub use database::{Database, routes};
 pub use divergence::Divergence;
 pub use feed::{CommitFeed, CommitFeedImage, FeedTrim};
-pub use index::{Index, MAX_ROW_BYTES, Readiness, admit};
+pub use index::{Index, MAX_ROW_BYTES, admit};
 pub use leases::HorizonLeases;
 pub use link::{Link, failed_build_error};
 pub use lost_commits::LostCommitCounter;

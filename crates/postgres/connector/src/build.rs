@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use snapdex_link::{Index, Readiness};
+use snapdex_link::Index;
 use snapdex_mvcc::Snapshot;
 use tokio::time::sleep;
 
@@ -223,8 +223,7 @@ async fn fill(
         let served = generations.serving.get(&table).zip(latest.catalogue.get(table));
         served.is_some_and(|(it, row)| row.matches(&it.capture.layout.fingerprint))
     };
-    let readiness = if is_served_meanwhile { Readiness::Merged } else { Readiness::Indexed };
-    index.await_ready(readiness).await.context(RowsError)?;
+    index.await_ready(is_served_meanwhile).await.context(RowsError)?;
 
     let first_unseen = (pg_snapshot.xmax.0 as u32).to_string();
     let replaces_another = tenure.state.lock().generations.serving.contains_key(&table);

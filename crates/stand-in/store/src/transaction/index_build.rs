@@ -21,7 +21,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use snapdex_link::{BackfillSender, Readiness, admit, failed_build_error};
+use snapdex_link::{BackfillSender, admit, failed_build_error};
 use snapdex_mvcc::Generation;
 use snapdex_protocol::status::BackfillProgress;
 use snapdex_rows::{
@@ -109,8 +109,7 @@ impl IndexBuild {
             .complete_backfill(&leader.sign(backfill_snapshot.position(), None))
             .await?;
         let is_served_meanwhile = catalogue_entry(table).is_some_and(|it| !it.is_stale());
-        let readiness = if is_served_meanwhile { Readiness::Merged } else { Readiness::Indexed };
-        guard.capture.index.await_ready(readiness).await?;
+        guard.capture.index.await_ready(is_served_meanwhile).await?;
         let command = transaction.command();
         let mut build =
             IndexBuild { guard, command, backfill_snapshot, answers_since, rewind_refusal: None };
