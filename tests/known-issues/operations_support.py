@@ -1,4 +1,5 @@
-"""What the cases in `operations` share: PostgreSQL's own tools, and the upgrade from the last release."""
+"""What an operator does: statements, first answers, PostgreSQL's own tools, and the upgrade from the last release."""
+import json
 import os
 import shutil
 import signal
@@ -6,6 +7,8 @@ import subprocess
 import time
 from contextlib import suppress
 from pathlib import Path
+
+import psycopg
 
 import harness
 from harness import wait_for
@@ -25,15 +28,27 @@ def shell(c, commands, check=True, timeout=300):
     return done
 
 
-def first_count(c, index, seconds=40, **options):
-    """The first count that the index gives over HTTP, or else the last refusal."""
+def first_answer(c, path, body=None, seconds=40, **options):
+    """The first reply with the status 200, or else the last refusal as a text."""
     end = time.monotonic() + seconds
     status, reply = 0, "no answer"
     while status != 200 and time.monotonic() < end:
         with suppress(OSError):
-            status, reply = c.http("GET", f"/{index}/_count?timeout=2s", **options)
-        time.sleep(.1)
-    return reply["count"] if status == 200 else f"{status} {str(reply)[:300]}"
+            status, reply = c.http("POST" if body else "GET", path + ("&" if "?" in path else "?") + "timeout=2s", body, **options)
+        if status != 200:
+            time.sleep(.1)
+    return reply if status == 200 else f"{status} {str(reply)[:400]}"
+
+
+def first_count(c, index, seconds=40, **options):
+    reply = first_answer(c, f"/{index}/_count", seconds=seconds, **options)
+    return reply if isinstance(reply, str) else reply["count"]
+
+
+def shown(c, index, body=None, seconds=20):
+    """The hits' sources in the first answer, or else the last refusal as a text."""
+    reply = first_answer(c, f"/{index}/_search", body, seconds)
+    return reply if isinstance(reply, str) else [hit.get("_source") for hit in reply["hits"]["hits"]]
 
 
 def health(c, node=0):
@@ -79,3 +94,31 @@ def upgrade(c, how=signal.SIGINT):
     for process in c.stores + c.nodes:
         c.start(process)
     return wait_for("the database to start", c.connect)
+
+
+def call(db, function, table, body=None):
+    if body is None:
+        return db.execute(f"SELECT snapdex.{function}(%s)", [table])
+    return db.execute(f"SELECT snapdex.{function}(%s, %s)", [table, json.dumps(body)])
+
+
+def attempt(db, statement, arguments=None):
+    """The rows, or else the error as a text."""
+    try:
+        result = db.execute(statement, arguments)
+        return result.fetchall() if result.description else None
+    except psycopg.Error as error:
+        return f"{error.sqlstate}: {str(error).splitlines()[0]}"
+
+
+def error_of(c, statement):
+    """Runs the statement once, in a new session."""
+    try:
+        with c.connect() as db:
+            db.execute(statement)
+    except psycopg.Error as error:
+        return str(error).splitlines()[0]
+
+
+def keywords(*names, **more):
+    return {"mappings": {"properties": {name: {"type": "keyword"} for name in names}}, **more}

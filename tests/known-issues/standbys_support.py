@@ -63,15 +63,19 @@ def wait_until_ready(c, *standbys, seconds=60):
 
 
 def crash(c, server):
-    """Kills all of the server's processes."""
-    postmaster = c.pid(server)
+    kill_postgres(Path(server["dir"], "data"))
+
+
+def kill_postgres(data):
+    """Kills all the processes of the server that has this data folder."""
+    postmaster = int((data / "postmaster.pid").read_text().split()[0])
     os.kill(postmaster, signal.SIGSTOP)
     pids = [*map(int, Path(f"/proc/{postmaster}/task/{postmaster}/children").read_text().split()), postmaster]
     for pid in pids:
         with suppress(ProcessLookupError):
             os.kill(pid, signal.SIGKILL)
     wait_for("the server to die", lambda: not any(Path(f"/proc/{pid}/cwd").exists() for pid in pids))
-    Path(server["dir"], "data/postmaster.pid").unlink()
+    (data / "postmaster.pid").unlink()
 
 
 def shut_down(c, server):
@@ -93,3 +97,8 @@ def promote(c, standby):
 def create_table(c, primary, rows=100):
     query(c, primary, f"CREATE TABLE t (id bigint PRIMARY KEY, n int); INSERT INTO t SELECT g, 0 FROM generate_series(1, {rows}) g")
     query(c, primary, "SELECT snapdex.create_index('t')")
+
+
+def cut_off(server):
+    """Rules for `drop_packets` that keep a stopped server from every member once it starts. The other server keeps its open connections."""
+    return [f"tcp dport {address(server).split(':')[1]}", "meta skuid nobody tcp dport { 9400-9409, 9650-9659 } tcp flags & (syn | ack) == syn"]
